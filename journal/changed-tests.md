@@ -389,7 +389,7 @@ The expected failure about that port now holds the node with a request in place 
 
 ## Sarama's number zero
 
-`saramas_number_zero_proves_nothing_…` demanded that another record is stored at once behind an unanswered number zero of two. A row [cannot tell it from the second of those](bugs/saramas-wrong-numbers.md#from-the-middle-of-a-batch), so it now demands the error for that one, and stores the other once the doubt has ended.
+`a_restampers_number_zero_proves_nothing_…` demanded that another record is stored at once behind an unanswered number zero of two. A row [cannot tell it from the second of those](bugs/saramas-wrong-numbers.md#from-the-middle-of-a-batch), so it now demands the error for that one, and stores the other once the doubt has ended.
 
 ## A start that is refused for a nameless file
 

@@ -9,6 +9,6 @@ An unknown client may not survive that error, so it is still taken up at any num
 **Doubled.** A refused record raised its epoch, and it sent again an unanswered batch that was more than five back. Now each batch names its connection.
 One that drops out of the last five is set aside if later ones have come another way. Its retry gets its offset, and under a new epoch it fails as probably stored.
 
-**Tests.** `a_later_batch_of_javas_does_not_become_a_slots_first` and `a_batch_that_its_producer_has_overtaken_is_not_stored_again_under_a_new_epoch`.
+**Tests.** `an_overtaking_producers_later_batch_does_not_become_a_slots_first` and `a_batch_that_its_producer_has_overtaken_is_not_stored_again_under_a_new_epoch`.
 
 **Cost.** A row of Java's grows by up to 400 bytes at each change of connection, until its first batch 15 minutes later. Beyond that time, or 64 batches, one could still be doubled under a new epoch.

@@ -12,7 +12,7 @@
 A batch that begins an epoch is compared by its first record, with up to eight that began earlier ones.
 
 **Tests.** `test_sarama_is_not_left_to_retry_a_batch_that_later_records_would_pass`, `test_equal_records_that_sarama_sends_as_number_zero_are_not_given_one_offset`, and
-`saramas_number_zero_proves_nothing_and_its_retry_is_known_in_a_new_epoch_however_it_is_cut`. Sixteen producers had three records out of order in 14 kills and pauses before, and none in 25 after.
+`a_restampers_number_zero_proves_nothing_and_its_retry_is_known_in_a_new_epoch_however_it_is_cut`. Sixteen producers had three records out of order in 14 kills and pauses before, and none in 25 after.
 
 **Cost.** Any Sarama has more sends fail after a lost answer, once it has raised its epoch.
 

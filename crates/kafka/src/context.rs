@@ -11,6 +11,7 @@ use crate::brokers::Cluster;
 use crate::brokers::dials::Redial;
 use crate::brokers::news::Prompts;
 use crate::clients::state::ClientState;
+use crate::clients::table::Quirk;
 use crate::fetch::state::FetchState;
 use crate::groups::state::GroupState;
 use crate::produce::idempotent::state::IdempotentState;
@@ -54,6 +55,11 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// Whether this is true of the library that the client has named.
+    pub fn client_has(&self, quirk: Quirk) -> bool {
+        lock(&self.connection.client.software).has(quirk)
+    }
+
     pub async fn topic(&self, name: &str) -> Result<Topic, ResponseError> {
         self.session.topic(name).await.map_err(|error| error.kind)
     }

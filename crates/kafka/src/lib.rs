@@ -54,8 +54,9 @@ use tokio::time::timeout;
 
 use brokers::probes::Probes;
 use clients::kafkajs::contests::Contests;
-use clients::software::Software;
 use clients::state::ClientState;
+use clients::table::Software;
+pub use clients::table::{USERS_OF_CRC32, USERS_OF_MURMUR2};
 use context::Connection;
 use fetch::readers::ReaderRooms;
 use produce::plain::moves;

@@ -17,7 +17,7 @@ use tidelog_security::{ClusterKey, Proof, Secret};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::clients::kafkajs::contests::Contests;
-use crate::clients::software::Software;
+use crate::clients::table::Software;
 use crate::requests;
 use crate::session::Session;
 use crate::wire::{self, Label, send};

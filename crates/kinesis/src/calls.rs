@@ -61,7 +61,7 @@ pub(crate) fn invocation(headers: &HeaderMap) -> Option<&str> {
 }
 
 /// Which attempt at its call a request is, by an `amz-sdk-request` such as `attempt=2; max=3`. Those two SDKs and older ones
-/// of Java's have another header, which begins with the count of retries, as in `1/200`.
+/// for the JVM have another header, which begins with the count of retries, as in `1/200`.
 pub(crate) fn attempt_number(headers: &HeaderMap) -> u32 {
     let mut fields = text(headers, "amz-sdk-request").unwrap_or_default().split(';');
     let by_retries = || {

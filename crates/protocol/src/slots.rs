@@ -12,10 +12,10 @@ use crate::{HashRange, KeyHash, Offset};
 /// How a key chooses its slot. Native producers follow it, and so should a topic's Kafka producers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Partitioner {
-    /// As Java's client, franz-go and KafkaJS do.
+    /// Kafka's own default.
     #[default]
     Murmur2,
-    /// As librdkafka does by default.
+    /// CRC-32, the default of some clients. docs/kafka.md says which.
     Crc32,
 }
 
@@ -144,9 +144,9 @@ mod tests {
 
     #[test]
     fn keys_go_where_kafkas_clients_send_them() {
-        // Java's own hashes of these are -973932308, -790332482 and 479470107.
-        let java = Slots::new(1000, Partitioner::Murmur2).unwrap();
-        assert_eq!([&b"21"[..], b"foobar", b"abc"].map(|key| java.of_key(key)), [340, 166, 107]);
+        // Kafka's own hashes of these are -973932308, -790332482 and 479470107.
+        let murmur2 = Slots::new(1000, Partitioner::Murmur2).unwrap();
+        assert_eq!([&b"21"[..], b"foobar", b"abc"].map(|key| murmur2.of_key(key)), [340, 166, 107]);
         // The check value of CRC-32 is 3421780262.
         assert_eq!(Slots::new(1000, Partitioner::Crc32).unwrap().of_key(b"123456789"), 262);
     }

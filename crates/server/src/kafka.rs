@@ -1,6 +1,6 @@
 //! The Kafka port: accepting, TLS and closing. What is said on it is the caller's business.
 //!
-//! A connection is never accepted only to be closed, since franz-go takes that for a wrong setting and fails its
+//! A connection is never accepted only to be closed, since a client may take that for a wrong setting and fail its
 //! records. So a full node leaves newcomers in the backlog, and one that is cut off closes the port.
 //! One that is stopping answers the writes that it has begun, and closes the port only once the others no longer name it: see [`linger`].
 
@@ -91,7 +91,7 @@ impl KafkaNode {
                 _ => {}
             }
             match verdict {
-                // Its requests are refused already. franz-go reports such an answer, but after a hang-up only dials for ever.
+                // Its requests are refused already. A client reports such an answer, but after a hang-up may only dial for ever.
                 Some(Some(false)) => return tokio::time::sleep(GREETING_TIME).await,
                 Some(None) if Instant::now() >= known_by => return,
                 Some(None) | None => tokio::time::sleep(BACKOFF).await,
@@ -177,7 +177,7 @@ impl Port {
 }
 
 /// Keeps Kafka's connections open for a moment after the node's own have closed. A client that is hung up on at once
-/// asks another node who leads. If that has yet to see this one go, librdkafka does not ask again for a second.
+/// asks another node who leads. If that has yet to see this one go, the client may not ask again for a second.
 /// Then the port closes, and the refusals that were held have a moment to leave.
 pub(crate) fn linger() {
     std::thread::sleep(STILL_NAMED_FOR + 3 * POLL);
@@ -263,7 +263,7 @@ async fn serve(
 
 /// Links that are reset come back in a moment, and that is no reason to drop every client.
 ///
-/// The others name a stopping node until they have seen it end. Sarama would use up its retries on a port that closed sooner.
+/// The others name a stopping node until they have seen it end. A client could use up its retries on a port that closed sooner.
 async fn until_unfit(standing: &mut watch::Receiver<Standing>) {
     while standing.has_changed().is_ok() && standing.wait_for(|it| *it == Standing::Isolated).await.is_ok() {
         if timeout(BACKOFF, standing.wait_for(|it| *it != Standing::Isolated)).await.is_err() {
@@ -310,7 +310,7 @@ impl Greeter {
     async fn serve(self, socket: TcpStream, peer: IpAddr) -> Result<()> {
         let Self { identity, service, node } = self;
         socket.set_nodelay(true)?;
-        // The process may end before this connection's first answer. franz-go retries after a reset, but not after an orderly close.
+        // The process may end before this connection's first answer. Some clients retry after a reset, but not after an orderly close.
         if *node.standing.borrow() == Standing::Stopping {
             socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
         }

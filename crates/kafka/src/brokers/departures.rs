@@ -17,7 +17,7 @@ use tidelog_protocol::{Address, Brokers, StreamId};
 use crate::brokers::probes::Presence;
 use crate::brokers::redials;
 use crate::brokers::{Broker, Cluster};
-use crate::clients::software::Software;
+use crate::clients::table::Quirk;
 use crate::context::Context;
 use crate::lock;
 
@@ -74,7 +74,7 @@ pub(crate) fn should_refuse_batch(cx: &Context, slot: (StreamId, u32), sequence:
 /// Idempotent librdkafka would send nothing more until every node had answered it, so it could not be told to leave a frozen one.
 pub(crate) async fn should_put_off_refusal(cx: &Context, since: Instant) -> bool {
     let may_repeat = lock(&cx.connection.prompts).may_repeat == Some(true);
-    if !may_repeat || *lock(&cx.connection.client.software) != Software::Librdkafka {
+    if !may_repeat || !cx.client_has(Quirk::DrainsAfterARefusal) {
         return false;
     }
     join_all(cx.cluster().await.others.iter().map(|node| cx.session.probes.of(node, since))).await;
@@ -97,7 +97,7 @@ fn should_prompt(cx: &Context, first_version: i16) -> bool {
         return true;
     }
     // It would move only the slot that was refused, and has only three retries.
-    if producer == Some(Software::Sarama) {
+    if producer.is_some_and(|it| it.has(Quirk::MovesOnlyTheRefusedSlot)) {
         return false;
     }
     let mut seen = lock(&cx.session.departures.0);
@@ -116,7 +116,7 @@ fn should_prompt(cx: &Context, first_version: i16) -> bool {
     drop((prompts, seen));
     let cluster = Cluster::new(Brokers::clone(&brokers), cx.connection.peer, &cx.client_id);
     let is_news = cluster.passed_over.iter().any(|address| news.contains(address));
-    if is_news && producer == Some(Software::Franz) {
+    if is_news && producer.is_some_and(|it| it.has(Quirk::AsksWhoLeadsSeldom)) {
         // It sends a refused slot nothing until it has asked, which it does every five seconds at most. So it is prompted
         // once, and not for a node that has ended, which it finds for itself. It asks through another connection.
         let since = Instant::now().checked_sub(NEWS_FOR / 2).unwrap_or_else(Instant::now);

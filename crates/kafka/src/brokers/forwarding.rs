@@ -11,7 +11,7 @@ use tidelog_protocol::timing::RETRY;
 
 use super::probes::Presence;
 use super::{Broker, Cluster};
-use crate::clients::software::Software;
+use crate::clients::table::Quirk;
 use crate::context::Context;
 use crate::lock;
 
@@ -20,7 +20,7 @@ use crate::lock;
 /// A producer must get none: it would write through one, and then overtake itself when its slots moved. It names its topics
 /// whenever it has any, and by default asks that they be created. An answer about all topics leaves no old leader in a cache.
 pub(crate) fn is_wanted(cx: &Context, request: &MetadataRequest) -> bool {
-    *lock(&cx.connection.client.software) == Software::Librdkafka
+    cx.client_has(Quirk::KeepsLeadersThatHaveGone)
         && lock(&cx.connection.prompts).may_repeat.is_none()
         && request.topics.as_ref().is_some_and(|named| named.is_empty() || !request.allow_auto_topic_creation)
 }

@@ -17,7 +17,7 @@ use twox_hash::XxHash3_64;
 
 use crate::brokers::Cluster;
 use crate::brokers::dials::{PAUSE_LASTS, Producer, Redial, Reset, Resets};
-use crate::clients::software::Software;
+use crate::clients::table::Quirk;
 use crate::context::Context;
 use crate::lock;
 
@@ -28,7 +28,7 @@ const PROMPTS_FOR: Duration = Duration::from_secs(1);
 const FIRST_PRODUCE_TO_PROMPT: i16 = 10;
 pub(crate) fn on_write(cx: &Context) {
     let mut producer = lock(&cx.connection.redial.producer);
-    if producer.is_none() && *lock(&cx.connection.client.software) == Software::Librdkafka {
+    if producer.is_none() && cx.client_has(Quirk::KeepsADialPauseForEachBroker) {
         let name = (cx.connection.peer, XxHash3_64::oneshot(cx.client_id.as_bytes()));
         let mut resets = lock(&cx.session.resets.0);
         resets.retain(|it| it.at.elapsed() < PAUSE_LASTS);

@@ -5,3 +5,4 @@ pub(crate) mod kafkajs;
 pub(crate) mod sarama;
 pub(crate) mod software;
 pub(crate) mod state;
+pub(crate) mod table;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tidelog_client::Sequence;
 use tidelog_protocol::wire::{REMEMBERED_BATCHES, Times};
 
-use crate::clients::software::Software;
+use crate::clients::table::Software;
 use crate::topic::Slot;
 
 const MAX_REMEMBERED: usize = 1 << 14;

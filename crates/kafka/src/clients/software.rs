@@ -1,17 +1,6 @@
-//! Which library a client is, where the protocol leaves open what it will do.
+//! Telling which library a client is.
 
-use tidelog_protocol::wire::Library;
-
-/// What a client has called itself in ApiVersions.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Software {
-    Librdkafka,
-    Java,
-    Franz,
-    Sarama,
-    #[default]
-    Other,
-}
+use super::table::{Quirk, Software};
 
 impl Software {
     /// The name is there from version 3. Libraries that wrap librdkafka give their own.
@@ -30,38 +19,33 @@ impl Software {
         }
     }
 
-    /// Whether the leader epoch that it commits is that of its offset. Sarama sends back whichever it was first told.
-    pub fn follows_epochs(self) -> bool {
-        matches!(self, Self::Librdkafka | Self::Java | Self::Franz)
-    }
-
-    /// Whether its retry has the same records down to their times. KafkaJS and Sarama set new ones.
-    pub fn retries_unchanged(self) -> bool {
-        matches!(self, Self::Librdkafka | Self::Java | Self::Franz)
-    }
-
-    /// A Sarama that does not name itself leaves out a batch's latest time.
+    /// Which library has sent an idempotent batch, if its connection's is `self`. A Sarama that does not name itself leaves out a batch's latest time.
     /// To ask for no ApiVersions is no sign of it: franz-go before 1.21 asks only on its first connection to a broker.
-    pub fn library(
+    pub fn of_batch(
         self,
         may_be_kafkajs: bool,
         has_latest_time: bool,
         (version, epoch): (i16, u16),
-    ) -> Library {
+        client_id: &str,
+    ) -> Self {
         match self {
-            Self::Librdkafka => Library::Librdkafka,
-            Self::Java => Library::Java,
-            Self::Franz => Library::Franz,
-            Self::Other if may_be_kafkajs && epoch == 0 => Library::KafkaJs,
-            Self::Other if may_be_kafkajs && version >= PRODUCE_OF_KAFKA_1 => Library::Sarama,
-            Self::Other if has_latest_time => Library::Other,
-            Self::Sarama | Self::Other => Library::Sarama,
+            Self::Other if may_be_kafkajs && epoch == 0 => Self::KafkaJs,
+            Self::Other
+                if may_be_kafkajs && version >= PRODUCE_OF_KAFKA_1 && !is_kafka_pythons_id(client_id) =>
+            {
+                Self::Sarama
+            }
+            Self::Other if has_latest_time => Self::Other,
+            // It too is given Sarama's epoch. But its next batch takes a failed one's numbers, and new times mean new records.
+            Self::Other | Self::Sarama if is_kafka_pythons_id(client_id) => Self::Other,
+            Self::Other => Self::Sarama,
+            named => named,
         }
     }
 
     /// What it takes for a batch without an offset. librdkafka would count on from -1, and Java from any other number.
     pub fn no_offset(self) -> u64 {
-        (if self == Self::Librdkafka { i64::MIN / 2 } else { -1 }) as u64
+        (if self.has(Quirk::CountsOnFromNoOffset) { i64::MIN / 2 } else { -1 }) as u64
     }
 }
 
@@ -100,7 +84,7 @@ pub(crate) fn first_epoch(
 }
 
 /// Before version 3 it names itself only on its first connection, where it writes nothing. This is the id that it makes up.
-pub(crate) fn is_kafka_pythons_id(client_id: &str) -> bool {
+fn is_kafka_pythons_id(client_id: &str) -> bool {
     client_id.starts_with("kafka-python-producer-")
 }
 

@@ -8,7 +8,7 @@ use super::kafkajs::contests::Contests;
 use super::kafkajs::keyless::Keyless;
 use super::kafkajs::stalls::Stalls;
 use super::sarama::Sarama;
-use super::software::Software;
+use super::table::Software;
 
 pub(crate) struct ClientState {
     pub software: Mutex<Software>,

@@ -10,7 +10,7 @@ use tidelog_client::Fetch;
 use tidelog_protocol::StreamId;
 
 use super::epochs::{FIRST, is_of_another, of};
-use crate::clients::software::Software;
+use crate::clients::table::Quirk;
 use crate::context::Context;
 use crate::error::for_consumer;
 use crate::lock;
@@ -32,7 +32,7 @@ pub(crate) fn vet(
     }
     // If franz-go hears of the namesake from Metadata, it takes the new epoch and checks nothing, unless it is fenced.
     let may_be_unchecked =
-        *lock(&cx.connection.client.software) == Software::Franz && current >= FIRST && fetch.offset > 0;
+        cx.client_has(Quirk::TakesNewEpochsUnchecked) && current >= FIRST && fetch.offset > 0;
     if may_be_unchecked && positions.take_first(name, stream, fetch, cx.session.readers.room_for_positions())
     {
         return Err(ResponseError::FencedLeaderEpoch);

@@ -21,7 +21,7 @@ use tokio::task::JoinSet;
 
 use super::{Result, TRY_AGAIN, ask, code, outdated, speaker, take_ticket};
 use crate::arrival::{Answer, Arrival, Pending};
-use crate::clients::software::Software;
+use crate::clients::table::Quirk;
 use crate::context::Context;
 use crate::fetch::epochs;
 use crate::lock;
@@ -99,7 +99,7 @@ async fn discard_if_refused(
 ///
 /// A member takes a ticket at each sync, so only its own later connection can have got ahead of it.
 fn is_retried_here(cx: &Context, request: &OffsetCommitRequest) -> bool {
-    request.generation_id_or_member_epoch < 0 && *lock(&cx.connection.client.software) == Software::Librdkafka
+    request.generation_id_or_member_epoch < 0 && cx.client_has(Quirk::RetriesCommitsOutOfOrder)
 }
 
 fn is_refused(response: &OffsetCommitResponse) -> bool {
@@ -114,12 +114,12 @@ async fn commit(
 ) -> OffsetCommitResponse {
     let (mut offsets, mut topics, mut namesakes) = (Offsets::new(), Vec::new(), BTreeMap::new());
     // What an offset of a deleted namesake gets. Java would retry an unknown topic for a minute, and read nothing meanwhile.
-    let of_another = match *lock(&cx.connection.client.software) {
-        software if !software.follows_epochs() => None,
+    let of_another = match cx.client_has(Quirk::RetriesCommitsToUnknownTopics) {
+        _ if !cx.client_has(Quirk::FollowsLeaderEpochs) => None,
         // It was of that topic, and has gone with it.
-        Software::Java if request.generation_id_or_member_epoch >= 0 => Some(Ok(())),
-        Software::Java => Some(Err(ResponseError::FencedLeaderEpoch)),
-        _ => Some(Err(ResponseError::UnknownTopicOrPartition)),
+        true if request.generation_id_or_member_epoch >= 0 => Some(Ok(())),
+        true => Some(Err(ResponseError::FencedLeaderEpoch)),
+        false => Some(Err(ResponseError::UnknownTopicOrPartition)),
     };
     for wanted in &request.topics {
         let (topic, mut partitions) = (cx.topic(&wanted.name).await, Vec::new());

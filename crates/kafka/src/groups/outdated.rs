@@ -19,6 +19,7 @@ use twox_hash::XxHash3_64;
 
 use super::member_ids::{Note, SEPARATOR, split};
 use super::{Result, TRY_AGAIN, ask, hold_items, speaker};
+use crate::clients::table::Quirk;
 use crate::context::Context;
 use crate::lock;
 use crate::topic::Topic;
@@ -71,7 +72,7 @@ pub(super) async fn id_to_tell(
     generation: i32,
 ) -> String {
     let (id, _) = split(&request.member_id);
-    let follows_epochs = lock(&cx.connection.client.software).follows_epochs();
+    let follows_epochs = cx.client_has(Quirk::FollowsLeaderEpochs);
     if follows_epochs || &*request.protocol_type != "consumer" {
         return id.into();
     }

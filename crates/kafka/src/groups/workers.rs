@@ -7,7 +7,7 @@
 use std::net::Ipv4Addr;
 
 use crate::brokers::Cluster;
-use crate::clients::software::Software;
+use crate::clients::table::Quirk;
 use crate::context::Context;
 use crate::lock;
 
@@ -18,7 +18,7 @@ const HEARTBEATS_BEFORE_A_MOVE: u8 = 2;
 
 /// The cluster as a worker is to see it, if this is one. Behind proxies each node sees it at another address, so that does not count.
 pub(crate) async fn cluster(cx: &Context) -> Option<Cluster> {
-    if !cx.client_id.starts_with(PREFIX) || *lock(&cx.connection.client.software) != Software::Java {
+    if !cx.client_id.starts_with(PREFIX) || !cx.client_has(Quirk::MayBeAConnectWorker) {
         return None;
     }
     Some(cx.cluster_from(Ipv4Addr::UNSPECIFIED.into()).await)

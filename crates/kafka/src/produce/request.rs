@@ -16,11 +16,11 @@ use super::plain::moves;
 use super::plain::pieces::queue_pieces;
 use super::sender::{Sender, overtime};
 use super::verdicts::{Verdicts, describe};
+use crate::TooLate;
 use crate::arrival::{Answer, Arrival, Pending};
 use crate::brokers::departures::should_put_off_refusal;
 use crate::clients::kafkajs::requests as kafkajs;
-use crate::clients::software::Software;
-use crate::{TooLate, lock};
+use crate::clients::table::Quirk;
 
 /// A request that waits keeps this much of its `client.id`, which is more than any real one has.
 const LONGEST_KEPT_ID: usize = 256;
@@ -48,7 +48,7 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     moves::on_write(&mut cx, &request);
     let written = std::mem::take(&mut request.topic_data);
     let judged = Box::pin(kafkajs::judge(&cx, &written)).await;
-    let will_retry_unchanged = request.acks != 0 && lock(&cx.connection.client.software).retries_unchanged();
+    let will_retry_unchanged = request.acks != 0 && cx.client_has(Quirk::RetriesUnchanged);
     let sender = Sender {
         is_listening: judged.is_listening,
         will_retry_unchanged,
@@ -80,10 +80,10 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         }
         topics.push((TopicName(data.name.to_string().into()), slots));
     }
-    if request.acks != 0 && *lock(&cx.connection.client.software) != Software::Librdkafka {
+    if request.acks != 0 && !cx.client_has(Quirk::SendsARequestForEachSlot) {
         Box::pin(claim_again(&cx, &written, &mut topics, sender)).await;
     }
-    let sequences = numbered::of_librdkafka(&cx, &written);
+    let sequences = numbered::sequences_if_acks_are_inferred(&cx, &written);
     drop(written);
     // The writer has the records now, and nothing else may point into the frame. So a wait for a partition that is
     // down keeps no other request out.

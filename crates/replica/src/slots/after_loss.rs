@@ -19,8 +19,8 @@ use super::row::RowKey;
 const MAX_PRODUCERS: usize = 1 << 14;
 /// A topic's slots share that number for their notes, but each has room for this many.
 const LEAST_ROOM: u32 = 4;
-/// A producer whose batches are all alike, times too, gets through once it has heard refusals in this many epochs. KafkaJS, which
-/// keeps its epoch, does once one leader has refused this many. A change of leader is just when a refusal is lost.
+/// A producer whose batches are all alike, times too, gets through once it has heard refusals in this many epochs. One that
+/// keeps its epoch does once one leader has refused this many. A change of leader is just when a refusal is lost.
 const MAX_REFUSALS: usize = 16;
 
 /// The checksums of a batch's records, and of their times.
@@ -95,7 +95,7 @@ pub(super) struct Attempt {
     pub epoch: Option<u16>,
     /// Its gateway knows that its producer heard the refusals in its earlier epochs.
     pub has_heard: bool,
-    /// Its producer may be KafkaJS, of which no gateway can tell that.
+    /// Its producer may never raise its epoch, and then no gateway can tell that.
     pub keeps_its_epoch: bool,
 }
 

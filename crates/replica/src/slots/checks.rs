@@ -4,7 +4,7 @@
 //! repeat must have the same records as its original.
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::{Caution, Library};
+use tidelog_protocol::wire::{Caution, Habit};
 use tidelog_protocol::{Fingerprint, Fingerprints, Record, Records};
 
 use super::sums::{SummedCheck, Sums};
@@ -15,7 +15,7 @@ pub(super) struct Contents {
     pub records: Fingerprint,
     pub times: Fingerprint,
     /// The [mark](mark_of) of its last record. If it names its [request](Caution::request), that instead:
-    /// KafkaJS begins no epoch. If it is Sarama's, [that of its first](first_mark_of).
+    /// such a producer begins no epoch. If its producer restamps retries, [that of its first](first_mark_of).
     pub last_record: u64,
     /// The lowest of its records' times, and how far above that the highest is.
     pub earliest_ms: u64,
@@ -33,7 +33,7 @@ impl Contents {
         }
         let last_record = match caution.request {
             Some(request) => request.into(),
-            None if caution.library == Library::Sarama => first_mark_of(records),
+            None if caution.habits.has(Habit::RestampsRetries) => first_mark_of(records),
             None => last.map_or(0, |it| mark_of(&it)),
         };
         let (prints, times) = prints.finish();
@@ -54,7 +54,7 @@ pub(super) fn mark_of(record: &Record<'_>) -> u64 {
     Fingerprints::of_one(record).short()
 }
 
-/// Stands for a batch's first record, whatever its time. Sarama cuts a retry anew, and gives it new times.
+/// Stands for a batch's first record, whatever its time. A restamped retry may also be cut anew.
 fn first_mark_of(records: &[u8]) -> u64 {
     Records(records).flatten().next().map_or(0, |(it, _)| mark_of(&Record { created_at: None, ..it }))
 }
@@ -97,13 +97,13 @@ pub(super) enum Taken {
     Beside(u64),
     /// All of it. A send that has failed for good answers for each of the batches at these slot offsets.
     Past([Option<u64>; 2]),
-    /// All of it. It is Sarama's, which may begin an epoch before it has done with the earlier ones.
-    Saramas,
+    /// All of it. Its producer [restamps retries](Habit::RestampsRetries), and so may begin an epoch before it has done with the earlier ones.
+    Restampable,
 }
 
 impl Taken {
     pub fn whole(caution: Caution) -> Self {
-        if caution.library == Library::Sarama { Self::Saramas } else { Self::Whole }
+        if caution.habits.has(Habit::RestampsRetries) { Self::Restampable } else { Self::Whole }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Telling a late copy of a request from KafkaJS's retry, which may be the same bytes.
+//! Telling a late copy of a request from its producer's retry, which may be the same bytes.
 //!
 //! A batch that follows a contest may take another's numbers, since its producer is waiting for the answer. But a node
 //! sends a batch again when it hears nothing, so a second copy may arrive once that producer has gone on.
@@ -34,9 +34,10 @@ impl Request {
 
 #[cfg(test)]
 mod tests {
-    use tidelog_protocol::wire::{AckStatus, Batch, Caution, Library};
+    use tidelog_protocol::wire::{AckStatus, Batch, Caution};
 
     use super::*;
+    use crate::slots::kinds::RENUMBERING;
     use crate::slots::placer::tests::{Partition, cautious, partition, record_in, spec, vans};
 
     /// Its serial, its number, and which van's record it has.
@@ -53,7 +54,7 @@ mod tests {
                     first_seq,
                     ..cautious(
                         &record,
-                        Caution { follows_a_contest: true, library: Library::KafkaJs, ..Caution::default() },
+                        Caution { follows_a_contest: true, habits: RENUMBERING, ..Caution::default() },
                     )
                 };
                 let placement = stamper.place(&batch, (&spec(), table), drafting)?;

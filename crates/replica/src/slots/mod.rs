@@ -18,6 +18,8 @@ mod checks;
 mod claims;
 mod copies;
 mod gathering;
+#[cfg(test)]
+mod kinds;
 mod placer;
 mod row;
 mod rows;

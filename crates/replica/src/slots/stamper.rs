@@ -1,7 +1,7 @@
 //! A leader's view of its slots: the committed table, and its own entries that are in flight.
 
 use tidelog_protocol::wire::{
-    AckStatus, Batch, Caution, Jump, Library, Look, Sequence, SlotAppend, SlotCall, SlotHeader, SlotTask,
+    AckStatus, Batch, Caution, Habit, Jump, Look, Sequence, SlotAppend, SlotCall, SlotHeader, SlotTask,
     Times, Writers,
 };
 use tidelog_protocol::{FastMap, Record, Records, Slots, Timestamp, marks};
@@ -155,8 +155,8 @@ impl Stamper {
         claim.caution.may_be_given_up |= request.is_some_and(|it| accepted.contains(&it));
         let next = sequence.after(count).first;
         let is_before_a_jump = |row: &Row| table.slot(slot).next.saturating_sub(row.rank().0) >= Jump::LEAST;
-        // These never overtake themselves, and could not get past a gap. So it shows a loss that nobody has declared.
-        let is_in_order = matches!(caution.library, Library::Librdkafka | Library::KafkaJs);
+        // Such a producer never overtakes itself. So numbers that it skips show a loss that nobody has declared.
+        let is_in_order = caution.habits.has(Habit::CannotPassAGap);
         let is_before_a_loss = |row: &Row| {
             is_before_a_jump(row) && (is_in_order || spec.heir.is_none_or(|heir| heir.may_follow_a_loss))
         };
@@ -197,7 +197,7 @@ impl Stamper {
             && known.as_ref().is_none_or(|row| row.rank().0 < loss.start);
         let is_later = |at: Timestamp| (loss.before..=drafting.wall.0 + MAX_AHEAD_MS).contains(&at.0);
         let may_be_older = |(record, _): (Record<'_>, _)| record.created_at.is_some_and(|at| !is_later(at));
-        // KafkaJS sets them at each try. So they say neither when a batch was made, nor that it differs from another.
+        // Some producers set them at each try. So they say neither when a batch was made, nor that it differs from another.
         let has_own_times = caution.times == Times::Own;
         let sums =
             (contents.records.short() as u32, if has_own_times { contents.times.short() as u32 } else { 0 });
@@ -354,9 +354,11 @@ fn measure(batch: &Batch<'_>, slots: Slots) -> Result<(u32, u32), &'static str> 
 #[cfg(test)]
 mod tests {
     use tidelog_protocol::ProducerId;
+    use tidelog_protocol::wire::Habits;
 
     use super::*;
     use crate::Heir;
+    use crate::slots::kinds::{OVERTAKING, RECUTTING, RENUMBERING};
     use crate::slots::placer::tests::{Partition, cautious, partition, record_in, spec, vans};
 
     /// How many of a hundred producers have this van's record stored under this number.
@@ -367,7 +369,7 @@ mod tests {
                 let batch = Batch {
                     producer: ProducerId(*id),
                     first_seq,
-                    ..cautious(&record, Caution { library: Library::KafkaJs, ..Caution::default() })
+                    ..cautious(&record, Caution { habits: RENUMBERING, ..Caution::default() })
                 };
                 let placed = stamper.place(
                     &batch,
@@ -385,7 +387,7 @@ mod tests {
         let (mut partition, vans) = (partition(true), vans(80));
         let mut is_stored = |van: &str, second: u64| {
             let (record, caution) =
-                (record_in(0, van), Caution { library: Library::KafkaJs, ..Caution::default() });
+                (record_in(0, van), Caution { habits: RENUMBERING, ..Caution::default() });
             partition.entry(|stamper, table, drafting| {
                 let drafting = Drafting { wall: Timestamp(1000 * second), ..drafting };
                 let placed = stamper.place(&cautious(&record, caution), (&spec(), table), drafting);
@@ -407,13 +409,12 @@ mod tests {
         heir.table.adopt(&old.table.rows_for(0..1, 0..100), 1 << 32, true);
         let spec = Spec { heir: Some(Heir { may_follow_a_loss: false, epoch: 2 }), ..spec() };
         let record = record_in(0, &vans[1]);
-        let clients =
-            [(1, Library::Librdkafka), (2, Library::KafkaJs), (3, Library::Java), (4, Library::Other)];
-        let are_stored = clients.map(|(id, library)| {
+        let clients = [(1, RECUTTING), (2, RENUMBERING), (3, OVERTAKING), (4, Habits::UNKNOWN)];
+        let are_stored = clients.map(|(id, habits)| {
             let batch = Batch {
                 producer: ProducerId(id),
                 first_seq: 5,
-                ..cautious(&record, Caution { library, ..Caution::default() })
+                ..cautious(&record, Caution { habits, ..Caution::default() })
             };
             heir.entry(|stamper, table, drafting| stamper.place(&batch, (&spec, table), drafting).is_ok())
         });

@@ -1,4 +1,4 @@
-//! Which of a KafkaJS producer's connections may store records without a key.
+//! Which of a renumbering producer's connections may store records without a key.
 //!
 //! It picks other slots at each try, so a new connection asks every slot for the tries of earlier ones. But one of those may
 //! still be on its way. So the question also begins a *turn* at each slot, and no such batch of another turn is stored.
@@ -17,8 +17,9 @@ pub(super) fn key_of((slot, producer, owner): RowKey) -> RowKey {
 
 #[cfg(test)]
 mod tests {
-    use tidelog_protocol::wire::{AckStatus, Batch, Caution, Library, Look, SlotCall};
+    use tidelog_protocol::wire::{AckStatus, Batch, Caution, Look, SlotCall};
 
+    use crate::slots::kinds::RENUMBERING;
     use crate::slots::placer::tests::{Partition, call, cautious, partition, record_in, spec, vans};
 
     fn answer(partition: &mut Partition, batch: Batch<'_>) -> Result<u64, AckStatus> {
@@ -38,7 +39,7 @@ mod tests {
 
     fn send(partition: &mut Partition, first_seq: u64, turn: u64) -> Result<u64, AckStatus> {
         let caution =
-            Caution { library: Library::KafkaJs, request: Some(1), turn: turn as u16, ..Caution::default() };
+            Caution { habits: RENUMBERING, request: Some(1), turn: turn as u16, ..Caution::default() };
         let record = record_in(0, &vans(3)[first_seq as usize]);
         answer(partition, Batch { first_seq, ..cautious(&record, caution) })
     }

@@ -5,17 +5,22 @@ use tidelog_protocol::wire::{AdminChange, CallId, Reshard};
 use tidelog_protocol::{Instant, KeyHash, Random, StreamSettings};
 
 use crate::dice::{Dice, ms, secs};
-use crate::{Checked, Habits, Host, Sending, World};
+use crate::{Checked, Conduct, Host, Sending, World};
 
 const TOPIC: &str = "topic";
 const MAX_CLIENTS: usize = 6;
-const HABITS: [Habits; 5] =
-    [Habits::Java, Habits::Librdkafka, Habits::Franz, Habits::LibrdkafkaWithRefusals, Habits::KafkaJs];
+const HABITS: [Conduct; 5] = [
+    Conduct::Overtaking,
+    Conduct::InOrder,
+    Conduct::Pipelining,
+    Conduct::InOrderWithRefusals,
+    Conduct::Renumbering,
+];
 
 pub(super) struct Topic {
     random: Random,
-    /// Draws whose habits each producer has.
-    habits: Random,
+    /// Draws whose conduct each producer has.
+    conduct: Random,
     clients: Vec<Host>,
     /// The call for the next producer's id.
     id_call: Option<CallId>,
@@ -33,7 +38,7 @@ impl Topic {
     ) -> Checked<Self> {
         let next_at = if random.chance(0.25) { world.now() } else { Instant::NEVER };
         let mut topic = Self {
-            habits: random.clone().fork(),
+            conduct: random.clone().fork(),
             random,
             clients: Vec::new(),
             id_call: None,
@@ -47,8 +52,14 @@ impl Topic {
             topic.id_call = Some(world.change(AdminChange::IssueProducerIds(1)));
             topic.add_consumer(world);
             let (pause, timeout) = (ms(400) / slots, topic.random.span(ms(500), secs(30)));
-            let sending =
-                Sending { id: None, pause, timeout, loss: 0.0, padding_bytes: 0, habits: Habits::Java };
+            let sending = Sending {
+                id: None,
+                pause,
+                timeout,
+                loss: 0.0,
+                padding_bytes: 0,
+                conduct: Conduct::Overtaking,
+            };
             topic.steady = Some(world.add_slot_producer(sending));
         }
         Ok(topic)
@@ -78,14 +89,15 @@ impl Topic {
     fn add_producer(&mut self, world: &mut World, id: Option<(u64, u32)>) {
         // Only a slot that keeps checks of its batches can make up for the last two.
         let known = if world.map().has_safeguards() { &HABITS[..] } else { &HABITS[..3] };
-        let (habits, random) = (id.map_or(Habits::Java, |_| *self.habits.one_of(known)), &mut self.random);
+        let (conduct, random) =
+            (id.map_or(Conduct::Overtaking, |_| *self.conduct.one_of(known)), &mut self.random);
         self.clients.push(world.add_slot_producer(Sending {
             id,
             pause: random.span(ms(15), ms(500)),
             timeout: random.span(ms(20), secs(30)),
             loss: random.one_of([0.0, 0.05, 0.3]),
             padding_bytes: random.magnitude(1, 256) as usize,
-            habits,
+            conduct,
         }));
     }
 

@@ -8,7 +8,9 @@ use tidelog_protocol::{HashFunction, Instant, Partitioner, Slots, StreamSettings
 
 use super::World;
 use super::cluster::RECOVERY_TIME;
-use crate::clients::{Habits, KafkaJs, NativeProducer, Sending, SlotConsumer, SlotProducer, TopicClient};
+use crate::clients::{
+    Conduct, NativeProducer, RenumberingProducer, Sending, SlotConsumer, SlotProducer, TopicClient,
+};
 use crate::dice::{ms, secs};
 use crate::{Checked, Host, broken, require};
 
@@ -56,8 +58,10 @@ impl World {
         let (host, endpoints) = (self.next_topic_host(), self.endpoints(None));
         tracing::info!("{host} starts: {sending:?}");
         let topic = self.checker.topic.stream.as_ref().expect("the topic has been made");
-        match sending.habits {
-            Habits::KafkaJs => self.add_topic_client(KafkaJs::start(host, endpoints, topic, sending)),
+        match sending.conduct {
+            Conduct::Renumbering => {
+                self.add_topic_client(RenumberingProducer::start(host, endpoints, topic, sending))
+            }
             _ => self.add_topic_client(SlotProducer::start(host, endpoints, topic, sending)),
         }
     }
@@ -205,7 +209,7 @@ impl World {
             timeout: secs(2),
             loss: 0.0,
             padding_bytes: 0,
-            habits: Habits::Java,
+            conduct: Conduct::Overtaking,
         });
         let is_flowing = self.run_until(RECOVERY_TIME, |world| world.has_every_slot_saved(since))?;
         require!(Recovery, is_flowing, "a restored topic takes no writes");

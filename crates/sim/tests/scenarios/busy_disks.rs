@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidelog_node::Purpose;
 use tidelog_protocol::{Autoscale, PartitionId};
-use tidelog_sim::{Habits, Producer, Sending, WriteId};
+use tidelog_sim::{Conduct, Producer, Sending, WriteId};
 
 use crate::health::is_safe_to_stop;
 use crate::script::*;
@@ -528,10 +528,10 @@ fn kafka_producers_keep_their_order_while_only_light_batches_are_taken() {
     at_full_size(3, 2).with_slots(8).reaches_by_chance("light caller was spared").play(|s| {
         s.nodes().for_each(|node| s.throttle_disk(node, 2000));
         for padding_bytes in [0, 300, 1000, 3000, 6000, 12_000] {
-            for habits in [Habits::Java, Habits::Librdkafka] {
+            for conduct in [Conduct::Overtaking, Conduct::InOrder] {
                 for id in [None, s.issue_producer_id()] {
                     let (pause, timeout) = (ms(10), secs(2));
-                    s.add_slot_producer(Sending { id, pause, timeout, loss: 0.0, padding_bytes, habits });
+                    s.add_slot_producer(Sending { id, pause, timeout, loss: 0.0, padding_bytes, conduct });
                 }
             }
         }

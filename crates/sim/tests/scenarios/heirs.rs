@@ -2,7 +2,7 @@
 
 use tidelog_protocol::marks;
 use tidelog_protocol::wire::AdminChange;
-use tidelog_sim::{Answer, Habits, Sending, WriteId};
+use tidelog_sim::{Answer, Conduct, Sending, WriteId};
 
 use crate::object_store::archiving;
 use crate::script::*;
@@ -236,13 +236,13 @@ fn a_batch_that_was_stored_before_a_forced_seal_is_known_after_it() {
 }
 
 /// The survivor has the producer's first batches, or none of them.
-fn lose_a_producers_last_batches(s: &mut Stage, has_first: bool, habits: Habits) {
+fn lose_a_producers_last_batches(s: &mut Stage, has_first: bool, conduct: Conduct) {
     let ([a, b, c], voters) = (s.members(P1), s.members::<3>(METADATA));
     s.assume(!voters.contains(&a) || !voters.contains(&b));
     if !has_first {
         s.hold(appends(P1).to(c));
     }
-    let producer = s.add_idempotent_producer(Sending { loss: 0.0, habits, ..LOSSY });
+    let producer = s.add_idempotent_producer(Sending { loss: 0.0, conduct, ..LOSSY });
     s.save_in_every_slot();
     s.wait(ms(100));
     s.hold(appends(P1).to(c));
@@ -261,21 +261,21 @@ fn lose_a_producers_last_batches(s: &mut Stage, has_first: bool, habits: Habits)
 
 #[test]
 fn a_producer_jumps_over_the_batches_that_a_forced_seal_lost() {
-    for habits in [Habits::Java, Habits::Franz] {
+    for conduct in [Conduct::Overtaking, Conduct::Pipelining] {
         Scenario::of(7, 1)
             .with_slots(2)
             .losing_records()
-            .play(|s| lose_a_producers_last_batches(s, true, habits));
+            .play(|s| lose_a_producers_last_batches(s, true, conduct));
     }
 }
 
 #[test]
 fn a_producer_carries_on_though_a_forced_seal_lost_all_its_batches() {
-    for habits in [Habits::Java, Habits::Franz] {
+    for conduct in [Conduct::Overtaking, Conduct::Pipelining] {
         Scenario::of(7, 1)
             .with_slots(2)
             .losing_records()
-            .play(|s| lose_a_producers_last_batches(s, false, habits));
+            .play(|s| lose_a_producers_last_batches(s, false, conduct));
     }
 }
 
@@ -286,7 +286,7 @@ fn a_producers_clock_that_has_been_ahead_is_not_believed_after_a_loss() {
     Scenario::of(7, 1).with_slots(1).losing_records().play(|s| {
         let ([a, b, c], voters) = (s.members(P1), s.members::<3>(METADATA));
         s.assume(!voters.contains(&a) || !voters.contains(&b));
-        let producer = s.add_idempotent_producer(Sending { loss: 0.0, habits: Habits::Librdkafka, ..LOSSY });
+        let producer = s.add_idempotent_producer(Sending { loss: 0.0, conduct: Conduct::InOrder, ..LOSSY });
         s.skew_clock(producer, 20_000);
         s.wait(secs(1));
         s.save_in_every_slot();

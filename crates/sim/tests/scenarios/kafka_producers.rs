@@ -2,12 +2,18 @@
 
 use tidelog_protocol::marks;
 use tidelog_protocol::wire::AdminChange;
-use tidelog_sim::{Habits, Sending};
+use tidelog_sim::{Conduct, Sending};
 
 use crate::script::*;
 
-const STEADY: Sending =
-    Sending { id: None, pause: ms(4), timeout: ms(400), loss: 0.0, padding_bytes: 0, habits: Habits::Java };
+const STEADY: Sending = Sending {
+    id: None,
+    pause: ms(4),
+    timeout: ms(400),
+    loss: 0.0,
+    padding_bytes: 0,
+    conduct: Conduct::Overtaking,
+};
 
 impl Stage {
     pub fn issue_producer_id(&mut self) -> Option<(u64, u32)> {
@@ -30,8 +36,8 @@ fn a_producer_that_may_have_been_forgotten_does_not_start_behind_a_batch_that_ti
         s.wait(secs(30));
         let nodes = s.members::<3>(P1);
         nodes.into_iter().for_each(|node| s.kill(node));
-        let habits = Habits::Librdkafka;
-        s.add_slot_producer(Sending { id: old, pause: ms(150), timeout: secs(3), habits, ..STEADY });
+        let conduct = Conduct::InOrder;
+        s.add_slot_producer(Sending { id: old, pause: ms(150), timeout: secs(3), conduct, ..STEADY });
         s.wait(secs(4));
         nodes.into_iter().for_each(|node| s.start(node));
         s.wait(secs(5));
@@ -43,7 +49,13 @@ fn a_batch_that_takes_the_numbers_of_a_stored_one_is_stored_too_and_neither_twic
     let scenario = Scenario::of(3, 1).with_slots(2).with_nodes(|node| node.tuning.piece_bytes = 512);
     scenario.reaches("slot recognised a batch under other numbers").play(|s| {
         let id = s.issue_producer_id();
-        s.add_slot_producer(Sending { id, loss: 0.3, timeout: secs(8), habits: Habits::KafkaJs, ..STEADY });
+        s.add_slot_producer(Sending {
+            id,
+            loss: 0.3,
+            timeout: secs(8),
+            conduct: Conduct::Renumbering,
+            ..STEADY
+        });
         s.save_in_every_slot();
         let last = (0..3).fold(P1, |parent, _| s.rolled(parent));
         let leader = s.leader(last);
@@ -72,9 +84,9 @@ fn a_slot_remembers_a_producer_for_longer_than_its_topics_keys() {
 
 /// Has batches time out that are then stored. Returns whether one came again under a later epoch and was refused, and whether
 /// one was acknowledged as a repeat.
-fn time_out_stored_batches(s: &mut Stage, habits: Habits) -> (bool, bool) {
+fn time_out_stored_batches(s: &mut Stage, conduct: Conduct) -> (bool, bool) {
     let id = s.issue_producer_id();
-    s.add_slot_producer(Sending { id, timeout: ms(100), habits, ..STEADY });
+    s.add_slot_producer(Sending { id, timeout: ms(100), conduct, ..STEADY });
     let ((), reached) = marks::watch(|| {
         for _ in 0..3 {
             s.save_in_every_slot();
@@ -97,21 +109,21 @@ fn time_out_stored_batches(s: &mut Stage, habits: Habits) -> (bool, bool) {
 fn a_batch_that_is_in_doubt_when_its_producer_raises_its_epoch_is_stored_once() {
     Scenario::of(3, 1).with_slots(2).play(|s| {
         s.make_gateways_cautious();
-        let (is_refused, _) = time_out_stored_batches(s, Habits::LibrdkafkaWithRefusals);
+        let (is_refused, _) = time_out_stored_batches(s, Conduct::InOrderWithRefusals);
         s.expect(Promise::Scenario, is_refused, "no batch came again under a new epoch");
     });
 }
 
 #[test]
 fn a_stored_batch_that_timed_out_does_not_fail_while_its_producer_keeps_its_epoch() {
-    for (habits, is_cautious) in
-        [Habits::Librdkafka, Habits::Java].into_iter().flat_map(|it| [(it, false), (it, true)])
+    for (conduct, is_cautious) in
+        [Conduct::InOrder, Conduct::Overtaking].into_iter().flat_map(|it| [(it, false), (it, true)])
     {
         Scenario::of(3, 1).with_slots(2).play(|s| {
             if is_cautious {
                 s.make_gateways_cautious();
             }
-            let (is_refused, is_repeated) = time_out_stored_batches(s, habits);
+            let (is_refused, is_repeated) = time_out_stored_batches(s, conduct);
             s.expect(Promise::Saved, !is_refused, "a batch that is stored has failed at its producer");
             s.expect(Promise::Scenario, is_repeated, "no stored batch came again");
         });
@@ -124,10 +136,10 @@ fn a_batch_is_not_refused_for_a_copy_that_never_commits() {
     let refusal = "a batch that began an epoch was just like an earlier one";
     Scenario::of(3, 1).with_slots(1).reaches(refusal).play(|s| {
         s.make_gateways_cautious();
-        let (id, habits) = (s.issue_producer_id(), Habits::LibrdkafkaWithRefusals);
+        let (id, conduct) = (s.issue_producer_id(), Conduct::InOrderWithRefusals);
         let nodes = s.members::<3>(P1);
         nodes.into_iter().for_each(|node| s.stall_disk(node, ms(400)));
-        let sending = Sending { id, pause: secs(60), timeout: ms(50), habits, ..STEADY };
+        let sending = Sending { id, pause: secs(60), timeout: ms(50), conduct, ..STEADY };
         let producer = s.add_slot_producer(sending);
         // Between its one batch's timeout and the retry.
         s.wait(ms(60));
@@ -143,7 +155,13 @@ fn a_batch_is_not_refused_for_a_copy_that_never_commits() {
 fn a_batch_that_has_lost_its_numbers_is_known_to_a_leader_with_another_clock() {
     Scenario::of(3, 1).with_slots(1).reaches("slot recognised a batch under other numbers").play(|s| {
         let id = s.issue_producer_id();
-        s.add_slot_producer(Sending { id, loss: 0.5, timeout: secs(8), habits: Habits::KafkaJs, ..STEADY });
+        s.add_slot_producer(Sending {
+            id,
+            loss: 0.5,
+            timeout: secs(8),
+            conduct: Conduct::Renumbering,
+            ..STEADY
+        });
         for skew_ms in [600_000, -600_000, 600_000, -600_000] {
             s.wait(ms(300));
             let leader = s.leader(P1);

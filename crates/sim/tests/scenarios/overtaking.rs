@@ -1,6 +1,6 @@
 //! On busy disks light callers go ahead of heavy ones, and only some of a caller's batches are refused. No order may suffer.
 
-use tidelog_sim::{Habits, Sending};
+use tidelog_sim::{Conduct, Sending};
 
 use crate::busy_disks::at_full_size;
 use crate::script::*;
@@ -69,10 +69,10 @@ fn kafkas_producers_keep_their_order_with_an_id_and_without() {
         |s| {
             let mut callers = Vec::new();
             for (padding_bytes, pause) in [(40_000, ms(150)), (4000, ms(100)), (0, ms(100))] {
-                for habits in [None, Some(Habits::Java), Some(Habits::Librdkafka)] {
-                    let id = habits.and_then(|_| s.issue_producer_id());
-                    let habits = habits.unwrap_or(Habits::Java);
-                    let sending = Sending { id, pause, timeout: secs(3), loss: 0.02, padding_bytes, habits };
+                for conduct in [None, Some(Conduct::Overtaking), Some(Conduct::InOrder)] {
+                    let id = conduct.and_then(|_| s.issue_producer_id());
+                    let conduct = conduct.unwrap_or(Conduct::Overtaking);
+                    let sending = Sending { id, pause, timeout: secs(3), loss: 0.02, padding_bytes, conduct };
                     callers.push(s.add_slot_producer(sending));
                 }
             }
@@ -86,8 +86,8 @@ fn kafkas_producers_keep_their_order_with_an_id_and_without() {
 fn a_batch_without_an_id_outwaits_a_busy_leader() {
     at_full_size(3, 2).with_slots(4).on_seeds(2).play(|s| {
         s.wait(secs(3));
-        let (pause, timeout, habits) = (ms(2), secs(1), Habits::Patient);
-        s.add_slot_producer(Sending { id: None, pause, timeout, loss: 0.0, padding_bytes: 4000, habits });
+        let (pause, timeout, conduct) = (ms(2), secs(1), Conduct::Patient);
+        s.add_slot_producer(Sending { id: None, pause, timeout, loss: 0.0, padding_bytes: 4000, conduct });
         // Disks that became narrow at once would cost the partitions their leaders.
         for bytes_per_ms in [16_000, 8000, 4000, 2000, 1000, 1000] {
             s.nodes().for_each(|node| s.throttle_disk(node, bytes_per_ms));
@@ -98,17 +98,17 @@ fn a_batch_without_an_id_outwaits_a_busy_leader() {
 }
 
 /// Its batches are in overtime, and those of a producer with an id are timing out beside them.
-fn add_patient_producer(s: &mut Stage, habits: Habits) {
+fn add_patient_producer(s: &mut Stage, conduct: Conduct) {
     s.wait(secs(3));
     let (pause, timeout) = (ms(2), secs(1));
-    let patient = Sending { id: None, pause, timeout, loss: 0.0, padding_bytes: 4000, habits };
+    let patient = Sending { id: None, pause, timeout, loss: 0.0, padding_bytes: 4000, conduct };
     let id = s.issue_producer_id();
     s.add_slot_producer(patient);
-    s.add_slot_producer(Sending { id, pause: ms(100), habits: Habits::Librdkafka, ..patient });
+    s.add_slot_producer(Sending { id, pause: ms(100), conduct: Conduct::InOrder, ..patient });
 }
 
-fn lose_leader_of_narrow_disks(s: &mut Stage, habits: Habits, steps: &[u64], fault: &str) {
-    add_patient_producer(s, habits);
+fn lose_leader_of_narrow_disks(s: &mut Stage, conduct: Conduct, steps: &[u64], fault: &str) {
+    add_patient_producer(s, conduct);
     for bytes_per_ms in steps {
         s.nodes().for_each(|node| s.throttle_disk(node, *bytes_per_ms));
         s.wait(secs(3));
@@ -128,7 +128,7 @@ fn a_batch_without_an_id_outwaits_the_loss_of_a_busy_leader() {
     for fault in ["killed", "frozen", "cut off"] {
         let scenario = at_full_size(3, 2).with_slots(4).variant(fault.into());
         scenario
-            .play(|s| lose_leader_of_narrow_disks(s, Habits::Patient, &[16_000, 8000, 4000, 4000], fault));
+            .play(|s| lose_leader_of_narrow_disks(s, Conduct::Patient, &[16_000, 8000, 4000, 4000], fault));
     }
 }
 
@@ -137,5 +137,5 @@ fn a_batch_without_an_id_outwaits_the_loss_of_a_busy_leader() {
 fn a_batch_without_an_id_that_is_kept_outwaits_a_slow_failover() {
     let scenario = at_full_size(3, 2).with_slots(4).variant("killed".into());
     scenario
-        .play(|s| lose_leader_of_narrow_disks(s, Habits::Kept, &[16_000, 8000, 4000, 2000, 1000], "killed"));
+        .play(|s| lose_leader_of_narrow_disks(s, Conduct::Kept, &[16_000, 8000, 4000, 2000, 1000], "killed"));
 }

@@ -5,14 +5,20 @@
 
 use tidelog_protocol::wire::{self, AdminChange};
 use tidelog_protocol::{Autoscale, KeyHash};
-use tidelog_sim::{Habits, Sending};
+use tidelog_sim::{Conduct, Sending};
 
 use crate::crashes::{Crash, Kind, Parties, Victim};
 use crate::script::*;
 
 /// Five in flight, and a tenth of its requests and answers lost.
-pub const LOSSY: Sending =
-    Sending { id: None, pause: ms(4), timeout: ms(400), loss: 0.1, padding_bytes: 0, habits: Habits::Java };
+pub const LOSSY: Sending = Sending {
+    id: None,
+    pause: ms(4),
+    timeout: ms(400),
+    loss: 0.1,
+    padding_bytes: 0,
+    conduct: Conduct::Overtaking,
+};
 
 impl Stage {
     pub fn add_idempotent_producer(&mut self, sending: Sending) -> Host {
@@ -135,9 +141,9 @@ fn a_topic_is_cut_only_between_slots() {
 
 #[test]
 fn a_second_batch_does_not_overtake_a_first_that_was_refused() {
-    for habits in [Habits::Java, Habits::Franz] {
+    for conduct in [Conduct::Overtaking, Conduct::Pipelining] {
         Scenario::of(3, 1).with_slots(16).reaches("batch came out of order in a slot").play(|s| {
-            s.add_idempotent_producer(Sending { pause: ms(1), loss: 0.5, habits, ..LOSSY });
+            s.add_idempotent_producer(Sending { pause: ms(1), loss: 0.5, conduct, ..LOSSY });
             s.save_in_every_slot();
         });
     }
@@ -145,11 +151,11 @@ fn a_second_batch_does_not_overtake_a_first_that_was_refused() {
 
 #[test]
 fn a_producer_carries_on_after_its_row_has_expired() {
-    for habits in [Habits::Java, Habits::Franz] {
+    for conduct in [Conduct::Overtaking, Conduct::Pipelining] {
         let scenario = Scenario::of(3, 1).with_slots(2).with_stream(|it| it.key_expiry = Some(secs(2)));
         scenario.reaches("slot forgot an idle producer").play(|s| {
             s.let_keys_expire(secs(2));
-            let producer = s.add_idempotent_producer(Sending { loss: 0.0, habits, ..LOSSY });
+            let producer = s.add_idempotent_producer(Sending { loss: 0.0, conduct, ..LOSSY });
             s.save_in_every_slot();
             s.pause(producer);
             s.wait(secs(6));

@@ -69,7 +69,7 @@ fn expect_everything(cluster: &TestCluster, name: &str) {
     assert_eq!(read(cluster, "topic"), Vec::from_iter(0..100));
     assert_eq!(cluster.status().unwrap()["version"], 4);
 
-    // librdkafka has put most of these keys in other slots than their own, and a native record must not follow them there.
+    // A Kafka producer has put most of these keys in other slots than their own, and a native record must not follow them there.
     let trucks = (0..20).map(|n| format!("{}\n", json!({"key": format!("truck-{n}"), "value": "native"})));
     let answers = cluster.tidelog("produce mixed --json").input(trucks.collect::<String>()).run().json();
     let [ours, theirs] = [Partitioner::Murmur2, Partitioner::Crc32].map(|it| Slots::new(8, it).unwrap());

@@ -1,9 +1,10 @@
 //! What a slot makes of a producer that begins its numbers again, under a new epoch or not.
 
 use tidelog_client::{AppendError, Client, Sequence, SlotBatch, SlotWriter};
-use tidelog_protocol::wire::{Caution, Library};
+use tidelog_protocol::wire::{Caution, Habits};
 use tidelog_protocol::{KeyHash, Record, Stream, Timestamp};
 
+use crate::support::habits::{OVERTAKING, RECUTTING};
 use crate::support::{PATIENCE, TestCluster};
 
 /// Its records are each a letter, and it is older than its topic.
@@ -16,14 +17,14 @@ struct Producer {
 }
 
 impl Producer {
-    async fn of(library: Library) -> Self {
+    async fn of(habits: Habits) -> Self {
         let cluster = TestCluster::running(1);
         let client = Client::new(&cluster.addresses()).unwrap();
         let writer = client.slot_writer();
         let id = writer.producer_id().await.unwrap();
         let create = "stream create s --slots 1 --replicas 1";
         [create, "stream delete s", create].into_iter().for_each(|it| _ = cluster.tidelog(it).succeeds());
-        let caution = Caution { library, may_repeat_old_epoch: true, connection: 1, ..Caution::default() };
+        let caution = Caution { habits, may_repeat_old_epoch: true, connection: 1, ..Caution::default() };
         Self { cluster, topic: client.admin().stream("s").await.unwrap(), writer, id, caution }
     }
 
@@ -47,7 +48,7 @@ impl Producer {
 
 #[tokio::test]
 async fn records_that_are_cut_anew_for_a_new_epoch_are_stored_once() {
-    let mut producer = Producer::of(Library::Librdkafka).await;
+    let mut producer = Producer::of(RECUTTING).await;
     assert_eq!([producer.send(0, 0, "abcd").await, producer.send(0, 4, "efg").await], [Ok(0), Ok(4)]);
     producer.roll();
     producer.caution.connection = 2;
@@ -59,7 +60,7 @@ async fn records_that_are_cut_anew_for_a_new_epoch_are_stored_once() {
 
 #[tokio::test]
 async fn a_batch_that_its_producer_has_overtaken_is_not_stored_again_under_a_new_epoch() {
-    let mut producer = Producer::of(Library::Java).await;
+    let mut producer = Producer::of(OVERTAKING).await;
     assert_eq!(producer.send(0, 0, "a").await, Ok(0));
     producer.caution.connection = 2;
     for first in 1..10 {
@@ -71,8 +72,8 @@ async fn a_batch_that_its_producer_has_overtaken_is_not_stored_again_under_a_new
 }
 
 #[tokio::test]
-async fn a_later_batch_of_javas_does_not_become_a_slots_first() {
-    let producer = Producer::of(Library::Java).await;
+async fn an_overtaking_producers_later_batch_does_not_become_a_slots_first() {
+    let producer = Producer::of(OVERTAKING).await;
     assert_eq!(
         [producer.send(0, 1, "b").await, producer.send(0, 0, "a").await],
         [Err(AppendError::Gap), Ok(0)]
@@ -81,7 +82,7 @@ async fn a_later_batch_of_javas_does_not_become_a_slots_first() {
 
 #[tokio::test]
 async fn new_records_under_old_numbers_are_not_called_stored() {
-    let producer = Producer::of(Library::Franz).await;
+    let producer = Producer::of(Habits::NONE).await;
     for first in 0..8 {
         assert_eq!(producer.send(0, first, "a").await, Ok(first.into()));
     }

@@ -3,9 +3,10 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use tidelog_client::{AppendError, Client, Sequence, SlotBatch};
-use tidelog_protocol::wire::{Caution, Library, Times};
+use tidelog_protocol::wire::{Caution, Times};
 use tidelog_protocol::{KeyHash, Record, Timestamp};
 
+use crate::support::habits::RENUMBERING;
 use crate::support::{PATIENCE, TestCluster, eventually, tidelog};
 
 #[tokio::test]
@@ -26,7 +27,7 @@ async fn a_cautious_batch_is_neither_dropped_nor_doubled_by_a_guess() {
         may_repeat_old_epoch: true,
         may_be_given_up: true,
         times: Times::Unknown,
-        library: Library::KafkaJs,
+        habits: RENUMBERING,
         ..Caution::default()
     };
     let second_try = Caution { may_be_given_up: false, follows_a_contest: true, ..first_try };
@@ -242,7 +243,7 @@ async fn a_batch_that_was_read_and_then_lost_is_not_stored_again_though_its_cloc
     assert_eq!(send(&new, (id, 0, 1), (1, FAR_AHEAD)).await, Err(AppendError::MayBeStored));
 }
 
-/// As KafkaJS's are. It keeps its epoch, and gives a failed batch's numbers to the next.
+/// As a renumbering producer's are. It keeps its epoch, and gives a failed batch's numbers to the next.
 #[tokio::test]
 async fn a_batch_that_was_read_and_then_lost_is_not_stored_again_though_its_times_are_set_afresh() {
     let Survivor { id, new, old: _store } = Survivor::whose_clock_says(now()).await;
@@ -270,7 +271,7 @@ async fn known_issue_a_batch_that_was_read_and_then_lost_is_not_stored_again_wha
     assert!(send(&new, (id, 0, 1), (1, now())).await.is_err(), "a reader gets it twice");
 }
 
-/// KafkaJS retries concurrent sends in any order, and Sarama may cut a retry into many batches.
+/// A producer may retry concurrent sends in any order, or cut a retry into many batches.
 #[tokio::test]
 #[should_panic(expected = "a reader gets it twice")]
 async fn known_issue_a_lost_batch_with_new_times_is_not_stored_again_behind_five_others() {

@@ -1,9 +1,10 @@
-//! What a slot refuses KafkaJS, so that it never has to guess at a retry.
+//! What a slot refuses a renumbering producer, so that it never has to guess at a retry.
 
 use tidelog_client::{AppendError, Client, Sequence, SlotBatch, SlotWriter};
-use tidelog_protocol::wire::{Caution, Library, Look};
+use tidelog_protocol::wire::{Caution, Look};
 use tidelog_protocol::{KeyHash, Record, Stream};
 
+use crate::support::habits::RENUMBERING;
 use crate::support::{PATIENCE, TestCluster};
 
 struct Producer {
@@ -25,7 +26,7 @@ impl Producer {
     async fn send(&self, value: &str, caution: Caution) -> Result<u64, AppendError> {
         let mut batch = SlotBatch::new(self.topic.hash.slots().unwrap(), 0).unwrap();
         batch.push(Record::new(KeyHash(0), b"van", value.as_bytes())).unwrap();
-        batch.caution = Caution { library: Library::KafkaJs, ..caution };
+        batch.caution = Caution { habits: RENUMBERING, ..caution };
         let sequence = Sequence { producer: self.id, epoch: 0, first: 0 };
         self.writer.append(&self.topic, batch, Some(sequence), PATIENCE).await
     }

@@ -1,7 +1,7 @@
 //! The batches that are unsettled or have lately failed, by the *name* of their topic.
 //!
 //! A slot takes any first number from a producer that it may have forgotten. If that producer's previous batch has just
-//! failed here, or is on its way to a deleted topic of the same name, the slot would be left without it. And librdkafka takes
+//! failed here, or is on its way to a deleted topic of the same name, the slot would be left without it. And some producers take
 //! a later batch's ack for an earlier one's too. So the later batch says that it follows another, and such a slot refuses it.
 
 use std::collections::VecDeque;

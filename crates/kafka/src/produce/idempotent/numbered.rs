@@ -7,12 +7,12 @@ use kafka_protocol::messages::ProduceResponse;
 use kafka_protocol::messages::produce_request::TopicProduceData;
 use tidelog_client::{AppendError, Appending, Sequence, SlotBatch};
 use tidelog_protocol::timing::ACK_TIMEOUT;
-use tidelog_protocol::wire::{Caution, Library, Unheard};
+use tidelog_protocol::wire::{Caution, Habit, Unheard};
 use tidelog_protocol::{Fingerprints, Timestamp};
 
 use crate::clients::kafkajs::contests::{Ending, Fate, Print};
 use crate::clients::sarama;
-use crate::clients::software::{Software, is_kafka_pythons_id};
+use crate::clients::table::{Quirk, Software};
 use crate::context::Context;
 use crate::error::{Error, Result};
 use crate::produce::idempotent::out_of_order::Age;
@@ -29,7 +29,7 @@ pub(crate) struct Numbered {
     appending: Appending,
     slot: u32,
     sequence: Sequence,
-    library: Library,
+    library: Software,
     since: Instant,
     /// If it may be from KafkaJS.
     print: Option<Print>,
@@ -47,22 +47,21 @@ pub(crate) fn append(
 ) -> Result<Numbered> {
     let (Context { session, connection, .. }, slot_id) = (cx, (topic.stream.id, slot));
     let may_be_kafkajs = lock(&connection.client.contests).may_be_kafkajs(cx.version, theirs.has_latest_time);
-    let library = lock(&connection.client.software).library(
+    let library = lock(&connection.client.software).of_batch(
         may_be_kafkajs,
         theirs.has_latest_time,
         (cx.version, sequence.epoch),
+        &cx.client_id,
     );
-    // It too is given Sarama's epoch. But its next batch takes a failed one's numbers, and new times mean new records.
-    let is_kafka_python = library == Library::Sarama && is_kafka_pythons_id(&cx.client_id);
-    let library = if is_kafka_python { Library::Other } else { library };
-    let print = (library == Library::KafkaJs).then(|| {
+    let habits = library.habits();
+    let print = habits.has(Habit::RenumbersRetries).then(|| {
         let mut all = Fingerprints::default();
         ours.records().for_each(|it| all.add(&it));
         Print { counter: (slot_id, sequence.producer), records: Unheard::new(0, all.finish().0).records() }
     });
     let mut caution = match &print {
         Some(print) => lock(&connection.client.contests).caution(print, is_listening),
-        None if library == Library::Sarama => {
+        None if habits.has(Habit::RestampsRetries) => {
             if !lock(&connection.client.sarama).admits(slot_id, sequence) {
                 return Err(AppendError::Behind.into());
             }
@@ -73,15 +72,18 @@ pub(crate) fn append(
         }
         None => Caution::default(),
     };
-    caution.may_be_sent_twice = has_several_topics && library == Library::KafkaJs;
-    (caution.library, caution.request) = (library, request);
+    caution.may_be_sent_twice = has_several_topics && print.is_some();
+    (caution.habits, caution.request) = (habits, request);
     caution.turn =
         request.map_or(0, |_| lock(&connection.client.keyless).turn((slot_id.0, sequence.producer)));
     (caution.connection, caution.may_repeat_old_epoch) = {
         let epoch_bumps = lock(&connection.idempotent.epoch_bumps);
-        (epoch_bumps.connection(), epoch_bumps.may_be_retry(slot_id, sequence))
+        (
+            if request.is_some() { 0 } else { epoch_bumps.connection() },
+            epoch_bumps.may_be_retry(slot_id, sequence),
+        )
     };
-    caution.may_ignore_answers = library == Library::Librdkafka
+    caution.may_ignore_answers = library.has(Quirk::MayIgnoreAnswers)
         && sequence.first == 0
         && !is_young(ours.records().next().and_then(|it| it.created_at));
     ours.caution = caution;
@@ -89,10 +91,13 @@ pub(crate) fn append(
     Ok(Numbered { appending, slot, sequence, library, since: Instant::now(), print, caution })
 }
 
-/// The sequence of each of a request's batches, if its client is librdkafka.
-pub(crate) fn of_librdkafka(cx: &Context, written: &[TopicProduceData]) -> Vec<Option<Sequence>> {
-    let is_librdkafka = *lock(&cx.connection.client.software) == Software::Librdkafka;
-    let slots = written.iter().filter(|_| is_librdkafka).flat_map(|it| &it.partition_data);
+/// The sequence of each of a request's batches, if its client [infers acks](Quirk::InfersAcks).
+pub(crate) fn sequences_if_acks_are_inferred(
+    cx: &Context,
+    written: &[TopicProduceData],
+) -> Vec<Option<Sequence>> {
+    let infers_acks = cx.client_has(Quirk::InfersAcks);
+    let slots = written.iter().filter(|_| infers_acks).flat_map(|it| &it.partition_data);
     slots.map(|it| Batch::decode(it.records.as_deref()?).ok()?.sequence).collect()
 }
 
@@ -142,7 +147,7 @@ impl Outcomes {
             Err(_) => Fate::Refused,
         };
         self.prints.extend(print.map(|it| (it, caution.request, fate)));
-        if library == Library::Sarama && outcome.is_err() {
+        if caution.habits.has(Habit::RestampsRetries) && outcome.is_err() {
             lock(&connection.client.sarama).on_failed(slot_id, sequence);
         }
         self.contested += usize::from(outcome == Err(AppendError::Contested));
@@ -170,7 +175,7 @@ impl Outcomes {
                     (&topic.stream.name, slot),
                     sequence,
                 );
-                if age == Age::Old && library == Library::Librdkafka {
+                if age == Age::Old && library.has(Quirk::RetriesInOrder) {
                     // It sends in order. So if it has no earlier batch, none that has failed here may hold this one back.
                     session.writer.on_given_up(&topic.stream.name, slot, producer);
                 }
@@ -180,7 +185,7 @@ impl Outcomes {
                 ));
             }
             // Kafka's error for that would be fatal to it.
-            Err(AppendError::Behind) if library == Library::Librdkafka => {
+            Err(AppendError::Behind) if library.has(Quirk::DiesIfCalledBehind) => {
                 session.final_refusals.on_refused(producer);
                 return Err(Error::new(ResponseError::UnknownServerError, AppendError::Behind));
             }

@@ -11,9 +11,9 @@ use std::time::{Duration, Instant};
 use kafka_protocol::ResponseError::{self, NotEnoughReplicas, OutOfOrderSequenceNumber};
 use tidelog_client::Sequence;
 use tidelog_protocol::timing::IDLE_TIMEOUT;
-use tidelog_protocol::wire::Library;
 use twox_hash::XxHash3_64;
 
+use crate::clients::table::{Quirk, Software};
 use crate::lock;
 
 /// A producer that has been forgotten gets past its hole when its records time out.
@@ -34,13 +34,9 @@ impl FinalRefusals {
         refused_at.insert(producer, Instant::now());
     }
 
-    pub fn error_for(&self, producer: u64, library: Library, age: Age) -> ResponseError {
+    pub fn error_for(&self, producer: u64, library: Software, age: Age) -> ResponseError {
         let was_refused = lock(&self.0).get(&producer).is_some_and(|at| at.elapsed() < IDLE_TIMEOUT);
-        // Java only retries that too, unless the batch is its oldest.
-        // Sarama goes on while it retries one, and up to 1.45 at least its numbers are wrong after a failure: later records would
-        // fill the hole, and the retry would be stored behind them.
-        let is_lasting =
-            was_refused || age == Age::Lasting || matches!(library, Library::Java | Library::Sarama);
+        let is_lasting = was_refused || age == Age::Lasting || library.has(Quirk::NeedsOutOfOrderAtOnce);
         if is_lasting { OutOfOrderSequenceNumber } else { NotEnoughReplicas }
     }
 }

@@ -10,7 +10,7 @@ use tokio::time::timeout_at;
 
 use super::keeping::{Kept, Terms};
 use crate::brokers::redials;
-use crate::clients::software::Software;
+use crate::clients::table::Quirk;
 use crate::context::Context;
 use crate::error::{Error, Result};
 use crate::produce::copy::copy;
@@ -138,7 +138,7 @@ impl Outcomes {
             }
             Wait::Kept(kept, since, overtime) => {
                 let mut outcome = kept.outcome(&session.writer, since, overtime).await;
-                if *lock(&cx.connection.client.software) == Software::Franz
+                if cx.client_has(Quirk::ResendsAllBehindAFailure)
                     && lock(&cx.connection.plain.keeper).recalls(&kept, since, outcome.is_err())
                 {
                     outcome = outcome.and(Err(AppendError::TimedOut));

@@ -12,7 +12,7 @@ use kafka_protocol::messages::ProduceRequest;
 use tidelog_protocol::timing::{BACKOFF, POLL, REQUEST_TIMEOUT};
 use tidelog_protocol::wire::ClaimStep;
 
-use crate::clients::software::Software;
+use crate::clients::table::{Quirk, Software};
 use crate::context::Context;
 use crate::records::Batch;
 use crate::topic::Topic;
@@ -31,12 +31,13 @@ const FIRST_PRODUCE_TO_PAUSE: i16 = 6;
 pub(crate) fn on_write(cx: &mut Context, request: &ProduceRequest) {
     let (stay, software) = (&cx.connection.plain.stay, *lock(&cx.connection.client.software));
     if !stay.is_held()
-        && (software == Software::Java || software == Software::Other && cx.version >= FIRST_PRODUCE_TO_PAUSE)
+        && (software.has(Quirk::ReordersAtAHangUp)
+            || software.has(Quirk::IsUnknown) && cx.version >= FIRST_PRODUCE_TO_PAUSE)
         && needs_order(request)
         && let Some(write) = &mut cx.write
     {
         *lock(&stay.write) = Some(std::mem::replace(write, Box::new(())));
-        stay.is_of_java.store(software == Software::Java, Relaxed);
+        stay.is_of_java.store(software.has(Quirk::ReordersAtAHangUp), Relaxed);
     }
     if cx.write.is_some() && stay.is_held() {
         cx.write = Some(Box::new(stay.writes.clone()));
@@ -75,7 +76,7 @@ pub(crate) fn may_come_late(first: &[u8]) -> bool {
     let Some((length, frame)) = first.split_first_chunk() else { return false };
     let mut software = Software::default();
     Label::of(frame).into_iter().for_each(|it| software.on_api_versions(it.version, frame));
-    frame.len() >= u32::from_be_bytes(*length) as usize && software != Software::Java
+    frame.len() >= u32::from_be_bytes(*length) as usize && !software.has(Quirk::ReordersAtAHangUp)
 }
 
 /// Holds a stopping node's refusal. Its client would be sent straight back here, and Sarama has only three retries.

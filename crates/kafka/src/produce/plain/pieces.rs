@@ -3,10 +3,9 @@
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_request::PartitionProduceData;
 
-use crate::clients::software::Software;
+use crate::clients::table::Quirk;
 use crate::context::Context;
 use crate::error::Result;
-use crate::lock;
 use crate::produce::copy::too_large;
 use crate::produce::queue::{Parts, queue};
 use crate::produce::sender::Sender;
@@ -22,8 +21,8 @@ pub(crate) async fn queue_pieces(
 ) -> Parts {
     let (slot, whole) = (data.index as u32, Batch::decode(data.records.as_deref().unwrap_or_default()));
     let whole = whole.map(|it| place.1.as_ref().map_or(it, |topic| it.within(topic.bounds())));
-    let is_java = sender.will_retry_unchanged && *lock(&cx.connection.client.software) == Software::Java;
-    let Some(divisible) = whole.ok().filter(|it| is_java && it.sequence.is_none() && it.count > 1) else {
+    let would_split = sender.will_retry_unchanged && cx.client_has(Quirk::SplitsLargeBatches);
+    let Some(divisible) = whole.ok().filter(|it| would_split && it.sequence.is_none() && it.count > 1) else {
         return vec![queue(cx, place, (slot, whole), sender).await];
     };
     let mut parts = match divisible.needs_pieces() {

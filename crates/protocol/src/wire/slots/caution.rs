@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::{Habit, Habits};
+
 /// What a gateway knows of a batch that its numbers and records do not say.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Caution {
@@ -14,19 +16,19 @@ pub struct Caution {
     pub times: Times,
     /// Its producer has just had a batch contested, and is waiting. That holds only for the first copy to arrive.
     pub follows_a_contest: bool,
-    /// Whose habits its producer has.
-    pub library: Library,
+    /// How its producer numbers and retries its batches.
+    pub habits: Habits,
     /// Its producer has heard that a batch with the same records may be stored. That send has failed for good, and answers for the copy.
     pub repeats_a_failure: bool,
     /// The last batch that its connection stored in the slot was part of a send that failed for good.
     pub follows_a_failure: bool,
     /// Its producer may have given a request up without hanging up.
     pub may_ignore_answers: bool,
-    /// Its request is KafkaJS's, for several topics. If its leader moves just then, it sends that to both nodes, one after the other.
+    /// Its request is for several topics. If its leader moves just then, its producer sends that to both nodes, one after the other.
     pub may_be_sent_twice: bool,
     /// Stands for its producer's connection, for as long as every batch there has had a definite answer. Zero is unknown.
     pub connection: u32,
-    /// Stands for all that its request has for the topic, if KafkaJS may spread that over other slots at its next try. The
+    /// Stands for all that its request has for the topic, if its producer may spread that over other slots at its next try. The
     /// connection is then zero. If it `may_be_sent_twice`, [some of its bits](Self::CONNECTION_IN_REQUEST) stand for that.
     pub request: Option<u32>,
     /// With a request, the low bits of its connection's [turn](super::Look::Begin), or zero for its producer's first connection.
@@ -37,32 +39,13 @@ impl Caution {
     /// See [`request`](Self::request).
     pub const CONNECTION_IN_REQUEST: u32 = 0xff;
 
-    /// The [`turn`](Self::turn) of a client that only looks like KafkaJS, and writes through several connections at once.
+    /// The [`turn`](Self::turn) of a client that only seems to renumber its retries, and writes through several connections at once.
     pub const ANY_TURN: u16 = u16::MAX;
 
     /// Whether its batch may come again from more than five back.
     pub fn may_be_overtaken(self) -> bool {
-        matches!(self.library, Library::Other | Library::Java) || self.may_be_sent_twice
+        self.habits.has(Habit::OvertakesItself) || self.may_be_sent_twice
     }
-}
-
-/// The clients for which a slot's rules make an exception, each with the facts that allow it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Library {
-    /// It may overtake itself, and cut its records into other batches.
-    #[default]
-    Other,
-    /// It writes to a slot's new node without waiting for the old one. It never uses a number twice in an epoch, sends a
-    /// batch again only whole, and begins an epoch only if its oldest batch is called out of order.
-    Java,
-    /// It never has more than five batches of a slot unanswered. It cuts them anew when their first records time out.
-    Librdkafka,
-    /// franz-go never has more than five unanswered either, and sends them again only whole.
-    Franz,
-    /// It has one unanswered, and gives that new times when its connection fails.
-    Sarama,
-    /// It gives a failed batch's numbers to its next, and never begins an epoch.
-    KafkaJs,
 }
 
 /// Where the times of a batch's records come from.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::Caution;
 use crate::Fingerprint;
 
-/// Which of a KafkaJS producer's batches in a slot a [look](super::SlotCall::Look) is at.
+/// Which of a producer's batches in a slot a [look](super::SlotCall::Look) is at.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Look {
     /// The latest, with its first number.
@@ -29,7 +29,7 @@ impl Look {
     }
 }
 
-/// A stored batch that KafkaJS may have had no answer for. It [fits in an ack's offset](super::SlotCall::Look), and is never zero.
+/// A stored batch that its producer may have had no answer for. It [fits in an ack's offset](super::SlotCall::Look), and is never zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Unheard(pub u64);
 

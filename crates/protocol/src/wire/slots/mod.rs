@@ -3,6 +3,7 @@
 mod caution;
 mod claims;
 mod ends;
+mod habits;
 mod header;
 mod looks;
 mod sequence;
@@ -10,6 +11,7 @@ mod sequence;
 pub use caution::*;
 pub use claims::*;
 pub use ends::*;
+pub use habits::*;
 pub use header::*;
 pub use looks::*;
 pub use sequence::*;

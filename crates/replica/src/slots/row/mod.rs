@@ -2,11 +2,11 @@
 //!
 //! A row has its producer's last five batches. It sets four kinds *aside*, since their producer may have had no answer:
 //!
-//! - When a request fails, KafkaJS gives its numbers to the next batch, and sends the failed one again under later ones. A
+//! - When a request fails, a renumbering producer gives its numbers to the next batch, and sends the failed one again under later ones. A
 //!   stored batch whose numbers are taken so is *displaced*.
-//! - Java writes through a slot's new node while the old one owes it answers. So it may send a batch again that it has
-//!   *overtaken* by any number of others. So may KafkaJS, if it sends one request to two nodes.
-//! - Sarama may send a batch that began an epoch again to begin a later one, even behind others.
+//! - A producer may write through a slot's new node while the old one owes it answers. So it may send a batch again that it has
+//!   *overtaken* by any number of others. So may one that sends one request to two nodes.
+//! - A restamping producer may send a batch that began an epoch again to begin a later one, even behind others.
 //! - Those from before a jump in the offsets are too far from the next to stay among the last five.
 
 mod rules;
@@ -28,11 +28,11 @@ use super::copies::Request;
 const MAX_SET_ASIDE: usize = 64;
 /// It leaves room for one connection's that were stored before a long outage, and displaced only after it.
 const MAX_AWAITED: usize = MAX_SET_ASIDE - 16;
-/// KafkaJS waits at most half a minute between tries, and a minute for its turn.
+/// A renumbering producer waits at most half a minute between tries, and a minute for its turn.
 const AWAITED_SECONDS: u32 = 120;
-/// Sarama's retries pass few others.
+/// A restamping producer's retries pass few others.
 const MAX_FROM_EARLIER_EPOCHS: usize = 8;
-/// Java gives a request up after half a minute by default.
+/// An overtaking producer gives a request up after half a minute by default.
 const OVERTAKEN_SECONDS: u32 = 15 * 60;
 /// Under one number. A producer makes another only after a backoff, and only if it had no answer to the last.
 const MAX_REQUESTS: usize = 256;
@@ -169,7 +169,7 @@ impl Row {
             {
                 batches.push(*oldest);
             }
-        } else if check.taken == Taken::Saramas {
+        } else if check.taken == Taken::Restampable {
             let mark = |proof| if let Proof::Contents(it) = proof { Some(it.last_record) } else { None };
             let earlier = self.set_aside().iter().chain(self.recent.iter().rev());
             // One that is like this is beyond suspicion.
@@ -238,7 +238,7 @@ impl Row {
         count(self) > MAX_AWAITED && count(self) > count(before)
     }
 
-    /// Whether Sarama may begin an epoch with this batch's first record. It has two requests in flight at most.
+    /// Whether a restamping producer may begin an epoch with this batch's first record. It has two requests in flight at most.
     fn may_come_as_zero(&self, batch: &Stored) -> bool {
         batch.first == 0 && !self.recent.iter().skip(2).any(|it| it == batch)
     }

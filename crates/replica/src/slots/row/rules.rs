@@ -1,16 +1,16 @@
 //! Whether a batch is new, a repeat, or refused. docs/kafka.md has these rules as a table.
 //!
 //! A batch is called stored only on proof. Where a retry and a new batch would be the same bytes, it gets the error that is
-//! true of both. Each exception for one library rests on a fact that [`Library`] gives.
+//! true of both. Each exception rests on a [`Habit`] of the producer.
 
-use tidelog_protocol::wire::{AckStatus, Caution, Library, Sequence, Times};
+use tidelog_protocol::wire::{AckStatus, Caution, Habit, Sequence, Times};
 use tidelog_protocol::{Records, marks};
 
 use super::{Row, Standing, Stored};
 use crate::slots::checks::{Contents, Proof, mark_of};
 use crate::slots::sums::Sums;
 
-/// KafkaJS makes its second copy of a request once the first has its answer, and tries that again for a while.
+/// A producer makes its second copy of a request once the first has its answer, and tries that again for a while.
 const SECOND_COPY_MS: u64 = 60_000;
 
 /// What to do with a batch that is not refused.
@@ -66,7 +66,7 @@ impl Claim<'_> {
             // To accept any number here would let a second batch overtake a first that was refused.
             None if sequence.is_issued() && sequence.producer > forgotten => 0,
             // Its earlier batches may be waiting at another node. If they are not, it begins an epoch.
-            None if caution.library == Library::Java => 0,
+            None if caution.habits.has(Habit::NeverReusesNumbers) => 0,
             // To insist on zero here would refuse the producer for ever.
             None if !follows => {
                 if sequence.is_issued() && sequence.first > 0 {
@@ -103,19 +103,21 @@ impl Claim<'_> {
                 return Some(Ok(Decision::Repeat(batch.slot_offset)));
             }
         }
-        if self.caution.library == Library::KafkaJs && (first == row.next() || self.reuses_numbers(row)) {
+        if self.caution.habits.has(Habit::RenumbersRetries)
+            && (first == row.next() || self.reuses_numbers(row))
+        {
             return Some(self.among_displaced(row));
         }
         if first == row.next() {
             Some(Ok(Decision::Append))
         } else if self.sequence.is_past(row.next()) {
             None
-        } else if self.caution.library == Library::Java
+        } else if self.caution.habits.has(Habit::NeverReusesNumbers)
             && numbered.is_none()
             && has_long_had(row, first, next)
         {
             Some(Ok(Decision::OldRepeat))
-        } else if self.caution.library == Library::Other
+        } else if self.caution.habits.has(Habit::MayBeginOutOfOrder)
             && row.has_checks()
             && Sequence::between(first, row.next()) > row.run
         {
@@ -129,14 +131,14 @@ impl Claim<'_> {
     /// A producer that raises its epoch sends again, from zero, all that it has had no answer for and has not given up. Those
     /// that are stored come first, and are the last that the slot has had.
     fn begin_epoch(&self, row: &Row) -> Verdict {
-        let Caution { may_repeat_old_epoch, library, may_ignore_answers, .. } = self.caution;
+        let Caution { may_repeat_old_epoch, habits, may_ignore_answers, .. } = self.caution;
         let may_be_unheard = |it: &&Stored| may_ignore_answers || !self.shares_connection(it);
         let unheard = row.batches().filter(may_be_unheard).filter(|_| may_repeat_old_epoch);
-        // Sarama's retry has new times, and may be cut anew. But it keeps its first record's number.
+        // A restamped retry has new times, and may be cut anew. But it keeps its first record's number.
         let is_like = |it: &Stored| match it.proof {
             Proof::Numbers => false,
             _ if self.likeness(it) == Likeness::Same => true,
-            _ if library != Library::Sarama || !row.may_come_as_zero(it) => false,
+            _ if !habits.has(Habit::RestampsRetries) || !row.may_come_as_zero(it) => false,
             // Every record that it has held back has number zero, so any of them may come first now.
             _ if it.count() > 1 => true,
             Proof::Contents(theirs) if theirs.last_record == self.contents.last_record => true,
@@ -144,7 +146,7 @@ impl Claim<'_> {
         };
         let mut verdict =
             if unheard.clone().any(is_like) { Err(AckStatus::MayBeStored) } else { Ok(Decision::Append) };
-        if verdict.is_ok() && !matches!(library, Library::Java | Library::Franz) {
+        if verdict.is_ok() && habits.has(Habit::CutsBatchesAnew) {
             verdict = self.cut_anew(row, unheard);
         }
         if verdict != Ok(Decision::Append) {
@@ -195,14 +197,14 @@ impl Claim<'_> {
             })
     }
 
-    /// Whether KafkaJS has taken the numbers of the row's latest batch back.
+    /// Whether the producer has taken the numbers of the row's latest batch back.
     fn reuses_numbers(&self, row: &Row) -> bool {
         let (first, latest) = (self.sequence.first, row.latest());
         first == latest.first && latest.proof != Proof::Numbers
             || row.set_aside().iter().any(|it| row.is_rival(it, first, self.caution.connection))
     }
 
-    /// KafkaJS's batch may have been stored, and then have lost its numbers. With other times than that copy's it may as well be
+    /// A renumbering producer's batch may have been stored, and then have lost its numbers. With other times than that copy's it may as well be
     /// another task's equal records. So for each such copy one send fails, and the others like it are stored.
     fn among_displaced(&self, row: &Row) -> Verdict {
         let Caution { may_be_given_up, repeats_a_failure, follows_a_failure, connection, .. } = self.caution;
@@ -232,9 +234,9 @@ impl Claim<'_> {
         }
     }
 
-    /// Whether it may be that batch's retry, though its times are others. Sarama's get new ones only when a connection fails.
+    /// Whether it may be that batch's retry, though its times are others. A retry gets new ones only when a connection fails.
     fn may_be_restamped(&self, batch: &Stored) -> bool {
-        self.caution.library == Library::Sarama && !self.shares_connection(batch)
+        self.caution.habits.has(Habit::RestampsRetries) && !self.shares_connection(batch)
     }
 
     /// If so, that batch's answer has been sent to this one's producer.

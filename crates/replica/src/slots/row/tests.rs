@@ -1,8 +1,9 @@
-use tidelog_protocol::wire::{AckStatus, Caution, Library, Times};
+use tidelog_protocol::wire::{AckStatus, Caution, Habits, Times};
 use tidelog_protocol::{KeyHash, Record, Timestamp, codec};
 
 use super::*;
 use crate::slots::checks::{Contents, Logged};
+use crate::slots::kinds::{OVERTAKING, RECUTTING, RENUMBERING, RESTAMPING};
 use crate::slots::sums::Sums;
 
 const APPEND: Result<Decision, AckStatus> = Ok(Decision::Append);
@@ -81,8 +82,8 @@ fn only_a_producer_that_may_have_been_forgotten_starts_above_zero() {
 }
 
 #[test]
-fn java_starts_at_zero_though_it_may_have_been_forgotten() {
-    let caution = Caution { library: Library::Java, ..Caution::default() };
+fn a_producer_that_never_reuses_numbers_starts_at_zero_though_it_may_have_been_forgotten() {
+    let caution = Caution { habits: OVERTAKING, ..Caution::default() };
     assert_eq!(
         [0, 5].map(|first| Claim { caution, ..claim(0, first, 1) }.judge(None, 7)),
         [APPEND, early(0)]
@@ -111,8 +112,8 @@ fn encoded<V: AsRef<[u8]>>(records: impl IntoIterator<Item = (V, u64)>) -> Vec<u
 }
 
 impl Slot {
-    fn of(library: Library) -> Self {
-        let caution = Caution { library, may_repeat_old_epoch: true, connection: 1, ..Caution::default() };
+    fn of(habits: Habits) -> Self {
+        let caution = Caution { habits, may_repeat_old_epoch: true, connection: 1, ..Caution::default() };
         Self { caution, ..Self::default() }
     }
 
@@ -152,7 +153,7 @@ impl Slot {
 
 #[test]
 fn other_records_under_the_same_numbers_are_stored_and_the_first_are_not_stored_again() {
-    let mut slot = Slot::of(Library::KafkaJs);
+    let mut slot = Slot::of(RENUMBERING);
     assert_eq!([slot.send(0, "a"), slot.send(0, "b"), slot.send(0, "cd")], [APPEND; 3]);
     assert_eq!([slot.send(2, "b"), slot.send(2, "b")], [Ok(Decision::Renumber(1)), Ok(Decision::Repeat(1))]);
     assert_eq!([slot.send(3, "a"), slot.send(4, "a")], [Ok(Decision::Renumber(0)), APPEND]);
@@ -163,7 +164,7 @@ fn other_records_under_the_same_numbers_are_stored_and_the_first_are_not_stored_
 #[test]
 fn a_batch_like_a_displaced_one_but_for_its_times_is_neither_stored_again_nor_called_saved() {
     for time in [600, 6_000_000] {
-        let mut slot = Slot::of(Library::KafkaJs);
+        let mut slot = Slot::of(RENUMBERING);
         assert_eq!([slot.send(0, "a"), slot.send(0, "b")], [APPEND; 2]);
         (slot.second, slot.time) = (time as u32 / 1000, time);
         assert_eq!(
@@ -185,7 +186,7 @@ fn a_batch_like_a_displaced_one_but_for_its_times_is_neither_stored_again_nor_ca
 
 #[test]
 fn a_batch_of_a_send_that_has_failed_for_good_has_no_later_one_like_it_fail() {
-    let mut slot = Slot::of(Library::KafkaJs);
+    let mut slot = Slot::of(RENUMBERING);
     assert_eq!(slot.send(0, "a"), APPEND);
     (slot.time, slot.caution.follows_a_failure, slot.caution.connection) = (1, true, 2);
     assert_eq!(slot.send(0, "a"), MAY_BE_STORED, "that failure was of another batch");
@@ -197,7 +198,7 @@ fn a_batch_of_a_send_that_has_failed_for_good_has_no_later_one_like_it_fail() {
 
 #[test]
 fn a_second_copy_of_a_request_for_two_topics_is_known_behind_other_batches() {
-    let mut slot = Slot::of(Library::KafkaJs);
+    let mut slot = Slot::of(RENUMBERING);
     slot.caution.may_be_sent_twice = true;
     assert_eq!(slot.send(0, "a"), APPEND);
     (slot.time, slot.caution.connection) = (300, 2);
@@ -211,7 +212,7 @@ fn a_second_copy_of_a_request_for_two_topics_is_known_behind_other_batches() {
 
 #[test]
 fn batches_of_many_connections_do_not_push_out_one_whose_retry_is_awaited() {
-    let mut slot = Slot::of(Library::KafkaJs);
+    let mut slot = Slot::of(RENUMBERING);
     slot.caution.may_be_sent_twice = true;
     assert_eq!(slot.send(0, "a"), APPEND);
     for first in 0..100 {
@@ -224,7 +225,7 @@ fn batches_of_many_connections_do_not_push_out_one_whose_retry_is_awaited() {
 
 #[test]
 fn nor_do_batches_that_were_given_up_push_out_one_that_may_come_a_second_time() {
-    let mut slot = Slot::of(Library::KafkaJs);
+    let mut slot = Slot::of(RENUMBERING);
     slot.caution.may_be_sent_twice = true;
     let send =
         |slot: &mut Slot, first, value: u32| slot.send_as(first, "b", &encoded([(value.to_string(), 0)]));
@@ -250,7 +251,7 @@ fn batches_from_before_a_jump_are_known_behind_the_first_after_it() {
 
 #[test]
 fn a_second_copy_without_keys_is_known_by_its_request() {
-    let mut slot = Slot::of(Library::KafkaJs);
+    let mut slot = Slot::of(RENUMBERING);
     (slot.caution.may_be_sent_twice, slot.caution.connection) = (true, 0);
     let verdicts = [(0, 0x101), (1, 0x101), (2, 0x202), (3, 0x203)].map(|(first, request)| {
         slot.caution.request = Some(request);
@@ -261,7 +262,7 @@ fn a_second_copy_without_keys_is_known_by_its_request() {
 
 #[test]
 fn a_displaced_batch_that_is_retried_much_later_is_not_stored_again() {
-    let mut slot = Slot::of(Library::KafkaJs);
+    let mut slot = Slot::of(RENUMBERING);
     assert_eq!([slot.send(0, "a"), slot.send(0, "b")], [APPEND; 2]);
     slot.second = 6000;
     assert_eq!([slot.send(1, "c"), slot.send(2, "a")], [APPEND, Ok(Decision::Renumber(0))]);
@@ -269,7 +270,7 @@ fn a_displaced_batch_that_is_retried_much_later_is_not_stored_again() {
 
 #[test]
 fn a_request_that_was_given_up_and_arrives_late_does_not_stop_its_producer() {
-    let mut slot = Slot::of(Library::KafkaJs);
+    let mut slot = Slot::of(RENUMBERING);
     assert_eq!([slot.send(0, "b"), slot.send(0, "xyz"), slot.send(1, "b")], [APPEND; 3]);
     assert_eq!(slot.send(2, "xyz"), Ok(Decision::Renumber(1)));
 }
@@ -277,7 +278,7 @@ fn a_request_that_was_given_up_and_arrives_late_does_not_stop_its_producer() {
 /// "a" fails, "b" is acknowledged, and "xyz", which failed before that, arrives late.
 #[test]
 fn a_failed_batch_is_not_forgotten_because_the_acknowledged_one_had_the_same_numbers() {
-    let mut slot = Slot::of(Library::KafkaJs);
+    let mut slot = Slot::of(RENUMBERING);
     assert_eq!([slot.send(0, "a"), slot.send(0, "b"), slot.send(0, "xyz"), slot.send(1, "c")], [APPEND; 4]);
     assert_eq!([slot.send(2, "a"), slot.send(2, "xyz")], [MAY_BE_STORED, Ok(Decision::Renumber(2))]);
     // Nothing says which of "a" and "b" was acknowledged.
@@ -304,21 +305,22 @@ fn numbers_alone_never_make_a_remembered_batch_a_repeat() {
 }
 
 #[test]
-fn only_java_is_told_that_a_batch_from_before_the_last_five_is_stored_and_only_if_it_is() {
-    let mut slot = Slot::of(Library::Java);
+fn only_a_producer_that_never_reuses_numbers_is_told_that_a_batch_from_before_the_last_five_is_stored_and_only_if_it_is()
+ {
+    let mut slot = Slot::of(OVERTAKING);
     (0..9).for_each(|first| assert_eq!(slot.send(first, "a"), APPEND));
     assert_eq!([slot.send(1, "a"), slot.send(3, "a")], [Ok(Decision::OldRepeat), Ok(Decision::OldRepeat)]);
     assert_eq!(slot.send(3, "aa"), BEHIND);
-    for library in [Library::Other, Library::Librdkafka, Library::Franz, Library::Sarama, Library::KafkaJs] {
-        slot.caution.library = library;
+    for habits in [Habits::UNKNOWN, RECUTTING, Habits::NONE, RESTAMPING, RENUMBERING] {
+        slot.caution.habits = habits;
         assert_eq!(slot.send(1, "a"), BEHIND);
     }
 }
 
 #[test]
 fn a_producer_that_begins_its_numbers_again_is_given_no_older_records_offset() {
-    for library in [Library::Other, Library::Franz] {
-        let mut slot = Slot::of(library);
+    for habits in [Habits::UNKNOWN, Habits::NONE] {
+        let mut slot = Slot::of(habits);
         assert_eq!([slot.send(0, "a"), slot.send(0, "b")], [APPEND, BEHIND]);
         slot.time = 1;
         assert_eq!(slot.send(0, "a"), BEHIND);
@@ -327,22 +329,22 @@ fn a_producer_that_begins_its_numbers_again_is_given_no_older_records_offset() {
 
 #[test]
 fn a_batch_that_a_forgotten_producer_has_overtaken_fails_for_good() {
-    let mut slot = Slot::of(Library::Other);
+    let mut slot = Slot::of(Habits::UNKNOWN);
     assert_eq!([slot.send(3, "d"), slot.send(2, "c"), slot.send(3, "x")], [APPEND, MAY_BE_STORED, BEHIND]);
 }
 
 #[test]
 #[should_panic(expected = "it is stored twice")]
 fn known_issue_a_retry_that_comes_after_its_row_has_expired_is_not_stored_again() {
-    let mut slot = Slot::of(Library::Franz);
+    let mut slot = Slot::of(Habits::NONE);
     assert_eq!([slot.send(0, "a"), slot.send(1, "b")], [APPEND; 2]);
     slot.row = None;
     assert_ne!(slot.send(1, "b"), APPEND, "it is stored twice");
 }
 
 #[test]
-fn saramas_retry_has_new_times_only_on_a_new_connection_and_only_if_it_is_the_latest() {
-    let mut slot = Slot::of(Library::Sarama);
+fn a_restamped_retry_has_new_times_only_on_a_new_connection_and_only_if_it_is_the_latest() {
+    let mut slot = Slot::of(RESTAMPING);
     slot.caution.times = Times::Restamped;
     assert_eq!([slot.send(0, "a"), slot.send(1, "b")], [APPEND; 2]);
     slot.time = 1;
@@ -352,8 +354,8 @@ fn saramas_retry_has_new_times_only_on_a_new_connection_and_only_if_it_is_the_la
 }
 
 #[test]
-fn saramas_number_zero_proves_nothing_and_its_retry_is_known_in_a_new_epoch_however_it_is_cut() {
-    let mut slot = Slot::of(Library::Sarama);
+fn a_restampers_number_zero_proves_nothing_and_its_retry_is_known_in_a_new_epoch_however_it_is_cut() {
+    let mut slot = Slot::of(RESTAMPING);
     slot.caution.times = Times::Unknown;
     assert_eq!(slot.send(0, "ab"), APPEND);
     (slot.time, slot.caution.connection) = (300, 2);
@@ -373,7 +375,7 @@ fn saramas_number_zero_proves_nothing_and_its_retry_is_known_in_a_new_epoch_howe
 #[test]
 fn values_that_end_in_their_own_checksum_are_told_apart() {
     let record = |value: &[u8]| encoded([([value, &codec::checksum(value).to_le_bytes()].concat(), 1)]);
-    let (mut slot, a, b) = (Slot::of(Library::KafkaJs), record(b"a"), record(b"b"));
+    let (mut slot, a, b) = (Slot::of(RENUMBERING), record(b"a"), record(b"b"));
     assert_eq!(Sums::of(&a), Sums::of(&b));
     assert_eq!([slot.send_as(0, "a", &a), slot.send_as(0, "b", &b)], [APPEND; 2]);
 }
@@ -382,7 +384,7 @@ fn values_that_end_in_their_own_checksum_are_told_apart() {
 fn no_record_is_stored_again_under_a_new_epoch_however_the_batches_are_cut() {
     let letters = "abcdefghijkl";
     for (from, size) in (0..9).flat_map(|from| (1..=12).map(move |size| (from, size))) {
-        let mut slot = Slot::of(Library::Librdkafka);
+        let mut slot = Slot::of(RECUTTING);
         assert_eq!([slot.send(0, "abc"), slot.send(3, "d"), slot.send(4, "efghi")], [APPEND; 3]);
         slot.begin_afresh();
         let mut first = 0;
@@ -402,7 +404,7 @@ fn no_record_is_stored_again_under_a_new_epoch_however_the_batches_are_cut() {
 
 #[test]
 fn nothing_that_was_answered_on_the_same_connection_is_suspected_unless_answers_may_be_ignored() {
-    let mut slot = Slot::of(Library::Librdkafka);
+    let mut slot = Slot::of(RECUTTING);
     assert_eq!(slot.send(0, "aa"), APPEND);
     slot.epoch = 1;
     assert_eq!(slot.send(0, "aa"), APPEND);
@@ -411,8 +413,8 @@ fn nothing_that_was_answered_on_the_same_connection_is_suspected_unless_answers_
 }
 
 #[test]
-fn a_batch_that_java_has_overtaken_is_known_however_far_back_it_is() {
-    let mut slot = Slot::of(Library::Java);
+fn a_batch_that_its_producer_has_overtaken_is_known_however_far_back_it_is() {
+    let mut slot = Slot::of(OVERTAKING);
     assert_eq!([slot.send(0, "a"), slot.send(1, "b")], [APPEND; 2]);
     slot.caution.connection = 2;
     (2..100).for_each(|first| assert_eq!(slot.send(first, "c"), APPEND));
@@ -437,7 +439,7 @@ fn a_row_and_an_entry_that_have_checksums_are_judged_by_those() {
     let check = codec::decode::<Logged>(&codec::encode(&check)).unwrap().check();
     let row =
         Row::with(Some(&row), Placed { key: (0, 7), epoch: 0, first: 1, next: 2, slot_offset: 2 }, check);
-    let mut slot = Slot { row: Some(row), log: "abc".into(), ..Slot::of(Library::KafkaJs) };
+    let mut slot = Slot { row: Some(row), log: "abc".into(), ..Slot::of(RENUMBERING) };
     let verdicts = [(0, "b"), (1, "c"), (0, "x"), (2, "a")].map(|(first, letter)| slot.send(first, letter));
     assert_eq!(
         verdicts,
@@ -447,7 +449,7 @@ fn a_row_and_an_entry_that_have_checksums_are_judged_by_those() {
 
 #[test]
 fn a_batch_with_the_latest_ones_numbers_is_its_retry_only_if_it_has_its_times() {
-    let mut slot = Slot::of(Library::KafkaJs);
+    let mut slot = Slot::of(RENUMBERING);
     slot.caution.times = Times::Unknown;
     assert_eq!([slot.send(0, "a"), slot.send(0, "a")], [APPEND, Ok(Decision::Repeat(0))]);
     slot.time = 1;
@@ -456,7 +458,7 @@ fn a_batch_with_the_latest_ones_numbers_is_its_retry_only_if_it_has_its_times() 
 
 #[test]
 fn a_request_that_may_have_been_given_up_takes_no_numbers_back() {
-    let mut slot = Slot::of(Library::KafkaJs);
+    let mut slot = Slot::of(RENUMBERING);
     slot.caution.may_be_given_up = true;
     assert_eq!(
         [slot.send(0, "b"), slot.send(0, "a"), slot.send(1, "a")],
@@ -484,7 +486,7 @@ fn a_batch_that_may_be_stored_under_an_earlier_epoch_is_neither_stored_nor_calle
 #[test]
 fn a_request_that_is_given_up_after_a_contest_is_not_stored_again() {
     for between in ["", "c"] {
-        let mut slot = Slot::of(Library::KafkaJs);
+        let mut slot = Slot::of(RENUMBERING);
         assert_eq!(slot.send(0, "b"), APPEND);
         slot.caution.connection = 2;
         assert_eq!(slot.send(0, "a"), APPEND);
@@ -498,7 +500,7 @@ fn a_request_that_is_given_up_after_a_contest_is_not_stored_again() {
 /// As above, but its producer has changed its connection once more, so nothing shows which was acknowledged.
 #[test]
 fn nor_is_it_if_nothing_shows_which_of_the_two_was_acknowledged() {
-    let mut slot = Slot::of(Library::KafkaJs);
+    let mut slot = Slot::of(RENUMBERING);
     for (first, letter) in [(0, "b"), (0, "a"), (1, "c")] {
         slot.caution.connection += 1;
         assert_eq!(slot.send(first, letter), APPEND);

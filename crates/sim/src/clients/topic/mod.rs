@@ -1,17 +1,17 @@
 //! The clients of the one topic. Each acts by itself, on dice of its own, until it is told to finish.
 
 mod consumer;
-mod kafkajs;
 mod native;
 mod producer;
+mod renumbering;
 
 use tidelog_client::machine::Endpoints;
 
 pub(crate) use self::consumer::SlotConsumer;
-pub(crate) use self::kafkajs::KafkaJs;
 pub(crate) use self::native::NativeProducer;
 pub(crate) use self::producer::SlotProducer;
-pub use self::producer::{Habits, Sending};
+pub use self::producer::{Conduct, Sending};
+pub(crate) use self::renumbering::RenumberingProducer;
 use super::Client;
 use crate::check::Checker;
 

@@ -10,7 +10,7 @@ use rand::Rng;
 use tidelog_client::machine::{Endpoints, SlotWriter};
 use tidelog_client::{AppendError, Sequence, SlotBatch};
 use tidelog_protocol::net::{Endpoint, Network};
-use tidelog_protocol::wire::{Library, REMEMBERED_BATCHES};
+use tidelog_protocol::wire::{Habit, Habits, REMEMBERED_BATCHES};
 use tidelog_protocol::{Instant, KeyHash, Random, Record, Stream, Timestamp, marks};
 
 use super::TopicClient;
@@ -27,6 +27,11 @@ const MAX_UNNUMBERED: usize = 20;
 const OVERTIME: Duration = secs(20);
 const KEEPER: u64 = 1;
 
+const OVERTAKING: Habits = Habits::NONE.with(Habit::NeverReusesNumbers).with(Habit::OvertakesItself);
+const RECUTTING: Habits = Habits::NONE.with(Habit::CutsBatchesAnew).with(Habit::CannotPassAGap);
+pub(super) const RENUMBERING: Habits =
+    Habits::NONE.with(Habit::RenumbersRetries).with(Habit::CutsBatchesAnew).with(Habit::CannotPassAGap);
+
 /// How a producer of the topic behaves.
 #[derive(Clone, Copy, Debug)]
 pub struct Sending {
@@ -41,41 +46,41 @@ pub struct Sending {
     /// The most that a record has in addition to its name.
     pub padding_bytes: usize,
     /// Whose it has.
-    pub habits: Habits,
+    pub conduct: Conduct,
 }
 
 /// What one of Kafka's clients does beside keeping the rules.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Habits {
+pub enum Conduct {
     /// It sends a batch whatever has become of the earlier ones.
-    Java,
+    Overtaking,
     /// The same, but it may begin a slot above zero, and so raises no epoch for that.
-    Franz,
+    Pipelining,
     /// It sends batches only in order, and so takes an ack to mean that all the earlier ones are saved too.
-    Librdkafka,
+    InOrder,
     /// It gives a failed batch's numbers to the next.
-    KafkaJs,
-    /// As librdkafka, when it has a batch refused elsewhere whenever one of these times out: it raises its epoch.
-    LibrdkafkaWithRefusals,
+    Renumbering,
+    /// As `InOrder`, when it has a batch refused elsewhere whenever one of these times out: it raises its epoch.
+    InOrderWithRefusals,
     /// It has no id, and gives a busy leader overtime. A timeout would have it double and reorder records, so none may come.
     Patient,
     /// It has no id, and its gateway keeps its batches for as long as it tries. Here too no timeout may come.
     Kept,
 }
 
-impl Habits {
-    fn library(self) -> Library {
+impl Conduct {
+    fn habits(self) -> Habits {
         match self {
-            Self::Java => Library::Java,
-            Self::Librdkafka | Self::LibrdkafkaWithRefusals => Library::Librdkafka,
-            Self::Franz => Library::Franz,
-            Self::KafkaJs => Library::KafkaJs,
-            Self::Patient | Self::Kept => Library::Other,
+            Self::Overtaking => OVERTAKING,
+            Self::InOrder | Self::InOrderWithRefusals => RECUTTING,
+            Self::Pipelining => Habits::NONE,
+            Self::Renumbering => RENUMBERING,
+            Self::Patient | Self::Kept => Habits::UNKNOWN,
         }
     }
 
-    fn are_librdkafkas(self) -> bool {
-        matches!(self, Self::Librdkafka | Self::LibrdkafkaWithRefusals)
+    fn is_in_order(self) -> bool {
+        matches!(self, Self::InOrder | Self::InOrderWithRefusals)
     }
 }
 
@@ -106,7 +111,7 @@ struct SlotQueue {
 struct Open {
     id: BatchId,
     count: u32,
-    /// The rules for librdkafka go by its records' times.
+    /// The rules for a producer that cuts batches anew go by its records' times.
     made_at: Option<Timestamp>,
     sequence: Option<Sequence>,
     /// When it is next given to the gateway.
@@ -158,7 +163,7 @@ impl SlotProducer {
         let sequence = std::mem::replace(next, next.map(|it| it.after(count)));
         let send_at = moment.local.instant;
         self.made_at = moment.local.wall.max(Timestamp(self.made_at.0 + 1));
-        let made_at = self.sending.habits.are_librdkafkas().then_some(self.made_at);
+        let made_at = self.sending.conduct.is_in_order().then_some(self.made_at);
         window.push_back(Open {
             id,
             count,
@@ -177,7 +182,7 @@ impl SlotProducer {
             // Like Kafka's clients, it lets what is in flight drain before it begins a new epoch.
             let is_draining = queue.is_stuck(now, checker) && queue.has_batch_in_flight();
             for place in 0..queue.window.len() {
-                let is_held = self.sending.habits.are_librdkafkas() && !queue.is_next_in_order(place);
+                let is_held = self.sending.conduct.is_in_order() && !queue.is_next_in_order(place);
                 let Some(open) = queue.window.get_mut(place).filter(|open| open.send_at <= now) else {
                     continue;
                 };
@@ -195,13 +200,13 @@ impl SlotProducer {
                         .push(Record { created_at, ..Record::new(KeyHash(0), &key, &value) })
                         .expect("it is small");
                 }
-                batch.caution.library = self.sending.habits.library();
+                batch.caution.habits = self.sending.conduct.habits();
                 batch.caution.may_repeat_old_epoch =
                     open.sequence.is_some() && checker.topic.has_cautious_gateways;
-                if self.sending.habits == Habits::Patient {
+                if self.sending.conduct == Conduct::Patient {
                     batch.overtime = OVERTIME;
                 }
-                batch.keeper = (self.sending.habits == Habits::Kept).then_some((KEEPER, 0));
+                batch.keeper = (self.sending.conduct == Conduct::Kept).then_some((KEEPER, 0));
                 open.send_at = Instant::NEVER;
                 self.writer.submit(
                     (slot, open.id),
@@ -226,7 +231,7 @@ impl SlotProducer {
             queue.window.iter().position(|open| open.id == id).expect("a batch has one request at a time");
         let (open, is_lost) = (&mut queue.window[place], self.random.chance(self.sending.loss));
         queue.has_had_refusal |=
-            self.sending.habits == Habits::LibrdkafkaWithRefusals && answer == Err(AppendError::TimedOut);
+            self.sending.conduct == Conduct::InOrderWithRefusals && answer == Err(AppendError::TimedOut);
         let is_saved = matches!(answer, Ok(_) | Err(AppendError::AlreadyStored));
         let follows_a_gap =
             checker.lineage.has_a_gap(self.topic.id, checker.topic.slots().range(slot).first());
@@ -274,7 +279,7 @@ impl SlotProducer {
                 checker.on_batch_saved(id, None).map(|()| true)?
             }
             (Err(AppendError::TimedOut), sequence)
-                if !matches!(self.sending.habits, Habits::Patient | Habits::Kept) =>
+                if !matches!(self.sending.conduct, Conduct::Patient | Conduct::Kept) =>
             {
                 sequence.is_none()
             }
@@ -283,7 +288,7 @@ impl SlotProducer {
             }
             (Err(AppendError::Gap), Some(_)) => {
                 // It is told that its oldest is out of order.
-                queue.has_had_refusal |= self.sending.habits == Habits::Java && place == 0;
+                queue.has_had_refusal |= self.sending.conduct == Conduct::Overtaking && place == 0;
                 open.first_gap_at = open.first_gap_at.or(Some(now)).filter(|_| place == 0);
                 false
             }
@@ -301,7 +306,7 @@ impl SlotProducer {
             (Err(error), _) => broken!(Saved, "batch {id} of slot {slot} failed without cause: {error}"),
         };
         open.send_at = if open.is_settled { Instant::NEVER } else { now + RETRY_BACKOFF };
-        if self.sending.habits.are_librdkafkas() && is_saved && open.is_settled {
+        if self.sending.conduct.is_in_order() && is_saved && open.is_settled {
             for earlier in queue.window.range_mut(..place).filter(|open| !open.is_settled) {
                 checker.topic.on_implied(earlier.id);
                 (earlier.is_settled, earlier.send_at) = (true, Instant::NEVER);
@@ -389,7 +394,7 @@ impl Client for SlotProducer {
             self.make_batch(moment, checker);
         }
         self.send_due(now, checker);
-        if self.sending.habits == Habits::Kept {
+        if self.sending.conduct == Conduct::Kept {
             let slots = 0..self.queues.len() as u32;
             slots.for_each(|slot| self.writer.keep(KEEPER, (self.topic.id, slot), now + OVERTIME));
         }

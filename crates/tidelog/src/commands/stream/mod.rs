@@ -84,9 +84,9 @@ enum Hash {
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 enum SlotHash {
-    /// As Java's client, franz-go and KafkaJS do
+    #[value(help = tidelog_kafka::USERS_OF_MURMUR2)]
     Murmur2,
-    /// As librdkafka does by default
+    #[value(help = tidelog_kafka::USERS_OF_CRC32)]
     Crc32,
 }
 

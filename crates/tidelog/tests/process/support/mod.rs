@@ -1,6 +1,7 @@
 //! What the tests are built from.
 
 mod cluster;
+pub mod habits;
 mod history;
 mod load;
 mod numbers;

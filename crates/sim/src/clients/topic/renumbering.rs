@@ -1,4 +1,4 @@
-//! KafkaJS's idempotent producer, shared by several tasks, and the gateway that serves it.
+//! An idempotent producer that renumbers its retries, shared by several tasks, and the gateway that serves it.
 //!
 //! It has one request in flight. When that fails it takes the numbers back, so the next task's batch gets them, and the
 //! failed one is sent again later under others. Its tasks' batches are therefore in no order.
@@ -10,9 +10,9 @@ use rand::Rng;
 use tidelog_client::machine::{Endpoints, SlotWriter};
 use tidelog_client::{AppendError, Sequence, SlotBatch};
 use tidelog_protocol::net::{Endpoint, Network};
-use tidelog_protocol::wire::Library;
 use tidelog_protocol::{Instant, KeyHash, Random, Record, Stream};
 
+use super::producer::RENUMBERING;
 use super::{Sending, TopicClient};
 use crate::check::{BatchId, Checker, value_of};
 use crate::clients::{Client, Moment};
@@ -21,7 +21,7 @@ use crate::{Checked, Host, broken};
 
 const TASKS: usize = 8;
 
-pub(crate) struct KafkaJs {
+pub(crate) struct RenumberingProducer {
     host: Host,
     topic: Stream,
     sending: Sending,
@@ -44,7 +44,7 @@ struct Task {
     send_at: Instant,
 }
 
-impl KafkaJs {
+impl RenumberingProducer {
     pub fn start(host: Host, mut endpoints: Endpoints, topic: &Stream, sending: Sending) -> Self {
         let (producer, first) = sending.id.expect("it is idempotent");
         let next = vec![Sequence { producer, epoch: 0, first }; topic.hash.max_partitions() as usize];
@@ -74,7 +74,7 @@ impl KafkaJs {
             batch.push(Record::new(KeyHash(0), &index.to_le_bytes(), &value)).expect("it is small");
         }
         let sequence = Some(self.next[slot as usize]);
-        batch.caution.library = Library::KafkaJs;
+        batch.caution.habits = RENUMBERING;
         batch.caution.may_be_given_up = !self.is_listening && checker.topic.has_cautious_gateways;
         batch.caution.follows_a_contest = self.is_listening;
         let timeout = if self.is_listening { secs(3600) } else { self.sending.timeout };
@@ -115,7 +115,7 @@ impl KafkaJs {
     }
 }
 
-impl TopicClient for KafkaJs {
+impl TopicClient for RenumberingProducer {
     fn reconnect(&mut self, endpoints: Endpoints) {
         if !self.is_listening {
             self.writer = SlotWriter::new(endpoints, usize::MAX);
@@ -133,7 +133,7 @@ impl TopicClient for KafkaJs {
     }
 }
 
-impl Client for KafkaJs {
+impl Client for RenumberingProducer {
     fn endpoint(&mut self) -> &mut dyn Endpoint {
         &mut self.writer
     }

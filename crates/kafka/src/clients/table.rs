@@ -1,0 +1,127 @@
+//! How Kafka's client libraries differ: each row is a fact, and the libraries of which it is true.
+//!
+//! Code elsewhere asks for a fact, and never for a name. [`software`](super::software) tells which library a client is,
+//! and has the two facts that hold only for some versions or connections of one.
+
+use tidelog_protocol::wire::{Habit, Habits};
+
+/// For the help of `--partitioner`.
+pub const USERS_OF_MURMUR2: &str = "As Java's client, franz-go and KafkaJS do";
+/// Likewise.
+pub const USERS_OF_CRC32: &str = "As librdkafka does by default";
+
+/// A client library.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Software {
+    /// With all those that wrap it.
+    Librdkafka,
+    Java,
+    /// franz-go.
+    Franz,
+    Sarama,
+    /// It never names itself, and is known only by its idempotent batches.
+    KafkaJs,
+    #[default]
+    Other,
+}
+
+macro_rules! table {
+    (
+        for leaders { $($habit:ident: $of:pat,)* }
+        for the gateway { $($(#[$doc:meta])* $quirk:ident: $true_of:pat,)* }
+    ) => {
+        /// A fact on which only the gateway acts.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub(crate) enum Quirk {
+            $($(#[$doc])* $quirk,)*
+        }
+
+        impl Software {
+            /// What a slot's leader is told of this library's producers.
+            pub fn habits(self) -> Habits {
+                use Software::*;
+                let is_true = |habit: &Habit| match habit {
+                    $(Habit::$habit => matches!(self, $of),)*
+                };
+                Habit::ALL.into_iter().filter(is_true).fold(Habits::NONE, Habits::with)
+            }
+
+            pub fn has(self, quirk: Quirk) -> bool {
+                use Software::*;
+                match quirk {
+                    $(Quirk::$quirk => matches!(self, $true_of),)*
+                }
+            }
+        }
+    };
+}
+
+table! {
+    for leaders {
+        NeverReusesNumbers: Java,
+        RenumbersRetries: KafkaJs,
+        MayBeginOutOfOrder: Other,
+        RestampsRetries: Sarama,
+        CutsBatchesAnew: Librdkafka | Sarama | KafkaJs | Other,
+        CannotPassAGap: Librdkafka | KafkaJs,
+        OvertakesItself: Java | Other,
+    }
+    for the gateway {
+        // Idempotent producers
+
+        /// With `socket.max.fails=0` it gives a request up when the records time out, and stays connected.
+        MayIgnoreAnswers: Librdkafka,
+        /// It takes one batch's ack for [that of the earlier ones](super::implied).
+        InfersAcks: Librdkafka,
+        /// It never sends a batch while it has an earlier one to send again.
+        RetriesInOrder: Librdkafka,
+        /// `OUT_OF_ORDER_SEQUENCE_NUMBER` for a batch that its slot is past would be fatal to it.
+        DiesIfCalledBehind: Librdkafka,
+        /// It is to hear `OUT_OF_ORDER_SEQUENCE_NUMBER` as soon as a batch is early. Java only retries that, unless the batch is its
+        /// oldest. Sarama's later records would fill the hole, and its retry would be stored behind them.
+        NeedsOutOfOrderAtOnce: Java | Sarama,
+        /// After a final refusal it sends nothing until every node has answered it.
+        DrainsAfterARefusal: Librdkafka,
+
+        // Producers without an id
+
+        /// Its retry has the same records, down to their times.
+        RetriesUnchanged: Librdkafka | Java | Franz,
+        /// It sends a request for each slot, so no request may wait for a commit before the next is read.
+        SendsARequestForEachSlot: Librdkafka,
+        /// Given a base offset of -1, it numbers the batch's other records on from there.
+        CountsOnFromNoOffset: Librdkafka,
+        /// Told that a batch is too large, it splits it and sends the parts behind later batches.
+        SplitsLargeBatches: Java,
+        /// When a batch fails, it sends the slot's later ones again too, whatever their answers.
+        ResendsAllBehindAFailure: Franz,
+        /// It puts the batches that it was hung up on back last first.
+        ReordersAtAHangUp: Java,
+        /// It has given no name that is known here, so it may be an old Java.
+        IsUnknown: Other,
+
+        // Finding brokers
+
+        /// Its pause before it dials a broker doubles, until that broker is [left out](crate::brokers::redials) of an answer.
+        KeepsADialPauseForEachBroker: Librdkafka,
+        /// If it only asks for offsets, it keeps asking a leader that has gone.
+        KeepsLeadersThatHaveGone: Librdkafka,
+        /// After `NOT_LEADER_OR_FOLLOWER` it moves only that slot, and it has only three retries.
+        MovesOnlyTheRefusedSlot: Sarama,
+        /// It sends a refused slot nothing until it has asked who leads, which it does every five seconds at most.
+        AsksWhoLeadsSeldom: Franz,
+
+        // Consumers
+
+        /// The leader epoch that it commits is that of its offset. Sarama sends back whichever it was first told.
+        FollowsLeaderEpochs: Librdkafka | Java | Franz,
+        /// If Metadata gives it a new leader epoch, it takes that and checks no offset, unless it is fenced.
+        TakesNewEpochsUnchecked: Franz,
+        /// It retries a commit behind its later ones.
+        RetriesCommitsOutOfOrder: Librdkafka,
+        /// It retries a commit to an unknown topic for a minute, and reads nothing meanwhile.
+        RetriesCommitsToUnknownTopics: Java,
+        /// Kafka Connect's workers are built on it.
+        MayBeAConnectWorker: Java,
+    }
+}
