@@ -1,0 +1,128 @@
+//! What a row knows of a batch beside its numbers, which alone prove nothing.
+//!
+//! Anybody can send under any producer id, so each credential has rows of its own. And clients use numbers twice. So a
+//! repeat must have the same records as its original.
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::wire::Caution;
+use tidelog_protocol::{Fingerprint, Fingerprints, Record, Records};
+
+use super::sums::{SummedCheck, Sums};
+use crate::old_slots::comparison::{Library, library};
+
+/// What stands for a batch's records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Contents {
+    pub records: Fingerprint,
+    pub times: Fingerprint,
+    /// The [mark](mark_of) of its last record. If it names its [request](Caution::request), that instead:
+    /// KafkaJS begins no epoch. If it is Sarama's, [that of its first](first_mark_of).
+    pub last_record: u64,
+    /// The lowest of its records' times, and how far above that the highest is.
+    pub earliest_ms: u64,
+    pub span_ms: u32,
+}
+
+impl Contents {
+    pub fn of(records: &[u8], caution: Caution) -> Self {
+        let (mut prints, mut last, mut earliest_ms, mut latest_ms) =
+            (Fingerprints::default(), None, u64::MAX, 0);
+        for (record, _) in Records(records).flatten() {
+            prints.add(&record);
+            let ms = record.created_at.unwrap_or_default().0;
+            (earliest_ms, latest_ms, last) = (earliest_ms.min(ms), latest_ms.max(ms), Some(record));
+        }
+        let last_record = match caution.request {
+            Some(request) => request.into(),
+            None if library() == Library::Sarama => first_mark_of(records),
+            None => last.map_or(0, |it| mark_of(&it)),
+        };
+        let (prints, times) = prints.finish();
+        let span_ms = latest_ms.saturating_sub(earliest_ms).try_into().unwrap_or(u32::MAX);
+        Self { records: prints, times, last_record, earliest_ms, span_ms }
+    }
+
+    /// Whether all the other's times lie among its own.
+    pub fn spans(&self, other: &Self) -> bool {
+        let latest_ms = |it: &Self| it.earliest_ms.saturating_add(it.span_ms.into());
+        self.earliest_ms <= other.earliest_ms
+            && (self.span_ms == u32::MAX || latest_ms(other) <= latest_ms(self))
+    }
+}
+
+/// Stands for one record, with its time. It is short, since a match never has a batch called saved.
+pub(super) fn mark_of(record: &Record<'_>) -> u64 {
+    Fingerprints::of_one(record).short()
+}
+
+/// Stands for a batch's first record, whatever its time. Sarama cuts a retry anew, and gives it new times.
+fn first_mark_of(records: &[u8]) -> u64 {
+    Records(records).flatten().next().map_or(0, |(it, _)| mark_of(&Record { created_at: None, ..it }))
+}
+
+/// How a stored batch is known again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Proof {
+    /// It is from before the cluster had its safeguards, or a gateway has numbered it.
+    #[default]
+    Numbers,
+    /// It is from before there were fingerprints.
+    Sums(Sums),
+    Contents(Contents),
+}
+
+/// What a log entry says of a batch beside its numbers.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Check {
+    pub owner: u32,
+    pub proof: Proof,
+    /// See [`Caution::connection`].
+    pub connection: u32,
+    /// By its leader's clock.
+    pub second: u32,
+    /// Its producer may write through another connection without waiting for its answer.
+    pub may_be_overtaken: bool,
+    pub taken: Taken,
+}
+
+/// What a batch adds to its slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Taken {
+    #[default]
+    Whole,
+    /// Only the records behind those that may be stored already.
+    InPart,
+    /// Nothing. It is a displaced batch, which only takes new numbers.
+    Renumbered,
+    /// All of it, and the batch at this slot offset is forgotten. No leader writes this any more.
+    Beside(u64),
+    /// All of it. A send that has failed for good answers for each of the batches at these slot offsets.
+    Past([Option<u64>; 2]),
+    /// All of it. It is Sarama's, which may begin an epoch before it has done with the earlier ones.
+    Saramas,
+}
+
+impl Taken {
+    pub fn whole(caution: Caution) -> Self {
+        if library() == Library::Sarama { Self::Saramas } else { Self::Whole }
+    }
+}
+
+/// A check as an entry has it. The first two are the bytes of an `Option`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) enum Logged {
+    #[default]
+    Unchecked,
+    Summed(SummedCheck),
+    Checked(Check),
+}
+
+impl Logged {
+    pub fn check(self) -> Option<Check> {
+        match self {
+            Self::Unchecked => None,
+            Self::Summed(check) => Some(check.into()),
+            Self::Checked(check) => Some(check),
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! A topic's slots in one partition: their dense offsets, and the sequences of Kafka's idempotent producers.
+//!
+//! - [`row`] is what a slot remembers of one producer, and the rules by which that judges a batch.
+//! - [`checks`] is what it knows beside the numbers.
+//! - [`sums`] is what it knew in an earlier format.
+//! - [`copies`] tells a late copy of a request from a retry.
+//! - [`after_loss`] refuses what may have been read before a loss.
+//! - [`placer`] keeps a key out of a second slot, through a leader's [`claims`] and its [`gathering`].
+//! - [`slot`] is all that is kept for one.
+//! - [`rows`] keeps rows in little memory.
+//! - [`table`] is the replicated state, which children inherit.
+//! - [`stamper`] is the leader's view: the table, and what is in flight.
+
+#![allow(rustdoc::private_intra_doc_links, reason = "the module is private, and this is its map")]
+
+mod after_loss;
+mod checks;
+mod claims;
+pub(crate) mod comparison;
+mod copies;
+mod placer;
+mod row;
+mod rows;
+mod slot;
+mod stamper;
+mod sums;
+mod table;
+mod turns;
+
+#[cfg(test)]
+pub(crate) use slot::SlotSafeguards;
+pub(crate) use stamper::{Drafting, Stamper};
+pub(crate) use table::{SlotAdvances, SlotChecks, SlotRows, SlotTable};
+#[cfg(test)]
+pub(crate) use {row::Proofs, sums::Checks};

@@ -1,0 +1,269 @@
+//! Whether a batch is new, a repeat, or refused. docs/kafka.md has these rules as a table.
+//!
+//! A batch is called stored only on proof. Where a retry and a new batch would be the same bytes, it gets the error that is
+//! true of both. Each exception for one library rests on a fact that [`Library`] gives.
+
+use tidelog_protocol::wire::{AckStatus, Caution, Sequence, Times};
+use tidelog_protocol::{Records, marks};
+
+use super::{Row, Standing, Stored};
+use crate::old_slots::checks::{Contents, Proof, mark_of};
+use crate::old_slots::comparison::{Library, library};
+use crate::old_slots::sums::Sums;
+
+/// KafkaJS makes its second copy of a request once the first has its answer, and tries that again for a while.
+const SECOND_COPY_MS: u64 = 60_000;
+
+/// What to do with a batch that is not refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::old_slots) enum Decision {
+    Append,
+    /// The same, and note that sends which have failed for good answer for the batches at these slot offsets.
+    AppendPast([Option<u64>; 2]),
+    /// So many of its records may be stored. Append the others, and say that it may be stored.
+    AppendAfter(u32),
+    /// It is stored, from this slot offset on.
+    Repeat(u64),
+    /// The same, but under other numbers. These are now its own.
+    Renumber(u64),
+    /// It is stored, too long ago to say where.
+    OldRepeat,
+}
+
+/// A batch, as far as the rules need it.
+#[derive(Clone, Copy)]
+pub(in crate::old_slots) struct Claim<'a> {
+    pub sequence: Sequence,
+    pub count: u32,
+    /// Its sender has an earlier batch of this producer that is not known to be stored.
+    pub follows: bool,
+    pub records: &'a [u8],
+    pub contents: Contents,
+    pub caution: Caution,
+}
+
+/// How a batch compares with a stored one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Likeness {
+    Other,
+    ButForTimes,
+    Same,
+}
+
+type Verdict = Result<Decision, AckStatus>;
+
+impl Claim<'_> {
+    /// Judges the batch by its producer's row. Ids up to `forgotten` may have had one that is gone.
+    pub fn judge(&self, known: Option<&Row>, forgotten: u64) -> Verdict {
+        let Self { sequence, follows, caution, .. } = *self;
+        let expected = match known {
+            Some(row) if sequence.epoch < row.epoch => return Err(AckStatus::StaleEpoch),
+            Some(row) if sequence.epoch > row.epoch && sequence.first == 0 => return self.begin_epoch(row),
+            Some(row) if sequence.epoch > row.epoch => 0,
+            Some(row) => match self.go_on(row) {
+                Some(verdict) => return verdict,
+                None => row.next(),
+            },
+            // To accept any number here would let a second batch overtake a first that was refused.
+            None if sequence.is_issued() && sequence.producer > forgotten => 0,
+            // Its earlier batches may be waiting at another node. If they are not, it begins an epoch.
+            None if library() == Library::Java => 0,
+            // To insist on zero here would refuse the producer for ever.
+            None if !follows => {
+                if sequence.is_issued() && sequence.first > 0 {
+                    marks::reached("slot took up a forgotten producer");
+                }
+                sequence.first
+            }
+            None => 0,
+        };
+        // Whoever chose its own id may give batches up, and says so by having none in flight.
+        if sequence.first == expected || !sequence.is_issued() && !follows {
+            Ok(Decision::Append)
+        } else {
+            marks::reached("batch came out of order in a slot");
+            Err(AckStatus::OutOfOrder { expected_seq: expected.into() })
+        }
+    }
+
+    /// Within the row's epoch. There is no verdict if it skips numbers.
+    fn go_on(&self, row: &Row) -> Option<Verdict> {
+        let (first, next) = (self.sequence.first, self.sequence.after(self.count).first);
+        let numbered = row.batches().find(|it| (it.first, it.next) == (first, next) && !it.is_displaced());
+        if let Some(batch) = numbered {
+            let likeness = self.likeness(batch);
+            if likeness == Likeness::ButForTimes && batch == row.latest() && self.may_be_restamped(batch) {
+                let is_retry = self.caution.times == Times::Restamped;
+                return Some(
+                    is_retry.then_some(Decision::Repeat(batch.slot_offset)).ok_or(AckStatus::MayBeStored),
+                );
+            } else if likeness == Likeness::Same && batch.standing == Standing::InPart {
+                return Some(Err(AckStatus::MayBeStored));
+            } else if likeness == Likeness::Same {
+                marks::reached("slot recognised a repeated batch");
+                return Some(Ok(Decision::Repeat(batch.slot_offset)));
+            }
+        }
+        if library() == Library::KafkaJs && (first == row.next() || self.reuses_numbers(row)) {
+            return Some(self.among_displaced(row));
+        }
+        if first == row.next() {
+            Some(Ok(Decision::Append))
+        } else if self.sequence.is_past(row.next()) {
+            None
+        } else if library() == Library::Java && numbered.is_none() && has_long_had(row, first, next) {
+            Some(Ok(Decision::OldRepeat))
+        } else if library() == Library::Other
+            && row.has_checks()
+            && Sequence::between(first, row.next()) > row.run
+        {
+            // The row began above it. Called out of order, it would come again under a new epoch, behind later records.
+            Some(Err(AckStatus::MayBeStored))
+        } else {
+            Some(Err(AckStatus::Behind))
+        }
+    }
+
+    /// A producer that raises its epoch sends again, from zero, all that it has had no answer for and has not given up. Those
+    /// that are stored come first, and are the last that the slot has had.
+    fn begin_epoch(&self, row: &Row) -> Verdict {
+        let library = library();
+        let Caution { may_repeat_old_epoch, may_ignore_answers, .. } = self.caution;
+        let may_be_unheard = |it: &&Stored| may_ignore_answers || !self.shares_connection(it);
+        let unheard = row.batches().filter(may_be_unheard).filter(|_| may_repeat_old_epoch);
+        // Sarama's retry has new times, and may be cut anew. But it keeps its first record's number.
+        let is_like = |it: &Stored| match it.proof {
+            Proof::Numbers => false,
+            _ if self.likeness(it) == Likeness::Same => true,
+            _ if library != Library::Sarama || !row.may_come_as_zero(it) => false,
+            // Every record that it has held back has number zero, so any of them may come first now.
+            _ if it.count() > 1 => true,
+            Proof::Contents(theirs) if theirs.last_record == self.contents.last_record => true,
+            _ => self.likeness(it) == Likeness::ButForTimes,
+        };
+        let mut verdict =
+            if unheard.clone().any(is_like) { Err(AckStatus::MayBeStored) } else { Ok(Decision::Append) };
+        if verdict.is_ok() && !matches!(library, Library::Java | Library::Franz) {
+            verdict = self.cut_anew(row, unheard);
+        }
+        if verdict != Ok(Decision::Append) {
+            marks::reached("a batch that began an epoch was just like an earlier one");
+        }
+        verdict
+    }
+
+    /// A batch that begins within a stored one either has that one's last record, or lies wholly within it.
+    fn cut_anew<'a>(&self, row: &Row, unheard: impl Iterator<Item = &'a Stored>) -> Verdict {
+        let with_contents = |it: &'a Stored| match it.proof {
+            Proof::Contents(contents) => Some((it, contents)),
+            _ => None,
+        };
+        let unheard = Vec::from_iter(unheard.filter_map(with_contents));
+        let ends = (1..).zip(Records(self.records).flatten()).filter_map(|(count, (record, _))| {
+            let mark = (!unheard.is_empty()).then(|| mark_of(&record))?;
+            Some((count, unheard.iter().find(|(_, it)| it.last_record == mark)?.0))
+        });
+        let may_hold_it = |(batch, contents): &(&Stored, Contents)| {
+            self.count < batch.count() && contents.spans(&self.contents) && !self.shares_connection(batch)
+        };
+        match ends.last() {
+            Some((count, batch)) if count < self.count && batch == row.latest() => {
+                Ok(Decision::AppendAfter(count))
+            }
+            Some(_) => Err(AckStatus::MayBeStored),
+            None if unheard.iter().any(may_hold_it) => Err(AckStatus::MayBeStored),
+            None => Ok(Decision::Append),
+        }
+    }
+
+    /// Whether the last batch like it came a moment ago, through another connection.
+    fn may_be_second_copy(&self, row: &Row) -> bool {
+        let Caution { may_be_sent_twice, repeats_a_failure, connection, request, .. } = self.caution;
+        let alike = row.batches().filter_map(|batch| match batch.proof {
+            Proof::Contents(it) if it.records == self.contents.records => Some((batch, it)),
+            _ => None,
+        });
+        let came_another_way = |(batch, theirs): (&Stored, Contents)| match request {
+            Some(ours) => (1..=Caution::CONNECTION_IN_REQUEST).contains(&(ours ^ theirs.last_record as u32)),
+            None => connection != 0 && batch.connection != 0 && connection != batch.connection,
+        };
+        (may_be_sent_twice && !repeats_a_failure)
+            && alike.max_by_key(|(batch, _)| batch.slot_offset).is_some_and(|last| {
+                self.contents.earliest_ms.abs_diff(last.1.earliest_ms) <= SECOND_COPY_MS
+                    && came_another_way(last)
+            })
+    }
+
+    /// Whether KafkaJS has taken the numbers of the row's latest batch back.
+    fn reuses_numbers(&self, row: &Row) -> bool {
+        let (first, latest) = (self.sequence.first, row.latest());
+        first == latest.first && latest.proof != Proof::Numbers
+            || row.set_aside().iter().any(|it| row.is_rival(it, first, self.caution.connection))
+    }
+
+    /// KafkaJS's batch may have been stored, and then have lost its numbers. With other times than that copy's it may as well be
+    /// another task's equal records. So for each such copy one send fails, and the others like it are stored.
+    fn among_displaced(&self, row: &Row) -> Verdict {
+        let Caution { may_be_given_up, repeats_a_failure, follows_a_failure, connection, .. } = self.caution;
+        let (first, latest) = (self.sequence.first, row.latest());
+        let failed = (follows_a_failure && (first, connection) == (latest.first, latest.connection))
+            .then_some(latest.slot_offset);
+        let aside = row.aside_for(first, connection);
+        let displaced = aside.iter().filter(|it| it.is_displaced() && it.proof != Proof::Numbers);
+        let same = displaced
+            .clone()
+            .find(|it| it.standing != Standing::Disputed && self.likeness(it) == Likeness::Same);
+        let mut unheard = displaced.filter(|it| it.is_unheard() && Some(it.slot_offset) != failed);
+        let like = unheard.find(|it| self.likeness(it) != Likeness::Other).map(|it| it.slot_offset);
+        if same.is_none() && (like.is_some() && !repeats_a_failure || self.may_be_second_copy(row)) {
+            marks::reached("a batch differed from a stored one only in its times");
+            Err(AckStatus::MayBeStored)
+        } else if may_be_given_up && first != row.next() {
+            marks::reached("a batch that had another's numbers was asked for again");
+            Err(AckStatus::Contested)
+        } else if let Some(batch) = same {
+            marks::reached("slot recognised a batch under other numbers");
+            Ok(Decision::Renumber(batch.slot_offset))
+        } else if like.or(failed).is_some() {
+            Ok(Decision::AppendPast([like, failed]))
+        } else {
+            Ok(Decision::Append)
+        }
+    }
+
+    /// Whether it may be that batch's retry, though its times are others. Sarama's get new ones only when a connection fails.
+    fn may_be_restamped(&self, batch: &Stored) -> bool {
+        library() == Library::Sarama && !self.shares_connection(batch)
+    }
+
+    /// If so, that batch's answer has been sent to this one's producer.
+    fn shares_connection(&self, batch: &Stored) -> bool {
+        self.caution.connection != 0 && batch.connection == self.caution.connection
+    }
+
+    fn likeness(&self, batch: &Stored) -> Likeness {
+        let (has_records, has_times) = match batch.proof {
+            _ if batch.count() != self.count => (false, false),
+            Proof::Numbers => (true, true),
+            Proof::Sums(theirs) => {
+                let ours = Sums::of(self.records);
+                (ours.all == theirs.all, ours.times == theirs.times)
+            }
+            Proof::Contents(theirs) => {
+                (self.contents.records == theirs.records, self.contents.times == theirs.times)
+            }
+        };
+        match (has_records, has_times) {
+            (false, _) => Likeness::Other,
+            (true, false) => Likeness::ButForTimes,
+            (true, true) => Likeness::Same,
+        }
+    }
+}
+
+/// Whether these numbers are stored, and are below those of the row's last few batches.
+fn has_long_had(row: &Row, first: u32, next: u32) -> bool {
+    let oldest = row.recent[row.recent.len() - 1].first;
+    let age = |number| Sequence::between(number, row.next());
+    age(first) <= row.run && (age(oldest)..age(first)).contains(&age(next))
+}

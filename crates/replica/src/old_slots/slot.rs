@@ -1,0 +1,116 @@
+//! What a partition keeps for each of its slots.
+
+use std::fmt;
+
+use serde::de::{SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tidelog_protocol::wire::Jump;
+
+use super::after_loss::Refused;
+use super::placer::Placer;
+use super::row::take;
+
+/// A slot remembers this many of its latest jumps. Only a disaster makes one.
+pub(super) const MAX_JUMPS: usize = 8;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Slot {
+    /// The next slot offset. It is never above the partition's next offset.
+    pub next: u64,
+    /// The highest issued id whose row has expired.
+    pub forgotten: u64,
+    pub placer: Placer,
+    /// In order. Retention may delete the records on both sides, and then nothing else tells a jump from those.
+    pub jumps: Vec<Jump>,
+    pub refused: Refused,
+    /// A sealed partition has been given up, and may have had any of the offsets below this.
+    pub lost_below: u64,
+    /// This very partition has raised that, so it covers all its ancestors. No child takes this over.
+    pub has_noted_a_gap: bool,
+}
+
+/// What follows a slot's numbers if the first has its top bit set. Any other is just as it was before the safeguards.
+pub(crate) type SlotSafeguards = (Placer, Vec<Jump>, Refused, u64, bool);
+const HAS_SAFEGUARDS: u64 = 1 << 63;
+
+impl Slot {
+    /// Takes in a parent's copy. Everything in it only rises, so order does not matter.
+    pub fn inherit(&mut self, theirs: &Self) {
+        (self.next, self.forgotten) = (self.next.max(theirs.next), self.forgotten.max(theirs.forgotten));
+        self.lost_below = self.lost_below.max(theirs.lost_below);
+        self.placer.inherit(&theirs.placer);
+        self.refused.inherit(&theirs.refused);
+        theirs.jumps.iter().for_each(|jump| self.note(*jump));
+    }
+
+    /// Of two words on where a jump began, the later is from the nearer ancestor.
+    pub fn note(&mut self, jump: Jump) {
+        match self.jumps.binary_search_by_key(&jump.to, |it| it.to) {
+            Ok(place) => self.jumps[place].from = self.jumps[place].from.max(jump.from),
+            Err(place) => self.jumps.insert(place, jump),
+        }
+        self.jumps.drain(..self.jumps.len().saturating_sub(MAX_JUMPS));
+    }
+
+    /// The place of the jump that follows the offset `end`, if that is taken to begin any earlier.
+    /// If it is far earlier, it may stand for a forgotten jump too, and a consumer at that one has missed nothing.
+    pub fn vague_jump_after(&self, end: u64) -> Option<usize> {
+        let is_vague = |from: u64| from < end && end - from < Jump::LEAST;
+        self.jumps.iter().position(|it| end < it.to).filter(|place| is_vague(self.jumps[*place].from))
+    }
+
+    /// A read has found no record from `end` up to the next jump.
+    pub fn note_end(&mut self, end: u64) {
+        if let Some(place) = self.vague_jump_after(end) {
+            self.jumps[place].from = end;
+        }
+    }
+}
+
+impl Serialize for Slot {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { next, forgotten, placer, jumps, refused, lost_below, has_noted_a_gap } = self;
+        if *placer == Placer::default()
+            && jumps.is_empty()
+            && *refused == Refused::default()
+            && *lost_below == 0
+            && !has_noted_a_gap
+        {
+            (next, forgotten).serialize(serializer)
+        } else {
+            (next | HAS_SAFEGUARDS, forgotten, (placer, jumps, refused, lost_below, has_noted_a_gap))
+                .serialize(serializer)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Slot {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_struct("Slot", &["next", "forgotten", "safeguards"], Fields)
+    }
+}
+
+struct Fields;
+
+impl<'de> Visitor<'de> for Fields {
+    type Value = Slot;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a slot")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Slot, A::Error> {
+        let (next, forgotten): (u64, u64) = (take(&mut fields)?, take(&mut fields)?);
+        let (placer, jumps, refused, lost_below, has_noted_a_gap): SlotSafeguards =
+            if next & HAS_SAFEGUARDS == 0 { Default::default() } else { take(&mut fields)? };
+        Ok(Slot {
+            next: next & !HAS_SAFEGUARDS,
+            forgotten,
+            placer,
+            jumps,
+            refused,
+            lost_below,
+            has_noted_a_gap,
+        })
+    }
+}

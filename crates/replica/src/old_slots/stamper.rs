@@ -1,0 +1,354 @@
+//! A leader's view of its slots: the committed table, and its own entries that are in flight.
+
+use tidelog_protocol::wire::{
+    AckStatus, Batch, Caution, Jump, Look, Sequence, SlotAppend, SlotCall, SlotHeader, SlotTask, Times,
+    Writers,
+};
+use tidelog_protocol::{FastMap, Record, Records, Slots, Timestamp, marks};
+
+use super::after_loss::{AfterLoss, Attempt};
+use super::checks::{Check, Contents, Logged, Proof, Taken};
+use super::claims::Claims;
+use super::copies::Request;
+use super::placer::Change;
+use super::row::{Claim, Decision, Placed, Row, RowKey};
+use super::table::{SlotAdvances, SlotChecks, SlotTable};
+use super::turns;
+use crate::Spec;
+use crate::keys::second_of;
+use crate::old_slots::comparison::{Library, library};
+
+/// A record whose time is further ahead than this is not from a true clock, and so may be of any age.
+const MAX_AHEAD_MS: u64 = 1000;
+
+/// Lives for one term of leadership.
+#[derive(Default)]
+pub(crate) struct Stamper {
+    /// For each of the partition's slots, its next offset, and whether it has records in the draft.
+    next: Vec<(u64, bool)>,
+    /// The rows that entries in flight change, each with the last draft that does.
+    ahead: FastMap<RowKey, (Row, u64)>,
+    /// What the draft does to the table.
+    draft: SlotAdvances,
+    checks: SlotChecks,
+    pub claims: Claims,
+    after_loss: AfterLoss,
+}
+
+/// How things stand for one entry.
+#[derive(Clone, Copy)]
+pub(crate) struct Drafting<'a> {
+    pub number: u64,
+    pub refuses_new_rows: bool,
+    /// The cluster's version allows checks and placers.
+    pub has_safeguards: bool,
+    /// Any key that a slot does not know of may be theirs, until the topic has been read again.
+    pub forgotten_writers: Writers,
+    /// The topic may have keys from before there were claims, and has never been read.
+    pub is_unread: bool,
+    /// That of the topic's routes, as far as this node has heard.
+    pub epoch: u64,
+    /// Whether the key table has a key, or will once the entries in flight are applied.
+    pub has_key: &'a dyn Fn(&[u8]) -> bool,
+    /// That table has lost keys, or may yet.
+    pub may_forget_keys: bool,
+    pub wall: Timestamp,
+}
+
+/// Where a batch for a slot goes.
+pub(crate) struct Placement {
+    /// What to say once the draft has committed.
+    pub status: AckStatus,
+    /// Whether its records are to be appended. Otherwise they have been, or it is refused.
+    pub is_new: bool,
+    /// All but so many of the first.
+    pub left_out: u32,
+}
+
+impl Stamper {
+    /// Gives out the next offset of `slot`.
+    #[inline]
+    pub fn stamp(&mut self, slot: u32, table: &SlotTable) -> u64 {
+        let (next, is_in_draft) = self.next_of(slot, table);
+        let (slot_offset, was_in_draft) = (*next, std::mem::replace(is_in_draft, true));
+        *next += 1;
+        self.draft.ends.extend((!was_in_draft).then_some((slot, 0)));
+        slot_offset
+    }
+
+    fn next_of(&mut self, slot: u32, table: &SlotTable) -> &mut (u64, bool) {
+        if self.next.is_empty() {
+            self.next.extend(table.numbers().map(|slot| (table.slot(slot).next, false)));
+        }
+        &mut self.next[(slot - table.numbers().start) as usize]
+    }
+
+    /// Judges a well-formed batch for a slot, for this draft. If it is new, the very next records to
+    /// be stamped must be those of its own that are not left out.
+    pub fn place(
+        &mut self,
+        batch: &Batch<'_>,
+        (spec, table): (&Spec, &SlotTable),
+        drafting: Drafting<'_>,
+    ) -> Result<Placement, AckStatus> {
+        let SlotHeader { owner, task } = batch.slot.expect("the batch is for a slot");
+        let (slot, call) = match task {
+            SlotTask::Append(append) => {
+                return self.place_records((batch, owner, append), (spec, table), drafting);
+            }
+            SlotTask::Call(slot, call) => (slot, call),
+        };
+        let answered = |answer: Option<u64>| AckStatus::Committed {
+            first_seq: 0,
+            next_seq: answer.is_some().into(),
+            first_offset: answer.unwrap_or(0),
+            skipped: Vec::new(),
+        };
+        let status = match self.claims.claim((slot, call, batch), (slots_of(spec)?, table), drafting) {
+            Ok(Some(_)) if let SlotCall::Look(producer, look) = call => {
+                answered(Some(self.look(((slot as u16, producer, owner), look), table, drafting)?))
+            }
+            Ok(answer) => answered(answer),
+            // A refusal waits for the entry too, since its cause may be in flight.
+            Err(refusal) => refusal,
+        };
+        Ok(Placement { status, is_new: false, left_out: 0 })
+    }
+
+    fn place_records(
+        &mut self,
+        (batch, owner, append): (&Batch<'_>, u32, SlotAppend),
+        (spec, table): (&Spec, &SlotTable),
+        drafting: Drafting<'_>,
+    ) -> Result<Placement, AckStatus> {
+        let sequence = Sequence::of(batch.producer, append.producer_epoch, batch.first_seq);
+        let committed = |first_offset, next: u32| AckStatus::Committed {
+            first_seq: sequence.first.into(),
+            next_seq: next.into(),
+            first_offset,
+            skipped: Vec::new(),
+        };
+        let said = |status| Ok(Placement { status, is_new: false, left_out: 0 });
+        if batch.is_probe() {
+            return said(committed(0, sequence.first));
+        }
+        let slots = slots_of(spec)?;
+        let (slot, count) = measure(batch, slots).map_err(|why| AckStatus::Invalid(why.into()))?;
+        let row = |owner| self.row((slot as u16, sequence.producer, owner), table);
+        // Whoever goes on from a row that has no owner gets a copy of it.
+        let known = row(owner).or_else(|| row(0)).cloned();
+        let forgotten = || table.slot(slot).forgotten.max(spec.forgotten_producers.lowest(slots.range(slot)));
+        let (row_key, draft, caution) =
+            ((slot as u16, sequence.producer, owner), drafting.number, append.caution);
+        // A gateway never uses its own numbers twice.
+        let contents =
+            if sequence.is_issued() { Contents::of(batch.records, caution) } else { Contents::default() };
+        let mut claim = Claim {
+            sequence,
+            count,
+            follows: batch.unsettled > 0,
+            records: batch.records,
+            contents,
+            caution,
+        };
+        let request = Request::of(&claim, batch.tag);
+        let accepted = known.as_ref().map_or(&[][..], |row| row.requests());
+        claim.caution.may_be_given_up |= request.is_some_and(|it| accepted.contains(&it));
+        let next = sequence.after(count).first;
+        let is_before_a_jump = |row: &Row| table.slot(slot).next.saturating_sub(row.rank().0) >= Jump::LEAST;
+        // These never overtake themselves, and could not get past a gap. So it shows a loss that nobody has declared.
+        let is_in_order = matches!(library(), Library::Librdkafka | Library::KafkaJs);
+        let is_before_a_loss = |row: &Row| {
+            is_before_a_jump(row) && (is_in_order || spec.heir.is_none_or(|heir| heir.may_follow_a_loss))
+        };
+        let judged = claim.judge(known.as_ref(), if known.is_none() { forgotten() } else { 0 });
+        let may_be_given_up = match judged {
+            Ok(Decision::Repeat(at) | Decision::Renumber(at)) => at < table.slot(slot).lost_below,
+            Ok(Decision::OldRepeat) | Err(AckStatus::Behind) => {
+                known.as_ref().is_some_and(|row| row.may_have_lost(sequence.first))
+            }
+            _ => false,
+        };
+        let decision = match judged {
+            _ if may_be_given_up => {
+                marks::reached("a repeated batch may have been given up");
+                return Err(AckStatus::MayBeStored);
+            }
+            // The batches between may have been acknowledged and lost, and will never come again.
+            Err(AckStatus::OutOfOrder { .. })
+                if !claim.follows && known.as_ref().is_some_and(is_before_a_loss) =>
+            {
+                marks::reached("a producer jumped over its lost batches");
+                Decision::Append
+            }
+            // Its producer fails the batch for good, and the copy that is the cause may be in flight. So this waits, as an ack does.
+            Err(AckStatus::MayBeStored) => return said(AckStatus::MayBeStored),
+            decision => decision?,
+        };
+        if !matches!(decision, Decision::Repeat(_))
+            && caution.request.is_some()
+            && caution.turn != Caution::ANY_TURN
+            && self.row(turns::key_of(row_key), table).is_some_and(|it| it.rank().0 as u16 != caution.turn)
+        {
+            return Err(AckStatus::StaleEpoch);
+        }
+        let loss = spec.last_loss.get(slots.range(slot).first());
+        // A restore that loses nothing also makes offsets jump, and says that producers may be forgotten.
+        let is_from_before = sequence.producer <= loss.last_producer
+            && known.as_ref().is_none_or(|row| row.rank().0 < loss.start);
+        let is_later = |at: Timestamp| (loss.before..=drafting.wall.0 + MAX_AHEAD_MS).contains(&at.0);
+        let may_be_older = |(record, _): (Record<'_>, _)| record.created_at.is_some_and(|at| !is_later(at));
+        // KafkaJS sets them at each try. So they say neither when a batch was made, nor that it differs from another.
+        let has_own_times = caution.times == Times::Own;
+        let sums =
+            (contents.records.short() as u32, if has_own_times { contents.times.short() as u32 } else { 0 });
+        let (has_heard, keeps_its_epoch) = (!caution.may_repeat_old_epoch, !has_own_times);
+        let attempt = Attempt { sums, epoch: Some(sequence.epoch), has_heard, keeps_its_epoch };
+        let is_new =
+            matches!(decision, Decision::Append | Decision::AppendPast(_) | Decision::AppendAfter(_));
+        if is_new
+            && loss.before > 0
+            && is_from_before
+            && sequence.producer <= spec.forgotten_producers.lowest(slots.range(slot))
+            && (!has_own_times
+                || known.as_ref().is_some_and(|row| row.has_run_ahead(MAX_AHEAD_MS))
+                || Records(batch.records).flatten().all(may_be_older))
+            && self.after_loss.refuses(row_key, attempt, (slots, &table.slot(slot).refused))
+        {
+            self.checks.placers.extend(self.after_loss.new.drain(..).filter(|_| drafting.has_safeguards));
+            marks::reached("a batch may have been read before a loss");
+            return Err(AckStatus::MayBeStored);
+        }
+        // To forget what a row has set aside could double a batch, so one that may not grow refuses.
+        let outgrows = |row: &Row| {
+            drafting.refuses_new_rows
+                && table.has_set_much_aside()
+                && known.as_ref().is_some_and(|known| row.extra_bytes() > known.extra_bytes())
+                // Every row grows once then, and no producer could go on.
+                && !(is_new && known.as_ref().is_some_and(is_before_a_jump))
+        };
+        let (slot_offset, taken, left_out) = match decision {
+            Decision::Repeat(slot_offset) => {
+                if request.and_then(|it| known.as_ref()?.noting(it)).is_some_and(|row| outgrows(&row)) {
+                    return Err(AckStatus::Busy);
+                }
+                if let Some(row) = known.and_then(|it| self.note(&it, row_key, request)) {
+                    self.ahead.insert(row.key(), (row, draft));
+                }
+                return said(committed(slot_offset, next));
+            }
+            Decision::OldRepeat => return said(committed(0, sequence.first)),
+            Decision::Renumber(slot_offset) => (slot_offset, Taken::Renumbered, 0),
+            Decision::Append => (self.next_of(slot, table).0, Taken::whole(caution), 0),
+            Decision::AppendPast(failed) => (self.next_of(slot, table).0, Taken::Past(failed), 0),
+            Decision::AppendAfter(count) => (self.next_of(slot, table).0, Taken::InPart, count),
+        };
+        if known.is_none() && drafting.refuses_new_rows {
+            marks::reached("new producer of a slot refused for want of memory");
+            return Err(AckStatus::NoRoomForProducer);
+        }
+        // An earlier leader may have heard of the version before this node has.
+        let may_check = drafting.has_safeguards || known.as_ref().is_some_and(Row::has_checks);
+        let check = Check {
+            owner,
+            proof: Proof::Contents(contents),
+            connection: caution.connection,
+            second: second_of(drafting.wall),
+            may_be_overtaken: matches!(library(), Library::Other | Library::Java)
+                || caution.may_be_sent_twice,
+            taken,
+        };
+        let check = (may_check && sequence.is_issued()).then_some(check);
+        let key = (slot as u16, sequence.producer);
+        let placed = Placed { key, epoch: sequence.epoch, first: sequence.first, next, slot_offset };
+        let row = Row::with(known.as_ref(), placed, check);
+        if is_new && known.as_ref().is_some_and(|known| row.is_crowded(known, second_of(drafting.wall))) {
+            return Err(AckStatus::NoRoomForProducer);
+        }
+        if outgrows(request.and_then(|it| row.noting(it)).as_ref().unwrap_or(&row)) {
+            // Nothing may suggest that a batch which is stored is not.
+            return Err(if decision == Decision::Append {
+                AckStatus::NoRoomForProducer
+            } else {
+                AckStatus::Busy
+            });
+        }
+        if is_new {
+            self.claims.admit_strays((slot, batch, append), (slots, table), drafting)?;
+            self.after_loss.on_stored(row_key);
+        }
+        let row = self.note(&row, row_key, request).unwrap_or(row);
+        self.ahead.insert(row.key(), (row, draft));
+        self.draft.batches.push(placed);
+        self.checks.batches.push(check.map_or(Logged::Unchecked, Logged::Checked));
+        let status = if left_out > 0 { AckStatus::MayBeStored } else { committed(slot_offset, next) };
+        Ok(Placement { status, is_new, left_out })
+    }
+
+    /// Answers a [`SlotCall::Look`]. A batch that is still in flight counts.
+    fn look(
+        &mut self,
+        (key, look): (RowKey, Look),
+        table: &SlotTable,
+        drafting: Drafting<'_>,
+    ) -> Result<u64, AckStatus> {
+        let turns_key = turns::key_of(key);
+        let last = self.row(turns_key, table).map_or(0, |it| it.rank().0);
+        match look {
+            Look::Turn => return Ok(last),
+            Look::Begin(_) if last == 0 && drafting.refuses_new_rows => {
+                return Err(AckStatus::NoRoomForProducer);
+            }
+            Look::Begin(turn) if turn > last => {
+                self.ahead.insert(turns_key, (Row::of_turn(turns_key, turn), drafting.number));
+                self.checks.placers.push(Change::Begin(turns_key, turn));
+            }
+            _ => {}
+        }
+        Ok(self.row(key, table).and_then(|it| it.unheard(look)).map_or(0, |it| it.0))
+    }
+
+    fn row<'a>(&'a self, key: RowKey, table: &'a SlotTable) -> Option<&'a Row> {
+        self.ahead.get(&key).map(|(row, _)| row).or_else(|| table.row(key))
+    }
+
+    /// Has the draft note an accepted request, if its row needs to. Gives the row as it will then be.
+    fn note(&mut self, row: &Row, key: RowKey, request: Option<Request>) -> Option<Row> {
+        let row = row.noting(request?)?;
+        self.checks.placers.push(Change::Accept(key, request?));
+        Some(row)
+    }
+
+    /// Ends the draft, and says what it does to the table.
+    pub fn finish_draft(&mut self, table: &SlotTable) -> (SlotAdvances, SlotChecks) {
+        let mut advances = std::mem::take(&mut self.draft);
+        for (slot, end) in &mut advances.ends {
+            let (next, is_in_draft) = self.next_of(*slot, table);
+            (*end, *is_in_draft) = (*next, false);
+        }
+        self.checks.placers.extend(self.claims.take_changes());
+        (advances, std::mem::take(&mut self.checks))
+    }
+
+    /// The table has all the drafts up to this one.
+    pub fn on_applied(&mut self, draft: u64) {
+        self.ahead.retain(|_, (_, last)| *last > draft);
+    }
+}
+
+fn slots_of(spec: &Spec) -> Result<Slots, AckStatus> {
+    spec.hash.slots().ok_or_else(|| AckStatus::Invalid("the stream is not a topic".into()))
+}
+
+/// The batch's slot, and how many records it has. Each must take the next offset, so none may be skipped.
+fn measure(batch: &Batch<'_>, slots: Slots) -> Result<(u32, u32), &'static str> {
+    let (mut slot, mut count) = (None, 0);
+    for (record, _) in Records(batch.records).flatten() {
+        let own = slots.of_hash(record.hash);
+        if record.filler || record.key_seq.is_some() || *slot.get_or_insert(own) != own {
+            return Err("a batch for a slot has records of that slot alone, with no fillers and no key_seq");
+        }
+        count += 1;
+    }
+    Ok((slot.ok_or("the batch has no records")?, count))
+}

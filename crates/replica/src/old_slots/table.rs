@@ -1,0 +1,319 @@
+//! The replicated state of a partition's slots. In a stream that is not a topic it stays empty.
+
+use std::cell::OnceCell;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::wire::{Jump, Sequence, SlotEnds};
+use tidelog_protocol::{HashRange, KeyHash, Offset, Timestamp, marks};
+
+use super::after_loss::Refused;
+use super::checks::{Logged, Taken};
+use super::placer::{Change, Stage};
+use super::row::{Placed, Row, RowKey};
+use super::rows::Rows;
+use super::slot::Slot;
+use crate::keys::second_of;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SlotTable {
+    first_slot: u32,
+    slots: Vec<Slot>,
+    rows: Rows,
+    /// While a leader is copying the table to children, the place of each row that has changed since.
+    #[serde(skip)]
+    changes: Option<Vec<u32>>,
+    /// Unless they have changed since it was worked out.
+    #[serde(skip)]
+    summary: OnceCell<Summary>,
+}
+
+/// What its slots come to.
+#[derive(Debug)]
+struct Summary {
+    listed_keys: usize,
+    refused_bytes: usize,
+    is_guarded: bool,
+}
+
+/// What a listed key takes in memory.
+const LISTED_KEY_BYTES: usize = 16;
+
+/// What one entry does to the table.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SlotAdvances {
+    /// The next offset of each slot that has records in it.
+    pub(super) ends: Vec<(u32, u64)>,
+    pub(super) batches: Vec<Placed>,
+}
+
+/// What else it does, once the cluster has its safeguards.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SlotChecks {
+    /// One for each of its batches.
+    pub(super) batches: Vec<Logged>,
+    pub(super) placers: Vec<Change>,
+}
+
+/// Part of a table, on its way to a child: all the child's slots, and some of their rows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SlotRows {
+    slots: Vec<(u32, Slot)>,
+    rows: Vec<Row>,
+}
+
+impl SlotRows {
+    /// They say only where these slots ended, and where they had jumped. The slots are in order.
+    pub fn of_ends(ends: impl Iterator<Item = (u32, u64, Vec<Jump>)>) -> Self {
+        let slots = ends.map(|(number, next, jumps)| {
+            let mut slot = Slot { next, ..Slot::default() };
+            jumps.into_iter().for_each(|jump| slot.note(jump));
+            (number, slot)
+        });
+        Self { slots: slots.collect(), rows: Vec::new() }
+    }
+
+    /// A slot's next offset, if they have it.
+    pub fn end_of(&self, slot: u32) -> Option<u64> {
+        self.slots.binary_search_by_key(&slot, |it| it.0).ok().map(|at| self.slots[at].1.next)
+    }
+
+    /// Whether the partition that they are from has noted a gap in this slot.
+    pub fn has_noted_a_gap(&self, slot: u32) -> bool {
+        self.slots.binary_search_by_key(&slot, |it| it.0).is_ok_and(|at| self.slots[at].1.has_noted_a_gap)
+    }
+}
+
+impl SlotAdvances {
+    pub fn is_empty(&self) -> bool {
+        self.ends.is_empty()
+    }
+}
+
+impl SlotChecks {
+    pub fn is_empty(&self) -> bool {
+        self.placers.is_empty() && self.batches.iter().all(|it| matches!(it, Logged::Unchecked))
+    }
+}
+
+impl SlotTable {
+    /// What a row weighs in memory. In a snapshot or a piece it is nearly always less.
+    pub const ROW_BYTES: usize = Row::BYTES;
+
+    /// A partition that has no parent to ask starts every slot at its own `start`, which no slot offset has reached.
+    pub fn new(slots: Range<u32>, start: Offset) -> Self {
+        let slot = Slot { next: start, ..Slot::default() };
+        Self { first_slot: slots.start, slots: vec![slot; slots.len()], ..Self::default() }
+    }
+
+    pub(super) fn numbers(&self) -> Range<u32> {
+        self.first_slot..self.first_slot + self.slots.len() as u32
+    }
+
+    pub(super) fn slot(&self, slot: u32) -> &Slot {
+        &self.slots[(slot - self.first_slot) as usize]
+    }
+
+    fn slot_mut(&mut self, slot: u32) -> &mut Slot {
+        &mut self.slots[(slot - self.first_slot) as usize]
+    }
+
+    pub(super) fn row(&self, key: RowKey) -> Option<&Row> {
+        self.rows.get(key)
+    }
+
+    /// The ends of its slots, when the partition ends at `offset`.
+    pub fn ends(&self, offset: Offset) -> SlotEnds {
+        SlotEnds { offset, first_slot: self.first_slot, next: self.slots.iter().map(|it| it.next).collect() }
+    }
+
+    pub fn apply(&mut self, SlotAdvances { ends, batches }: SlotAdvances, checks: SlotChecks) {
+        for (slot, next) in ends {
+            let slot = self.slot_mut(slot);
+            assert!(slot.next < next, "a slot offset is given once");
+            slot.next = next;
+        }
+        for &change in &checks.placers {
+            match (change.slot(), change) {
+                (Some(slot), Change::Refuse(refusal)) => self.slot_mut(slot).refused.note(refusal),
+                (Some(slot), Change::Ended(_, end)) => self.slot_mut(slot).note_end(end),
+                (Some(slot), _) => self.slot_mut(slot).placer.apply(change),
+                (None, _) => self.slots.iter_mut().for_each(|slot| slot.placer.apply(change)),
+            }
+            self.summary.take();
+        }
+        for (number, batch) in batches.into_iter().enumerate() {
+            let ((slot, producer), check) = (batch.key, checks.batches.get(number).and_then(|it| it.check()));
+            let key = (slot, producer, check.map_or(0, |it| it.owner));
+            if check.is_some_and(|it| it.taken != Taken::Renumbered)
+                && self.slot_mut(slot.into()).refused.on_stored(key)
+            {
+                self.summary.take();
+            }
+            let row = Row::with(self.row(key).or_else(|| self.row((slot, producer, 0))), batch, check);
+            let place = self.rows.update(key, |_| row);
+            self.changes.iter_mut().for_each(|changes| changes.push(place));
+        }
+        for change in checks.placers {
+            if let Change::Accept(key @ (slot, producer, _), request) = change
+                && let Some(known) = self.row(key).or_else(|| self.row((slot, producer, 0)))
+                && let Some(row) = known.noting(request)
+            {
+                let place = self.rows.update(row.key(), |_| row);
+                self.changes.iter_mut().for_each(|changes| changes.push(place));
+            } else if let Change::Begin(key, turn) = change {
+                let place = self.rows.update(key, |_| Row::of_turn(key, turn));
+                self.changes.iter_mut().for_each(|changes| changes.push(place));
+            }
+        }
+    }
+
+    /// The part of the table that a child with these `slots` needs, with only the rows at these `places`.
+    pub fn rows_for(&self, slots: Range<u32>, places: impl Iterator<Item = usize>) -> SlotRows {
+        let rows = places.filter_map(|place| self.rows.all().get(place));
+        SlotRows {
+            rows: rows.filter(|row| slots.contains(&row.key().0.into())).cloned().collect(),
+            slots: self
+                .numbers()
+                .filter(|it| slots.contains(it))
+                .map(|it| (it, self.slot(it).clone()))
+                .collect(),
+        }
+    }
+
+    /// Takes in part of a parent's table. Everything in it only rises, so order does not matter.
+    pub fn inherit(&mut self, SlotRows { slots, rows }: &SlotRows) {
+        for (number, theirs) in slots {
+            self.slot_mut(*number).inherit(theirs);
+            self.summary.take();
+        }
+        for their_row in rows {
+            self.rows.update(their_row.key(), |ours| {
+                ours.filter(|it| it.rank() >= their_row.rank()).unwrap_or(their_row).clone()
+            });
+        }
+    }
+
+    /// Takes in part of an ancestor's table, in an heir that begins at `start`. A slot that no ancestor has told of by
+    /// the last part may have ended anywhere, and none of its consumers is then told that it has missed records.
+    pub fn adopt(&mut self, part: &SlotRows, start: Offset, is_last: bool) {
+        self.inherit(part);
+        for (number, theirs) in &part.slots {
+            let slot = self.slot_mut(*number);
+            slot.note(Jump { from: theirs.next, to: start });
+            // What was refused after an earlier loss says nothing of what was in flight at this one.
+            slot.refused = Refused::default();
+        }
+        self.slots.iter_mut().filter(|_| is_last).for_each(|slot| slot.note(Jump { from: 0, to: start }));
+        self.summary.take();
+    }
+
+    /// Any batch that the `affected` slots have had so far may have been in a partition that is given up.
+    pub fn note_gap(&mut self, affected: impl Fn(u32) -> bool) {
+        for slot in self.numbers().filter(|slot| affected(*slot)) {
+            let slot = self.slot_mut(slot);
+            (slot.lost_below, slot.has_noted_a_gap) = (slot.next, true);
+        }
+        self.rows.retain(|row| {
+            if affected(row.key().0.into()) {
+                row.note_gap();
+            }
+            true
+        });
+    }
+
+    /// Has its slots take no stray unclaimed, and no native write until they have gathered their strays again.
+    /// Nor do they honour a claim from before the epoch of the `loss`, since what they had heard of others is lost too.
+    pub fn revoke_claims_before(&mut self, loss: u64) {
+        for Slot { placer, .. } in &mut self.slots {
+            (placer.stage, placer.last_loss) = (Stage::Fenced, loss);
+        }
+        self.summary.take();
+    }
+
+    /// Each jump, after its slot.
+    pub fn jumps(&self) -> Vec<(u32, Jump)> {
+        self.numbers().flat_map(|slot| self.slot(slot).jumps.iter().map(move |it| (slot, *it))).collect()
+    }
+
+    /// Whether it has had an entry since the cluster got its safeguards. Unlike the version, that is the same on every replica.
+    pub fn is_guarded(&self) -> bool {
+        self.summary().is_guarded
+    }
+
+    fn summary(&self) -> &Summary {
+        self.summary.get_or_init(|| Summary {
+            listed_keys: self.slots.iter().map(|it| it.placer.count_listed()).sum(),
+            refused_bytes: self.slots.iter().map(|it| it.refused.memory_bytes()).sum(),
+            is_guarded: self
+                .slots
+                .iter()
+                .any(|it| it.placer.stage > Stage::Unguarded || !it.jumps.is_empty()),
+        })
+    }
+
+    /// Whether its [strays](Self::strays) are all that it will ever have without their homes' knowledge, even if those
+    /// have forgotten the claims from before the epoch of a `loss`.
+    pub fn is_fenced(&self, loss: u64) -> bool {
+        self.slots.iter().all(|slot| slot.placer.stage >= Stage::Fenced && slot.placer.last_loss >= loss)
+    }
+
+    /// The epoch of the latest loss that any of its slots knows of, or zero.
+    pub fn last_loss(&self) -> u64 {
+        self.slots.iter().map(|slot| slot.placer.last_loss).max().unwrap_or(0)
+    }
+
+    /// Kafka's keys whose homes are in `range`, unless it has had too many to list.
+    pub fn strays(&self, range: HashRange) -> Option<Vec<KeyHash>> {
+        let lists = self.slots.iter().map(|slot| slot.placer.strays(range));
+        Some(lists.collect::<Option<Vec<_>>>()?.into_iter().flatten().collect())
+    }
+
+    /// Dates the undated rows `now`, and forgets the producers that have been `silent_since` before then.
+    pub fn sweep(&mut self, now: Timestamp, silent_since: Timestamp) {
+        let Self { first_slot, slots, rows, .. } = self;
+        rows.retain(|row| {
+            let (slot, producer, _) = row.key();
+            if row.idle_since == 0 {
+                row.idle_since = second_of(now);
+            }
+            let is_kept = row.idle_since >= second_of(silent_since);
+            if !is_kept && producer < Sequence::SELF_CHOSEN {
+                marks::reached("slot forgot an idle producer");
+                let slot = &mut slots[(u32::from(slot) - *first_slot) as usize];
+                slot.forgotten = slot.forgotten.max(producer);
+            }
+            is_kept
+        });
+    }
+
+    pub fn needs_sweep(&self, silent_since: Timestamp) -> bool {
+        self.rows.all().iter().any(|row| row.idle_since < second_of(silent_since).max(1))
+    }
+
+    /// Starts or stops noting which rows change.
+    pub fn note_changes(&mut self, wanted: bool) {
+        self.changes = wanted.then(|| self.changes.take().unwrap_or_default());
+    }
+
+    /// The places of the rows that have changed, in order, with repeats.
+    pub fn changes(&self) -> &[u32] {
+        self.changes.as_deref().unwrap_or_default()
+    }
+
+    pub(super) fn has_set_much_aside(&self) -> bool {
+        self.rows.have_set_much_aside()
+    }
+
+    pub fn row_count(&self) -> usize {
+        self.rows.all().len()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.rows.memory_bytes()
+            + size_of_val(&self.slots[..])
+            + size_of_val(self.changes())
+            + self.summary().listed_keys * LISTED_KEY_BYTES
+            + self.summary().refused_bytes
+    }
+}
