@@ -14,9 +14,6 @@ mod golden;
 mod inheritance;
 mod keys;
 mod load;
-#[cfg(test)]
-#[allow(unused, reason = "a copy of the rules as they were, for one comparison")]
-mod old_slots;
 mod piece;
 mod producers;
 mod rebuilt;

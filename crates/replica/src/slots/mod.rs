@@ -36,7 +36,3 @@ pub(crate) use stamper::{Drafting, Stamper};
 pub(crate) use table::{SlotAdvances, SlotChecks, SlotRows, SlotTable};
 #[cfg(test)]
 pub(crate) use {row::Proofs, sums::Checks};
-#[cfg(test)]
-pub(crate) mod for_comparison {
-    pub(crate) use super::placer::tests::{batch, spec};
-}
