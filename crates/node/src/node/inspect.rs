@@ -8,7 +8,7 @@ use tidelog_protocol::net::ConnId;
 use tidelog_protocol::{BootId, Brokers, Member, NodeId, PartitionId, UnsupportedVersion, Version};
 
 use super::Node;
-use crate::{DuplicateNode, GivenUp, Metrics, ReplicaView, brokers, clients};
+use crate::{Metrics, ReplicaView, brokers, clients};
 
 impl Node {
     /// Its incarnation and its boot.
@@ -41,16 +41,6 @@ impl Node {
         clients::is_catching_up(self.map(), &self.cx)
     }
 
-    /// Look after each turn. If there is one, the process must stop.
-    pub fn duplicate(&self) -> Option<&DuplicateNode> {
-        self.identity.duplicate()
-    }
-
-    /// Look after each turn. If it has been, the process must stop.
-    pub fn given_up(&self) -> Option<GivenUp> {
-        self.departure.as_ref().filter(|it| it.is_over()).map(|_| GivenUp)
-    }
-
     /// The cluster version that it runs at.
     pub fn version(&self) -> Version {
         self.cx.store.version()
@@ -68,12 +58,7 @@ impl Node {
 
     /// Whether it is cut off from most other nodes, or serves nobody. Kafka's clients leave such a node only if it hangs up on them.
     pub fn is_isolated(&self) -> bool {
-        brokers::is_isolated(self.map(), &self.cx) || self.is_held()
-    }
-
-    /// Whether it has been asked to stop, and that would now cost no election and leave nothing unsaid.
-    pub fn may_stop(&self) -> bool {
-        self.farewell.is_over(&self.cx.store)
+        brokers::is_isolated(self.map(), &self.cx) || !self.may_serve()
     }
 
     /// Whether `conn` has greeted it as a client.

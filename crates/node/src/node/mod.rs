@@ -18,8 +18,8 @@ use tidelog_protocol::timing::{ACK_TIMEOUT, HEARTBEAT};
 use tidelog_protocol::{Headroom, Instant, Member, Now, Random, frame};
 use tidelog_storage::{Disk, Done, Fatal, Job, OpenError, SLOW_SYNC, Store};
 
-pub use self::recovery::waking::Suspended;
-use self::recovery::{histories, waking};
+use self::recovery::Recovery;
+pub use self::recovery::Suspended;
 use crate::admission::{Admission, Budget, Pace};
 use crate::batching::{Aligned, Batcher};
 use crate::clients::Clients;
@@ -34,12 +34,7 @@ use crate::message::{ControllerRequest, PeerMessage};
 use crate::metadata::MetadataHost;
 use crate::partitions::{Files, Partitions};
 use crate::peers::Peers;
-use crate::recovery::departure::Departure;
-use crate::recovery::identity::IdentityCheck;
-use crate::recovery::roll_call::RollCall;
-use crate::recovery::send_off::SendOffs;
 use crate::recovery::suspicion::Suspicion;
-use crate::recovery::witness::{Claims, Farewell, LastWords};
 use crate::reporting::Reporter;
 use crate::routing::{Cells, Parking, Router};
 use crate::version::VersionCheck;
@@ -52,19 +47,12 @@ const SMALL_SNAPSHOT_DIVISOR: u64 = 16;
 pub struct Node {
     config: Config,
     cx: Context,
-    identity: IdentityCheck,
-    claims: Claims,
-    last_words: LastWords,
-    farewell: Farewell,
-    /// Present once it knows that it has been given up.
-    departure: Option<Departure>,
-    send_offs: SendOffs,
+    recovery: Recovery,
     load: Load,
     admission: Admission,
     batcher: Batcher,
     parking: Parking,
     map: MapCopy,
-    histories: histories::Histories,
     partitions: Partitions,
     metadata: MetadataHost,
     shards: CoordinatorShards,
@@ -72,9 +60,6 @@ pub struct Node {
     reporter: Reporter,
     laggards: Laggards,
     seed_check: SeedCheck,
-    roll_call: RollCall,
-    keeping: crate::recovery::backups::Keeping,
-    sleep: waking::Sleep,
     /// When a peer was last heard to have no newer map, or else when this node started.
     map_compared_at: Instant,
     was_reluctant: bool,
@@ -107,18 +92,12 @@ impl Node {
         let memory_bytes = config.control.memory_bytes.min(config.planned_memory_bytes());
         let policy = tidelog_control::Policy { memory_bytes, ..config.control.clone() };
         let mut node = Self {
-            identity: IdentityCheck::at_start(config.advertise.clone(), &store),
-            claims: if config.strict_recovery { Claims::default() } else { Claims::load(&store) },
-            last_words: LastWords::load(&mut store),
-            farewell: Farewell::default(),
-            departure: None,
-            send_offs: SendOffs::default(),
+            recovery: Recovery::at_start(&config, &mut store),
             load: Load::default(),
             admission: Admission::new(budget, (&store).into()),
             batcher: Batcher::new(schedule),
             parking: Parking::default(),
             map,
-            histories: Default::default(),
             partitions: Partitions::new(config.tuning, archive, &store),
             metadata: MetadataHost::new(policy, snapshot_after_bytes),
             shards: CoordinatorShards::new(
@@ -130,9 +109,6 @@ impl Node {
             reporter: Reporter::new(now.instant, seeds),
             laggards: Laggards::default(),
             seed_check: SeedCheck::default(),
-            roll_call: RollCall::load(&store),
-            keeping: crate::recovery::backups::Keeping::new(config.control.keep_after_boot),
-            sleep: Default::default(),
             map_compared_at: now.instant,
             cx: Context {
                 me: me.id,
@@ -160,7 +136,7 @@ impl Node {
             maintenance_at: now.instant,
             config,
         };
-        node.cx.peers.set_causes(histories::load_causes(&node.cx.store));
+        node.cx.peers.set_causes(recovery::load_causes(&node.cx.store));
         node.follow_map();
         node.begin_roll_call();
         Ok(node)
@@ -213,17 +189,12 @@ impl Node {
         if self.suspended().is_some() || was_of_a_peer && !self.cx.peers.transport().owns(conn) {
             return;
         }
-        if let Some(departure) = &mut self.departure {
-            departure.on_frame(now.instant, conn, body, &mut self.cx.store, net);
+        if self.recovery.takes_frames_on(conn) {
+            self.on_recovery_frame(conn, body, net);
         } else if self.clients.contains(conn) {
             self.on_client_frame(payer, body, net);
         } else if self.cx.peers.transport().owns(conn) {
             self.on_peer_frame(conn, body, net);
-        } else if self.send_offs.owns(conn) {
-            let Context { suspicion, tiering, peers, .. } = &mut self.cx;
-            self.send_offs.on_frame(body, self.map.map(), &suspicion.misgivings.given_up, tiering, peers);
-        } else if self.identity.owns(conn) {
-            self.identity.on_frame(conn, body, &self.cx.store, net);
         } else {
             self.on_greeting(conn, body, net);
         }
@@ -233,9 +204,9 @@ impl Node {
     fn turn_tiering(&mut self) -> Instant {
         let (cx, leading) = (&mut self.cx, self.metadata.term_in_office());
         let Some(bootstrap) = &cx.peers.transport().bootstrap else { return Instant::NEVER };
-        let is_real = crate::recovery::backups::review(self.map.map(), &mut cx.store);
         let leaders_links = leading.map(|_| cx.peers.transport());
-        let keeping = self.keeping.review(cx.now.instant, self.map.map(), leaders_links, &mut cx.store);
+        let (is_real, keeping) =
+            self.recovery.review_backups(cx.now.instant, self.map.map(), leaders_links, &mut cx.store);
         cx.tiering.turn(cx.now, self.map.map(), bootstrap, (leading, is_real, keeping), &cx.store)
     }
 
@@ -272,7 +243,7 @@ impl Node {
     }
 
     fn set_time(&mut self, now: Now) {
-        self.sleep.on_time(now, self.config.strict_recovery);
+        self.recovery.on_time(now, self.config.strict_recovery);
         (self.cx.now, self.cx.is_overloaded) = (now, self.load.is_overloaded(now.instant));
         self.cx.peers.set_time(now.instant);
         self.batcher.set_time(now);
@@ -287,8 +258,7 @@ impl Node {
         if now >= self.maintenance_at {
             self.maintenance_at = now + MAINTENANCE_EVERY;
             self.maintain(net);
-            self.watch_forks();
-            self.post_notices();
+            self.maintain_recovery();
         }
         self.tick_at = self.maintenance_at;
         self.cx.peers.tick(late_by >= ACK_TIMEOUT, net);
@@ -326,9 +296,6 @@ impl Node {
             return;
         }
         self.follow_history(touched.left_behind.is_some());
-        if self.cx.suspicion.on_map(self.map.map(), &mut self.cx.store) {
-            self.demote_groups(|_| true);
-        }
         let (cx, map) = (&mut self.cx, self.map.map());
         tracing::debug!(target: "map", index = map.index(), "the map has moved on");
         self.partitions.follow_map(touched, map, cx);
@@ -366,12 +333,9 @@ impl Node {
             .into_iter()
             .for_each(|message| self.on_message(self.cx.me, message));
         if let Some(interval) =
-            self.reporter.turn(!self.roll_call.dials_seeds(), self.map.map(), &mut self.cx, net)
+            self.reporter.turn(!self.recovery.dials_seeds(), self.map.map(), &mut self.cx, net)
         {
-            self.mind_copies();
-            self.tell_causes();
-            self.ask_for_jumps();
-            self.offer_files();
+            self.report_losses();
             // What it lacks must be as of the index that it gives.
             self.follow_map();
             self.partitions.report_survivors(&mut self.cx);
@@ -383,7 +347,7 @@ impl Node {
 
     /// Gives everything that it hosts its turn, and says when one next has work.
     fn advance_hosts(&mut self, net: &mut dyn Network) -> Instant {
-        let sees_a_fork = self.histories.is_disputed();
+        let sees_a_fork = self.recovery.is_disputed();
         let shown_up = self.cause_of_a_dispute();
         let metadata_at = self.metadata.turn(&mut self.map, sees_a_fork, shown_up, &mut self.cx);
         self.follow_map();
@@ -422,10 +386,7 @@ impl Node {
             .into_iter()
             .for_each(|conn| self.dismiss(conn, "read your answers", net));
         self.batcher.take_links().for_each(|node| self.cx.peers.flush_soon(node));
-        if self.identity.has_passed()
-            && self.unsupported_version().is_none()
-            && self.cx.suspicion.may_speak(&self.cx.store)
-        {
+        if self.unsupported_version().is_none() && self.may_speak() {
             self.cx.peers.flush(&self.cx.store, self.map.map(), net);
         }
         self.cx.pace.on_turn_ended(self.cx.now.instant, (&self.cx.store).into());
@@ -451,23 +412,13 @@ impl Endpoint for Node {
         self.set_time(now);
         self.clients.on_lost(conn, &mut self.cx);
         self.forget_client(conn);
-        self.identity.on_closed(conn);
-        self.send_offs.on_closed(conn);
-        self.departure.iter_mut().for_each(|it| it.on_closed(conn));
+        self.recovery.on_closed(conn);
         self.cx.peers.on_closed(conn);
     }
 
     fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {
         self.set_time(now);
-        self.wake(net);
-        if self.suspended().is_some() {
-            return Instant::NEVER;
-        }
-        if let Some(departure) = &mut self.departure {
-            return departure.turn(now.instant, &mut self.cx.store);
-        }
-        let hello = || self.cx.peers.transport().hello(Some(self.cx.me));
-        if let Some(wait_until) = self.identity.turn(now.instant, hello, &mut self.cx.store, net) {
+        if let Some(wait_until) = self.hold_turn(net) {
             return wait_until;
         }
         self.batcher.count_clients(self.partitions.feeds().connections());
@@ -476,10 +427,7 @@ impl Endpoint for Node {
         self.send_clients_away(net);
         self.catch_up(net);
         let hosts_at = self.advance_hosts(net);
-        self.send_clients_away(net);
-        self.mind_doubt();
-        self.mind_farewell();
-        self.send_offs.flush(now.instant, net);
+        self.end_recovery_turn(net);
         self.flush(net);
 
         // An overloaded node goes on ticking, or it would be slow to notice that it no longer is.
@@ -510,10 +458,7 @@ impl Endpoint for Node {
     fn frame_limit(&self, conn: ConnId) -> usize {
         if self.clients.contains(conn) {
             frame::MAX_REQUEST_BYTES
-        } else if self.cx.peers.transport().peer_on(conn).is_some()
-            || self.departure.as_ref().is_some_and(|it| it.awaits(conn))
-            || self.send_offs.owns(conn)
-        {
+        } else if self.cx.peers.transport().peer_on(conn).is_some() || self.recovery.has_peer_on(conn) {
             frame::MAX_BYTES
         } else {
             frame::MAX_GREETING_BYTES

@@ -6,7 +6,7 @@ use tidelog_protocol::wire::{Call, ClientFrame, Greeting, NodeFrame, Push, Reque
 use crate::admission::Payer;
 use crate::batching::MAX_BACKLOG_BYTES;
 use crate::node::Node;
-use crate::node::recovery::histories;
+use crate::node::recovery;
 use crate::{clients, signals};
 
 impl Node {
@@ -30,14 +30,14 @@ impl Node {
     ) {
         let (now, caller) = (self.cx.now.instant, clients::caller_on(conn, &self.cx));
         let is_migrating = self.is_migrating();
-        let (is_held, feeds) = (self.is_held(), self.partitions.feeds_mut());
+        let (is_held, feeds) = (!self.may_serve(), self.partitions.feeds_mut());
         self.batcher.on_client_frame(conn);
         match ClientFrame::decode(body) {
-            Ok(frame) if is_migrating && !histories::is_for_an_operator(&frame) => {
+            Ok(frame) if is_migrating && !recovery::is_for_an_operator(&frame) => {
                 self.dismiss(conn, crate::node::migration::MIGRATING, net)
             }
-            Ok(frame) if is_held && !histories::is_for_an_operator(&frame) => {
-                self.dismiss(conn, histories::HELD, net)
+            Ok(frame) if is_held && !recovery::is_for_an_operator(&frame) => {
+                self.dismiss(conn, recovery::HELD, net)
             }
             Ok(ClientFrame::Produce(batches)) => {
                 if self.on_batches(conn, &batches).is_err() {

@@ -88,7 +88,7 @@ impl Node {
             PeerMessage::GivenUp(nodes) => self.cx.suspicion.said_to_be_given_up.extend(nodes),
             PeerMessage::Listing(call, request) => self.clients.on_listing_passed_on(call, *request),
             PeerMessage::WantHistory(id) => self.cx.store.read_history(from, id),
-            PeerMessage::History(id, history) => self.send_offs.on_history((id, history)),
+            PeerMessage::History(id, history) => self.recovery.on_history((id, history)),
             PeerMessage::Look(look) => self.cx.tiering.on_look((from, self.cx.me), look, self.map.map()),
             PeerMessage::Padding(_) => self.cx.peers.post(from, PeerMessage::PaddingArrived),
             PeerMessage::PaddingArrived => self.cx.peers.on_padding_answered(from),

@@ -15,7 +15,7 @@ use crate::recovery::witness::{Farewell, forget_unmet, load_unmet};
 
 impl Node {
     /// Call this after the groups have had their turn.
-    pub(in crate::node) fn mind_doubt(&mut self) {
+    pub(super) fn mind_doubt(&mut self) {
         let (cx, now) = (&self.cx, self.cx.now.instant);
         if cx.suspicion.doubt.is_over() {
             return;
@@ -26,30 +26,30 @@ impl Node {
             self.cx.suspicion.doubt_write = self.cx.store.written();
             self.cx.suspicion.doubt = narrowed;
         }
-        for (witness, claim) in self.claims.ask(now, |log| self.cx.suspicion.doubt.covers(log)) {
+        for (witness, claim) in self.recovery.claims.ask(now, |log| self.cx.suspicion.doubt.covers(log)) {
             self.cx.peers.post(witness, PeerMessage::Witness(claim));
         }
     }
 
     pub(in crate::node) fn begin_roll_call(&mut self) {
         let is_alone = self.groups().any(Group::is_alone);
-        self.roll_call.begin(is_alone, self.map.map(), self.cx.me);
-        self.cx.suspicion.misgivings.awaits_roll_call = !self.roll_call.is_over();
+        self.recovery.roll_call.begin(is_alone, self.map.map(), self.cx.me);
+        self.cx.suspicion.misgivings.awaits_roll_call = !self.recovery.roll_call.is_over();
     }
 
     pub(in crate::node) fn mind_roll_call(&mut self, net: &mut dyn Network) {
-        self.roll_call.probe_seeds(&self.config, self.map.map(), &mut self.cx.peers, net);
+        self.recovery.roll_call.probe_seeds(&self.config, self.map.map(), &mut self.cx.peers, net);
         if !self.cx.suspicion.misgivings.awaits_roll_call {
             return;
         }
         let is_alone = self.groups().any(Group::is_alone);
         let (cx, map) = (&mut self.cx, self.map.map());
-        self.roll_call.call_voters(
-            |voter| self.histories.forked_peers().any(|it| it == voter),
+        self.recovery.roll_call.call_voters(
+            |voter| self.recovery.histories.forked_peers().any(|it| it == voter),
             map,
             &mut cx.peers,
         );
-        self.roll_call.call_others(
+        self.recovery.roll_call.call_others(
             is_alone,
             &self.config,
             map,
@@ -57,7 +57,7 @@ impl Node {
             &mut cx.peers,
             net,
         );
-        if self.roll_call.is_over() {
+        if self.recovery.roll_call.is_over() {
             cx.suspicion.misgivings.awaits_roll_call = false;
             self.for_each_group(Group::is_recovering, |_| {});
         }
@@ -67,7 +67,7 @@ impl Node {
     fn unheard(&self) -> (Vec<Member>, Vec<Address>) {
         let (map, unheard) = (
             self.map(),
-            self.roll_call.unheard(
+            self.recovery.roll_call.unheard(
                 &self.config,
                 self.map(),
                 &self.cx.suspicion.misgivings.given_up,
@@ -90,35 +90,37 @@ impl Node {
     }
 
     /// Once it has handed over all that it can, a node that is stopping takes no more part in any group.
-    pub(in crate::node) fn mind_farewell(&mut self) {
-        for (node, boot) in self.last_words.take_saved(&self.cx.store) {
+    pub(super) fn mind_farewell(&mut self) {
+        for (node, boot) in self.recovery.last_words.take_saved(&self.cx.store) {
             self.cx.peers.post(node, PeerMessage::Witness(Message::Heard(boot)));
         }
         let (now, peers) = (self.cx.now.instant, &self.cx.peers);
         if !self.cx.is_stopping {
             return;
         }
-        let mut farewell = std::mem::take(&mut self.farewell);
+        let mut farewell = std::mem::take(&mut self.recovery.farewell);
         let is_due =
             farewell.is_due(now, || self.groups().any(|group| group.could_transfer_leadership(peers)));
-        self.farewell = farewell;
+        self.recovery.farewell = farewell;
         if is_due {
             let told: BTreeSet<_> = self.groups().flat_map(Group::peers).collect();
             self.cx.peers.leave_all_groups();
             for member in &told {
                 self.cx.peers.post(*member, PeerMessage::Witness(Message::LastWord(self.cx.store.boot())));
             }
-            self.farewell = Farewell::begin(told, now);
+            self.recovery.farewell = Farewell::begin(told, now);
         }
         if let Some(named) =
-            self.farewell.name(now, self.groups(), &self.last_words, |node| self.cx.peers.is_reachable(node))
+            self.recovery
+                .farewell
+                .name(now, self.groups(), &self.recovery.last_words, |node| self.cx.peers.is_reachable(node))
         {
-            self.farewell = Farewell::write(&named, &mut self.cx.store);
+            self.recovery.farewell = Farewell::write(&named, &mut self.cx.store);
         }
     }
 
     /// Call this for each envelope. A witness answers only once its disk has caught up, so it is asked again and again.
-    pub(in crate::node) fn greet_if_witness(&mut self, peer: NodeId) {
+    pub(super) fn greet_if_witness(&mut self, peer: NodeId) {
         let unmet = &self.cx.suspicion.misgivings.unmet_witnesses;
         if !self.cx.is_stopping && unmet.iter().any(|(_, witness)| *witness == peer) {
             self.cx.peers.post(peer, PeerMessage::Witness(Message::Back));
@@ -140,27 +142,27 @@ impl Node {
     pub(in crate::node) fn on_witness_message(&mut self, from: NodeId, message: Message) {
         match message {
             Message::LastWord(boot) => {
-                self.last_words.hear(from, boot, self.cx.now.instant);
-                self.last_words.save(&mut self.cx.store);
+                self.recovery.last_words.hear(from, boot, self.cx.now.instant);
+                self.recovery.last_words.save(&mut self.cx.store);
             }
-            Message::Heard(_) => self.farewell.on_heard(from),
-            Message::Claim(boot) if self.last_words.vouches_for(from, boot) => {
+            Message::Heard(_) => self.recovery.farewell.on_heard(from),
+            Message::Claim(boot) if self.recovery.last_words.vouches_for(from, boot) => {
                 self.cx.peers.post(from, PeerMessage::Witness(Message::Vouch(boot)))
             }
-            Message::Back if self.last_words.are_durable(&self.cx.store) => {
+            Message::Back if self.recovery.last_words.are_durable(&self.cx.store) => {
                 self.cx.peers.post(from, PeerMessage::Witness(Message::Met))
             }
             Message::Claim(_) | Message::Back => {}
             Message::Met => self.on_met(from),
             Message::Vouch(boot) => {
-                let logs = self.claims.on_vouch(from, boot);
+                let logs = self.recovery.claims.on_vouch(from, boot);
                 self.for_each_group(|group| logs.contains(&group.id()), |group| group.on_vouched_for(from));
             }
         }
     }
 
     /// Tells the log and the controller what its groups wait for.
-    pub(in crate::node) fn post_notices(&mut self) {
+    pub(super) fn post_notices(&mut self) {
         let has_demoted_groups = self.groups().any(Group::is_demoted);
         self.cx.suspicion.review_loss(has_demoted_groups, &mut self.cx.store);
         let untold = self.cx.peers.untold_of_copies(self.map.map());
@@ -310,7 +312,7 @@ impl Node {
         self.on_met(node);
     }
 
-    pub(in crate::node) fn act_on_misgivings(&mut self) {
+    pub(super) fn act_on_misgivings(&mut self) {
         self.review_causes([]);
         self.cx.suspicion.save_misgivings(&mut self.cx.store);
         self.cx.suspicion.on_demoted(&self.cx.store);

@@ -80,11 +80,12 @@ fn is_for_clients(message: &PeerMessage) -> bool {
 impl Node {
     /// Whether it must serve no client and acknowledge no record, since another history may be the one that lasts.
     /// Old copies do not hold a node that has a controller.
-    pub(in crate::node) fn is_held(&self) -> bool {
+    pub(super) fn is_held(&self) -> bool {
         self.is_told_of_dispute()
             || self.metadata.has_gone_back()
-            || !self.histories.forks.is_empty()
-                && (self.histories.is_disputed() || !self.reporter.is_heard(self.cx.now.instant, self.map()))
+            || !self.recovery.histories.forks.is_empty()
+                && (self.recovery.histories.is_disputed()
+                    || !self.reporter.is_heard(self.cx.now.instant, self.map()))
     }
 
     /// Nothing holds the cluster once the other history falls silent. So if that has shown this disk to be the old one, offsets
@@ -93,27 +94,28 @@ impl Node {
         let branch = self.map().branched_at();
         let has_shown = |peer| self.cx.suspicion.exposed_by.get(&peer) == Some(&branch);
         // A branch would put this map's index past theirs, and they could no longer tell that they have left it behind.
-        let is_left = self.histories.disputers().any(|peer| self.histories.chosen.contains(&peer));
-        (self.histories.disputers().any(has_shown) && !is_left).then_some(Cause::ShownUp(branch))
+        let is_left =
+            self.recovery.histories.disputers().any(|peer| self.recovery.histories.chosen.contains(&peer));
+        (self.recovery.histories.disputers().any(has_shown) && !is_left).then_some(Cause::ShownUp(branch))
     }
 
     fn is_told_of_dispute(&self) -> bool {
         let is_current =
             |(at, branch)| self.cx.now.instant - at < RECENT && branch == self.map().branched_at();
-        self.histories.told_of_dispute.is_some_and(is_current)
+        self.recovery.histories.told_of_dispute.is_some_and(is_current)
     }
 
     /// Word from before a branch says nothing of the history that follows it.
     pub(in crate::node) fn on_disputed(&mut self, branch: u64) {
         if branch == self.map().branched_at() {
-            self.histories.told_of_dispute = Some((self.cx.now.instant, branch));
+            self.recovery.histories.told_of_dispute = Some((self.cx.now.instant, branch));
         }
     }
 
     /// Readers that wait for records would never ask again.
     pub(in crate::node) fn send_clients_away(&mut self, net: &mut dyn Network) {
         let is_held = self.is_held();
-        if !std::mem::replace(&mut self.histories.was_held, is_held) && is_held {
+        if !std::mem::replace(&mut self.recovery.histories.was_held, is_held) && is_held {
             marks::reached("a node was held at a fork");
             self.clients.connections().into_iter().for_each(|conn| self.dismiss(conn, HELD, net));
             self.watch_forks();
@@ -139,16 +141,20 @@ impl Node {
         }
         self.review_causes([]);
         let (cx, map) = (&mut self.cx, self.map.map());
-        self.roll_call.review_seeds(&self.config.seeds, map, &mut cx.store);
+        self.recovery.roll_call.review_seeds(&self.config.seeds, map, &mut cx.store);
         cx.suspicion.misgivings.last_partitions = map.given_up().collect();
         // Later partitions count on its never hearing of them.
         for (node, _) in map.given_up().filter(|(node, _)| !cx.suspicion.misgivings.given_up.contains(node)) {
             cx.suspicion.said_to_be_given_up.insert(node);
         }
         if has_left_another {
-            (self.histories.forks, self.histories.copies, self.histories.chosen) = Default::default();
+            (self.recovery.histories.forks, self.recovery.histories.copies, self.recovery.histories.chosen) =
+                Default::default();
             self.metadata.leave_other_history(map, cx);
             self.shards.leave_other_history(map, cx);
+        }
+        if self.cx.suspicion.on_map(self.map.map(), &mut self.cx.store) {
+            self.demote_groups(|_| true);
         }
     }
 
@@ -164,7 +170,7 @@ impl Node {
     }
 
     /// A node without a vote says nothing in the metadata group, so its causes would not be heard of.
-    pub(in crate::node) fn tell_causes(&mut self) {
+    pub(super) fn tell_causes(&mut self) {
         let (causes, voters) =
             (Vec::from_iter(self.cx.peers.causes().iter().copied()), self.map.map().voters());
         if !causes.is_empty() && !voters.contains(&self.cx.me) {
@@ -173,7 +179,7 @@ impl Node {
     }
 
     /// A partition that only a lost history had sealed has gone back in time, and only this node may know that.
-    pub(in crate::node) fn ask_for_jumps(&mut self) {
+    pub(super) fn ask_for_jumps(&mut self) {
         let partitions =
             Vec::from_iter(self.partitions.left_behind().filter_map(|id| Some(to_seal(id, self.map())?.1)));
         if !partitions.is_empty() {
@@ -182,7 +188,7 @@ impl Node {
     }
 
     /// So may it alone have a sealed file that only the lost history had moved.
-    pub(in crate::node) fn offer_files(&mut self) {
+    pub(super) fn offer_files(&mut self) {
         let files = Vec::from_iter(self.partitions.handed_on().take(FILES_AN_OFFER));
         if !files.is_empty() {
             self.cx.ask_controller(ControllerRequest::HandedOn(self.cx.me, files));
@@ -191,7 +197,7 @@ impl Node {
 
     /// Where most of a group's folders are copies, nothing says whether they were moved or are an old backup. So the
     /// cluster goes on with all that they have, but only after the jumps that a backup needs.
-    pub(in crate::node) fn mind_copies(&mut self) {
+    pub(super) fn mind_copies(&mut self) {
         if self.cx.suspicion.misgivings.loss.as_ref().is_none_or(|loss| !loss.is_copy || loss.is_certain) {
             return;
         }
@@ -236,22 +242,22 @@ impl Node {
     }
 
     /// Says what the map of the peer that has sent an envelope is to this node's.
-    pub(in crate::node) fn judge_history(&mut self, peer: NodeId, theirs: Point) -> Kinship {
+    pub(super) fn judge_history(&mut self, peer: NodeId, theirs: Point) -> Kinship {
         let kinship = match self.map.map().kinship(theirs) {
-            Kinship::Ahead if self.histories.forks.contains_key(&peer) => Kinship::Forked,
+            Kinship::Ahead if self.recovery.histories.forks.contains_key(&peer) => Kinship::Forked,
             kinship => kinship,
         };
         if kinship == Kinship::Forked {
             self.note_fork(peer);
         } else {
-            self.histories.forks.remove(&peer);
-            self.histories.copies.remove(&peer);
+            self.recovery.histories.forks.remove(&peer);
+            self.recovery.histories.copies.remove(&peer);
         }
-        if self.histories.copies.contains(&peer) { Kinship::Superseded } else { kinship }
+        if self.recovery.histories.copies.contains(&peer) { Kinship::Superseded } else { kinship }
     }
 
     fn note_fork(&mut self, peer: NodeId) {
-        if self.histories.forks.insert(peer, self.cx.now.instant).is_none() {
+        if self.recovery.histories.forks.insert(peer, self.cx.now.instant).is_none() {
             marks::reached("a peer's map has forked");
             tracing::error!(%peer, "a peer's map is of another history than this node's");
         }
@@ -262,7 +268,7 @@ impl Node {
         let is_understood = match (kinship, &message) {
             _ if (self.is_held() || self.is_migrating()) && is_for_clients(&message) => false,
             (Kinship::Past, PeerMessage::Leader(LogId::Metadata, _)) => {
-                self.histories.led_at = Some(self.cx.now.instant);
+                self.recovery.histories.led_at = Some(self.cx.now.instant);
                 true
             }
             (Kinship::Past | Kinship::Ahead, _) => true,
@@ -290,29 +296,30 @@ impl Node {
         // Voters that have just started may yet elect one.
         let is_voter = self.map.map().voters().contains(&self.cx.me);
         let may_be_left = !self.metadata.is_in_office()
-            && self.histories.led_at.is_none_or(|at| now - at >= patience)
+            && self.recovery.histories.led_at.is_none_or(|at| now - at >= patience)
             && now - self.cx.started_at >= if is_voter { 2 * RECENT } else { patience };
         let before = self.map.map().index();
         if let Err(parted) = self.map.on_update(update, may_be_left) {
             self.note_fork(from);
-            self.histories.copies.extend(parted.is_of_copies.then_some(from));
-            self.histories.chosen.extend(parted.is_chosen.then_some(from));
+            self.recovery.histories.copies.extend(parted.is_of_copies.then_some(from));
+            self.recovery.histories.chosen.extend(parted.is_chosen.then_some(from));
         } else if self.map.map().index() > before {
-            self.histories.forks.remove(&from);
+            self.recovery.histories.forks.remove(&from);
         }
         self.follow_map();
     }
 
     /// A fork counts for as long as its node answers.
-    pub(in crate::node) fn watch_forks(&mut self) {
+    pub(super) fn watch_forks(&mut self) {
         let now = self.cx.now.instant;
-        if self.histories.forks.extract_if(.., |_, at| now - *at >= 2 * RECENT).count() > 0 {
+        if self.recovery.histories.forks.extract_if(.., |_, at| now - *at >= 2 * RECENT).count() > 0 {
             self.map.stop_asking();
         }
-        self.histories.forked_peers().for_each(|peer| self.cx.peers.watch(peer));
+        self.recovery.histories.forked_peers().for_each(|peer| self.cx.peers.watch(peer));
         // Few nodes may be in touch with it. The controller's is in touch with all, and only that passes the word on.
-        let is_in_touch = self.histories.forked_peers().any(|peer| self.cx.peers.health().is_connected(peer));
-        let knows = self.histories.is_disputed() && is_in_touch
+        let is_in_touch =
+            self.recovery.histories.forked_peers().any(|peer| self.cx.peers.health().is_connected(peer));
+        let knows = self.recovery.histories.is_disputed() && is_in_touch
             || self.is_told_of_dispute() && self.metadata.is_in_office()
             || self.metadata.has_gone_back();
         if knows {
@@ -323,7 +330,7 @@ impl Node {
     }
 
     /// What `status` is to say of forks.
-    pub(in crate::node) fn faults_of_history(&self) -> Vec<String> {
+    pub(super) fn faults_of_history(&self) -> Vec<String> {
         let me = &self.config.advertise;
         let fork =
             |peer| format!("the maps of {me} and {} are of different histories", self.member(peer).address);
@@ -340,6 +347,6 @@ impl Node {
                  old, unless the cluster is to go on from those"
             )
         });
-        halt.into_iter().chain(held).chain(self.histories.forked_peers().map(fork)).collect()
+        halt.into_iter().chain(held).chain(self.recovery.histories.forked_peers().map(fork)).collect()
     }
 }

@@ -1,6 +1,175 @@
-//! Where [`recovery`](crate::recovery) acts on the whole node.
+//! Where [`recovery`](crate::recovery) acts on the whole node. Its state is private to this module.
+//!
+//! | the rest of the node asks | of |
+//! |---|---|
+//! | may this replica vote? | [`Suspicion::trust`](crate::recovery::suspicion::Suspicion::trust), when it opens a log. The group then holds itself back |
+//! | may I serve clients? | [`Node::may_serve`] |
+//! | may I link with that peer, and send to any? | [`Node::may_link`], [`Node::may_speak`] |
+//! | may I take a turn at all? | [`Node::hold_turn`] |
+//!
+//! Its other calls only pass on what has happened.
 
 mod doubt;
-pub(super) mod histories;
+mod histories;
+mod links;
 mod superseded;
-pub(super) mod waking;
+mod waking;
+
+use tidelog_control::{Archival, Map};
+use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::{Instant, Now};
+use tidelog_storage::Store;
+
+use self::histories::Histories;
+pub(super) use self::histories::{HELD, is_for_an_operator, load_causes};
+use self::waking::Sleep;
+pub use self::waking::Suspended;
+use super::Node;
+use crate::recovery::backups::{self, Keeping};
+use crate::recovery::departure::{Departure, Told};
+use crate::recovery::identity::IdentityCheck;
+use crate::recovery::roll_call::RollCall;
+use crate::recovery::send_off::SendOffs;
+use crate::recovery::witness::{Claims, Farewell, LastWords};
+use crate::transport::Transport;
+use crate::{Config, DuplicateNode, GivenUp};
+
+/// What a node keeps for disasters, apart from the suspicion that it lends to its hosts.
+pub(super) struct Recovery {
+    identity: IdentityCheck,
+    claims: Claims,
+    last_words: LastWords,
+    farewell: Farewell,
+    /// Present once it knows that it has been given up.
+    departure: Option<Departure>,
+    send_offs: SendOffs,
+    histories: Histories,
+    roll_call: RollCall,
+    keeping: Keeping,
+    sleep: Sleep,
+}
+
+impl Recovery {
+    pub fn at_start(config: &Config, store: &mut Store) -> Self {
+        Self {
+            identity: IdentityCheck::at_start(config.advertise.clone(), store),
+            claims: if config.strict_recovery { Claims::default() } else { Claims::load(store) },
+            last_words: LastWords::load(store),
+            farewell: Farewell::default(),
+            departure: None,
+            send_offs: SendOffs::default(),
+            histories: Histories::default(),
+            roll_call: RollCall::load(store),
+            keeping: Keeping::new(config.control.keep_after_boot),
+            sleep: Sleep::default(),
+        }
+    }
+
+    pub fn on_time(&mut self, now: Now, is_strict: bool) {
+        self.sleep.on_time(now, is_strict);
+    }
+
+    /// A node that has been given up hands over every frame.
+    pub fn takes_frames_on(&self, conn: ConnId) -> bool {
+        self.departure.is_some() || self.send_offs.owns(conn) || self.identity.owns(conn)
+    }
+
+    /// Whether hellos have been exchanged on `conn`, though no link came of it.
+    pub fn has_peer_on(&self, conn: ConnId) -> bool {
+        self.departure.as_ref().is_some_and(|it| it.awaits(conn)) || self.send_offs.owns(conn)
+    }
+
+    pub fn on_closed(&mut self, conn: ConnId) {
+        self.identity.on_closed(conn);
+        self.send_offs.on_closed(conn);
+        self.departure.iter_mut().for_each(|it| it.on_closed(conn));
+    }
+
+    /// A holder has answered on behalf of a node that was given up.
+    pub fn on_history(&mut self, told: Told) {
+        self.send_offs.on_history(told);
+    }
+
+    /// Whether it is dialling the seeds, so that nothing else need.
+    pub fn dials_seeds(&self) -> bool {
+        self.roll_call.dials_seeds()
+    }
+
+    /// Whether some peer may know better than this node's history does.
+    pub fn is_disputed(&self) -> bool {
+        self.histories.is_disputed()
+    }
+
+    /// Whether the cluster is known not to be a backup, and which objects it must keep in case it is a clone.
+    pub fn review_backups(
+        &mut self,
+        now: Instant,
+        map: &Map,
+        leaders_links: Option<&Transport>,
+        store: &mut Store,
+    ) -> (bool, Option<Archival>) {
+        (backups::review(map, store), self.keeping.review(now, map, leaders_links, store))
+    }
+}
+
+impl Node {
+    /// Whether it may serve clients and acknowledge records.
+    pub(super) fn may_serve(&self) -> bool {
+        !self.is_held()
+    }
+
+    /// Whether it may send envelopes.
+    pub(super) fn may_speak(&self) -> bool {
+        self.recovery.identity.has_passed() && self.cx.suspicion.may_speak(&self.cx.store)
+    }
+
+    /// Says when to try again, if it must do nothing else in this turn: it has been suspended or given up, or may be a copy.
+    pub(super) fn hold_turn(&mut self, net: &mut dyn Network) -> Option<Instant> {
+        let now = self.cx.now.instant;
+        self.wake(net);
+        if self.suspended().is_some() {
+            return Some(Instant::NEVER);
+        }
+        if let Some(departure) = &mut self.recovery.departure {
+            return Some(departure.turn(now, &mut self.cx.store));
+        }
+        let hello = || self.cx.peers.transport().hello(Some(self.cx.me));
+        self.recovery.identity.turn(now, hello, &mut self.cx.store, net)
+    }
+
+    /// Call this after the groups have had their turn, and before anything is sent.
+    pub(super) fn end_recovery_turn(&mut self, net: &mut dyn Network) {
+        self.send_clients_away(net);
+        self.mind_doubt();
+        self.mind_farewell();
+        self.recovery.send_offs.flush(self.cx.now.instant, net);
+    }
+
+    pub(super) fn maintain_recovery(&mut self) {
+        self.watch_forks();
+        self.post_notices();
+    }
+
+    /// Call this before each report to the controller.
+    pub(super) fn report_losses(&mut self) {
+        self.mind_copies();
+        self.tell_causes();
+        self.ask_for_jumps();
+        self.offer_files();
+    }
+
+    /// Look after each turn. If there is one, the process must stop.
+    pub fn duplicate(&self) -> Option<&DuplicateNode> {
+        self.recovery.identity.duplicate()
+    }
+
+    /// Look after each turn. If it has been, the process must stop.
+    pub fn given_up(&self) -> Option<GivenUp> {
+        self.recovery.departure.as_ref().filter(|it| it.is_over()).map(|_| GivenUp)
+    }
+
+    /// Whether it has been asked to stop, and that would now cost no election and leave nothing unsaid.
+    pub fn may_stop(&self) -> bool {
+        self.recovery.farewell.is_over(&self.cx.store)
+    }
+}

@@ -11,7 +11,7 @@ use crate::recovery::superseded::{SupersededLog, Verdict};
 impl Node {
     /// Call this when the node's map, its log of the metadata group or a voter's run has changed, before any group goes on.
     pub(in crate::node) fn mind_superseded_logs(&mut self) {
-        let (cx, map, superseded) = (&mut self.cx, self.map.map(), &mut self.histories.superseded);
+        let (cx, map, superseded) = (&mut self.cx, self.map.map(), &mut self.recovery.histories.superseded);
         if let Some(point) = self.metadata.map().map(Map::point) {
             if map.kinship(point) == Kinship::Superseded {
                 superseded.get_or_insert_with(|| SupersededLog::new(point)).point = point;
@@ -48,27 +48,27 @@ impl Node {
     /// A log that is being replayed has yet to show how far it leads.
     pub(in crate::node) fn show_log_point(&mut self, asker: NodeId) {
         if !self.metadata.is_replaying() {
-            let closed = self.histories.superseded.as_ref().map(|log| log.point);
+            let closed = self.recovery.histories.superseded.as_ref().map(|log| log.point);
             let point = self.metadata.map().map(Map::point).or(closed).unwrap_or_default();
             self.cx.peers.post(asker, PeerMessage::LogPoint(point));
         }
     }
 
     pub(in crate::node) fn on_log_point(&mut self, voter: NodeId, point: Point) {
-        self.histories.superseded.iter_mut().for_each(|log| log.on_shown(voter, point));
+        self.recovery.histories.superseded.iter_mut().for_each(|log| log.on_shown(voter, point));
     }
 
     pub(in crate::node) fn on_peer_restarted(&mut self, peer: NodeId) {
-        if self.last_words.on_restarted(peer) {
-            self.last_words.save(&mut self.cx.store);
+        if self.recovery.last_words.on_restarted(peer) {
+            self.recovery.last_words.save(&mut self.cx.store);
         }
-        self.histories.superseded.iter_mut().for_each(|log| log.on_restarted(peer));
+        self.recovery.histories.superseded.iter_mut().for_each(|log| log.on_restarted(peer));
         self.mind_superseded_logs();
     }
 
     /// To give these voters up is to give up the present history, whose map is known to be further on than any log.
     pub(super) fn wait_of_a_superseded_log(&self) -> Option<WaitingGroup> {
-        let (cx, log) = (&self.cx, self.histories.superseded.as_ref()?);
+        let (cx, log) = (&self.cx, self.recovery.histories.superseded.as_ref()?);
         let mut unheard = log.unheard(self.map(), cx.me, &cx.suspicion.misgivings.given_up);
         unheard.retain(|voter| !cx.peers.health().is_connected(*voter));
         (!unheard.is_empty()).then(|| WaitingGroup {

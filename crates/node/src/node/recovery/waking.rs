@@ -48,14 +48,14 @@ impl Sleep {
 impl Node {
     /// Look after each turn. If it was, the process must start again, and does nothing until then.
     pub fn suspended(&self) -> Option<Suspended> {
-        (self.config.strict_recovery && self.sleep.has_slept)
-            .then_some(Suspended { has_saved_its_doubts: self.sleep.has_saved_its_start })
+        (self.config.strict_recovery && self.recovery.sleep.has_slept)
+            .then_some(Suspended { has_saved_its_doubts: self.recovery.sleep.has_saved_its_start })
     }
 
     /// Call this before anything that has arrived is acted on.
     pub(in crate::node) fn wake(&mut self, net: &mut dyn Network) {
-        self.sleep.has_saved_its_start |= self.cx.suspicion.may_speak(&self.cx.store);
-        if self.config.strict_recovery || !std::mem::take(&mut self.sleep.has_slept) {
+        self.recovery.sleep.has_saved_its_start |= self.cx.suspicion.may_speak(&self.cx.store);
+        if self.config.strict_recovery || !std::mem::take(&mut self.recovery.sleep.has_slept) {
             return;
         }
         if self.cx.is_stopping || self.map().bootstrap().is_none() {
@@ -65,8 +65,8 @@ impl Node {
         tracing::info!("this process was suspended: hearing the others before going on");
         // What waits in the connections was sent before, and says nothing of their senders' maps now.
         self.cx.peers.hang_up(net);
-        self.roll_call.begin_again(self.map.map(), self.cx.me);
-        self.cx.suspicion.misgivings.awaits_roll_call = !self.roll_call.is_over();
+        self.recovery.roll_call.begin_again(self.map.map(), self.cx.me);
+        self.cx.suspicion.misgivings.awaits_roll_call = !self.recovery.roll_call.is_over();
         let now = self.cx.now.instant;
         self.for_each_group(|_| true, |group| group.on_woken(now));
     }
