@@ -7,6 +7,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use tidelog_tiering::{Cursor, LISTING_LENGTH, Listed};
 
 /// The most that an upload leaves unsynced.
 const SYNC_BYTES: usize = 1 << 20;
@@ -49,36 +50,33 @@ impl Upload {
     }
 }
 
-pub(crate) async fn list(
-    dir: &Path,
-    folder: &str,
-    after: &str,
-    limit: usize,
-) -> object_store::Result<Vec<String>> {
-    let (path, folder, after) = (dir.join(folder), folder.to_owned(), after.to_owned());
+/// It lists in order, so a token is the last name that was listed.
+pub(crate) async fn list(dir: &Path, folder: &str, from: Cursor) -> object_store::Result<Listed> {
+    let (dir, folder) = (dir.to_owned(), folder.to_owned());
+    let after = match from {
+        Cursor::Start => String::new(),
+        Cursor::Near(name) | Cursor::Token(name) => name,
+    };
     blocking(move || {
-        let entries = match fs::read_dir(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        let entries = match fs::read_dir(dir.join(&folder)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Listed::default()),
             entries => entries?,
         };
         let names = entries.map(|entry| Ok(format!("{folder}/{}", entry?.file_name().to_string_lossy())));
         let mut names = names.collect::<io::Result<Vec<_>>>()?;
         names.retain(|name| *name > after);
         names.sort_unstable();
-        names.truncate(limit);
-        Ok(names)
+        let next = (names.len() > LISTING_LENGTH).then(|| Cursor::Token(names[LISTING_LENGTH - 1].clone()));
+        let measure = |name: String| match fs::metadata(dir.join(&name)) {
+            // It has just been renamed or deleted.
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            found => Some(found.map(|it| (name, it.len()))),
+        };
+        let objects =
+            names.into_iter().take(LISTING_LENGTH).filter_map(measure).collect::<io::Result<_>>()?;
+        Ok(Listed { objects, next })
     })
     .await
-}
-
-pub(crate) async fn sizes(dir: &Path, names: Vec<String>) -> object_store::Result<Vec<(String, u64)>> {
-    let dir = dir.to_owned();
-    let measure = move |name: String| match fs::metadata(dir.join(&name)) {
-        // It has just been renamed or deleted. To leave it out would make this seem the end of the listing.
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok((name, 0)),
-        found => Ok((name, found?.len())),
-    };
-    blocking(move || names.into_iter().map(measure).collect()).await
 }
 
 pub(crate) async fn delete(dir: &Path, names: Vec<String>) -> object_store::Result<()> {

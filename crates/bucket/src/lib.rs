@@ -6,7 +6,10 @@
 //! | `file:///dir` | a folder that every node sees |
 
 mod folder;
+mod listing;
 mod open;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -20,7 +23,7 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
 use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode};
-use tidelog_tiering::{Bucket, Error, Parts};
+use tidelog_tiering::{Bucket, Cursor, Error, Listed, Parts};
 use tokio::io::AsyncWriteExt;
 
 pub use open::open;
@@ -28,8 +31,11 @@ pub use open::open;
 /// How long a request may take, its retries included, and a second more for each [`SLOWEST_BYTES_PER_S`] it carries.
 const DEADLINE: Duration = Duration::from_secs(8);
 const SLOWEST_BYTES_PER_S: u64 = 1 << 20;
-/// A larger object goes up in parts of this size. S3 takes 10,000 of them.
+/// The usual size of an upload's parts.
 const PART_BYTES: usize = 16 << 20;
+/// The most parts that S3 takes for one object.
+const MAX_PARTS: u64 = 10_000;
+const CONFLICT_TRIES: usize = 3;
 
 /// Totals of all of a process's requests.
 #[derive(Debug, Default)]
@@ -49,6 +55,8 @@ struct Store {
     objects: Result<Arc<dyn ObjectStore>, String>,
     /// Set for a store in a folder.
     dir: Option<PathBuf>,
+    /// Set for S3.
+    lister: Option<listing::Lister>,
     counters: Arc<Counters>,
     /// [`DEADLINE`], but in tests.
     deadline: Duration,
@@ -89,9 +97,15 @@ impl Store {
         Ok(bytes.into())
     }
 
-    async fn write(&self, name: &str, writer: &mut BufWriter, parts: Parts<'_>) -> Result<(), Error> {
+    async fn write(
+        &self,
+        name: &str,
+        writer: &mut BufWriter,
+        part_bytes: u64,
+        parts: Parts<'_>,
+    ) -> Result<(), Error> {
         // A step may wait for the part before it as well as for its own.
-        let (mut bytes, step) = (0, |bytes: u64| bytes.min(2 * PART_BYTES as u64));
+        let (mut bytes, step) = (0, |bytes: u64| bytes.min(2 * part_bytes));
         for part in parts {
             let part = part?;
             bytes += part.len() as u64;
@@ -141,14 +155,22 @@ impl Bucket for Store {
         Ok(bytes)
     }
 
-    async fn upload(&self, name: &str, parts: Parts<'_>) -> Result<(), Error> {
+    async fn size(&self, name: &str) -> Result<Option<u64>, Error> {
+        match self.request(name, 0, self.objects()?.head(&name.into())).await {
+            Err(Error::Missing(_)) => Ok(None),
+            found => Ok(Some(found?.size)),
+        }
+    }
+
+    async fn upload(&self, name: &str, expected_bytes: u64, parts: Parts<'_>) -> Result<(), Error> {
         let objects = self.objects()?;
         if let Some(dir) = &self.dir {
             return self.write_file(dir, name, parts).await;
         }
-        let writer = BufWriter::with_capacity(objects.clone(), name.into(), PART_BYTES);
+        let part_bytes = part_bytes(expected_bytes);
+        let writer = BufWriter::with_capacity(objects.clone(), name.into(), part_bytes as usize);
         let mut writer = writer.with_max_concurrency(1);
-        let written = self.write(name, &mut writer, parts).await;
+        let written = self.write(name, &mut writer, part_bytes, parts).await;
         if written.is_err() {
             // If this fails too, the parts are left to the bucket's lifecycle rule.
             let _ = tokio::time::timeout(DEADLINE, writer.abort()).await;
@@ -158,29 +180,27 @@ impl Bucket for Store {
 
     async fn create(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
         let (objects, path, size) = (self.objects()?, Path::from(name), bytes.len() as u64);
-        self.request(name, size, objects.put_opts(&path, bytes.into(), PutMode::Create.into())).await?;
-        self.counters.uploaded_bytes.fetch_add(size, Ordering::Relaxed);
-        Ok(())
+        for _ in 0..CONFLICT_TRIES {
+            let put = objects.put_opts(&path, bytes.clone().into(), PutMode::Create.into());
+            match self.request(name, size, put).await {
+                // S3's 409 is reported as "exists" too, though it means that nothing was written, and to try again.
+                Err(Error::Taken(_)) if self.size(name).await?.is_none() => continue,
+                answer => answer?,
+            };
+            self.counters.uploaded_bytes.fetch_add(size, Ordering::Relaxed);
+            return Ok(());
+        }
+        self.counters.failures.fetch_add(1, Ordering::Relaxed);
+        Err(Error::Failed(format!("it keeps answering that writing {name} conflicts with another request")))
     }
 
-    async fn list(&self, folder: &str, after: &str, limit: usize) -> Result<Vec<String>, Error> {
-        match &self.dir {
-            Some(dir) => self.request(folder, 0, folder::list(dir, folder, after, limit)).await,
-            None => Ok(self.sizes(folder, after, limit).await?.into_iter().map(|(name, _)| name).collect()),
+    async fn list(&self, folder: &str, from: Cursor) -> Result<Listed, Error> {
+        self.objects()?;
+        match (&self.dir, &self.lister) {
+            (Some(dir), _) => self.request(folder, 0, folder::list(dir, folder, from)).await,
+            (_, Some(lister)) => self.request(folder, 0, lister.list(folder, from)).await,
+            (None, None) => unreachable!("a store is a folder or S3"),
         }
-    }
-
-    async fn sizes(&self, folder: &str, after: &str, limit: usize) -> Result<Vec<(String, u64)>, Error> {
-        let (objects, path) = (self.objects()?, Path::from(folder));
-        if let Some(dir) = &self.dir {
-            return self.request(folder, 0, folder::sizes(dir, self.list(folder, after, limit).await?)).await;
-        }
-        let listing = match after {
-            "" => objects.list(Some(&path)),
-            _ => objects.list_with_offset(Some(&path), &after.into()),
-        };
-        self.request(folder, 0, listing.take(limit).map_ok(|it| (it.location.into(), it.size)).try_collect())
-            .await
     }
 
     async fn delete(&self, names: Vec<String>) -> Result<(), Error> {
@@ -237,22 +257,7 @@ fn unwrap_io(error: std::io::Error) -> object_store::Error {
         .unwrap_or_else(|error| object_store::Error::Generic { store: "file", source: Box::new(error) })
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn an_answer_may_take_any_time_while_it_keeps_coming() {
-        let deadline = Duration::from_millis(80);
-        let store = Store { objects: Err(String::new()), dir: None, counters: Arc::default(), deadline };
-        let after = |millis| async move {
-            tokio::time::sleep(Duration::from_millis(millis)).await;
-            Ok(Bytes::from_static(b"x"))
-        };
-        assert_eq!(
-            store.receive("", 3, stream::iter([40, 40, 40]).then(after).boxed()).await.unwrap(),
-            "xxx"
-        );
-        assert!(store.receive("", 2, stream::iter([1, 600_000]).then(after).boxed()).await.is_err());
-    }
+/// A larger object goes up in parts of this size. They are equal, since some stores demand that.
+fn part_bytes(expected_bytes: u64) -> u64 {
+    expected_bytes.div_ceil(MAX_PARTS / 2).max(PART_BYTES as u64)
 }

@@ -1,4 +1,5 @@
 //! A fake object store. It may refuse a request, lose its answer, or carry it out long after its caller gave up.
+//! It lists in no order, as S3's directory buckets do.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,14 +10,16 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use rand::Rng;
-use tidelog_protocol::{Instant, Random, marks};
-use tidelog_tiering::{Bucket, Error, Parts};
+use tidelog_protocol::{Digest, Instant, Random, marks};
+use tidelog_tiering::{Bucket, Cursor, Error, Listed, Parts};
 
 use crate::agenda::Agenda;
 use crate::dice::{Dice, ms, secs};
 
 /// When the shell gives up on a request.
 const DEADLINE: Duration = secs(2);
+/// Short, so that most runs have listings of several parts.
+const NAMES_A_LISTING: usize = 32;
 
 pub(crate) type Objects = BTreeMap<String, Bytes>;
 type Request = Box<dyn FnOnce(&mut State) + Send>;
@@ -210,7 +213,7 @@ impl Bucket for ObjectStore {
         .await
     }
 
-    async fn upload(&self, name: &str, parts: Parts<'_>) -> Result<(), Error> {
+    async fn upload(&self, name: &str, _: u64, parts: Parts<'_>) -> Result<(), Error> {
         let (mut bytes, owned) = (parts.collect::<Result<Vec<_>, _>>()?.concat(), name.to_owned());
         self.request(name, move |state| {
             // A page's writer may be deposed, and its successor writes it again. No store would spoil only the second.
@@ -237,15 +240,15 @@ impl Bucket for ObjectStore {
         self.request(name, create).await
     }
 
-    async fn list(&self, folder: &str, after: &str, limit: usize) -> Result<Vec<String>, Error> {
-        let (owned, after) = (folder.to_owned(), after.to_owned());
+    async fn list(&self, folder: &str, from: Cursor) -> Result<Listed, Error> {
+        let owned = folder.to_owned();
         self.state().listings += 1;
-        self.request(folder, move |state| Ok(list(&state.objects, &owned, &after, limit))).await
+        self.request(folder, move |state| Ok(list(&state.objects, &owned, from))).await
     }
 
-    async fn sizes(&self, folder: &str, after: &str, limit: usize) -> Result<Vec<(String, u64)>, Error> {
-        let (owned, after) = (folder.to_owned(), after.to_owned());
-        self.request(folder, move |state| Ok(sizes(&state.objects, &owned, &after, limit))).await
+    async fn size(&self, name: &str) -> Result<Option<u64>, Error> {
+        let owned = name.to_owned();
+        self.request(name, move |state| Ok(state.objects.get(&owned).map(|it| it.len() as u64))).await
     }
 
     async fn delete(&self, names: Vec<String>) -> Result<(), Error> {
@@ -265,15 +268,15 @@ impl Bucket for Snapshot<'_> {
         get(self.0, name, span)
     }
 
-    async fn list(&self, folder: &str, after: &str, limit: usize) -> Result<Vec<String>, Error> {
-        Ok(list(self.0, folder, after, limit))
+    async fn list(&self, folder: &str, from: Cursor) -> Result<Listed, Error> {
+        Ok(list(self.0, folder, from))
     }
 
-    async fn sizes(&self, folder: &str, after: &str, limit: usize) -> Result<Vec<(String, u64)>, Error> {
-        Ok(sizes(self.0, folder, after, limit))
+    async fn size(&self, name: &str) -> Result<Option<u64>, Error> {
+        Ok(self.0.get(name).map(|it| it.len() as u64))
     }
 
-    async fn upload(&self, _: &str, _: Parts<'_>) -> Result<(), Error> {
+    async fn upload(&self, _: &str, _: u64, _: Parts<'_>) -> Result<(), Error> {
         unreachable!("a check only looks")
     }
 
@@ -300,15 +303,21 @@ fn get(objects: &Objects, name: &str, span: Option<Range<u64>>) -> Result<Bytes,
     Ok(span.map_or(bytes.clone(), |span| bytes.slice(within(span.start)..within(span.end))))
 }
 
-fn list(objects: &Objects, folder: &str, after: &str, limit: usize) -> Vec<String> {
+fn list(objects: &Objects, folder: &str, from: Cursor) -> Listed {
     let start = format!("{folder}/");
-    let inside = objects.range(start.clone()..).map(|(name, _)| name).take_while(|it| it.starts_with(&start));
-    inside.filter(|name| name.as_str() > after).take(limit).cloned().collect()
-}
-
-fn sizes(objects: &Objects, folder: &str, after: &str, limit: usize) -> Vec<(String, u64)> {
-    list(objects, folder, after, limit)
-        .into_iter()
-        .map(|name| (name.clone(), objects[&name].len() as u64))
-        .collect()
+    let first: u64 =
+        if let Cursor::Token(token) = from { token.parse().expect("it is one of ours") } else { 0 };
+    let inside = objects.range(start.clone()..).take_while(|(name, _)| name.starts_with(&start));
+    let ranked =
+        inside.map(|(name, bytes)| (Digest::default().then(name.as_bytes()).0, name, bytes.len() as u64));
+    let mut rest = Vec::from_iter(ranked.filter(|(rank, ..)| *rank >= first));
+    rest.sort_unstable();
+    Listed {
+        next: rest.get(NAMES_A_LISTING).map(|(rank, ..)| Cursor::Token(rank.to_string())),
+        objects: rest
+            .into_iter()
+            .take(NAMES_A_LISTING)
+            .map(|(_, name, bytes)| (name.clone(), bytes))
+            .collect(),
+    }
 }

@@ -84,7 +84,7 @@ impl Catalogue {
     /// Copies it to where no sweep looks. Only it says what the objects of its own history are.
     pub(crate) async fn keep_as_superseded(&self, bucket: &dyn Bucket, number: u64) -> Result<(), Error> {
         let bytes = record::encode(Name::Catalogue(number), self);
-        bucket.upload(&format!("superseded/{number:020}"), &mut std::iter::once(Ok(bytes))).await
+        bucket.put(&format!("superseded/{number:020}"), bytes).await
     }
 
     /// Adds it to the chain after the catalogue `newest`, or fails with [`Error::Taken`].
@@ -98,7 +98,7 @@ impl Catalogue {
             return Err(Error::Taken(name.to_string()));
         }
         // It counts with or without its copy.
-        _ = bucket.upload(&Name::CatalogueCopy(number).to_string(), &mut std::iter::once(Ok(bytes))).await;
+        _ = bucket.put(&Name::CatalogueCopy(number).to_string(), bytes).await;
         Ok(number)
     }
 }
@@ -109,10 +109,7 @@ pub(crate) async fn numbers(bucket: &dyn Bucket) -> Result<Vec<u64>, Error> {
         Name::Catalogue(number) => Some(number),
         _ => None,
     };
-    let mut numbers: Vec<_> = bucket.list_all(CATALOGUES).await?.iter().filter_map(number).collect();
-    // Some stores list in no order.
-    numbers.sort_unstable();
-    Ok(numbers)
+    Ok(bucket.list_all(CATALOGUES).await?.iter().filter_map(number).collect())
 }
 
 /// Fails unless this is still the store that was seen to have the catalogue `number`.

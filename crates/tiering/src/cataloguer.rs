@@ -20,7 +20,7 @@ use crate::presence::{self, Presence};
 use crate::releases::Releases;
 use crate::second_look::{self, Finders, Look};
 use crate::strays::Strays;
-use crate::{Bucket, Catalogue, Error, Name, Stored, record, sweep, write_page};
+use crate::{Bucket, Catalogue, Cursor, Error, Name, Stored, record, sweep, write_page};
 
 /// A map is written one period less often for each this much of it, since encoding it holds the node up.
 const BYTES_A_PERIOD: usize = 1 << 20;
@@ -41,7 +41,7 @@ pub(crate) struct Cataloguer {
     stamp: (Digest, bool),
     shards: Shards,
     /// Where the next sweep goes on. It is away while one runs.
-    cursor: Option<String>,
+    cursor: Option<Cursor>,
     page_in_hand: Option<Attempt>,
     /// A page that is written, and for how many rounds no other node has found it.
     unconfirmed_page: Option<(Attempt, u32)>,
@@ -91,7 +91,7 @@ pub(crate) enum Outcome {
     Refilled(Result<Presence, Error>),
     Watched(Arc<Written>, Result<Presence, Error>),
     Reread(Vec<Stored>, Result<Presence, Error>),
-    Swept(Result<String, Error>),
+    Swept(Result<Cursor, Error>),
     PageWritten(Attempt, Result<(), Error>),
 }
 
@@ -119,7 +119,7 @@ impl Cataloguer {
             idle_rounds: 0,
             stamp: (Digest::default().then(&codec::encode(&(boot, term))), false),
             shards: Shards::new(),
-            cursor: Some(String::new()),
+            cursor: Some(Cursor::Start),
             page_in_hand: None,
             unconfirmed_page: None,
             page_finders: Finders::default(),

@@ -176,7 +176,7 @@ fn refuse_to_choose(
 /// when the store was emptied still lands.
 async fn has_foreign_objects(bucket: &dyn Bucket, running: Option<&Map>) -> Result<bool, Error> {
     let Some(map) = running.filter(|map| map.is_archiving()) else {
-        return Ok(!bucket.list(DATA, "", 1).await?.is_empty());
+        return bucket.has_any(DATA).await;
     };
     let is_ours = |name: &String| match Name::parse(name) {
         Some(Name::Data(_, its)) => its <= map.last_attempt() && !map.has_skipped(its),

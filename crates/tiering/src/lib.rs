@@ -35,12 +35,13 @@ mod record;
 mod recovery;
 mod releases;
 mod second_look;
+mod sizes;
 mod strays;
 mod sweep;
 mod tiering;
 mod uploads;
 
-pub use bucket::{Bucket, Error, Parts};
+pub use bucket::{Bucket, Cursor, Error, LISTING_LENGTH, Listed, Parts};
 pub use catalogue::Catalogue;
 pub use job::Work;
 pub use name::Name;

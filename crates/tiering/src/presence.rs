@@ -3,24 +3,19 @@
 //! Their uploaders read them back. But an uploader may have seen another store under the same URL, and a store may
 //! have been emptied since.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
 use tidelog_control::{Attempt, Map, Standing};
 use tidelog_protocol::PartitionId;
 
-use crate::bucket::LISTING_LENGTH;
-use crate::name::DATA;
 use crate::reads::Source;
+use crate::sizes::{self, AT_ONCE, TRIES};
 use crate::{Bucket, Error, Name, Stored, catalogue, verify};
 
 /// The most objects that one job reads from.
 pub(crate) const MAX_OBJECTS: usize = 1024;
 pub(crate) const SMALL_BYTES: u64 = 256 << 10;
-/// Above 30, `join_all` needs wakers, which the simulator has not.
-pub(crate) const AT_ONCE: usize = 24;
-/// One failure would otherwise hold up all of a partition's descendants until the next catalogue.
-const TRIES: usize = 3;
 
 /// What was seen in the store that has the cluster's catalogues. Any object that is in no list has not been tried.
 #[derive(Default)]
@@ -139,31 +134,9 @@ async fn sizes(
 ) -> Result<Vec<(Stored, Option<u64>)>, Error> {
     let wanted: Vec<_> =
         BTreeSet::from_iter(ids).into_iter().filter_map(|id| Stored::in_map(map, id)).collect();
-    let (mut listing, mut sizes) = (Listing::default(), Vec::new());
-    for stored in wanted {
-        sizes.push((stored, listing.size(bucket, stored.name()).await?));
-    }
-    Ok(sizes)
-}
-
-/// The part of the data folder that has last been listed.
-#[derive(Default)]
-pub(crate) struct Listing {
-    sizes: BTreeMap<String, u64>,
-    is_last: bool,
-}
-
-impl Listing {
-    /// The size of an object, if it is there. Names must come in order.
-    pub async fn size(&mut self, bucket: &dyn Bucket, name: Name) -> Result<Option<u64>, Error> {
-        let name = name.to_string();
-        if !self.is_last && self.sizes.last_key_value().is_none_or(|(last, _)| *last < name) {
-            self.sizes =
-                bucket.sizes(DATA, &name[..name.len() - 1], LISTING_LENGTH).await?.into_iter().collect();
-            self.is_last = self.sizes.len() < LISTING_LENGTH;
-        }
-        Ok(self.sizes.get(&name).copied())
-    }
+    let names = Vec::from_iter(wanted.iter().map(|it| it.name()));
+    let found = sizes::sizes(bucket, names).await?;
+    Ok(wanted.into_iter().map(|it| (it, found.get(&it.name()).copied())).collect())
 }
 
 async fn look_for(bucket: &dyn Bucket, stored: Stored) -> Result<(), Error> {

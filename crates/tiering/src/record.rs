@@ -52,7 +52,7 @@ pub(crate) async fn write(
     value: &(impl Serialize + Sync),
 ) -> Result<(), Error> {
     let bytes = encode(name, value);
-    bucket.upload(&name.to_string(), &mut std::iter::once(Ok(bytes.clone()))).await?;
+    bucket.put(&name.to_string(), bytes.clone()).await?;
     if bucket.get(&name.to_string(), None).await? == bytes { Ok(()) } else { Err(name.damaged()) }
 }
 

@@ -10,13 +10,11 @@ use serde::{Deserialize, Serialize};
 use tidelog_control::Map;
 use tidelog_protocol::NodeId;
 
-use crate::presence::Listing;
+use crate::sizes::sizes;
 use crate::{Bucket, Error, Name, catalogue};
 
 /// The most questions that a node works on at once. The leader asks again.
 pub(crate) const MAX_LOOKS: usize = 16;
-/// Up to this many are looked for one by one, since a listing takes longer and costs more.
-const FEW: usize = 4;
 /// How many nodes are asked in a cluster that has one voter.
 const OTHERS_ASKED: usize = 2;
 
@@ -74,10 +72,11 @@ pub(crate) async fn answer(bucket: &dyn Bucket, mut names: Vec<Name>) -> Look {
 }
 
 async fn look_for(bucket: &dyn Bucket, names: &[Name], found: &mut Vec<bool>) -> Result<(), Error> {
-    let mut listing = Listing::default();
+    let data = Vec::from_iter(names.iter().copied().filter(|name| matches!(name, Name::Data(..))));
+    let data = sizes(bucket, data).await?;
     for name in names {
         found.push(match name {
-            Name::Data(..) if names.len() > FEW => listing.size(bucket, *name).await?.is_some(),
+            Name::Data(..) => data.contains_key(name),
             _ => catalogue::has(bucket, *name).await?,
         });
     }

@@ -14,15 +14,15 @@ use std::collections::btree_map::Entry;
 use tidelog_control::{Attempt, Map, MapPage, Object, Standing};
 use tidelog_protocol::{Partition, marks};
 
-use crate::bucket::LISTING_LENGTH;
 use crate::catalogue::has;
 use crate::name::{CATALOGUE_COPIES, CATALOGUES, DATA, PAGES, SALVAGE};
-use crate::presence::Listing;
 use crate::recovery::Horizon;
-use crate::{Bucket, Error, Name, record, salvage};
+use crate::{Bucket, Cursor, Error, LISTING_LENGTH, Listed, Name, record, salvage};
 
 /// A listing that is not atomic must not miss the newest catalogue because that was replaced as it went.
 pub(crate) const KEPT_CATALOGUES: u64 = 4;
+/// The most pages of the map that are kept in memory. A listing in no order may need one for each of its names.
+const MAX_PAGES: usize = 64;
 
 struct Sweep<'a> {
     bucket: &'a dyn Bucket,
@@ -38,8 +38,8 @@ pub(crate) async fn sweep(
     bucket: &dyn Bucket,
     map: &Map,
     number: u64,
-    mut cursor: String,
-) -> Result<String, Error> {
+    mut cursor: Cursor,
+) -> Result<Cursor, Error> {
     let horizons = Horizon::behind(bucket, map).await?;
     let mut sweep = Sweep { bucket, map, number, horizons, pages: BTreeMap::new() };
     let catalogues = bucket.list_all(CATALOGUES).await?;
@@ -49,27 +49,30 @@ pub(crate) async fn sweep(
     }
     sweep.delete_garbage_among(&catalogues).await?;
     sweep.delete_garbage_among(&bucket.list_all(CATALOGUE_COPIES).await?).await?;
+    let mut kept_in_a_row = 0;
     loop {
-        let mut names = bucket.list(DATA, &cursor, LISTING_LENGTH).await?;
+        let Listed { objects, next } = bucket.list(DATA, cursor).await?;
+        let names = Vec::from_iter(objects.into_iter().map(|(name, _)| name));
         let has_deleted = sweep.delete_garbage_among(&names).await?;
-        if names.len() < LISTING_LENGTH {
-            break;
-        }
-        cursor = names.pop().unwrap_or_default();
-        // What expires together lies together, so there is likely to be more.
-        if !has_deleted {
+        let Some(next) = next else { break };
+        cursor = next;
+        // Many objects expire together, so where there was garbage there is likely to be more.
+        kept_in_a_row = if has_deleted { 0 } else { kept_in_a_row + names.len() };
+        if kept_in_a_row >= LISTING_LENGTH {
             return Ok(cursor);
         }
     }
     for folder in [PAGES, SALVAGE] {
         sweep.delete_garbage_among(&bucket.list_all(folder).await?).await?;
     }
-    Ok(String::new())
+    Ok(Cursor::Start)
 }
 
 impl Sweep<'_> {
     async fn delete_garbage_among(&mut self, names: &[String]) -> Result<bool, Error> {
-        let mut garbage = Vec::new();
+        let (mut garbage, mut names) = (Vec::new(), Vec::from_iter(names));
+        // Neighbours then need the same page of the map.
+        names.sort_unstable();
         for text in names {
             if let Some(name) = Name::parse(text)
                 && self.is_garbage(name).await?
@@ -140,7 +143,7 @@ impl Sweep<'_> {
     }
 
     async fn may_have_records(&self, name: Name, empty: Object) -> Result<bool, Error> {
-        Ok(Listing::default().size(self.bucket, name).await?.is_none_or(|bytes| bytes > empty.bytes))
+        Ok(self.bucket.size(&name.to_string()).await?.is_none_or(|bytes| bytes > empty.bytes))
     }
 
     /// Whether a salvage list is of a cluster that came before this one, and not of one that has replaced it.
@@ -152,6 +155,9 @@ impl Sweep<'_> {
     }
 
     async fn page(&mut self, attempt: Attempt) -> Result<Option<&MapPage>, Error> {
+        if self.pages.len() >= MAX_PAGES && !self.pages.contains_key(&attempt) {
+            self.pages.pop_first();
+        }
         let page = match self.pages.entry(attempt) {
             Entry::Occupied(page) => page.into_mut(),
             Entry::Vacant(place) => {

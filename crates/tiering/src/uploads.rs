@@ -112,8 +112,9 @@ pub(crate) async fn write(
 ) -> Result<Object, Failure> {
     let (name, mut is_unreadable) = (Name::Data(id, attempt), false);
     let parts = export.by_ref().inspect(|part| is_unreadable |= part.is_err());
-    let uploaded =
-        bucket.upload(&name.to_string(), &mut parts.map(|it| it.map_err(|_| name.damaged()))).await;
+    let uploaded = bucket
+        .upload(&name.to_string(), ending.bytes, &mut parts.map(|it| it.map_err(|_| name.damaged())))
+        .await;
     uploaded.map_err(|error| if is_unreadable { Failure::File } else { Failure::Store(error) })?;
     let (bytes, footer_bytes) = export.sizes();
     let object = Object { attempt, bytes, footer_bytes };

@@ -16,7 +16,7 @@ pub fn url(store: &str, dir: &Path) -> Result<String> {
 
 /// The size of each partition's object. Of several attempts at one, only one counts, since a sweep deletes the others.
 pub async fn object_bytes(url: &str) -> Result<FastMap<PartitionId, u64>> {
-    let objects = tidelog_bucket::open(url, Default::default()).sizes("data", "", usize::MAX).await?;
+    let objects = tidelog_bucket::open(url, Default::default()).list_with_sizes("data").await?;
     let partition = |name: &str| Some(PartitionId(name.rsplit('/').next()?.split('-').next()?.parse().ok()?));
     Ok(objects.iter().filter_map(|(name, bytes)| Some((partition(name)?, *bytes))).collect())
 }

@@ -189,3 +189,21 @@ fn known_issue_a_released_partition_whose_object_is_gone_cannot_be_given_up() {
         s.expect(Promise::Recovery, answer.is_ok(), format_args!("it cannot be given up: {answer:?}"));
     });
 }
+
+/// There are more objects than one listing has, and the store lists them in no order.
+#[test]
+fn a_restore_finds_every_object_and_a_sweep_every_expired_one_in_a_long_listing() {
+    archiving(3, 100).with_stream(|it| it.local_retention = secs(3600)).losing_records().play(|s| {
+        let stream = s.map().stream_named(STREAM).unwrap().id;
+        let open = Vec::from_iter(s.map().open_partitions(stream).map(|it| it.id));
+        open.iter().for_each(|id| _ = s.save(s.van_in(*id)));
+        open.iter().for_each(|id| _ = s.rolled(*id));
+        s.until("they are archived", |world| open.iter().all(|id| world.map().is_archived(*id)));
+        s.wait(secs(1));
+        lose_the_cluster(s);
+        let false_losses = s.restored().unwrap().losses.iter().filter(|it| it.from == 0).count();
+        s.expect(Promise::Saved, false_losses == 0, format_args!("{false_losses} objects are called lost"));
+        s.administer(AdminChange::DeleteStream(STREAM.into()));
+        s.until("all are swept", |world| world.objects_in("data/").is_empty());
+    });
+}

@@ -91,7 +91,7 @@ impl Bucket for Changing {
         if name == self.0 { Ok(part) } else { Err(Error::Missing(name.into())) }
     }
 
-    async fn upload(&self, _: &str, _: crate::Parts<'_>) -> Result<(), Error> {
+    async fn upload(&self, _: &str, _: u64, _: crate::Parts<'_>) -> Result<(), Error> {
         unreachable!()
     }
 
@@ -99,11 +99,11 @@ impl Bucket for Changing {
         unreachable!()
     }
 
-    async fn list(&self, _: &str, _: &str, _: usize) -> Result<Vec<String>, Error> {
+    async fn list(&self, _: &str, _: crate::Cursor) -> Result<crate::Listed, Error> {
         unreachable!()
     }
 
-    async fn sizes(&self, _: &str, _: &str, _: usize) -> Result<Vec<(String, u64)>, Error> {
+    async fn size(&self, _: &str) -> Result<Option<u64>, Error> {
         unreachable!()
     }
 

@@ -10,7 +10,7 @@ use tidelog_control::{Attempt, Map, Paged};
 use tidelog_protocol::wire::Loss;
 use tidelog_protocol::{Partition, PartitionId};
 
-use crate::presence::{AT_ONCE, Listing};
+use crate::sizes::{AT_ONCE, sizes};
 use crate::{Bucket, Error, Name, read_page, verify};
 
 /// The cluster serves nothing until its restore is over.
@@ -94,12 +94,15 @@ async fn among(
     partitions: impl Iterator<Item = &Paged>,
     damaged: &BTreeSet<Name>,
 ) -> Result<Vec<Loss>, Error> {
-    let (mut listing, mut losses) = (Listing::default(), Vec::new());
+    let partitions = Vec::from_iter(partitions);
+    let name_of = |it: &&Paged| Some(Name::Data(it.partition.id, it.object?.attempt));
+    let names = Vec::from_iter(partitions.iter().filter_map(name_of));
+    let (found, mut losses) = (sizes(bucket, names).await?, Vec::new());
     for Paged { partition: it, life, object } in partitions {
         if let Some((object, stream)) = object.zip(map.stream(it.stream))
             && it.ending.is_some_and(|ending| ending.offset > it.start)
             && let name = Name::Data(it.id, object.attempt)
-            && (listing.size(bucket, name).await? != Some(object.bytes) || damaged.contains(&name))
+            && (found.get(&name) != Some(&object.bytes) || damaged.contains(&name))
         {
             let (stream, since) = (stream.name.clone(), life.start);
             losses.push(Loss { stream, range: it.range, from: it.start, since, has_majority: false });
