@@ -34,14 +34,12 @@ fn a_reader_keeps_up_though_every_holder_was_once_slow() {
 }
 
 #[test]
-#[should_panic(expected = "have yet to be made again")]
-fn known_issue_a_lost_disks_replicas_are_not_made_again() {
+fn a_lost_disks_replicas_are_made_again() {
     play(7_400_572);
 }
 
 #[test]
-#[should_panic(expected = "is not archived")]
-fn known_issue_a_partition_is_not_archived_after_the_last_fault() {
+fn a_partition_is_archived_after_the_last_fault() {
     play(7_400_916);
 }
 

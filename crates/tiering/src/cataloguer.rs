@@ -1,6 +1,6 @@
 //! The metadata leader's work in the store: catalogues, sweeps, pages, and fetching a restored cluster's first map.
 //!
-//! It is made anew at each election. Nothing rests on its being the only one: any committed map may be
+//! It is made anew for each [`Tenure`]. Nothing rests on its being the only one: any committed map may be
 //! catalogued, and the [chain](crate::catalogue) puts the catalogues in order.
 //!
 //! What the controller wants of the store passes through here. No attempt begins before this leader has added to the
@@ -29,15 +29,30 @@ const MAX_PERIODS: usize = 12;
 /// A page that no other node has found is given up after this many rounds.
 const PAGE_ROUNDS: u32 = 4;
 
-pub(crate) struct Cataloguer {
+/// One unbroken spell as metadata leader. A halt of the controller can end one, and begin another in the same term.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Tenure {
     pub term: u64,
+    /// Counts the tenures since the node started.
+    number: u64,
+}
+
+impl Tenure {
+    pub fn next(self, term: u64) -> Self {
+        Self { term, number: self.number + 1 }
+    }
+}
+
+pub(crate) struct Cataloguer {
+    pub tenure: Tenure,
     period: Duration,
     /// `NEVER` while a round is under way.
     due_at: Instant,
     /// The newest catalogue, if it is one of its own. Until there is one, the store may be a copy's.
     written: Option<Arc<Written>>,
     idle_rounds: usize,
-    /// What the next catalogue is to be stamped with, and whether that has been proposed.
+    /// What the next catalogue is to be stamped with, and whether that has been proposed. The map ignores a stamp
+    /// that it has had, so no two tenures may draw the same.
     stamp: (Digest, bool),
     shards: Shards,
     /// Where the next sweep goes on. It is away while one runs.
@@ -110,14 +125,14 @@ pub(crate) enum Round {
 }
 
 impl Cataloguer {
-    pub fn new((boot, term): (BootId, u64), period: Duration, now: Instant) -> Self {
+    pub fn new((boot, tenure): (BootId, Tenure), period: Duration, now: Instant) -> Self {
         Self {
-            term,
+            tenure,
             period,
             due_at: now,
             written: None,
             idle_rounds: 0,
-            stamp: (Digest::default().then(&codec::encode(&(boot, term))), false),
+            stamp: (Digest::default().then(&codec::encode(&(boot, tenure.term, tenure.number))), false),
             shards: Shards::new(),
             cursor: Some(Cursor::Start),
             page_in_hand: None,

@@ -12,7 +12,7 @@ use tidelog_protocol::{ClusterId, HashRange, Instant, NodeId, Now, Page, Partiti
 use tidelog_storage::{Part, Store};
 
 use crate::bad_objects::{BadObjects, Failed, MAX_BAD_OBJECTS};
-use crate::cataloguer::{self, Cataloguer};
+use crate::cataloguer::{self, Cataloguer, Tenure};
 use crate::job::{Jobs, Work};
 use crate::pages::{Loaded, PageCache};
 use crate::reads::{Fetched, Key, Reads};
@@ -92,8 +92,8 @@ enum Outcome {
     Keys(u64, Result<Keys, Error>),
     Part(PartitionId, Part, Result<Bytes, Error>),
     PageLoaded(Loaded),
-    /// Of the cataloguer of this term.
-    Led(u64, cataloguer::Outcome),
+    /// Of the cataloguer of this tenure.
+    Led(Tenure, cataloguer::Outcome),
     Prepared(Call, Result<Option<Restored>, Error>),
 }
 
@@ -106,6 +106,7 @@ pub struct Tiering {
     rebuilds: Turns<Work<Outcome>>,
     pages: PageCache,
     cataloguer: Option<Cataloguer>,
+    last_tenure: Tenure,
     health: Health,
     bad_objects: BadObjects,
     /// It has led while it might be part of a backup. Until that is settled, it is not fit to lead again.
@@ -136,6 +137,7 @@ impl Tiering {
             rebuilds: Turns::new(&options),
             pages: PageCache::new(),
             cataloguer: None,
+            last_tenure: Tenure::default(),
             health: Health::Unproven(Instant(0), None),
             bad_objects: BadObjects::default(),
             refusal: None,
@@ -346,11 +348,11 @@ impl Tiering {
                 self.reads.failure.clone_from(&self.pages.failure);
                 self.events.push_back(Event::PageArrived(attempt, result));
             }
-            Outcome::Led(term, outcome) => {
-                let cataloguer = self.cataloguer.as_mut().filter(|it| it.term == term);
+            Outcome::Led(tenure, outcome) => {
+                let cataloguer = self.cataloguer.as_mut().filter(|it| it.tenure == tenure);
                 let Some(cataloguer) = cataloguer else { return };
                 let finish = |jobs: &mut _| cataloguer.finish(now, outcome, jobs);
-                for stored in self.jobs.lend(move |it| Outcome::Led(term, it), finish) {
+                for stored in self.jobs.lend(move |it| Outcome::Led(tenure, it), finish) {
                     self.bad_objects
                         .note(Failed::Part(stored, Key::Footer(stored.upload())), now + self.period);
                 }
@@ -387,17 +389,19 @@ impl Tiering {
         } else if leading.is_some() && map.is_stamped_from_now_on() {
             self.refusal.get_or_insert_with(|| Error::Failed(MAY_BE_A_BACKUP.into()));
         }
-        if self.cataloguer.as_ref().map(|it| it.term) != leading {
+        if self.cataloguer.as_ref().map(|it| it.tenure.term) != leading {
             // It must not seem fit to lead again until it has reached the store.
             let error = self.cataloguer.as_ref().and_then(Cataloguer::error).cloned();
             error.into_iter().for_each(|error| self.note_failure(now.instant, error));
-            self.cataloguer =
-                leading.map(|term| Cataloguer::new((store.boot(), term), self.period, now.instant));
+            self.cataloguer = leading.map(|term| {
+                self.last_tenure = self.last_tenure.next(term);
+                Cataloguer::new((store.boot(), self.last_tenure), self.period, now.instant)
+            });
         }
         let due = self.cataloguer.as_mut().map_or(Instant::NEVER, |cataloguer| {
-            let term = cataloguer.term;
+            let tenure = cataloguer.tenure;
             let turn = |jobs: &mut _| cataloguer.turn(now, map, (bootstrap, may_write, keeping), jobs);
-            let due = self.jobs.lend(move |it| Outcome::Led(term, it), turn);
+            let due = self.jobs.lend(move |it| Outcome::Led(tenure, it), turn);
             let questions = cataloguer.take_questions(map, store.node());
             self.events.extend(questions.into_iter().map(|(node, look)| Event::Look(node, look)));
             self.events.extend(cataloguer.proposals.drain(..).map(Event::Propose));

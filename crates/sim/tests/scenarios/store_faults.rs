@@ -367,3 +367,35 @@ fn readers_get_all_that_comes_before_a_missing_page_of_splits_and_merges() {
         });
     }
 }
+
+/// The leader leaves office while its group halts, and takes it up again in the same term.
+#[test]
+fn archiving_goes_on_after_a_halt_that_ends_within_one_term() {
+    for catalogues in 2..=3 {
+        let scenario =
+            archiving(5, 16).bootstrapped_by(5).with_nodes(|it| it.control.catalogue_every = secs(5));
+        scenario.losing_records().variant(format!("after {catalogues} catalogues")).on_seeds(16).play(|s| {
+            s.wait(secs(6));
+            let (dead, before) = (s.leader(METADATA), s.last_catalogue());
+            s.kill(dead);
+            let leader = s.successor(METADATA, dead);
+            let other = s.cast_one(s.nodes().filter(|it| ![dead, leader].contains(it)));
+            s.until("it has written one", |world| world.last_catalogue() > before);
+            s.cut_power(other);
+            s.start(other);
+            s.wait(secs(3));
+            for n in 2..=catalogues {
+                s.create(&format!("change-{n}"));
+                s.until("it has written another", |world| world.last_catalogue() >= before + n);
+            }
+            s.give_up(dead).unwrap().unwrap();
+            for name in ["one", "two"] {
+                let before = s.last_catalogue();
+                s.create(name);
+                let goes_on = s.comes_true(secs(30), |world| world.last_catalogue() > before);
+                s.expect(Promise::Recovery, goes_on, "no more catalogues are written");
+            }
+            s.wipe(dead);
+        });
+    }
+}
