@@ -39,6 +39,8 @@ pub struct Policy {
     pub max_copy_bytes: u64,
     /// How often the map is written to the object store, and a store that has failed is tried again.
     pub catalogue_every: Duration,
+    /// Beside an object store, a partition rolls once its first record is this old, unless its stream has a `roll_age`.
+    pub archive_after: Duration,
     /// How long the store's objects are kept once every machine has booted, in case the cluster is a clone.
     pub keep_after_boot: Duration,
     /// How many released partitions leave the map together, as a page.
@@ -65,6 +67,7 @@ impl Default for Policy {
             max_copies: 512,
             max_copy_bytes: 256 << 20,
             catalogue_every: Duration::from_secs(5),
+            archive_after: Duration::from_secs(600),
             keep_after_boot: Duration::from_secs(6 * 3600),
             page_partitions: 4096,
             memory_bytes: usize::MAX,

@@ -88,6 +88,8 @@ pub struct Metrics {
     pub unarchived: usize,
     /// How long ago the oldest of them was sealed.
     pub oldest_unarchived: Duration,
+    /// If it leads the metadata group, and there is a store: the age of the oldest record that a restore would lack.
+    pub oldest_unarchived_record: Option<Duration>,
     /// Its clients' connections.
     pub clients: usize,
     /// The nodes that it is connected to.

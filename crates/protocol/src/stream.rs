@@ -54,7 +54,8 @@ pub struct StreamSettings {
     pub retention: Retention,
     /// A partition rolls once it holds this much.
     pub roll_bytes: u64,
-    /// A partition that has records rolls once it is this old. Only what is sealed can be archived.
+    /// A partition that has records rolls once it is this old. Only what is sealed can be archived, so without
+    /// this a cluster that has an object store rolls it ten minutes after its first record.
     pub roll_age: Option<Duration>,
     /// How long after its seal nodes keep a partition that is in the object store.
     pub local_retention: Duration,

@@ -24,6 +24,8 @@ const BYTES_A_SECOND_OF_SPREAD: f64 = 1e6;
 const HAND_OVER_AFTER_CATALOGUES: u32 = 6;
 /// Archiving is late once a sealed partition has waited for this many catalogues.
 const LATE_AFTER_CATALOGUES: u32 = 24;
+/// A large map does not wait for whole pages, since many streams that each roll slowly would fill it first.
+const SHORTEST_PAGE: usize = 64;
 
 pub(super) fn changes(survey: &Survey) -> Vec<Change> {
     if !survey.map.is_archiving() {
@@ -320,7 +322,9 @@ fn page(survey: &Survey) -> Option<Archival> {
 /// How many partitions a stream's next page should have, if it has a page's worth of released ones. As
 /// many again stay in the map, for the dashboard to show.
 fn page_length(survey: &Survey, lineage: &Lineage) -> Option<usize> {
-    let (length, map) = (survey.policy.page_partitions, survey.map);
+    let (usual, map) = (survey.policy.page_partitions, survey.map);
+    let length =
+        if survey.is_map_large { usual.min(SHORTEST_PAGE.max(lineage.sealed().len() / 4)) } else { usual };
     // The newest is the likeliest to be held still, and this is asked at every tick.
     map.entry(lineage.sealed().nth(length - 1)?)
         .filter(|it| it.is_released() && lineage.sealed().len() >= 2 * length)?;

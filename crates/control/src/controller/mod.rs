@@ -15,6 +15,7 @@
 //! | [`copies`] | every sealed file at its full count and [`spread`] out, by the [`census`] |
 //! | [`voters`] | live voters in the metadata group and the coordinator shards |
 //! | [`archiving`] | sealed files in the object store, and in time only there |
+//! | [`backlog`] | quiet partitions sealed, so that they reach that store too |
 //! | [`ageing`] | elapsed time counted, so that no wall clock can hurry a deletion |
 //! | [`retention`] | old history deleted |
 //! | [`deletions`] | deleted streams' names freed |
@@ -25,6 +26,7 @@ mod ageing;
 mod agenda;
 mod archiving;
 mod autoscale;
+mod backlog;
 mod balance;
 mod census;
 mod clock;
@@ -59,6 +61,7 @@ use crate::{Applied, Change, Map, Plan, Policy, Registration, Report};
 use ageing::SteadyClock;
 use agenda::Agenda;
 use autoscale::Autoscaler;
+use backlog::Backlog;
 use balance::Balancer;
 use census::Census;
 use copies::Copier;
@@ -102,6 +105,7 @@ pub struct Controller {
     agenda: Agenda,
     requests: Requests,
     autoscaler: Autoscaler,
+    backlog: Backlog,
     balancer: Balancer,
     census: Census,
     recovery: Recovery,
@@ -126,6 +130,7 @@ impl Controller {
             loads: Loads::default(),
             requests: Requests::default(),
             autoscaler: Autoscaler::default(),
+            backlog: Backlog::default(),
             balancer: Balancer::default(),
             census: Census::default(),
             recovery: Recovery::default(),
@@ -257,6 +262,11 @@ impl Controller {
         status::problems(&survey, &self.census, &self.recovery).len()
     }
 
+    /// The age of the oldest record that a restore would lack, if the cluster has an object store.
+    pub fn oldest_unarchived_record(&self, now: Now, map: &Map) -> Option<Duration> {
+        self.backlog.oldest(&Survey::new(now, map, &self.policy, &self.liveness, &self.loads, &self.agenda))
+    }
+
     /// Whether the map may forget a partition's object, which is missing. Unless a holder can upload an archived one again, the
     /// one hope is that someone puts it back.
     pub fn may_forget_object(&self, now: Now, map: &Map, id: tidelog_protocol::PartitionId) -> bool {
@@ -305,6 +315,10 @@ impl Controller {
             self.autoscaler.wishes(&survey).into_iter().filter(|it| weight.allows(&survey, it.reshard)),
         );
         wishes.retain(|wish| !is_frugal || !matches!(wish.reshard, Reshard::Merge(..)));
+        self.backlog.observe(&survey);
+        if weight.has_room_for_quiet_rolls(&survey) {
+            wishes.extend(self.backlog.wish(&survey, &wishes));
+        }
 
         let mut plans = placer.grant(&survey, wishes);
         let mut transfers = Vec::new();

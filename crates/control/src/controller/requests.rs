@@ -130,6 +130,9 @@ impl Controller {
                 self.census.update(&survey);
                 status::cluster(&survey, &self.census, &self.recovery, deadline).map(|mut status| {
                     status.warnings.extend(weigh(&mut self.weight, &survey).warning(&survey));
+                    if let Some((store, age)) = status.store.as_mut().zip(self.backlog.oldest(&survey)) {
+                        store.oldest_unarchived_record_seconds = Some(age.as_secs());
+                    }
                     Ok(AdminResponse::Status(status))
                 })
             }

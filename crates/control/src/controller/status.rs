@@ -106,7 +106,11 @@ pub(super) fn outline(map: &Map) -> ClusterStatus {
         voters: map.voters().iter().filter_map(|id| address(map, *id)).collect(),
         wanted_nodes: map.wanted_nodes(),
         nodes,
-        store: map.store_url().map(|url| StoreStatus { url: url.into(), unarchived: map.unarchived().len() }),
+        store: map.store_url().map(|url| StoreStatus {
+            url: url.into(),
+            unarchived: map.unarchived().len(),
+            oldest_unarchived_record_seconds: None,
+        }),
         version: map.version(),
     }
 }

@@ -107,6 +107,12 @@ impl MetadataHost {
             .is_some_and(|(office, replica)| office.controller.may_forget_object(now, &replica.state().0, id))
     }
 
+    /// The age of the oldest record that a restore would lack. Only the leader can tell.
+    pub fn oldest_unarchived_record(&self, now: Now) -> Option<std::time::Duration> {
+        let (office, replica) = self.membership.office()?;
+        office.controller.oldest_unarchived_record(now, &replica.state().0)
+    }
+
     /// How many things keep the cluster from being healthy. Only the leader can tell.
     pub fn count_problems(&self, now: Now) -> Option<usize> {
         let (office, replica) = self.membership.office()?;

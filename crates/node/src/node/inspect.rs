@@ -158,6 +158,7 @@ impl Node {
             unchecked_files: self.partitions.files().archive().unchecked(),
             is_store_failing: cx.tiering.error().is_some(),
             bad_objects: cx.tiering.bad_objects().count(),
+            oldest_unarchived_record: self.metadata.oldest_unarchived_record(cx.now),
             unarchived: map.unarchived().len(),
             oldest_unarchived: map
                 .unarchived()

@@ -66,6 +66,7 @@ pub enum ClientFrame {
 
 /// From a node to a client.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a frame lives only until it is encoded or handled")]
 pub enum NodeFrame {
     /// Why the node is closing the connection. It stays the first variant in every version, so that
     /// any client can be told that its version is unknown.

@@ -61,6 +61,8 @@ pub struct StoreStatus {
     pub url: String,
     /// How many sealed partitions a restore would not include yet.
     pub unarchived: usize,
+    /// The age of the oldest record that a restore would lack, or zero if there is none. Only the controller can tell.
+    pub oldest_unarchived_record_seconds: Option<u64>,
 }
 
 /// What a restore does with the records that follow a sealed partition which the store lacks.

@@ -92,6 +92,14 @@ impl Figures {
             let help = "Reasons why the cluster is not healthy. Only the metadata group's leader has this";
             registry.register("cluster_problems", help, ConstGauge::new(problems as i64));
         }
+        if let Some(age) = self.metrics.oldest_unarchived_record {
+            let help = "The age of the oldest record that a restore would lack. Only the metadata group's leader has this";
+            registry.register(
+                "oldest_unarchived_record_seconds",
+                help,
+                ConstGauge::new(age.as_secs() as i64),
+            );
+        }
         if let Some(file) = &self.identity_file {
             let expiry = file.identity.expires_at().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
             let help = "When the first of the certificates in use expires, the authorities' included";

@@ -70,6 +70,7 @@ mod other_stores;
 mod overtaking;
 mod pressed_disputes;
 mod producers;
+mod quiet_partitions;
 mod readers;
 mod receipts;
 mod relays;

@@ -68,10 +68,13 @@ fn print_for_people(status: &ClusterStatus) -> Result<()> {
             "Every node speaks version {version}: `tidelog upgrade --to {version}` switches it on."
         ))?;
     }
-    if let Some(StoreStatus { url, unarchived }) = &status.store {
+    if let Some(StoreStatus { url, unarchived, oldest_unarchived_record_seconds }) = &status.store {
         output::line(format_args!(
             "It archives to {url}, and {unarchived} sealed partition(s) are on their way."
         ))?;
+        if let Some(seconds @ 1..) = oldest_unarchived_record_seconds {
+            output::line(format_args!("The oldest record that is not archived is {seconds} s old."))?;
+        }
     }
     let header = "\nNODE\tSTATE\tZONE\tMETADATA\tLEADS\tOPEN\tSEALED\tREPAIRING\tVERSIONS";
     output::table(header, status.nodes.iter().map(|node| row(status, node)))

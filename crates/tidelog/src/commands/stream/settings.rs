@@ -41,7 +41,7 @@ pub struct Settings {
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
     roll_bytes: Option<u64>,
     /// Roll a partition that has records once it is this old, or `off`. Only sealed ones are archived, so this
-    /// bounds what a restore can lose [default: off]
+    /// bounds what a restore can lose. With `off`, a cluster that has an object store rolls after 10m [default: off]
     #[arg(long, value_name = "TIME", value_parser = or_off(units::age))]
     roll_age: Option<OrOff<Duration>>,
     /// How long after its seal nodes keep a partition that is in the object store [default: 4h]
