@@ -14,11 +14,17 @@ And every twelfth round it lists the objects that nodes still hold, unless a vot
 
 **Cost.** About one listing a minute for each thousand partitions that nodes hold.
 
-## What is left
+## A partition with one holder
 
 A tester of this fix took an object away for 30 s, whose only holder had rot that nobody had met. The new look made the map forget it, the upload failed, and to put it back no longer helped.
-So for a partition with one holder that look only has `status` name the object: `a_sole_holders_object_that_is_missed_is_named_and_can_be_put_back`. The look after an election, and the reread, forget it as they always did.
-Left to try: keep the old name until the new upload has worked. `known_issue_a_sole_holders_object_is_not_uploaded_again_before_an_election_or_its_release` is the test.
 
-A second reader worked that through, and left it. The sweep takes any other object of an archived partition for a failed upload's, so it would delete the new one if the old were put back meanwhile, and a release or a page could overtake the upload.
-To have the holder write the same bytes under the old name, as a salvage does, avoids both, but needs a new request. That is the one to try.
+| option | outcome |
+|---|---|
+| Have that look only name the object in `status`. | Built first. A restore lacked the records until an election or the release, and those two still forgot the name too early. |
+| Upload under a new name, and keep the old until that has worked. | Worked through, and left. The sweep takes any other object of an archived partition for a failed upload's, and a release or a page could overtake the upload. |
+| Have the holder [write the same object under its old name](../../crates/tiering/src/rewrites.rs). | Chosen. The map does not change, and every catalogue is right again at once. |
+
+The holder first makes the whole object without sending it, and goes on only if the digest and the sizes are the map's. It never overwrites, since after a takeover the name may hold another history's object.
+If the name is taken, or this build lays the object out otherwise, it says so. Only then, with the file known to be sound, does the map forget the name. All three looks go this way.
+
+**Tests.** The three of a sole holder in `lost_objects.rs`, with a mutant.

@@ -6,7 +6,7 @@
 //! What the controller wants of the store passes through here. No attempt begins before this leader has added to the
 //! chain, and no file is released before its object has just been [seen](crate::presence), by [the other voters](crate::second_look) too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -82,6 +82,8 @@ pub(crate) struct Cataloguer {
     unwatched_rounds: usize,
     /// What it has found missing or damaged, and the map still names. That lasts until a holder has the file.
     missing: BTreeSet<(PartitionId, Attempt)>,
+    /// The missing objects that their sole holders are to be asked for.
+    rewrites: BTreeMap<NodeId, Vec<(PartitionId, Attempt)>>,
     /// For the metadata group.
     pub proposals: Vec<Change>,
     round_error: Option<Error>,
@@ -102,10 +104,10 @@ pub(crate) struct Written {
 pub(crate) enum Outcome {
     Round(Result<Round, Error>),
     Checked(Arc<Written>, Result<Presence, Error>),
-    CheckedAgain(Result<Presence, Error>),
+    CheckedAgain(Arc<Written>, Result<Presence, Error>),
     Refilled(Result<Presence, Error>),
     Watched(Arc<Written>, Result<Presence, Error>),
-    Reread(Vec<Stored>, Result<Presence, Error>),
+    Reread(Arc<Written>, Vec<Stored>, Result<Presence, Error>),
     Swept(Result<Cursor, Error>),
     PageWritten(Attempt, Result<(), Error>),
 }
@@ -149,6 +151,7 @@ impl Cataloguer {
             is_refilling: false,
             unwatched_rounds: 0,
             missing: BTreeSet::new(),
+            rewrites: BTreeMap::new(),
             proposals: Vec::new(),
             round_error: None,
             sweep_error: None,
@@ -189,7 +192,8 @@ impl Cataloguer {
 
     /// What it has to ask of other nodes.
     pub fn take_questions(&mut self, map: &Map, me: NodeId) -> Vec<(NodeId, Look)> {
-        let mut looks = Vec::new();
+        let rewrites = std::mem::take(&mut self.rewrites).into_iter();
+        let mut looks = Vec::from_iter(rewrites.map(|(holder, objects)| (holder, Look::Rewrite(objects))));
         for names in std::mem::take(&mut self.questions).into_iter().filter(|it| !it.is_empty()) {
             let lookers = second_look::lookers(map, me);
             if lookers.is_empty() {
@@ -337,7 +341,7 @@ impl Cataloguer {
             let written = written.clone();
             jobs.spawn_blocking(async move |bucket| {
                 let presence = presence::reread(&*bucket, (&written.map, written.number), &batch).await;
-                Outcome::Reread(batch, presence)
+                Outcome::Reread(written, batch, presence)
             });
         }
     }
@@ -367,26 +371,19 @@ impl Cataloguer {
                 }
                 return missing;
             }
-            Outcome::CheckedAgain(presence) => {
+            Outcome::CheckedAgain(written, presence) => {
                 self.must_recheck_archived |= !presence.as_ref().is_ok_and(Presence::has_all);
-                return self.on_checked(presence).missing;
+                return self.on_checked_again(&written.map, presence);
             }
-            Outcome::Watched(written, mut presence) => {
-                // A sole holder's file may have rot that nobody has met, and the object could then not be put back.
-                let is_sole = |it: &mut Stored| matches!(written.map.standing(it.id), Standing::Sealed(it) if it.replicas.len() < 2);
-                let mut missing =
-                    Vec::from_iter(presence.iter_mut().flat_map(|it| it.missing.extract_if(.., is_sole)));
-                missing.extend(self.on_checked(presence).missing);
-                return missing;
-            }
+            Outcome::Watched(written, presence) => return self.on_checked_again(&written.map, presence),
             Outcome::Refilled(presence) => {
                 self.is_refilling |= !presence.as_ref().is_ok_and(Presence::has_all);
                 return self.on_checked(presence).missing;
             }
-            Outcome::Reread(batch, presence) => {
+            Outcome::Reread(written, batch, presence) => {
                 self.missing.retain(|(id, _)| !presence.as_ref().is_ok_and(|it| it.found.contains(id)));
                 self.questions.push(self.releases.finish(&batch, presence.as_ref().ok(), now + self.period));
-                return self.on_checked(presence).missing;
+                return self.on_checked_again(&written.map, presence);
             }
             Outcome::Swept(cursor) => {
                 self.sweep_error = cursor.as_ref().err().cloned();
@@ -412,13 +409,36 @@ impl Cataloguer {
     fn on_checked(&mut self, presence: Result<Presence, Error>) -> Presence {
         let mut presence = presence.map_err(|error| self.round_error = Some(error)).unwrap_or_default();
         if !presence.missing.is_empty() {
-            marks::reached("the leader found an object missing");
-            self.proposals.push(Change::Archive(Archival::Missing(presence.missing_attempts())));
-            self.missing.extend(presence.missing_attempts());
+            self.forget(presence.missing_attempts());
         }
         self.strays.missed.extend(presence.missing.iter().map(|it| it.id));
         presence.found.sort_unstable();
         presence
+    }
+
+    /// The same for archived objects, and gives the missing. The map keeps the name of one that has a sole holder, which
+    /// is asked to [put it back](crate::rewrites).
+    fn on_checked_again(&mut self, map: &Map, mut presence: Result<Presence, Error>) -> Vec<Stored> {
+        let missing = presence.as_ref().map_or(Vec::new(), |it| it.missing.clone());
+        let sole_holder = |it: &Stored| match map.standing(it.id) {
+            Standing::Sealed(it) if it.replicas.len() == 1 => Some(it.replicas[0]),
+            _ => None,
+        };
+        for stored in &missing {
+            if let Some(holder) = sole_holder(stored) {
+                self.rewrites.entry(holder).or_default().push((stored.id, stored.object.attempt));
+            }
+        }
+        presence.iter_mut().for_each(|it| it.missing.retain(|it| sole_holder(it).is_none()));
+        self.on_checked(presence);
+        missing
+    }
+
+    /// Has the map forget these objects, so that they are uploaded under new names.
+    pub fn forget(&mut self, objects: Vec<(PartitionId, Attempt)>) {
+        marks::reached("the leader found an object missing");
+        self.missing.extend(&objects);
+        self.proposals.push(Change::Archive(Archival::Missing(objects)));
     }
 
     fn on_round(&mut self, round: Round, jobs: &mut Jobs<Outcome>) {
@@ -472,7 +492,7 @@ impl Cataloguer {
                 let presence = presence::check_the_held(&*bucket, (&written.map, written.number)).await;
                 match (is_refilling, must_recheck) {
                     (true, _) => Outcome::Refilled(presence),
-                    (_, true) => Outcome::CheckedAgain(presence),
+                    (_, true) => Outcome::CheckedAgain(written, presence),
                     _ => Outcome::Watched(written, presence),
                 }
             });

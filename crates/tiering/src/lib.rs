@@ -9,6 +9,8 @@
 //! | `pages` | fetches the pages of the map that questions need |
 //! | `cataloguer` | on the metadata leader, writes the map to the store, and has `sweep` delete what it does not name |
 //! | `presence` | on that leader, looks for each object before it counts as archived, and rereads it before its files go |
+//! | `sizes` | finds which of many objects are there, whatever order the store lists in |
+//! | `rewrites` | puts back a lost object whose partition has one holder |
 //! | `releases` | chooses which to reread next |
 //! | `second_look` | has another node find them too |
 //! | `strays` | finds the nodes that see another store than most |
@@ -34,6 +36,7 @@ mod reads;
 mod record;
 mod recovery;
 mod releases;
+mod rewrites;
 mod second_look;
 mod sizes;
 mod strays;

@@ -11,7 +11,7 @@ use tidelog_protocol::PartitionId;
 
 use crate::reads::Source;
 use crate::sizes::{self, AT_ONCE, TRIES};
-use crate::{Bucket, Error, Name, Stored, catalogue, verify};
+use crate::{Bucket, Error, Stored, catalogue, verify};
 
 /// The most objects that one job reads from.
 pub(crate) const MAX_OBJECTS: usize = 1024;

@@ -7,8 +7,8 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidelog_control::Map;
-use tidelog_protocol::NodeId;
+use tidelog_control::{Attempt, Map};
+use tidelog_protocol::{NodeId, PartitionId};
 
 use crate::sizes::sizes;
 use crate::{Bucket, Error, Name, catalogue};
@@ -29,6 +29,10 @@ pub enum Look {
     ForCatalogue(u64, Vec<u8>),
     /// The answer, unless the store fails, has no catalogue at all, or is an unrelated cluster's.
     FoundCatalogue(u64, Option<bool>),
+    /// "These objects are missing or damaged, and only you have their files. Put them back."
+    Rewrite(Vec<(PartitionId, Attempt)>),
+    /// "My file of that one is sound, but it must be uploaded under a new name."
+    NeedsNewName(PartitionId, Attempt),
 }
 
 /// The nodes to ask, of which one must say yes. A leader is in touch with some other voter for as long as it leads.

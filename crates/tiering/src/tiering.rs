@@ -17,6 +17,7 @@ use crate::job::{Jobs, Work};
 use crate::pages::{Loaded, PageCache};
 use crate::reads::{Fetched, Key, Reads};
 use crate::recovery::Turns;
+use crate::rewrites::{Rewrites, Rewritten, Verdict};
 use crate::second_look::{self, Look, MAX_LOOKS};
 use crate::strays::{self, Finding};
 use crate::uploads::{Failure, Uploaded, Uploads};
@@ -85,6 +86,7 @@ pub struct Done(Outcome);
 enum Outcome {
     Probed(Result<(), Error>),
     Uploaded(Uploaded),
+    Rewritten(Rewritten),
     Retried((Name, bool)),
     Looked(NodeId, Look),
     LookedForCatalogue(NodeId, u64, Option<Finding>),
@@ -102,6 +104,7 @@ pub struct Tiering {
     options: Options,
     period: Duration,
     uploads: Uploads,
+    rewrites: Rewrites,
     reads: Reads,
     rebuilds: Turns<Work<Outcome>>,
     pages: PageCache,
@@ -133,6 +136,7 @@ impl Tiering {
             options,
             period,
             uploads: Uploads::default(),
+            rewrites: Rewrites::default(),
             reads: Reads::new(&options),
             rebuilds: Turns::new(&options),
             pages: PageCache::new(),
@@ -252,6 +256,10 @@ impl Tiering {
                     }
                 }
             }
+            (Look::Rewrite(objects), _) => self.rewrites.want(from, objects),
+            (Look::NeedsNewName(id, attempt), _) => {
+                self.cataloguer.iter_mut().for_each(|it| it.forget(vec![(id, attempt)]))
+            }
             (Look::Found(answers), _) => {
                 if let Some(cataloguer) = &mut self.cataloguer {
                     cataloguer.on_looked(map, (from, me), answers);
@@ -304,6 +312,17 @@ impl Tiering {
                 self.uploads.finish(id, attempt, result.as_ref().ok().copied());
                 match result {
                     Ok(object) => tracing::debug!(%id, object.bytes, "uploaded a partition"),
+                    Err(Failure::File) => self.events.push_back(Event::Unreadable(id)),
+                    Err(Failure::Store(error)) => self.note_failure(now, error),
+                }
+            }
+            Outcome::Rewritten((leader, id, attempt, result)) => {
+                self.rewrites.finish(id, attempt);
+                match result {
+                    Ok(Verdict::Whole) => tracing::info!(%id, "a lost object is in the store again"),
+                    Ok(Verdict::NeedsNewName) => {
+                        self.events.push_back(Event::Look(leader, Look::NeedsNewName(id, attempt)))
+                    }
                     Err(Failure::File) => self.events.push_back(Event::Unreadable(id)),
                     Err(Failure::Store(error)) => self.note_failure(now, error),
                 }
@@ -419,6 +438,7 @@ impl Tiering {
             Health::Working => {
                 let chunk_bytes = self.options.chunk_bytes;
                 self.jobs.lend(Outcome::Uploaded, |jobs| self.uploads.start(map, store, chunk_bytes, jobs));
+                self.jobs.lend(Outcome::Rewritten, |jobs| self.rewrites.start(map, store, chunk_bytes, jobs));
                 due
             }
             Health::Unproven(probe_at, _) if *probe_at > now => due.min(*probe_at),

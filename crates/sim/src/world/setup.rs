@@ -156,6 +156,7 @@ impl Setup {
         };
         let control = &mut self.config.control;
         control.catalogue_every = random.span(ms(200), secs(2));
+        control.archive_after = control.catalogue_every * 10;
         control.page_partitions = random.magnitude(1, 16) as usize;
         control.linger = control.linger.min(random.span(ms(100), secs(10)));
     }

@@ -3,7 +3,7 @@
 use tidelog_sim::Damage;
 use tidelog_storage::FileName;
 
-use crate::object_store::{archiving, expect_problem};
+use crate::object_store::archiving;
 use crate::script::*;
 
 fn held_for_an_hour(nodes: usize, replicas: u8) -> Scenario {
@@ -44,26 +44,50 @@ fn an_object_that_nobody_reads_is_missed_and_uploaded_again() {
     }
 }
 
-/// The holder's file may have rot that nobody has met.
+/// The holder's file has rot that nobody has met, so the map must keep the object's name.
 #[test]
 fn a_sole_holders_object_that_is_missed_is_named_and_can_be_put_back() {
-    held_for_an_hour(3, 1).play(|s| {
+    for has_election in [false, true] {
+        held_for_an_hour(3, 1).variant(format!("an election: {has_election}")).on_seeds(3).play(|s| {
+            let ([holder], name, leader) = (s.members(P1), archive(s), s.leader(METADATA));
+            s.assume(leader != holder);
+            s.damage(holder, Some(FileName::Sealed(P1)), Damage::Flip);
+            let bytes = s.replace_object(&name, None);
+            if has_election {
+                s.kill(leader);
+                s.start(leader);
+            }
+            s.wait(secs(10));
+            s.expect(Promise::Saved, s.object_of(P1).as_ref() == Some(&name), "the map has forgotten it");
+            let is_named = s.problems().unwrap().iter().any(|problem| problem.contains(&name));
+            s.expect(Promise::Recovery, is_named, "the status does not name it");
+            s.replace_object(&name, Some(bytes));
+            s.until_healthy();
+        });
+    }
+}
+
+/// Among the seeds are some in which the holder leads the metadata group.
+#[test]
+fn a_sole_holder_writes_a_lost_object_again_under_its_old_name() {
+    held_for_an_hour(3, 1).on_seeds(8).play(|s| {
         let name = archive(s);
         let bytes = s.replace_object(&name, None);
-        s.wait(secs(10));
-        s.expect(Promise::Saved, s.object_of(P1).as_ref() == Some(&name), "the map has forgotten it");
-        expect_problem(s, &name);
-        s.replace_object(&name, Some(bytes));
+        let is_back = s.comes_true(secs(15), |world| world.objects_in("data/").contains(&name));
+        s.expect(Promise::Saved, is_back, "it is called archived, and a restore would lack it");
         s.until_healthy();
+        let is_same = s.copy_store()[&name] == bytes && s.object_of(P1) == Some(name);
+        s.expect(Promise::Saved, is_same && s.map().is_archived(P1), "the object or its name has changed");
     });
 }
 
 #[test]
-#[should_panic(expected = "a restore would lack it")]
-fn known_issue_a_sole_holders_object_is_not_uploaded_again_before_an_election_or_its_release() {
-    held_for_an_hour(3, 1).play(|s| {
+fn a_sole_holders_damaged_object_is_replaced_under_a_new_name() {
+    held_for_an_hour(3, 1).with_stream(|it| it.local_retention = secs(12)).play(|s| {
         let name = archive(s);
-        s.replace_object(&name, None);
+        let mut bytes = s.replace_object(&name, None);
+        bytes[9] ^= 1;
+        s.replace_object(&name, Some(bytes));
         expect_another_object(s, &name);
     });
 }

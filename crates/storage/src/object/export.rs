@@ -121,6 +121,11 @@ impl Export {
         (self.footer.at() + u64::from(self.footer_bytes), self.footer_bytes)
     }
 
+    /// Whether it has made an object of these [sizes](Self::sizes), from a file whose records have that ending's digest.
+    pub fn has_made(&self, ending: Ending, sizes: (u64, u32)) -> bool {
+        self.footer.ending.digest == ending.digest && self.sizes() == sizes
+    }
+
     fn next_chunk(&mut self) -> Result<Option<Bytes>, Unavailable> {
         let previous = self.footer.chunks.last();
         let (mut blocks, mut bytes, mut records) = (Vec::new(), 0, 0);

@@ -115,6 +115,7 @@ impl Node {
                     self.clients.on_page_arrived(attempt, &page, cx);
                 }
                 Event::Propose(change) => self.propose_for_the_store(change),
+                Event::Look(to, look) if to == cx.me => cx.tiering.on_look((to, to), look, map),
                 Event::Look(to, look) => cx.peers.post(to, PeerMessage::Look(look)),
                 Event::Reply(call, reply) => cx.reply(call, reply),
                 Event::Unreadable(partition) => cx.store.suspect(partition),
