@@ -15,3 +15,7 @@ It now looks every name up first, and deletes those ids side by side: `test_many
 
 **What is left.** Replicas that are cut off look like dead ones, and ones with full disks may never say that they have heard. To fail then would deny a deletion that has been made, and that is how room is freed.
 To have replicas stop by themselves would stop all writes whenever the metadata group does. `known_issue_replicas_that_are_cut_off_save_records_after_a_deletion_has_succeeded` shows it.
+
+**Can it happen once the name is in use again?** No way was found. [`create` waits](a-deleted-stream-said-saved.md) until most replicas of each partition have heard, which every cluster now does, since none serves below version 3.
+The remaining guess was a leader that alone has not heard, and answers "duplicate" to a new stream's `key_seq` from its table. That was wrong: even such a batch moves its producer's sequence number, which takes a commit.
+`the_old_leader_does_not_take_a_namesakes_record_for_a_repeat` passed at once, and stays to hold that.

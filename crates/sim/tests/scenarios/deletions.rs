@@ -267,3 +267,40 @@ fn a_node_that_has_spared_a_deleted_streams_log_erases_once_it_lets_that_go() {
         s.expect(Promise::Recovery, !files(s).iter().any(|it| before.contains(it)), "an old file stays");
     });
 }
+
+/// The name is free once the followers have heard of the deletion. The leader has not, and still has the key's number.
+#[test]
+fn the_old_leader_does_not_take_a_namesakes_record_for_a_repeat() {
+    for is_cut_off in [false, true] {
+        Scenario::of(9, 1).variant(format!("cut off: {is_cut_off}")).on_seeds(4).play(|s| {
+            let (voters, leader) = (s.nodes_of(s.map().voters()), s.leader(P1));
+            s.assume(!voters.contains(&leader));
+            let first = || Reading { key_seq: Some(1), ..Van(1).into() };
+            s.save(first());
+            s.connect_operator(Some(voters[0]));
+            let news = s.hold(map_news().to(leader));
+            if is_cut_off {
+                let others = Vec::from_iter(s.nodes().filter(|it| *it != leader));
+                s.cut(&hosts(&[leader]), &hosts(&others));
+            }
+            s.administer(AdminChange::DeleteStream(STREAM.into()));
+            let (hash, settings) = Default::default();
+            let creation =
+                s.change(AdminChange::CreateStream { name: STREAM.into(), partitions: 1, hash, settings });
+            if s.comes_true(secs(5), |world| world.reply(creation).is_some()) {
+                s.write_through(leader);
+                let write = s.send(first());
+                s.wait(ms(500));
+                let answer = s.answer(write);
+                s.expect(
+                    Promise::Saved,
+                    answer.is_none(),
+                    format_args!("the deleted stream says {answer:?}"),
+                );
+            }
+            s.release(news);
+            s.reconnect_all();
+            s.until("the name is in use again", |world| world.map().stream_named(STREAM).is_some());
+        });
+    }
+}
