@@ -49,3 +49,7 @@ A tester found three new bugs in plain use.
 - librdkafka 2.1 and 2.2 never commit an offset without an epoch over one that has one, and every offset that a group was told now had. They are told none: `test_an_old_librdkafka_is_told_its_offsets_without_epochs`.
   So until they have read a record, they are among those that can skip.
 - Sarama commits every offset with the epoch that its group was first told, so it could never commit in the new topic. Only Java's, librdkafka's and franz-go's are now believed. The first test has that too.
+
+## Since then
+
+[A namesake now begins above the old topic's offsets](a-name-never-uses-an-offset-twice.md). What is said here to be left remains only for a name that the cluster does not remember.

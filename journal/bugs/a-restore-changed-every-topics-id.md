@@ -20,4 +20,4 @@ Only to hide the new id would help. But a client that has been told an id ignore
 
 A tester's application kept the `TopicPartition` that librdkafka's `committed()` gave it, and committed each new offset in that. In a namesake all those commits fail, since they have the old topic's epoch.
 They are the same bytes as a commit of an old offset, which would make the group skip records. Both other answers have been built: to store it was the first bug, and to drop it in silence the second.
-To tell librdkafka no epoch would let every member that has yet to read a record skip. So the error stays. `test_an_offset_of_a_namesake_is_committed_with_the_old_epoch` is expected to fail.
+To tell librdkafka no epoch would let every member that has yet to read a record skip. Such commits succeed now that [a name never uses an offset twice](a-name-never-uses-an-offset-twice.md): `test_an_offset_of_a_namesake_is_committed_with_the_old_epoch`.

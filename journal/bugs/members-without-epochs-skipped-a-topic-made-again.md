@@ -49,3 +49,7 @@ So does one that joins again before it has committed on its present connection. 
 
 Until that commit or join, the member may be given records from its old offset on, ahead of the earlier ones. A consumer that is in no group, or commits nothing, is never told.
 Its fetch is the same bytes as that of one which means that offset of the new topic, so only the rejected way could tell them apart. The two expected failures in `test_fetches.py` show it.
+
+## Since then
+
+[A namesake now begins above the old topic's offsets](a-name-never-uses-an-offset-twice.md). What is said here to be left remains only for a name that the cluster does not remember.

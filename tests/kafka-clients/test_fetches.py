@@ -8,7 +8,6 @@ from typing import NamedTuple
 from by_hand import Connection, array, batch, pack, text
 from programs import wait_for
 from test_failover import paused
-from test_known_issues import WrongLog, known_issue
 
 OFFSET_OUT_OF_RANGE = 1
 
@@ -45,6 +44,14 @@ def fetch_until(connection, entries, condition, **options):
 
     wait_for(is_met, lambda: answers[-1], 30)
     return answers
+
+
+def expect_the_first_record(connection: Connection, topic: str, offset: int) -> None:
+    answers = fetch_until(connection, [(topic, 0, offset)], lambda it: it[topic, 0].has_records)
+    assert OFFSET_OUT_OF_RANGE not in [it[topic, 0].error for it in answers]
+    wanted = array([text(topic) + array([pack("iqi", 0, offset, 1 << 20)])])
+    request = pack("iiiib", -1, 500, 1, 1 << 20, 0) + wanted
+    wait_for(lambda: b"first" in connection.ask(1, 4, request), lambda: "it skips the first record", 10)
 
 
 def write(site, topic, slot, records):
@@ -111,71 +118,19 @@ def test_a_slot_whose_leader_is_silent_has_no_end_and_slows_no_other(site):
     wait_for(lambda: site.nodes.json("status")[0]["healthy"], lambda: site.nodes.json("status"))
 
 
-def test_a_consumer_is_out_of_range_in_a_topic_that_was_made_again_and_has_passed_its_offset(site):
-    topic, connection = site.create("remade", 2), Connection(site.nodes)
-    for slot in range(2):
-        write(site, topic, slot, batch(["old"] * 2))
-        fetch_until(connection, [(topic, slot, 0)], lambda it, n=slot: it[topic, n].has_records)
-    site.nodes.tidelog("stream", "delete", topic)
-    site.create(topic, 2)
-    for slot in range(2):
-        write(site, topic, slot, batch(["new"] * 3))
-
-    def first_news(slot, offset):
-        def is_news(answer):
-            return answer[topic, slot].has_records or answer[topic, slot].error == OFFSET_OUT_OF_RANGE
-
-        return fetch_until(connection, [(topic, slot, offset)], is_news)[-1][topic, slot].error
-
-    # It is told once, and not at all if it begins at the start.
-    assert [first_news(0, 2), first_news(0, 2), first_news(1, 0)] == [OFFSET_OUT_OF_RANGE, 0, 0]
-
-
-def test_a_consumer_that_heeds_one_error_in_an_answer_hears_of_every_slot_that_was_made_again(site):
-    topic, connection = site.create("remade-wide", 3), Connection(site.nodes)
-    for slot in range(3):
-        write(site, topic, slot, batch(["old"] * 2))
-        fetch_until(connection, [(topic, slot, 0)], lambda it, n=slot: it[topic, n].has_records)
-    site.nodes.tidelog("stream", "delete", topic)
-    site.create(topic, 3)
-    for slot in range(3):
-        write(site, topic, slot, batch(["new"] * 3))
-    for told in range(3):
-        entries = [(topic, slot, 0 if slot < told else 2) for slot in range(3)]
-
-        def is_news(answer, slot=told):
-            return answer[topic, slot].has_records or answer[topic, slot].error == OFFSET_OUT_OF_RANGE
-
-        assert fetch_until(connection, entries, is_news)[-1][topic, told].error == OFFSET_OUT_OF_RANGE
-
-
-@known_issue("without an epoch, the node sees the same when a consumer means that offset of the new topic")
-def test_a_consumer_that_fetches_its_last_records_anew_is_out_of_range_in_a_topic_that_was_made_again(site):
+def test_a_consumer_that_fetches_its_last_records_anew_gets_the_start_of_a_topic_that_was_made_again(site):
     topic, connection = site.create("resumed", 1), Connection(site.nodes)
     write(site, topic, 0, batch(["old"] * 3))
     fetch_until(connection, [(topic, 0, 2)], lambda it: it[topic, 0].has_records)
     site.nodes.tidelog("stream", "delete", topic)
-    write(site, site.create(topic, 1), 0, batch(["new"] * 3))
-    answers = fetch_until(
-        connection,
-        [(topic, 0, 1)],
-        lambda it: it[topic, 0].has_records or it[topic, 0].error == OFFSET_OUT_OF_RANGE,
-    )
-    if answers[-1][topic, 0].has_records:
-        raise WrongLog("it skips a record")
+    write(site, site.create(topic, 1), 0, batch(["first", "second", "third"]))
+    expect_the_first_record(connection, topic, 1)
 
 
-@known_issue("without an epoch, the node sees the same when a consumer means that offset of the new topic")
-def test_a_consumer_that_dials_again_is_out_of_range_in_a_topic_that_was_made_again(site):
+def test_a_consumer_that_dials_again_gets_the_start_of_a_topic_that_was_made_again(site):
     topic = site.create("redialled", 1)
     write(site, topic, 0, batch(["old"] * 2))
     fetch_until(Connection(site.nodes), [(topic, 0, 0)], lambda it: it[topic, 0].has_records)
     site.nodes.tidelog("stream", "delete", topic)
-    write(site, site.create(topic, 1), 0, batch(["new"] * 3))
-    answers = fetch_until(
-        Connection(site.nodes),
-        [(topic, 0, 2)],
-        lambda it: it[topic, 0].has_records or it[topic, 0].error == OFFSET_OUT_OF_RANGE,
-    )
-    if answers[-1][topic, 0].has_records:
-        raise WrongLog("it skips two records")
+    write(site, site.create(topic, 1), 0, batch(["first", "second", "third"]))
+    expect_the_first_record(Connection(site.nodes), topic, 2)

@@ -4,16 +4,22 @@ import signal
 
 import pytest
 from by_hand import Connection, array, batch, blob, pack, take_text, text
-from confluent_kafka import OFFSET_INVALID, Consumer, KafkaException, TopicPartition
-from programs import PYTHON_MEMBER, TOOLS, wait_for
+from confluent_kafka import OFFSET_INVALID, Consumer, TopicPartition
+from programs import PYTHON_MEMBER, TOOLS, Site, wait_for
 from test_fetches import OFFSET_OUT_OF_RANGE, fetch_until, write
 from test_known_issues import WrongLog, known_issue
 
-REBALANCE_IN_PROGRESS, FENCED_LEADER_EPOCH = 27, 74
+FENCED_LEADER_EPOCH = 74
+# Where the second topic of a name begins.
+SECOND = 1 << 32
 
 
 def make_again(site, topic, slots, count):
     site.nodes.tidelog("stream", "delete", topic)
+    make(site, topic, slots, count)
+
+
+def make(site: Site, topic: str, slots: int, count: int) -> None:
     site.create(topic, slots)
     for slot in range(slots):
         write(site, topic, slot, batch([f"new-{slot}-{n}" for n in range(count)], key="van"))
@@ -58,7 +64,7 @@ def test_consumers_that_dial_again_read_a_topic_that_was_made_again_from_its_sta
 
 @pytest.mark.parametrize("policy", ["earliest", "latest"])
 def test_members_without_epochs_read_a_topic_that_was_made_again_from_its_start(site, consumer, policy):
-    """Those that begin at the end stay connected, so they are told that they are out of range."""
+    """Those that begin at the end stay connected, and must not be told that they are out of range."""
     topic, slots, readers = site.create(f"epochless-{policy}", 2), range(2), {}
     for client in ["kafkajs", "application", "old-application"]:
         group = f"{client}-{policy}"
@@ -88,47 +94,14 @@ def test_members_without_epochs_read_a_topic_that_was_made_again_from_its_start(
         site.nodes.up()
     make_again(site, topic, 2, 3)
     for node in range(3):
-        wait_for(lambda n=node: Connection(site.nodes, n).offsets(topic, [0], -1) == [(0, 3)], lambda: "old")
+        wait_for(
+            lambda n=node: Connection(site.nodes, n).offsets(topic, [0], -1) == [(0, SECOND + 3)],
+            lambda: "old",
+        )
     for reader in readers.values():
         reader.process.send_signal(signal.SIGCONT)
     wait_for(lambda: set(counts().values()) == {6}, counts, 90)
-    wait_for(lambda: committed() == {3}, committed)
-
-
-def test_a_member_without_epochs_does_not_commit_an_old_offset_to_a_namesake(site, consumer):
-    topic, other, member = site.create("rejoined", 2), site.create("rejoined-not", 1), Connection(site.nodes)
-
-    def join(member_id):
-        protocols = array([text("range") + blob(b"")])
-        request = text("rejoined") + pack("i", 120_000) + text(member_id) + text("consumer") + protocols
-        answer = member.ask(11, 0, request)
-        assert answer[:2] == b"\0\0"
-        leader, rest = take_text(take_text(answer[6:])[1])
-        assert take_text(rest)[0] == leader
-        speaker = text("rejoined") + answer[2:6] + text(leader)
-        assert member.ask(14, 0, speaker + array([text(leader) + blob(b"own")])) == b"\0\0" + blob(b"own")
-        return leader, speaker
-
-    def commit(speaker, offset):
-        """The error of each topic."""
-        topics = [text(it) + array([pack("iq", 0, offset) + text("")]) for it in (topic, other)]
-        answer = member.ask(8, 2, speaker + pack("q", -1) + array(topics))
-        return [int.from_bytes(answer[14 + len(topic) :][:2]), int.from_bytes(answer[-2:])]
-
-    def committed():
-        wanted = [TopicPartition(*it) for it in [(topic, 0), (topic, 1), (other, 0)]]
-        return [it.offset for it in consumer("rejoined").committed(wanted, 60)]
-
-    wait_for(lambda: member.offsets(other, [0], -1) == [(0, 0)], lambda: "it is unknown")
-    member_id, speaker = join("")
-    assert commit(speaker, 1) == [0, 0] and member.ask(12, 0, speaker) == b"\0\0"
-    make_again(site, topic, 2, 3)
-    wait_for(lambda: member.offsets(topic, [0], -1) == [(0, 3)], lambda: "old")
-    assert commit(speaker, 2) == [REBALANCE_IN_PROGRESS, 0] and committed() == [0, 0, 2]
-    assert member.ask(12, 0, speaker) == pack("h", REBALANCE_IN_PROGRESS)
-    _, speaker = join(member_id)
-    assert commit(speaker, 3) == [0, 0] and committed() == [3, 0, 3]
-    assert member.ask(12, 0, speaker) == b"\0\0"
+    wait_for(lambda: committed() == {SECOND + 3}, committed)
 
 
 def test_a_member_without_epochs_that_joins_again_first_finds_its_group_at_the_start(site, consumer):
@@ -152,9 +125,9 @@ def test_a_member_without_epochs_that_joins_again_first_finds_its_group_at_the_s
     consumer(topic).commit(offsets=[TopicPartition(topic, 0, 0)], asynchronous=False)
     member_id = join("", topic)
     # At first it has shown no use for offsets, and is left with none.
-    for count, expected in [(2, OFFSET_INVALID), (3, 0)]:
-        make_again(site, topic, 1, count)
-        wait_for(lambda n=count: member.offsets(topic, [0], -1) == [(0, n)], lambda: "old")
+    for end, expected in [(SECOND + 2, OFFSET_INVALID), (2 * SECOND + 2, 0)]:
+        make_again(site, topic, 1, 2)
+        wait_for(lambda n=end: member.offsets(topic, [0], -1) == [(0, n)], lambda: "old")
         member_id = join(member_id, topic)
         assert committed(topic) == expected
         offsets = array([text(topic) + array([pack("iq", 0, 1) + text("")])])
@@ -194,58 +167,6 @@ def test_librdkafka_resumes_at_the_start_of_a_topic_that_was_made_again(site, co
     assert reader.poll(60).value() == b"new-0-0"
 
 
-def test_an_offset_of_a_deleted_topic_is_not_committed_to_its_namesake(site, consumer):
-    topic, reader = site.create("committed", 1), consumer("committed")
-    write(site, topic, 0, batch("old"))
-    reader.assign([TopicPartition(topic, 0, 0)])
-    record = reader.poll(60)
-    reader.commit(record, asynchronous=False)
-    reader.unassign()
-    make_again(site, topic, 1, 3)
-    for node in range(3):
-        wait_for(lambda n=node: Connection(site.nodes, n).offsets(topic, [0], -1) == [(0, 3)], lambda: "old")
-    with pytest.raises(KafkaException, match="UNKNOWN_TOPIC_OR_PART"):
-        reader.commit(record, asynchronous=False)
-    assert reader.committed([TopicPartition(topic, 0)], 60)[0].offset < 0
-
-
-def test_a_consumer_that_has_reset_to_its_old_offset_is_not_reset_again(site):
-    topic, connection = site.create("reset", 2), Connection(site.nodes)
-    for slot in range(2):
-        write(site, topic, slot, batch(["old"] * 2))
-        fetch_until(connection, [(topic, slot, 0)], lambda it, n=slot: it[topic, n].has_records)
-    make_again(site, topic, 2, 2)
-    entries = [(topic, 0, 2), (topic, 1, 2)]
-    fetch_until(connection, entries, lambda it: {slot.error for slot in it.values()} == {OFFSET_OUT_OF_RANGE})
-    assert connection.offsets(topic, range(2), -1) == [(0, 2), (0, 2)]
-    answers = fetch_until(connection, entries, lambda it: {slot.end for slot in it.values()} == {2})
-    assert {slot.error for answer in answers for slot in answer.values()} == {0}
-
-
-def test_a_commit_of_a_deleted_topic_holds_nobody_up(site, consumer):
-    topic = site.create("outdated", 1)
-    write(site, topic, 0, batch("old"))
-    member = consumer("outdated", **{"auto.offset.reset": "earliest"})
-    member.subscribe([topic])
-    record = member.poll(60)
-    make_again(site, topic, 1, 3)
-    for node in range(3):
-        wait_for(lambda n=node: Connection(site.nodes, n).offsets(topic, [0], -1) == [(0, 3)], lambda: "old")
-    with pytest.raises(KafkaException):
-        member.commit(record, asynchronous=False)
-
-    offsets = array([text(topic) + array([pack("iqi", 0, 1, record.leader_epoch()) + text("")])])
-    java = Connection(site.nodes).name_library("apache-kafka-java")
-    assert java.ask(8, 6, text("outdated") + pack("i", 1) + text("member") + offsets).endswith(b"\0\0")
-    assert member.committed([TopicPartition(topic, 0)], 60)[0].offset <= 0
-    answer = java.ask(8, 6, text("alone") + pack("i", -1) + text("") + offsets)
-    assert answer.endswith(pack("h", FENCED_LEADER_EPOCH))
-    # Its epochs say nothing of its offsets.
-    sarama = Connection(site.nodes).name_library("sarama")
-    assert sarama.ask(8, 6, text("alone") + pack("i", -1) + text("") + offsets).endswith(b"\0\0")
-    assert consumer("alone").committed([TopicPartition(topic, 0)], 60)[0].offset == 1
-
-
 def test_an_old_librdkafka_is_told_its_offsets_without_epochs(site, consumer):
     topic = site.create("ranked", 1)
     consumer("ranked").commit(offsets=[TopicPartition(topic, 0, 0)], asynchronous=False)
@@ -255,19 +176,19 @@ def test_an_old_librdkafka_is_told_its_offsets_without_epochs(site, consumer):
         assert (answer[-10:-6] == pack("i", -1)) == has_none, version
 
 
-@known_issue("the node sees the same when the offset is the old topic's")
 def test_an_offset_of_a_namesake_is_committed_with_the_old_epoch(site, consumer):
     topic, reader = site.create("kept-epoch", 1), consumer("kept-epoch")
     reader.commit(offsets=[TopicPartition(topic, 0, 0)], asynchronous=False)
     (kept,) = reader.committed([TopicPartition(topic, 0)], 60)
     make_again(site, topic, 1, 3)
     for node in range(3):
-        wait_for(lambda n=node: Connection(site.nodes, n).offsets(topic, [0], -1) == [(0, 3)], lambda: "old")
-    kept.offset = 1
-    try:
-        reader.commit(offsets=[kept], asynchronous=False)
-    except KafkaException as error:
-        raise WrongLog(str(error)) from None
+        wait_for(
+            lambda n=node: Connection(site.nodes, n).offsets(topic, [0], -1) == [(0, SECOND + 3)],
+            lambda: "old",
+        )
+    kept.offset = SECOND + 1
+    reader.commit(offsets=[kept], asynchronous=False)
+    assert reader.committed([TopicPartition(topic, 0)], 60)[0].offset == SECOND + 1
 
 
 @known_issue("it keeps the old topic's id, and refuses its own commits")
@@ -280,11 +201,10 @@ def test_franz_go_commits_in_a_topic_that_was_made_again(site, consumer):
     wait_for(lambda: any("new-0-2" in it for it in reader.lines()), reader.complaint)
     # It commits as it closes.
     reader.stop()
-    if consumer(topic).committed([TopicPartition(topic, 0)], 60)[0].offset != 3:
+    if consumer(topic).committed([TopicPartition(topic, 0)], 60)[0].offset != SECOND + 3:
         raise WrongLog(reader.complaint())
 
 
-@known_issue("it keeps its place through a join, whatever its group's offset is")
 def test_kafka_python_3_reads_a_topic_that_was_made_again_from_its_start(site, consumer):
     topic = site.create("kept-place", 1)
     asker, slot = consumer(topic), TopicPartition(topic, 0)
@@ -295,15 +215,16 @@ def test_kafka_python_3_reads_a_topic_that_was_made_again_from_its_start(site, c
     reader.process.send_signal(signal.SIGSTOP)
     make_again(site, topic, 1, 3)
     for node in range(3):
-        wait_for(lambda n=node: Connection(site.nodes, n).offsets(topic, [0], -1) == [(0, 3)], lambda: "old")
+        wait_for(
+            lambda n=node: Connection(site.nodes, n).offsets(topic, [0], -1) == [(0, SECOND + 3)],
+            lambda: "old",
+        )
     reader.process.send_signal(signal.SIGCONT)
-    wait_for(lambda: asker.committed([slot], 60)[0].offset == 3, reader.complaint)
-    if not any("new-0-0" in it for it in reader.lines()):
-        raise WrongLog("it has committed past records that it never got")
+    wait_for(lambda: asker.committed([slot], 60)[0].offset == SECOND + 3, reader.complaint)
+    assert any("new-0-0" in it for it in reader.lines())
 
 
-@known_issue("it may commit nothing for days, and to send it back then would have it read all that again")
-def test_a_member_of_an_old_librdkafka_does_not_commit_an_old_offset_to_a_namesake(site, consumer):
+def test_an_old_offset_that_an_old_librdkafka_commits_to_a_namesake_skips_nothing(site, consumer):
     topic = site.create("too-old", 1)
     member = Connection(site.nodes).name_library("librdkafka", "2.0.2")
     wait_for(lambda: member.offsets(topic, [0], -1) == [(0, 0)], lambda: "it is unknown")
@@ -313,7 +234,46 @@ def test_a_member_of_an_old_librdkafka_does_not_commit_an_old_offset_to_a_namesa
     speaker = text(topic) + answer[2:6] + member_id
     assert member.ask(14, 0, speaker + array([member_id + blob(b"own")])) == b"\0\0" + blob(b"own")
     make_again(site, topic, 1, 3)
-    wait_for(lambda: member.offsets(topic, [0], -1) == [(0, 3)], lambda: "old")
+    wait_for(lambda: member.offsets(topic, [0], -1) == [(0, SECOND + 3)], lambda: "old")
     member.ask(8, 2, speaker + pack("q", -1) + array([text(topic) + array([pack("iq", 0, 2) + text("")])]))
-    if consumer(topic).committed([TopicPartition(topic, 0)], 60)[0].offset == 2:
-        raise WrongLog("its group skips two records")
+    successor = consumer(topic)
+    successor.assign([TopicPartition(topic, 0)])
+    assert successor.poll(60).value() == b"new-0-0"
+
+
+def test_new_consumers_read_a_namesake_whole_and_old_offsets_hold_until_its_records_expire(
+    site: Site,
+) -> None:
+    topic = site.create("third", 2)
+    make_again(site, topic, 2, 1)
+    site.nodes.tidelog("stream", "delete", topic)
+    site.create(topic, 2)
+
+    def ends() -> list[list[tuple[int, int]]]:
+        return [Connection(site.nodes).offsets(topic, [0], mark) for mark in (-2, -1)]
+
+    wait_for(lambda: ends() == [[(0, 0)], [(0, 2 * SECOND)]], ends)
+    readers = [
+        site.client(it, "read", topic, {"group.id": f"third-{it}"})
+        for it in ["java", "confluent", "franz", "kafkajs"]
+    ]
+    for sarama in ["application", "old-application"]:
+        words = ["read", site.bootstrap, topic, f"third-{sarama}", "earliest"]
+        readers.append(site.start(sarama, TOOLS / sarama, *words))
+    write(site, topic, 0, batch([f"new-{n}" for n in range(300)], key="van"))
+    for reader in readers:
+        wait_for(
+            lambda it=reader: len([line for line in it.lines() if "new-" in line]) == 300, reader.complaint
+        )
+    assert Connection(site.nodes).offsets(topic, [0], 1) == [(0, 2 * SECOND)]
+
+    site.nodes.tidelog("stream", "configure", topic, "--retention", "1s")
+    wait_for(lambda: ends() == [[(0, 2 * SECOND + 300)]] * 2, ends)
+    # Only the first slot has lost records that a consumer of an earlier topic would have got.
+    for slot, error in [(0, OFFSET_OUT_OF_RANGE), (1, 0)]:
+        answers = fetch_until(
+            Connection(site.nodes),
+            [(topic, slot, SECOND + 1)],
+            lambda it, n=slot: it[topic, n].has_records or it[topic, n].error,
+        )
+        assert answers[-1][topic, slot].error == error

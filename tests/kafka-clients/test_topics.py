@@ -15,6 +15,7 @@ from confluent_kafka.admin import (
 )
 from nodes import Nodes
 from programs import JAVA, read
+from test_made_again import SECOND
 
 
 def refusal(futures):
@@ -74,14 +75,14 @@ def test_a_compact_topics_retention_holds_through_other_changes(site):
 
 def test_a_topic_that_is_made_again_starts_from_nothing(site):
     admin = AdminClient(site.settings())
-    for value in ["old", "new"]:
+    for value, offset in [("old", 0), ("new", SECOND)]:
         admin.create_topics([NewTopic("again", 1)])["again"].result(60)
         writer = site.client("franz", "write", "again")
         writer.send([f"van {value}"])
         assert (
             writer.finish().records()
             == read(site.client("franz", "read", "again"), 1)
-            == [(0, 0, "van", value)]
+            == [(0, offset, "van", value)]
         )
         admin.delete_topics(["again"])["again"].result(60)
 

@@ -34,6 +34,12 @@ impl Stream {
         self.had_key_expiry || self.settings.key_expiry.is_some()
     }
 
+    /// The offset of its first records. That is zero, unless it is a topic that has the name of a deleted one: it then
+    /// begins above all of that one's offsets, so a consumer that still has one of those reads it from its start.
+    pub fn first_offset(&self) -> crate::Offset {
+        self.settings.added.first_offset
+    }
+
     /// Whether a stream may be called `name`, and if not, what the rule is. It is Kinesis's rule too.
     pub fn check_name(name: &str) -> Result<(), &'static str> {
         let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "_-.".contains(c));
@@ -70,7 +76,10 @@ pub struct StreamSettings {
 
 /// The settings that came with cluster version 4. A stream from before then has the defaults.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct AddedSettings {}
+pub struct AddedSettings {
+    /// See [`Stream::first_offset`]. The map sets it when the stream is made, and ignores what a client gives.
+    pub first_offset: crate::Offset,
+}
 
 impl Stream {
     /// It tells these settings, of this very stream, from any others.

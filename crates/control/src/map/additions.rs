@@ -6,4 +6,6 @@ use serde::{Deserialize, Serialize};
 ///
 /// A restore carries every field over. A field that names nodes must be reset in `forget_the_old_cluster`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Additions {}
+pub struct Additions {
+    pub(super) used_names: super::used_names::UsedNames,
+}

@@ -173,13 +173,15 @@ impl Map {
     }
 
     fn create_stream(&mut self, new: &NewStream, applied: &mut Applied) -> Result<(), Refusal> {
-        let NewStream { name, hash, settings, at, replicas } = new.clone();
+        let NewStream { name, hash, mut settings, at, replicas } = new.clone();
         if self.names.contains_key(&name) {
             return Err(Refusal::StreamExists(name));
         }
         if replicas.is_empty() || !replicas.iter().all(|group| self.roster.is_group(group)) {
             return Err(nodes_changed());
         }
+        let start = if hash.slots().is_some() { self.take_first_offset(&name, at) } else { 0 };
+        settings.added.first_offset = start;
         self.last_stream = self.next_stream_id();
         let stream = self.last_stream;
         self.names.insert(name.clone(), stream);
@@ -195,8 +197,7 @@ impl Map {
         for (range, replicas) in hash.first_ranges(replicas.len() as u32).into_iter().zip(replicas) {
             let id = self.allocate(&replicas, applied);
             let (parents, children) = Default::default();
-            let partition =
-                Partition { id, stream, range, parents, children, replicas, start: 0, ending: None };
+            let partition = Partition { id, stream, range, parents, children, replicas, start, ending: None };
             self.open(partition, self.index, at);
         }
         Ok(())
@@ -205,7 +206,9 @@ impl Map {
     fn configure_stream(&mut self, id: StreamId, settings: &StreamSettings) -> Result<(), Refusal> {
         let Lineage { stream, .. } = self.streams.get_mut(&id).ok_or_else(just_deleted)?;
         stream.had_key_expiry |= stream.settings.key_expiry.is_some();
+        let first_offset = stream.first_offset();
         stream.settings = settings.clone();
+        stream.settings.added.first_offset = first_offset;
         Ok(())
     }
 
@@ -231,6 +234,7 @@ impl Map {
 
     fn delete_stream(&mut self, id: StreamId, applied: &mut Applied) -> Result<(), Refusal> {
         self.note_deletion(id);
+        self.remember_name(id);
         let lineage = self.streams.remove(&id).ok_or_else(just_deleted)?;
         self.names.remove(&lineage.stream.name);
         self.last_producer_at_deletion = self.last_producer;

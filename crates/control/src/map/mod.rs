@@ -29,6 +29,7 @@ mod safeguards;
 mod stamps;
 mod stream_ids;
 mod traces;
+mod used_names;
 mod version;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -7,7 +7,7 @@ use kafka_protocol::messages::offset_for_leader_epoch_response::{
 };
 use kafka_protocol::messages::{OffsetForLeaderEpochRequest, OffsetForLeaderEpochResponse};
 use tidelog_client::Fetch;
-use tidelog_protocol::StreamId;
+use tidelog_protocol::Stream;
 
 use super::epochs::{FIRST, is_of_another, of};
 use crate::clients::table::Quirk;
@@ -17,15 +17,15 @@ use crate::lock;
 use crate::topic::Topic;
 
 /// Refuses a fetch whose offset may be of a namesake. Its client takes the slot's epoch to be `current`.
-pub(crate) fn vet(
-    cx: &Context,
-    (name, stream): (&str, StreamId),
-    fetch: &Fetch,
-    current: i32,
-) -> Result<(), ResponseError> {
+pub(crate) fn vet(cx: &Context, topic: &Stream, fetch: &Fetch, current: i32) -> Result<(), ResponseError> {
+    let (name, stream) = (&topic.name, topic.id);
     let mut positions = lock(&cx.connection.fetch.positions);
     if is_of_another(current, stream) {
         return Err(ResponseError::FencedLeaderEpoch);
+    }
+    // It begins above its namesakes' offsets, so a fetch from one of those skips nothing. A reset to the end would.
+    if topic.first_offset() > 0 {
+        return Ok(());
     }
     if positions.refuses(name, stream, fetch) {
         return Err(ResponseError::OffsetOutOfRange);

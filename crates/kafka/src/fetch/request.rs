@@ -225,8 +225,7 @@ impl Wanted {
                 if !seen.insert(fetch.slot) {
                     return Err(ResponseError::InvalidRequest);
                 }
-                epoch_checks::vet(cx, (&name, topic.stream.id), &fetch, partition.current_leader_epoch)
-                    .map(|()| fetch)
+                epoch_checks::vet(cx, &topic.stream, &fetch, partition.current_leader_epoch).map(|()| fetch)
             });
             match fetch {
                 Ok(fetch) => fetches.push(fetch),

@@ -113,6 +113,8 @@ async fn commit(
     seq: u64,
 ) -> OffsetCommitResponse {
     let (mut offsets, mut topics, mut namesakes) = (Offsets::new(), Vec::new(), BTreeMap::new());
+    // The namesakes whose offsets go on from the old topic's. The member's own are right, but other slots may have none.
+    let mut continued = BTreeMap::new();
     // What an offset of a deleted namesake gets. Java would retry an unknown topic for a minute, and read nothing meanwhile.
     let of_another = match cx.client_has(Quirk::RetriesCommitsToUnknownTopics) {
         _ if !cx.client_has(Quirk::FollowsLeaderEpochs) => None,
@@ -136,11 +138,17 @@ async fn commit(
             OffsetCommitResponseTopic::default().with_name(wanted.name.clone()).with_partitions(partitions),
         );
         if let Some(topic) = topic.ok().filter(|it| outdated::has_joined_before(&request.member_id, it)) {
-            namesakes.insert(&wanted.name, topic);
+            let list = if topic.stream.first_offset() > 0 { &mut continued } else { &mut namesakes };
+            list.insert(&wanted.name, topic);
         }
     }
     if !offsets.is_empty() {
         let storing = async {
+            for topic in continued.values() {
+                let instance = request.group_instance_id.as_deref();
+                let member = speaker(&request.member_id, instance, request.generation_id_or_member_epoch);
+                Box::pin(outdated::put_at_start(cx, &request.group_id, &member, topic)).await?;
+            }
             for topic in namesakes.values() {
                 outdated::rewind(cx, &request.group_id, topic, &mut offsets).await?;
             }
@@ -173,11 +181,14 @@ fn add(
         slot.ok_or(ResponseError::UnknownTopicOrPartition)?,
         partition.committed_metadata.as_deref().unwrap_or_default(),
     );
+    let is_behind = partition.committed_leader_epoch > epochs::of(stream.id);
+    // An earlier namesake's offsets all mean this topic's start.
+    let is_unambiguous = stream.first_offset() > 0 && !is_behind;
     if epochs::is_of_another(partition.committed_leader_epoch, stream.id)
         && partition.committed_offset > 0
+        && !is_unambiguous
         && let Some(answer) = of_another
     {
-        let is_behind = partition.committed_leader_epoch > epochs::of(stream.id);
         return if is_behind { Err(ResponseError::UnknownTopicOrPartition) } else { answer };
     }
     // Kafka counts Java's characters.

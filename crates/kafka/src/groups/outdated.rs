@@ -3,7 +3,7 @@
 //! Such a member's offsets are the old topic's, and nothing in a fetch says so. But it repeats its member id, and takes a new one
 //! at each join. So the id that it is told ends with a [`Note`] of the last stream that had been made by then. Its next join, or
 //! its first commit in a later stream, puts the group at that topic's start. Such a commit has it join again, at which it asks
-//! where to begin.
+//! where to begin, unless the topic [begins above the old one's offsets](tidelog_protocol::Stream::first_offset).
 
 use std::collections::BTreeSet;
 
@@ -53,7 +53,7 @@ pub(super) async fn before_join(cx: &Context, request: &JoinGroupRequest) -> Res
     Ok(Some(Note { last_stream, ..note }))
 }
 
-async fn put_at_start(cx: &Context, group: &str, member: &Speaker, topic: &Topic) -> Result<()> {
+pub(super) async fn put_at_start(cx: &Context, group: &str, member: &Speaker, topic: &Topic) -> Result<()> {
     let name = &topic.stream.name;
     let mut offsets = [(name.clone(), TopicOffsets { stream: topic.stream.id, slots: [].into() })].into();
     rewind(cx, group, topic, &mut offsets).await?;

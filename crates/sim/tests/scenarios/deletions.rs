@@ -1,5 +1,6 @@
 //! A stream is deleted while some of its replicas cannot hear of it.
 
+use tidelog_protocol::HashFunction;
 use tidelog_protocol::wire::{AdminChange, AdminRequest, Nonce, Refusal, Request};
 
 use crate::script::*;
@@ -303,4 +304,29 @@ fn the_old_leader_does_not_take_a_namesakes_record_for_a_repeat() {
             s.until("the name is in use again", |world| world.map().stream_named(STREAM).is_some());
         });
     }
+}
+
+#[test]
+fn a_topics_name_never_uses_an_offset_twice() {
+    Scenario::of(3, 1).play(|s| {
+        let slots = tidelog_protocol::Slots::new(4, Default::default()).unwrap();
+        let (topic, plain) = (HashFunction::Slots(slots), HashFunction::default());
+        for (hash, first) in [(topic, 0), (topic, 1 << 32), (plain, 0), (topic, 2 << 32)] {
+            s.administer(AdminChange::DeleteStream(STREAM.into()));
+            let settings = Default::default();
+            s.administer(AdminChange::CreateStream { name: STREAM.into(), partitions: 1, hash, settings });
+            let stream = s.map().stream_named(STREAM).unwrap().id;
+            let root = s.map().open_partitions(stream).next().unwrap().id;
+            s.rolled(root);
+            s.administer(AdminChange::ConfigureStream(STREAM.into(), Default::default()));
+            let start = s.map().open_partitions(stream).next().unwrap().start;
+            let told = s.map().stream(stream).unwrap().first_offset();
+            s.expect(
+                Promise::Saved,
+                (start, told) == (first, first),
+                format_args!("it begins at {start}, and says {told}"),
+            );
+        }
+        s.administer(AdminChange::DeleteStream(STREAM.into()));
+    });
 }

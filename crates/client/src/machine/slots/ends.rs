@@ -37,6 +37,8 @@ pub(super) struct Ends {
     /// The calls after this one ask for jumps too. None does until a search needs them.
     jumps_after: Option<Ticket>,
     jumps: FastMap<u32, Vec<Jump>>,
+    /// From zero to the topic's [first offset](Stream::first_offset), if that is higher. It is every slot's first jump.
+    origin: Option<Jump>,
     /// Something has happened since it last chose what to ask.
     has_news: bool,
 }
@@ -54,6 +56,7 @@ impl Ends {
             known,
             jumps_after: None,
             jumps,
+            origin: Some(Jump { from: 0, to: stream.first_offset() }).filter(|it| it.to > 0),
             has_news,
         }
     }
@@ -77,9 +80,14 @@ impl Ends {
         self.jumps_after.get_or_insert(self.calls);
     }
 
+    /// No record of the topic has a lower offset, native or in its slot.
+    pub fn first_offset(&self) -> Offset {
+        self.origin.map_or(0, |it| it.to)
+    }
+
     /// In order, as of the last end that came with them.
     pub fn jumps(&self, slot: u32) -> &[Jump] {
-        self.jumps.get(&slot).map_or(&[], Vec::as_slice)
+        self.jumps.get(&slot).map_or(self.origin.as_slice(), Vec::as_slice)
     }
 
     /// The first slot offset from `offset` on that no jump has passed over, if the slot's end came with its jumps.
@@ -153,7 +161,9 @@ impl Ends {
                 Ok(Response::SlotEnds(ends)) => self.on_ends(call, ends),
                 Ok(Response::SlotJumps(ends, jumps)) => {
                     for same in jumps.chunk_by(|a, b| a.0 == b.0) {
-                        self.jumps.insert(same[0].0, same.iter().map(|(_, jump)| *jump).collect());
+                        let later =
+                            same.iter().map(|(_, it)| Jump { from: it.from.max(self.first_offset()), ..*it });
+                        self.jumps.insert(same[0].0, self.origin.into_iter().chain(later).collect());
                     }
                     self.on_ends(call, ends)
                 }

@@ -227,7 +227,7 @@ impl SlotReader {
         {
             let end = place.as_ref().ok().map(|it| it.found).filter(|found| found.timestamp.is_none());
             cursor.is_beyond_end = end.is_some_and(|end| end.offset < offset);
-            cursor.source = source_of(offset, place, self.ends.jumps(slot));
+            cursor.source = source_of(offset, place, self.ends.first_offset(), self.ends.jumps(slot));
             if cursor.source == Source::Unknown {
                 self.ends.want_jumps();
             }
@@ -324,7 +324,7 @@ impl SlotReader {
 }
 
 /// Where to read from, for a fetch of `offset` that has been searched for. It is unknown if that depends on the slot's jumps.
-fn source_of(offset: u64, place: Result<Place, Error>, jumps: &[Jump]) -> Source {
+fn source_of(offset: u64, place: Result<Place, Error>, first: u64, jumps: &[Jump]) -> Source {
     let Place { found, from, is_at_floor, past_jumps } = match place {
         Ok(place) => place,
         Err(error) => return Source::Failed(FetchError::Failed(error)),
@@ -335,7 +335,9 @@ fn source_of(offset: u64, place: Result<Place, Error>, jumps: &[Jump]) -> Source
         Source::Unknown
     } else if is_deleted || found.offset < offset {
         Source::Failed(FetchError::OutOfRange)
-    } else if is_at_floor && jumps.iter().any(|jump| jump.from == 0 && (1..jump.to).contains(&offset)) {
+    } else if is_at_floor
+        && jumps.iter().any(|jump| jump.from == first && (first + 1..jump.to).contains(&offset))
+    {
         Source::Failed(FetchError::MayHaveMissed)
     } else {
         Source::Parked(from)

@@ -85,14 +85,15 @@ pub(super) struct Search {
 impl Search {
     pub fn new(slot: u32, mark: Mark, end: SlotEnd, ends: &Ends) -> Self {
         let past_jumps = if let Mark::Offset(wanted) = mark { ends.past_jumps(slot, wanted) } else { None };
-        Self { past_jumps, ..Self::below(slot, mark, end.slot_offset, end.offset) }
+        Self { past_jumps, ..Self::below(slot, mark, ends.first_offset()..end.slot_offset, end.offset) }
     }
 
-    /// In a slot that ends at `slot_end`, which is at the native offset `end`.
-    fn below(slot: u32, mark: Mark, slot_end: u64, end: Offset) -> Self {
+    /// In a slot that has had `slot_offsets`, and ends at the native offset `end`.
+    fn below(slot: u32, mark: Mark, slot_offsets: Range<u64>, end: Offset) -> Self {
+        let Range { start: first, end: slot_end } = slot_offsets;
         let start = match mark {
-            Mark::Offset(wanted) if wanted < slot_end => wanted,
-            Mark::Earliest | Mark::Time(_) if slot_end > 0 => 0,
+            Mark::Offset(wanted) if wanted.max(first) < slot_end => wanted.max(first),
+            Mark::Earliest | Mark::Time(_) if slot_end > first => first,
             _ => end,
         };
         // A slot offset is never above its record's native one.
@@ -102,7 +103,7 @@ impl Search {
             mark,
             offsets,
             ceiling: end,
-            below: 0,
+            below: first,
             above,
             is_at_floor: false,
             past_jumps: None,
@@ -249,7 +250,7 @@ mod tests {
             let times = Vec::from_iter((0..count).map(|n| START + 10 * n + CLOCK_SKEW_MS - below(delay)));
             let wanted = START + below(10 * count + 2 * delay + CLOCK_SKEW_MS) - delay;
             let (mut search, mut read) =
-                (Search::below(0, Mark::Time(Timestamp(wanted)), count, count * spread), 0);
+                (Search::below(0, Mark::Time(Timestamp(wanted)), 0..count, count * spread), 0);
             while search.place().is_none() {
                 let is_over = (search.begin_probe().div_ceil(spread)..count).any(|n| {
                     let (slot_offset, created_at) = (Some(n), Some(Timestamp(times[n as usize])));
@@ -274,7 +275,7 @@ mod tests {
     #[test]
     fn a_search_below_a_jump_does_not_creep() {
         for wanted in [300, 2292, 2999] {
-            let mut search = Search::below(0, Mark::Offset(wanted), 1 << 40, 1 << 40);
+            let mut search = Search::below(0, Mark::Offset(wanted), 0..1 << 40, 1 << 40);
             while search.place().is_none() {
                 let first = search.begin_probe().div_ceil(4);
                 let is_over = (first..3000).any(|number| {
@@ -310,7 +311,7 @@ mod tests {
             }
             let near = records.get(below(records.len() as u64 + 1) as usize).map_or(0, |it| it.1);
             let wanted = [near, near + 1, below(number + 1)][below(3) as usize];
-            let mut search = Search::below(0, Mark::Offset(wanted), number, offset);
+            let mut search = Search::below(0, Mark::Offset(wanted), 0..number, offset);
             let from = |offset| &records[records.partition_point(|it| it.0 < offset)..];
             while search.place().is_none() {
                 assert!(search.probes < 3 * 44, "every third probe halves what is left");

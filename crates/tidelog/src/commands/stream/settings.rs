@@ -109,7 +109,7 @@ pub fn for_scripts(stream: &Stream) -> Value {
         local_retention,
         key_expiry,
         tags,
-        added: tidelog_protocol::AddedSettings {},
+        added: tidelog_protocol::AddedSettings { first_offset: _ },
     } = &stream.settings;
     json!({
         "name": stream.name,
