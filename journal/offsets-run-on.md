@@ -11,7 +11,7 @@ partitions and offsets. It could be understood only with the lineage in hand, an
 ## The choice
 
 A child's offsets start at the highest end of its parents. So a key's offsets only rise, and a reader's place is
-[an offset for each range of hashes](../crates/protocol/src/checkpoint.rs). Neighbouring ranges with the same offset become one.
+[an offset for each range of hashes](../crates/protocol/src/checkpoint/mod.rs). Neighbouring ranges with the same offset become one.
 
 Retention's floors and producers' routes are [the same structure](../crates/protocol/src/range_map.rs). Its values only rise, so news of any
 of them may arrive late, twice or out of order.

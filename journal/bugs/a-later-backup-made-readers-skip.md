@@ -5,7 +5,7 @@
 **Cause.** Its place was in the second jump, just where that of a reader is which has read all of a lost history. A cluster keeps its name through a backup, so [the name in a checkpoint](a-drill-made-readers-skip.md) does not help.
 To refuse every such place would stop all readers after a second try with the same backup.
 
-**Fix.** A reader remembers [where its last gap began](../../crates/protocol/src/gap_starts.rs), for one hash of each partition, and its checkpoints carry that. Before such a hash jumps again, it lists the lineage from there.
+**Fix.** A reader remembers where its last gap began, for one hash of each partition, and its checkpoints carry that. Before such a hash jumps again, it lists the lineage from there.
 If this cluster has records in that gap, it fails. A member does the same with a place that its sink gives it. A group's own commits go back with the backup.
 
 **Test.** `a_reader_does_not_skip_what_only_the_second_of_two_backups_has`. `a_reader_goes_on_when_a_restored_cluster_has_gone_back_to_a_backup_twice` is the other side.
@@ -34,9 +34,5 @@ What ends below a hash's place is now passed over: `a_reader_that_is_past_a_jump
 
 ## What is left
 
-- A checkpoint that an earlier build has taken or passed on says nothing of gaps, nor does one that `group describe` prints.
-- Only the last gap counts, so a forced seal between the two backups hides the first for its hashes. So does a second backup that has a jump of its own before its further records.
-  `known_issue_a_reader_remembers_only_its_last_gap` shows the first. Left to try: a token that lists every gap, and where each ended. Its needless edges have no room for that, so earlier builds could not read it.
-- A checkpoint from inside a reader's first batch beyond a jump can lack the gap, if that was noted for a hash of another child: `known_issue_a_place_within_the_first_batch_beyond_a_jump_lacks_its_gap`.
-  Left to try: note it for each child. The earlier place cannot stand for the gap's start, since a merge raises offsets too, and a wrong start stops a reader that has missed nothing.
-- Partitions narrower than a thousandth of the hashes are only sampled.
+That design kept only the last gap, sampled one hash of each partition, and could lose the gap inside a reader's first batch beyond it. All three came of hiding it in edges that release 0.2 ignored.
+[A checkpoint now lists its gaps](../a-checkpoint-carries-its-history.md), and the questions about siblings are gone.

@@ -29,4 +29,4 @@ No record is lost by it, and the real cluster refuses what is founded there.
 A reader who had written none of them went through the arguments about old disks. Each of these rests on two cases that have the same disks and inputs, in one of which a promise says that writes go on. They hold:
 the false majority above, [a tail that cannot come](a-holder-that-could-not-lead-kept-its-tail.md#what-is-left), [a resume that no clock shows](a-resumed-process-went-on-as-it-was.md#what-has-no-fix),
 [nodes that are cut off, and snapshots of every node](two-histories-both-saved-records.md#what-has-no-fix), [a first node without seeds](the-first-nodes-old-disk-forked-the-metadata.md#if-the-others-start-late), and [a backup that is taken for a move](a-move-was-taken-for-a-loss.md).
-A topic's second jump is not among them. It is open, since its fix would change how clients know a jump.
+A topic's second jump is not among them. It has [since been fixed](../a-checkpoint-carries-its-history.md#topics).

@@ -40,6 +40,7 @@ pub fn raise(error: Error) -> PyErr {
         | Error::BeyondEnd { .. }
         | Error::TakenInAnotherRestore
         | Error::GapHasRecords { .. }
+        | Error::OtherHistory { .. }
         | Error::OtherRestore { .. } => BadCheckpoint::new_err(message),
         Error::Left => Closed::new_err(message),
         Error::Expelled => Replaced::new_err(message),

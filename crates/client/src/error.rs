@@ -121,6 +121,18 @@ pub enum Error {
         /// Where the gap began.
         from: Offset,
     },
+    /// The cluster has given the offsets that the reader has passed to other records.
+    #[error(
+        "the reader's place is of another history: below offset {below}, hashes {range} have other records than those that it \
+         read. The cluster has gone back to a snapshot or a backup, and used offsets again, so the reader would skip records. \
+         Start from a checkpoint or a time that is older than that snapshot"
+    )]
+    OtherHistory {
+        /// The first hashes that were found to differ.
+        range: HashRange,
+        /// They differ somewhere below this offset.
+        below: Offset,
+    },
     /// There is no place yet for a start at that time.
     #[error(
         "that time has yet to come, so records that are saved before it could not be left out. Check its time zone, and this machine's clock"

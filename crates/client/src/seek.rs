@@ -81,7 +81,7 @@ impl Admin {
                 let end = match partition.ending.filter(|ending| ending.last_saved_at >= time) {
                     Some(ending) => ending.offset,
                     None => match self.end_of(partition.id).await? {
-                        End::Open(end) => end,
+                        End::Open(end, _) => end,
                         // The map is behind, and the time may lie in a child.
                         End::Sealed(succession) => {
                             let children = succession.children.into_iter().map(|child| child.partition);

@@ -31,7 +31,7 @@ impl<'a> View<'a> {
     pub async fn of(session: &'a Session, stream: &'a str, id: PartitionId) -> Result<Self> {
         let located = session.locate(stream, id).await?;
         let (end, children) = match (session.admin.end_of(id).await, located.partition.ending) {
-            (Ok(End::Open(end)), _) => (end, Ok(Vec::new())),
+            (Ok(End::Open(end, _)), _) => (end, Ok(Vec::new())),
             (Ok(End::Sealed(succession)), _) => (succession.end, Ok(succession.children)),
             (Err(Error::Refused(refusal)), Some(ending)) if refusal.is_of_a_bad_page() => {
                 (ending.offset, Err(refusal.into()))

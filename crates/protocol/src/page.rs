@@ -28,6 +28,8 @@ pub struct Page {
     pub from: Offset,
     /// Where the following page begins. A page without records still moves a reader on.
     pub next: Offset,
+    /// When the block just below `next` was saved, or zero if the page does not say. It may have no record of that block.
+    pub last_saved_at: Timestamp,
     /// The encoded records.
     pub bytes: Bytes,
 }
@@ -134,6 +136,6 @@ impl PageWriter {
         if self.bytes.len() >= SHARED_FROM_BYTES {
             self.bytes.shrink_to(2 * self.bytes.len());
         }
-        Page { from: self.from, next, bytes: self.bytes.into() }
+        Page { from: self.from, next, last_saved_at: Timestamp(0), bytes: self.bytes.into() }
     }
 }

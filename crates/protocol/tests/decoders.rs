@@ -76,7 +76,7 @@ proptest! {
         if let Ok(block) = Block::parse(&bytes) {
             prop_assert!(block.iter().all(|(offset, ..)| offset < block.end_offset()));
         }
-        let page = Page { from, next, bytes: bytes.into() };
+        let page = Page { from, next, bytes: bytes.into(), ..Page::default() };
         prop_assert!(page.iter().flatten().all(|saved| (from..next).contains(&saved.offset)));
     }
 

@@ -77,29 +77,17 @@ fn golden_formats_that_outlive_a_protocol() {
         .layout::<Role>("a greeting's role")
         .bytes("a goodbye, framed", &framed(&NodeFrame::Goodbye("why".into())))
         .bytes("a denial, framed", &framed(&NodeFrame::Denied("why".into())))
-        .text("a checkpoint", Checkpoint::origin(StreamId(7), HashRange::ALL))
-        .text(
-            "a dated checkpoint",
-            Checkpoint {
-                stream_created_at: Some(Timestamp(9)),
-                ..Checkpoint::origin(StreamId(7), HashRange::ALL)
-            },
-        )
-        .text(
-            "a dated checkpoint that release 0.2 reads",
-            Checkpoint {
-                stream_created_at: Some(Timestamp(1_800_000_000_000)),
-                ..Checkpoint::origin(StreamId(7), HashRange::ALL)
-            },
-        )
-        .text(
-            "a checkpoint of a restored cluster",
-            Checkpoint {
+        .text("a checkpoint with a trail", {
+            let mut place = Checkpoint {
                 stream_created_at: Some(Timestamp(1_800_000_000_000)),
                 taken_in: Some(tidelog_protocol::ClusterId(9).into()),
                 ..Checkpoint::origin(StreamId(7), HashRange::ALL)
-            },
-        )
+            };
+            place.next.set(HashRange::ALL, 1005);
+            place.trail.note_gap(HashRange::ALL, 10..1000);
+            place.trail.note_anchor(HashRange::ALL, tidelog_protocol::Anchor::new(1003, Timestamp(77)));
+            place
+        })
         .check("lasting", Versions::OF_THIS_BUILD.newest.0);
 }
 

@@ -34,7 +34,7 @@ struct Offsets {
 impl Offsets {
     /// Notes that the slot had got to `end` before these.
     fn follow(&mut self, end: u64) {
-        if self.first.saturating_sub(end) >= Jump::LEAST {
+        if self.first >= Jump::LEAST && self.first.saturating_sub(end) >= Jump::SHORTEST {
             self.jumps.push(Jump { from: end, to: self.first });
         }
     }

@@ -105,7 +105,7 @@ pub(crate) struct State {
     pub next_offset: Offset,
     pub digest: Digest,
     pub bytes: u64,
-    last_saved_at: Timestamp,
+    pub last_saved_at: Timestamp,
     pub producers: ProducerTable,
     pub keys: KeyTable,
     pub slots: SlotTable,

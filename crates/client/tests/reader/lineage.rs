@@ -27,6 +27,11 @@ pub struct Part {
 }
 
 impl Part {
+    /// A record's time is its offset.
+    fn last_saved_at(&self) -> tidelog_protocol::Timestamp {
+        tidelog_protocol::Timestamp(if self.records.is_empty() { 0 } else { self.next_offset() - 1 })
+    }
+
     pub fn next_offset(&self) -> Offset {
         self.partition.start + self.records.len() as u64
     }
@@ -86,7 +91,7 @@ impl Lineage {
         let children: Vec<_> = whole.slices(children).map(|range| self.add(range, &parents, start)).collect();
         for id in parents {
             let part = self.parts.get_mut(&id).unwrap();
-            let (position, digest, bytes, last_saved_at) = Default::default();
+            let ((position, digest, bytes), last_saved_at) = (Default::default(), part.last_saved_at());
             part.partition.ending =
                 Some(Ending { offset: part.next_offset(), position, digest, bytes, last_saved_at });
             (part.partition.children, part.sealed_in) = (children.clone(), self.epoch);
@@ -152,12 +157,16 @@ impl Lineage {
     pub fn end(&self, id: PartitionId) -> Result<End, Refusal> {
         let part =
             Some(&self.parts[&id]).filter(|part| !part.deleted).ok_or(Refusal::NotFound("expired".into()))?;
-        Ok(self.succession(part).map_or(End::Open(part.next_offset()), End::Sealed))
+        Ok(self.succession(part).map_or(End::Open(part.next_offset(), part.last_saved_at()), End::Sealed))
     }
 
     pub fn succession(&self, part: &Part) -> Option<Succession> {
         let children = part.partition.children.iter().map(|child| self.parts[child].located(self.epoch));
-        Some(Succession { end: part.partition.ending?.offset, children: children.collect() })
+        Some(Succession {
+            end: part.partition.ending?.offset,
+            last_saved_at: part.last_saved_at(),
+            children: children.collect(),
+        })
     }
 
     fn add(&mut self, range: HashRange, parents: &[PartitionId], start: Offset) -> PartitionId {

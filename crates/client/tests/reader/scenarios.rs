@@ -185,7 +185,8 @@ fn deep_lineage_is_fetched_ahead_and_leaves_a_small_checkpoint() {
     });
     assert!(world.has_read_all(wide, ALL));
     assert!(world.cluster.lookups < partitions as u64 / 50, "{} lookups", world.cluster.lookups);
-    assert!(world.app(wide).reader.checkpoint().unwrap().to_string().len() < 52);
+    let place = world.app(wide).reader.checkpoint().unwrap();
+    assert!(place.to_string().len() < 52, "{place:?}");
 }
 
 #[test]

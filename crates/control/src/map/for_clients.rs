@@ -89,7 +89,7 @@ impl Map {
             let Some((child, _)) = self.recall(*child, pages)? else { return Ok(None) };
             children.push(self.locate(&child));
         }
-        Ok(Some(Succession { end: ending.offset, children }))
+        Ok(Some(Succession { end: ending.offset, last_saved_at: ending.last_saved_at, children }))
     }
 
     /// The stream that has this partition, or is about to.

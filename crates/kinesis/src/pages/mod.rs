@@ -93,6 +93,7 @@ impl Pages {
             range,
             from: offsets.start,
             credit,
+            anchor: Default::default(),
         };
         let (id, pages) = self.0.with(|fetcher, now| fetcher.begin(now.instant, holder, wanted, terms));
         let _forget = Forget(&self.0, id);
@@ -219,7 +220,7 @@ impl Fetch {
                 }
             }
             Push::Leader(_) | Push::KeySeqsMayRepeat => {}
-            Push::Finished(_) | Push::Elsewhere => self.is_over = true,
+            Push::Finished(_) | Push::Elsewhere | Push::OtherHistory => self.is_over = true,
             Push::BadObject(name) => (self.bad_object, self.is_over) = (Some(name), true),
         }
     }

@@ -32,8 +32,14 @@ fn at(ms: u64) -> Now {
 fn fetching(is_released: bool) -> (Fetcher, SubscriptionId) {
     let holder = Address::from("holder:1");
     let mut fetcher = Fetcher::new(Endpoints::pinned(holder.clone(), Random::seed_from_u64(1)));
-    let wanted =
-        |id| Subscription { id, partition: PartitionId(1), range: HashRange::ALL, from: 0, credit: 1 };
+    let wanted = |id| Subscription {
+        id,
+        partition: PartitionId(1),
+        range: HashRange::ALL,
+        from: 0,
+        credit: 1,
+        anchor: Default::default(),
+    };
     let (id, _) =
         fetcher.begin(Instant(0), &holder, wanted, Terms { until: 1, purpose: Purpose::Read, is_released });
     fetcher.fetches.get_mut(&id).unwrap().conn = Some(CONN);
@@ -52,7 +58,7 @@ fn a_holder_that_serves_from_the_store_is_waited_for_and_is_not_left_at_once() {
     for is_released in [false, true] {
         let (mut fetcher, id) = fetching(is_released);
         assert_eq!(fetcher.fetches[&id].deadline > at(10_000).instant, is_released);
-        let page = Push::Page(Page { from: 0, next: 1, bytes: vec![0].into() });
+        let page = Push::Page(Page { from: 0, next: 1, bytes: vec![0].into(), ..Page::default() });
         fetcher.on_push(CONN, id, page, &mut Net::default());
         fetcher.forget(Instant(0), id);
         assert_eq!(fetcher.unsubscribes.is_empty(), is_released);

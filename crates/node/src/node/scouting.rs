@@ -53,10 +53,10 @@ impl Node {
         let (now, is_relay) = (cx.now.instant, caller.relay == Some(cx.me));
         match answer {
             NodeFrame::Referral(_) if !is_scouts && !is_relay => cx.router.on_referral(now, from),
-            NodeFrame::Reply(id, Ok(Response::End(End::Open(_)))) if is_scouts && is_relay => {
+            NodeFrame::Reply(id, Ok(Response::End(End::Open(_, _)))) if is_scouts && is_relay => {
                 cx.router.on_leader(LogId::Partition(PartitionId(id.0)), from);
             }
-            NodeFrame::Reply(id, Ok(Response::End(End::Open(_))))
+            NodeFrame::Reply(id, Ok(Response::End(End::Open(_, _))))
                 if is_scouts && caller.relay == Some(from) =>
             {
                 cx.router.on_scouted(now, PartitionId(id.0), from)

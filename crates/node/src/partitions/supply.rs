@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::Succession;
-use tidelog_protocol::{HashRange, Instant, NodeId, Offset, Partition, PartitionId, Stream};
+use tidelog_protocol::{Anchor, HashRange, Instant, NodeId, Offset, Partition, PartitionId, Stream};
 use tidelog_replica::{Phase, Replica, Source, Supply};
 use tidelog_storage::Store;
 use tidelog_tiering::Ask;
@@ -47,6 +47,10 @@ impl Source for Records<'_> {
         }
         let succession = released::succession(id, self.map, &mut self.cx.tiering);
         succession.map_or_else(|instead| instead, |(start, it)| Supply::Released(start, it))
+    }
+
+    fn tail(&self, id: PartitionId) -> Anchor {
+        self.replicas.get(id).map_or(Anchor::NONE, |it| Anchor::new(it.offsets().end, it.last_saved_at()))
     }
 
     /// A follower's log may be ahead of its map. A file is made, or an object found, only by a map that is later than its records.
@@ -107,12 +111,20 @@ pub(super) fn succession(
         };
         return Some((
             *start,
-            Succession { end: ending.offset, children: children.iter().map(locate).collect::<Option<_>>()? },
+            Succession {
+                end: ending.offset,
+                last_saved_at: ending.last_saved_at,
+                children: children.iter().map(locate).collect::<Option<_>>()?,
+            },
         ));
     }
     let (offsets, children) = (replica?.offsets(), replica?.children()?);
     Some((
         offsets.start,
-        Succession { end: offsets.end, children: children.iter().map(|child| map.locate(child)).collect() },
+        Succession {
+            end: offsets.end,
+            last_saved_at: replica?.last_saved_at(),
+            children: children.iter().map(|child| map.locate(child)).collect(),
+        },
     ))
 }

@@ -21,12 +21,10 @@ mod read;
 mod slots;
 mod store;
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Offset, codec};
+use crate::{Address, Page, codec};
 
 pub use ack::*;
 pub use acks::*;
@@ -96,11 +94,15 @@ pub enum NodeFrame {
 }
 
 impl NodeFrame {
-    /// The subscription, offsets and records of the frame in `body`, if it is a [`Push::Page`]. Nothing is copied.
-    pub fn page_in(body: &[u8]) -> Option<(SubscriptionId, Range<Offset>, &[u8])> {
+    /// The subscription, page and records of the frame in `body`, if it is a [`Push::Page`]. The page is left empty. Nothing is copied.
+    pub fn page_in(body: &[u8]) -> Option<(SubscriptionId, Page, &[u8])> {
         const PUSH: u32 = 3;
         const PAGE: u32 = 0;
-        let (frame, id, push, from, next, records) = codec::decode(body).ok()?;
-        ((frame, push) == (PUSH, PAGE)).then_some((id, from..next, records))
+        let (frame, id, push, from, next, last_saved_at, records) = codec::decode(body).ok()?;
+        ((frame, push) == (PUSH, PAGE)).then_some((
+            id,
+            Page { from, next, last_saved_at, bytes: Bytes::new() },
+            records,
+        ))
     }
 }

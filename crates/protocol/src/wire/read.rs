@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    HashRange, Located, NodeId, Offset, Page, Partition, PartitionId, RangeMap, StreamId, Timestamp,
+    Anchor, HashRange, Located, NodeId, Offset, Page, Partition, PartitionId, RangeMap, StreamId, Timestamp,
 };
 
 /// Chosen by the client, and not reused on a connection.
@@ -50,6 +50,8 @@ pub struct Subscription {
     pub from: Offset,
     /// Pages are sent while their bytes have not used this up, so the last one may overdraw it.
     pub credit: u32,
+    /// If it lies in the partition, no record is sent until the holder has compared it with its own log.
+    pub anchor: Anchor,
 }
 
 /// News of a subscription. Anything but a page or a hint ends it.
@@ -69,6 +71,8 @@ pub enum Push {
     /// A hint: keys may have expired, and begun again, in any of the pages that follow. It is sent only to
     /// [those who ask](SubscriptionId::warning_of_repeats).
     KeySeqsMayRepeat,
+    /// The log contradicts the subscription's anchor.
+    OtherHistory,
 }
 
 /// How a sealed partition's hashes carry on.
@@ -76,6 +80,8 @@ pub enum Push {
 pub struct Succession {
     /// One past its last record.
     pub end: Offset,
+    /// When its last block was saved, or zero if it has none.
+    pub last_saved_at: Timestamp,
     /// Its children.
     pub children: Vec<Located>,
 }
@@ -83,8 +89,9 @@ pub struct Succession {
 /// Where a partition ends at this moment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum End {
-    /// It was open after the question was asked, and every record saved before that is below this.
-    Open(Offset),
+    /// It was open after the question was asked, and every record saved before that is below this offset.
+    /// The time is that of its last block, or zero if it has none.
+    Open(Offset, Timestamp),
     /// It is sealed, so the stream's end is further on.
     Sealed(Succession),
 }

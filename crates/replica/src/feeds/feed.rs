@@ -6,9 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidelog_protocol::net::{Network, Pressure};
 use tidelog_protocol::wire::Push;
-use tidelog_protocol::{HashRange, Instant, Offset, StreamId};
+use tidelog_protocol::{Anchor, HashRange, Instant, Offset, StreamId};
 
 use super::Supply;
+use super::anchor_check::AnchorCheck;
 use super::fresh::Fresh;
 use super::reads::Reads;
 use super::subscriber::{Key, Subscriber};
@@ -34,6 +35,8 @@ pub(super) struct Feed {
     /// Where the partition ends, if it is read from the object store.
     released_end: Option<Offset>,
     pub due_at: Instant,
+    /// The anchor at the end of the supply that it is next served from.
+    pub tail: Anchor,
     /// Whose share its subscriptions count towards, if the map knew its partition.
     pub stream: Option<StreamId>,
 }
@@ -48,6 +51,7 @@ impl Feed {
             is_live: false,
             released_end: None,
             due_at: Instant::NEVER,
+            tail: Anchor::NONE,
             stream,
         }
     }
@@ -126,15 +130,22 @@ impl Feed {
             }
             Supply::Sealed(start, succession) | Supply::Released(start, succession) => *start..succession.end,
         };
-        self.subscribers
-            .values_mut()
-            .filter(|it| !it.reading)
-            .for_each(|it| it.next = it.next.max(offsets.start));
+        let may_grow = self.released_end.is_none() && !matches!(supply, Supply::Sealed(..));
+        for subscriber in self.subscribers.values_mut().filter(|it| !it.reading) {
+            (subscriber.next, subscriber.tail) = (subscriber.next.max(offsets.start), self.tail);
+            subscriber.check.on_log(&offsets, self.tail, may_grow);
+            subscriber.confirm_anchor(net);
+        }
         self.push_fresh(now, net);
 
         let (mut again_at, mut ended) = (Instant::NEVER, Vec::new());
         for subscriber in self.subscribers.values_mut().filter(|subscriber| !subscriber.reading) {
-            if subscriber.next < offsets.end {
+            if subscriber.check == AnchorCheck::Contradicted {
+                subscriber.push(Push::OtherHistory, net);
+                ended.push(subscriber.key);
+                continue;
+            }
+            if subscriber.first_needed() < offsets.end {
                 again_at = again_at.min(catch_up(subscriber, now, reads, net));
                 continue;
             }
@@ -186,6 +197,7 @@ impl Feed {
             }
             let is_ready = fresh.offsets.contains(&subscriber.next)
                 && !subscriber.reading
+                && subscriber.check == AnchorCheck::Over
                 && subscriber.allowance(net.pressure()) > 0
                 && !subscriber.is_clogged(net);
             if !is_ready {
@@ -256,14 +268,19 @@ mod tests {
     fn reads_after(supplies: &[Supply]) -> Reads {
         let (mut feed, mut reads, now) = (Feed::new(None), Reads::default(), Instant(0));
         let (id, partition, range) = (SubscriptionId(1), PartitionId(1), HashRange::ALL);
-        feed.add(Subscriber::new(now, ConnId(1), &Subscription { id, partition, range, from: 0, credit: 1 }));
+        feed.add(Subscriber::new(
+            now,
+            ConnId(1),
+            &Subscription { id, partition, range, from: 0, credit: 1, anchor: Default::default() },
+        ));
         supplies.iter().for_each(|supply| _ = feed.serve(now, supply, &mut reads, &mut Deaf::default()));
         reads
     }
 
     #[test]
     fn a_reader_that_was_there_before_the_seal_does_not_queue_with_history() {
-        let sealed = || Supply::Sealed(0, Succession { end: 10, children: Vec::new() });
+        let sealed =
+            || Supply::Sealed(0, Succession { end: 10, last_saved_at: Timestamp(1), children: Vec::new() });
         assert_eq!(reads_after(&[sealed()]).history.len(), 1);
         assert_eq!(reads_after(&[Supply::Open(0..0, None), sealed()]).live.len(), 1);
     }
@@ -274,7 +291,8 @@ mod tests {
         for n in 0..20_000 {
             let range = HashRange::new(KeyHash(n), KeyHash(u64::MAX - n)).unwrap();
             let (id, partition) = (SubscriptionId(n), PartitionId(1));
-            let wanted = Subscription { id, partition, range, from: 0, credit: u32::MAX };
+            let wanted =
+                Subscription { id, partition, range, from: 0, credit: u32::MAX, anchor: Default::default() };
             feed.add(Subscriber::new(now, ConnId(n % connections), &wanted));
         }
         let (mut block, mut record) = (BlockWriter::new(0, 0), Vec::new());
@@ -296,7 +314,14 @@ mod tests {
         let (mut feed, mut reads, now) = (Feed::new(None), Reads::default(), Instant(0));
         for n in 0..1000 {
             let (id, range) = (SubscriptionId(n), HashRange::new(KeyHash(1), KeyHash(u64::MAX)).unwrap());
-            let wanted = Subscription { id, partition: PartitionId(1), range, from: 0, credit: 1 };
+            let wanted = Subscription {
+                id,
+                partition: PartitionId(1),
+                range,
+                from: 0,
+                credit: 1,
+                anchor: Default::default(),
+            };
             feed.add(Subscriber::new(now, ConnId(1), &wanted));
         }
         let mut block = BlockWriter::new(0, 0);

@@ -4,6 +4,7 @@
 //! many readers share the partition. One that is behind is served from storage, a page at a time and in
 //! turn with the others. Both are under the reader's credit, so a stuck reader costs nothing.
 
+mod anchor_check;
 mod feed;
 mod fresh;
 mod reads;
@@ -17,7 +18,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use tidelog_protocol::net::{ConnId, Network, Pressure};
 use tidelog_protocol::wire::{NodeFrame, Push, Subscription, SubscriptionId, Succession};
-use tidelog_protocol::{FastMap, HashRange, Headroom, Instant, NodeId, Offset, Page, PartitionId, StreamId};
+use tidelog_protocol::{
+    Anchor, FastMap, HashRange, Headroom, Instant, NodeId, Offset, Page, PartitionId, StreamId,
+};
 
 use self::feed::{Feed, UNCLOG_TIME};
 use self::reads::Reads;
@@ -55,6 +58,9 @@ pub enum Supply {
 pub trait Source {
     /// What there is of a partition now.
     fn supply(&mut self, partition: PartitionId) -> Supply;
+
+    /// The anchor at the end of an open partition's records.
+    fn tail(&self, partition: PartitionId) -> Anchor;
 
     /// Whether a key may have expired before any of the records that there are of a partition now.
     fn may_have_forgotten_keys(&self, partition: PartitionId) -> bool;
@@ -174,6 +180,11 @@ impl Feeds {
         let Some(key) = self.reads.end(ticket) else { return };
         let Some((partition, subscriber)) = self.find(key) else { return };
         match page {
+            _ if subscriber.check.is_pending() => {
+                subscriber.reading = false;
+                subscriber.check.on_read(page.ok().as_ref());
+                self.left.push((partition, HashRange::ALL));
+            }
             // Thousands of its connection's reads may have waited for the object store together.
             Ok(_) if subscriber.is_clogged(net) || net.pressure() == Pressure::Overfull => {
                 subscriber.reading = false
@@ -200,6 +211,11 @@ impl Feeds {
             if source.may_have_forgotten_keys(partition) {
                 feed.warn_of_repeats(net);
             }
+            feed.tail = match &supply {
+                Supply::Open(..) | Supply::Stranded(_) => source.tail(partition),
+                Supply::Sealed(_, it) | Supply::Released(_, it) => Anchor::new(it.end, it.last_saved_at),
+                _ => Anchor::NONE,
+            };
             let (again_at, ended) = feed.serve(now, &supply, &mut self.reads, net);
             let idle_at = feed.find_idle(now, |range| self.left.push((partition, range)));
             self.look_at(partition, again_at.min(idle_at));

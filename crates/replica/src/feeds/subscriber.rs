@@ -6,7 +6,9 @@ use tidelog_protocol::frame_buffer::{FrameBuffer, SHARED_FROM_BYTES};
 use tidelog_protocol::net::{ConnId, Network, Pressure};
 use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::wire::{NodeFrame, Push, Subscription, SubscriptionId};
-use tidelog_protocol::{HashRange, Instant, NodeId, Offset, Page, PageWriter};
+use tidelog_protocol::{Anchor, HashRange, Instant, NodeId, Offset, Page, PageWriter};
+
+use super::anchor_check::AnchorCheck;
 
 /// How soon a reader hears that the partition has moved on without a record for it.
 const PROGRESS_EVERY: Duration = Duration::from_millis(250);
@@ -37,6 +39,9 @@ pub(super) struct Subscriber {
     pub reading: bool,
     leader_hinted: Option<NodeId>,
     awaits_warning: bool,
+    pub check: AnchorCheck,
+    /// The anchor at the log's end, when its feed was last served.
+    pub tail: Anchor,
 }
 
 /// A reader that only looks ahead takes its first credit, and gives no more until it has finished the parents.
@@ -63,6 +68,8 @@ impl Subscriber {
             reading: false,
             leader_hinted: None,
             awaits_warning: request.id == request.id.warning_of_repeats(),
+            check: AnchorCheck::new(request.anchor, request.range),
+            tail: Anchor::NONE,
         }
     }
 
@@ -101,14 +108,36 @@ impl Subscriber {
 
     /// What to read for it.
     pub fn wanted(&self, pressure: Pressure) -> (HashRange, Offset, usize) {
-        (self.range, self.next, self.allowance(pressure))
+        match self.check.wanted() {
+            Some((range, offset)) => (range, offset, 1),
+            None => (self.range, self.next, self.allowance(pressure)),
+        }
+    }
+
+    /// The first offset that the log must have before there is anything to do for it.
+    pub fn first_needed(&self) -> Offset {
+        self.check.wanted().map_or(self.next, |(_, offset)| offset)
+    }
+
+    /// An empty page tells the reader that its anchor has passed.
+    pub fn confirm_anchor(&mut self, net: &mut dyn Network) {
+        if self.check == AnchorCheck::Passed {
+            self.check = AnchorCheck::Over;
+            self.push(Push::Page(PageWriter::new(self.told, 0).finish(self.told)), net);
+        }
+    }
+
+    /// A narrow reader's last record may be far below the page's end, so a page that reaches the log's end is dated.
+    fn dated(&self, page: Page) -> Page {
+        let is_at_tail = page.next == self.tail.end && self.check == AnchorCheck::Over;
+        if is_at_tail { Page { last_saved_at: self.tail.saved_at, ..page } } else { page }
     }
 
     /// Returns how much it has sent.
     pub fn on_read(&mut self, now: Instant, page: Page, net: &mut dyn Network) -> usize {
         let credit = self.credit;
         if std::mem::take(&mut self.reading) && page.from == self.next {
-            self.send(now, page, net);
+            self.send(now, self.dated(page), net);
         }
         (credit - self.credit) as usize
     }
@@ -140,7 +169,7 @@ impl Subscriber {
 
     pub fn tell_progress(&mut self, now: Instant, net: &mut dyn Network) {
         if self.told < self.next {
-            self.send(now, PageWriter::new(self.told, 0).finish(self.next), net);
+            self.send(now, self.dated(PageWriter::new(self.told, 0).finish(self.next)), net);
         }
     }
 

@@ -41,6 +41,10 @@ impl Network for Narrow {
 struct Partition(Offset, Vec<Offset>);
 
 impl Source for Partition {
+    fn tail(&self, _: PartitionId) -> Anchor {
+        Anchor::NONE
+    }
+
     fn supply(&mut self, _: PartitionId) -> Supply {
         Supply::Open(0..self.0, None)
     }
@@ -61,7 +65,14 @@ impl Source for Partition {
 
 fn subscribe(feeds: &mut Feeds, (conn, id): (u64, u64), stream: u64, net: &mut Narrow) {
     let (id, partition) = (SubscriptionId(id), PartitionId(stream));
-    let wanted = Subscription { id, partition, range: HashRange::ALL, from: 0, credit: u32::MAX };
+    let wanted = Subscription {
+        id,
+        partition,
+        range: HashRange::ALL,
+        from: 0,
+        credit: u32::MAX,
+        anchor: Default::default(),
+    };
     feeds.subscribe(NOW, ConnId(conn), (&wanted, Some(StreamId(stream))), net);
 }
 

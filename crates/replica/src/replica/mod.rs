@@ -244,6 +244,11 @@ impl Replica {
         self.state.start..self.state.next_offset
     }
 
+    /// When the last of those records was saved, or zero if there is none.
+    pub fn last_saved_at(&self) -> tidelog_protocol::Timestamp {
+        self.state.last_saved_at
+    }
+
     /// Whether its keys, or its ancestors', have been swept for those that have expired.
     pub fn has_swept_keys(&self) -> bool {
         self.state.keys.has_been_swept()

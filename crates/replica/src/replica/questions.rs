@@ -31,7 +31,9 @@ impl Replica {
                 }
                 Task::Ask(id, _, question) if self.may_tell_end() => {
                     let response = match question {
-                        Question::End => Response::End(End::Open(self.state.next_offset)),
+                        Question::End => {
+                            Response::End(End::Open(self.state.next_offset, self.last_saved_at()))
+                        }
                         Question::SlotEnds => {
                             Response::SlotEnds(self.state.slots.ends(self.state.next_offset))
                         }

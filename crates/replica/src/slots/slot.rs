@@ -52,6 +52,12 @@ impl Slot {
         self.jumps.drain(..self.jumps.len().saturating_sub(MAX_JUMPS));
     }
 
+    /// Whether a jump lies beyond `offset`. One that is not on record is known by its length.
+    pub fn has_jumped_since(&self, offset: u64) -> bool {
+        self.jumps.last().is_some_and(|jump| offset < jump.to)
+            || self.next.saturating_sub(offset) >= Jump::LEAST
+    }
+
     /// The place of the jump that follows the offset `end`, if that is taken to begin any earlier.
     /// If it is far earlier, it may stand for a forgotten jump too, and a consumer at that one has missed nothing.
     pub fn vague_jump_after(&self, end: u64) -> Option<usize> {

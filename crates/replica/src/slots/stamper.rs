@@ -1,8 +1,8 @@
 //! A leader's view of its slots: the committed table, and its own entries that are in flight.
 
 use tidelog_protocol::wire::{
-    AckStatus, Batch, Caution, Habit, Jump, Look, Sequence, SlotAppend, SlotCall, SlotHeader, SlotTask,
-    Times, Writers,
+    AckStatus, Batch, Caution, Habit, Look, Sequence, SlotAppend, SlotCall, SlotHeader, SlotTask, Times,
+    Writers,
 };
 use tidelog_protocol::{FastMap, Record, Records, Slots, Timestamp, marks};
 
@@ -154,7 +154,7 @@ impl Stamper {
         let accepted = known.as_ref().map_or(&[][..], |row| row.requests());
         claim.caution.may_be_given_up |= request.is_some_and(|it| accepted.contains(&it));
         let next = sequence.after(count).first;
-        let is_before_a_jump = |row: &Row| table.slot(slot).next.saturating_sub(row.rank().0) >= Jump::LEAST;
+        let is_before_a_jump = |row: &Row| table.slot(slot).has_jumped_since(row.rank().0);
         // Such a producer never overtakes itself. So numbers that it skips show a loss that nobody has declared.
         let is_in_order = caution.habits.has(Habit::CannotPassAGap);
         let is_before_a_loss = |row: &Row| {

@@ -91,6 +91,16 @@ impl Sink {
         Ok(())
     }
 
+    /// Whether the checkpoint covers a record that the output lacks, in any history.
+    pub fn would_skip(&self, checker: &Checker) -> bool {
+        let output: FastSet<_> = self.output.iter().collect();
+        checker.history.stored().any(|(id, write, place)| {
+            checker.lineage.stream_of(place.partition) == Some(self.start.stream)
+                && self.checkpoint.covers(write.reading.van.hash(), place.offset)
+                && !output.contains(&id)
+        })
+    }
+
     /// A stored write that the consumer has yet to get, among those that `counts` picks.
     pub fn first_missing(&self, checker: &Checker, counts: impl Fn(WriteId) -> bool) -> Option<WriteId> {
         self.due(checker)

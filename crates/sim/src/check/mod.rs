@@ -54,6 +54,8 @@ pub(crate) struct Checker {
     pub topic: topic::Topic,
     /// A scenario has gone beyond the promises on purpose, to see what the nodes make of that.
     pub allows_forks: bool,
+    /// Snapshots of every node have passed for a loss of power, so one partition has had two logs.
+    pub reuses_offsets: bool,
     /// Saved writes that are on no disk any more, since all have gone back in time.
     pub written_off: std::collections::BTreeSet<WriteId>,
     /// Its nodes began with a history that the checks have not seen, and only what they do to the store matters.
@@ -83,7 +85,7 @@ impl Checker {
         self.agreement.observe(node, replica).or_else(|broken| self.unless_forked(broken))?;
         let LogId::Partition(id) = replica.log else { return Ok(()) };
         self.lineage.note_size(id, replica.bytes);
-        self.check_seals(id, replica)
+        if self.reuses_offsets { Ok(()) } else { self.check_seals(id, replica) }
     }
 
     fn unless_forked(&self, broken: Violation) -> Checked {

@@ -71,7 +71,10 @@ impl Consumer {
 
     /// Starts again from one of its last few transactions, by way of the checkpoint's printed form.
     pub fn restart(&mut self, now: Instant, endpoints: Endpoints, lost: usize, checker: &Checker) -> Checked {
-        self.check_nothing_is_skipped(checker)?;
+        // A place that has come to cover other records is judged by whether the reader goes on from it.
+        if lost > 0 || !checker.reuses_offsets {
+            self.check_nothing_is_skipped(checker)?;
+        }
         let mut options = self.options.clone();
         self.stored.truncate(self.stored.len().saturating_sub(lost).max(1));
         self.sink = self.stored.back().cloned();
@@ -80,12 +83,18 @@ impl Consumer {
                 Start::Checkpoint(sink.checkpoint.to_string().parse().expect("it was just printed"));
         }
         self.reader = Reader::new(endpoints, &self.stream, options);
-        (self.progress, self.born_at) = (Progress::Reading, now);
+        // The new process has a new monotonic clock.
+        (self.progress, self.born_at, self.busy_until) = (Progress::Reading, now, Instant(0));
         Ok(())
     }
 
     pub fn check_nothing_is_skipped(&self, checker: &Checker) -> Checked {
-        self.sink.as_ref().map_or(Ok(()), |sink| sink.check_nothing_is_skipped(checker))
+        // One that has refused to go on from its place has passed nothing over.
+        let has_refused = matches!(&self.progress, Progress::Failed(error) if is_of_another_history(error));
+        self.sink
+            .as_ref()
+            .filter(|_| !has_refused)
+            .map_or(Ok(()), |sink| sink.check_nothing_is_skipped(checker))
     }
 
     /// Says what it is waiting for, unless it has stopped or has every record that is known.
@@ -184,11 +193,19 @@ impl Consumer {
 
     fn on_error(&mut self, error: Error, checker: &Checker) -> Checked {
         tracing::debug!("stopped: {error}");
-        let has_cause = has_cause(&error, self.sink.as_ref().map(|sink| sink.checkpoint.stream), checker);
+        let has_cause = if is_of_another_history(&error) {
+            checker.lineage.has_gone_back && self.sink.as_ref().is_some_and(|sink| sink.would_skip(checker))
+        } else {
+            has_cause(&error, self.sink.as_ref().map(|sink| sink.checkpoint.stream), checker)
+        };
         require!(Checkpoints, has_cause, "{} stopped without cause: {error}", self.host);
         self.progress = Progress::Failed(error);
         Ok(())
     }
+}
+
+fn is_of_another_history(error: &Error) -> bool {
+    matches!(error, Error::OtherHistory { .. } | Error::GapHasRecords { .. })
 }
 
 /// Whether a reader of `stream`, if it got as far as knowing which, had a right to stop.

@@ -359,8 +359,7 @@ fn a_restore_leaves_out_the_salvage_of_a_history_that_was_given_up() {
 }
 
 #[test]
-#[should_panic(expected = "its offsets go back")]
-fn known_issue_a_topic_that_has_jumped_twice_is_ahead_of_the_clock() {
+fn a_topic_that_has_jumped_twice_is_not_ahead_of_the_clock() {
     Scenario::of(3, 1).with_slots(2).losing_records().play(|s| {
         let go_on_from = |s: &mut Stage, backups: &[MemoryDisk]| {
             put_back(s, backups, Restoration::DeclaredBlocks);

@@ -75,6 +75,7 @@ mod readers;
 mod receipts;
 mod relays;
 mod restores;
+mod reused_offsets;
 mod salvage;
 mod script;
 mod sealing;

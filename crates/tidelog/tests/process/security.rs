@@ -104,8 +104,14 @@ fn a_client_cannot_reach_another_stream_by_naming_its_partition() {
         slot: None,
         records: &records,
     };
-    let subscription =
-        Subscription { id: SubscriptionId(1), partition, range: HashRange::ALL, from: 0, credit: 9999 };
+    let subscription = Subscription {
+        id: SubscriptionId(1),
+        partition,
+        range: HashRange::ALL,
+        from: 0,
+        credit: 9999,
+        anchor: Default::default(),
+    };
     let mut connection = Connection::open(&cluster.nodes()[0].listen, &ours).unwrap();
     connection.send(&ClientFrame::Produce([batch].into_iter().collect())).unwrap();
     connection.send(&ClientFrame::Subscribe(subscription)).unwrap();

@@ -38,7 +38,14 @@ fn a_partition_refuses_a_write_and_a_read_that_name_another_stream() {
 
     let first_answer = |stream| {
         let (id, partition) = (SubscriptionId(1).naming(stream), PartitionId(1));
-        let subscription = Subscription { id, partition, range: HashRange::ALL, from: 0, credit: 1 << 20 };
+        let subscription = Subscription {
+            id,
+            partition,
+            range: HashRange::ALL,
+            from: 0,
+            credit: 1 << 20,
+            anchor: Default::default(),
+        };
         let mut bytes = Vec::new();
         frame::write(&Greeting::from(Role::Client), &mut bytes);
         frame::write(&ClientFrame::Subscribe(subscription), &mut bytes);

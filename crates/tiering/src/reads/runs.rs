@@ -171,7 +171,7 @@ mod tests {
     fn a_slow_readers_run_makes_way_for_another_reader_and_not_for_a_look_ahead() {
         let at = |ms: u64| Instant(0) + Duration::from_millis(ms);
         let mut runs = Runs::new(200 * PAGE_BYTES);
-        let page = |from| Page { from, next: from + 1, bytes: vec![0; PAGE_BYTES].into() };
+        let page = |from| Page { from, next: from + 1, bytes: vec![0; PAGE_BYTES].into(), ..Page::default() };
         runs.fill(at(0), run_of(1), (0..100).map(page).collect());
         for step in 0..20 {
             assert!(runs.read(at(step * 100), &run_of(1), step, PAGE_BYTES).is_some(), "it is fetched again");

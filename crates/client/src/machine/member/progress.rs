@@ -3,7 +3,7 @@
 //! Only the application's own calls change this. Whatever the member hears in the background, it stays
 //! true of the events that the application has taken, so a batch in hand always has its checkpoints.
 
-use tidelog_protocol::{Checkpoint, GapStarts, HashRange, Offset, RangeMap, RestoreMark, Stream};
+use tidelog_protocol::{Checkpoint, HashRange, Offset, RangeMap, RestoreMark, Stream, Trail};
 
 /// A change of owner that the application has taken. It comes into force at the application's next call.
 #[derive(Debug)]
@@ -12,8 +12,6 @@ pub(super) enum OwnerChange {
         range: HashRange,
         /// The hashes for which the application has given a place of its own.
         restored: RangeMap<bool>,
-        /// Those of the furthest of its places.
-        gap_starts: GapStarts,
     },
     Lost(HashRange),
 }
@@ -25,6 +23,8 @@ pub(super) struct Progress {
     change: Option<OwnerChange>,
     /// For each hash that it owns, the offset below which every record has been taken.
     handed_out: RangeMap<Offset>,
+    /// The trail that leads there.
+    trail: Trail,
     /// What heartbeats may commit.
     processed: RangeMap<Offset>,
     /// Committing would pass over records that the application has not said it is done with.
@@ -40,6 +40,10 @@ impl Progress {
         &self.handed_out
     }
 
+    pub fn trail(&self) -> &Trail {
+        &self.trail
+    }
+
     pub fn processed(&self) -> &RangeMap<Offset> {
         &self.processed
     }
@@ -53,18 +57,17 @@ impl Progress {
         stream: &Stream,
         mark: Option<RestoreMark>,
     ) -> impl Iterator<Item = Checkpoint> {
-        self.owned.ranges().map(move |range| Checkpoint::in_stream(stream, mark, range, &self.handed_out))
+        self.owned
+            .ranges()
+            .map(move |range| Checkpoint::in_stream(stream, mark, range, &self.handed_out).past(&self.trail))
     }
 
     pub fn on_gained(&mut self, from: &Checkpoint) {
         self.owned.set(from.range, true);
         self.handed_out.copy(from.range, &from.next);
+        self.trail.copy(from.range, &from.trail);
         self.processed.copy(from.range, &from.next);
-        self.change = Some(OwnerChange::Gained {
-            range: from.range,
-            restored: RangeMap::default(),
-            gap_starts: GapStarts::default(),
-        });
+        self.change = Some(OwnerChange::Gained { range: from.range, restored: RangeMap::default() });
     }
 
     pub fn on_lost(&mut self, range: HashRange) {
@@ -72,14 +75,16 @@ impl Progress {
     }
 
     /// The application has taken the records below `next`.
-    pub fn on_records(&mut self, next: &RangeMap<Offset>) {
+    pub fn on_records(&mut self, next: &RangeMap<Offset>, trail: &Trail) {
+        self.trail.clone_from(trail);
         self.handed_out.clone_from(next);
         self.has_uncommitted = true;
     }
 
     /// The reader has got to `next` without finding a record. That much needs no commit of its own.
-    pub fn on_nothing_before(&mut self, next: &RangeMap<Offset>) {
+    pub fn on_nothing_before(&mut self, next: &RangeMap<Offset>, trail: &Trail) {
         if self.handed_out != *next {
+            self.trail.clone_from(trail);
             self.handed_out.clone_from(next);
             if !self.has_uncommitted {
                 self.commit();
@@ -90,13 +95,13 @@ impl Progress {
     /// The first place that speaks for a gained hash replaces the group's commit. Of several, the furthest
     /// counts: a sink keeps places under ranges that have since been split and joined, in no order.
     pub fn start_from(&mut self, place: &Checkpoint) {
-        let Some(OwnerChange::Gained { range, restored, gap_starts }) = &mut self.change else { return };
+        let Some(OwnerChange::Gained { range, restored }) = &mut self.change else { return };
         let Some(range) = range.intersection(place.range) else { return };
         let fresh: Vec<_> = RangeMap::from_iter([range]).without(restored).collect();
         fresh.into_iter().for_each(|fresh| self.handed_out.set(fresh, 0));
         for (run, next) in place.next.within(range) {
             let behind = self.handed_out.within(run).filter(|(_, so_far)| *so_far < next);
-            behind.for_each(|(run, _)| gap_starts.copy(run, &place.gap_starts));
+            behind.for_each(|(run, _)| self.trail.copy(run, &place.trail));
             self.handed_out.raise(run, *next);
         }
         restored.set(range, true);

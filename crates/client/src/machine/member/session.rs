@@ -107,7 +107,7 @@ impl Session {
             return Poll::Ready(self.offered.as_ref());
         }
         if !self.walk.may_have_passed_a_gap() {
-            self.progress.on_nothing_before(self.walk.next());
+            self.progress.on_nothing_before(self.walk.next(), self.walk.trail());
         }
         if self.is_at_end() { Poll::Ready(None) } else { Poll::Pending }
     }
@@ -116,12 +116,11 @@ impl Session {
         let event = self.offered.take()?;
         match &event {
             GroupEvent::Records(records) => {
-                self.progress.on_records(self.walk.next());
+                self.progress.on_records(self.walk.next(), self.walk.trail());
                 self.pace.on_taken(records.len());
             }
             GroupEvent::Gained { from, .. } => {
                 self.progress.on_gained(from);
-                self.walk.recall_gaps(from.range, &from.gap_starts);
                 self.membership.on_reading(from.range);
             }
             GroupEvent::Lost(range) => {
@@ -148,7 +147,7 @@ impl Session {
 
     pub fn checkpoints(&self, endpoints: &Endpoints) -> impl Iterator<Item = Checkpoint> {
         let mark = self.walk.mark(endpoints).filter(|_| !self.has_unmarked_place);
-        self.progress.checkpoints(&self.stream, mark).map(|it| it.past(self.walk.gap_starts()))
+        self.progress.checkpoints(&self.stream, mark)
     }
 
     pub fn is_settled(&self) -> bool {
@@ -277,9 +276,9 @@ impl Session {
     fn take_consent(&mut self, endpoints: &mut Endpoints) {
         self.commit_if_automatic();
         match self.progress.complete_change() {
-            Some(OwnerChange::Gained { range, gap_starts, .. }) => {
+            Some(OwnerChange::Gained { range, .. }) => {
                 self.walk.adopt(range, self.progress.handed_out(), endpoints);
-                self.walk.recall_gaps(range, &gap_starts);
+                self.walk.recall(range, self.progress.trail());
                 if std::mem::take(&mut self.has_unmarked_place) {
                     self.walk.mind_strays();
                 }
@@ -290,7 +289,7 @@ impl Session {
                         range,
                         self.progress.handed_out(),
                     );
-                    finish.on_started(&self.stream.name, place);
+                    finish.on_started(&self.stream.name, place.past(self.progress.trail()));
                 }
             }
             Some(OwnerChange::Lost(_)) => _ = self.membership.heartbeat_soon(),

@@ -11,7 +11,7 @@ use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{BACKOFF, CONNECT_TIMEOUT, HEARTBEAT, RECENT, REQUEST_TIMEOUT};
 use tidelog_protocol::wire::{ClientFrame, SubscriptionId};
-use tidelog_protocol::{Instant, Member, NodeId, Offset, Page, marks};
+use tidelog_protocol::{Anchor, Instant, Member, NodeId, Offset, Page, marks};
 
 use super::Records;
 use super::position::{Known, Leg};
@@ -47,6 +47,10 @@ pub(super) struct Feed {
     pages: VecDeque<Records>,
     buffered_bytes: usize,
     fetched_to: Offset,
+    /// Each holder compares it with its log before it sends anything.
+    anchor: Anchor,
+    /// No holder has yet passed the anchor that the feed began with.
+    is_unverified: bool,
     source: Source,
     /// The holders that have been asked in this round.
     tried: Vec<NodeId>,
@@ -93,7 +97,7 @@ impl Subscribed {
 }
 
 impl Feed {
-    pub fn new(leg: Leg, from: Offset) -> Self {
+    pub fn new(leg: Leg, from: Offset, anchor: Anchor) -> Self {
         Self {
             leg,
             ready: false,
@@ -102,6 +106,8 @@ impl Feed {
             pages: VecDeque::new(),
             buffered_bytes: 0,
             fetched_to: from,
+            anchor,
+            is_unverified: anchor != Anchor::NONE,
             source: Source::Wanted { from: Instant(0) },
             tried: Vec::new(),
             found_bad: Vec::new(),
@@ -119,6 +125,15 @@ impl Feed {
 
     pub fn failing_since(&self) -> Option<Instant> {
         self.failing_since
+    }
+
+    /// Whether a holder is about to say if its first anchor holds.
+    pub fn awaits_verdict(&self) -> bool {
+        self.is_unverified && self.failing_since.is_none() && !self.has_news()
+    }
+
+    pub fn anchor(&self) -> Anchor {
+        self.anchor
     }
 
     /// Whether it has a page to give, or has given its last.
@@ -175,17 +190,18 @@ impl Feed {
             subscribed.asked_about_at = now;
         }
         (subscribed.quiet_since, subscribed.behind_since) = (now, None);
+        self.is_unverified = false;
         if records.span().end <= next {
             return Ok(());
         }
         if !records.is_empty() && std::mem::take(&mut self.has_left_trickle) {
             endpoints.on_page_after_trickle(subscribed.conn);
         }
-        self.fetched_to = records.span().end;
+        (self.fetched_to, self.anchor) = (records.span().end, self.anchor.max(records.anchor));
         self.buffered_bytes += records.bytes();
         match self.pages.back_mut() {
             // Empty pages cost no credit, so they must cost no memory.
-            Some(last) if records.is_empty() => last.extend_to(self.fetched_to),
+            Some(last) if records.is_empty() => last.extend_over(&records),
             _ => self.pages.push_back(records),
         }
         self.recover();
@@ -322,7 +338,8 @@ impl Feed {
         let Supplies { now, endpoints, subscriptions, net, window, .. } = supplies;
         let credit = window.saturating_sub(self.buffered_bytes) as u32;
         let conn = endpoints.acquire(*now, &holder.address, *net);
-        let id = subscriptions.open(conn, (known.stream, self.leg), self.fetched_to, credit, *net);
+        let id =
+            subscriptions.open(conn, (known.stream, self.leg), (self.fetched_to, self.anchor), credit, *net);
         let subscribed = Subscribed {
             id,
             holder: holder.clone(),

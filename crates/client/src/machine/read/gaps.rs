@@ -2,6 +2,7 @@
 //!
 //! A child starts where its parents ended. So a jump on the way into one is a gap, unless it is a merge's child whose other
 //! parent was longer. Only the parent's ending tells the two apart, and a listing leaves out a parent that has nothing to read.
+//! The same question checks the reader's [claims](super::endings) about such a parent.
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -9,8 +10,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidelog_protocol::wire::{CallId, Request, Response};
-use tidelog_protocol::{HashRange, Instant, Offset, Partition, PartitionId};
+use tidelog_protocol::{Anchor, HashRange, Instant, Offset, Partition, PartitionId};
 
+use super::endings::Claims;
+use crate::Error;
 use crate::machine::Endpoints;
 
 const MAX_OPEN_CALLS: usize = 16;
@@ -18,6 +21,9 @@ const MAX_OPEN_CALLS: usize = 16;
 const MAX_WAITING: usize = 4096;
 /// A reader waits this long for an answer. A parent that has expired is asked of the metadata group, which may be down.
 const PATIENCE: Duration = Duration::from_secs(2);
+
+/// An idle stream may have any number of empty partitions in a row, and each costs the reader a round trip.
+const MAX_EMPTY_ANCESTORS: u8 = 8;
 
 /// Offsets that a forced seal or a restore has left without records, and that a reader has gone past.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,21 +34,30 @@ pub struct Gap {
     pub offsets: Range<Offset>,
 }
 
+/// Why a parent is asked about.
+#[derive(Debug)]
+enum Question {
+    Jump(Jump),
+    /// With the number of empty partitions that have led to it.
+    Claims(Claims, u8),
+}
+
 #[derive(Debug)]
 struct Jump {
-    parent: PartitionId,
     is_only_parent: bool,
     over: Gap,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Gaps {
-    unasked: VecDeque<Jump>,
-    open: Vec<(CallId, Jump)>,
+    unasked: VecDeque<(PartitionId, Question)>,
+    open: Vec<(CallId, Question)>,
     /// When the reader stops waiting for those, unless an answer comes.
     deadline: Option<Instant>,
     is_overdue: bool,
     found: Vec<Gap>,
+    /// The reader's place has been shown to be of another history.
+    pub mismatch: Option<Error>,
 }
 
 impl Gaps {
@@ -52,8 +67,34 @@ impl Gaps {
 
     /// It is a gap if `parent` turns out to have left one.
     pub fn suspect(&mut self, parent: PartitionId, is_only_parent: bool, over: Gap) {
+        self.ask(parent, Question::Jump(Jump { is_only_parent, over }));
+    }
+
+    /// Has `claims` checked against the ends of `parents`, or of their ancestors if they are empty.
+    pub fn check(&mut self, parents: &[PartitionId], claims: &Claims, depth: u8) {
+        parents.iter().for_each(|parent| self.ask(*parent, Question::Claims(claims.clone(), depth)));
+    }
+
+    fn ask(&mut self, parent: PartitionId, question: Question) {
         let has_room = self.unasked.len() < MAX_WAITING;
-        self.unasked.extend(has_room.then_some(Jump { parent, is_only_parent, over }));
+        self.unasked.extend(has_room.then_some((parent, question)));
+    }
+
+    fn on_parent(&mut self, parent: &Partition, question: Question) {
+        match (question, parent.ending) {
+            (Question::Jump(jump), _) => jump.judge(parent).into_iter().for_each(|gap| self.note(gap)),
+            (Question::Claims(claims, _), Some(end)) if end.offset > parent.start => {
+                self.heed(claims.check(parent.range, Anchor::new(end.offset, end.last_saved_at)));
+            }
+            (Question::Claims(claims, depth @ ..MAX_EMPTY_ANCESTORS), _) => {
+                claims.within(parent.range).inspect(|claims| self.check(&parent.parents, claims, depth + 1));
+            }
+            (Question::Claims(..), _) => {}
+        }
+    }
+
+    pub fn heed(&mut self, verdict: Result<(), Error>) {
+        self.mismatch = self.mismatch.take().or(verdict.err());
     }
 
     pub fn take(&mut self) -> Vec<Gap> {
@@ -62,20 +103,20 @@ impl Gaps {
 
     /// Takes its answers, asks its next questions, and says when it next needs a turn.
     pub fn turn(&mut self, now: Instant, stream: &str, endpoints: &mut Endpoints) -> Instant {
-        for (call, jump) in std::mem::take(&mut self.open) {
+        for (call, question) in std::mem::take(&mut self.open) {
             let Some(answer) = endpoints.take_answer(call) else {
-                self.open.push((call, jump));
+                self.open.push((call, question));
                 continue;
             };
             self.deadline = None;
             if let Ok(Response::Partition(parent)) = answer {
-                jump.judge(&parent.partition).into_iter().for_each(|gap| self.note(gap));
+                self.on_parent(&parent.partition, question);
             }
         }
         while self.open.len() < MAX_OPEN_CALLS
-            && let Some(jump) = self.unasked.pop_front()
+            && let Some((parent, question)) = self.unasked.pop_front()
         {
-            self.open.push((endpoints.call(Request::Partition(stream.into(), jump.parent)), jump));
+            self.open.push((endpoints.call(Request::Partition(stream.into(), parent)), question));
         }
         self.deadline = (!self.open.is_empty()).then(|| self.deadline.unwrap_or(now + PATIENCE));
         self.is_overdue = self.deadline.is_some_and(|it| it <= now);
@@ -84,7 +125,7 @@ impl Gaps {
 
     /// Whether the reader should wait for it. One that stopped beyond an open question would never be told.
     pub fn holds_the_reader(&self) -> bool {
-        !self.is_overdue && (!self.unasked.is_empty() || !self.open.is_empty())
+        self.mismatch.is_some() || !self.is_overdue && (!self.unasked.is_empty() || !self.open.is_empty())
     }
 }
 

@@ -86,10 +86,7 @@ impl Lookups {
             let Some((index, mut answer)) = answered else { return Ok(None) };
             let Lookup { range, after, is_of_earlier_history, held, .. } = self.open.remove(index);
             if let Some((page, inquiry)) = held {
-                // Nobody can read a parent that is in a bad page, and the reader will hear of a deletion anyway.
-                if !matches!(&answer, Err(it) if it.is_of_a_bad_page() || matches!(it, Refusal::UnknownStream(_)))
-                    && let Some(inquiry) = inquiry.judge(answer, position)?
-                {
+                if let Some(inquiry) = inquiry.judge(answer, position)? {
                     let (call, held) = (endpoints.call(inquiry.question(position)), Some((page, inquiry)));
                     self.open.push(Lookup { call, range, after, is_of_earlier_history, held });
                     continue;

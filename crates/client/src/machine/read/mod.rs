@@ -2,11 +2,13 @@
 //!
 //! - [`opening`] finds the stream and the bounds of the read. [`proof`] shows that the name is current.
 //! - [`position`] knows where each hash is in the lineage, and so what may be delivered. [`gaps`] says what it has passed.
+//! - [`endings`] and [`strays`] stop a reader whose place is of another history.
 //! - [`feed`] gets one partition's pages, through [`subscriptions`]. [`quiet`] finds those that are given none.
 //! - [`walk`] keeps the right feeds going, within one buffer. A group's member has one too.
 
 #![allow(rustdoc::private_intra_doc_links, reason = "the module is private, and this is its map")]
 
+mod endings;
 mod feed;
 mod gaps;
 mod lookups;
@@ -107,7 +109,7 @@ impl Reader {
                 self.options.range,
                 walk.next(),
             )
-            .past(walk.gap_starts()),
+            .past(walk.trail()),
         )
     }
 
@@ -140,11 +142,9 @@ impl Reader {
             if self.options.start == Start::Earliest {
                 walk.follow_floor(bounds.open.clone());
             }
-            if let Start::Checkpoint(place) = &self.options.start {
-                walk.recall_gaps(self.options.range, &place.gap_starts);
-                if place.taken_in.is_none() {
-                    walk.mind_strays();
-                }
+            walk.recall(self.options.range, &bounds.trail);
+            if matches!(&self.options.start, Start::Checkpoint(place) if place.taken_in.is_none()) {
+                walk.mind_strays();
             }
             if self.options.skips_expired {
                 walk.skip_expired();

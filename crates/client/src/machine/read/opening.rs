@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::wire::{CallId, End, Refusal, Request, Response, Routes};
 use tidelog_protocol::{
-    Checkpoint, HashRange, Instant, Offset, PartitionId, RangeMap, Stream, StreamId, marks,
+    Anchor, Checkpoint, HashRange, Instant, Offset, PartitionId, RangeMap, Stream, StreamId, Trail, marks,
 };
 
 use super::Start;
@@ -21,6 +21,8 @@ pub(crate) struct Bounds {
     pub stream: Stream,
     /// Where to begin, if that was asked for.
     pub start: RangeMap<Offset>,
+    /// What is known of the history before that.
+    pub trail: Trail,
     /// Above every record that was saved before the opening began, if that was asked for.
     pub end: RangeMap<Offset>,
     /// The partitions that were open, as far as the entry node knew.
@@ -180,7 +182,14 @@ impl Opening {
                 routes.partitions.into_iter().for_each(|(range, partition)| self.want_end(partition, range));
             }
             (Question::Floor, Ok(Response::Lineage(page)), Some(bounds)) => bounds.start = page.floor,
-            (Question::EndOf(range), Ok(Response::End(End::Open(end))), Some(bounds)) => {
+            (Question::EndOf(range), Ok(Response::End(End::Open(end, saved_at))), Some(bounds)) => {
+                let last = Anchor::new(end, saved_at);
+                if bounds.trail.anchors().within(range).any(|(_, anchor)| anchor.contradicts(last)) {
+                    return Err(Error::OtherHistory { range, below: end });
+                }
+                if self.start == Some(Start::Latest) {
+                    bounds.trail.note_anchor(range, last);
+                }
                 bounds.end.raise(range, end)
             }
             (Question::EndOf(_), Ok(Response::End(End::Sealed(succession))), _) => {
@@ -212,11 +221,12 @@ impl Opening {
             return if is_same { Ok(()) } else { Err(Error::StreamDeleted(stream.name)) };
         }
         self.latest = self.latest.max(Some(stream.id));
-        let (mut start, mut open) = (RangeMap::default(), RangeMap::default());
+        let (mut start, mut open, mut trail) = (RangeMap::default(), RangeMap::default(), Trail::default());
         routes.partitions.iter().for_each(|(range, partition)| open.set(*range, *partition));
         match &self.start {
             Some(Start::Checkpoint(checkpoint)) => {
                 start = offsets_of(checkpoint, &stream, self.range)?;
+                trail = checkpoint.trail.clone();
                 endpoints.check_descent(checkpoint)?;
             }
             Some(Start::Earliest) => {
@@ -225,7 +235,7 @@ impl Opening {
             }
             Some(Start::Latest) | None => {}
         }
-        self.bounds = Some(Bounds { stream, start, end: RangeMap::default(), open });
+        self.bounds = Some(Bounds { stream, start, trail, end: RangeMap::default(), open });
         Ok(())
     }
 

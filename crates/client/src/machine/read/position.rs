@@ -11,10 +11,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_protocol::wire::{LineagePage, Succession};
 use tidelog_protocol::{
-    Checkpoint, GapStarts, HashRange, Located, Member, Offset, PartitionId, RangeMap, StreamId, marks,
+    Anchor, Checkpoint, HashRange, Located, Member, Offset, PartitionId, RangeMap, StreamId, Trail, marks,
 };
 
 use super::Records;
+use super::endings::Claims;
 use super::gaps::{Gap, Gaps};
 use crate::Error;
 
@@ -37,6 +38,8 @@ pub(super) struct Known {
     range: HashRange,
     start: Offset,
     end: Option<Offset>,
+    /// The anchor at that end, if it has records.
+    last: Anchor,
     /// It has been listed with that end, and a log that ends there.
     has_log: bool,
     parents: Vec<PartitionId>,
@@ -78,7 +81,7 @@ pub(super) struct Position {
     /// Present if its reader is to be told of them.
     pub gaps: Option<Gaps>,
     /// Kept only for such a reader.
-    pub gap_starts: GapStarts,
+    pub trail: Trail,
 }
 
 impl Position {
@@ -94,14 +97,14 @@ impl Position {
             follows_floor: None,
             skips_expired: false,
             gaps: None,
-            gap_starts: GapStarts::default(),
+            trail: Trail::default(),
         }
     }
 
     /// Starts reading `range` from `next`.
     pub fn adopt(&mut self, range: HashRange, next: &RangeMap<Offset>) {
         self.next.copy(range, next);
-        self.gap_starts.copy(range, &GapStarts::default());
+        self.trail.copy(range, &Trail::default());
         self.at.set(range, UNPLACED);
         self.reading.set(range, true);
     }
@@ -156,6 +159,14 @@ impl Position {
     /// The first offset that `leg` needs.
     pub fn first_needed(&self, leg: Leg) -> Offset {
         self.next.lowest(leg.range).max(self.known(leg.partition).map_or(0, |known| known.start))
+    }
+
+    /// The furthest anchor that the hashes of `leg` may have in its partition. If that holds, so do the others.
+    pub fn anchor_in(&self, leg: Leg) -> Anchor {
+        let Some(known) = self.known(leg.partition) else { return Anchor::NONE };
+        let anchors = self.trail.anchors().within(leg.range).map(|(_, anchor)| *anchor);
+        let inside = anchors.filter(|it| it.end > known.start && known.end.is_none_or(|end| it.end <= end));
+        inside.max().unwrap_or(Anchor::NONE)
     }
 
     /// Whether `leg` is sealed, and all of it has been delivered.
@@ -213,6 +224,10 @@ impl Position {
             records = records.unread(&self.next);
         }
         self.next.raise(leg.range, span.end);
+        if self.gaps.is_some() {
+            self.trail.note_anchor(leg.range, records.anchor);
+            self.trail.note_time(records.latest);
+        }
         self.follows_floor.take_if(|_| !records.is_empty());
         records
     }
@@ -222,6 +237,7 @@ impl Position {
         let Some(known) = self.known.get_mut(&partition) else { return };
         known.has_log &= known.end == Some(succession.end);
         known.end = Some(succession.end);
+        known.last = Anchor::new(succession.end, succession.last_saved_at);
         known.children = succession.children.iter().map(|child| child.partition.id).collect();
         for child in succession.children {
             if !self.known.contains_key(&child.partition.id) {
@@ -279,6 +295,8 @@ impl Position {
         places: Option<HashRange>,
     ) -> Result<(), Error> {
         for (whole, &floor) in self.reading.ranges().flat_map(|range| floor.within(range)) {
+            // A block that has expired can prove nothing.
+            self.trail.forget_anchors(whole, floor);
             for (run, &oldest) in oldest.within(whole) {
                 match &self.follows_floor {
                     _ if self.next.lowest(run) >= floor => {}
@@ -301,6 +319,7 @@ impl Position {
 
     /// Moves the hashes of `range` that `partition` takes up to its start. They have `finished` a parent, or are being placed.
     fn enter(&mut self, range: HashRange, partition: PartitionId, finished: Option<PartitionId>) {
+        self.carry_anchors(range, partition, finished);
         let Some(known) = self.known.get(&partition) else { return };
         let Some(range) = known.range.intersection(range) else { return };
         let parent = finished.and_then(|id| self.known.get(&id));
@@ -311,8 +330,10 @@ impl Position {
             if has_one_parent {
                 // The history that was lost may have split them, and they have then got to different offsets.
                 for (run, next) in self.next.within(range) {
-                    self.gap_starts.note(run, |_| from.max(*next)..known.start);
+                    self.trail.note_gap(run, from.max(*next)..known.start);
                 }
+            } else if parent.is_some_and(|it| it.has_log || it.last != Anchor::NONE) {
+                self.trail.note_unused(range, from..known.start);
             }
             match finished.zip(parent) {
                 Some(_) if has_one_parent => gaps.note(over),
@@ -325,6 +346,32 @@ impl Position {
         self.next.raise(range, known.start);
     }
 
+    /// Checks the anchors of hashes that are about to enter `partition`, and moves them to the end of the parent that they have `finished`.
+    fn carry_anchors(&mut self, range: HashRange, partition: PartitionId, finished: Option<PartitionId>) {
+        let (Some(known), Some(gaps)) = (self.known.get(&partition), &mut self.gaps) else { return };
+        let Some(range) = known.range.intersection(range).filter(|it| self.at.lowest(*it) < partition) else {
+            return;
+        };
+        let parent = finished.and_then(|id| self.known.get(&id));
+        match (Claims::before(known.start, range, &self.trail), parent) {
+            (Some(claims), None) => gaps.check(&known.parents, &claims, 0),
+            (Some(claims), Some(parent)) if parent.last != Anchor::NONE => {
+                gaps.heed(claims.check(range, parent.last))
+            }
+            (Some(claims), Some(empty)) if claims.reach(empty.start) => {
+                gaps.check(&empty.parents, &claims, 1)
+            }
+            _ => {}
+        }
+        if let Some(parent) = parent.filter(|_| gaps.mismatch.is_none()) {
+            self.trail.note_anchor(range, parent.last);
+            // Merges of empty partitions would gather ever more anchors, and a token must not grow with the lineage.
+            if parent.last == Anchor::NONE && self.trail.anchors().within(range).nth(1).is_some() {
+                self.trail.forget_anchors(range, parent.start);
+            }
+        }
+    }
+
     fn learn(&mut self, Located { partition, holders }: Located) {
         let end = partition.ending.map(|ending| ending.offset);
         let is_stale = end.is_none() && self.known(partition.id).is_some_and(Known::is_sealed);
@@ -334,9 +381,10 @@ impl Position {
             let (range, start, children) = (partition.range, partition.start, partition.children);
             let (stream, parents) = (partition.stream, partition.parents);
             let has_log = partition.ending.is_some_and(|it| it.position.index > 0);
+            let last = partition.ending.map_or(Anchor::NONE, |it| Anchor::new(it.offset, it.last_saved_at));
             self.known.insert(
                 partition.id,
-                Known { stream, range, start, end, has_log, parents, children, holders, is_released },
+                Known { stream, range, start, end, last, has_log, parents, children, holders, is_released },
             );
         }
     }

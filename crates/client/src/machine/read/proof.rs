@@ -79,7 +79,7 @@ impl Proof {
             };
             self.calls.swap_remove(at);
             match answer {
-                Ok(Response::End(End::Open(_))) => return Ok(Some(Verdict::Alive)),
+                Ok(Response::End(End::Open(_, _))) => return Ok(Some(Verdict::Alive)),
                 Ok(Response::Resolve(stream, routes)) => {
                     return Ok(Some(Verdict::Named(stream.into(), routes)));
                 }

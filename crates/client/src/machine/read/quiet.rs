@@ -60,7 +60,7 @@ impl QuietTails {
             let Some(answer) = endpoints.take_answer(*call) else { return true };
             self.answered += 1;
             is_behind |= match (feeds.get_mut(leg), answer) {
-                (Some(feed), Ok(Response::End(End::Open(end)))) => {
+                (Some(feed), Ok(Response::End(End::Open(end, _)))) => {
                     if *furthest > end {
                         self.beyond_end = Some((leg.range, *furthest, end));
                     }

@@ -1,7 +1,9 @@
 //! What a reader hands out.
 
 use tidelog_protocol::codec::Malformed;
-use tidelog_protocol::{HashRange, Offset, Page, PageWriter, PartitionId, RangeMap, SavedRecord, warm};
+use tidelog_protocol::{
+    Anchor, HashRange, Offset, Page, PageWriter, PartitionId, RangeMap, SavedRecord, Timestamp, warm,
+};
 
 /// Some records of one partition, in offset order. They are views of the pages that they came in.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -12,6 +14,9 @@ pub struct Records {
     /// The pages that follow it without a gap, if several were waiting.
     more: Vec<Page>,
     len: usize,
+    /// The furthest that the pages give, and the latest time in them.
+    pub(super) anchor: Anchor,
+    pub(super) latest: Timestamp,
     key_seqs_may_repeat: bool,
 }
 
@@ -50,10 +55,16 @@ impl Records {
 
     /// Checks that `page` decodes, and holds only records of `range`.
     pub(super) fn check(partition: PartitionId, range: HashRange, page: Page) -> Result<Self, Malformed> {
-        let len = page.iter().try_fold(0, |len, saved| {
-            if range.contains(saved?.record.hash) { Ok(len + 1) } else { Err(Malformed) }
-        })?;
-        Ok(Self { partition, range, page, more: Vec::new(), len, key_seqs_may_repeat: false })
+        let (mut len, mut last, mut latest) = (0, (0, Timestamp(0)), Timestamp(0));
+        for saved in page.iter() {
+            let SavedRecord { offset, saved_at, record } = saved?;
+            if !range.contains(record.hash) {
+                return Err(Malformed);
+            }
+            (len, last, latest) = (len + 1, (offset + 1, saved_at), latest.max(saved_at));
+        }
+        let anchor = Anchor::new(last.0, last.1).max(Anchor::new(page.next, page.last_saved_at));
+        Ok(Self { partition, range, page, more: Vec::new(), len, anchor, latest, key_seqs_may_repeat: false })
     }
 
     pub(super) fn with_repeats(self, key_seqs_may_repeat: bool) -> Self {
@@ -65,35 +76,44 @@ impl Records {
         self.page.from..self.more.last().unwrap_or(&self.page).next
     }
 
-    /// Takes in an empty page that follows this one and ends at `next`.
-    pub(super) fn extend_to(&mut self, next: Offset) {
-        self.more.last_mut().unwrap_or(&mut self.page).next = next;
+    /// Takes in an empty page that follows this one.
+    pub(super) fn extend_over(&mut self, empty: &Self) {
+        self.anchor = self.anchor.max(empty.anchor);
+        self.more.last_mut().unwrap_or(&mut self.page).next = empty.span().end;
     }
 
     /// Takes in the records that begin where these end.
     pub(super) fn append(&mut self, later: Self) {
         self.len += later.len;
+        (self.anchor, self.latest) = (self.anchor.max(later.anchor), self.latest.max(later.latest));
         self.more.push(later.page);
         self.more.extend(later.more);
     }
 
     /// The same records, `most` at a time.
     pub(super) fn pieces(&self, most: usize) -> Vec<Self> {
-        let piece =
-            |page: PageWriter, next, len| Self { page: page.finish(next), more: Vec::new(), len, ..*self };
+        let piece = |page: PageWriter, next, len, anchor| Self {
+            page: page.finish(next),
+            more: Vec::new(),
+            len,
+            anchor,
+            ..*self
+        };
+        let mut anchor = Anchor::NONE;
         let (mut pieces, mut page, mut encoded, mut len) =
             (Vec::new(), PageWriter::new(self.page.from, 0), Vec::new(), 0);
         for saved in self.iter() {
             if len == most {
                 let full = std::mem::replace(&mut page, PageWriter::new(saved.offset, 0));
-                pieces.push(piece(full, saved.offset, std::mem::take(&mut len)));
+                pieces.push(piece(full, saved.offset, std::mem::take(&mut len), anchor));
             }
+            anchor = Anchor::new(saved.offset + 1, saved.saved_at);
             encoded.clear();
             saved.record.encode_into(&mut encoded);
             page.push(saved.offset, saved.saved_at, &encoded);
             len += 1;
         }
-        pieces.push(piece(page, self.span().end, len));
+        pieces.push(piece(page, self.span().end, len, self.anchor));
         pieces
     }
 

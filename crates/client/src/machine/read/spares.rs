@@ -34,9 +34,9 @@ impl Spares {
             }
             return None;
         }
-        let (id, offsets, records) = NodeFrame::page_in(body)?;
+        let (id, page, records) = NodeFrame::page_in(body)?;
         self.used_at = now;
-        let page = Page { from: offsets.start, next: offsets.end, bytes: self.copy(records) };
+        let page = Page { bytes: self.copy(records), ..page };
         Some(NodeFrame::Push(id, Push::Page(page)))
     }
 
@@ -75,7 +75,12 @@ mod tests {
     use super::*;
 
     fn frame(byte: u8) -> NodeFrame {
-        let page = Page { from: 300, next: 70_000, bytes: vec![byte; 100_000].into() };
+        let page = Page {
+            from: 300,
+            next: 70_000,
+            last_saved_at: tidelog_protocol::Timestamp(9),
+            bytes: vec![byte; 100_000].into(),
+        };
         NodeFrame::Push(SubscriptionId(1 << 40), Push::Page(page))
     }
 

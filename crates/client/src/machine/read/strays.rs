@@ -1,6 +1,6 @@
 //! Telling a place in another history from one in this cluster's own past.
 //!
-//! A reader that remembers where its last gap began asks whether this cluster has records there. An earlier build's checkpoint
+//! A reader that is about to jump asks whether this cluster has records in the gaps that it has passed. An earlier build's checkpoint
 //! says neither that nor where it was taken, so one of a drill is told only by its distance.
 //!
 //! Both lie in the offsets that this cluster's restore has jumped over. Each restore jumps by twice [`RESTORE_JUMP`] beyond
@@ -8,10 +8,8 @@
 //! the start of the partition that follows, and a place of a recent restore's is near it. A forced seal may jump by little, but
 //! then the parent's end is near too.
 
-use tidelog_protocol::wire::{LineagePage, Request, Response};
-use tidelog_protocol::{
-    Checkpoint, GapStarts, HashRange, Offset, Partition, PartitionId, RangeMap, StreamId, marks,
-};
+use tidelog_protocol::wire::{LineagePage, Refusal, Request, Response};
+use tidelog_protocol::{Checkpoint, HashRange, Located, Offset, PartitionId, RangeMap, StreamId, marks};
 
 use super::position::Position;
 use crate::Error;
@@ -24,112 +22,86 @@ pub(crate) const RESTORE_JUMP: u64 = 1 << 39;
 #[derive(Debug)]
 pub(super) enum Inquiry {
     Stray(Stray),
-    /// Hashes that are about to jump, and have jumped before. If this cluster has never had that gap, it may have records there.
-    Refilled(HashRange, Vec<Jumped>),
-    /// It has never had those gaps, and has no records there for the hashes that were noted. But it may have split their
-    /// partitions, so this asks which those were.
-    Split(HashRange, Vec<Jumped>),
-    /// The other hashes of those partitions.
-    Siblings(HashRange, Vec<Jumped>),
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Jumped {
-    hashes: HashRange,
-    /// Where their gap began.
-    start: Offset,
-    /// Their place.
-    next: Offset,
+    /// Does this cluster have records of `range` in the reader's gaps that end at `end`, in a partition above `after`?
+    Refilled {
+        range: HashRange,
+        end: Offset,
+        after: PartitionId,
+    },
 }
 
 impl Inquiry {
-    /// `page` places `range`.
+    /// `page` places `range`. A place that is inside a partition is of that partition's history, gaps and all.
     pub fn of_gaps(page: &LineagePage, range: HashRange, position: &Position) -> Option<Self> {
-        let place =
-            |(hash, start)| Jumped { hashes: HashRange::only(hash), start, next: *position.next().get(hash) };
-        let is_about_to_jump = |&Jumped { hashes, start, next }: &Jumped| {
-            // Some are listed only for other hashes, which are behind.
-            let first = chain(page, hashes).find(|it| it.ending.is_none_or(|end| end.offset > next));
-            let first = first.filter(|_| range.covers(hashes) && start < next);
-            first.is_some_and(|it| it.parents.len() == 1 && next < it.start)
-        };
-        let hashes = Vec::from_iter(position.gap_starts.iter().map(place).filter(is_about_to_jump));
-        (!hashes.is_empty()).then_some(Self::Refilled(range, hashes))
+        let first = Self::of_gap_beyond(0, range, position)?;
+        let mut unplaced = RangeMap::from_iter([range]);
+        for Located { partition, .. } in &page.partitions {
+            let runs = Vec::from_iter(unplaced.ranges_within(partition.range));
+            for (run, &next) in runs.into_iter().flat_map(|run| position.next().within(run)) {
+                if partition.parents.len() == 1 && next < partition.start {
+                    return Some(first);
+                }
+                // It may be listed only for other hashes, which are behind.
+                unplaced.set(run, partition.ending.is_some_and(|end| end.offset <= next));
+            }
+        }
+        None
+    }
+
+    fn of_gap_beyond(offset: Offset, range: HashRange, position: &Position) -> Option<Self> {
+        let (_, gap) = position.trail.gaps().find(|(run, gap)| gap.end > offset && run.overlaps(range))?;
+        Some(Self::Refilled { range, end: gap.end, after: PartitionId(0) })
     }
 
     pub fn question(&self, position: &Position) -> Request {
-        let (range, jumped, earlier) = match self {
-            Self::Stray(stray) => return stray.question(position.checkpoint(stray.range).stream),
-            Self::Refilled(range, jumped) | Self::Siblings(range, jumped) => (range, jumped, 0),
-            Self::Split(range, jumped) => (range, jumped, 1),
-        };
-        let mut from = position.checkpoint(*range);
-        jumped.iter().for_each(|it| from.next.set(it.hashes, it.start.saturating_sub(earlier)));
-        Request::Lineage { from, after: PartitionId(0) }
+        match *self {
+            Self::Stray(ref stray) => stray.question(position.checkpoint(stray.range).stream),
+            Self::Refilled { range, end, after } => {
+                let mut from = position.checkpoint(range);
+                from.next.set(range, Offset::MAX);
+                gaps_to(end, range, position).for_each(|(run, start)| from.next.set(run, start));
+                Request::Lineage { from, after }
+            }
+        }
     }
 
     /// It gives what is still to be asked, if anything.
     pub fn judge(self, answer: Answer, position: &Position) -> Result<Option<Self>, Error> {
-        if let Self::Stray(stray) = self {
-            return stray.judge(answer).map(|()| None);
+        let page = match answer {
+            Ok(Response::Lineage(page)) => page,
+            // Nobody can read what is in a bad page, and the reader will hear of a deletion anyway.
+            Err(it) if it.is_of_a_bad_page() || matches!(it, Refusal::UnknownStream(_)) => {
+                LineagePage { partitions: Vec::new(), more: false, floor: RangeMap::default() }
+            }
+            Err(refusal) => return Err(refusal.into()),
+            Ok(_) => return Err(Error::Protocol),
+        };
+        let (range, end) = match self {
+            Self::Stray(stray) => return stray.judge(&page).map(|()| None),
+            Self::Refilled { range, end, .. } => (range, end),
+        };
+        let before_the_end = || page.partitions.iter().map(|it| &it.partition).filter(|it| it.start < end);
+        for partition in before_the_end() {
+            let has_unread = |&(run, start): &(HashRange, Offset)| {
+                run.overlaps(partition.range)
+                    && partition.ending.is_some_and(|it| it.offset > start.max(partition.start))
+            };
+            if let Some((_, from)) = gaps_to(end, range, position).find(has_unread) {
+                marks::reached("reader had passed a gap in which this cluster has records");
+                return Err(Error::GapHasRecords { range: partition.range, from });
+            }
         }
-        let Response::Lineage(page) = answer? else { return Err(Error::Protocol) };
-        Ok(match self {
-            Self::Refilled(range, mut jumped) => {
-                jumped.iter().try_for_each(|it| it.check(&page))?;
-                jumped.retain(|it| it.was_elsewhere(&page));
-                (!jumped.is_empty()).then_some(Self::Split(range, jumped))
-            }
-            Self::Split(range, jumped) => {
-                let siblings =
-                    Vec::from_iter(jumped.iter().flat_map(|it| it.siblings(&page, range, position)));
-                (!siblings.is_empty()).then_some(Self::Siblings(range, siblings))
-            }
-            Self::Siblings(_, jumped) => jumped.iter().try_for_each(|it| it.check(&page)).map(|()| None)?,
-            Self::Stray(_) => None,
+        Ok(match page.partitions.last().filter(|_| page.more && before_the_end().next().is_some()) {
+            Some(last) => Some(Self::Refilled { range, end, after: last.partition.id }),
+            None => Self::of_gap_beyond(end, range, position),
         })
     }
 }
 
-impl Jumped {
-    /// What follows the gap itself starts no lower.
-    fn beyond(&self) -> Offset {
-        self.start.saturating_add(GapStarts::LEAST_JUMP)
-    }
-
-    /// `page` is a listing from the gap's start.
-    fn check(&self, page: &LineagePage) -> Result<(), Error> {
-        let Self { hashes, start, next } = *self;
-        let has_unread = |it: &Partition| {
-            it.start < next.min(self.beyond())
-                && it.ending.is_some_and(|end| end.offset > start.max(it.start))
-        };
-        let Some(partition) = chain(page, hashes).find(|it| has_unread(it)) else { return Ok(()) };
-        marks::reached("reader had passed a gap in which this cluster has records");
-        Err(Error::GapHasRecords { range: partition.range, from: start })
-    }
-
-    /// Whether this cluster's first jump from there goes past the reader's place.
-    fn was_elsewhere(&self, page: &LineagePage) -> bool {
-        chain(page, self.hashes).find(|it| it.start >= self.beyond()).is_some_and(|it| it.start > self.next)
-    }
-
-    /// The hashes of `range` that were in one partition with this one, and have jumped too, with no gap of their own noted.
-    fn siblings(&self, page: &LineagePage, range: HashRange, position: &Position) -> Vec<Self> {
-        // No partition has anything before zero.
-        let partition = chain(page, self.hashes).next().filter(|it| it.start < self.start).map(|it| it.range);
-        let partition =
-            partition.or((self.start == 0).then_some(range)).and_then(|it| it.intersection(range));
-        let Some(partition) = partition else { return Vec::new() };
-        let noted = position.gap_starts.share_of(self.hashes.first()).intersection(partition);
-        let runs = noted.into_iter().flat_map(|it| position.next().within(it));
-        let jumped = runs.filter(|(_, next)| **next >= self.beyond());
-        jumped.map(|(hashes, &next)| Self { hashes, next, ..*self }).collect()
-    }
-}
-
-fn chain(page: &LineagePage, hashes: HashRange) -> impl Iterator<Item = &Partition> {
-    page.partitions.iter().map(|it| &it.partition).filter(move |it| it.range.overlaps(hashes))
+/// The hashes of `range` that have passed a gap which ends at `end`, and where it began for them.
+fn gaps_to(end: Offset, range: HashRange, position: &Position) -> impl Iterator<Item = (HashRange, Offset)> {
+    let gaps = position.trail.gaps().filter(move |(_, gap)| gap.end == end);
+    gaps.filter_map(move |(run, gap)| Some((run.intersection(range)?, gap.start)))
 }
 
 /// Hashes whose place is a little below the start of their first unread partition, and not in its only parent.
@@ -161,9 +133,8 @@ impl Stray {
         Request::Lineage { from: Checkpoint::origin(stream, self.range), after }
     }
 
-    fn judge(self, answer: Answer) -> Result<(), Error> {
+    fn judge(self, page: &LineagePage) -> Result<(), Error> {
         let Self { range, next, parent } = self;
-        let Response::Lineage(page) = answer? else { return Err(Error::Protocol) };
         let parent = page.partitions.first().map(|it| &it.partition).filter(|it| it.id == parent);
         if parent.and_then(|it| it.ending).is_some_and(|end| end.offset < next - RESTORE_JUMP) {
             marks::reached("reader's place was in another restore");

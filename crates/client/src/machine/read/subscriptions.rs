@@ -2,7 +2,7 @@
 
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{ClientFrame, Subscription, SubscriptionId};
-use tidelog_protocol::{FastMap, Instant, Offset, StreamId};
+use tidelog_protocol::{Anchor, FastMap, Instant, Offset, StreamId};
 
 use super::position::Leg;
 use crate::machine::Endpoints;
@@ -25,14 +25,14 @@ impl Subscriptions {
         &mut self,
         conn: ConnId,
         (stream, leg): (StreamId, Leg),
-        from: Offset,
+        (from, anchor): (Offset, Anchor),
         credit: u32,
         net: &mut dyn Network,
     ) -> SubscriptionId {
         self.last_id += 1;
         let id = SubscriptionId(self.last_id).naming(stream).warning_of_repeats();
         let Leg { partition, range } = leg;
-        net.send(conn, &ClientFrame::Subscribe(Subscription { id, partition, range, from, credit }));
+        net.send(conn, &ClientFrame::Subscribe(Subscription { id, partition, range, from, credit, anchor }));
         self.open.insert(id, (leg, conn));
         id
     }

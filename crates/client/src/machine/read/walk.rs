@@ -10,7 +10,7 @@ use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{NodeFrame, Push, Refusal, Response, SubscriptionId};
 use tidelog_protocol::{
-    GapStarts, HashRange, Instant, Offset, PartitionId, RangeMap, RestoreMark, Stream, marks,
+    HashRange, Instant, Offset, PartitionId, RangeMap, RestoreMark, Stream, Trail, marks,
 };
 
 use super::feed::{Feed, Supplies};
@@ -115,10 +115,12 @@ impl Walk {
         endpoints.mark().filter(|_| !self.lookups.minds_strays)
     }
 
-    /// Whether its first listing may yet show that its place is of another history.
+    /// Whether a listing or a holder may yet show that its place is of another history.
     pub fn is_unverified(&self, endpoints: &Endpoints) -> bool {
         let may_stray = self.lookups.minds_strays && endpoints.is_restored();
-        !self.is_listed && (may_stray || self.position.gap_starts.iter().next().is_some())
+        !self.is_listed && (may_stray || !self.position.trail.is_empty())
+            || self.may_have_passed_a_gap()
+            || !self.is_full() && self.feeds.values().any(Feed::awaits_verdict)
     }
 
     /// For a walk whose reader is to [hear](Self::take_gaps) of the gaps that it passes.
@@ -137,14 +139,14 @@ impl Walk {
         self.start_afresh(range, endpoints);
     }
 
-    /// Where the last gaps that its hashes have passed began.
-    pub fn gap_starts(&self) -> &GapStarts {
-        &self.position.gap_starts
+    /// What its hashes know of the history that they have read.
+    pub fn trail(&self) -> &Trail {
+        &self.position.trail
     }
 
-    /// The place that `range` has just been adopted from was beyond these.
-    pub fn recall_gaps(&mut self, range: HashRange, passed: &GapStarts) {
-        self.position.gap_starts.copy(range, passed);
+    /// The place that `range` has just been adopted from had this trail.
+    pub fn recall(&mut self, range: HashRange, trail: &Trail) {
+        self.position.trail.copy(range, trail);
     }
 
     /// Stops reading `range`. Its offsets stay in [`next`](Self::next).
@@ -330,6 +332,7 @@ impl Walk {
         let gaps = self.position.gaps.as_mut();
         let due =
             gaps.map_or(Instant::NEVER, |it| it.turn(now, &self.stream_name, endpoints)).min(self.sweep_at);
+        self.position.gaps.as_ref().and_then(|it| it.mismatch.clone()).map_or(Ok(()), Err)?;
         Ok(if self.feeds.is_empty() && !self.quiet.is_asking() { due } else { due.min(self.quiet.due()) })
     }
 
@@ -371,6 +374,11 @@ impl Walk {
                 feed.on_bad_object(object);
                 self.subscriptions.forget(id);
                 self.must_replan = true;
+            }
+            Push::OtherHistory => {
+                marks::reached("reader's anchor was contradicted by a holder");
+                let mismatch = Error::OtherHistory { range: leg.range, below: feed.anchor().end };
+                self.position.gaps.as_mut().ok_or(Malformed)?.heed(Err(mismatch));
             }
             Push::Elsewhere => {
                 self.subscriptions.forget(id);
@@ -476,7 +484,11 @@ impl Walk {
     }
 
     fn add_feed(&mut self, leg: Leg) -> &mut Feed {
-        self.feeds.entry(leg).or_insert(Feed::new(leg, self.position.first_needed(leg)))
+        self.feeds.entry(leg).or_insert(Feed::new(
+            leg,
+            self.position.first_needed(leg),
+            self.position.anchor_in(leg),
+        ))
     }
 
     fn drop_feeds(&mut self, unwanted: impl Fn(Leg, &Position) -> bool) {

@@ -244,7 +244,7 @@ impl SlotReader {
         if cursor.source == Source::Walk && !cursor.has_records() {
             let range = self.slots.range(slot);
             let next = self.walk.next().lowest(range);
-            if next.saturating_sub(cursor.looked_at) >= Jump::LEAST {
+            if next >= Jump::LEAST && next.saturating_sub(cursor.looked_at) >= Jump::SHORTEST {
                 (cursor.source, cursor.looked_at) = (Source::Unknown, next);
                 self.walk.abandon(range, &mut self.endpoints);
             }

@@ -26,7 +26,7 @@ use crate::{Applied, Cut, ForcedSeal, Remains};
 /// Far more records than a partition takes before it rolls.
 const OFFSET_JUMP: Offset = 1 << 32;
 /// No offset is above the floor, unless a clock has been fast. One that is this close shows that.
-const MARGIN: Offset = 1 << 20;
+const MARGIN: Offset = tidelog_protocol::wire::Jump::SHORTEST;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(in crate::map) struct Forcing {
@@ -226,10 +226,14 @@ impl Map {
     /// another history has used, so it goes by the floor.
     fn start_after_a_loss(&self, id: PartitionId, end: Offset, now: Timestamp) -> Offset {
         let Some(floor) = self.floor(now) else { return end.saturating_add(OFFSET_JUMP) };
-        // A topic's clients know a jump by its length.
+        // Entries from before version 4 replay with the longer jumps that topics then made, which could outrun the clock.
         let is_topic =
             self.stream_of(id).and_then(|it| self.stream(it)).is_some_and(|it| it.hash.slots().is_some());
-        let least = end.saturating_add(if is_topic { OFFSET_JUMP } else { MARGIN });
+        let least = end.saturating_add(if is_topic && self.version < tidelog_protocol::Version::FOURTH {
+            OFFSET_JUMP
+        } else {
+            MARGIN
+        });
         floor.saturating_add(least.saturating_sub(floor).next_multiple_of(OFFSET_JUMP))
     }
 

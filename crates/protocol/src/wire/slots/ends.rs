@@ -25,6 +25,8 @@ pub struct Jump {
 }
 
 impl Jump {
-    /// Each passes over more offsets than this.
+    /// Each ends beyond this offset.
     pub const LEAST: u64 = 1 << 31;
+    /// Each passes over at least so many offsets. One that soon follows another goes only as far as the clock has moved.
+    pub const SHORTEST: u64 = 1 << 20;
 }

@@ -157,6 +157,11 @@ impl World {
         (self.checker.allows_forks, self.checker.lineage.has_gone_back) = (true, true);
     }
 
+    /// The operator will put back snapshots of every node without saying so. Only readers can then tell.
+    pub fn allow_reused_offsets(&mut self) {
+        self.checker.reuses_offsets = true;
+    }
+
     /// Makes a new machine from a backup of `node`, with the same settings but for its address. It is not started.
     pub fn clone_machine(&mut self, node: usize, backup: &MemoryDisk, how: Restoration) -> usize {
         let clone = self.servers.len();

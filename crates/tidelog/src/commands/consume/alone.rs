@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidelog_client::{Client, Error, Reader, ReaderOptions};
-use tidelog_protocol::{Checkpoint, HashFunction, HashRange};
+use tidelog_protocol::{Anchor, Checkpoint, HashFunction, HashRange};
 
 use super::lines::Lines;
 use super::{Args, WAIT_NOTE_INTERVAL, every, open};
@@ -62,30 +62,36 @@ pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Int
         }
         before = reader.checkpoint();
         tokio::select! {
-            biased;
-            () = interrupt.raised() => break,
-            _ = checkpoints.tick() => lines.progress(reader.checkpoint()),
-            _ = wait_notes.tick() => reader.waiting_for().into_iter().for_each(output::note),
-            records = reader.next() => match records? {
-                Some(records) => {
-                    if !lines.follow_settings(&records, Some(&before), (client, reader.stream()), interrupt).await? {
-                        return Ok(lines.finish(before).await?);
-                    }
-                    range = records.range();
-                    let place_of = |offset| before.towards(&reader.checkpoint(), range, offset);
-                    // Another key may have the same hash.
-                    let wanted = records.iter().filter(|it| args.key.as_ref().is_none_or(|key| it.record.key == key.as_bytes()));
-                    for saved in wanted {
-                        if left == 0 {
-                            return Ok(lines.finish(place_of(saved.offset)).await?);
+                    biased;
+                    () = interrupt.raised() => break,
+                    _ = checkpoints.tick() => lines.progress(reader.checkpoint()),
+                    _ = wait_notes.tick() => reader.waiting_for().into_iter().for_each(output::note),
+                    records = reader.next() => match records? {
+                        Some(records) => {
+                            if !lines.follow_settings(&records, Some(&before), (client, reader.stream()), interrupt).await? {
+                                return Ok(lines.finish(before).await?);
+                            }
+                            range = records.range();
+        let mut last = Anchor::NONE;
+                            // Another key may have the same hash.
+                            let wanted = records.iter().filter(|it| args.key.as_ref().is_none_or(|key| it.record.key == key.as_bytes()));
+                            for saved in wanted {
+        let place_of = |offset| {
+        let mut place = before.towards(&reader.checkpoint(), range, offset);
+        place.trail.note_anchor(range, last);
+        place
+        };
+                                if left == 0 {
+                                    return Ok(lines.finish(place_of(saved.offset)).await?);
+                                }
+                                lines.record_with_progress(&records, saved, place_of);
+        last = Anchor::new(saved.offset + 1, saved.saved_at);
+         left -= 1;
+                            }
                         }
-                        lines.record_with_progress(&records, saved, place_of);
-                        left -= 1;
-                    }
+                        None => break,
+                    },
                 }
-                None => break,
-            },
-        }
     }
     Ok(lines.finish(reader.checkpoint()).await?)
 }

@@ -164,7 +164,14 @@ fn subscriptions_that_share_a_connection_and_never_read_take_little_memory() {
     let mut deaf =
         Connection::open(&cluster.nodes()[0].listen, &issue(&cluster, "c", "--consume s")).unwrap();
     for id in (0..1000).map(SubscriptionId) {
-        let wanted = Subscription { id, partition, range: HashRange::ALL, from: 0, credit: 1 << 20 };
+        let wanted = Subscription {
+            id,
+            partition,
+            range: HashRange::ALL,
+            from: 0,
+            credit: 1 << 20,
+            anchor: Default::default(),
+        };
         deaf.send(&ClientFrame::Subscribe(wanted)).unwrap();
     }
     cluster.tidelog("produce s").input(format!("van {}\n", "x".repeat(MAX_VALUE_BYTES))).succeeds();
