@@ -22,7 +22,7 @@ fn claim(id: u64, boot: u64, map_index: u64) -> Change {
         member: member(id),
         zone: String::new(),
         kafka: None,
-        versions: Versions::OF_THIS_BUILD,
+        versions: Versions::up_to(Version::SAFEGUARDS),
         boot: BootId(boot),
         map_index,
     })

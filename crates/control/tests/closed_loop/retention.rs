@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, Nonce, PartitionStatus, Reshard};
-use tidelog_protocol::{Checkpoint, HashRange, PartitionId, Retention, StreamSettings, Version};
+use tidelog_protocol::{Checkpoint, HashRange, PartitionId, Retention, StreamSettings};
 
 use crate::cluster::{Cluster, STREAM};
 
@@ -71,7 +71,6 @@ fn a_deletion_that_follows_the_end_of_retention_in_the_log_does_nothing() {
 
 fn end_retention_ahead_of_a_deletion(retention: Retention) {
     let mut cluster = retaining(retention);
-    cluster.change(AdminChange::Upgrade(Version::SAFEGUARDS)).unwrap();
     cluster.run(60);
     let (before, keep_all) = (lineage(&mut cluster)[0].partition.id, StreamSettings::default());
     // The change is proposed first. Until it is applied, the controller goes by the old retention.

@@ -30,22 +30,17 @@ fn holders(cluster: &mut Cluster) -> Vec<Vec<NodeId>> {
 
 #[test]
 fn history_gets_the_copies_that_its_stream_is_given_later() {
-    for is_upgraded in [false, true] {
-        let mut cluster = Cluster::bootstrap(4, 1);
-        make_history(&mut cluster, 1);
-        if is_upgraded {
-            cluster.upgrade();
-        }
-        cluster.change(AdminChange::ConfigureStream(STREAM.into(), with_replicas(3))).unwrap();
-        cluster.run(5);
-        cluster.run_until(20, Cluster::is_healthy);
-        assert_eq!(cluster.fewest_copies(), Some(3));
+    let mut cluster = Cluster::bootstrap(4, 1);
+    make_history(&mut cluster, 1);
+    cluster.change(AdminChange::ConfigureStream(STREAM.into(), with_replicas(3))).unwrap();
+    cluster.run(5);
+    cluster.run_until(20, Cluster::is_healthy);
+    assert_eq!(cluster.fewest_copies(), Some(3));
 
-        cluster.nodes[3].up = false;
-        cluster.run(3);
-        cluster.change(AdminChange::ConfigureStream(STREAM.into(), with_replicas(4))).unwrap();
-        assert!(cluster.status().problems.iter().any(|it| it.contains("too few copies")));
-    }
+    cluster.nodes[3].up = false;
+    cluster.run(3);
+    cluster.change(AdminChange::ConfigureStream(STREAM.into(), with_replicas(4))).unwrap();
+    assert!(cluster.status().problems.iter().any(|it| it.contains("too few copies")));
 }
 
 #[test]
@@ -96,7 +91,6 @@ fn five_replicas_leave_no_zone_of_three_a_majority() {
 fn a_drain_ends_after_the_count_has_been_lowered() {
     let mut cluster = Cluster::bootstrap(4, 1);
     make_history(&mut cluster, 4);
-    cluster.upgrade();
     cluster.change(AdminChange::ConfigureStream(STREAM.into(), with_replicas(3))).unwrap();
     cluster.change(AdminChange::Drain(cluster.nodes[3].member.address.clone())).unwrap();
     cluster.run_until(20, |it| it.status().nodes.iter().any(|node| node.drained));

@@ -43,10 +43,6 @@ impl Cluster {
         })
     }
 
-    pub fn upgrade(&mut self) {
-        self.change(AdminChange::Upgrade(Versions::OF_THIS_BUILD.newest)).unwrap();
-    }
-
     /// Rolls every partition `times` times, which leaves sealed files behind.
     pub fn make_history(&mut self, times: usize) {
         for _ in 0..times {

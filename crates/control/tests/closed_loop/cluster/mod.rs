@@ -111,7 +111,7 @@ impl Cluster {
                 cluster: ClusterId(1),
                 voters,
                 restore_from: None,
-                version: Version::FIRST,
+                version: Version::FOURTH,
             }),
         );
         cluster
