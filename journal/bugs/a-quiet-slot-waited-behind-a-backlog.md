@@ -18,4 +18,13 @@ So overtaking adds at most an eighth to what is sent, and eight scanned records 
 
 The last quiet slot now comes after 2,084 records. A slot with a large backlog of its own still waits its turn in time order, since to overtake would send it all twice.
 
+**What it costs.** librdkafka caught up on 600,000 records of 200 bytes, in 64 slots with Zipf traffic and two partitions. There were six runs each way, in a debug build on a busy machine.
+
+| | seconds | the nodes' CPU seconds |
+|---|---|---|
+| without overtaking | 0.68 to 1.26, median 1.08 | 0.98 to 1.78, median 1.16 |
+| with it | 0.84 to 1.47, median 1.08 | 1.09 to 1.95, median 1.21 |
+
+The rule of the very next offset has no mutant. Without it the scenario below still passed 30 seeds, since a slot also stops overtaking when its cursor is moved or parked.
+
 The tests are `test_quiet_slots_overtake_a_backlog_in_their_partition`, and in the simulator `slots_that_overtake_a_backlog_get_each_record_once_through_reshards_and_a_crash`.

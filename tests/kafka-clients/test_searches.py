@@ -11,6 +11,7 @@ from confluent_kafka import Consumer, TopicPartition
 from programs import wait_for
 from test_failover import paused
 from test_fetches import write
+from test_known_issues import WrongLog, known_issue
 from test_partitioners import child_of, force_seal, is_listening
 
 LATEST, EARLIEST, HIGHEST_TIMESTAMP = -1, -2, -3
@@ -27,6 +28,22 @@ def test_the_highest_timestamp_is_refused(site):
     topic = site.create("highest", 1)
     write(site, topic, 0, batch("reading"))
     assert Connection(site.nodes).offsets(topic, [0], HIGHEST_TIMESTAMP) == [(UNSUPPORTED_VERSION, -1)]
+
+
+def test_a_seek_by_time_reads_through_a_large_backfill(site):
+    topic, connection = site.create("backfill", 1), Connection(site.nodes)
+    for records in [*[batch(["x" * 1000] * 100, timestamp=1000)] * 200, batch("trip", timestamp=3000)]:
+        write(site, topic, 0, records)
+    wait_for(lambda: connection.offsets(topic, [0], 2000) == [(0, 20_000)], lambda: "it is not found", 30)
+
+
+@known_issue("nothing indexes timestamps, so the search begins where records were saved at that time")
+def test_a_seek_by_time_finds_a_lone_record_from_the_future(site):
+    topic, future = site.create("future", 1), int(time.time() + 600) * 1000
+    for records in [batch("early", timestamp=future), batch(["reading"] * 2000)]:
+        write(site, topic, 0, records)
+    if Connection(site.nodes).offsets(topic, [0], future) == [(0, -1)]:
+        raise WrongLog("it is passed over")
 
 
 def test_searches_in_a_partition_that_is_down_are_waited_for_together_and_once(site):

@@ -62,10 +62,13 @@ impl SlotReader {
 
     /// Waits until the slots that are newly asked for, or at new offsets, have been found and have their first records.
     /// Each is waited for only in its first `patience`, so one that is down does not slow every call.
-    pub async fn catch_up(&self, fetches: &[Fetch], patience: Duration) {
-        let all =
-            self.until(|reader, now| reader.has_caught_up(now.instant, fetches, patience).then_some(()));
-        _ = tokio::time::timeout(patience, all).await;
+    /// Says whether any slot then has records or an error.
+    pub async fn catch_up(&self, fetches: &[Fetch], patience: Duration) -> bool {
+        let all = self.until(|reader, now| reader.is_ready_once_caught_up(now.instant, fetches, patience));
+        match tokio::time::timeout(patience, all).await {
+            Ok(is_ready) => is_ready,
+            Err(_) => self.until(|reader, now| Some(reader.is_ready(now.instant, fetches))).await,
+        }
     }
 
     /// Asks the leaders where these slots end.

@@ -5,7 +5,10 @@ from typing import Any
 
 from .cluster import BAD_NAMES, UNKNOWN_ID
 from .codec import NO_ID, Message
+from .groups import store_offsets
+from .reads import EARLIEST, LATEST
 from .side import Side, case, is_success, values_of
+from .writes import FOR_EVER, ONE, request, write
 
 TOPIC, BROKER, GROUP = 2, 4, 32
 SET, DELETE, APPEND, SUBTRACT = range(4)
@@ -103,6 +106,20 @@ def delete(side: Side) -> None:
         side.ask("an id twice", Topics=[dict(TopicId=topic.id)] * 2, TimeoutMs=60_000)
         side.ask("by id", Topics=[dict(TopicId=topic.id)], TimeoutMs=60_000)
         side.ask("an unknown id", Topics=[dict(TopicId=UNKNOWN_ID)], TimeoutMs=60_000)
+
+
+@case("DeleteTopics")
+def made_again(side: Side) -> None:
+    name = side.topic(configs=FOR_EVER).name
+    write(side, name, 0, ONE)
+    store_offsets(side, name, 0, CommittedOffset=1)
+    side.ask("one that is in use", TopicNames=[name], Topics=[dict(Name=name)], TimeoutMs=60_000)
+    side.prepare("OffsetFetch", 4, lambda it: not it["Topics"], GroupId=name, Topics=None)
+    side.topic(configs=FOR_EVER)
+    side.check("a namesake's first record", "Produce", 4, **request(name, (0, ONE)))
+    for label, mark in [("a namesake's start", EARLIEST), ("a namesake's end", LATEST)]:
+        wanted = [dict(Name=name, Partitions=[dict(Timestamp=mark)])]
+        side.check(label, "ListOffsets", 1, ReplicaId=-1, Topics=wanted)
 
 
 @case("CreatePartitions")

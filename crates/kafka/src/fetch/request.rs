@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
 use kafka_protocol::ResponseError::{self, UnknownTopicOrPartition};
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
@@ -145,9 +145,9 @@ async fn wait_for_any(topics: &[Wanted]) {
 /// A fetch's `max_wait_ms` and `min_bytes` are about records that have yet to be written. Those that are there must be given
 /// regardless, though they may have to come from another node first. Gives the ends, if it has had to ask for them.
 async fn wait_for_saved_records(topics: &[Wanted], is_all_served: bool, may_wait: bool) -> Option<Ends> {
-    let open = || topics.iter().filter_map(|topic| Some((topic.reader.as_ref()?, &topic.fetches)));
-    join_all(open().map(|(reader, fetches)| reader.catch_up(fetches, BACKOFF))).await;
-    if open().any(|(reader, fetches)| reader.wait(fetches).now_or_never().is_some()) {
+    let waits =
+        topics.iter().filter_map(|topic| Some(topic.reader.as_ref()?.catch_up(&topic.fetches, BACKOFF)));
+    if join_all(waits).await.contains(&true) {
         return None;
     }
     let ends = confirm_ends(topics, may_wait).await;

@@ -108,18 +108,18 @@ impl Overtaking {
         }
     }
 
-    /// Deals out about `room_bytes` of its records, and stops reading the slots that have caught up.
+    /// Deals out about `room_bytes` of its records, and says how many bytes. It stops reading the slots that have caught up.
     ///
     /// A cursor takes only the very slot offset that it needs next. So nothing that is read here can make it skip one.
     pub fn deal(
         &mut self,
         cursors: &mut FastMap<u32, Cursor>,
-        mut room_bytes: usize,
+        room_bytes: usize,
         ends: &Ends,
         endpoints: &mut Endpoints,
-    ) {
-        let (mut scratch, mut lost) = (Vec::new(), BTreeSet::new());
-        while room_bytes > 0
+    ) -> usize {
+        let (mut bytes, mut scratch, mut lost) = (0, Vec::new(), BTreeSet::new());
+        while bytes < room_bytes
             && let Some(records) = self.walk.poll()
         {
             for saved in records.iter() {
@@ -130,7 +130,7 @@ impl Overtaking {
                 if saved.record.slot_offset > Some(cursor.offsets.end) {
                     lost.insert(slot);
                 } else {
-                    room_bytes = room_bytes.saturating_sub(cursor.push(&saved, &mut scratch));
+                    bytes += cursor.push(&saved, &mut scratch);
                 }
             }
         }
@@ -140,6 +140,7 @@ impl Overtaking {
         for slot in self.under_way.extract_if(.., is_over) {
             self.walk.abandon(self.slots.range(slot), endpoints);
         }
+        bytes
     }
 
     /// A failure only ends the overtaking. The first walk will meet it too, and report it.

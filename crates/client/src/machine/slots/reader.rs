@@ -138,16 +138,21 @@ impl SlotReader {
         has_news(self)
     }
 
-    /// The same, but it says whether each slot that is newly asked for, or at a new offset, has what it will give first.
-    /// None is waited for beyond `patience` from then, or once the buffer is full.
-    pub fn has_caught_up(&mut self, now: Instant, fetches: &[Fetch], patience: Duration) -> bool {
-        self.is_ready(now, fetches);
+    /// The same, but `None` until each slot that is newly asked for, or at a new offset, has what it will give first.
+    /// No slot is waited for beyond `patience` from then, or once the buffer is full.
+    pub fn is_ready_once_caught_up(
+        &mut self,
+        now: Instant,
+        fetches: &[Fetch],
+        patience: Duration,
+    ) -> Option<bool> {
+        let is_ready = self.is_ready(now, fetches);
         let is_expected = |fetch: &Fetch| {
             let is_at_end = self.ends.latest(fetch.slot).is_some_and(|end| end.slot_offset <= fetch.offset);
             let cursor = self.cursors.get(&fetch.slot).filter(|it| now - it.made_at < patience);
             cursor.is_some_and(|it| !(it.has_news() || it.source == Source::Walk && is_at_end))
         };
-        !fetches.iter().any(is_expected) || self.unread_bytes() >= self.buffer_bytes
+        (!fetches.iter().any(is_expected) || self.unread_bytes() >= self.buffer_bytes).then_some(is_ready)
     }
 
     /// What each slot has now, until about `max_bytes` have been given. The same offsets give the same records again.
@@ -276,10 +281,10 @@ impl SlotReader {
 
     /// Deals the walk's records out until the cursors have `max_bytes` that are unread. Returns whether it ran out first.
     fn deal(&mut self, max_bytes: usize) -> bool {
-        // Records that overtake have room of their own, since the backlog's keep the rest full.
-        let room_bytes = (max_bytes + self.buffer_bytes).saturating_sub(self.unread_bytes());
-        self.overtaking.deal(&mut self.cursors, room_bytes, &self.ends, &mut self.endpoints);
         let (mut bytes, mut scratch) = (self.unread_bytes(), Vec::new());
+        // Records that overtake have room of their own, since the backlog's keep the rest full.
+        let room_bytes = (max_bytes + self.buffer_bytes).saturating_sub(bytes);
+        bytes += self.overtaking.deal(&mut self.cursors, room_bytes, &self.ends, &mut self.endpoints);
         while bytes < max_bytes {
             let Some(records) = self.walk.poll() else { return true };
             for saved in records.iter() {
