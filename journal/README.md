@@ -133,6 +133,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 
 ## Disks
 
+- [One table of Kafka's client libraries, and a typed header](one-table-of-clients.md)
 - [The block: sorted, framed and compressed once](the-block.md)
 - [Counting the bill: readings, and bytes across zones](counting-the-bill.md)
 - [How a node lays out its disk](storage-layout.md)
