@@ -8,7 +8,7 @@ import time
 import pytest
 from by_hand import Connection, array, batch, blob, pack, text
 from confluent_kafka import Producer
-from programs import wait_for
+from programs import Site, wait_for
 from proxy import Proxy
 from test_answers import values
 from test_failover import paused
@@ -36,6 +36,22 @@ def test_the_tail_of_a_batch_whose_first_records_timed_out_is_not_stored_again(s
     assert connections[0].produce(topic, batch(list("abc"), producer, 0, 0, made_at)) == (0, 0)
     error, _ = connections[node].produce(topic, batch(list("bcd"), producer, 0, 1, made_at))
     assert (error, values(site, topic)) == (UNKNOWN_SERVER_ERROR, list("abcd"))
+
+
+def test_records_that_librdkafka_often_repeats_may_begin_an_epoch_but_its_retry_may_not(site: Site) -> None:
+    topic, connection = site.create("often-equal", 1), Connection(site.nodes).name_library("librdkafka")
+    producer = connection.producer_id()
+
+    def error_for(records: list[str], first: int, epoch: int) -> int:
+        return connection.produce(topic, batch(records, producer, first, epoch, timestamp=1000))[0]
+
+    assert [error_for(["ok"], first, 0) for first in range(3)] == [0, 0, 0]
+    assert error_for(["1", "ok"], 3, 0) == error_for(["2", "ok"], 5, 0) == error_for(["3", "ok"], 7, 0) == 0
+    assert [error_for(["ok"], 0, 1), error_for(["ok", "4", "ok"], 0, 2)] == [0, 0]
+    # It has ignored that answer, and the first record has timed out.
+    assert error_for(["4", "ok"], 0, 3) == UNKNOWN_SERVER_ERROR
+    assert error_for(["ok"], 0, 4) == 0
+    assert " ".join(values(site, topic)) == "ok ok ok 1 ok 2 ok 3 ok ok ok 4 ok ok"
 
 
 def test_kafkajs_is_shown_one_leader_whose_id_is_the_same_for_any_node(site):

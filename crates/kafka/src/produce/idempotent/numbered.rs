@@ -10,6 +10,7 @@ use tidelog_protocol::timing::ACK_TIMEOUT;
 use tidelog_protocol::wire::{Caution, Habit, Unheard};
 use tidelog_protocol::{Fingerprints, Timestamp};
 
+use super::equal_records::Sums;
 use crate::clients::kafkajs::contests::{Ending, Fate, Print};
 use crate::clients::sarama;
 use crate::clients::table::{Quirk, Software};
@@ -17,7 +18,7 @@ use crate::context::Context;
 use crate::error::{Error, Result};
 use crate::produce::idempotent::out_of_order::Age;
 use crate::records::Batch;
-use crate::topic::Topic;
+use crate::topic::{Slot, Topic};
 use crate::{PATIENCE, lock};
 
 /// With `socket.max.fails=0`, librdkafka gives a request up when its records time out, and stays connected. None that is
@@ -35,6 +36,7 @@ pub(crate) struct Numbered {
     print: Option<Print>,
     /// As its slot was told.
     caution: Caution,
+    sums: Option<Sums>,
 }
 
 /// `ours` has the records of `theirs`. Its request `is_listening` if it follows a contest, and may have been [judged as a whole](crate::clients::kafkajs::requests::judge).
@@ -83,12 +85,29 @@ pub(crate) fn append(
             epoch_bumps.may_be_retry(slot_id, sequence),
         )
     };
-    caution.may_ignore_answers = library.has(Quirk::MayIgnoreAnswers)
-        && sequence.first == 0
-        && !is_young(ours.records().next().and_then(|it| it.created_at));
+    let mut sums = None;
+    if library.has(Quirk::MayIgnoreAnswers) {
+        (caution.may_ignore_answers, sums) = may_repeat_an_answered_batch(cx, (slot_id, sequence), &ours);
+    }
     ours.caution = caution;
     let appending = session.writer.append(&topic.stream, ours, Some(sequence), PATIENCE);
-    Ok(Numbered { appending, slot, sequence, library, since: Instant::now(), print, caution })
+    Ok(Numbered { appending, slot, sequence, library, since: Instant::now(), print, caution, sums })
+}
+
+/// Whether a batch of a producer that may ignore answers is to be suspected of repeating one that this connection has answered.
+fn may_repeat_an_answered_batch(
+    cx: &Context,
+    (slot, sequence): (Slot, Sequence),
+    batch: &SlotBatch,
+) -> (bool, Option<Sums>) {
+    let mut equal_records = lock(&cx.connection.idempotent.equal_records);
+    let made_at = batch.records().next().and_then(|it| it.created_at);
+    let is_old = !is_young(made_at);
+    if is_old {
+        equal_records.on_old_batch(made_at);
+    }
+    let (is_cleared, sums) = equal_records.on_batch((slot, sequence.producer), batch.records());
+    (sequence.first == 0 && is_old && !is_cleared, sums)
 }
 
 /// The sequence of each of a request's batches, if its client [infers acks](Quirk::InfersAcks).
@@ -128,18 +147,21 @@ pub(crate) struct Outcomes {
     prints: Vec<(Print, Option<u32>, Fate)>,
     contested: usize,
     /// Those that may be stored under an earlier epoch.
-    maybe_stored: Vec<(crate::topic::Slot, Sequence)>,
+    maybe_stored: Vec<(Slot, Sequence)>,
 }
 
 impl Outcomes {
     /// The outer error is one that needs no more thought.
     pub async fn wait_for(
         &mut self,
-        Numbered { appending, slot, sequence, library, since, print, caution }: Numbered,
+        Numbered { appending, slot, sequence, library, since, print, caution, sums }: Numbered,
         topic: &Topic,
         Context { session, connection, .. }: &Context,
     ) -> Result<std::result::Result<u64, AppendError>> {
         let (outcome, slot_id, producer) = (appending.await, (topic.stream.id, slot), sequence.producer);
+        if let Some(sums) = sums {
+            lock(&connection.idempotent.equal_records).on_answer((slot_id, sequence), sums, &outcome);
+        }
         let fate = match outcome {
             Ok(_) => Fate::Stored,
             Err(AppendError::TimedOut) => Fate::TimedOut,

@@ -3,10 +3,12 @@
 use std::sync::Mutex;
 
 use super::epoch_bumps::EpochBumps;
+use super::equal_records::EqualRecords;
 use super::out_of_order::EarlyBatches;
 
 #[derive(Default)]
 pub(crate) struct IdempotentState {
     pub epoch_bumps: Mutex<EpochBumps>,
+    pub equal_records: Mutex<EqualRecords>,
     pub early_batches: Mutex<EarlyBatches>,
 }
