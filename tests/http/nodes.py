@@ -21,7 +21,7 @@ class Nodes:
 
     def __init__(self, folder):
         self.folder, self.node_flags, self.environment = folder, [], dict(os.environ)
-        self.up_flags = []
+        self.up_flags, self.count = [], 3
 
     def __enter__(self):
         self.up()
@@ -41,7 +41,7 @@ class Nodes:
 
     def up(self):
         """Start the nodes that are not running."""
-        flags = ["--nodes", 3, "--dir", self.folder / "data", "--json", "--", *self.node_flags]
+        flags = ["--nodes", self.count, "--dir", self.folder / "data", "--json", "--", *self.node_flags]
         started = json.loads(self.tidelog("cluster", "up", *self.up_flags, *flags))
         self.nodes, self.environment["TIDELOG_CLUSTER"] = started["nodes"], started["cluster"]
 

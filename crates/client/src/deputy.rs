@@ -63,8 +63,8 @@ impl<S> Deputy<S> {
         session
     }
 
-    /// A client that ends up without credentials is one that a secured cluster lets do nothing.
-    fn client_of(&self, caller: Caller) -> Client {
+    /// A client with that caller's rights, and no session. One that ends up without credentials is one that a secured cluster lets do nothing.
+    pub fn client_of(&self, caller: Caller) -> Client {
         let credentials =
             caller.zip(self.identity.as_ref()).map(|(id, identity)| identity.credentials_of(id));
         self.client.with(ClientOptions { credentials, ..self.client.options().clone() })

@@ -48,6 +48,7 @@ pub use machine::{
 pub use member::GroupMember;
 pub use pool::ProducerPool;
 pub use producer::{Delivery, Producer};
+pub use producer_ids::SpareIds;
 pub use rations::{headroom, ration_descriptors, ration_memory, spare_descriptors};
 pub use reader::Reader;
 pub use reader_memory::ReaderMemory;

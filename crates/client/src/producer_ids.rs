@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use tidelog_protocol::timing::{IDLE_TIMEOUT, RECENT};
+use tidelog_protocol::timing::{BACKOFF, IDLE_TIMEOUT, RECENT};
 use tidelog_protocol::wire::{AdminChange, AdminResponse, Refusal};
 use tokio::time::{Instant, timeout};
 
@@ -28,75 +28,91 @@ pub(crate) struct ProducerIds {
     /// Those who ask while one request is under way share the next.
     waiting: AtomicUsize,
     issued: tokio::sync::Mutex<Range<u64>>,
-    spares: Mutex<Spares>,
-}
-
-#[derive(Debug)]
-struct Spares {
-    ids: Range<u64>,
-    usable_until: Instant,
-    renew_at: Instant,
+    spares: SpareIds,
 }
 
 impl ProducerIds {
     pub fn new(admin: Admin) -> Self {
-        let spares = Spares { ids: 0..0, usable_until: Instant::now(), renew_at: Instant::now() };
-        Self { admin, waiting: AtomicUsize::new(0), issued: (0..0).into(), spares: spares.into() }
+        Self { admin, waiting: AtomicUsize::new(0), issued: (0..0).into(), spares: SpareIds::default() }
     }
 
-    pub async fn take(&self) -> Result<u64, Error> {
+    /// A fresh id, or else a spare of its own, or else one of the `reserve`. A caller that is refused gets none.
+    pub async fn take(&self, reserve: Option<&SpareIds>) -> Result<u64, Error> {
         let mut fresh = pin!(self.fresh());
         if let Ok(outcome) = timeout(RECENT, &mut fresh).await {
             return outcome;
         }
-        match self.spare() {
+        match self.spares.take().or_else(|| reserve?.take()) {
             Some(id) => Ok(id),
             None => fresh.await,
         }
     }
 
     /// Asks for new spares in the background, if that is due.
-    pub fn keep_spares(self: &Arc<Self>) {
-        let (now, mut spares) = (Instant::now(), self.spares());
-        if spares.renew_at > now {
-            return;
+    pub fn keep_spares(&self) {
+        if self.spares.begin_renewal() {
+            tokio::spawn(self.spares.clone().renew(self.admin.clone()));
         }
-        spares.renew_at = now + IDLE_TIMEOUT;
-        let this = self.clone();
-        tokio::spawn(async move {
-            let renew_at = now + RENEW_AFTER;
-            match this.issue(SPARES).await {
-                Ok(ids) => *this.spares() = Spares { ids, usable_until: now + USABLE_FOR, renew_at },
-                Err(Error::Refused(Refusal::Denied(_))) => this.spares().renew_at = renew_at,
-                Err(_) => {}
-            }
-        });
     }
 
     async fn fresh(&self) -> Result<u64, Error> {
         self.waiting.fetch_add(1, Ordering::Relaxed);
         let mut issued = self.issued.lock().await;
         if issued.is_empty() {
-            *issued =
-                self.issue(self.waiting.swap(0, Ordering::Relaxed).clamp(1, u16::MAX.into()) as u16).await?;
+            let count = self.waiting.swap(0, Ordering::Relaxed).clamp(1, u16::MAX.into());
+            *issued = issue(&self.admin, count as u16).await?;
         }
         issued.next().ok_or(Error::Protocol)
     }
+}
 
-    fn spare(&self) -> Option<u64> {
-        let (now, mut spares) = (Instant::now(), self.spares());
-        spares.renew_at = spares.renew_at.min(now + IDLE_TIMEOUT);
-        spares.ids.next().filter(|_| now < spares.usable_until)
+/// Producer ids that are kept for when the metadata group does not answer. Clones have the same ones.
+#[derive(Clone, Debug, Default)]
+pub struct SpareIds(Arc<Mutex<Spares>>);
+
+#[derive(Debug, Default)]
+struct Spares {
+    ids: Range<u64>,
+    usable_until: Option<Instant>,
+    renew_at: Option<Instant>,
+}
+
+impl SpareIds {
+    /// Whether it is time to [renew](Self::renew) them. It says so to one caller only.
+    pub fn begin_renewal(&self) -> bool {
+        let (now, mut spares) = (Instant::now(), self.lock());
+        let is_due = spares.renew_at <= Some(now);
+        if is_due {
+            spares.renew_at = Some(now + IDLE_TIMEOUT);
+        }
+        is_due
     }
 
-    async fn issue(&self, count: u16) -> Result<Range<u64>, Error> {
-        match self.admin.change(AdminChange::IssueProducerIds(count)).await? {
-            AdminResponse::ProducerIds(ids) => Ok(ids),
-            _ => Err(Error::Protocol),
+    /// Replaces them with new ones. If that fails, the old ones stay.
+    pub async fn renew(self, admin: Admin) {
+        let now = Instant::now();
+        let renew_at = Some(now + RENEW_AFTER);
+        match issue(&admin, SPARES).await {
+            Ok(ids) => *self.lock() = Spares { ids, usable_until: Some(now + USABLE_FOR), renew_at },
+            Err(Error::Refused(Refusal::Denied(_))) => self.lock().renew_at = renew_at,
+            Err(_) => self.lock().renew_at = Some(Instant::now() + BACKOFF),
         }
     }
 
-    fn spares(&self) -> MutexGuard<'_, Spares> {
-        self.spares.lock().unwrap_or_else(PoisonError::into_inner)
+    fn take(&self) -> Option<u64> {
+        let (now, mut spares) = (Instant::now(), self.lock());
+        spares.renew_at = spares.renew_at.min(Some(now + IDLE_TIMEOUT));
+        spares.ids.next().filter(|_| Some(now) < spares.usable_until)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Spares> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+async fn issue(admin: &Admin, count: u16) -> Result<Range<u64>, Error> {
+    match admin.change(AdminChange::IssueProducerIds(count)).await? {
+        AdminResponse::ProducerIds(ids) => Ok(ids),
+        _ => Err(Error::Protocol),
     }
 }

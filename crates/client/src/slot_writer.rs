@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 
 use crate::dispatcher::{Dispatch, Dispatcher};
 use crate::machine::{self, AppendError, SlotBatch};
-use crate::producer_ids::ProducerIds;
+use crate::producer_ids::{ProducerIds, SpareIds};
 use crate::{Client, Driver, Error, Share, Shares};
 
 /// Appends batches to the slots of any topics, for any number of producers. Clones share one connection.
@@ -89,7 +89,12 @@ impl SlotWriter {
 
     /// An id that no other producer has, or has had. It needs the metadata group, or else a [spare](Self::keep_spare_ids).
     pub async fn producer_id(&self) -> Result<u64, Error> {
-        self.ids.take().await
+        self.ids.take(None).await
+    }
+
+    /// The same, but it falls back on `reserve` if it has no spare of its own.
+    pub async fn producer_id_with(&self, reserve: &SpareIds) -> Result<u64, Error> {
+        self.ids.take(Some(reserve)).await
     }
 
     /// Sees to it that there are ids for when the metadata group does not answer. Call it often: it seldom does anything.

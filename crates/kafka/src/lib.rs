@@ -45,7 +45,8 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use tidelog_client::{Client, ClientOptions, Deputy, PoolOptions};
+use tidelog_client::{Client, ClientOptions, Deputy, PoolOptions, SpareIds};
+use tidelog_protocol::timing::BACKOFF;
 use tidelog_protocol::wire::GREETING_TIME;
 use tidelog_protocol::{Brokers, CredentialId};
 use tidelog_security::{ClusterKey, NodeIdentity};
@@ -59,6 +60,7 @@ use clients::table::Software;
 pub use clients::table::{USERS_OF_CRC32, USERS_OF_MURMUR2};
 use context::Connection;
 use fetch::readers::ReaderRooms;
+use produce::idempotent::state::IdempotentState;
 use produce::plain::moves;
 use produce::plain::state::PlainState;
 use room::Rooms;
@@ -106,6 +108,8 @@ pub struct Service {
     key: Option<ClusterKey>,
     /// Unless this is the node's first run.
     restarted_at: Option<Instant>,
+    /// For a credential that has none of its own, since it has not used this node lately.
+    spare_ids: SpareIds,
 }
 
 impl Service {
@@ -135,6 +139,22 @@ impl Service {
             deputy: Deputy::with(client.with(options).pinned(), identity.cloned(), session),
             key: identity.map(|identity| identity.cluster_key().clone()),
             restarted_at: is_restart.then(Instant::now),
+            spare_ids: SpareIds::default(),
+        }
+    }
+
+    /// Keeps producer ids for when the metadata group is out of reach, whether or not any client comes. It never ends.
+    /// `find_writer` waits until the node has joined a cluster, and gives any credential that may write, if that is secured.
+    pub async fn keep_spare_ids<F: Future<Output = Option<CredentialId>>>(
+        self: Arc<Self>,
+        find_writer: impl Fn() -> F,
+    ) {
+        loop {
+            if self.spare_ids.begin_renewal() {
+                let admin = self.deputy.client_of(find_writer().await).admin();
+                self.spare_ids.clone().renew(admin).await;
+            }
+            tokio::time::sleep(BACKOFF).await;
         }
     }
 
@@ -176,7 +196,7 @@ impl Service {
                 client: ClientState::new(greeting, standing.patience.clone()),
                 prompts: Default::default(),
                 redial: Default::default(),
-                idempotent: Default::default(),
+                idempotent: IdempotentState { spare_ids: self.spare_ids.clone(), ..Default::default() },
                 plain: PlainState::new(
                     session.writer.clone(),
                     self.restarted_at.is_some_and(moves::may_be_moving_back),

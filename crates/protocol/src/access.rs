@@ -52,6 +52,11 @@ pub enum Right {
 pub struct Hidden(pub [u8; 32]);
 
 impl Credential {
+    /// Whether it may write to any stream.
+    pub fn may_write_somewhere(&self) -> bool {
+        !self.revoked && self.grants.iter().any(|grant| grant.right != Right::Consume)
+    }
+
     /// Whether it has `right` over `stream`. `None` asks about all streams and the cluster itself.
     pub fn allows(&self, right: Right, stream: Option<&str>) -> bool {
         let covers = |grant: &Grant| grant.stream.is_none() || grant.stream.as_deref() == stream;

@@ -36,9 +36,22 @@ const STILL_NAMED_FOR: Duration = RETRY;
 /// A connection for each so much of `--memory`.
 const BYTES_PER_CONNECTION: usize = 32 << 10;
 
-/// Serves one connection until it ends.
-pub type KafkaService =
-    Arc<dyn Fn(KafkaConnection) -> Pin<Box<dyn Future<Output = ()> + Send>> + Send + Sync>;
+type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
+
+/// What runs behind the Kafka port. The default does nothing.
+#[derive(Clone)]
+pub struct KafkaService {
+    /// Serves one connection until it ends.
+    pub serve: Arc<dyn Fn(KafkaConnection) -> Task + Send + Sync>,
+    /// Runs from when the port opens.
+    pub background: Arc<dyn Fn(KafkaNode) -> Task + Send + Sync>,
+}
+
+impl Default for KafkaService {
+    fn default() -> Self {
+        Self { serve: Arc::new(|_| Box::pin(async {})), background: Arc::new(|_| Box::pin(async {})) }
+    }
+}
 
 /// A client that has connected to the Kafka port.
 pub struct KafkaConnection {
@@ -72,6 +85,20 @@ impl KafkaNode {
     /// The cluster's Kafka listeners, unless the node has yet to join or is stuck.
     pub async fn brokers(self) -> Option<Brokers> {
         self.node.look(Node::brokers).await.flatten()
+    }
+
+    /// Waits until the node has joined a cluster, and gives a credential that may write to some stream, if there is any.
+    pub async fn any_writer(self) -> Option<CredentialId> {
+        let find = |node: &Node| {
+            node.has_joined()
+                .then(|| node.map().credentials().find(|it| it.may_write_somewhere()).map(|it| it.id))
+        };
+        loop {
+            match self.node.look(find).await.flatten() {
+                Some(found) => return found,
+                None => tokio::time::sleep(RETRY).await,
+            }
+        }
     }
 
     /// Ends a little after the credential is revoked, or if the node does not come to know it in the time for a greeting.
@@ -217,6 +244,7 @@ pub(crate) fn start(
     };
     let places = Places::new(connections, identity.is_some());
     runtime.spawn(places.clone().shed_when_overdrawn());
+    runtime.spawn((service.background)(node.clone()));
     let greeter = Greeter { identity: identity.cloned(), service, node };
     runtime.spawn(serve(socket.local_addr()?, socket, port.standing.subscribe(), places, greeter));
     // Dropping it would wait for any name look-up that a request has begun.
@@ -326,7 +354,7 @@ impl Greeter {
             let output = Impatient::new(output, AsRef::as_ref, &patience);
             KafkaConnection { input: Box::new(input), output: Box::new(output), peer, patience, node }
         };
-        service(connection).await;
+        (service.serve)(connection).await;
         Ok(())
     }
 }

@@ -45,12 +45,7 @@ fn neither_a_panic_nor_a_crowd_stops_health_checks() {
     let buggy = Router::new().route("/panic", get(async || -> () { panic!("on purpose") }));
     let self_guarding = buggy.route("/wait", get(std::future::pending::<()>));
     std::thread::spawn(|| {
-        tidelog_server::run(
-            options,
-            Routes { self_guarding, ..Routes::default() },
-            std::sync::Arc::new(|_| Box::pin(async {})),
-            None,
-        )
+        tidelog_server::run(options, Routes { self_guarding, ..Routes::default() }, Default::default(), None)
     });
     let connect = || loop {
         match TcpStream::connect(http.as_str()) {

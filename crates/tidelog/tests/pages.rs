@@ -4,7 +4,6 @@
 
 use std::net::{TcpListener, TcpStream};
 use std::process::Command;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidelog_client::{Client, Write};
@@ -40,9 +39,7 @@ async fn expect_a_time_to_be_past_the_pages(has_records: bool) {
         security,
         node,
     };
-    std::thread::spawn(|| {
-        tidelog_server::run(options, Routes::default(), Arc::new(|_| Box::pin(async {})), None)
-    });
+    std::thread::spawn(|| tidelog_server::run(options, Routes::default(), Default::default(), None));
     let deadline = Instant::now() + Duration::from_secs(180);
     while TcpStream::connect(&address).is_err() {
         assert!(Instant::now() < deadline, "the node does not listen");

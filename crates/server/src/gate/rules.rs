@@ -199,8 +199,7 @@ impl<'a> Bearer<'a> {
             )) => self.on_name(Right::Admin, Some(name)),
             // An id belongs to no stream, so the right to write to any will do.
             Request::Admin(AdminRequest::Change(_, AdminChange::IssueProducerIds(_), _)) => {
-                let grants = &self.credential()?.grants;
-                let may_write = grants.iter().any(|grant| grant.right != Right::Consume);
+                let may_write = self.credential()?.may_write_somewhere();
                 if may_write { Ok(()) } else { self.on_name(Right::Produce, None) }
             }
             // There is no map to go by. The gate asks the node whether there could be one.

@@ -2,6 +2,8 @@
 
 use std::sync::Mutex;
 
+use tidelog_client::SpareIds;
+
 use super::epoch_bumps::EpochBumps;
 use super::equal_records::EqualRecords;
 use super::out_of_order::EarlyBatches;
@@ -10,5 +12,7 @@ use super::out_of_order::EarlyBatches;
 pub(crate) struct IdempotentState {
     pub epoch_bumps: Mutex<EpochBumps>,
     pub equal_records: Mutex<EqualRecords>,
+    /// The node's.
+    pub spare_ids: SpareIds,
     pub early_batches: Mutex<EarlyBatches>,
 }

@@ -15,7 +15,9 @@ use tidelog_client::{Client, ClientOptions};
 use tidelog_kafka::{Standing, TooLate};
 use tidelog_protocol::{Address, Version, Versions};
 use tidelog_security::NodeIdentity;
-use tidelog_server::{IdentityFile, KafkaConnection, KafkaService, NodeConfig, Options, Routes, Security};
+use tidelog_server::{
+    IdentityFile, KafkaConnection, KafkaNode, KafkaService, NodeConfig, Options, Routes, Security,
+};
 
 use crate::usage::Usage;
 use crate::{logging, session, units};
@@ -173,7 +175,11 @@ fn start_again(why: anyhow::Error) -> Result<()> {
 }
 
 fn kafka(service: Arc<tidelog_kafka::Service>) -> KafkaService {
-    Arc::new(move |KafkaConnection { input, output, peer, patience, node }| {
+    let keeping = service.clone();
+    let background = Arc::new(move |node: KafkaNode| {
+        Box::pin(keeping.clone().keep_spare_ids(move || node.clone().any_writer())) as _
+    });
+    let serve = Arc::new(move |KafkaConnection { input, output, peer, patience, node }| {
         let writing = node.clone();
         let begin_write = Box::new(move || match writing.begin_write() {
             Some(write) => Ok(Box::new(write) as _),
@@ -193,8 +199,9 @@ fn kafka(service: Arc<tidelog_kafka::Service>) -> KafkaService {
         let brokers = Box::new(move || Box::pin(node.clone().brokers()) as _);
         Box::pin(service.clone().serve(input, output, peer, (brokers, begin_write, standing), |id| {
             Box::pin(gate.until_refused(id))
-        }))
-    })
+        })) as _
+    });
+    KafkaService { serve, background }
 }
 
 fn topic_reader(client: &Client, identity: Option<&NodeIdentity>) -> tidelog_server::ReadTopic {
