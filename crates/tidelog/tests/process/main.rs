@@ -15,6 +15,7 @@ mod dump;
 mod earlier_build;
 mod failing_calls;
 mod faults;
+mod files;
 mod force_seal;
 mod groups;
 mod hostile;

@@ -9,7 +9,7 @@ use std::io::{self, IsTerminal};
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures_util::FutureExt;
 use tidelog_client::{ProducerHandle, ProducerPool, Write};
 use tokio::sync::mpsc;
@@ -19,7 +19,7 @@ use crate::interrupt::Interrupt;
 use crate::session::Session;
 use crate::{output, units};
 use answers::{Answer, Answers};
-use input::{Record, Syntax};
+use input::{Form, Record, Run};
 
 /// After Ctrl-C, how long records on their way get to be settled.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
@@ -29,7 +29,7 @@ const QUEUED_BAD_LINES: usize = 4096;
 
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = r#"Each line is {"key": "van-7", "value": "text"}, and may add "key_seq": N and "headers": [{"name": "unit", "value": "km"}]. For bytes that are not text, give "key_base64" or "value_base64". Without --json, a line may also be just a key, a space and a value."#
+    after_help = r#"Each line is {"key": "van-7", "value": "text"}, and may add "key_seq": N and "headers": [{"name": "unit", "value": "km"}]. For bytes that are not text, give "key_base64" or "value_base64". Without --json, a line may also be just a key, a space and a value, and the input may be a JSON array or indented JSON. For CSV, say --csv --key-column NAME."#
 )]
 pub struct Args {
     /// The stream's name
@@ -37,6 +37,8 @@ pub struct Args {
     /// Give up on a line after this long [default: keep trying]
     #[arg(long, value_name = "SECONDS", value_parser = units::duration)]
     deadline: Option<Duration>,
+    #[command(flatten)]
+    form: Form,
     #[command(flatten)]
     session: Session,
 }
@@ -48,13 +50,13 @@ struct Producer {
     interrupt: Interrupt,
 }
 
-pub async fn run(Args { stream, deadline, session }: Args) -> Result<()> {
+pub async fn run(Args { stream, deadline, form, session }: Args) -> Result<()> {
     let pool = session.client()?.pool();
     let producer = Producer { handle: pool.open(&stream), pool, deadline, interrupt: Interrupt::listen()? };
-    let syntax = if session.json { Syntax::Json } else { Syntax::JsonOrText };
+    let runs = input::read_stdin(form, session.json);
     let mut answers = Answers::new(session.json, io::stdin().is_terminal())?;
     let (bad_lines, refusals) = mpsc::channel(QUEUED_BAD_LINES);
-    let feeding = async { Ok(producer.feed_and_settle(syntax, bad_lines).await) };
+    let feeding = async { Ok(producer.feed_and_settle(runs, bad_lines).await) };
     let (fed, ()) = tokio::try_join!(feeding, producer.answer(refusals, &mut answers))?;
     fed?;
     ensure!(!producer.interrupt.is_raised(), "interrupted before the end of the input");
@@ -71,9 +73,13 @@ pub async fn run(Args { stream, deadline, session }: Args) -> Result<()> {
 
 impl Producer {
     /// Returns, and so drops `bad_lines`, once every line that it has taken has an outcome.
-    async fn feed_and_settle(&self, syntax: Syntax, bad_lines: mpsc::Sender<(u64, String)>) -> Result<()> {
+    async fn feed_and_settle(
+        &self,
+        runs: mpsc::Receiver<Result<Run>>,
+        bad_lines: mpsc::Sender<(u64, String)>,
+    ) -> Result<()> {
         let fed = tokio::select! {
-            fed = self.feed(syntax, &bad_lines) => fed,
+            fed = self.feed(runs, &bad_lines) => fed,
             Err(no_stream) = self.pool.ready(self.handle) => Err(no_stream.into()),
             () = self.interrupt.raised() => Ok(()),
         };
@@ -93,18 +99,20 @@ impl Producer {
         fed
     }
 
-    async fn feed(&self, syntax: Syntax, bad_lines: &mpsc::Sender<(u64, String)>) -> Result<()> {
-        let (mut runs, mut first_line) = (input::read_stdin(syntax), 0);
+    async fn feed(
+        &self,
+        mut runs: mpsc::Receiver<Result<Run>>,
+        bad_lines: &mpsc::Sender<(u64, String)>,
+    ) -> Result<()> {
         while let Some(run) = runs.recv().await {
-            let run = run.context("cannot read standard input")?;
-            let numbered = || (first_line..).zip(&run);
+            let run = run?;
+            let numbered = || run.iter().map(|(n, line)| (*n, line));
             let records =
                 numbered().filter_map(|(n, line)| Some((self.handle, n, self.write(line.as_ref().ok()?))));
             self.pool.submit(records).await;
             for (n, reason) in numbered().filter_map(|(n, line)| Some((n, line.as_ref().err()?))) {
                 bad_lines.send((n, reason.clone())).await?;
             }
-            first_line += run.len() as u64;
         }
         Ok(())
     }

@@ -1,0 +1,167 @@
+//! Turns standard input into records, on a thread of its own.
+//!
+//! A bad record is refused, and the rest go on. A fault in the input's *form*, such as its encoding, puts every record in
+//! question, and ends the command. A file is looked through for such faults before any of it is sent.
+
+mod json;
+mod lines;
+mod table;
+#[cfg(test)]
+mod tests;
+mod text;
+
+use std::cell::RefCell;
+use std::fs::File;
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::os::fd::AsFd;
+
+use anyhow::{Context, Result};
+use clap::builder::NonEmptyStringValueParser;
+use tidelog_protocol::{HeaderBuf, KeyHash};
+use tokio::sync::mpsc::{self, Receiver};
+
+use self::text::{Decoded, READ_BYTES};
+
+/// One line's record, or why it has none.
+pub type Line = Result<Record, String>;
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Record {
+    pub key: Vec<u8>,
+    pub value: Vec<u8>,
+    pub headers: HeaderBuf,
+    pub key_seq: Option<u64>,
+    pub may_be_first: Option<bool>,
+    pub hash: Option<KeyHash>,
+}
+
+/// Lines that arrived together, each after its number.
+pub type Run = Vec<(u64, Line)>;
+
+// What the command line says of the input.
+#[derive(Debug, Default, clap::Args)]
+pub struct Form {
+    /// Read CSV with a header. Each row is a record, whose value is the row as a JSON object
+    #[arg(long, requires = "key_column")]
+    csv: bool,
+    /// The CSV column that has the key. It implies --csv
+    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    key_column: Option<String>,
+    /// Store only this CSV column as the value
+    #[arg(long, value_name = "NAME", requires = "key_column", value_parser = NonEmptyStringValueParser::new())]
+    value_column: Option<String>,
+    /// The CSV column that has each record's key_seq, so that a file can safely be sent again
+    #[arg(long, value_name = "NAME", requires = "key_column", value_parser = NonEmptyStringValueParser::new())]
+    key_seq_column: Option<String>,
+    /// What ends a plain line's key, or a CSV field: `tab`, `space` or one character [default: found from the input]
+    #[arg(long, value_name = "CHARACTER", value_parser = delimiter)]
+    delimiter: Option<u8>,
+}
+
+fn delimiter(word: &str) -> Result<u8, &'static str> {
+    match word.as_bytes() {
+        b"tab" | br"\t" => Ok(b'\t'),
+        b"space" => Ok(b' '),
+        &[byte] if !b"\"\r\n".contains(&byte) => Ok(byte),
+        _ => Err("give `tab`, `space`, or one ASCII character that is no quote or line end"),
+    }
+}
+
+/// Where parsers put their lines.
+trait Sink {
+    /// `line` is called only if its record is wanted.
+    fn take(&mut self, number: u64, line: impl FnOnce() -> Line);
+}
+
+/// Only the input's form is being checked.
+struct Discard;
+
+impl Sink for Discard {
+    fn take(&mut self, _: u64, _: impl FnOnce() -> Line) {}
+}
+
+impl Sink for &RefCell<Run> {
+    fn take(&mut self, number: u64, line: impl FnOnce() -> Line) {
+        self.borrow_mut().push((number, line()));
+    }
+}
+
+/// Calls its function before each read, since that may wait.
+struct BeforeEachRead<R, F>(R, F);
+
+impl<R: Read, F: FnMut() -> io::Result<()>> Read for BeforeEachRead<R, F> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.1()?;
+        loop {
+            match self.0.read(buffer) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                result => {
+                    return result
+                        .map_err(|it| io::Error::other(format!("cannot read standard input: {it}")));
+                }
+            }
+        }
+    }
+}
+
+/// The records of standard input. With `answers_each_line`, a line that is not CSV must be JSON, and none is passed over.
+pub fn read_stdin(form: Form, answers_each_line: bool) -> Receiver<Result<Run>> {
+    let (sender, runs) = mpsc::channel(2);
+    std::thread::spawn(move || {
+        let read = || {
+            let (parser, mut input) =
+                (Parser { form, answers_each_line }, File::from(io::stdin().as_fd().try_clone_to_owned()?));
+            if input.metadata()?.is_file() {
+                parser.check(&mut input)?;
+            }
+            parser.stream(input, |run| sender.blocking_send(Ok(run)).map_err(io::Error::other))
+        };
+        read().or_else(|error| sender.blocking_send(Err(error)))
+    });
+    runs
+}
+
+const NOTHING_STORED: &str = "nothing is stored";
+
+struct Parser {
+    form: Form,
+    answers_each_line: bool,
+}
+
+impl Parser {
+    /// Looks for faults of form, and leaves `file` where it was.
+    fn check(&self, file: &mut (impl Read + Seek)) -> Result<()> {
+        if !self.answers_each_line || self.form.key_column.is_some() {
+            let start = file.stream_position()?;
+            self.parse(&mut *file, &mut Discard).context(NOTHING_STORED)?;
+            file.seek(SeekFrom::Start(start))?;
+        }
+        Ok(())
+    }
+
+    /// The lines that arrived together with a fault of form are not sent.
+    fn stream(&self, input: impl Read, mut send: impl FnMut(Run) -> io::Result<()>) -> Result<()> {
+        let (run, mut last_sent) = (RefCell::new(Run::new()), None);
+        let mut flush = || {
+            let run = run.take();
+            let Some((last, _)) = run.last() else { return Ok(()) };
+            last_sent = Some(last + 1);
+            send(run)
+        };
+        let parsed = self.parse(BeforeEachRead(input, &mut flush), &mut &run).and_then(|()| Ok(flush()?));
+        parsed.with_context(|| {
+            last_sent.map_or(NOTHING_STORED.into(), |last| {
+                format!("the input is sent up to line {last}, and no further")
+            })
+        })
+    }
+
+    fn parse(&self, input: impl Read, sink: &mut impl Sink) -> Result<()> {
+        let text = Decoded::new(BufReader::with_capacity(READ_BYTES, input));
+        match &self.form.key_column {
+            Some(key_column) => table::read(text, key_column, &self.form, sink),
+            None if self.answers_each_line => lines::read_json(text, sink),
+            None => lines::read_json_or_text(text, self.form.delimiter, sink),
+        }
+    }
+}

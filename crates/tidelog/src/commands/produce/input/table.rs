@@ -1,0 +1,178 @@
+//! CSV: a header that names the columns, and a record in each row.
+
+use std::io::{BufRead, Read};
+
+use anyhow::{Context, Result, bail, ensure};
+use csv::{ByteRecord, ReaderBuilder};
+use serde::Serializer;
+
+use super::text::{Lines, MAX_LINE_BYTES, NOT_TEXT, is_text, without_marks};
+use super::{Form, Record, Sink};
+
+const DELIMITERS: &[u8] = b",;\t|";
+/// A spreadsheet may have a title above its header.
+const MAX_TITLE_LINES: u64 = 20;
+/// What spreadsheets call a row of sums, which would count every record twice.
+const TOTALS: [&[u8]; 5] = [b"Total", b"TOTAL", b"Totals", b"Subtotal", b"Grand Total"];
+/// A row that follows the input, and that no text has. The parser ends an open quote in silence, but then takes this into it.
+const END_MARK: u8 = 0xff;
+
+/// The header's names, and the places of the columns that were asked for.
+struct Columns {
+    names: Vec<String>,
+    key: usize,
+    value: Option<usize>,
+    key_seq: Option<usize>,
+    /// The header has spaces around its names, so those around values are layout too.
+    is_padded: bool,
+}
+
+pub fn read(input: impl BufRead, key_column: &str, form: &Form, sink: &mut impl Sink) -> Result<()> {
+    let mut lines = Lines::new(input, true);
+    let Some(delimiter) = find_header(&mut lines, key_column, form.delimiter)? else { return Ok(()) };
+    let ends_in_lf = lines.ends_in_lf();
+    let input = lines.into_rest().chain(&[b'\n', END_MARK][..]).take(0);
+    let (mut rows, mut row) = (parser(delimiter).from_reader(input), ByteRecord::new());
+    let (mut columns, mut least_number) = (None::<Columns>, 0);
+    loop {
+        rows.get_mut().set_limit(MAX_LINE_BYTES as u64);
+        let is_over = !rows.read_byte_record(&mut row)? || row.as_slice() == [END_MARK];
+        // The parser counts LFs, from 1, and has yet to take that of a row which ends in CR LF.
+        let own_lfs = memchr::memchr_iter(b'\n', row.as_slice()).count() as u64
+            + u64::from(ends_in_lf && !row.as_slice().ends_with(&[END_MARK]));
+        let number = (rows.position().line() - 1).saturating_sub(own_lfs).max(least_number);
+        least_number = number + 1;
+        let place = || format!("line {}", number + 1);
+        ensure!(
+            rows.get_ref().limit() > 0,
+            "the row at {} is over 8 MiB, or has a quote that is never closed",
+            place()
+        );
+        if is_over {
+            return Ok(());
+        }
+        ensure!(!row.as_slice().ends_with(&[END_MARK]), "{} has a quote that is never closed", place());
+        ensure!(is_text(row.as_slice()), "{} {NOT_TEXT}", place());
+        match &columns {
+            None => columns = Some(Columns::new(&row, key_column, form).with_context(place)?),
+            Some(columns) if columns.has_no_record(&row) => {}
+            Some(columns) => {
+                let key_seq = columns.check(&row).with_context(place)?;
+                sink.take(number, || Ok(Record { key_seq, ..columns.record(&row) }));
+            }
+        }
+    }
+}
+
+fn parser(delimiter: u8) -> ReaderBuilder {
+    let mut builder = ReaderBuilder::new();
+    builder.delimiter(delimiter).has_headers(false).flexible(true);
+    builder
+}
+
+fn is_named(field: &[u8], name: &str) -> bool {
+    without_marks(field).trim_ascii().eq_ignore_ascii_case(name.as_bytes())
+}
+
+/// Moves to the first line that has the key's column, and gives its delimiter. An empty input has none.
+fn find_header(lines: &mut Lines<impl BufRead>, key_column: &str, given: Option<u8>) -> Result<Option<u8>> {
+    let (delimiters, mut first) = (if given.is_some() { given.as_slice() } else { DELIMITERS }, None);
+    while let Some(number @ ..=MAX_TITLE_LINES) = lines.advance()? {
+        let line = lines.line();
+        ensure!(is_text(line), "line {} {NOT_TEXT}", number + 1);
+        ensure!(!lines.is_too_long(), "line {} is over 8 MiB", number + 1);
+        for &delimiter in delimiters {
+            let row = parser(delimiter).from_reader(line).into_byte_records().next().transpose()?;
+            if row.iter().flatten().any(|field| is_named(field, key_column)) {
+                return Ok(Some(delimiter));
+            }
+        }
+        if first.is_none() && !line.trim_ascii().is_empty() {
+            first = Some(String::from_utf8_lossy(line).into_owned());
+        }
+    }
+    let Some(first) = first else { return Ok(None) };
+    bail!(
+        "no header has a column `{key_column}`: check --key-column and --delimiter. The input begins `{first:.200}`"
+    )
+}
+
+impl Columns {
+    fn new(header: &ByteRecord, key_column: &str, form: &Form) -> Result<Self> {
+        let names =
+            Vec::from_iter(header.iter().map(|it| String::from_utf8_lossy(it.trim_ascii()).into_owned()));
+        let mut seen = std::collections::BTreeSet::new();
+        if let Some(name) = names.iter().find(|it| !it.is_empty() && !seen.insert(*it)) {
+            bail!("two columns are called `{name}`");
+        }
+        let find = |name: &str| {
+            let exact = names.iter().position(|it| it == name);
+            exact.or_else(|| header.iter().position(|it| is_named(it, name))).with_context(|| {
+                format!("the header has no column `{name}`, but only {:.200}", names.join(", "))
+            })
+        };
+        Ok(Self {
+            key: find(key_column)?,
+            value: form.value_column.as_deref().map(find).transpose()?,
+            key_seq: form.key_seq_column.as_deref().map(find).transpose()?,
+            is_padded: header.iter().any(|it| it != it.trim_ascii()),
+            names,
+        })
+    }
+
+    /// It is empty, or the header of another file that has been joined on.
+    fn has_no_record(&self, row: &ByteRecord) -> bool {
+        let is_header = row.len() == self.names.len()
+            && row
+                .iter()
+                .zip(&self.names)
+                .all(|(it, name)| without_marks(it).trim_ascii() == name.as_bytes());
+        is_header || without_marks(row.as_slice()).trim_ascii().is_empty()
+    }
+
+    /// Demands that a row fits the header, and gives its `key_seq`.
+    fn check(&self, row: &ByteRecord) -> Result<Option<u64>> {
+        let named = self.names.iter().rposition(|it| !it.is_empty()).map_or(0, |last| last + 1);
+        ensure!(
+            row.len() >= named && row.iter().skip(named).all(|it| it.trim_ascii().is_empty()),
+            "the header has {named} columns, and this row has {}: give each column, quote a field that has the delimiter in it, and take notes out",
+            row.len()
+        );
+        let is_unnamed = |(field, name): (&[u8], &String)| name.is_empty() && !field.trim_ascii().is_empty();
+        if self.value.is_none()
+            && let Some(place) = row.iter().zip(&self.names).position(is_unnamed)
+        {
+            bail!("column {} has a value, and no name in the header", place + 1);
+        }
+        ensure!(!row[self.key].trim_ascii().is_empty(), "the key, `{}`, is empty", self.names[self.key]);
+        ensure!(
+            !TOTALS.contains(&row[self.key].trim_ascii()),
+            "this looks like a row of totals: take it out, or give such a key as JSON"
+        );
+        let parse = |column: usize| {
+            let field = String::from_utf8_lossy(row[column].trim_ascii());
+            field.parse().ok().with_context(|| {
+                format!(
+                    "`{}` is `{field:.40}`, which is not a whole number in plain digits",
+                    self.names[column]
+                )
+            })
+        };
+        self.key_seq.map(parse).transpose()
+    }
+
+    /// Fields stay text, as they are written: nothing is guessed of dates or numbers.
+    fn record(&self, row: &ByteRecord) -> Record {
+        let field = |column: usize| if self.is_padded { row[column].trim_ascii() } else { &row[column] };
+        let whole_row = || {
+            let named = self.names.iter().enumerate().filter(|(_, name)| !name.is_empty());
+            let mut json = Vec::with_capacity(2 * row.as_slice().len());
+            serde_json::Serializer::new(&mut json)
+                .collect_map(named.map(|(column, name)| (name, String::from_utf8_lossy(field(column)))))
+                .expect("strings can be written to memory");
+            json
+        };
+        let value = self.value.map_or_else(whole_row, |column| field(column).into());
+        Record { key: row[self.key].trim_ascii().into(), value, ..Record::default() }
+    }
+}
