@@ -100,3 +100,23 @@ In the simulator an ack was lost, and then came one of these. A pass means that 
 
 The first three are those in which the receipt is still there, so the node's question finds the place today. If the shard falls silent before that question, the attempt only trades the word for a record in doubt, which its application may store again.
 In the last two nobody has the place any more. A larger table would move that limit, and so would a search of the log, which lasts only until the partition is released, since an object has no commands.
+
+## Searching the log
+
+One pause of 4 s was enough for the word. A busy shard takes more than its table's 32,768 records in that time, so the receipts had gone when the paused node asked for them.
+
+**Fix.** Every entry's command has its records' receipts, in an open log and in a sealed file. When the table lacks one, the gateway has the shard's [log searched](../../crates/kinesis/src/log_search.rs), newest first.
+A step is one call, which reads 16 chunks on a reading thread, and the node keeps nothing between steps. All of a caller's requests for one shard share one search, since one lost connection loses many acks.
+The time limits are as before, and no saved record is answered with an error.
+
+A larger table was rejected: at 80 bytes a row, 5 s of 100,000 records a second is 40 MB for each replica of each shard. The search costs nothing until an ack is lost.
+
+**Tests.** `test_a_record_gets_its_own_sequence_number_though_its_receipt_has_left_the_table` got the word in six runs of six before.
+`receipts_that_have_made_way_are_found_in_the_log_after_a_failover_and_after_a_roll` has the search in the simulator.
+
+Two earlier forms of the first test showed the bug only by chance. Pausing the followers also paused the gateway's entry node, which need not be its own. And with syncs of 0.4 s, the frozen leader woke to its followers' answers, and acknowledged the records itself.
+
+### What is left
+
+The word is still given if the shard stops answering after it has said "saved", or its file has been released to the object store, or a KPL's request is already 5 s old.
+An ancestor's log is not searched, which matters only when another attempt at the same call has stored the record there.

@@ -9,6 +9,7 @@ import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from botocore.exceptions import BotoCoreError, ClientError
@@ -79,6 +80,43 @@ def test_a_record_whose_ack_is_lost_gets_its_own_sequence_number(own, name):
     answers = writer.put_records(StreamName=name, Records=records)["Records"]
     read = kinesis.get_records(ShardIterator=iterator(kinesis, name, answers[0]["ShardId"]))["Records"]
     assert [it["SequenceNumber"] for it in answers] == [it["SequenceNumber"] for it in read[1:]]
+
+
+@pytest.mark.parametrize("rolls", [False, True], ids=["open", "sealed"])
+def test_a_record_gets_its_own_sequence_number_though_its_receipt_has_left_the_table(own, name, rolls):
+    """The leader sends the records to its followers, and is frozen before their slow disks have them."""
+    own.kinesis().create_stream(StreamName=name, ShardCount=1)
+    own.kinesis().put_record(StreamName=name, PartitionKey="k", Data=b"first")
+    (partition,) = own.json("stream", "describe", name)[0]["partitions"]
+    leader = [node["listen"] for node in own.nodes].index(partition["leader"])
+    writer, other = own.kinesis(leader), own.kinesis((leader + 1) % 3)
+    writer.put_record(StreamName=name, PartitionKey="k", Data=b"second")
+    delays = [Path(node["dir"], "sync-delay-ms") for node in own.nodes]
+    for delay in delays:
+        delay.write_text("3000")
+    time.sleep(1.5)
+
+    records = [{"PartitionKey": "k", "Data": data} for data in (b"a", b"b", b"a")]
+    with ThreadPoolExecutor() as pool:
+        putting = pool.submit(writer.put_records, StreamName=name, Records=records)
+        time.sleep(0.3)
+        os.kill(own.nodes[leader]["pid"], signal.SIGSTOP)
+        for delay in delays:
+            delay.unlink()
+        try:
+            for _ in range(70):
+                other.put_records(StreamName=name, Records=[{"PartitionKey": "k", "Data": b"other"}] * 500)
+            if rolls:
+                other.update_shard_count(StreamName=name, TargetShardCount=2, ScalingType="UNIFORM_SCALING")
+        finally:
+            os.kill(own.nodes[leader]["pid"], signal.SIGCONT)
+    answers = putting.result()["Records"]
+    assert len({it["SequenceNumber"] for it in answers}) == 3, answers
+    for record, it in zip(records, answers, strict=True):
+        place = dict(ShardId=it["ShardId"], StartingSequenceNumber=it["SequenceNumber"])
+        start = other.get_shard_iterator(StreamName=name, ShardIteratorType="AT_SEQUENCE_NUMBER", **place)
+        (read,) = other.get_records(ShardIterator=start["ShardIterator"], Limit=1)["Records"]
+        assert (read["SequenceNumber"], read["Data"]) == (it["SequenceNumber"], record["Data"])
 
 
 def test_the_word_given_in_place_of_a_number_will_do_for_ordering(nodes, stream):

@@ -124,6 +124,7 @@ impl Cluster {
                 Event::Upkeep(upkeep) => archive.on_upkeep(self.now, upkeep),
                 Event::Read { .. }
                 | Event::Counted { .. }
+                | Event::Sifted { .. }
                 | Event::Keys { .. }
                 | Event::Fetched(_)
                 | Event::Disowned(_)

@@ -25,6 +25,7 @@ use tidelog_protocol::{LogId, NodeId, Now, Random};
 use tidelog_storage::Store;
 
 pub use group::{Committed, Group, Round};
+pub use log::owners_command;
 pub use membership::Membership;
 pub use message::{Appending, Message, Purpose};
 pub use recovery::inquiry::Trust;

@@ -25,6 +25,12 @@ pub(crate) enum Command<'a> {
     },
 }
 
+/// What the group's owner proposed, given the `command` of a stored entry. The group's own entries have nothing.
+pub fn owners_command(stored: &[u8]) -> Option<&[u8]> {
+    let Ok(Command::Owner(command)) = tidelog_protocol::codec::decode(stored) else { return None };
+    Some(command)
+}
+
 /// The `state` of a snapshot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Image {

@@ -25,6 +25,7 @@ mod events;
 mod fuzz;
 mod kpl;
 mod layout;
+mod log_search;
 mod names;
 mod operations;
 mod pages;

@@ -11,6 +11,7 @@ use tidelog_protocol::{Located, PartitionId, Stream, StreamId};
 
 use crate::calls::Calls;
 use crate::error::Result;
+use crate::log_search::LogSearches;
 use crate::pages::Pages;
 use crate::room::{NodeRoom, Room};
 
@@ -33,6 +34,7 @@ pub(crate) struct Session {
     pub whole_listing: tokio::sync::Mutex<()>,
     pub pages: Pages,
     pub calls: Calls,
+    pub log_searches: LogSearches,
     pub requests: Room,
     /// The records that are on their way, by stream.
     pub writing: Arc<Shares<(StreamId, Lane)>>,
@@ -69,6 +71,7 @@ impl Session {
             whole_listing: Default::default(),
             pages: Pages::new(&client),
             calls: Calls::default(),
+            log_searches: LogSearches::new(client.admin()),
             requests,
             writing: Shares::of(WRITING_BYTES),
             unpacking: Shares::of(UNPACKING_BYTES),

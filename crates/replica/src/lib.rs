@@ -31,6 +31,7 @@ pub use feeds::{Feeds, Source, Supply};
 pub use inheritance::Tables;
 pub use load::Load;
 pub use rebuilt::Rebuilt;
+pub use receipts::find_receipts;
 pub use replica::{Backlog, FULL_ENTRY_BYTES, Replica};
 pub use request::{Answer, Effect, PartitionRequest, Question, Task};
 pub use signal::Signal;

@@ -40,6 +40,8 @@ pub enum Question {
     SlotEnds,
     /// The same, and where their offsets have jumped. Only once the cluster has its safeguards.
     SlotJumps,
+    /// Where its log has the records that came with these receipts.
+    Receipts(tidelog_protocol::wire::ReceiptSearch),
 }
 
 impl PartitionRequest {
@@ -127,6 +129,8 @@ pub enum Effect {
     Forward(NodeId, PartitionRequest),
     /// The partition is sealed. Tell the client so, and where to go instead.
     Redirect(PartitionRequest),
+    /// Answer this [`Question::Receipts`] from the log, which has all that was committed before it was asked.
+    SearchLog(PartitionRequest),
     /// This block has been committed, and readers may have it.
     Committed(Bytes),
     /// An entry has been acknowledged, this long after the first of its batches reached this replica.

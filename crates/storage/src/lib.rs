@@ -55,7 +55,7 @@ pub use options::Options;
 pub use segment::{Part, Progress, Repair};
 pub use store::{
     Accepted, COPIED_NOTE, Compared, Comparison, Counters, Depth, Done, Event, Glance, History, Job, Kept,
-    Preview, Proof, Scrubbed, Step, Store, Upkeep, Verdict,
+    Matches, Preview, Proof, Scrubbed, Step, Store, Upkeep, Verdict,
 };
 
 /// The version of everything that this crate writes. No build reads another, so formats now change by cluster version.

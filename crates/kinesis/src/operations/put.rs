@@ -267,7 +267,8 @@ async fn store(
     let ask = |questions: Vec<_>| async move { producer.send_all(&questions).await };
     let within = placing::time_to_ask(context.is_from_kpl, began.elapsed());
     if outcomes.iter().any(|it| matches!(it, Outcome::Saved { offset: None, .. })) {
-        placing::ask_for_offsets(&sending.writes(&stream), &mut outcomes, within, ask).await;
+        let search = |partition, receipt| context.session.log_searches.find(partition, receipt);
+        placing::ask_for_offsets(&sending.writes(&stream), &mut outcomes, within, search, ask).await;
     }
     // Another request may have shown the producer the next stream of this name, while this one waited.
     let mut latest = stream.clone();

@@ -64,6 +64,9 @@ impl Clients {
             },
             Request::Members => self.bulletin.on_call(call, map, cx),
             Request::End(partition) => ask_leader(call, partition, Question::End, cx),
+            Request::FindReceipts(partition, search) => {
+                ask_leader(call, partition, Question::Receipts(search), cx)
+            }
             Request::SlotJumps(partition) => ask_leader(call, partition, Question::SlotJumps, cx),
             Request::SlotEnds(partition) => ask_leader(call, partition, Question::SlotEnds, cx),
             Request::LastKeySeq { ref stream, ref key } => {

@@ -141,6 +141,7 @@ impl Partitions {
                     cx.effects.push_back(context::Effect::Forward(Some(leader), request))
                 }
                 Effect::Redirect(request) => self.redirect(request, map, cx),
+                Effect::SearchLog(request) => self.search_log(request, map, cx),
                 Effect::Committed(block) => {
                     cx.counters.count_block(
                         &block,

@@ -4,6 +4,7 @@
 mod advancing;
 mod commit_waits;
 mod files;
+mod receipts;
 mod reconcile;
 mod recovery;
 mod redirects;
@@ -44,6 +45,7 @@ pub(crate) struct Partitions {
     files: Files,
     feeds: Feeds,
     redirects: Redirects,
+    receipt_searches: receipts::ReceiptSearches,
     forks: Forks,
     heirs: Heirs,
     left_behind: LeftBehind,
@@ -79,6 +81,7 @@ impl Partitions {
             files,
             feeds,
             redirects,
+            receipt_searches: Default::default(),
             forks: Forks::default(),
             heirs: Heirs::default(),
             left_behind: LeftBehind::load(left_behind::LEFT_BEHIND, store),
@@ -161,6 +164,7 @@ impl Partitions {
                     self.feeds.on_read(cx.now.instant, ticket, result.or(Err(Push::Elsewhere)), net)
                 }
                 Event::Counted { ticket, result } => self.on_counted(ticket, result.ok(), map, cx),
+                Event::Sifted { ticket, result } => self.on_log_searched(ticket, result.ok(), cx),
                 Event::Keys { ticket, result } => self.on_keys_read(ticket, result, cx),
                 Event::Fetched(id) => _ = self.replicas.touch(id),
                 Event::Sealed(id) => {

@@ -29,6 +29,7 @@ impl Partitions {
         let id = request.partition();
         let writes = match &request.task {
             Task::Write(writes) => writes,
+            Task::Ask(_, _, Question::Receipts(_)) => return self.search_log(request, map, cx),
             Task::Ask(call, _, question @ Question::LastKeySeq(key)) => {
                 // The map may not hear of the children for as long as the metadata group is down.
                 let has_key = |it: &Partition| {
@@ -161,7 +162,7 @@ impl Partitions {
         }
     }
 
-    fn ask_another_holder(&mut self, request: PartitionRequest, map: &Map, cx: &mut Context) {
+    pub(super) fn ask_another_holder(&mut self, request: PartitionRequest, map: &Map, cx: &mut Context) {
         let Standing::Sealed(partition) = map.standing(request.partition()) else { return };
         let holder = cx.router.any_other(&partition.replicas, cx.peers.health());
         cx.effects.push_back(Effect::Forward(holder, request));

@@ -141,6 +141,17 @@ pub enum Request {
     /// Whether a restore or a backup may lately have lost groups of this stream, by the node's own map. Ask it only after a
     /// refusal that [says that it may have](GroupKey::as_perhaps_lost).
     HasLatelyLostGroups(crate::StreamId),
+    /// One step of a search of a partition's log, newest first, for the records that came with some receipts.
+    FindReceipts(PartitionId, ReceiptSearch),
+}
+
+/// What [`Request::FindReceipts`] looks for, and where.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReceiptSearch {
+    /// The [receipts](crate::Record::slot_offset), ascending.
+    pub receipts: Vec<u64>,
+    /// The index of the newest entry to search. A search begins with `u64::MAX`.
+    pub through: u64,
 }
 
 /// One node's view of some of the cluster's nodes.
@@ -210,6 +221,13 @@ pub enum Response {
     IdentifyRestored(Identity, Vec<super::Forebear>),
     /// Whether it may have.
     HasLatelyLostGroups(bool),
+    /// What one step has found.
+    FindReceipts {
+        /// Receipts, each with its record's offset.
+        found: Vec<(u64, crate::Offset)>,
+        /// The next step's [`through`](ReceiptSearch::through). It is zero once there is nothing left to search.
+        rest: u64,
+    },
 }
 
 /// Who a node is.

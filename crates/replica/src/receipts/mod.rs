@@ -224,6 +224,19 @@ impl ReceiptTable {
     }
 }
 
+/// Adds to `found` each of the ascending receipts `wanted` that a log entry's `command` has stored, with its record's offset.
+pub fn find_receipts(command: &[u8], wanted: &[u64], found: &mut Vec<(u64, Offset)>) {
+    let Some(command) = tidelog_consensus::owners_command(command) else { return };
+    let Ok(crate::state::Command::AppendWithReceipts { receipts, .. }) = codec::decode(command) else {
+        return;
+    };
+    let mut encoded = &receipts[..];
+    let rows = std::iter::from_fn(|| Row::take(&mut encoded)).filter(|row| row.partition != NOTE);
+    found.extend(
+        rows.filter(|row| wanted.binary_search(&row.receipt).is_ok()).map(|it| (it.receipt, it.offset)),
+    );
+}
+
 fn row_at(rows: &VecDeque<Row>, first_serial: u64, serial: u32) -> Row {
     rows[serial.wrapping_sub(first_serial as u32) as usize]
 }

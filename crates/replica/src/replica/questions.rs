@@ -34,6 +34,10 @@ impl Replica {
                         Question::End => {
                             Response::End(End::Open(self.state.next_offset, self.last_saved_at()))
                         }
+                        Question::Receipts(_) => {
+                            effects.push(Effect::SearchLog(request));
+                            continue;
+                        }
                         Question::SlotEnds => {
                             Response::SlotEnds(self.state.slots.ends(self.state.next_offset))
                         }

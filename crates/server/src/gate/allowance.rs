@@ -20,6 +20,8 @@ const SLOT_BYTES: usize = 8;
 const DESCRIPTION_BYTES: usize = 200;
 /// A change is synced by the metadata group, and sent to every node.
 const CHANGE_BYTES: usize = 16 << 10;
+/// A step of a search has a short answer, but reads much of a log.
+const LOG_SEARCH_BYTES: usize = 64 << 10;
 /// Whether a node can stop is known only after some seconds, and the controller holds only so many calls.
 const HELD_BYTES: usize = 256 << 10;
 
@@ -50,6 +52,7 @@ pub(super) fn answer_bytes(map: &Map, request: &Request) -> usize {
         }
         Request::SlotEnds(partition) => SLOT_BYTES * slots_in(map, *partition).unwrap_or(0),
         Request::SlotJumps(partition) => 4 * SLOT_BYTES * slots_in(map, *partition).unwrap_or(0),
+        Request::FindReceipts(..) => LOG_SEARCH_BYTES,
         Request::Members => DESCRIPTION_BYTES * 4 + map.nodes().len(),
         Request::Admin(AdminRequest::Describe { stream, lineage }) => {
             DESCRIPTION_BYTES * map.count_partitions(stream, *lineage)

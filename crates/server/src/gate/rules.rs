@@ -164,6 +164,7 @@ impl<'a> Bearer<'a> {
             Request::End(partition) | Request::SlotEnds(partition) | Request::SlotJumps(partition) => self
                 .on_partition(Right::Produce, *partition)
                 .or_else(|_| self.on_partition(Right::Consume, *partition)),
+            Request::FindReceipts(partition, _) => self.on_partition(Right::Produce, *partition),
             Request::Lifeline(group, _) => self.on_stream(Right::Consume, group.stream),
             Request::Group(GroupRequest::List(_)) => self.on_name(Right::Consume, None),
             Request::Group(

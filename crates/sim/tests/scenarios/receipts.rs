@@ -1,6 +1,7 @@
 //! A record is tried again through another gateway, as a Kinesis SDK does when its node has died.
 
 use tidelog_client::{Outcome, Receipt};
+use tidelog_protocol::wire::{ReceiptSearch, Request, Response};
 use tidelog_sim::{Producer, WriteId};
 
 use crate::script::*;
@@ -136,5 +137,51 @@ fn a_retry_whose_receipt_went_with_a_forced_seal_is_not_stored() {
         let outcomes = s.second_outcomes(second).unwrap();
         let is_in_doubt = matches!(outcomes[..], [Outcome::Unknown(_) | Outcome::Saved { offset: None, .. }]);
         s.expect(Promise::Saved, is_in_doubt, format_args!("a retry was answered {outcomes:?}"));
+    });
+}
+
+/// Searches all of the first partition's log, step by step.
+#[track_caller]
+fn expect_in_the_log(s: &mut Stage, writes: &[WriteId]) {
+    let place = |write: &WriteId| match s.answer(*write) {
+        Some(&Answer::Saved(P1, Some(offset))) => {
+            (tidelog_protocol::HashFunction::default().hash(&write.value(0)).0, offset)
+        }
+        other => panic!("{write} is answered {other:?}"),
+    };
+    let mut expected = Vec::from_iter(writes.iter().map(place));
+    expected.sort_unstable();
+    let (mut all, mut through) = (Vec::new(), u64::MAX);
+    while through > 0 {
+        let search = ReceiptSearch { receipts: expected.iter().map(|it| it.0).collect(), through };
+        let answer = s.ask(Request::FindReceipts(P1, search));
+        let Ok(Ok(Response::FindReceipts { found, rest })) = answer else { panic!("{answer:?}") };
+        all.extend(found);
+        through = rest;
+    }
+    all.sort_unstable();
+    s.expect(Promise::Saved, all == expected, format_args!("the log has {all:?}, and not {expected:?}"));
+}
+
+#[test]
+fn receipts_that_have_made_way_are_found_in_the_log_after_a_failover_and_after_a_roll() {
+    let scenario = short_of_room().with_nodes(|node| node.storage.chunk_entries = 2);
+    scenario.reaches("log was searched for receipts").play(|s| {
+        let (leader, entry_node) = (s.leader(P1), s.outsider(P1));
+        let (mut writes, _) = save_with_receipts(s, entry_node);
+        for van in 0..81 {
+            writes.push(s.send(Van(van)));
+            s.saved(writes[writes.len() - 1]);
+        }
+        expect_in_the_log(s, &writes);
+        s.kill(leader);
+        s.successor(P1, leader);
+        expect_in_the_log(s, &writes);
+        s.start(leader);
+        s.until_healthy();
+        s.rolled(P1);
+        expect_in_the_log(s, &writes);
+        s.wait(secs(15));
+        expect_in_the_log(s, &writes);
     });
 }

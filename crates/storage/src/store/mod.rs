@@ -1,5 +1,6 @@
 //! The store: all of a node's logs and sealed files, and the jobs that keep the disk up with them.
 
+mod commands;
 mod comparison;
 mod dropped_tails;
 mod endings;
@@ -64,10 +65,18 @@ use crate::content::Image;
 use crate::log::Shared;
 use crate::wal::{Hold, Op, Writer};
 use crate::{Fatal, Lane, Log, LogEnds, Unavailable};
+pub use commands::Matches;
 
 /// News from the store.
 #[derive(Debug)]
 pub enum Event {
+    /// The answer to [`Store::search_commands`].
+    Sifted {
+        /// The caller's name for the search.
+        ticket: u64,
+        /// What this step of it has found.
+        result: Result<crate::Matches, crate::Unavailable>,
+    },
     /// The answer to [`Store::read`].
     Read {
         /// As given.
