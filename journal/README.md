@@ -424,6 +424,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A well compressed batch reordered Java without an id](bugs/a-well-compressed-batch-reordered-java.md)
   - [A topic's first native producer stalled and reordered Java without an id](bugs/native-newcomers-stalled-and-reordered-java.md)
   - [A node that had hung up still stored what it had queued](bugs/a-node-that-had-hung-up-stored-what-it-had-queued.md)
+  - [A frozen node stored an old batch behind newer ones](bugs/a-frozen-node-stored-an-old-batch.md)
   - [librdkafka doubled hundreds of records after a timeout](bugs/librdkafka-doubled-records-after-a-timeout.md)
   - [Values that end in their own checksum all looked alike](bugs/values-that-end-in-their-checksum-looked-alike.md)
   - [A batch overtook one that was on its way to a deleted topic](bugs/a-batch-overtook-one-for-a-deleted-topic.md)

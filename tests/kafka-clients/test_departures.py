@@ -3,12 +3,13 @@
 import contextlib
 import os
 import signal
+import socket
 import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from by_hand import Connection, array, batch, pack, text
+from by_hand import Connection, array, batch, blob, pack, text
 from confluent_kafka import Producer
 from nodes import Nodes
 from programs import Site, read, wait_for
@@ -186,6 +187,32 @@ def test_a_write_that_has_waited_through_a_long_pause_is_refused(site):
     assert [it["value"] for it in site.nodes.json("consume", topic, "--until-end") if "key" in it] == [
         "before"
     ]
+
+
+@pytest.mark.parametrize("leads", [True, False], ids=["the leader", "a follower"])
+def test_a_frozen_node_stores_nothing_of_a_client_that_has_hung_up_and_gone_on(site, leads):
+    """Those of a client that has waited, or wants no acks, are stored in their order."""
+    topic = site.create("overtaken", 1)
+    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    leader = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
+    frozen = (leader + (not leads)) % 3
+    leaver, waiter, careless = (Connection(site.nodes, frozen).name_library("librdkafka") for _ in range(3))
+    assert leaver.produce(topic, batch("1")) == (0, 0)
+    with paused(site.nodes.nodes[frozen]):
+        time.sleep(0.1)
+        waiter.begin_produce(topic, batch("a"))
+        leaver.begin_produce(topic, batch("2"))
+        waiter.begin_produce(topic, batch("b"))
+        slots = array([pack("i", 0) + blob(batch("no acks"))])
+        careless.send(0, 3, pack("hhi", -1, 0, 30000) + array([text(topic) + slots]))
+        for each in (leaver, careless):
+            each.socket.shutdown(socket.SHUT_RDWR)
+        elsewhere = Connection(site.nodes, (frozen + 1) % 3)
+        assert [elsewhere.produce(topic, batch(it))[0] for it in "23"] == [0, 0]
+    assert [waiter.produced()[0] for _ in "ab"] == [0, 0]
+    wait_for(lambda: "no acks" in values(site, topic), lambda: "the record without acks is not stored", 10)
+    assert waiter.produce(topic, batch("c"))[0] == 0
+    assert [it for it in values(site, topic) if it != "no acks"] == list("123abc")
 
 
 def test_a_change_that_has_waited_through_a_long_pause_is_refused(site):

@@ -42,8 +42,9 @@ pub use driver::Driver;
 pub use error::Error;
 pub use groups::{GroupDescription, GroupSummary};
 pub use machine::{
-    AppendError, EndsTicket, Fetch, FetchError, Fetched, Found, Full, GroupEvent, GroupOptions, Mark,
-    PoolOptions, PoolStats, ProducerHandle, ReaderOptions, Records, SlotBatch, Start, TooLarge, Waiting,
+    AppendError, BatchSender, EndsTicket, Fetch, FetchError, Fetched, Found, Full, GroupEvent, GroupOptions,
+    Mark, PoolOptions, PoolStats, ProducerHandle, ReaderOptions, Records, SlotBatch, Start, TooLarge,
+    Waiting,
 };
 pub use member::GroupMember;
 pub use pool::ProducerPool;

@@ -62,6 +62,7 @@ use context::Connection;
 use fetch::readers::ReaderRooms;
 use produce::idempotent::state::IdempotentState;
 use produce::plain::moves;
+use produce::plain::presence::Presence;
 use produce::plain::state::PlainState;
 use room::Rooms;
 use session::Session;
@@ -82,6 +83,8 @@ pub type BeginWrite = Box<dyn Fn() -> Result<Box<dyn Send + Sync>, TooLate> + Se
 pub struct Standing {
     /// It ends when the node has been told to stop.
     pub until_stopping: BoxFuture<'static, ()>,
+    /// Whether either side has closed the connection, even if requests are still unread.
+    pub has_hung_up: Arc<dyn Fn() -> bool + Send + Sync>,
     /// Once this is set, the connection fails if an answer does not get through for so long.
     pub patience: Arc<OnceLock<Duration>>,
     /// Whether it has just been paused, even briefly.
@@ -200,6 +203,7 @@ impl Service {
                 plain: PlainState::new(
                     session.writer.clone(),
                     self.restarted_at.is_some_and(moves::may_be_moving_back),
+                    Presence::new(standing.has_hung_up.clone()),
                 ),
                 fetch: Default::default(),
                 groups: Default::default(),

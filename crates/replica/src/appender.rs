@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use tidelog_consensus::{Group, Surroundings};
-use tidelog_protocol::wire::{AckStatus, Batch, Caller, Skip, WriteAcks, Writers, Writes};
+use tidelog_protocol::wire::{AckStatus, Batch, Caller, LeaderTime, Skip, WriteAcks, Writers, Writes};
 use tidelog_protocol::{
     BlockWriter, FastMap, Instant, Offset, ProducerId, RangeMap, Record, Records, Version, codec, marks,
 };
@@ -32,6 +32,8 @@ const USUAL_ROWS_AHEAD: usize = 1024;
 /// Lives for one term of leadership.
 #[derive(Default)]
 pub(crate) struct Appender {
+    /// Names its partition and its term.
+    term_start: LeaderTime,
     /// The next number of each producer that has entries in flight, and the last draft that it is in.
     ahead: FastMap<ProducerId, (u64, u64)>,
     pub row_cache: RowCache,
@@ -64,6 +66,7 @@ struct InFlight {
 
 /// An entry in the making.
 pub(crate) struct Draft {
+    term_start: LeaderTime,
     block: BlockWriter,
     advances: Advances,
     has_key_seqs: bool,
@@ -97,6 +100,7 @@ impl Draft {
             is_unread: self.is_unread,
             epoch: self.epoch,
             wall: around.now.wall,
+            time: LeaderTime { micros: around.now.instant.0, ..self.term_start },
         }
     }
 }
@@ -110,6 +114,10 @@ fn is_of_a_read(batch: &Batch<'_>) -> bool {
 }
 
 impl Appender {
+    pub fn new(partition: tidelog_protocol::PartitionId, term: u64) -> Self {
+        Self { term_start: LeaderTime { partition, term, micros: 0 }, ..Self::default() }
+    }
+
     /// Begins an entry with room for `bytes` of records.
     pub fn draft(&mut self, state: &State, bytes: usize, outlook: &Outlook<'_>) -> Draft {
         assert!(state.phase == Phase::Open, "only an open partition takes records");
@@ -122,6 +130,7 @@ impl Appender {
             assert!(self.ahead.is_empty() && self.keys_ahead.is_empty(), "only entries in flight are ahead");
         }
         Draft {
+            term_start: self.term_start,
             block: BlockWriter::new(self.next_offset, bytes),
             advances: Advances::default(),
             has_key_seqs: false,

@@ -22,6 +22,10 @@ impl<S> Impatient<S> {
     pub fn new(stream: S, socket: fn(&S) -> &TcpStream, patience: &Arc<OnceLock<Duration>>) -> Self {
         Self { stream, socket, patience: Some(patience.clone()) }
     }
+
+    pub fn socket(&self) -> &TcpStream {
+        (self.socket)(&self.stream)
+    }
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for Impatient<S> {
@@ -37,7 +41,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Impatient<S> {
 impl<S: AsyncWrite + Unpin> AsyncWrite for Impatient<S> {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         if let Some(patience) = self.patience.take_if(|it| it.get().is_some()) {
-            SockRef::from((self.socket)(&self.stream)).set_tcp_user_timeout(patience.get().copied())?;
+            SockRef::from(self.socket()).set_tcp_user_timeout(patience.get().copied())?;
         }
         Pin::new(&mut self.stream).poll_write(cx, bytes)
     }

@@ -23,6 +23,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use crate::hang_ups::{HasHungUp, Watched};
 use crate::impatient::Impatient;
 use crate::kafka_writes::Writes;
 use crate::places::{Place, Places};
@@ -63,6 +64,8 @@ pub struct KafkaConnection {
     pub peer: IpAddr,
     /// Once this is set, it fails if anything that it is sent goes unacknowledged for so long.
     pub patience: Arc<OnceLock<Duration>>,
+    /// Whether it has hung up.
+    pub has_hung_up: HasHungUp,
     /// The node that it has come to.
     pub node: KafkaNode,
 }
@@ -346,13 +349,29 @@ impl Greeter {
         let connection = if let Some(identity) = identity {
             let tls = TlsAcceptor::from(identity.kafka_acceptor());
             let stream = crate::handshake::accept(tls, socket).await?;
-            let (input, output) =
-                tokio::io::split(Impatient::new(stream, |it| &it.get_ref().0.socket, &patience));
-            KafkaConnection { input: Box::new(input), output: Box::new(output), peer, patience, node }
+            let stream = Impatient::new(stream, |it| &it.get_ref().0.socket, &patience);
+            let (stream, has_hung_up) = Watched::new(stream, Impatient::socket);
+            let (input, output) = tokio::io::split(stream);
+            KafkaConnection {
+                input: Box::new(input),
+                output: Box::new(output),
+                peer,
+                patience,
+                has_hung_up,
+                node,
+            }
         } else {
             let (input, output) = socket.into_split();
+            let (input, has_hung_up) = Watched::new(input, AsRef::as_ref);
             let output = Impatient::new(output, AsRef::as_ref, &patience);
-            KafkaConnection { input: Box::new(input), output: Box::new(output), peer, patience, node }
+            KafkaConnection {
+                input: Box::new(input),
+                output: Box::new(output),
+                peer,
+                patience,
+                has_hung_up,
+                node,
+            }
         };
         (service.serve)(connection).await;
         Ok(())

@@ -21,6 +21,7 @@ mod descriptors;
 mod gate;
 mod handle;
 mod handshake;
+mod hang_ups;
 mod heap;
 mod http;
 mod identity_file;
@@ -48,6 +49,7 @@ use tidelog_security::NodeIdentity;
 use handle::NodeHandle;
 
 pub use descriptors::spare_descriptors;
+pub use hang_ups::HasHungUp;
 pub use heap::{count_allocation, headroom};
 pub use http::{BeginWrite, Routes};
 pub use identity_file::IdentityFile;

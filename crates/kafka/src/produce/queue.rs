@@ -95,7 +95,7 @@ async fn append(
     cx @ Context { session, .. }: &Context,
     (topic, slot): (&Topic, u32),
     theirs: &std::result::Result<Batch<'_>, ResponseError>,
-    Sender { is_listening, overtime, allowance, keyless, has_several_topics, .. }: Sender,
+    sender @ Sender { is_listening, allowance, keyless, has_several_topics, .. }: Sender,
 ) -> Result<Queued> {
     let mut ours = SlotBatch::new(topic.slots, slot).ok_or(ResponseError::UnknownTopicOrPartition)?;
     let theirs = theirs.as_ref().map_err(|error| *error)?;
@@ -123,7 +123,7 @@ async fn append(
             );
             Wait::Numbered(Box::new(numbered?))
         }
-        None => Wait::Plain(plain::append(cx, topic, (ours, has_strays), overtime)),
+        None => Wait::Plain(plain::append(cx, topic, (ours, has_strays), sender)),
     };
     Ok(Queued { wait, topic: topic.clone() })
 }

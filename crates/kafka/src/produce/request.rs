@@ -52,6 +52,7 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     let sender = Sender {
         is_listening: judged.is_listening,
         will_retry_unchanged,
+        wants_acks: request.acks != 0,
         overtime: overtime(request.timeout_ms),
         allowance: Allowance::of(
             arrived_at,

@@ -14,6 +14,7 @@ pub(crate) const TIME_TO_ANSWER: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy)]
 pub(crate) struct Sender {
     pub is_listening: bool,
+    pub wants_acks: bool,
     pub will_retry_unchanged: bool,
     pub overtime: Duration,
     pub allowance: Allowance,

@@ -128,6 +128,8 @@ pub enum AckStatus {
     /// A topic does not take these keys from native producers, for this reason, and none of the batch was stored. It may
     /// have more such keys. Only a batch that [asks for it](super::Batch::wants_refused_keys) gets this.
     KeysRefused(Vec<KeyHash>, String),
+    /// The batch is for a slot, which did not have it at this time, and its lease does not [cover](super::LeaderTime::covers) that.
+    Lapsed(super::LeaderTime),
 }
 
 impl AckStatus {

@@ -195,7 +195,8 @@ impl Replica {
         }
         if let (None, Some(term)) = (&self.lead, term) {
             tracing::debug!(partition = %self.spec.id, term, "leading");
-            let (appender, resharding, askers, confirming) = Default::default();
+            let appender = Appender::new(self.spec.id, term);
+            let (resharding, askers, confirming) = Default::default();
             self.lead = Some(Lead {
                 term,
                 appender,

@@ -52,6 +52,7 @@ pub(crate) struct Drafting<'a> {
     /// That table has lost keys, or may yet.
     pub may_forget_keys: bool,
     pub wall: Timestamp,
+    pub time: tidelog_protocol::wire::LeaderTime,
 }
 
 /// Where a batch for a slot goes.
@@ -205,6 +206,10 @@ impl Stamper {
         let attempt = Attempt { sums, epoch: Some(sequence.epoch), has_heard, keeps_its_epoch };
         let is_new =
             matches!(decision, Decision::Append | Decision::AppendPast(_) | Decision::AppendAfter(_));
+        if is_new && append.lease.is_some_and(|lease| !lease.covers(drafting.time)) {
+            marks::reached("batch was refused for its lease");
+            return Err(AckStatus::Lapsed(drafting.time));
+        }
         if is_new
             && loss.before > 0
             && is_from_before

@@ -84,6 +84,21 @@ fn a_batch_whose_answer_was_lost_is_sent_again_to_the_children() {
 }
 
 #[test]
+fn a_frozen_gateway_stores_only_the_batches_of_clients_that_have_waited() {
+    Scenario::of(3, 1).with_slots(2).reaches("batch was dropped since its client had gone").play(|s| {
+        let gateway = s.add_slot_producer(Sending { timeout: secs(30), ..LOSSY });
+        for round in 0..4 {
+            s.save_in_every_slot();
+            let frozen = [gateway, Host::Node((s.leader(P1) + round % 2) % 3)];
+            frozen.into_iter().for_each(|host| s.pause(host));
+            s.wait(secs(4));
+            frozen.into_iter().for_each(|host| s.resume(host));
+        }
+        s.save_in_every_slot();
+    });
+}
+
+#[test]
 fn a_producer_writes_on_while_its_rows_are_being_copied() {
     let scenario = Scenario::of(3, 1).with_slots(8).with_nodes(|node| node.tuning.piece_bytes = 512);
     scenario.reaches("key table sent ahead of the seal").play(|s| {

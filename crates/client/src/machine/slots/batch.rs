@@ -1,5 +1,6 @@
 //! Records on their way into one slot, and why they may not get there.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_protocol::frame::MAX_REQUEST_BYTES;
@@ -30,7 +31,15 @@ pub struct SlotBatch {
     /// Who may [keep](crate::SlotWriter::keep) it in its queue beyond all that. Only a batch without a sequence can be kept.
     /// The second number is the keeper's own for this batch. Those rise.
     pub keeper: Option<(u64, u64)>,
+    /// The client that a batch without a sequence came from. Soon after that client has gone, the batch can no longer be stored.
+    pub sender: Option<Arc<dyn BatchSender>>,
     pub(crate) encoded: Vec<u8>,
+}
+
+/// A gateway's client. Once it has hung up, it sends its unanswered batches elsewhere, and then newer ones.
+pub trait BatchSender: std::fmt::Debug + Send + Sync {
+    /// Whether it has hung up. The answer must be current even if this process has just been frozen, and never goes back to no.
+    fn has_gone(&self) -> bool;
 }
 
 /// A record is over the limits, or would take its batch over them.
@@ -89,6 +98,7 @@ impl SlotBatch {
         (slot < slots.count()).then(|| Self {
             overtime: Duration::ZERO,
             keeper: None,
+            sender: None,
             slots,
             slot,
             count: 0,

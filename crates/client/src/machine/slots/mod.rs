@@ -21,7 +21,7 @@ mod search;
 mod searches;
 mod writer;
 
-pub use batch::{AppendError, SlotBatch, TooLarge};
+pub use batch::{AppendError, BatchSender, SlotBatch, TooLarge};
 pub use cursor::Fetched;
 pub use ends::Ticket as EndsTicket;
 pub use reader::{Fetch, FetchError, SlotReader};

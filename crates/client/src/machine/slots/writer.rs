@@ -303,8 +303,15 @@ impl<T> SlotWriter<T> {
             return;
         };
         let (stream, partition, is_probe) = (queue.stream, queue.partition, subject.serial.is_none());
-        if matches!(status, AckStatus::Committed { .. } | AckStatus::Pending | AckStatus::Busy) {
+        if matches!(
+            status,
+            AckStatus::Committed { .. } | AckStatus::Pending | AckStatus::Busy | AckStatus::Lapsed(_)
+        ) {
             queue.on_leader_heard(now);
+        }
+        if let (AckStatus::Committed { .. } | AckStatus::Lapsed(_), Some(serial)) = (&status, subject.serial)
+        {
+            queue.on_judged(now, serial);
         }
         let mut settle = |queue: &mut Queue<T>, serial, answer| {
             if !queue.settle(serial, answer, &mut self.outcomes) {
@@ -339,6 +346,9 @@ impl<T> SlotWriter<T> {
             (AckStatus::Unclaimed, Some(serial)) => settle(queue, serial, Err(AppendError::Unclaimed)),
             (AckStatus::Contested, Some(serial)) => settle(queue, serial, Err(AppendError::Contested)),
             (AckStatus::MayBeStored, Some(serial)) => settle(queue, serial, Err(AppendError::MayBeStored)),
+            (AckStatus::Lapsed(time), Some(serial)) => {
+                queue.on_lapsed(now, (serial, time), &mut self.outcomes, self.endpoints.random())
+            }
             (AckStatus::Pending, _) => queue.on_pending(now),
             (AckStatus::Referral(address), _) => {
                 if self.endpoints.on_referral(now, conn, partition, &address, net) {
@@ -367,6 +377,7 @@ impl<T> SlotWriter<T> {
                 | AckStatus::NoRoomForProducer
                 | AckStatus::Unclaimed
                 | AckStatus::Contested
+                | AckStatus::Lapsed(_)
                 | AckStatus::MayBeStored,
                 _,
             ) => queue.pause(now, is_probe, self.endpoints.random()),
@@ -471,6 +482,7 @@ impl<T> SlotWriter<T> {
                         caution: pending.caution,
                         has_unclaimed_keys: pending.has_unclaimed_keys,
                         claimed_in: pending.claimed_in,
+                        lease: pending.lease,
                     }),
                 });
                 let batch = Batch { tag, producer, first_seq, unsettled, slot, records, ..empty };

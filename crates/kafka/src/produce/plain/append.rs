@@ -51,14 +51,20 @@ impl Queued {
     }
 }
 
+/// A batch is stored only while its producer waits for it. One that wants no acks may hang up at once, and sends nothing again.
+fn limit_wait(cx: &Context, ours: &mut SlotBatch, sender: Sender) {
+    ours.overtime = sender.overtime;
+    ours.sender = sender.wants_acks.then(|| cx.connection.plain.presence.clone() as _);
+}
+
 /// For a batch whose retry could not be told from a new one.
 pub(crate) fn append(
     cx: &Context,
     topic: &Topic,
     (mut ours, has_strays): (SlotBatch, bool),
-    overtime: Duration,
+    sender: Sender,
 ) -> Queued {
-    ours.overtime = overtime;
+    limit_wait(cx, &mut ours, sender);
     let appending = cx.session.writer.append(&topic.stream, ours, None, PATIENCE).shared();
     Queued { wait: Wait::Unnumbered(appending, Instant::now()), has_strays }
 }
@@ -68,7 +74,7 @@ pub(crate) async fn append_and_keep(
     cx @ Context { session, connection, .. }: &Context,
     (topic, slot): (&Topic, u32),
     (theirs, has_room): (&std::result::Result<Batch<'_>, ResponseError>, bool),
-    Sender { overtime, allowance, .. }: Sender,
+    sender @ Sender { overtime, allowance, .. }: Sender,
 ) -> Result<Queued> {
     let mut ours = SlotBatch::new(topic.slots, slot).ok_or(ResponseError::UnknownTopicOrPartition)?;
     let (theirs, slot_id) = (theirs.as_ref().map_err(|error| *error)?, (topic.stream.id, slot));
@@ -95,7 +101,7 @@ pub(crate) async fn append_and_keep(
     };
     let mut keeper = lock(&connection.plain.keeper);
     if admitted.is_ok() && !kept.new.is_empty() {
-        ours.overtime = overtime;
+        limit_wait(cx, &mut ours, sender);
         terms.impose_on(&mut ours);
         let terms = Terms::of(&ours);
         keeper.queue(&mut kept, &topic.stream, ours);

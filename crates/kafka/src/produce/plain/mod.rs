@@ -6,6 +6,7 @@ pub(crate) mod hearing;
 pub(crate) mod keeping;
 pub(crate) mod moves;
 pub(crate) mod pieces;
+pub(crate) mod presence;
 pub(crate) mod retries;
 pub(crate) mod state;
 pub(crate) mod stay;

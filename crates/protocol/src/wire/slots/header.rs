@@ -55,6 +55,8 @@ pub struct SlotAppend {
     /// The batch has keys that belong in other slots. They were [claimed](SlotCall::Claim) from the partitions that were open in
     /// this [epoch](crate::wire::Routes::epoch).
     pub claimed_in: Option<u64>,
+    /// The last moment at which the batch may be appended, if it has no producer id and its client may go on elsewhere.
+    pub lease: Option<crate::wire::LeaderTime>,
 }
 
 /// A request to a slot's leader that stores no record.
@@ -80,8 +82,13 @@ mod tests {
     #[test]
     fn a_header_travels_beside_any_producer_and_number() {
         let caution = Caution { connection: u32::MAX, request: Some(9), turn: 3, ..Caution::default() };
-        let append =
-            SlotAppend { producer_epoch: u16::MAX, caution, has_unclaimed_keys: true, claimed_in: Some(0) };
+        let append = SlotAppend {
+            producer_epoch: u16::MAX,
+            caution,
+            has_unclaimed_keys: true,
+            claimed_in: Some(0),
+            lease: Some(Default::default()),
+        };
         let call = SlotHeader::of_call(7, SlotCall::Look(u64::MAX, Look::Begin(1))).owned_by(CredentialId(1));
         let sent = [None, Some(append.into()), Some(call)].map(|slot| Batch {
             tag: Tag::default(),

@@ -84,6 +84,7 @@ impl Partition {
             is_unread: false,
             epoch: 5,
             wall: Default::default(),
+            time: Default::default(),
         };
         let outcome = act(&mut stamper, &self.table, drafting);
         let (advances, checks) = stamper.finish_draft(&self.table);

@@ -1,14 +1,17 @@
 //! One of Kafka's producers, and the gateway that serves it.
 //!
 //! With an id it has five batches in flight in each slot, and sends each again until it is acknowledged. Between it and
-//! its gateway, requests and answers get lost. Without one it sends each batch once.
+//! its gateway, requests and answers get lost. Without one it sends each batch once, and if its
+//! link is lossy, hangs up on some.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use rand::Rng;
 use tidelog_client::machine::{Endpoints, SlotWriter};
-use tidelog_client::{AppendError, Sequence, SlotBatch};
+use tidelog_client::{AppendError, BatchSender, Sequence, SlotBatch};
 use tidelog_protocol::net::{Endpoint, Network};
 use tidelog_protocol::wire::{Habit, Habits, REMEMBERED_BATCHES};
 use tidelog_protocol::{Instant, KeyHash, Random, Record, Stream, Timestamp, marks};
@@ -49,6 +52,14 @@ pub struct Sending {
     pub conduct: Conduct,
 }
 
+impl Sending {
+    /// How often its gateway finds it connected, after it has sent this batch without an id.
+    fn looks_before_hang_up(&self, batch: BatchId) -> i64 {
+        let may_hang_up = self.loss > 0.0 && !matches!(self.conduct, Conduct::Patient | Conduct::Kept);
+        if may_hang_up && batch.is_multiple_of(5) { batch as i64 % 4 } else { i64::MAX }
+    }
+}
+
 /// What one of Kafka's clients does beside keeping the rules.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Conduct {
@@ -81,6 +92,16 @@ impl Conduct {
 
     fn is_in_order(self) -> bool {
         matches!(self, Self::InOrder | Self::InOrderWithRefusals)
+    }
+}
+
+/// The connection that a batch came on. It closes once the gateway has looked at it so many times.
+#[derive(Debug)]
+struct Connection(AtomicI64);
+
+impl BatchSender for Connection {
+    fn has_gone(&self) -> bool {
+        self.0.fetch_sub(1, Relaxed) <= 0
     }
 }
 
@@ -207,6 +228,7 @@ impl SlotProducer {
                     batch.overtime = OVERTIME;
                 }
                 batch.keeper = (self.sending.conduct == Conduct::Kept).then_some((KEEPER, 0));
+                batch.sender = Some(Arc::new(Connection(self.sending.looks_before_hang_up(open.id).into())));
                 open.send_at = Instant::NEVER;
                 self.writer.submit(
                     (slot, open.id),
@@ -251,6 +273,9 @@ impl SlotProducer {
         queue.saved_at = queue.saved_at.max(*answer.as_ref().unwrap_or(&0));
         open.was_unanswered |= answer == Err(AppendError::TimedOut) || is_saved && is_lost;
         open.is_settled = match (answer, open.sequence) {
+            (Ok(_), None) if self.sending.looks_before_hang_up(id) == 0 => {
+                broken!(Order, "batch {id} of slot {slot} was stored though its sender had hung up")
+            }
             (Ok(base), sequence) => {
                 checker.on_batch_saved(id, Some(base)).map(|()| sequence.is_none() || !is_lost)?
             }

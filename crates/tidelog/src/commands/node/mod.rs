@@ -179,7 +179,7 @@ fn kafka(service: Arc<tidelog_kafka::Service>) -> KafkaService {
     let background = Arc::new(move |node: KafkaNode| {
         Box::pin(keeping.clone().keep_spare_ids(move || node.clone().any_writer())) as _
     });
-    let serve = Arc::new(move |KafkaConnection { input, output, peer, patience, node }| {
+    let serve = Arc::new(move |KafkaConnection { input, output, peer, patience, has_hung_up, node }| {
         let writing = node.clone();
         let begin_write = Box::new(move || match writing.begin_write() {
             Some(write) => Ok(Box::new(write) as _),
@@ -192,6 +192,7 @@ fn kafka(service: Arc<tidelog_kafka::Service>) -> KafkaService {
         let until_stopping = Box::pin(node.clone().until_stopping());
         let standing = Standing {
             until_stopping,
+            has_hung_up,
             patience,
             has_just_paused: Arc::new(move || paused.has_just_paused()),
             is_cut_off: Box::new(move || watched.is_cut_off()),

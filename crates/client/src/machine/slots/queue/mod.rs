@@ -7,15 +7,19 @@
 //! A producer's batches are settled in order, and only by acks of the present round. So whichever partition a round
 //! goes to, it gets the whole of what is unsettled, with no holes.
 
+mod leases;
+
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_protocol::timing::{ACK_TIMEOUT, RECENT};
-use tidelog_protocol::wire::{Caution, REMEMBERED_BATCHES, Sequence, SlotCall};
+use tidelog_protocol::wire::{Caution, LeaderTime, REMEMBERED_BATCHES, Sequence, SlotCall};
 use tidelog_protocol::{FastMap, Instant, KeyHash, PartitionId, Random, StreamId, marks};
 
+use self::leases::Leases;
 use super::holes::{Holes, Place};
-use super::{AppendError, SlotBatch};
+use super::{AppendError, BatchSender, SlotBatch};
 use crate::machine::timing::Backoff;
 
 /// Batches that came without a sequence are joined up to this size, since only five may be in flight.
@@ -34,8 +38,12 @@ pub(super) struct Outcomes<T> {
 #[derive(Debug)]
 pub(super) struct Pending<T> {
     token: T,
-    /// The tokens of the batches that were joined to it, each with the number of records before its own.
-    joined: Vec<(T, u32)>,
+    /// The batches that were joined to it. It has their records and their keepers.
+    joined: Vec<Joined<T>>,
+    sender: Option<Arc<dyn BatchSender>>,
+    /// The lease that it was last sent with, and the latest that any copy has had. It needs one only if it has a sender.
+    pub lease: Option<LeaderTime>,
+    latest_lease: LeaderTime,
     pub sequence: Sequence,
     /// A claim has none.
     pub count: u32,
@@ -51,6 +59,17 @@ pub(super) struct Pending<T> {
     /// Its own [keeper](SlotBatch::keeper), and those of the batches that were joined to it.
     keepers: Vec<(u64, u64)>,
     sent_at: Instant,
+}
+
+/// A batch that has been joined to another, and can be parted from it again.
+#[derive(Debug)]
+struct Joined<T> {
+    token: T,
+    sender: Option<Arc<dyn BatchSender>>,
+    keeper: Option<(u64, u64)>,
+    deadline: Instant,
+    records_before: u32,
+    bytes_before: usize,
 }
 
 #[derive(Debug)]
@@ -78,6 +97,7 @@ pub(super) struct Queue<T> {
     trouble: Option<(Instant, Instant)>,
     backoff: Backoff,
     overtime: Overtime,
+    leases: Leases,
     /// Until when each keeper wants its batches.
     kept: FastMap<u64, Instant>,
     /// Those of them whose batches are given no sequence for now, and so are not sent.
@@ -128,7 +148,8 @@ impl<T> Outcomes<T> {
         }
         self.held_bytes -= batch.bytes();
         self.answers.push_back((batch.token, answer.clone()));
-        let answer_for = |(token, before): (T, u32)| (token, answer.clone().map(|it| it + u64::from(before)));
+        let answer_for =
+            |part: Joined<T>| (part.token, answer.clone().map(|it| it + u64::from(part.records_before)));
         self.answers.extend(batch.joined.into_iter().map(answer_for));
     }
 }
@@ -154,6 +175,7 @@ impl<T> Queue<T> {
             trouble,
             backoff,
             overtime: Overtime::default(),
+            leases: Leases::default(),
             kept: FastMap::default(),
             held: Vec::new(),
             is_listed,
@@ -178,6 +200,9 @@ impl<T> Queue<T> {
         let batch = Pending {
             token,
             joined,
+            sender: batch.sender.filter(|_| given.is_none()),
+            lease: None,
+            latest_lease: LeaderTime::default(),
             sequence,
             count,
             records,
@@ -213,7 +238,14 @@ impl<T> Queue<T> {
             && batch.claimed_in == self.unnumbered[place].claimed_in
             && let Some(next) = self.unnumbered.remove(place)
         {
-            batch.joined.push((next.token, batch.count));
+            batch.joined.push(Joined {
+                token: next.token,
+                sender: next.sender,
+                keeper: next.keepers.first().copied(),
+                deadline: next.deadline,
+                records_before: batch.count,
+                bytes_before: batch.records.len(),
+            });
             batch.records.extend(next.records);
             batch.keepers.extend(next.keepers);
             (batch.count, batch.deadline) = (batch.count + next.count, batch.deadline.min(next.deadline));
@@ -252,7 +284,9 @@ impl<T> Queue<T> {
             self.number();
         }
         let serial = self.serial_of(self.sent);
-        self.pending.get_mut(self.sent)?.as_mut()?.sent_at = now;
+        let batch = self.pending.get_mut(self.sent)?.as_mut()?;
+        batch.sent_at = now;
+        batch.renew_lease(self.leases.beginning_at(now));
         self.sent += 1;
         self.get(serial).map(|batch| (batch, serial, self.follows_another(batch)))
     }
@@ -280,13 +314,17 @@ impl<T> Queue<T> {
         }
         let is_answered = answer != Err(AppendError::TimedOut);
         outcomes.give(self.place, batch, answer);
-        while self.pending.pop_front_if(|batch| batch.is_none()).is_some() {
-            (self.front, self.sent) = (self.front.wrapping_add(1), self.sent.saturating_sub(1));
-        }
+        self.drop_settled();
         if is_answered {
             self.rest();
         }
         true
+    }
+
+    fn drop_settled(&mut self) {
+        while self.pending.pop_front_if(|batch| batch.is_none()).is_some() {
+            (self.front, self.sent) = (self.front.wrapping_add(1), self.sent.saturating_sub(1));
+        }
     }
 
     /// Stops probing, if it has nothing to send.
