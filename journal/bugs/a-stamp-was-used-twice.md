@@ -10,3 +10,5 @@ If the old one had written exactly two catalogues, the map still had that stamp,
 **Rejected.** A trial mixed in the index of the map's last branch. That misses a halt which ends without a branch.
 
 **Test.** `archiving_goes_on_after_a_halt_that_ends_within_one_term`, with a mutant. Its first form, with three voters and one seed, passed without the fix. With five voters it failed on 3 seeds of 21, so it plays 16.
+
+On the code of that time, both seeds pass with this change alone, and fail without it. A first try at showing that proved nothing: they passed either way, since the check itself had changed every stamp, and so the timing.

@@ -43,6 +43,12 @@ fn a_partition_is_archived_after_the_last_fault() {
     play(7_400_916);
 }
 
+/// `journal/bugs/an-empty-object-outlived-a-restore.md`.
+#[test]
+fn an_object_with_only_tables_is_swept_after_a_restore() {
+    play(9_100_263);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let run = |seed| {

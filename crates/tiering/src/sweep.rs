@@ -6,16 +6,17 @@
 //!
 //! While a sealed partition is kept, no object of it goes until another has been archived in its place, and is still there.
 //! If it was sealed by force with no records, an upload that was never reported may have the last copy of them. So only an
-//! object that is as small as its empty one goes.
+//! object that is as small as its empty one goes, or one whose footer says that it has no records.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use tidelog_control::{Attempt, Map, MapPage, Object, Standing};
-use tidelog_protocol::{Partition, marks};
+use tidelog_protocol::{Partition, PartitionId, marks};
 
 use crate::catalogue::has;
 use crate::name::{CATALOGUE_COPIES, CATALOGUES, DATA, PAGES, SALVAGE};
+use crate::presence::SMALL_BYTES;
 use crate::recovery::Horizon;
 use crate::{Bucket, Cursor, Error, LISTING_LENGTH, Listed, Name, record, salvage};
 
@@ -130,7 +131,7 @@ impl Sweep<'_> {
                     Some(None) => false,
                     Some(Some((own, is_emptied))) => {
                         own.attempt != attempt
-                            && !(is_emptied && self.may_have_records(name, own).await?)
+                            && !(is_emptied && self.may_have_records((id, name), own).await?)
                             && has(self.bucket, Name::Data(id, own.attempt)).await?
                     }
                 };
@@ -142,8 +143,16 @@ impl Sweep<'_> {
         })
     }
 
-    async fn may_have_records(&self, name: Name, empty: Object) -> Result<bool, Error> {
-        Ok(self.bucket.size(&name.to_string()).await?.is_none_or(|bytes| bytes > empty.bytes))
+    async fn may_have_records(&self, (id, name): (PartitionId, Name), empty: Object) -> Result<bool, Error> {
+        let Some(size) = self.bucket.size(&name.to_string()).await? else { return Ok(true) };
+        if size <= empty.bytes || size > SMALL_BYTES {
+            return Ok(size > empty.bytes);
+        }
+        // Its tables alone may make it larger.
+        let bytes = self.bucket.get(&name.to_string(), None).await?;
+        let read = |_, at, count| Ok::<_, ()>(bytes.iter().skip(at as usize).take(count).copied().collect());
+        let dumped = tidelog_storage::dump(id, size, &[], read, |_| Ok(()));
+        Ok(!dumped.is_ok_and(|it| it.expected_records == Some(0) && it.records == 0))
     }
 
     /// Whether a salvage list is of a cluster that came before this one, and not of one that has replaced it.
