@@ -214,7 +214,7 @@ impl Admin {
         Ok(located)
     }
 
-    /// How far a stream's lineage is settled, if the node knows the stream.  
+    /// How far a stream's lineage is settled, if the node knows the stream.
     pub async fn outline(&self, stream: &str) -> Result<Option<Outline>, Error> {
         let Response::Outline(outline) = self.call(Request::Outline(stream.into())).await? else {
             return Err(Error::Protocol);
@@ -297,7 +297,7 @@ impl Admin {
         self.delete_this_stream(name, self.id_for_a_change(name).await?).await
     }
 
-    /// The same, if it is still this one.  
+    /// The same, if it is still this one.
     pub async fn delete_this_stream(&self, name: &str, id: StreamId) -> Result<(), Error> {
         let change = AdminChange::DeleteThisStream(name.into(), id);
         self.change(change).await.map(drop)

@@ -11,7 +11,7 @@ use crate::{Admin, Error};
 
 impl Admin {
     /// Changes some of a stream's settings, and keeps the others. If somebody else changes any meanwhile, `edit` is run
-    /// again on theirs.  
+    /// again on theirs.
     pub async fn amend_stream<E: From<Error>>(
         &self,
         name: &str,

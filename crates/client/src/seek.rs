@@ -107,7 +107,7 @@ impl Admin {
     }
 
     /// Whether the map shows that all the records in a stream's pages are from before `time`, and so are their seals.
-    /// It needs no page.  
+    /// It needs no page.
     pub async fn are_pages_before(&self, stream: &Stream, time: Timestamp) -> Result<bool, Error> {
         let outline = self.outline(&stream.name).await?.filter(|it| it.stream == stream.id);
         Ok(outline.and_then(|it| it.pages_end).is_some_and(|end| end < time))

@@ -77,7 +77,7 @@ impl Coordinator {
         }
     }
 
-    /// Keeps the shard from growing much beyond `bytes`.  
+    /// Keeps the shard from growing much beyond `bytes`.
     pub fn set_room(&mut self, bytes: usize) {
         self.room_kib = (bytes >> 10).try_into().ok();
     }

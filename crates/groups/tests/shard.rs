@@ -24,6 +24,8 @@ struct Shard {
     index: u64,
     now: Instant,
     partitions: Partitions,
+    /// Only the coordinator's limits on growth go by the room. The shard's own would refuse new groups and members before those did.
+    is_shard_unlimited: bool,
 }
 
 impl Shard {
@@ -35,6 +37,7 @@ impl Shard {
             index: 0,
             now,
             partitions: ALL_OPEN,
+            is_shard_unlimited: false,
         }
     }
 
@@ -51,7 +54,14 @@ impl Shard {
         if let Some(Order::Propose(command)) = orders.last().cloned() {
             self.shard = codec::decode(&codec::encode(&self.shard)).unwrap();
             self.index += 1;
-            let effect = self.shard.apply(self.index, &codec::decode(&codec::encode(&command)).unwrap());
+            let mut encoded = codec::encode(&command);
+            if self.is_shard_unlimited {
+                // The entry's second step gives the room, in KiB.
+                let mut rest = &encoded[..];
+                let (head, _): ((usize, u8, u8), u32) = codec::take(&mut rest).unwrap();
+                encoded = [&codec::encode(&(head, u32::MAX)), rest].concat();
+            }
+            let effect = self.shard.apply(self.index, &codec::decode(&encoded).unwrap());
             self.coordinator.on_applied(self.now, &self.shard, &command, effect, &mut orders);
         }
         orders
@@ -406,6 +416,7 @@ fn honest_members_go_on_in_a_shard_that_another_stream_has_filled() {
     let hostile = GroupKey { stream: StreamId(2), ..key("hostile") };
     shard.ask(GroupRequest::Change(hostile, GroupChange::Create(start))).unwrap();
     shard.coordinator.set_room(SMALL_ROOM_BYTES);
+    shard.is_shard_unlimited = true;
 
     // Members come and go, and the partitions' bounds are new each time.
     let mut members = BTreeMap::new();
@@ -437,6 +448,7 @@ fn full_shard_with_jobs(jobs: u64, start: RangeMap<Offset>) -> Shard {
         shard.ask(GroupRequest::Change(key, GroupChange::Create(start))).unwrap();
     }
     shard.coordinator.set_room(SMALL_ROOM_BYTES);
+    shard.is_shard_unlimited = true;
     shard
 }
 
@@ -527,6 +539,7 @@ fn a_wide_stream_gets_no_more_groups_than_there_is_room_for_their_commits() {
     const ROOM_BYTES: usize = 256 << 10;
     let mut shard = Shard::with_group();
     shard.coordinator.set_room(ROOM_BYTES);
+    shard.is_shard_unlimited = true;
     let mut create =
         |key| shard.ask(GroupRequest::Change(key, GroupChange::Create(RangeMap::default()))).is_ok();
     let made = (0..200).filter(|n| create(key(&format!("job-{n}")))).count();

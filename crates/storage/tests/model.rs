@@ -236,7 +236,11 @@ impl World {
         self.disk.set_capacity(None);
         if self.faults == Faults::CrashesAndOtherBuilds {
             let is_old = self.random.random_bool(0.7);
-            self.options.versions.newest = if is_old { Version::DIRECT_WRITES } else { Version::SAFEGUARDS };
+            self.options.versions = tidelog_protocol::Versions::up_to(if is_old {
+                Version::DIRECT_WRITES
+            } else {
+                Version::SAFEGUARDS
+            });
         }
         if self.random.random_bool(0.3) {
             // Only the process dies at first, and the power goes while it is starting again.

@@ -111,7 +111,7 @@ fn misfit(survey: &Survey, entry: &Entry, basis: &Basis) -> Option<Misfit> {
     shared.map(Misfit::Crowded).or((usize::from(entry.copies) > wanted).then_some(Misfit::Spare))
 }
 
-/// How many copies a sealed file should have.  
+/// How many copies a sealed file should have.
 pub(super) fn wanted_copies(survey: &Survey, entry: &Entry) -> usize {
     let replicas = survey.map.stream(entry.partition.stream).map_or(entry.copies, |it| it.settings.replicas);
     replicas.into()

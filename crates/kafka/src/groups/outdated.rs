@@ -64,7 +64,7 @@ pub(super) async fn put_at_start(cx: &Context, group: &str, member: &Speaker, to
     Ok(())
 }
 
-/// The id to tell a member that has just joined.  
+/// The id to tell a member that has just joined.
 pub(super) async fn id_to_tell(
     cx: &Context,
     request: &JoinGroupRequest,

@@ -9,7 +9,7 @@ use tidelog_storage::Watermark;
 
 use super::Heartbeat;
 
-/// A hello to this node asks whoever has no cluster to follow its own with its seeds.  
+/// A hello to this node asks whoever has no cluster to follow its own with its seeds.
 pub(crate) const ANY_SEED: NodeId = NodeId(0);
 
 /// This is how any two builds find out whether they can talk, so it is the same in all cluster versions.

@@ -63,9 +63,9 @@ pub(crate) enum PeerMessage {
     Archive(tidelog_archive::Message),
     /// "My tables have outgrown my memory."
     Shortage(Shortage),
-    /// A `PartitionRequest` on its first hop, for the sender's own clients.  
+    /// A `PartitionRequest` on its first hop, for the sender's own clients.
     DirectWrites(Writes),
-    /// An `Answer` for the receiver's own clients.  
+    /// An `Answer` for the receiver's own clients.
     DirectAcks(WriteAcks),
     /// About the tables of an heir's ancestor. Since [`Version::SAFEGUARDS`].
     Tables(TableMessage),

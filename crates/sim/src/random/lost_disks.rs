@@ -7,7 +7,7 @@ use super::workload::Workload;
 use crate::dice::{Dice, secs};
 use crate::{Checked, World, require};
 
-/// Gives up every lost disk that a group waits for. All faults must have ended.  
+/// Gives up every lost disk that a group waits for. All faults must have ended.
 pub(super) fn give_up(world: &mut World) -> Checked {
     for _ in 0..3 {
         let may_wait = |node| world.has_unproven_disk(node) || world.unmet_witnesses(node).next().is_some();

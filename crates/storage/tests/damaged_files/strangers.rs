@@ -102,7 +102,7 @@ fn no_write_ahead_file_is_disowned_for_going_back_to_an_old_build() {
     let (disk, entries) = (Arc::new(MemoryDisk::new()), log_entries());
     for (run, length) in (0..40).zip([1, 200, 30, 493, 90].into_iter().cycle()) {
         let (newest, version) = [NOT_UPGRADED, OLD_BUILD][run as usize % 2];
-        let options = Options { versions: Versions { newest, ..OPTIONS.versions }, ..SMALL_LOG };
+        let options = Options { versions: Versions::up_to(newest), ..SMALL_LOG };
         let mut store = open(&disk, options, &mut seeded(run));
         assert!(!store.was_damaged(), "at start {run}");
         store.raise_version(version);
@@ -118,7 +118,7 @@ fn a_lost_start_costs_no_write_ahead_file_of_the_run_before_or_after() {
     for (earlier, (newest, version)) in [(OLD_BUILD, NOT_UPGRADED), (NOT_UPGRADED, OLD_BUILD)] {
         for (length, (more, byte)) in (1..140).step_by(3).flat_map(|length| damage.map(|it| (length, it))) {
             let disk = folder_of(1, earlier, ID, &entries[..length]);
-            let options = Options { versions: Versions { newest, ..OPTIONS.versions }, ..SMALL_LOG };
+            let options = Options { versions: Versions::up_to(newest), ..SMALL_LOG };
             let (before, mut store) = (disk.copy(), open(&disk, options, &mut seeded(2)));
             let (file, start) = first_change(&before, &disk);
             store.raise_version(version);
@@ -204,7 +204,7 @@ fn contents(disk: &MemoryDisk, file: FileName) -> Vec<u8> {
 }
 
 fn folder_of(seed: u64, (newest, version): Release, id: PartitionId, entries: &[Entry]) -> Arc<MemoryDisk> {
-    let (disk, versions) = (Arc::new(MemoryDisk::new()), Versions { newest, ..OPTIONS.versions });
+    let (disk, versions) = (Arc::new(MemoryDisk::new()), Versions::up_to(newest));
     let mut store = open(&disk, Options { versions, ..SMALL_LOG }, &mut seeded(seed));
     store.raise_version(version);
     fill(&mut store, id, entries);

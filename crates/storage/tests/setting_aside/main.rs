@@ -25,8 +25,7 @@ const SHARING: Options = Options {
     wal_bytes: 4 << 20,
     ..Options::TINY
 };
-const BEFORE_THE_UPGRADE: Options =
-    Options { versions: Versions { newest: Version::DIRECT_WRITES, ..SHARING.versions }, ..SHARING };
+const BEFORE_THE_UPGRADE: Options = Options { versions: Versions::up_to(Version::DIRECT_WRITES), ..SHARING };
 
 /// Ten chunks of 200 records.
 fn log_entries() -> Vec<Entry> {
