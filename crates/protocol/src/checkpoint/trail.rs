@@ -40,12 +40,24 @@ impl Anchor {
 }
 
 /// For each hash, its last anchor and the gaps that it has passed.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Debug, Default, PartialEq, Eq)]
 pub struct Trail {
     pub(super) anchors: RangeMap<Anchor>,
     pub(super) latest: Timestamp,
     /// By the offset at which they end, their length for each hash. They seldom change, and are cloned with every batch.
     pub(super) gaps: Arc<BTreeMap<Offset, RangeMap<u64>>>,
+}
+
+impl Clone for Trail {
+    fn clone(&self) -> Self {
+        Self { anchors: self.anchors.clone(), latest: self.latest, gaps: self.gaps.clone() }
+    }
+
+    /// A member does this for every batch, so it needs no new memory.
+    fn clone_from(&mut self, source: &Self) {
+        self.anchors.clone_from(&source.anchors);
+        (self.latest, self.gaps) = (source.latest, source.gaps.clone());
+    }
 }
 
 impl Trail {

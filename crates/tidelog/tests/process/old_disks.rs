@@ -3,6 +3,8 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use tidelog_client::{Client, Error, GroupEvent, GroupOptions, Start};
+
 use crate::support::{TestCluster, eventually};
 
 /// Each node counts its writes in a folder of its own, which a boot of its machine would empty.
@@ -125,4 +127,46 @@ fn a_sole_voter_reboots_with_itself_as_a_seed_under_another_name() {
     reboot(&cluster, 0);
     cluster.start(0).unwrap();
     cluster.save_numbers(0..10);
+}
+
+/// Files that keep their inodes, on a machine that has booted, pass for a loss of power.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_kind_of_reader_goes_on_from_a_place_whose_offsets_were_used_again() {
+    let mut cluster = cluster(1);
+    let (folder, snapshot) = (cluster.nodes()[0].dir.clone(), cluster.folder().join("snapshot"));
+    let token = |cluster: &TestCluster, flags| {
+        let last = cluster.tidelog(&format!("consume s --json {flags}")).lines().pop().unwrap();
+        last["checkpoint"].as_str().unwrap().to_owned()
+    };
+    cluster.save_numbers(0..10);
+    let older = token(&cluster, "--until-end");
+    cluster.kill(0).unwrap();
+    copy_files(&folder, &snapshot);
+    cluster.start(0).unwrap();
+    cluster.save_numbers(10..100);
+    let places = ["--until-end", "-n 20", "--from latest --until-end"].map(|flags| token(&cluster, flags));
+    cluster.kill(0).unwrap();
+    copy_files(&snapshot, &folder);
+    reboot(&cluster, 0);
+    cluster.start(0).unwrap();
+    cluster.save_numbers(100..400);
+
+    for place in &places {
+        for command in ["consume s", "consume s --until-end", "group reset s g"] {
+            cluster.tidelog(&format!("{command} --checkpoint {place}")).fails(1, "another history");
+        }
+    }
+    let rest = cluster.tidelog(&format!("consume s --until-end --checkpoint {older}")).succeeds();
+    assert_eq!(rest.lines().count(), 300);
+
+    let client = Client::new(&cluster.addresses()).unwrap();
+    let mut member = client.join("s", "sink", Default::default()).await.unwrap();
+    assert!(matches!(member.next().await, Ok(Some(GroupEvent::Gained { .. }))));
+    member.start_from(&places[0].parse().unwrap()).unwrap();
+    assert!(matches!(member.next().await, Err(Error::OtherHistory { .. })));
+
+    let options = GroupOptions { start: Start::Checkpoint(places[0].parse().unwrap()), ..Default::default() };
+    let mut founder = client.join("s", "new", options).await.unwrap();
+    assert!(matches!(founder.next().await, Ok(Some(GroupEvent::Gained { .. }))));
+    assert!(matches!(founder.next().await, Err(Error::OtherHistory { .. })));
 }

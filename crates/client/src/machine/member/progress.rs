@@ -98,7 +98,10 @@ impl Progress {
         let Some(OwnerChange::Gained { range, restored }) = &mut self.change else { return };
         let Some(range) = range.intersection(place.range) else { return };
         let fresh: Vec<_> = RangeMap::from_iter([range]).without(restored).collect();
-        fresh.into_iter().for_each(|fresh| self.handed_out.set(fresh, 0));
+        for fresh in fresh {
+            self.handed_out.set(fresh, 0);
+            self.trail.copy(fresh, &Trail::default());
+        }
         for (run, next) in place.next.within(range) {
             let behind = self.handed_out.within(run).filter(|(_, so_far)| *so_far < next);
             behind.for_each(|(run, _)| self.trail.copy(run, &place.trail));

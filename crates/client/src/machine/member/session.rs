@@ -51,6 +51,8 @@ pub(super) struct Session {
     last_progress: Instant,
     /// It has just been given a place that does not say where it was taken.
     has_unmarked_place: bool,
+    /// It has made the group from its own start, whose trail the group's commits do not keep.
+    is_founder: bool,
     stay: Stay,
     creation: Option<Creation>,
     landmark: Landmark,
@@ -79,6 +81,7 @@ impl Session {
             last_polled: now,
             last_progress: now,
             has_unmarked_place: false,
+            is_founder: false,
             stay: Stay::Staying,
             creation: None,
             landmark: Landmark::default(),
@@ -213,6 +216,7 @@ impl Session {
             }
             Some(News::NoSuchGroup) => {
                 let former = self.landmark.take(&self.confirmed);
+                self.is_founder = true;
                 self.creation = Some(Creation::new(&self.stream.name, self.options.start.clone(), former))
             }
             Some(News::Dismissed { cleanly }) => {
@@ -304,10 +308,14 @@ impl Session {
         let fence = self.membership.assignment().filter(|_| self.membership.has_lease(now))?.fence;
         if let Some(range) = self.membership.assigned().without(self.progress.owned()).next() {
             let next = self.membership.starting_offsets(range, self.progress.processed());
-            return Some(GroupEvent::Gained {
-                from: Checkpoint::in_stream(&self.stream, endpoints.mark(), range, &next),
-                fence,
-            });
+            let mut from = Checkpoint::in_stream(&self.stream, endpoints.mark(), range, &next);
+            if let Start::Checkpoint(start) = &self.options.start
+                && self.is_founder
+                && start.next.within(range).eq(next.within(range))
+            {
+                from = from.past(&start.trail);
+            }
+            return Some(GroupEvent::Gained { from, fence });
         }
         if self.is_at_end() {
             None
