@@ -44,3 +44,9 @@ A second test flipped each of the 42 cells, and required a difference. **At firs
 With that mended, all 42 show. The gateway's own rows were not compared so. Each replaced one comparison with a name, and the real clients' tests cover them.
 
 `no_other_crate_names_a_client_library` keeps the names in their crate, in comments and tests too.
+
+## One run that failed
+
+Of 21 earlier reproductions of producers' bugs, one failed afterwards, at a load average of about 100: in one of 20 kills, two KafkaJS tasks' first sends were called probably stored. Nothing was lost or doubled.
+That check allows the error for any send but a task's first, which it expects to end in the second before the kill. It did not come again in 51 kills, nor in 52 of cec5bfce, and in those no first send was open at the kill.
+With the kill moved forward so that some were, cec5bfce failed in the same way. So a stalled client is the likely cause, but the failed run did not record it.

@@ -28,6 +28,7 @@ impl Producer {
         Self { cluster, topic: client.admin().stream("s").await.unwrap(), writer, id, caution }
     }
 
+    /// Offsets count from the topic's first.
     async fn send(&self, epoch: u16, first: u32, letters: &str) -> Result<u64, AppendError> {
         let mut batch = SlotBatch::new(self.topic.hash.slots().unwrap(), 0).unwrap();
         for letter in letters.bytes() {
@@ -38,6 +39,7 @@ impl Producer {
         self.writer
             .append(&self.topic, batch, Some(Sequence { producer: self.id, epoch, first }), PATIENCE)
             .await
+            .map(|offset| offset - self.topic.first_offset())
     }
 
     /// Its row must outlast that.
