@@ -47,6 +47,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 
 - [Raft: the `raft` crate, with no ticks](raft-library.md)
 - [A cut in mid-seal: clients forward the signals](a-cut-in-mid-seal.md)
+- [Ending partitions that are damaged or partly restored](ending-damaged-partitions.md)
 - [Forcing a seal: in the map, not in the group](force-seal.md)
 - Bugs:
   - [One expired key stopped every stream of its nodes, and doubled their memory](bugs/an-expired-key-stopped-every-stream.md)

@@ -25,4 +25,4 @@ By reading, such a node deleted a file that was sealed before the backup, though
 A file that was sealed before the backup is now put back instead. The node keeps it, through any restart, and asks the controller to make it a holder. The others then copy it, and the spare holder is dropped as after any move.
 That is one more request between nodes, and one more note. The test is `a_partition_whose_holders_had_all_handed_it_on_is_read_again`.
 
-One that was still open is not. Its forced seal would have to count a file on a node that is no replica, and that was not built: `known_issue_an_open_partition_whose_replicas_had_all_handed_it_on_cannot_be_read`.
+One that was still open was not, until [its forced seal came to count a file on a node that is no replica](../ending-damaged-partitions.md).

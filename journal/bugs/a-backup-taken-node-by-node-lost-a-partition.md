@@ -36,7 +36,6 @@ That was so if some node's backup had a later map than every voter's log. The re
 A node that runs with `--restored` no longer counts. Its map is left behind at the branch, as if it had been started after the command, which the refusal used to advise.
 The test is `a_backup_whose_voters_were_copied_first_can_be_given_up`. A node that is started again without that flag before the command counts as before.
 
-## What is left
+## Later
 
-If every holder is given a later folder after the cut, or after the forced seal of a backup's open partition, they set aside what was given up, and none has the shorter file. The whole one is an orphan, which `dump` reads. `known_issue_holders_that_all_return_…` shows it.
-Left to try: make the shorter file from the whole one, if its digest at the cut agrees.
+If every holder was given a later folder after the cut, none had the shorter file. Each now [makes it from the whole one](../ending-damaged-partitions.md).

@@ -15,10 +15,7 @@ A node that reports any remains is a survivor.
 
 **Cost.** None. A replica that returns now makes the file itself, where it used to copy it.
 
-## What is left
+## Later
 
-A tester damaged one record alike in every holder's shared file. That leaves the partition its leader, so a forced seal is refused, and readers wait there for good. So it is with a sealed file.
-Nothing more is lost, and no answer is wrong. Left to try: take the word of all the holders that they cannot repair it, cut the partition there, and set the rest aside.
-`known_issue_a_sealed_file_that_is_damaged_alike_everywhere_cannot_be_given_up_while_its_holders_are_up` shows it.
-
-`status` said only that each node had a file to repair. It now names the partition: `the_status_names_a_partition_of_which_no_copy_is_whole`. Readers still get no error, since copies that are damaged in different places report just the same until they have mended each other.
+A tester damaged one record alike in every holder's shared file. That left the partition its leader, so a forced seal was refused, and readers waited there for good. So it was with a sealed file.
+[Both can now be ended](../ending-damaged-partitions.md), and their readers get an error.

@@ -15,5 +15,4 @@ A forced seal's quiet heir was suspected of losing its keys to retention. It doe
 ## What is left
 
 - Nodes' zones are not known when the first map is made, so two replicas may share a zone until the controller has moved one.
-- A released partition whose object is gone cannot be given up. No answer is wrong: its readers get an error. Left to try: let `--give-up-history` take one that a node reports as missing, and write its page again if it is in one.
-  `known_issue_a_released_partition_whose_object_is_gone_cannot_be_given_up` shows it.
+- A released partition whose object was gone could not be given up. [Now it can](../ending-damaged-partitions.md).

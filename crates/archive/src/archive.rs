@@ -104,6 +104,11 @@ impl Archive {
         self.puller.is_damaged(partition)
     }
 
+    /// Present if the holders that answer cannot make this node's file of the partition whole. It goes on asking them.
+    pub fn dead_end(&self, partition: PartitionId) -> Option<&crate::DeadEnd> {
+        self.puller.dead_end(partition)
+    }
+
     /// How many files have yet to be read, of those that may have been damaged while the node was down, and those that
     /// it was told to [`check_soon`](Self::check_soon).
     pub fn unchecked(&self) -> usize {
@@ -133,7 +138,7 @@ impl Archive {
             }
             Message::Give(partition, part, bytes) => {
                 if let Some(transfer) = self.puller.transfer(partition) {
-                    transfer.on_give(part, bytes, store);
+                    transfer.on_give(from, part, bytes, store);
                 }
             }
             Message::Decline(partition, part) => {

@@ -6,6 +6,7 @@
 //! damaged themselves. This crate only decides when to ask, and whom. It does no I/O and reads no clock.
 
 mod archive;
+mod dead_end;
 mod lender;
 mod message;
 mod pace;
@@ -14,4 +15,5 @@ mod scrubber;
 mod transfer;
 
 pub use archive::{Archive, Options};
+pub use dead_end::DeadEnd;
 pub use message::Message;

@@ -9,6 +9,7 @@ use tidelog_protocol::timing::{RECENT, RETRY};
 use tidelog_protocol::{Ending, Instant, LogId, NodeId, Partition, PartitionId, Random, RateLimit, marks};
 use tidelog_storage::{Part, Progress, Repair, Store};
 
+use crate::DeadEnd;
 use crate::message::Outbox;
 use crate::pace::Pace;
 use crate::transfer::Transfer;
@@ -26,6 +27,7 @@ struct Wish {
     sources: Vec<NodeId>,
     last_resorts: Vec<NodeId>,
     failures: u32,
+    dead_end: Option<DeadEnd>,
 }
 
 pub struct Puller {
@@ -69,8 +71,16 @@ impl Puller {
     }
 
     pub fn want(&mut self, partition: &Partition, sources: Vec<NodeId>, last_resorts: Vec<NodeId>) {
-        let failures = self.wishes.get(&partition.id).map(|wish| wish.failures);
-        let wish = Wish { ending: partition.ending, sources, last_resorts, failures: failures.unwrap_or(0) };
+        let earlier = self.wishes.remove(&partition.id);
+        let failures = earlier.as_ref().map(|wish| wish.failures);
+        let dead_end = earlier.filter(|it| it.ending == partition.ending).and_then(|it| it.dead_end);
+        let wish = Wish {
+            ending: partition.ending,
+            sources,
+            last_resorts,
+            failures: failures.unwrap_or(0),
+            dead_end,
+        };
         self.wishes.insert(partition.id, wish);
         if failures.is_none() {
             self.queue.insert((Instant(0), partition.id));
@@ -101,6 +111,11 @@ impl Puller {
 
     pub fn is_damaged(&self, id: PartitionId) -> bool {
         self.damaged.contains(&id)
+    }
+
+    pub fn dead_end(&self, id: PartitionId) -> Option<&DeadEnd> {
+        let is_moving = self.transfers.get(&id).is_some_and(|transfer| transfer.has_gained);
+        self.wishes.get(&id)?.dead_end.as_ref().filter(|it| it.is_certain && !is_moving)
     }
 
     pub fn next_unsourced(&mut self) -> Option<PartitionId> {
@@ -148,6 +163,7 @@ impl Puller {
                     "archive: file copied"
                 });
                 tracing::debug!(partition = %id, "a file is whole");
+                self.wishes.entry(id).and_modify(|wish| wish.dead_end = None);
                 self.transfers.remove(&id);
                 self.damaged.remove(&id);
                 self.unsourced.remove(&id);
@@ -182,8 +198,17 @@ impl Puller {
             self.quarantined.retain(|_, until| *until > now);
             self.quarantined.insert(silent, now + QUARANTINED_FOR);
         }
-        while let Some((id, _)) = self.transfers.iter().find(|(_, transfer)| transfer.is_stuck()) {
-            self.retry_later(now, *id);
+        while let Some((&id, transfer)) = self.transfers.iter().find(|(_, transfer)| transfer.is_stuck()) {
+            if let Some(Wish { dead_end, .. }) = self.wishes.get_mut(&id) {
+                match dead_end.as_mut().filter(|it| !transfer.has_gained && it.unheard == transfer.unheard) {
+                    Some(same) => same.is_certain |= transfer.is_last_try,
+                    None => {
+                        *dead_end =
+                            Some(DeadEnd { since: now, unheard: transfer.unheard.clone(), is_certain: false })
+                    }
+                }
+            }
+            self.retry_later(now, id);
         }
     }
 
@@ -215,13 +240,17 @@ impl Puller {
             if wish.failures > 0 && wish.failures.saturating_add(1).is_power_of_two() {
                 repair.try_everything();
             }
+            let is_last_try = wish.dead_end.as_ref().is_some_and(|it| it.is_due_a_last_try(now));
+            if is_last_try {
+                repair.try_everything_from_the_start();
+            }
             let mut sources = wish.sources.clone();
             sources.shuffle(&mut self.random);
             sources.sort_by_key(|source| self.quarantined.get(source).is_some_and(|until| *until > now));
             if wish.failures > 0 {
                 sources.extend(&wish.last_resorts);
             }
-            self.transfers.insert(id, Transfer::new(repair, sources));
+            self.transfers.insert(id, Transfer::new(repair, sources, is_last_try));
             self.begun.extend(is_copy.then_some(id));
             self.limit.spend(now, LEAST_BYTES_A_FILE);
         }

@@ -1,6 +1,6 @@
 //! One file's repair: stepping it on, and finding a holder for each part that it needs.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use tidelog_protocol::timing::BACKOFF;
@@ -23,11 +23,20 @@ pub struct Transfer {
     /// How often the current need has been asked for in vain.
     misses: usize,
     checked_bytes: u64,
+    /// The holders that have not answered for the current need.
+    pub unheard: BTreeSet<NodeId>,
+    /// Some holder's bytes have met a need.
+    pub has_gained: bool,
+    /// If it gets stuck with no gain, the [dead end](crate::DeadEnd) is certain.
+    pub is_last_try: bool,
 }
 
 impl Transfer {
-    pub fn new(repair: Box<Repair>, sources: Vec<NodeId>) -> Self {
+    pub fn new(repair: Box<Repair>, sources: Vec<NodeId>, is_last_try: bool) -> Self {
         Self {
+            unheard: sources.iter().copied().collect(),
+            has_gained: false,
+            is_last_try,
             sources: sources.into(),
             repair: Some(repair),
             need: None,
@@ -74,15 +83,17 @@ impl Transfer {
         silent
     }
 
-    pub fn on_give(&mut self, part: Part, bytes: Bytes, store: &mut Store) {
+    pub fn on_give(&mut self, from: NodeId, part: Part, bytes: Bytes, store: &mut Store) {
         if let Some(repair) = self.repair.take_if(|_| self.need == Some(part)) {
             self.deadline = None;
+            self.unheard.remove(&from);
             store.advance(repair, Some(bytes));
         }
     }
 
     pub fn on_decline(&mut self, from: NodeId, part: Part) {
         if self.deadline.is_some() && self.need == Some(part) && self.sources.front() == Some(&from) {
+            self.unheard.remove(&from);
             self.turn_to_next();
         }
     }
@@ -92,6 +103,8 @@ impl Transfer {
         if need.is_some() && need == self.need {
             self.turn_to_next();
         } else {
+            self.has_gained |= self.need.is_some();
+            self.unheard.extend(&self.sources);
             (self.need, self.misses) = (need, 0);
         }
         let before = std::mem::replace(&mut self.checked_bytes, repair.checked_bytes());

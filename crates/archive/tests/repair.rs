@@ -132,7 +132,9 @@ impl Cluster {
                 | Event::DroppedTails(_)
                 | Event::History { .. }
                 | Event::Compared(..)
-                | Event::SetAside(_) => {
+                | Event::SetAside(_)
+                | Event::Measured(..)
+                | Event::Shortened(..) => {
                     unreachable!("nobody has asked")
                 }
             }

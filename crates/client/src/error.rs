@@ -62,6 +62,15 @@ pub enum Error {
         /// The object's name within the store.
         object: String,
     },
+    /// Every holder's copy of the next records is missing or damaged, and they cannot repair each other's.
+    #[error(
+        "partition {partition} cannot be read any further: every copy is missing or damaged. \
+         Start a node that has a whole one, or see what can be kept with `tidelog partition force-seal`"
+    )]
+    Damaged {
+        /// The partition. Everything before the damage has been delivered.
+        partition: PartitionId,
+    },
     /// The object store will not do for this cluster.
     #[error("{node} cannot use the object store {url}: {why}")]
     BadStore {

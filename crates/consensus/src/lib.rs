@@ -30,7 +30,7 @@ pub use membership::Membership;
 pub use message::{Appending, Message, Purpose};
 pub use recovery::inquiry::Trust;
 pub use recovery::misgivings::{Loss, Misgivings, Wait};
-pub use recovery::replay::replay_uncommitted;
+pub use recovery::replay::{owners_entry, replay_uncommitted};
 pub use replicated::{Replicated, StateMachine, Transition};
 
 /// The other nodes, as a group sees them.

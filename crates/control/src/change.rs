@@ -217,6 +217,8 @@ pub enum Edit {
     Waive(Vec<crate::Wait>),
     /// As [`GiveUpHistory`](Self::GiveUpHistory), but it keeps what a holder's log has. From [`Version::SAFEGUARDS`] on.
     KeepStart(Box<Cut>),
+    /// As [`GiveUpHistory`](Self::GiveUpHistory), for a released partition whose object is missing or damaged. It may be in a page.
+    GiveUpObject(Box<tidelog_protocol::Partition>),
 }
 
 /// Where a sealed partition is to end instead.

@@ -92,6 +92,8 @@ pub struct Report {
     pub store_error: Option<String>,
     /// Some objects that the map names, and that it has found missing or damaged.
     pub bad_objects: Vec<String>,
+    /// The released partitions that those objects belong to. The controller may not have their pages of the map.
+    pub unreadable: Vec<tidelog_protocol::Partition>,
     /// The heirs that it leads, and that have waited for a while. An older node has none, so they are sent after the rest.
     #[serde(skip)]
     pub waits: Vec<Wait>,
@@ -178,7 +180,7 @@ pub enum Holding {
     Nothing,
     /// A log that has its records up to this ending, and the first entry of each term up to there.
     Start(Ending, Vec<LogPosition>),
-    /// Its file, which may be damaged.
+    /// Its file. If that is damaged, it may yet be repaired.
     File,
     /// A log that it is about to make the file from, or something that it is about to be made a holder for.
     Coming,
@@ -231,6 +233,8 @@ pub struct PartitionReport {
     pub producers: usize,
     /// Whether one of its replicas' nodes needs the memory that the table holds.
     pub crowds_a_node: bool,
+    /// Whether its file is damaged, and no other replica can repair it.
+    pub is_beyond_repair: bool,
     /// How full its key table is. At 1 it refuses new keys.
     pub key_table_fullness: f32,
 }

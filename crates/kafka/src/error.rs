@@ -37,7 +37,7 @@ impl From<ClientError> for Error {
             ClientError::Refused(Refusal::Denied(_)) => ResponseError::TopicAuthorizationFailed,
             ClientError::Refused(Refusal::Unavailable(_) | Refusal::NoCluster)
             | ClientError::TimedOut { .. } => ResponseError::RequestTimedOut,
-            ClientError::BadObject { .. } => ResponseError::CorruptMessage,
+            ClientError::BadObject { .. } | ClientError::Damaged { .. } => ResponseError::CorruptMessage,
             _ => ResponseError::UnknownServerError,
         };
         Self::new(kind, error)

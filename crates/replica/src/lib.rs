@@ -8,6 +8,7 @@
 
 mod appender;
 mod feeds;
+mod file_replay;
 mod gap;
 #[cfg(test)]
 mod golden;
@@ -28,6 +29,7 @@ mod state;
 mod surviving_log;
 
 pub use feeds::{Feeds, Source, Supply};
+pub use file_replay::FileReplay;
 pub use inheritance::Tables;
 pub use load::Load;
 pub use rebuilt::Rebuilt;

@@ -54,8 +54,8 @@ pub use object::{Buckets, Export, Layout};
 pub use options::Options;
 pub use segment::{Part, Progress, Repair};
 pub use store::{
-    Accepted, COPIED_NOTE, Compared, Comparison, Counters, Depth, Done, Event, Glance, History, Job, Kept,
-    Matches, Preview, Proof, Scrubbed, Step, Store, Upkeep, Verdict,
+    Accepted, COPIED_NOTE, Compared, Comparison, Counters, Depth, Done, Event, Glance, History, IntactStart,
+    Job, Kept, Matches, Preview, Proof, Replayer, Scrubbed, Step, Store, Upkeep, Verdict,
 };
 
 /// The version of everything that this crate writes. No build reads another, so formats now change by cluster version.

@@ -4,9 +4,11 @@ mod common;
 
 use std::sync::Arc;
 
-use common::{entries, events, open, read_all, records_of, seeded, settle, try_settle};
-use tidelog_protocol::{BlockWriter, HashRange, KeyHash, LogId, PartitionId, Record, Timestamp};
-use tidelog_storage::{Disk, Entry, Event, FileName, Job, Lane, MemoryDisk, Options, Store};
+use common::{ended, entries, events, open, read_all, records_of, seeded, settle, try_settle};
+use tidelog_protocol::{
+    BlockWriter, Ending, HashRange, KeyHash, LogId, PartitionId, ProducerId, Record, Timestamp,
+};
+use tidelog_storage::{Disk, Entry, Event, FileName, Job, Lane, MemoryDisk, Options, Replayer, Store};
 
 const KEPT: PartitionId = PartitionId(1);
 const DELETED: PartitionId = PartitionId(2);
@@ -212,4 +214,73 @@ fn a_tail_that_is_dropped_while_anothers_is_erased_stays() {
         let text = String::from_utf8(disk.read(FileName::Dropped(0), 0, usize::MAX).unwrap()).unwrap();
         assert_eq!(text.matches(&format!(r#"{{"partition":{living},"#)).count() as u64, ENTRIES);
     }
+}
+
+/// The entries so far, as those of a partition without tables.
+#[derive(Default)]
+struct Plain(Vec<Entry>);
+
+impl Replayer for Plain {
+    fn apply(&mut self, entry: &Entry) -> bool {
+        self.0.push(entry.clone());
+        true
+    }
+
+    fn ending(&self) -> Ending {
+        ended(KEPT, &self.0).ending.unwrap()
+    }
+
+    fn into_tables(self) -> (Vec<(ProducerId, u64)>, bytes::Bytes) {
+        Default::default()
+    }
+}
+
+#[test]
+fn an_erasure_goes_on_once_the_damaged_file_has_been_shortened_through_any_crash() {
+    for (changes, has_footer) in (0..24).flat_map(|changes| [(changes, true), (changes, false)]) {
+        let (disk, mut store) = after_a_deletion(SHARING);
+        let whole = ended(KEPT, &kept());
+        assert!(store.seal(&whole, Vec::new(), Default::default()));
+        settle(&mut store);
+        disk.write(FileName::Shared(3), 128 << 10, &[0x5a; 8192]).unwrap();
+        disk.tamper(FileName::Sealed(KEPT), |file| {
+            file.truncate(file.len() - if has_footer { 0 } else { 20 })
+        });
+        assert!(run(&mut store) && !files_with_deleted_records(&disk).is_empty());
+
+        store.measure_start(KEPT, whole.ending.unwrap(), Plain::default());
+        let measured =
+            |event| if let Event::Measured(_, _, start) = event { Some(start.ending) } else { None };
+        let ending = events(&mut store).into_iter().find_map(measured).unwrap();
+        let start = &kept()[..ending.position.index as usize];
+        let short = ended(KEPT, start);
+        assert!(short.ending == Some(ending) && (1..ENTRIES).contains(&ending.position.index));
+
+        disk.fail_after(changes);
+        store.shorten(&short, Plain::default());
+        _ = try_settle(&mut store);
+        drop(store);
+        disk.crash(&mut seeded(changes));
+        let mut store = open(&disk, SHARING, &mut seeded(3));
+        store.shorten(&short, Plain::default());
+        assert!((0..10).all(|_| run(&mut store)));
+        assert_eq!(files_with_deleted_records(&disk), []);
+        assert_eq!(
+            read_all(&mut store, KEPT, HashRange::ALL, 0, 1 << 20).unwrap().0,
+            records_of(start, HashRange::ALL, 0)
+        );
+    }
+}
+
+#[test]
+fn a_file_is_not_shortened_to_an_ending_of_other_records() {
+    let (disk, mut store) = after_a_deletion(SHARING);
+    assert!(store.seal(&ended(KEPT, &kept()), Vec::new(), Default::default()));
+    settle(&mut store);
+    let before = disk.read(FileName::Sealed(KEPT), 0, usize::MAX).unwrap();
+    let mut other = ended(KEPT, &kept()[..10]);
+    other.ending.iter_mut().for_each(|ending| ending.digest = ending.digest.then(b"more"));
+    store.shorten(&other, Plain::default());
+    settle(&mut store);
+    assert!(disk.read(FileName::Sealed(KEPT), 0, usize::MAX).unwrap() == before);
 }

@@ -73,7 +73,7 @@ impl Failed {
         match self {
             Self::Part(Stored { id, object, .. }, _) => match map.standing(id) {
                 Standing::Sealed(_) => map.object(id) == Some(object),
-                standing => standing != Standing::Gone,
+                standing => standing != Standing::Gone && !map.has_given_up_object(id),
             },
             Self::Page(attempt) => map.pages().any(|page| page == attempt),
         }

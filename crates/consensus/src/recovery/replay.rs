@@ -1,7 +1,7 @@
 //! Reading the log of a group that will never commit again.
 
 use tidelog_protocol::{LogPosition, codec};
-use tidelog_storage::Log;
+use tidelog_storage::{Entry, Log};
 
 use crate::Committed;
 use crate::log::{Command, Image};
@@ -31,10 +31,15 @@ pub fn replay_uncommitted(log: &Log, last_index: u64, mut apply: impl FnMut(Comm
     {
         for entry in &entries {
             reached = LogPosition { term: entry.term, index: entry.index };
-            if let Ok(Command::Owner(command)) = codec::decode(&entry.command) {
-                apply(Committed::Entry { position: reached, command, block: &entry.block });
-            }
+            owners_entry(entry).into_iter().for_each(&mut apply);
         }
     }
     reached
+}
+
+/// What the group's owner is given of `entry`, unless that is Raft's own.
+pub fn owners_entry(entry: &Entry) -> Option<Committed<'_>> {
+    let Ok(Command::Owner(command)) = codec::decode(&entry.command) else { return None };
+    let position = LogPosition { term: entry.term, index: entry.index };
+    Some(Committed::Entry { position, command, block: &entry.block })
 }

@@ -163,7 +163,7 @@ pub(super) fn problems(survey: &Survey, census: &Census, recovery: &Recovery) ->
     problems
 }
 
-/// Readers get no error there, since the replicas may yet mend each other.
+/// The replicas may yet mend each other.
 fn without_a_whole_copy<'a>(survey: &Survey<'a>) -> impl Iterator<Item = String> + use<'a> {
     let Survey { now, map, liveness, .. } = *survey;
     let lacking = move |node| liveness.latest(now, map, node).map_or(&[][..], |it| &it.report.lacking);
@@ -176,7 +176,8 @@ fn without_a_whole_copy<'a>(survey: &Survey<'a>) -> impl Iterator<Item = String>
     short.take(MAX_NAMED_WITHOUT_A_COPY).map(|it| {
         let name = map.stream(it.stream).map_or("", |it| &it.name);
         format!(
-            "no replica has all of partition {} of `{name}`, so its readers may wait until that is repaired",
+            "no replica has all of partition {0} of `{name}`, so its readers stop there. If they cannot repair it, \
+             see what can be kept: `tidelog partition force-seal {name} {0}`",
             it.id
         )
     })

@@ -8,4 +8,6 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Additions {
     pub(super) used_names: super::used_names::UsedNames,
+    /// The partitions in pages whose objects an operator has given up. A page never changes, so it still names those.
+    pub(super) given_up_objects: std::collections::BTreeSet<tidelog_protocol::PartitionId>,
 }

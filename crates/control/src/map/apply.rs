@@ -149,6 +149,10 @@ impl Map {
                 response = AdminResponse::Resharded(tidelog_protocol::wire::ReshardOutcome::Done(Vec::new()));
                 self.give_up_history(*id, holders, applied)
             }
+            Ok(Edit::GiveUpObject(partition)) => {
+                response = AdminResponse::Resharded(tidelog_protocol::wire::ReshardOutcome::Done(Vec::new()));
+                self.give_up_object(partition, applied)
+            }
             Ok(Edit::KeepStart(cut)) => {
                 response = AdminResponse::Resharded(tidelog_protocol::wire::ReshardOutcome::Done(Vec::new()));
                 self.keep_start(cut, applied)

@@ -142,7 +142,11 @@ impl Map {
         let earlier = lineage.pages.iter().take_while(|it| Some(it.attempt) != page);
         listing.merge(earlier.filter(|it| it.has_unread(from)), is_wanted, pages)?;
         Ok(Some(LineagePage {
-            partitions: listing.found.iter().map(|it| self.locate(&it.partition)).collect(),
+            partitions: listing
+                .found
+                .into_iter()
+                .map(|it| self.locate(&self.amended(it).partition))
+                .collect(),
             more: listing.more,
             floor: lineage.floor_within(from.range),
         }))
@@ -161,7 +165,7 @@ impl Map {
         let count = lineage.pages.iter().position(|page| page.has(newest)).map_or(0, |last| last + 1);
         let mut listing = Listing::new(after, limit, std::iter::empty());
         listing.merge(lineage.pages.range(..count), |_| true, pages)?;
-        Ok(Some(listing.found.into_iter().map(|it| self.status_of(it)).collect()))
+        Ok(Some(listing.found.into_iter().map(|it| self.status_of(self.amended(it))).collect()))
     }
 
     /// All that the map alone can say of a partition.

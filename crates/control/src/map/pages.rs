@@ -232,7 +232,7 @@ impl Map {
         // Every step of every reader asks this, and a search of the page would miss the cache a dozen times.
         let (page, place) = (pages.get(summary.attempt)?, summary.ids.rank(id.0) as usize - 1);
         let paged = page.partitions.get(place).filter(|paged| paged.partition.id == id);
-        Ok(paged.cloned())
+        Ok(paged.map(|it| self.amended(it.clone())))
     }
 
     /// For each of these hashes, the newest partition in a page before `page`, but for the pages that are `lost`.

@@ -47,7 +47,7 @@ impl Pages {
 
     /// Pages that begin at the first of `offsets`, which must be saved already. They go on until they cover
     /// them all or have `max_bytes`. There are none if no holder serves the partition. One that does is put first.
-    /// It is an error if one has said that the partition's object is missing or damaged, and no other has served it.
+    /// It is an error if one has said that the partition's object or file is missing or damaged, and no other has served it.
     pub async fn fetch(
         &self,
         located: &mut Located,
@@ -63,7 +63,7 @@ impl Pages {
                     located.holders.rotate_left(at);
                     return Ok(pages);
                 }
-                bad_object => nothing = bad_object,
+                unreadable => nothing = unreadable,
             }
         }
         nothing
@@ -137,7 +137,7 @@ struct Fetch {
     /// Set once it has been asked for.
     conn: Option<ConnId>,
     pages: Vec<Page>,
-    bad_object: Option<String>,
+    unreadable: Option<String>,
     is_over: bool,
     /// It has been served, and its holder has been told that more will be wanted.
     lingers: bool,
@@ -164,7 +164,7 @@ impl Fetcher {
         let patience = if terms.is_released { STORE_TIME } else { HOLDER_TIME };
         let subscription = wanted(SubscriptionId(self.last_id));
         let (id, holder, deadline) = (subscription.id, holder.clone(), now + patience);
-        let (conn, pages, bad_object, is_over, lingers) = Default::default();
+        let (conn, pages, unreadable, is_over, lingers) = Default::default();
         let (waiter, answer) = oneshot::channel();
         let waiter = Some(waiter);
         self.fetches.insert(
@@ -176,7 +176,7 @@ impl Fetcher {
                 deadline,
                 conn,
                 pages,
-                bad_object,
+                unreadable,
                 is_over,
                 lingers,
                 waiter,
@@ -221,7 +221,17 @@ impl Fetch {
             }
             Push::Leader(_) | Push::KeySeqsMayRepeat => {}
             Push::Finished(_) | Push::Elsewhere | Push::OtherHistory => self.is_over = true,
-            Push::BadObject(name) => (self.bad_object, self.is_over) = (Some(name), true),
+            Push::BadObject(name) => {
+                let why = format!(
+                    "the object {name} is missing or damaged: put an earlier version back in the object store"
+                );
+                (self.unreadable, self.is_over) = (Some(why), true)
+            }
+            Push::Damaged => {
+                let why =
+                    "every copy of the shard's next records is missing or damaged: see `tidelog status`";
+                (self.unreadable, self.is_over) = (Some(why.into()), true)
+            }
         }
     }
 }
@@ -278,10 +288,8 @@ impl Endpoint for Fetcher {
                 None => {}
             }
             if let Some(waiter) = fetch.waiter.take() {
-                let fetched = match fetch.bad_object.take().filter(|_| fetch.pages.is_empty()) {
-                    Some(name) => Err(Kind::ServiceUnavailable.because(format!(
-                        "the object {name} is missing or damaged: put an earlier version back in the object store"
-                    ))),
+                let fetched = match fetch.unreadable.take().filter(|_| fetch.pages.is_empty()) {
+                    Some(why) => Err(Kind::ServiceUnavailable.because(why)),
                     None => Ok(std::mem::take(&mut fetch.pages)),
                 };
                 // An error means only that its request has been cancelled.

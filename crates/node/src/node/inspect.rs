@@ -86,6 +86,7 @@ impl Node {
         let mut laggards = std::mem::take(&mut self.laggards);
         let lagging = laggards.find(&self.groups().collect::<Vec<_>>(), &self.cx);
         self.laggards = laggards;
+        let unreadable = crate::partitions::with_bad_objects(self.map.map(), &mut self.cx.tiering);
         let (cx, files) = (&self.cx, self.partitions.files());
         // Until a change of members is over, the voter that has left may be needed for an election.
         let groups_led = self.system_groups().filter(|it| it.leading_term().is_some());
@@ -126,6 +127,7 @@ impl Node {
             uploads: cx.tiering.upload_outcomes(),
             store_error: cx.tiering.error().map(ToString::to_string),
             bad_objects: cx.tiering.bad_objects().map(|name| name.to_string()).collect(),
+            unreadable,
             groups_led: groups_led.map(|group| (group.id(), group.members().voters.clone())).collect(),
         }
     }

@@ -44,6 +44,17 @@ impl Files {
         }
     }
 
+    /// Since when this node's file of the partition has been missing or damaged beyond what any holder that is up can repair.
+    pub(super) fn beyond_repair_since(&self, id: PartitionId, map: &Map) -> Option<Instant> {
+        let is_away =
+            |node: &NodeId| map.silent().contains(node) || map.node(*node).is_none_or(|it| it.superseded);
+        self.archive.dead_end(id).filter(|it| it.unheard.iter().all(is_away)).map(|it| it.since)
+    }
+
+    pub(super) fn is_beyond_repair(&self, id: PartitionId, map: &Map) -> bool {
+        self.beyond_repair_since(id, map).is_some()
+    }
+
     pub fn on_message(&mut self, from: NodeId, message: tidelog_archive::Message, store: &mut Store) {
         self.archive.on_message(from, message, store);
     }

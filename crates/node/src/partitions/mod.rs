@@ -28,9 +28,11 @@ use tidelog_storage::{Event, Progress, Store, Upkeep};
 
 use self::commit_waits::CommitWaits;
 pub(crate) use self::files::Files;
+use self::recovery::damage::Damage;
 use self::recovery::forks::Forks;
 use self::recovery::heirs::Heirs;
 use self::redirects::Redirects;
+pub(crate) use self::released::with_bad_objects;
 use self::replicas::Replicas;
 use self::tables::Tables;
 use crate::admission::Budget;
@@ -46,6 +48,7 @@ pub(crate) struct Partitions {
     feeds: Feeds,
     redirects: Redirects,
     receipt_searches: receipts::ReceiptSearches,
+    damage: Damage,
     forks: Forks,
     heirs: Heirs,
     left_behind: LeftBehind,
@@ -82,6 +85,7 @@ impl Partitions {
             feeds,
             redirects,
             receipt_searches: Default::default(),
+            damage: Damage::default(),
             forks: Forks::default(),
             heirs: Heirs::default(),
             left_behind: LeftBehind::load(left_behind::LEFT_BEHIND, store),
@@ -161,7 +165,9 @@ impl Partitions {
         while let Some(event) = cx.store.next_event() {
             match event {
                 Event::Read { ticket, result } => {
-                    self.feeds.on_read(cx.now.instant, ticket, result.or(Err(Push::Elsewhere)), net)
+                    let farewell =
+                        if self.damage.reads.remove(&ticket) { Push::Damaged } else { Push::Elsewhere };
+                    self.feeds.on_read(cx.now.instant, ticket, result.or(Err(farewell)), net)
                 }
                 Event::Counted { ticket, result } => self.on_counted(ticket, result.ok(), map, cx),
                 Event::Sifted { ticket, result } => self.on_log_searched(ticket, result.ok(), cx),
@@ -176,6 +182,8 @@ impl Partitions {
                 Event::History { asker, partition, history } => {
                     cx.peers.post(asker, crate::message::PeerMessage::History(partition, history))
                 }
+                Event::Measured(id, ending, start) => self.on_measured(id, ending, start, map, cx),
+                Event::Shortened(id, ending) => self.on_shortened(id, ending, map, cx),
                 Event::Searched(id) => self.reconcile(id, map, cx),
                 Event::SetAside(id) => self.on_set_aside(id, map, cx),
                 Event::DroppedTails(ids) => Self::on_dropped_tails(ids, map, cx),
@@ -232,6 +240,11 @@ impl Partitions {
                 sample: load.sample,
                 producers: replica.producers(),
                 key_table_fullness: replica.key_table_fullness(),
+                is_beyond_repair: self
+                    .files
+                    .archive
+                    .dead_end(replica.spec().id)
+                    .is_some_and(|it| it.unheard.is_empty()),
                 crowds_a_node: self.tables.wants_a_roll(replica),
             })
         });

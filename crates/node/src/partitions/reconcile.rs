@@ -86,6 +86,12 @@ impl Partitions {
         }
         let has_ended = matches!(map.standing(id), Standing::Sealed(_) | Standing::Paged | Standing::Gone);
         if has_ended {
+            // A forced seal may have chosen this node's file, though it is not a replica.
+            let own =
+                self.reopened.file(id).filter(|_| has_file && !is_placed_here).map(|it| it.whole.ending);
+            if own.is_some() && matches!(map.standing(id), Standing::Sealed(it) if it.ending == own) {
+                self.handed_on.add(vec![id], &mut cx.store);
+            }
             self.reopened.remove(id, &mut cx.store);
         }
         let has_holders = matches!(map.standing(id), Standing::Sealed(it) if it.ending.is_some_and(|end| end.position.index > 0) && !it.replicas.is_empty());
@@ -118,8 +124,7 @@ impl Partitions {
             }
             _ if self.reopened.contains(id) && (has_file || !is_placed_here || !map.is_condemned(id)) => {
                 self.unhost(id, cx);
-                let file =
-                    self.reopened.file(id).filter(|_| has_file && is_placed_here && map.is_condemned(id));
+                let file = self.reopened.file(id).filter(|_| has_file && map.is_condemned(id));
                 self.remains.extend(file.map(|it| (id, (cx.store.written(), it.clone()))));
             }
             // It would go on at offsets that the other history has used, until its seal is forced.
@@ -138,6 +143,8 @@ impl Partitions {
                 None => self.spared.push(id),
             },
             Standing::Open(_) | Standing::Reserved(..) => {}
+            Standing::Sealed(sealed)
+                if is_placed_here && has_file && self.shortens_first(sealed, map, &mut cx.store) => {}
             Standing::Sealed(partition) if is_placed_here => {
                 cx.router.forget(LogId::Partition(id));
                 match partition.ending.filter(|_| has_file) {
@@ -214,25 +221,10 @@ impl Partitions {
     }
 
     pub(super) fn spec_of(&mut self, id: PartitionId, map: &Map, cx: &mut Context) -> Option<(Spec, Trust)> {
-        let opens_at = |it: &Partition| map.was_born_open(it).then_some(it.start);
-        let (stream, range, replicas, opens_at) = match map.standing(id) {
-            Standing::Reserved(intent, Child { range, replicas, .. }) => {
-                (intent.stream, *range, replicas.clone(), None)
-            }
-            Standing::Open(it) => (it.stream, it.range, it.replicas.clone(), opens_at(it)),
-            // Its group is over. With no members, the replica only replays its log.
-            Standing::Sealed(it) => (it.stream, it.range, Vec::new(), opens_at(it)),
-            Standing::Unborn | Standing::Paged | Standing::Gone => return None,
-        };
-        let planned_at = if replicas.is_empty() { 0 } else { map.planned_at(id) };
+        let spec = spec(id, map)?;
+        let planned_at = if spec.replicas.is_empty() { 0 } else { map.planned_at(id) };
         let trust = cx.suspicion.trust(LogId::Partition(id), planned_at, map, &mut cx.store);
-        let (hash, forgotten_producers) = (map.stream(stream)?.hash, map.forgotten_producers(stream, range));
-        let heir = as_heir(id, map);
-        let last_loss = map.last_loss(stream, range);
-        Some((
-            Spec { id, stream, range, hash, replicas, opens_at, forgotten_producers, last_loss, heir },
-            trust,
-        ))
+        Some((spec, trust))
     }
 
     fn begin_finalizing(&mut self, id: PartitionId, map: &Map, cx: &mut Context) {
@@ -271,6 +263,7 @@ impl Partitions {
     fn discard(&mut self, id: PartitionId, cx: &mut Context) {
         self.let_go(id, cx);
         self.forks.forget(id);
+        self.damage.forget(id);
         cx.store.remove(LogId::Partition(id));
     }
 
@@ -285,4 +278,22 @@ impl Partitions {
         cx.effects.extend(replica.take_waiting().map(Effect::Route));
         self.feeds.on_supply_changed(cx.now.instant, id);
     }
+}
+
+/// What a replica of the partition must know of it.
+pub(super) fn spec(id: PartitionId, map: &Map) -> Option<Spec> {
+    let opens_at = |it: &Partition| map.was_born_open(it).then_some(it.start);
+    let (stream, range, replicas, opens_at) = match map.standing(id) {
+        Standing::Reserved(intent, Child { range, replicas, .. }) => {
+            (intent.stream, *range, replicas.clone(), None)
+        }
+        Standing::Open(it) => (it.stream, it.range, it.replicas.clone(), opens_at(it)),
+        // Its group is over. With no members, the replica only replays its log.
+        Standing::Sealed(it) => (it.stream, it.range, Vec::new(), opens_at(it)),
+        Standing::Unborn | Standing::Paged | Standing::Gone => return None,
+    };
+    let (hash, forgotten_producers) = (map.stream(stream)?.hash, map.forgotten_producers(stream, range));
+    let heir = as_heir(id, map);
+    let last_loss = map.last_loss(stream, range);
+    Some(Spec { id, stream, range, hash, replicas, opens_at, forgotten_producers, last_loss, heir })
 }

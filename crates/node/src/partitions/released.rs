@@ -3,9 +3,9 @@
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::{Push, Refusal, Succession};
-use tidelog_protocol::{Instant, Offset, Page, PartitionId, marks};
+use tidelog_protocol::{Instant, Offset, Page, Partition, PartitionId, marks};
 use tidelog_replica::Supply;
-use tidelog_tiering::{Error, Stored, Tiering};
+use tidelog_tiering::{Error, Name, Stored, Tiering};
 
 use super::Partitions;
 use crate::lookup::without_page;
@@ -21,6 +21,17 @@ pub(super) fn is_released(id: PartitionId, map: &Map) -> bool {
 pub(super) fn object(id: PartitionId, map: &Map, tiering: &mut Tiering) -> Option<Stored> {
     let (partition, object) = map.recall(id, &mut tiering.pages()).ok()??;
     Some(Stored { id, object: object?, digest: partition.ending?.digest })
+}
+
+/// The released partitions whose objects this node has found missing or damaged.
+pub(crate) fn with_bad_objects(map: &Map, tiering: &mut Tiering) -> Vec<Partition> {
+    let names = Vec::from_iter(tiering.bad_objects());
+    let partition_of = |name| {
+        let Name::Data(id, attempt) = name else { return None };
+        let (partition, object) = map.recall(id, &mut tiering.pages()).ok()??;
+        (is_released(id, map) && object?.attempt == attempt).then_some(partition)
+    };
+    names.into_iter().filter_map(partition_of).collect()
 }
 
 /// Its start and how it ends, or else what there is of it instead.

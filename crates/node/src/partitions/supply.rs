@@ -11,12 +11,14 @@ use tidelog_storage::Store;
 use tidelog_tiering::Ask;
 
 use super::replicas::Replicas;
-use super::{Partitions, released};
+use super::{Files, Partitions, released};
 use crate::context::Context;
 
 /// This node's replicas and files, and the object store.
 struct Records<'a> {
     replicas: &'a Replicas,
+    files: &'a Files,
+    doomed_reads: &'a mut BTreeSet<u64>,
     map: &'a Map,
     cx: &'a mut Context,
     last_ticket: &'a mut u64,
@@ -28,7 +30,14 @@ impl Partitions {
         let now = cx.now.instant;
         self.feeds.turn(
             now,
-            &mut Records { replicas: &self.replicas, map, cx, last_ticket: &mut self.last_ticket },
+            &mut Records {
+                replicas: &self.replicas,
+                files: &self.files,
+                doomed_reads: &mut self.damage.reads,
+                map,
+                cx,
+                last_ticket: &mut self.last_ticket,
+            },
             net,
         )
     }
@@ -36,14 +45,25 @@ impl Partitions {
 
 impl Records<'_> {
     fn needs_object(&self, id: PartitionId) -> bool {
-        released::is_released(id, self.map) || self.map.is_only_in_store(id) && !self.cx.store.has_sealed(id)
+        released::is_released(id, self.map)
+            || self.map.is_only_in_store(id) && !self.cx.store.has_sealed(id)
+            || self.map.is_archived(id) && self.files.is_beyond_repair(id, self.map)
     }
 }
 
 impl Source for Records<'_> {
     fn supply(&mut self, id: PartitionId) -> Supply {
         if !self.needs_object(id) {
-            return supply(id, self.cx.me, self.replicas.get(id), self.map, &self.cx.store);
+            return match supply(id, self.cx.me, self.replicas.get(id), self.map, &self.cx.store) {
+                Supply::Absent
+                    if !self.cx.store.has_sealed(id)
+                        && matches!(self.map.standing(id), Standing::Sealed(_))
+                        && self.files.is_beyond_repair(id, self.map) =>
+                {
+                    Supply::Lost
+                }
+                supply => supply,
+            };
         }
         let succession = released::succession(id, self.map, &mut self.cx.tiering);
         succession.map_or_else(|instead| instead, |(start, it)| Supply::Released(start, it))
@@ -63,6 +83,9 @@ impl Source for Records<'_> {
     fn read(&mut self, id: PartitionId, range: HashRange, from: Offset, max_bytes: usize) -> u64 {
         *self.last_ticket += 1;
         let needs_object = self.needs_object(id);
+        if !needs_object && self.files.is_beyond_repair(id, self.map) {
+            self.doomed_reads.insert(*self.last_ticket);
+        }
         let (Context { store, tiering, .. }, ticket) = (&mut *self.cx, *self.last_ticket);
         match needs_object.then(|| released::object(id, self.map, tiering)).flatten() {
             Some(object) => tiering.ask(ticket, object, Ask::Records(range, from, max_bytes)),

@@ -266,7 +266,7 @@ impl Bootstrap {
 /// Older clients could not decode a new kind of refusal, so these words tell them apart.
 const ONLY_EARLIER: &str = "only earlier history can be listed";
 
-const NOT_YET_GONE: &str = "its holders are down, but not yet for long enough";
+const NOT_YET_GONE: &str = "its holders are down or are trying to repair it, but not yet for long enough";
 
 impl Refusal {
     /// A sealed partition can be given up soon, unless a holder returns.

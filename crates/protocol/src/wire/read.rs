@@ -68,6 +68,8 @@ pub enum Push {
     Elsewhere,
     /// Nodes have let the partition go, and this object, which has it, is missing or damaged.
     BadObject(String),
+    /// This holder's copy of the next records is missing or damaged, and no other holder that answers can repair it.
+    Damaged,
     /// A hint: keys may have expired, and begun again, in any of the pages that follow. It is sent only to
     /// [those who ask](SubscriptionId::warning_of_repeats).
     KeySeqsMayRepeat,

@@ -39,6 +39,8 @@ pub enum Supply {
     Coming,
     /// Nothing, or nothing that it should serve.
     Absent,
+    /// Nothing, and no other holder that answers can give it a copy.
+    Lost,
     /// These records, and more to come. A follower names its leader.
     Open(Range<Offset>, Option<NodeId>),
     /// These records, but it has no leader to bring it more.

@@ -87,7 +87,7 @@ impl Lineage {
                 .take_while(|id| map.standing(*id) != Standing::Unborn);
             let ids: Vec<_> = self.partitions.keys().copied().chain(newer).collect();
             self.last_id = ids.iter().copied().fold(self.last_id, PartitionId::max);
-            for id in ids.iter().filter(|id| map.is_condemned(**id)) {
+            for id in ids.iter().filter(|id| map.is_condemned(**id) || map.has_given_up_object(**id)) {
                 if self.condemned.insert(*id) && !self.is_force_allowed {
                     self.without_cause.extend((!self.jumps.allow(*id, map)).then_some(*id));
                     self.jumped.insert(*id);

@@ -56,6 +56,8 @@ pub(crate) struct Checker {
     pub allows_forks: bool,
     /// Snapshots of every node have passed for a loss of power, so one partition has had two logs.
     pub reuses_offsets: bool,
+    /// A scenario has damaged or taken every copy of some records, so their readers may fail.
+    pub has_ruined_every_copy: bool,
     /// Saved writes that are on no disk any more, since all have gone back in time.
     pub written_off: std::collections::BTreeSet<WriteId>,
     /// Its nodes began with a history that the checks have not seen, and only what they do to the store matters.

@@ -214,6 +214,7 @@ pub(super) fn has_cause(error: &Error, stream: Option<StreamId>, checker: &Check
         Error::StreamDeleted(_) | Error::OtherStream(_) | Error::Refused(Refusal::UnknownStream(_)) => {
             stream.map_or(checker.lineage.has_deleted_any(), |stream| checker.lineage.is_deleted(stream))
         }
+        Error::Damaged { .. } => checker.has_ruined_every_copy,
         Error::Expired { .. } => checker.lineage.has_expired_any(),
         Error::BadObject { .. } | Error::Refused(Refusal::Invalid(_)) => checker.stored.is_excused,
         _ => false,

@@ -482,10 +482,8 @@ fn a_partition_whose_holders_had_all_handed_it_on_is_read_again() {
     }
 }
 
-/// Only a replica's log or file counts towards a forced seal.
 #[test]
-#[should_panic(expected = "reads on")]
-fn known_issue_an_open_partition_whose_replicas_had_all_handed_it_on_cannot_be_read() {
+fn an_open_partition_whose_replicas_had_all_handed_it_on_ends_with_that_file() {
     Scenario::of(5, 1).with_stream(|stream| stream.replicas = 1).losing_records().play(|s| {
         let id = roll_until(s, P1, |on| on == [3]);
         let write = saved_write(s);

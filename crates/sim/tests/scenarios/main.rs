@@ -12,6 +12,7 @@ mod backups;
 mod bad_disks;
 mod balance;
 mod batching;
+mod beyond_repair;
 mod booted_clones;
 mod bucket_replicas;
 mod busy_disks;

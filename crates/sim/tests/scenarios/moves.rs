@@ -100,30 +100,6 @@ fn a_forced_seal_of_copies_that_are_damaged_alike_keeps_what_comes_before() {
     });
 }
 
-/// Damage that leaves a partition its leader is the same, and the operator can only roll it.
-#[test]
-#[should_panic(expected = "cannot be given up")]
-fn known_issue_a_sealed_file_that_is_damaged_alike_everywhere_cannot_be_given_up_while_its_holders_are_up() {
-    Scenario::of(3, 1).losing_records().play(|s| {
-        (0..150).for_each(|_| _ = s.save(Reading { padding_bytes: 500, ..Van(1).into() }));
-        s.rolled(P1);
-        s.finalized(P1);
-        s.nodes().for_each(|node| s.stop(node));
-        for node in s.nodes() {
-            let disk = s.back_up(node);
-            disk.tamper(FileName::Sealed(P1), |file| file.truncate(file.len() / 2));
-            s.restore(node, &disk, Restoration::InPlace);
-        }
-        s.nodes().for_each(|node| s.start(node));
-        s.wait(secs(30));
-        let call = s.change(AdminChange::ForceSeal(STREAM.into(), P1));
-        s.wait(secs(5));
-        let is_empty =
-            matches!(s.map().standing(P1), Standing::Sealed(it) if it.ending.is_some_and(|it| it.bytes == 0));
-        s.expect(Promise::Recovery, is_empty, format_args!("it cannot be given up, by call {call:?}"));
-    });
-}
-
 #[test]
 fn a_move_that_has_damaged_each_copy_elsewhere_loses_nothing() {
     Scenario::of(3, 1).play(|s| {

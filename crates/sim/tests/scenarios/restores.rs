@@ -3,13 +3,11 @@
 use std::collections::BTreeSet;
 
 use tidelog_control::Standing;
-use tidelog_protocol::wire::{
-    Act, AdminChange, AdminRequest, Bootstrap, Consent, Nonce, Request, Response, StorePlan,
-};
+use tidelog_protocol::wire::{AdminChange, Bootstrap, Request, Response, StorePlan};
 use tidelog_protocol::{ClusterId, Member, NodeId, Timestamp, Versions};
 use tidelog_sim::Service;
 
-use crate::object_store::{archiving, until_released};
+use crate::object_store::archiving;
 use crate::script::*;
 
 fn lose_the_cluster(s: &mut Stage) {
@@ -168,25 +166,6 @@ fn a_restore_puts_no_two_replicas_on_one_machine() {
                 format_args!("p{} is on {:?}", heir.id, heir.replicas),
             );
         }
-    });
-}
-
-/// Nothing is lost by that, but readers from the start never get past it, and the cluster is never healthy.
-#[test]
-#[should_panic(expected = "cannot be given up")]
-fn known_issue_a_released_partition_whose_object_is_gone_cannot_be_given_up() {
-    archiving(3, 1).with_nodes(|config| config.control.page_partitions = 1000).losing_records().play(|s| {
-        s.save_everywhere();
-        s.rolled(P1);
-        until_released(s, P1);
-        let name = s.object_of(P1).unwrap();
-        s.replace_object(&name, None);
-        s.read(ReaderOptions::default());
-        s.wait(secs(15));
-        let consent = Box::new(Consent { act: Act::GiveUpHistory, lost: Vec::new(), partitions: None });
-        let change = AdminChange::ForceSealAsAgreed(STREAM.into(), P1, consent);
-        let answer = s.ask(Request::Admin(AdminRequest::Change(Nonce(7), change, None))).unwrap();
-        s.expect(Promise::Recovery, answer.is_ok(), format_args!("it cannot be given up: {answer:?}"));
     });
 }
 

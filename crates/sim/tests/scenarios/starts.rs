@@ -14,13 +14,13 @@ use crate::script::*;
 
 const KEPT: &str = "a sealed partition kept its start";
 
-fn agreed(id: PartitionId, act: Act, lost: &[usize]) -> AdminChange {
+pub fn agreed(id: PartitionId, act: Act, lost: &[usize]) -> AdminChange {
     let lost = lost.iter().map(|node| Host::Node(*node).address()).collect();
     AdminChange::ForceSealAsAgreed(STREAM.into(), id, Box::new(Consent { act, lost, partitions: None }))
 }
 
 /// Where the command says that it would end.
-fn plan(s: &mut Stage, id: PartitionId) -> Offset {
+pub fn plan(s: &mut Stage, id: PartitionId) -> Offset {
     match s.ask(Request::Admin(AdminRequest::AssessForceSeal(STREAM.into(), id))).unwrap() {
         Ok(Response::Admin(AdminResponse::Risks(risks))) => risks[0].reported.clone().unwrap().start,
         other => panic!("there is no plan: {other:?}"),
@@ -177,8 +177,7 @@ fn the_start_that_is_kept_has_no_tail_that_was_replaced() {
 }
 
 #[test]
-#[should_panic(expected = "reads on")]
-fn known_issue_holders_that_all_return_with_the_whole_file_cannot_serve_the_start_that_was_kept() {
+fn holders_that_all_return_with_the_whole_file_serve_the_start_that_was_kept() {
     Scenario::of(5, 1).with_stream(|stream| stream.replicas = 1).losing_records().play(|s| {
         let id = roll_until(s, P1, |on| on == [3]);
         let kept = s.send(Van(1));
@@ -195,6 +194,10 @@ fn known_issue_holders_that_all_return_with_the_whole_file_cannot_serve_the_star
         s.restore(3, &late[3], Restoration::DeclaredBlocks);
         s.start(3);
         s.wait(secs(15));
+        // It may also be the only replica of a partition that has been opened since.
+        if !s.node(3).unwrap().waits().groups.is_empty() {
+            s.give_up(3).unwrap().unwrap();
+        }
         expect_readable(s, kept);
     });
 }

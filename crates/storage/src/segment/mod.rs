@@ -41,6 +41,6 @@ pub use patchwork::Lent;
 pub use records::{MAX_CHUNKS_A_READ, read_page};
 pub use repair::{Part, Progress, Repair};
 pub use rewrite::{MAX_CHUNKS_A_REWRITE, Rewritten, rewrite};
-pub use scan::{Found, digest_without_footer, intact_blocks, scan};
+pub use scan::{Found, digest_without_footer, intact_blocks, scan, start_without_footer};
 pub use stub::{Effort, STUB_BYTES, Stub, fill_in};
 pub use write::{Appended, Appending, Closing, KEY_BYTES_A_PIECE, append, seal};

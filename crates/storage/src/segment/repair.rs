@@ -63,7 +63,7 @@ pub enum Progress {
 /// A repair between two steps.
 pub struct Repair {
     pub(crate) file: SegmentFile,
-    ending: Option<Ending>,
+    pub(crate) ending: Option<Ending>,
     /// Where damage is known to be, so that it is repaired first.
     start_at: u64,
     window_bytes: usize,
@@ -190,6 +190,12 @@ impl Repair {
     /// Has it search the shared files for any chunk whose stub is lost. That can take far longer than to ask for it.
     pub fn try_everything(&mut self) {
         self.is_last_resort = true;
+    }
+
+    /// The same, from the start of the file. If it then gets stuck, all that comes before that place is intact.
+    pub fn try_everything_from_the_start(&mut self) {
+        (self.is_last_resort, self.start_at) = (true, 0);
+        self.unchecked.iter_mut().for_each(|it| it.make_contiguous().sort_by_key(|(region, _)| region.at));
     }
 
     pub(crate) fn is_copy(&self) -> bool {

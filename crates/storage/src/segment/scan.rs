@@ -11,7 +11,7 @@ use super::order::{Stored, by_offset};
 use super::{Effort, Index, Pieces, SegmentFile, Stub};
 use crate::piece::{self, CHECKSUM_BYTES};
 use crate::region::{Chunk, Region};
-use crate::{Fatal, FileName};
+use crate::{Entry, Fatal, FileName};
 
 const READ_BYTES: usize = 1 << 20;
 /// No index and no stub is larger.
@@ -96,16 +96,8 @@ pub fn digest_without_footer(file: &SegmentFile) -> Result<Option<Digest>, Fatal
         let blocks = match found {
             Found::Stub(stub) => blocks_of(&stub, file)?,
             Found::Records(_) => {
-                let bytes = file.read(at, (end - at) as usize)?;
-                let index_bytes = index_at(&bytes, file.seed(at)).map_or(0, |(_, bytes)| bytes as u32);
-                let chunk = Chunk {
-                    region: Region::of(at, &bytes),
-                    index_bytes,
-                    last_index: u64::MAX,
-                    end_offset: 0,
-                };
-                let entries = chunk.decode(file, &bytes);
-                is_intact &= entries.is_ok();
+                let entries = entries_between(file, at, end)?;
+                is_intact &= entries.is_some();
                 entries.unwrap_or_default().into_iter().map(|it| it.block).collect()
             }
         };
@@ -116,10 +108,50 @@ pub fn digest_without_footer(file: &SegmentFile) -> Result<Option<Digest>, Fatal
     Ok(is_intact.then_some(digest))
 }
 
+/// Hands `take` the entries of each chunk from the start of the file, until one is missing or damaged, or `take` returns `false`.
+pub fn start_without_footer<E: From<Fatal>>(
+    file: &SegmentFile,
+    mut take: impl FnMut(Vec<Entry>) -> Result<bool, E>,
+) -> Result<(), E> {
+    let (next_at, mut last_index) = (std::cell::Cell::new(Some(0)), 0);
+    // The scan ends where the file seems to.
+    let read = |at, bytes| Ok(file.read(at, if next_at.get().is_some() { bytes } else { 0 })?);
+    scan(file.partition, 0, read, |place, found| {
+        let entries = match found {
+            _ if next_at.take() != Some(place.start) => None,
+            Found::Records(_) => entries_between(file, place.start, place.end)?,
+            Found::Stub(stub) => choices_of(&stub, file)?
+                .into_iter()
+                .map(|mut it| it.pop().filter(|_| it.is_empty()))
+                .collect(),
+        };
+        if let Some(mut entries) = entries {
+            for entry in &mut entries {
+                last_index += 1;
+                entry.index = last_index;
+            }
+            next_at.set(take(entries)?.then_some(place.end));
+        }
+        Ok(())
+    })
+}
+
+/// The entries of the chunk that lies there, if it is intact. Their indexes are not known.
+fn entries_between(file: &SegmentFile, at: u64, end: u64) -> Result<Option<Vec<Entry>>, Fatal> {
+    let bytes = file.read(at, (end - at) as usize)?;
+    let index_bytes = index_at(&bytes, file.seed(at)).map_or(0, |(_, bytes)| bytes as u32);
+    let chunk = Chunk { region: Region::of(at, &bytes), index_bytes, last_index: u64::MAX, end_offset: 0 };
+    Ok(chunk.decode(file, &bytes).ok())
+}
+
 fn blocks_of(stub: &Stub, file: &SegmentFile) -> Result<Vec<Bytes>, Fatal> {
+    Ok(choices_of(stub, file)?.into_iter().flatten().map(|it| it.block).collect())
+}
+
+fn choices_of(stub: &Stub, file: &SegmentFile) -> Result<Vec<Vec<Entry>>, Fatal> {
     let (names, read) =
         (|it| Ok(vec![FileName::Shared(it)]), |name, at, bytes| file.disk.read(name, at, bytes));
-    Ok(stub.choices(file.partition, names, read)?.into_iter().flatten().map(|it| it.block).collect())
+    stub.choices(file.partition, names, read)
 }
 
 fn index_at(head: &[u8], seed: u64) -> Option<(Index, usize)> {

@@ -3,7 +3,7 @@
 //! Every cluster numbers its partitions from 1, so another's file passes all of its own checks. An ending has the digest of
 //! all the records. A file with another is not repaired: none of it is ours, and it may be somebody's last copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_protocol::{Ending, PartitionId, marks};
 
@@ -18,6 +18,8 @@ pub(super) struct Endings {
     expected: BTreeMap<PartitionId, Ending>,
     /// Those of files that were read before anything was expected of them.
     found: BTreeMap<PartitionId, Ending>,
+    /// The files that may be about to be replaced by shorter ones. Nothing may write to one by its old footer.
+    pub shortening: BTreeSet<PartitionId>,
 }
 
 impl Endings {

@@ -31,6 +31,7 @@ mod sealing;
 mod segments;
 mod setting_aside;
 mod shared_files;
+mod shortening;
 mod unchecked;
 mod unmended;
 
@@ -60,6 +61,7 @@ pub use self::salvage::Accepted;
 pub use self::scrub::{Depth, Glance, Scrubbed};
 pub use self::setting_aside::Kept;
 use self::shared_files::SharedFiles;
+pub use self::shortening::{IntactStart, Replayer};
 use crate::basics::{Basics, Boot, Watermark};
 use crate::content::Image;
 use crate::log::Shared;
@@ -84,6 +86,10 @@ pub enum Event {
         /// The records.
         result: Result<Page, Unavailable>,
     },
+    /// The answer to [`Store::measure_start`], with the ending that it was given.
+    Measured(PartitionId, tidelog_protocol::Ending, IntactStart),
+    /// [`Store::shorten`] has given the sealed file this ending, if it could.
+    Shortened(PartitionId, tidelog_protocol::Ending),
     /// The answer to [`Store::count_saved`].
     Counted {
         /// As given.

@@ -130,8 +130,14 @@ impl Store {
     fn is_current(&self, repair: &Repair) -> bool {
         match repair.is_copy() {
             true => !self.has_sealed(repair.partition()),
+            false if self.may_have_been_shortened(repair) => false,
             false => self.file_of(repair.partition()).is_some_and(|file| file.name == repair.file.name),
         }
+    }
+
+    fn may_have_been_shortened(&self, repair: &Repair) -> bool {
+        let endings = repair.ending.zip(self.endings.expected(repair.partition()));
+        self.endings.shortening.contains(&repair.partition()) || endings.is_some_and(|(old, new)| old != new)
     }
 
     /// Deletes what has been copied of a sealed file so far. Otherwise the next repair goes on from it.

@@ -101,6 +101,7 @@ async fn among(
     for Paged { partition: it, life, object } in partitions {
         if let Some((object, stream)) = object.zip(map.stream(it.stream))
             && it.ending.is_some_and(|ending| ending.offset > it.start)
+            && !map.has_given_up_object(it.id)
             && let name = Name::Data(it.id, object.attempt)
             && (found.get(&name) != Some(&object.bytes) || damaged.contains(&name))
         {

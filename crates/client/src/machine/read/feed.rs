@@ -16,6 +16,7 @@ use tidelog_protocol::{Anchor, Instant, Member, NodeId, Offset, Page, marks};
 use super::Records;
 use super::position::{Known, Leg};
 use super::subscriptions::Subscriptions;
+use crate::Error;
 use crate::machine::timing::{Backoff, SLOW_AFTER};
 use crate::machine::{Endpoints, Score};
 
@@ -54,8 +55,8 @@ pub(super) struct Feed {
     source: Source,
     /// The holders that have been asked in this round.
     tried: Vec<NodeId>,
-    /// Those that have found its object missing or damaged, and that object.
-    found_bad: Vec<(NodeId, String)>,
+    /// Those that have found its next records missing or damaged, each with the object that has them, if one does.
+    found_bad: Vec<(NodeId, Option<String>)>,
     rounds: Backoff,
     failing_since: Option<Instant>,
     hint: Option<NodeId>,
@@ -241,18 +242,23 @@ impl Feed {
         self.hint = Some(leader);
     }
 
-    pub fn on_bad_object(&mut self, object: String) {
+    pub fn on_unreadable(&mut self, object: Option<String>) {
         if let Source::Subscribed(Subscribed { holder: Member { id: node, .. }, .. }) = self.source {
             self.found_bad.retain(|(other, _)| *other != node);
             self.found_bad.push((node, object));
         }
     }
 
-    /// The object that has its next records, if no holder can read it. One alone may have an old map.
-    pub fn bad_object(&self, known: &Known) -> Option<&str> {
+    /// Why it can go no further, if no holder can read its next records. One alone may have an old map.
+    pub fn unreadable(&self, known: &Known) -> Option<Error> {
         let (_, object) = self.found_bad.last().filter(|_| self.ready && self.pages.is_empty())?;
         let has_found_it_bad = |holder: &Member| self.found_bad.iter().any(|(node, _)| *node == holder.id);
-        (known.is_released && known.holders.iter().all(has_found_it_bad)).then_some(object)
+        let partition = self.leg.partition;
+        match object {
+            _ if !known.holders.iter().all(has_found_it_bad) => None,
+            Some(object) => known.is_released.then(|| Error::BadObject { partition, object: object.clone() }),
+            None => (!known.is_released).then_some(Error::Damaged { partition }),
+        }
     }
 
     pub fn on_finished(&mut self) {

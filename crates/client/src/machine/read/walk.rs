@@ -370,8 +370,8 @@ impl Walk {
                 self.position.on_succession(leg.partition, succession);
                 self.must_replan = true;
             }
-            Push::BadObject(object) => {
-                feed.on_bad_object(object);
+            push @ (Push::BadObject(_) | Push::Damaged) => {
+                feed.on_unreadable(if let Push::BadObject(object) = push { Some(object) } else { None });
                 self.subscriptions.forget(id);
                 self.must_replan = true;
             }
@@ -389,7 +389,7 @@ impl Walk {
         Ok(())
     }
 
-    /// Fails if some hashes of `range` can go no further, because an object is missing or damaged.
+    /// Fails if some hashes of `range` can go no further, because an object or every copy of a file is missing or damaged.
     fn check_objects(&self, range: HashRange) -> Result<(), Error> {
         let mut legs = self.feeds.keys().filter(|leg| range.covers(leg.range));
         legs.find_map(|leg| self.dead_end(*leg)).map_or(Ok(()), Err)
@@ -397,9 +397,9 @@ impl Walk {
 
     /// A leg that has been read to its end lacks only its children, and a listing may yet give some of those.
     fn dead_end(&self, leg: Leg) -> Option<Error> {
-        let object = self.feeds.get(&leg)?.bad_object(self.position.known(leg.partition)?)?;
+        let error = self.feeds.get(&leg)?.unreadable(self.position.known(leg.partition)?)?;
         let is_final = !self.position.has_read(leg) || self.lookups.is_stuck(leg.range);
-        is_final.then(|| Error::BadObject { partition: leg.partition, object: object.into() })
+        is_final.then_some(error)
     }
 
     /// Fails if some hashes are stuck at a bad page of the map, once the others have no history left that can be read.

@@ -316,7 +316,7 @@ impl SlotReader {
     fn on_walk_failed(&mut self, error: Error) {
         let (range, source) = match error {
             Error::Expired { range, .. } => (range, Source::Unknown),
-            Error::BadObject { .. } => (HashRange::ALL, Source::Unknown),
+            Error::BadObject { .. } | Error::Damaged { .. } => (HashRange::ALL, Source::Unknown),
             error => (HashRange::ALL, Source::Failed(FetchError::Failed(error))),
         };
         for slot in self.slots.within(range) {

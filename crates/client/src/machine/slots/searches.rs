@@ -200,7 +200,11 @@ impl Prober {
                 let due = due.min(*stalls_at.get_or_insert(now + REQUEST_TIMEOUT));
                 Ok(goes_on.then_some(if walk.wants_turn() { now } else { due }))
             }
-            Err(Error::BadObject { .. } | Error::Refused(_)) if step_over(walk, search, range) => Ok(None),
+            Err(Error::BadObject { .. } | Error::Damaged { .. } | Error::Refused(_))
+                if step_over(walk, search, range) =>
+            {
+                Ok(None)
+            }
             Err(Error::Expired { missing, .. }) => {
                 search.on_floor(missing.end);
                 Ok(None)

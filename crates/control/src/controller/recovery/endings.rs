@@ -36,6 +36,13 @@ fn best_remains(
         let replicas = group_of(survey.map, id)?.1;
         let nodes = replicas.iter().filter(|node| !is_left_out(**node));
         let mut logs: Vec<_> = nodes.map(|node| survivors.get(survey, *node, id)).collect::<Option<_>>()?;
+        if logs.iter().all(|it| it.whole.is_nothing()) {
+            // A history that is left may have sealed it, and moved its file to nodes that are not its replicas.
+            let others = map.nodes().map(|it| it.member.id).filter(|node| !replicas.contains(node));
+            logs.extend(
+                others.filter_map(|node| survivors.get(survey, node, id)).filter(|it| !it.whole.is_nothing()),
+            );
+        }
         let is_logless =
             matches!(map.standing(id), Standing::Open(_)) && logs.iter().all(|it| it.whole.is_nothing());
         let is_short = is_logless || survivors::fall_short(&logs, replicas.len());

@@ -5,6 +5,7 @@ use tidelog_protocol::{LogId, NodeId, PartitionId};
 
 use super::heirs::{self, to_waive};
 use super::holdings::{self, Holdings, sealed_already};
+use super::lost_objects;
 use super::replicas::{group_of, is_lost, is_replaced};
 use crate::controller::placement::Placer;
 use crate::controller::survey::Survey;
@@ -21,7 +22,11 @@ pub(super) fn edit(
     asked: Asked,
 ) -> Result<Edit, Refusal> {
     let (stream, id, _) = asked;
-    Ok(match agree(survey, holdings, asked)?.act {
+    let act = agree(survey, holdings, asked)?.act;
+    if let Some(released) = lost_objects::find(survey, id).filter(|_| act != Act::WaiveKeys) {
+        return Ok(Edit::GiveUpObject(Box::new(released.clone())));
+    }
+    Ok(match act {
         Act::WaiveKeys => Edit::Waive(to_waive(survey, stream, id)?),
         Act::GiveUpHistory | Act::KeepTo(_) => match holdings::best_start(survey, holdings, id) {
             Some(cut) => Edit::KeepStart(Box::new(cut)),
@@ -45,6 +50,7 @@ pub(super) fn agree(
         _ if !to_waive(survey, stream, id)?.is_empty() => Act::WaiveKeys,
         Standing::Sealed(_) => holdings::best_start(survey, holdings, id)
             .map_or(Act::GiveUpHistory, |it| Act::KeepTo(it.to.offset)),
+        Standing::Paged => Act::GiveUpHistory,
         _ => Act::Seal,
     };
     let implied = || Consent::to(if act == Act::WaiveKeys { act } else { Act::Seal }, &risks);
@@ -88,6 +94,9 @@ pub(super) fn assess(
         return Ok(heirs::risks(survey, &waits));
     }
     let stream = map.stream_named(stream).ok_or_else(|| Refusal::UnknownStream(stream.into()))?;
+    if let Some(released) = lost_objects::find(survey, id).filter(|it| it.stream == stream.id) {
+        return Ok(vec![lost_objects::risk(released)]);
+    }
     if let Standing::Sealed(sealed) = map.standing(id)
         && sealed.stream == stream.id
     {
@@ -160,5 +169,15 @@ fn risk(survey: &Survey, id: PartitionId) -> Option<Risk> {
     let load = survey.loads.get(id).filter(|load| load.leader.is_some());
     let reported =
         load.zip(survey.map.entry(id)).map(|(load, entry)| entry.partition.start..load.next_offset);
-    Some(Risk { partition: id, range, lost: addresses(true), survivors: addresses(false), reported })
+    let (mut lost, survivors): (Vec<_>, Vec<_>) = (addresses(true), addresses(false));
+    if survivors.is_empty() && replicas.iter().any(|node| has_no_log(*node)) {
+        // The history that is left may have moved its file to any node.
+        let others = survey.map.nodes().map(|it| &it.member).filter(|it| !replicas.contains(&it.id));
+        lost.extend(
+            others
+                .filter(|it| !survey.is_up(it.id) && !is_replaced(survey.map, it.id))
+                .map(|it| it.address.clone()),
+        );
+    }
+    Some(Risk { partition: id, range, lost, survivors, reported })
 }

@@ -1,7 +1,8 @@
 //! A sealed partition whose file no holder has: what the nodes still have of it, and what an operator can keep.
 //!
-//! A holder may have its start, if it had lagged at the seal, or was backed up before that. A log must be read through to
-//! say so, and nodes are asked only while an operator is asking. Nothing here happens without that operator's word.
+//! A holder may have its start, if it had lagged at the seal, was backed up before that, or has a file that nobody can repair.
+//! That must be read through to say so, and nodes are asked only while an operator is asking.
+//! Nothing here happens without that operator's word.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -116,14 +117,12 @@ pub(super) fn risk(survey: &Survey, holdings: &Holdings, sealed: &Partition) -> 
     let nodes = || map.nodes().map(|it| it.member.id).filter(|node| !is_replaced(map, *node));
     let mut lost = Vec::from_iter(holders.iter().copied().filter(|node| !survey.is_up(*node)));
     if lost.is_empty() {
-        // Its holders may be repairing each other's.
-        if holders.iter().any(|node| holding_of(survey, holdings, sealed, *node) == Some(&Holding::File)) {
-            return Err(sealed_already(id));
-        }
         // They have all gone back in time, so any other node may have been a holder.
         lost.extend(nodes().filter(|node| !survey.is_up(*node)));
     }
-    let is_coming = |node| holding_of(survey, holdings, sealed, node) == Some(&Holding::Coming);
+    // Holders may be repairing each other's files.
+    let is_coming =
+        |node| matches!(holding_of(survey, holdings, sealed, node), Some(Holding::Coming | Holding::File));
     if are_awaited(survey, holdings, id)
         || nodes().any(is_coming)
         || !lost.iter().all(|node| is_lost(survey, *node))
@@ -157,7 +156,7 @@ pub(super) fn problems(survey @ &Survey { now, map, liveness, .. }: &Survey) -> 
         let name = &map.stream(sealed.stream)?.name;
         sealed.replicas.iter().all(|node| survey.is_up(*node)).then(|| {
             format!(
-                "no holder has the whole of partition {id} of `{name}`, so readers wait there. If that lasts, and no later \
+                "no holder has the whole of partition {id} of `{name}`, so readers stop there. If that lasts, and no later \
                  folder can be found, see what can be kept: `tidelog partition force-seal {name} {id}`"
             )
         })

@@ -5,7 +5,8 @@
 //! | [`force_seal`] | what an operator's request puts at risk, and whether they have agreed to it |
 //! | [`consents`] | which nodes a forced seal under way may do without |
 //! | [`endings`], [`survivors`] | where it ends each partition |
-//! | [`holdings`] | what can be kept of a sealed partition whose file is gone |
+//! | [`holdings`] | what can be kept of a sealed partition whose file is gone or damaged |
+//! | [`lost_objects`] | whether a released partition may be given up |
 //! | [`heirs`] | when an heir may stop waiting for an ancestor's keys |
 //! | [`jumps`] | which partitions' offsets jump, because their disks may have gone back in time |
 
@@ -15,6 +16,7 @@ mod force_seal;
 mod heirs;
 mod holdings;
 mod jumps;
+mod lost_objects;
 mod replicas;
 mod survivors;
 

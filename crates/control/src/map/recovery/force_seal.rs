@@ -168,7 +168,12 @@ impl Map {
         Ok(())
     }
 
-    fn shorten(&mut self, id: PartitionId, to: Ending, applied: &mut Applied) -> Result<(), Refusal> {
+    pub(super) fn shorten(
+        &mut self,
+        id: PartitionId,
+        to: Ending,
+        applied: &mut Applied,
+    ) -> Result<(), Refusal> {
         let entry = self.partitions.get_mut(&id).ok_or_else(just_deleted)?;
         let Partition { stream, ending, .. } = &mut entry.partition;
         let Some(ending) = ending.as_mut().filter(|_| entry.object.is_none()) else {

@@ -97,8 +97,12 @@ impl Map {
         if self.has_safeguards()
             && let Some(&Partition { stream, range, .. }) = self.entry(id).map(|entry| &entry.partition)
         {
-            self.safeguards.heirs.gaps.entry(stream).or_default().raise(range, self.last_partition.0);
+            self.note_gap_in(stream, range);
         }
+    }
+
+    pub(super) fn note_gap_in(&mut self, stream: StreamId, range: tidelog_protocol::HashRange) {
+        self.safeguards.heirs.gaps.entry(stream).or_default().raise(range, self.last_partition.0);
     }
 
     /// Where a stream has had a sealed partition given up, the highest id that there was by then.

@@ -16,6 +16,7 @@ mod force_seal;
 mod forebears;
 mod heirs;
 mod history;
+mod lost_objects;
 mod restore;
 mod salvage;
 mod tails;

@@ -156,6 +156,7 @@ impl Cluster {
             uploads: Vec::new(),
             store_error: None,
             bad_objects: Vec::new(),
+            unreadable: Vec::new(),
             groups_led: groups.filter(|(_, voters)| n == 0 && self.has_majority(voters)).collect(),
         }
     }
@@ -182,6 +183,7 @@ impl Cluster {
             producers: 0,
             key_table_fullness: 0.0,
             crowds_a_node: false,
+            is_beyond_repair: false,
         })
     }
 }

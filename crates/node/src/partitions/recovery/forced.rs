@@ -81,7 +81,7 @@ impl Partitions {
             let holding = match map.should_hold(cx.me, id) {
                 _ if self.handed_on().any(|it| it == id) => Holding::Coming,
                 true if self.left_behind.contains(id) => Holding::Nothing,
-                true if cx.store.has_sealed(id) => Holding::File,
+                true if cx.store.has_sealed(id) => self.holding_in_file(sealed, ending, map, &mut cx.store),
                 true => self.holding_in_log(sealed, ending, map, cx).unwrap_or(Holding::Nothing),
                 false => Holding::Nothing,
             };
@@ -109,12 +109,10 @@ impl Partitions {
         {
             return Some(Holding::Coming);
         }
-        let (ending @ Ending { offset, position, digest, .. }, mut terms) = (read.ending(), log.terms());
+        let (ending @ Ending { offset, position, .. }, mut terms) = (read.ending(), log.terms());
         terms.retain(|first| first.index <= position.index);
-        let is_a_start = read.start() == Some(sealed.start)
-            && (position.index < real.position.index && position.term <= real.position.term)
-            && (offset < real.offset || (offset, digest) == (real.offset, real.digest));
-        (is_a_start && offset > sealed.start).then_some(Holding::Start(ending, terms))
+        let has_records = read.start() == Some(sealed.start) && offset > sealed.start;
+        (has_records && is_a_start(ending, real)).then_some(Holding::Start(ending, terms))
     }
 
     /// What to tell the controller. It waits until a restart could neither lose nor change it.
@@ -186,4 +184,10 @@ impl Partitions {
         self.setting_aside.remove(&id);
         self.reconcile(id, map, cx);
     }
+}
+
+/// Whether a partition that ends like this can be the start of one with the `real` ending.
+pub(super) fn is_a_start(Ending { offset, position, digest, .. }: Ending, real: Ending) -> bool {
+    (position.index < real.position.index && position.term <= real.position.term)
+        && (offset < real.offset || (offset, digest) == (real.offset, real.digest))
 }

@@ -1,5 +1,6 @@
 //! Where [`recovery`](crate::recovery) acts on partitions: forced seals, logs that may have forked, and heirs.
 
+pub(super) mod damage;
 mod forced;
 pub(super) mod forks;
 mod gathering;

@@ -148,6 +148,11 @@ impl World {
         self.checker.allows_forks = true;
     }
 
+    /// Lets readers fail with [`Error::Damaged`](tidelog_client::Error::Damaged), for a script that ruins every copy of some records.
+    pub fn allow_damage(&mut self) {
+        self.checker.has_ruined_every_copy = true;
+    }
+
     /// The operator may put back backups that were made `at` that time, so no reader is owed what has been sent since.
     pub fn write_off_since(&mut self, at: tidelog_protocol::Instant) {
         let stored = self.checker.history.stored().filter(|(_, write, _)| write.sent_at >= at);
@@ -198,5 +203,10 @@ impl World {
             Damage::Cut => disk.cut(file, random),
             Damage::Lose => disk.lose(file),
         }
+    }
+
+    /// Changes a file's bytes under a node, which may be running.
+    pub fn tamper(&mut self, node: usize, file: FileName, change: impl FnOnce(&mut Vec<u8>)) {
+        self.servers[node].disk.tamper(file, change);
     }
 }

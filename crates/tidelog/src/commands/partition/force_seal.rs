@@ -112,7 +112,9 @@ async fn assess(admin: &Admin, stream: &str, id: PartitionId) -> Result<Vec<Risk
         match admin.assess_force_seal(stream, id).await {
             Err(Error::Refused(why)) if why.is_not_yet_gone() && Instant::now() < deadline => {
                 if !std::mem::replace(&mut is_told, true) {
-                    output::note(format_args!("Waiting to see whether a holder of partition {id} returns."));
+                    output::note(format_args!(
+                        "Waiting to see whether a holder of partition {id} returns, or can repair it."
+                    ));
                 }
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
@@ -141,6 +143,12 @@ fn explain(risk @ Risk { partition, range, lost, survivors, reported }: &Risk) -
     if is_of_keys(risk) {
         return format!(
             "The hashes {range} will take writes without the key_seq numbers of partition {partition}."
+        );
+    }
+    if let (Some(offsets), true) = (reported, lost.is_empty() && survivors.is_empty()) {
+        let count = offsets.end.saturating_sub(offsets.start);
+        return format!(
+            "Partition {partition} ({range}) has {count} records, and no copy that can be kept. ALL its records will be lost."
         );
     }
     let stake = if survivors.is_empty() {
