@@ -13,6 +13,10 @@
 
 The rejected ones were reckoned, not built. [`sizes.rs`](../../crates/tiering/src/sizes.rs) still hints where to begin, so an ordered store costs one request for a thousand neighbours, as before.
 
+**The first form was too slow.** It asked for names in rounds of 24, and each round waited for its slowest. With 400 objects and a store in which a few requests in a hundred hang, a restore took over 20 s, and failed 3 seeds of 500 (830339, 830388, 830486).
+Now 24 lanes each take the next name when free, a failed listing is retried, and a listing is followed for as long as each part finds 24 wanted names. That mended two.
+In the third, the restore raced a cluster that still wrote catalogues, and looked for every object twice in each try, so it always lost. It now remembers what it has found.
+
 **Tests.** The simulator's store now lists by a hash of the name, 32 at a time, and ignores the hint, in every run. `a_restore_finds_every_object_and_a_sweep_every_expired_one_in_a_long_listing` has a mutant. No real directory bucket was tried.
 
 **Left.** In such a store a sweep of a very long history reads many pages of the map for each listing, since the names are not neighbours. It keeps 64 in memory at most.

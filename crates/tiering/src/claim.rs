@@ -14,7 +14,7 @@ use tidelog_protocol::{ClusterId, CredentialId, NodeId, Timestamp, marks};
 use crate::catalogue::{self, Shards};
 use crate::name::DATA;
 use crate::recovery::{Horizon, LostObjects, choice};
-use crate::{Bucket, Catalogue, Error, Name, Options, Stored, salvage, unlisted};
+use crate::{Bucket, Catalogue, Error, Name, Options, Stored, salvage};
 
 /// How many writes race for one name. Some stores honour the condition only when they are not busy.
 const RACERS: usize = 8;
@@ -127,8 +127,7 @@ async fn restore(
     let mut map = newer.max_by_key(|map| map.index()).cloned().unwrap_or(catalogued);
     let folders = salvage::folders_for(&map, &lists);
     drop(lists);
-    let unconfirmed = Vec::from_iter(map.unarchived().map(|(_, id)| id));
-    map.forget_uploads(&unlisted(bucket, &map, unconfirmed.into_iter()).await?);
+    map.forget_uploads(&lost.missing_uploads(bucket, &map).await?);
     let counts = |it: &&Folder| (it.is_intact || !it.logs.is_empty()) && !it.is_outdated(&map, &folders);
     let salvaged_nodes = folders.iter().filter(counts).map(|it| it.node).collect::<BTreeSet<_>>().len();
 

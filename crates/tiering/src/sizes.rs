@@ -3,6 +3,8 @@
 //! A listing shows only that an object is there. An object is missing only if the store says so when asked for it by name.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::join_all;
 
@@ -24,45 +26,58 @@ pub(crate) async fn sizes(
     let wanted = BTreeSet::from_iter(names);
     let mut sizes = listed(bucket, &wanted).await?;
     let rest = Vec::from_iter(wanted.into_iter().filter(|name| !sizes.contains_key(name)));
-    for batch in rest.chunks(AT_ONCE) {
-        let answers = join_all(batch.iter().map(|name| size(bucket, *name))).await;
-        for (name, answer) in batch.iter().zip(answers) {
-            sizes.extend(answer?.map(|bytes| (*name, bytes)));
+    // Each lane takes the next name as soon as it is free, so a request that hangs holds up no other.
+    let taken = AtomicUsize::new(0);
+    let lane = |_| async {
+        let mut found = Vec::new();
+        while let Some(&name) = rest.get(taken.fetch_add(1, Relaxed)) {
+            let text = name.to_string();
+            let size =
+                retried(|| bucket.size(&text)).await.inspect_err(|_| taken.store(rest.len(), Relaxed))?;
+            found.extend(size.map(|bytes| (name, bytes)));
         }
+        Ok::<_, Error>(found)
+    };
+    for found in join_all((0..AT_ONCE).map(lane)).await {
+        sizes.extend(found?);
     }
     Ok(sizes)
 }
 
-/// Those that listings find cheaply. That is all of them in a store that lists in order, and few in any other.
+/// Those that listings find cheaply. In a store that lists in order, that is all of them.
 async fn listed(bucket: &dyn Bucket, wanted: &BTreeSet<Name>) -> Result<BTreeMap<Name, u64>, Error> {
-    let (mut sizes, mut ahead) = (BTreeMap::new(), wanted.iter().copied().peekable());
-    while ahead.len() > FEW
-        && let Some(first) = ahead.next()
-    {
-        let mut just_below = first.to_string();
-        just_below.pop();
-        let Listed { objects, next } = bucket.list(DATA, Cursor::Near(just_below)).await?;
+    let (mut sizes, mut ahead, mut rewarding) = (BTreeMap::new(), wanted.iter().copied().peekable(), None);
+    while wanted.len() - sizes.len() > FEW {
+        let Some(from) = rewarding.take().or_else(|| ahead.next().map(just_below)) else { break };
+        let Listed { objects, next } = retried(|| bucket.list(DATA, from.clone())).await?;
         let objects = objects.iter().filter_map(|(name, bytes)| Some((Name::parse_finished(name)?, *bytes)));
-        let mut highest = first;
+        let (known, mut highest) = (sizes.len(), None);
         for (name, bytes) in objects {
-            highest = highest.max(name);
+            highest = highest.max(Some(name));
             sizes.extend(wanted.contains(&name).then_some((name, bytes)));
         }
-        // A store that has ignored the hint would give the same names again.
-        if next.is_none() || highest == first {
+        // A store that ignores the hint would give the same names again.
+        if next.is_none() || sizes.len() == known && matches!(from, Cursor::Near(_)) {
             break;
         }
-        while ahead.next_if(|name| *name <= highest).is_some() {}
+        // In any order, a listing is worth following while each part finds more than a round of requests by name would.
+        rewarding = next.filter(|_| sizes.len() - known >= AT_ONCE);
+        while ahead.next_if(|name| Some(*name) <= highest).is_some() {}
     }
     Ok(sizes)
 }
 
-async fn size(bucket: &dyn Bucket, name: Name) -> Result<Option<u64>, Error> {
-    let name = name.to_string();
+fn just_below(name: Name) -> Cursor {
+    let mut text = name.to_string();
+    text.pop();
+    Cursor::Near(text)
+}
+
+async fn retried<T, F: Future<Output = Result<T, Error>>>(request: impl Fn() -> F) -> Result<T, Error> {
     for _ in 1..TRIES {
-        if let Ok(size) = bucket.size(&name).await {
-            return Ok(size);
+        if let Ok(answer) = request().await {
+            return Ok(answer);
         }
     }
-    bucket.size(&name).await
+    request().await
 }

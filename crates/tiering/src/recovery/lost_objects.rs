@@ -21,6 +21,8 @@ pub(crate) struct LostObjects {
     looks_in_pages: bool,
     /// What each page has lost. A claim that has lost a race must be quicker the next time.
     in_pages: BTreeMap<Attempt, Vec<Loss>>,
+    /// For the same reason, the sizes of the other objects that it has found.
+    found: BTreeMap<Name, u64>,
     /// How much it may yet read back.
     bytes_to_read: u64,
     damaged: BTreeSet<Name>,
@@ -29,7 +31,32 @@ pub(crate) struct LostObjects {
 impl LostObjects {
     pub fn new(looks_in_pages: bool, bytes_to_read: u64) -> Self {
         let bytes_to_read = if looks_in_pages { bytes_to_read } else { 0 };
-        Self { looks_in_pages, in_pages: BTreeMap::new(), bytes_to_read, damaged: BTreeSet::new() }
+        Self {
+            looks_in_pages,
+            in_pages: BTreeMap::new(),
+            found: BTreeMap::new(),
+            bytes_to_read,
+            damaged: BTreeSet::new(),
+        }
+    }
+
+    async fn look_for(&mut self, bucket: &dyn Bucket, mut names: Vec<Name>) -> Result<(), Error> {
+        names.retain(|name| !self.found.contains_key(name));
+        self.found.extend(sizes(bucket, names).await?);
+        Ok(())
+    }
+
+    /// The objects that `map` names and has yet to call archived, and that the store lacks.
+    pub async fn missing_uploads(
+        &mut self,
+        bucket: &dyn Bucket,
+        map: &Map,
+    ) -> Result<Vec<(PartitionId, Attempt)>, Error> {
+        let mut uploads =
+            Vec::from_iter(map.unarchived().filter_map(|(_, id)| Some((id, map.object(id)?.attempt))));
+        self.look_for(bucket, uploads.iter().map(|&(id, attempt)| Name::Data(id, attempt)).collect()).await?;
+        uploads.retain(|&(id, attempt)| !self.found.contains_key(&Name::Data(id, attempt)));
+        Ok(uploads)
     }
 
     /// It does so once, and gives up if the store fails.
@@ -73,31 +100,36 @@ impl LostObjects {
         let mut rest = Vec::from_iter(history.flat_map(|it| it.sealed).map(dated));
         rest.sort_unstable_by_key(|it| it.partition.id);
         self.read_the_latest(bucket, &rest).await;
+        self.look_for(bucket, names(rest.iter())).await?;
         let paged = map.pages().filter_map(|it| self.in_pages.get(&it)).flatten().cloned();
-        let rest = among(bucket, map, rest.iter(), &self.damaged).await?;
+        let rest = among(map, rest.iter(), &self.found, &self.damaged);
         Ok(firsts(paged.chain(rest)))
     }
 }
 
 async fn in_page(bucket: &dyn Bucket, map: &Map, attempt: Attempt) -> Result<Vec<Loss>, Error> {
     match read_page(bucket, attempt).await {
-        Ok(page) => among(bucket, map, page.above(PartitionId(0)), &BTreeSet::new()).await,
+        Ok(page) => {
+            let found = sizes(bucket, names(page.above(PartitionId(0)))).await?;
+            Ok(among(map, page.above(PartitionId(0)), &found, &BTreeSet::new()))
+        }
         Err(Error::Missing(_) | Error::Damaged(_)) => Ok(map.losses_without_page(attempt)),
         Err(error) => Err(error),
     }
 }
 
-/// The partitions must come in id order.
-async fn among(
-    bucket: &dyn Bucket,
+fn names<'a>(partitions: impl Iterator<Item = &'a Paged>) -> Vec<Name> {
+    partitions.filter_map(|it| Some(Name::Data(it.partition.id, it.object?.attempt))).collect()
+}
+
+/// The partitions must come in id order. `found` has the sizes of those of their objects that exist.
+fn among<'a>(
     map: &Map,
-    partitions: impl Iterator<Item = &Paged>,
+    partitions: impl Iterator<Item = &'a Paged>,
+    found: &BTreeMap<Name, u64>,
     damaged: &BTreeSet<Name>,
-) -> Result<Vec<Loss>, Error> {
-    let partitions = Vec::from_iter(partitions);
-    let name_of = |it: &&Paged| Some(Name::Data(it.partition.id, it.object?.attempt));
-    let names = Vec::from_iter(partitions.iter().filter_map(name_of));
-    let (found, mut losses) = (sizes(bucket, names).await?, Vec::new());
+) -> Vec<Loss> {
+    let mut losses = Vec::new();
     for Paged { partition: it, life, object } in partitions {
         if let Some((object, stream)) = object.zip(map.stream(it.stream))
             && it.ending.is_some_and(|ending| ending.offset > it.start)
@@ -109,7 +141,7 @@ async fn among(
             losses.push(Loss { stream, range: it.range, from: it.start, since, has_majority: false });
         }
     }
-    Ok(firsts(losses))
+    firsts(losses)
 }
 
 /// A range's first loss stands for all its later ones.
