@@ -188,7 +188,7 @@ impl Salvage {
         self.publish(bucket, folder).await?;
         // A cluster that has been restored may lack them, and they are there for that one.
         if !matches!(Catalogue::newest(bucket).await, Ok(Some((_, it))) if it.cluster != self.cluster) {
-            doubt_tails(&*self.disk, &self.store, &self.map)?;
+            mark_tails_unchecked(&*self.disk, &self.store, &self.map)?;
         }
         self.disk.remove(FileName::TailsOfSalvage).map_err(OpenError::from)?;
         Ok(Marker::remove(&*self.disk)?)
@@ -317,7 +317,7 @@ impl Salvage {
 /// For a node that starts on a folder whose salvage has not been withdrawn, since an operator has deleted the marker.
 pub(crate) fn at_start(disk: &dyn Disk, store: &Store, map: &Map) -> Result<(), OpenError> {
     if disk.list()?.contains(&FileName::TailsOfSalvage) {
-        doubt_tails(disk, store, map)?;
+        mark_tails_unchecked(disk, store, map)?;
         disk.remove(FileName::TailsOfSalvage)?;
         disk.sync_folder()?;
     }
@@ -325,7 +325,7 @@ pub(crate) fn at_start(disk: &dyn Disk, store: &Store, map: &Map) -> Result<(), 
 }
 
 /// What the salvage set aside is still in its log, which now goes on. So a replay would double it.
-fn doubt_tails(disk: &dyn Disk, store: &Store, map: &Map) -> Result<(), OpenError> {
+fn mark_tails_unchecked(disk: &dyn Disk, store: &Store, map: &Map) -> Result<(), OpenError> {
     for file in disk.list()? {
         let FileName::SetAside(id) = file else { continue };
         // A forced seal sets nothing aside until it has chosen an ending.

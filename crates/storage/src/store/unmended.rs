@@ -39,3 +39,28 @@ impl Store {
         self.note(REMOVED_NOTE).and_then(|note| codec::decode(&note).ok()).unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rand::SeedableRng;
+    use tidelog_protocol::{LogPosition, PartitionId, Random};
+
+    use super::*;
+    use crate::{MemoryDisk, Options};
+
+    #[test]
+    fn the_end_of_a_missing_log_is_kept_and_that_of_a_removed_one_is_not() {
+        let disk = Arc::new(MemoryDisk::new());
+        let mut store = Store::open(disk, Options::TINY, &mut Random::seed_from_u64(1)).unwrap();
+        let [missing, removed] =
+            [1, 2].map(|id| (LogId::Partition(PartitionId(id)), LogPosition { term: 1, index: 9 }));
+        store.set_unmended_loss(Some([missing, removed].into()));
+        store.log(removed.0).set_demoted(true);
+        store.remove(removed.0);
+        // The node gives the same ends again, at each start too.
+        store.set_unmended_loss(Some([missing, removed].into()));
+        assert_eq!(store.unmended, Some([missing].into()));
+    }
+}
