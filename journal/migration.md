@@ -27,3 +27,6 @@ the stamps of catalogues, the old entry of a forced seal, and slots' claims. No 
 The simulator does not run the read of a topic, only its outcome, so a death in mid-read is tested with real processes.
 
 **Cost.** A topic that cannot be read would never take a write again, so `tidelog upgrade --skip-reading` lets an operator give up on that. A read that is cut short begins again from the start.
+
+**Found afterwards.** `tidelog upgrade --to 4` failed on a cluster that was at 4 already, while a node was away or had yet to register, since the map still had that node's old build.
+To ask for the present version now checks no node.

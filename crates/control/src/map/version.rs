@@ -34,6 +34,10 @@ impl Map {
             let why = format!("the cluster is at version {}, and cannot go back", self.version);
             return Err(Refusal::Invalid(why));
         }
+        // After a migration, a node that is away is still registered with its old build.
+        if version == self.version && version >= Version::FOURTH {
+            return Ok(());
+        }
         if let Some(node) = self.present().find(|node| node.versions.check(version).is_err()) {
             let (address, versions) = (&node.member.address, node.versions);
             return Err(Refusal::Invalid(format!(

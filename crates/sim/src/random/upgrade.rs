@@ -25,8 +25,10 @@ impl Upgrade {
         mut random: Random,
     ) -> Checked<Self> {
         // It takes no number from the others' draws, so that those stay as they were.
-        let is_recent = random.clone().fork().chance(0.5);
-        let old_build = Versions::up_to(if is_recent { Version::SAFEGUARDS } else { Version::DIRECT_WRITES });
+        let mut dice = random.clone().fork();
+        let is_first = dice.chance(0.3);
+        let later = dice.one_of([Version::DIRECT_WRITES, Version::SAFEGUARDS]);
+        let old_build = Versions::up_to(if is_first { Version::FIRST } else { later });
         let (build, next_at) =
             if random.chance(0.1) { (old_build, Instant(0)) } else { (NEW, Instant::NEVER) };
         world.give_new_machines(build);

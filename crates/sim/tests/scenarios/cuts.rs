@@ -71,7 +71,12 @@ fn the_link_to_the_childs_leader_fails_just_as_the_parent_seals() {
 
 #[test]
 fn a_key_table_must_be_sent_again_to_a_leader_that_is_left_with_one_follower() {
-    let scenario = Scenario::of(12, 1).with_nodes(|node| node.tuning.piece_bytes = 512);
+    // A table of few pieces is sent again. The seal of one with many carries its last piece instead.
+    [2048, 512].into_iter().for_each(send_a_key_table_past_a_cut);
+}
+
+fn send_a_key_table_past_a_cut(piece_bytes: usize) {
+    let scenario = Scenario::of(12, 1).with_nodes(|node| node.tuning.piece_bytes = piece_bytes);
     scenario.play(|s| {
         let coordinator = s.leader(P1);
         for van in 0..200 {

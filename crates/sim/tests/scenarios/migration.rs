@@ -173,6 +173,8 @@ fn a_cluster_migrates_without_a_voter_that_is_down_which_follows_later() {
         s.nodes().for_each(|node| s.kill(node));
         (0..2).for_each(|node| start_new_build(s, node));
         s.save_everywhere();
+        // To ask for the version that it has does not depend on that node.
+        s.administer(tidelog_protocol::wire::AdminChange::Upgrade(NEW.oldest));
         start_new_build(s, 2);
         expect_all_to_migrate(s);
     });
