@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tidelog_protocol::wire::Reshard;
-use tidelog_protocol::{FastMap, Instant, PartitionId};
+use tidelog_protocol::{FastMap, Instant, Partition, PartitionId};
 
 use super::survey::{Survey, Wish, parents};
 use crate::map::Entry;
@@ -15,6 +15,9 @@ use crate::map::Entry;
 const BETWEEN_ROLLS: Duration = Duration::from_secs(1);
 /// No more of the sealed partitions that wait for the store are looked at.
 const MAX_SEALED: usize = 4096;
+
+const NO_ROOM_TO_ROLL: &str = "the map is nearly full, so quiet partitions no longer roll to be archived, and a restore would \
+                               lack their records: give streams a retention, or the nodes more --memory";
 
 #[derive(Debug, Default)]
 pub(super) struct Backlog {
@@ -40,21 +43,31 @@ impl Backlog {
         if !map.is_archiving() || now < self.next_roll_at {
             return None;
         }
-        let streams = map.lineages().filter(|it| it.stream.settings.roll_age.is_none());
-        let open = streams.flat_map(|it| it.open()).filter_map(|id| map.entry(id));
         let is_wanted = |id| others.iter().any(|wish| parents(wish.reshard).any(|it| it == id));
-        let (age, oldest) = open
-            .filter_map(|entry| Some((self.age(survey, entry)?, &entry.partition)))
-            .filter(|(age, it)| {
-                *age >= survey.policy.archive_after && survey.may_roll(it) && !is_wanted(it.id)
-            })
-            .max_by_key(|(age, _)| *age)?;
+        let free = self.due(survey).filter(|(_, it)| survey.may_roll(it) && !is_wanted(it.id));
+        let (age, oldest) = free.max_by_key(|(age, _)| *age)?;
         self.next_roll_at = now + BETWEEN_ROLLS;
         let reason = format!(
             "its first record is {} s old, and the object store takes only what is sealed",
             age.as_secs()
         );
         Some(Wish { stream: oldest.stream, reshard: Reshard::Roll(oldest.id), reason })
+    }
+
+    /// For when the map has no room for these rolls. That matters only once one is due.
+    pub fn warning(&self, survey: &Survey) -> Option<String> {
+        (survey.map.is_archiving() && self.due(survey).next().is_some()).then(|| NO_ROOM_TO_ROLL.into())
+    }
+
+    /// The partitions that should roll, each after the age of its first record.
+    fn due<'a>(
+        &self,
+        survey @ &Survey { map, .. }: &Survey<'a>,
+    ) -> impl Iterator<Item = (Duration, &'a Partition)> {
+        let streams = map.lineages().filter(|it| it.stream.settings.roll_age.is_none());
+        let open = streams.flat_map(|it| it.open()).filter_map(move |id| map.entry(id));
+        open.filter_map(move |entry| Some((self.age(survey, entry)?, &entry.partition)))
+            .filter(|(age, _)| *age >= survey.policy.archive_after)
     }
 
     /// The age of the oldest record that is not archived, or zero if there is none. `None` without a store.

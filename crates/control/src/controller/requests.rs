@@ -129,7 +129,11 @@ impl Controller {
             AdminRequest::Status => {
                 self.census.update(&survey);
                 status::cluster(&survey, &self.census, &self.recovery, deadline).map(|mut status| {
-                    status.warnings.extend(weigh(&mut self.weight, &survey).warning(&survey));
+                    let weight = *weigh(&mut self.weight, &survey);
+                    status.warnings.extend(weight.warning(&survey));
+                    if !weight.has_room_for_quiet_rolls(&survey) {
+                        status.warnings.extend(self.backlog.warning(&survey));
+                    }
                     if let Some((store, age)) = status.store.as_mut().zip(self.backlog.oldest(&survey)) {
                         store.oldest_unarchived_record_seconds = Some(age.as_secs());
                     }

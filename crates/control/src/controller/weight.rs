@@ -25,9 +25,6 @@ const SLOT_BYTES: usize = 140;
 const NO_ROOM_TO_SPLIT: &str = "idle replicas take half of each node's --memory, so partitions split only for their keys: merge \
                                 some, add nodes, or give them more";
 
-const NO_ROOM_TO_ROLL: &str = "the map is nearly full, so quiet partitions no longer roll to be archived, and a restore would \
-                               lack their records: give streams a retention, or the nodes more --memory";
-
 /// What the map takes, with the changes that are on their way to it.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Weight {
@@ -124,8 +121,6 @@ impl Weight {
             false => "",
         };
         let of_the_map = self.is_full(survey).then(|| self.complaint(survey) + measures);
-        let is_holding_back = survey.map.is_archiving() && !self.has_room_for_quiet_rolls(survey);
-        let of_the_map = of_the_map.or_else(|| is_holding_back.then(|| NO_ROOM_TO_ROLL.into()));
         of_the_map.or_else(|| self.has_most_replicas(survey).then(|| NO_ROOM_TO_SPLIT.into()))
     }
 
