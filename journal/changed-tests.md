@@ -502,3 +502,10 @@ Without its rule, the reader of `a_reader_does_not_wait_behind_its_own_look_ahea
 ## A second reading of the last changes to Kafka's tests
 
 From reading. `test_workers.py` is as strict as at a3dea9c8, or stricter, though its expected failure about a first heartbeat accepts any error. The test of KafkaJS's heartbeats has the same requests and demand. It no longer meets a rested second connection, which newer tests do.
+
+## Two checks of the store and of namesakes, yet to have a second reader
+
+| change | why |
+|---|---|
+| `check_prefixes` lets `--accept-gaps` leave out the end of a sealed partition, and not only all of it | A restore keeps a salvaged start on purpose (`stored_start`). Seed 4 had one that lagged three records behind the seal. The gap must still be accepted, lie above the kept ending, and be listed. **It is wider by that one case** |
+| the audit's KB3 expects a topic that is made again to begin at 2³² times its count of namesakes | As strict: it still demands one exact first offset, and every one after it |

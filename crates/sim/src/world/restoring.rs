@@ -298,12 +298,14 @@ impl World {
                 );
                 continue;
             }
-            // A gap needs the operator's word. It is of a whole sealed partition, and is listed like any loss.
+            // A gap needs the operator's word. It is all of a sealed partition but the start that was salvaged, and is listed like any loss.
             let was_sealed =
                 old.checker.lineage.get(place.partition).is_some_and(|it| it.partition.ending.is_some());
-            let is_emptied = self.checker.lineage.is_emptied(place.partition);
+            let ending = self.checker.lineage.get(place.partition).and_then(|it| it.partition.ending);
+            let is_cut_off = self.checker.lineage.was_forced(place.partition)
+                && ending.is_some_and(|it| it.offset <= place.offset);
             broken_off
-                .extend((!(self.after_gaps == AfterGaps::Keep && was_sealed && is_emptied)).then_some(van));
+                .extend((!(self.after_gaps == AfterGaps::Keep && was_sealed && is_cut_off)).then_some(van));
             let has_expired = old.checker.lineage.has_expired(place.partition);
             require!(Saved, has_expired || !due(place.partition), "{id} was at {place}, and is not restored");
             let losses = restored.losses.iter().filter(|loss| loss.stream == stream.name);
