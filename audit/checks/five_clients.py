@@ -45,6 +45,7 @@ class Reading:
 
     def __init__(self, reader, sent):
         self.topic, self.records = reader.facts["topic"], got(reader)
+        self.first_offset = reader.facts.get("first_offset", 0)
         self.sent, self.places = collections.defaultdict(list), collections.defaultdict(list)
         for each in self.records:
             self.places[each["key"], each["value"]].append((each["slot"], each["offset"]))
@@ -126,8 +127,8 @@ def a_slot_has_a_record_at_every_offset(h):
     for reading in readings(h):
         ends = {}
         for each in reading.records:
-            if each["offset"] != ends.get(each["slot"], 0):
-                yield f"{reading.topic} has {each} in place of offset {ends.get(each['slot'], 0)}"
+            if each["offset"] != (expected := ends.get(each["slot"], reading.first_offset)):
+                yield f"{reading.topic} has {each} in place of offset {expected}"
             ends[each["slot"]] = each["offset"] + 1
 
 

@@ -143,6 +143,7 @@ class FiveClients:
     def __init__(self, s, habits):
         """`habits` has those of each client that is to run."""
         self._s, self._habits, self._made_at = s, habits, {}
+        self._first_offsets: dict[str, int] = {}
         self._brokers = ",".join(f"{node.host}:{KAFKA_PORT}" for node in s.cluster.nodes)
         s.cli.add_programs(PROGRAMS)
         for topic in (TRIPS, FARES, PASSING):
@@ -181,6 +182,7 @@ class FiveClients:
         self._read(PASSING)
         reply = self._s.cli.call("stream", "delete", PASSING)
         assert reply.code == 0, reply
+        self._first_offsets[PASSING] = self._first_offsets.get(PASSING, 0) + (1 << 32)
         self._make(PASSING)
         for application in self._applications:
             # It knows a topic by its id, and its documents say to do this.
@@ -194,5 +196,6 @@ class FiveClients:
 
     def _read(self, topic):
         facts = {"topic": topic, "made_at": self._made_at[topic], "api": "librdkafka"}
+        facts["first_offset"] = self._first_offsets.get(topic, 0)
         reader = self._s.cli.spawn("inspector", self._brokers, "read", topic, **facts)
         assert reader.exits_within(PATIENCE_S) and reader.code == 0, f"{topic} could not be read"
