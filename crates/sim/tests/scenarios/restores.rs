@@ -177,7 +177,8 @@ fn a_restore_finds_every_object_and_a_sweep_every_expired_one_in_a_long_listing(
         let open = Vec::from_iter(s.map().open_partitions(stream).map(|it| it.id));
         open.iter().for_each(|id| _ = s.save(s.van_in(*id)));
         open.iter().for_each(|id| _ = s.rolled(*id));
-        s.until("they are archived", |world| open.iter().all(|id| world.map().is_archived(*id)));
+        let are_found = s.comes_true(secs(30), |world| open.iter().all(|id| world.map().is_archived(*id)));
+        s.expect(Promise::Saved, are_found, "some uploads are never found");
         s.wait(secs(1));
         lose_the_cluster(s);
         let false_losses = s.restored().unwrap().losses.iter().filter(|it| it.from == 0).count();
