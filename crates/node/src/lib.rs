@@ -54,6 +54,7 @@ mod wiretap;
 
 use std::time::Duration;
 
+pub use admission::Reassurance;
 pub use batching::Wait;
 pub use config::Config;
 pub use health::{LONG_TURN, ReadBudget};

@@ -3,6 +3,7 @@
 //! None bears on safety. Each is what a quick network and disk need: a wait that spans a round trip or a sync adds
 //! the measured time of that to it, so a cluster whose zones are far apart needs no tuning.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// How soon to look again at something that gives no event when it is ready.
@@ -24,6 +25,9 @@ pub const BACKOFF: Duration = part(REQUEST_TIMEOUT, 1, 2);
 pub const DOWN_AFTER: Duration = HEARTBEAT.saturating_mul(3).saturating_add(ACK_TIMEOUT);
 /// How long a dial may take, or a connection stay silent. TCP's own retries back off much further.
 pub const CONNECT_TIMEOUT: Duration = HEARTBEAT.saturating_mul(10);
+/// For how long a busy node may ask a client to bear its silence. The least is as long as a client waits anyway.
+pub const BUSY_FOR: RangeInclusive<Duration> =
+    HEARTBEAT.saturating_add(RETRY)..=REQUEST_TIMEOUT.saturating_mul(2);
 /// How long a failure, a refusal or a use is remembered.
 pub const RECENT: Duration = CONNECT_TIMEOUT.saturating_mul(2);
 /// How long something that nobody uses is kept.

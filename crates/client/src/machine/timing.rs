@@ -12,6 +12,8 @@ use tidelog_protocol::timing::{ACK_TIMEOUT, BACKOFF, DOWN_AFTER, HEARTBEAT, POLL
 pub(super) const SLOW_AFTER: Duration = HEARTBEAT.saturating_add(RETRY);
 /// How long a node has to answer that ping.
 pub(super) const PING_TIMEOUT: Duration = DOWN_AFTER.saturating_sub(ACK_TIMEOUT);
+/// How long to wait for an ack that the entry node owes. Only a broken node lets this run out without saying that it is busy.
+pub(super) const OWED_TIMEOUT: Duration = REQUEST_TIMEOUT.saturating_mul(10);
 /// How long a failure counts against a node.
 pub(super) const FAILURE_MEMORY: Duration = REQUEST_TIMEOUT.saturating_mul(10);
 

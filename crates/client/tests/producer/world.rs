@@ -1,7 +1,7 @@
 //! A pool, the model, and a network between them that does its worst.
 //!
 //! A connection to a node keeps its order until it breaks. Beyond that node, batches and acks are
-//! lost, doubled and delayed.
+//! lost, doubled and delayed, and it says when an ack is overdue.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use tidelog_client::machine::{Endpoints, Pool};
 use tidelog_client::{Outcome, PoolOptions, ProducerHandle, Write};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
+use tidelog_protocol::timing::ACK_TIMEOUT;
 use tidelog_protocol::wire::{
     Ack, AckStatus, Acks, Batch, Batches, Bootstrap, ClientFrame, Contact, Forebear, Greeting, Identity,
     Members, NodeFrame, Request, Response, Tag,
@@ -44,6 +45,8 @@ pub struct Connections {
 enum Event {
     AtLeader(ConnId, Batches),
     AtClient(ConnId, NodeFrame),
+    /// The ack of the batch with this first number must have come by now.
+    Due(ConnId, Tag, u64),
 }
 
 pub struct World {
@@ -74,6 +77,8 @@ pub struct World {
     /// The pool gets a turn only when it has asked for one or has news, so a forgotten timer shows.
     wake: Instant,
     events: BTreeMap<Instant, Vec<Event>>,
+    /// The batches that their entry node owes an ack for.
+    owed: BTreeSet<(ConnId, (u32, u32), u64)>,
     submitted: u64,
 }
 
@@ -103,6 +108,7 @@ impl World {
             now,
             wake,
             events,
+            owed: BTreeSet::new(),
             submitted: 0,
         }
     }
@@ -169,9 +175,10 @@ impl World {
     fn serve(&mut self, conn: ConnId, node: &Address, frame: ClientFrame) {
         let member = |at: usize| Member { id: NodeId(at as u64 + 1), address: NODES[at].into() };
         let reply = match frame {
-            ClientFrame::Produce(_) if self.cut_off.contains(node) => return,
             ClientFrame::Produce(batches) => {
-                return each(&batches).for_each(|batch| self.relay(conn, batch));
+                each(&batches).filter(|batch| !batch.is_probe()).for_each(|batch| self.owe(conn, batch));
+                let is_cut_off = self.cut_off.contains(node);
+                return each(&batches).filter(|_| !is_cut_off).for_each(|batch| self.relay(conn, batch));
             }
             ClientFrame::Gather(_) => return,
             ClientFrame::Ping => NodeFrame::Pong,
@@ -227,6 +234,17 @@ impl World {
         }
     }
 
+    fn owe(&mut self, conn: ConnId, Batch { tag, first_seq, .. }: Batch<'_>) {
+        self.owed.insert((conn, (tag.0, tag.1), first_seq));
+        self.after_ms(ACK_TIMEOUT.as_millis() as u64, Event::Due(conn, tag, first_seq));
+    }
+
+    fn pay(&mut self, conn: ConnId, Ack { tag: Tag(slot, generation), status }: Ack) {
+        let below = if let AckStatus::Committed { next_seq, .. } = status { next_seq } else { u64::MAX };
+        let paid = (conn, (slot, generation), 0)..(conn, (slot, generation), below);
+        self.owed.extract_if(paid, |_| true).for_each(drop);
+    }
+
     fn relay(&mut self, conn: ConnId, batch: Batch<'_>) {
         if let Some(status) =
             self.model.bounce(&batch).filter(|_| !self.random.random_bool(self.conditions.stale_map))
@@ -255,9 +273,17 @@ impl World {
                 }
                 self.between_nodes(|| Event::AtClient(conn, ack(batch.tag, status.clone())));
             }
+            Event::Due(conn, tag, first_seq) => {
+                if self.owed.contains(&(conn, (tag.0, tag.1), first_seq)) {
+                    self.happen(Event::AtClient(conn, ack(tag, AckStatus::Overdue)));
+                }
+            }
             Event::AtClient(conn, _) if !self.net.open.contains_key(&conn) => {}
             Event::AtClient(conn, frame) => {
                 self.wake = self.now;
+                if let NodeFrame::Acks(acks) = &frame {
+                    acks.iter().for_each(|ack| self.pay(conn, ack));
+                }
                 if self.random.random_bool(self.conditions.reset) {
                     self.net.close(conn);
                     self.pool.on_closed(self.clock(), conn, &mut self.net);

@@ -3,6 +3,7 @@
 mod budget;
 mod calls;
 mod pace;
+mod reassurance;
 mod reserve;
 
 use tidelog_protocol::{Headroom, Instant};
@@ -14,6 +15,7 @@ use self::budget::SMALL_BATCH_BYTES;
 use self::calls::LargeCalls;
 pub(crate) use self::calls::Payer;
 pub(crate) use self::pace::Pace;
+pub use self::reassurance::Reassurance;
 pub(crate) use self::reserve::has_disk_room_for;
 
 const SMALL_CALL_BYTES: usize = 2 << 10;

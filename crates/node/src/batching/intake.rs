@@ -1,7 +1,8 @@
 //! The batches that wait at their entry node, sorted by partition.
 //!
 //! A batch is copied once, still encoded, to the end of its partition's buffer. From there on it costs nothing of its
-//! own until the leader reads it: the buffer is routed, relayed and answered as one request.
+//! own until the leader reads it: the buffer is routed, relayed and answered as one request. A partition's probes follow as
+//! one more, since they may take another way, and need no room.
 
 use indexmap::IndexMap;
 use tidelog_protocol::net::ConnId;
@@ -28,7 +29,19 @@ pub(super) struct Intake {
 
 struct Buffer {
     encoded: Vec<u8>,
+    probes: Vec<u8>,
     may_wait: bool,
+}
+
+impl Buffer {
+    fn bytes(&self) -> usize {
+        self.encoded.len() + self.probes.len()
+    }
+
+    fn into_writes(self, partition: PartitionId) -> impl Iterator<Item = Writes> {
+        let parts = [self.encoded, self.probes].into_iter().filter(|part| !part.is_empty());
+        parts.map(move |part| Writes { partition, encoded: part.into() })
+    }
 }
 
 impl Intake {
@@ -40,27 +53,30 @@ impl Intake {
         (batch, encoded): (Batch<'_>, &[u8]),
         may_wait: impl FnOnce() -> bool,
     ) {
-        if batch.is_probe() {
+        // A slot writer's questions keep their place among its batches.
+        if batch.is_probe() && batch.slot.is_some() {
             self.close(batch.partition);
             return self.closed.push(Writes::one(conn, &batch));
         }
         let buffer = self.buffers.entry(batch.partition).or_insert_with(|| Buffer {
             encoded: Vec::with_capacity(self.usual_bytes),
+            probes: Vec::new(),
             may_wait: may_wait(),
         });
-        let before = buffer.encoded.len();
-        Writes::append(conn, encoded, &mut buffer.encoded);
-        self.bytes += buffer.encoded.len() - before;
+        let part = if batch.is_probe() { &mut buffer.probes } else { &mut buffer.encoded };
+        let before = part.len();
+        Writes::append(conn, encoded, part);
+        self.bytes += part.len() - before;
         self.has_urgent |= !buffer.may_wait;
-        if buffer.encoded.len() >= FULL_WRITES_BYTES {
+        if buffer.bytes() >= FULL_WRITES_BYTES {
             self.close(batch.partition);
         }
     }
 
     fn close(&mut self, partition: PartitionId) {
-        if let Some(Buffer { encoded, .. }) = self.buffers.swap_remove(&partition) {
-            self.bytes -= encoded.len();
-            self.closed.push(Writes { partition, encoded: encoded.into() });
+        if let Some(buffer) = self.buffers.swap_remove(&partition) {
+            self.bytes -= buffer.bytes();
+            self.closed.extend(buffer.into_writes(partition));
         }
     }
 
@@ -88,11 +104,9 @@ impl Intake {
         }
         let mut taken = std::mem::take(&mut self.closed);
         if std::mem::take(&mut self.has_urgent) || takes_all {
-            for (partition, Buffer { encoded, .. }) in
-                self.buffers.extract_if(.., |_, it| takes_all || !it.may_wait)
-            {
-                self.bytes -= encoded.len();
-                taken.push(Writes { partition, encoded: encoded.into() });
+            for (partition, buffer) in self.buffers.extract_if(.., |_, it| takes_all || !it.may_wait) {
+                self.bytes -= buffer.bytes();
+                taken.extend(buffer.into_writes(partition));
             }
         }
         taken

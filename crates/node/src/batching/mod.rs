@@ -8,6 +8,7 @@ mod aligned;
 mod answers;
 mod demand;
 mod intake;
+mod owed;
 mod senders;
 #[cfg(test)]
 mod tests;
@@ -26,6 +27,7 @@ use self::answers::Answers;
 pub(crate) use self::answers::MAX_BACKLOG_BYTES;
 use self::demand::Demand;
 use self::intake::Intake;
+use self::owed::Owed;
 
 /// So many heartbeats gain nothing by waiting for more.
 const FULL_CALLS_BYTES: usize = 64 << 10;
@@ -133,6 +135,7 @@ pub(crate) struct Batcher {
     demand: Demand,
     writes: Intake,
     writes_due_at: Instant,
+    owed: Owed,
     /// With their size.
     group_calls: Batch<(Vec<GroupCall>, usize)>,
     proposals: Batch<Vec<PartitionRequest>>,
@@ -155,6 +158,7 @@ impl Batcher {
             demand,
             writes,
             writes_due_at: Instant::NEVER,
+            owed: Owed::default(),
             group_calls,
             proposals,
             links,
@@ -189,7 +193,7 @@ impl Batcher {
     }
 
     /// Takes a client's batches, and says how many there were. Those for a partition that `may_wait` go with the next
-    /// interval, and the rest in this turn. One whose stream `is_foreign` gets no answer, so its client goes to another node.
+    /// interval, and the rest in this turn. One whose stream `is_foreign` is dropped and falls overdue, so its client goes to another node.
     pub fn hold_writes(
         &mut self,
         conn: ConnId,
@@ -210,6 +214,7 @@ impl Batcher {
             let (batch, encoded) = batch?;
             if is_foreign(batch.stream) {
                 marks::reached("batch of another cluster's stream was dropped");
+                self.owed.on_sent(self.now, &Writes::one(conn, &batch));
                 return Ok(count);
             }
             self.writes.add(conn, (batch, encoded), || waits(batch.partition));
@@ -222,6 +227,7 @@ impl Batcher {
         if self.writes.is_empty() {
             self.writes_due_at = Instant::NEVER;
         }
+        writes.iter().for_each(|writes| self.owed.on_sent(self.now, writes));
         writes
     }
 
@@ -299,7 +305,21 @@ impl Batcher {
     }
 
     pub fn hold_acks(&mut self, acks: WriteAcks) {
+        self.owed.on_acks(self.now, &acks);
         self.answers.add_acks(&acks, self.schedule.deadline(Traffic::Answer));
+    }
+
+    /// Writes of this node's own clients have left for `peer`.
+    pub fn on_writes_passed_on(&mut self, partition: PartitionId, peer: NodeId) {
+        self.owed.on_passed_on(partition, peer);
+    }
+
+    /// The clients whose writes may have been lost with `peer` are told at once.
+    pub fn on_peer_lost(&mut self, peer: NodeId) {
+        self.owed
+            .take_lost_with(self.now, peer)
+            .iter()
+            .for_each(|acks| self.answers.add_acks(acks, self.now));
     }
 
     /// The client on `conn` is waiting for `count` acks, and wants them together.
@@ -309,6 +329,9 @@ impl Batcher {
 
     /// Sends the answers that are due. Returns the clients that are not reading theirs.
     pub fn send_answers(&mut self, net: &mut dyn Network) -> Vec<ConnId> {
+        for acks in self.owed.take_overdue(self.now) {
+            self.answers.add_acks(&acks, self.schedule.deadline(Traffic::Answer));
+        }
         self.answers.send(self.now, net)
     }
 
@@ -328,7 +351,7 @@ impl Batcher {
         let links_at = self.links[0].due_at.min(self.links[1].due_at).min(self.acked_peers.due_at);
         let writes_at = if self.writes.has_urgent() { self.now } else { self.writes_due_at };
         let held_at = writes_at.min(self.group_calls.due_at).min(self.proposals_due()).min(self.jobs.due_at);
-        clients_at.min(links_at).min(held_at).min(self.answers.wake_at())
+        clients_at.min(links_at).min(held_at).min(self.answers.wake_at()).min(self.owed.wake_at())
     }
 
     /// Clients are polled for as long as that finds anything, and otherwise they wake the node.

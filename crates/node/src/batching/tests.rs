@@ -1,4 +1,6 @@
-use tidelog_protocol::wire::{AckStatus, Batch as ClientBatch, CallId, GroupKey, Heartbeat, Routes, Tenure};
+use tidelog_protocol::wire::{
+    AckStatus, Batch as ClientBatch, CallId, GroupKey, Heartbeat, Routes, SlotCall, SlotHeader, Tenure,
+};
 use tidelog_protocol::{MemberId, StreamId, Timestamp};
 
 use super::*;
@@ -64,6 +66,10 @@ fn with_no_interval_nothing_is_held() {
     hold(&mut batcher, 1, [batch(1)]);
     assert!(batcher.take_writes().len() == 1 && batcher.hold_proposal(write(ME)).is_some());
     assert!(!batcher.hold_link(PEER, Traffic::Ack(Leg::WithinCell)));
+    batcher.hold_acks(ack(ConnId(1), saved()));
+    let mut net = Recorder::default();
+    (0..2).for_each(|_| _ = net.accept());
+    batcher.send_answers(&mut net);
     assert_eq!((batcher.wait(), batcher.wake_at()), (Wait::default(), Instant::NEVER));
 }
 
@@ -153,11 +159,25 @@ fn many_clients_batches_leave_as_one_request_for_each_partition() {
 }
 
 #[test]
-fn a_probe_goes_alone_and_at_once_behind_its_partitions_earlier_batches() {
+fn probes_wait_for_the_interval_and_follow_their_partitions_batches_as_one_request() {
     let mut batcher = busy(1);
     set_time(&mut batcher, 115);
-    hold(&mut batcher, 1, [batch(1), batch(2), batch(1).probe()]);
-    assert_eq!(batcher.take_writes(), [batch(1), batch(1).probe()].map(|it| Writes::one(ConnId(1), &it)));
+    (0..5).for_each(|conn| hold(&mut batcher, conn, [batch(1), batch(1).probe()]));
+    assert_eq!(batcher.take_writes(), []);
+    set_time(&mut batcher, 127);
+    let taken: Vec<_> = batcher.take_writes().iter().map(|it| (it.is_probe(), it.iter().count())).collect();
+    assert_eq!(taken, [(false, 5), (true, 5)]);
+}
+
+#[test]
+fn a_slots_probe_goes_alone_and_at_once_behind_its_partitions_earlier_batches() {
+    let (mut batcher, probe) = (
+        busy(1),
+        ClientBatch { slot: Some(SlotHeader::of_call(0, SlotCall::Revoke(0))), ..batch(1).probe() },
+    );
+    set_time(&mut batcher, 115);
+    hold(&mut batcher, 1, [batch(1), batch(2), probe]);
+    assert_eq!(batcher.take_writes(), [batch(1), probe].map(|it| Writes::one(ConnId(1), &it)));
 }
 
 /// When a client that asked for three acks together gets any, if these come.

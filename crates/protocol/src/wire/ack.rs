@@ -1,4 +1,4 @@
-//! The acks that settle batches. They may be lost, repeated or reordered.
+//! The acks that settle batches. Between nodes they may be lost, repeated or reordered.
 
 use serde::{Deserialize, Serialize};
 
@@ -130,6 +130,8 @@ pub enum AckStatus {
     KeysRefused(Vec<KeyHash>, String),
     /// The batch is for a slot, which did not have it at this time, and its lease does not [cover](super::LeaderTime::covers) that.
     Lapsed(super::LeaderTime),
+    /// The entry node has passed the batch on, and has had no answer in time. It may yet be stored, and a probe will tell.
+    Overdue,
 }
 
 impl AckStatus {

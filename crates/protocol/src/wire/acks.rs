@@ -72,9 +72,7 @@ impl WriteAcks {
     #[must_use]
     pub fn with_status(&self, status: &AckStatus) -> Self {
         let mut acks = Self::with_capacity(self.partition, self.count);
-        for (conn, mut encoded) in self.iter() {
-            Ack::take(&mut encoded).into_iter().for_each(|ack| acks.push(conn, ack.tag, status.clone()));
-        }
+        self.decoded().for_each(|(conn, ack)| acks.push(conn, ack.tag, status.clone()));
         acks
     }
 
@@ -107,6 +105,12 @@ impl WriteAcks {
     pub fn iter(&self) -> impl Iterator<Item = (ConnId, &[u8])> {
         let mut rest = &self.encoded[..];
         std::iter::from_fn(move || Some((ConnId(take_varint(&mut rest).ok()?), take_field(&mut rest).ok()?)))
+    }
+
+    /// The same, decoded.
+    #[inline]
+    pub fn decoded(&self) -> impl Iterator<Item = (ConnId, Ack)> {
+        self.iter().filter_map(|(conn, mut encoded)| Some((conn, Ack::take(&mut encoded).ok()?)))
     }
 
     /// The status of the first. What is committed, what is refused and what is redirected never travel together.

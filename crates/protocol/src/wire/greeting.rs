@@ -12,6 +12,8 @@ const MAGIC: [u8; 4] = *b"TIDE";
 pub const VERSION: u16 = 3;
 /// How long a node waits for a new connection to say what it is.
 pub const GREETING_TIME: Duration = Duration::from_secs(10);
+/// The [goodbye](super::NodeFrame::Goodbye) of a node that has all the clients that it can serve.
+pub const NO_ROOM: &str = "this node has no room for more clients";
 
 /// Who has dialled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

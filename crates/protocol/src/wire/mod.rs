@@ -22,6 +22,8 @@ mod read;
 mod slots;
 mod store;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -87,8 +89,9 @@ pub enum NodeFrame {
     Pending(CallId),
     /// A call has met a node that is cut off from those who could answer it. The one at this address may not be.
     Referral(Address),
-    /// A frame is taking long to arrive or to be read. Any ping is behind it, and cannot be answered yet.
-    Reading,
+    /// The node is alive, but has yet to read what the client has sent, and any ping with it. It may now be silent for
+    /// this long, which is within [`BUSY_FOR`](crate::timing::BUSY_FOR).
+    Busy(Duration),
     /// Hashes are waiting for the group member on this connection. Its next heartbeat will get them.
     Rebalance,
     /// Asks the client to pass these bytes to the node at this address, which this one cannot reach.

@@ -14,7 +14,7 @@ use crate::{PartitionId, ProducerId, StreamId, prefetch_room};
 
 /// Comes back with a batch's ack, so that its client can tell what that is for. It means nothing to nodes, except that
 /// all copies of a batch that [follows a contest](super::Caution::follows_a_contest) share the second half, and no retry does.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Tag(pub u32, pub u32);
 
 /// Consecutively numbered records, from one producer for one partition.
@@ -154,7 +154,7 @@ impl<'a> FromIterator<Batch<'a>> for Batches {
     }
 }
 
-/// Batches for one partition, from any of one entry node's clients. A probe travels alone.
+/// Batches for one partition, from any of one entry node's clients. Either all are probes, or none is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Writes {
     /// The partition.

@@ -2,9 +2,9 @@
 
 use std::io;
 
+use tidelog_node::Reassurance;
 use tidelog_protocol::inbox::Inbox;
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::timing::HEARTBEAT;
 use tidelog_protocol::{CredentialId, Instant};
 
 use super::outbox::Outbox;
@@ -44,8 +44,7 @@ pub(super) struct Connection {
     pub heard_at: Instant,
     /// When the frame in its inbox began to arrive, if that is a large one of a client's.
     pub large_frame_since: Option<Instant>,
-    /// When to tell it that the frame in its inbox is still being read.
-    reassure_at: Instant,
+    pub reassurance: Reassurance,
     /// Bytes may be waiting in the socket. No event will say so again.
     pub readable: bool,
     /// The socket has room. If not, an event will say when it has.
@@ -69,7 +68,7 @@ impl Connection {
             outbox: Outbox::default(),
             heard_at: now,
             large_frame_since: None,
-            reassure_at: Instant::NEVER,
+            reassurance: Reassurance::default(),
             readable: false,
             writable: party != Party::Node,
             hung_up: false,
@@ -94,6 +93,11 @@ impl Connection {
         self.transport.as_ref().is_some_and(Transport::is_handshaking)
     }
 
+    /// Whether its next read begins a TLS handshake, which is the dear step.
+    pub fn awaits_hello(&self) -> bool {
+        self.transport.as_ref().is_some_and(Transport::awaits_hello)
+    }
+
     /// Only the first call on a socket learns of a reset. If that is a writer thread's, a read would take it for a hang-up.
     pub fn wants_reading(&self) -> bool {
         let deaf = self.party != Party::Node && self.backlog() > MAX_CLIENT_BACKLOG_BYTES;
@@ -114,17 +118,6 @@ impl Connection {
             self.party = Party::Stranger(Trust::Full);
         }
         Ok(received.bytes)
-    }
-
-    /// Call this after each read, with whether that completed a frame.
-    pub fn needs_reassuring(&mut self, now: Instant, has_delivered: bool) -> bool {
-        let is_due = !has_delivered && now >= self.reassure_at;
-        if self.inbox.held_bytes() == 0 {
-            self.reassure_at = Instant::NEVER;
-        } else if has_delivered || is_due || self.reassure_at == Instant::NEVER {
-            self.reassure_at = now + HEARTBEAT;
-        }
-        is_due && self.party == Party::Client
     }
 
     /// Packs all that it has to send for a writer thread, if one could send it.

@@ -2,7 +2,7 @@
 
 use tidelog_protocol::inbox::Frames;
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::wire::{Greeting, NodeFrame, Role};
+use tidelog_protocol::wire::{Greeting, NO_ROOM, NodeFrame, Role};
 use tidelog_protocol::{Headroom, Now, codec, frame};
 use tidelog_security::Proof;
 
@@ -86,7 +86,7 @@ impl<S: Service> Delivery<'_, S> {
                 return Err(NodeFrame::Denied("only a node's certificate lets a node in".into()));
             }
             Role::Client if !self.has_room_for(trust) => {
-                return Err(NodeFrame::Goodbye("this node has no room for more clients".into()));
+                return Err(NodeFrame::Goodbye(NO_ROOM.into()));
             }
             Role::Client => Party::Client,
         };

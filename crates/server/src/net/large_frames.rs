@@ -8,13 +8,11 @@ use std::collections::BTreeSet;
 
 use tidelog_protocol::Instant;
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::timing::HEARTBEAT;
 
 /// Those that have something to read, by when their frames began.
 #[derive(Default)]
 pub(super) struct LargeFrames {
     readable: BTreeSet<(Instant, ConnId)>,
-    reassure_at: Instant,
 }
 
 impl LargeFrames {
@@ -30,13 +28,7 @@ impl LargeFrames {
         self.readable.pop_first().map(|(_, conn)| conn)
     }
 
-    /// Now and then, all that have waited for a while. They would take a silent node for a dead one.
-    pub fn take_due_a_word(&mut self, now: Instant) -> Vec<ConnId> {
-        if now < self.reassure_at {
-            return Vec::new();
-        }
-        self.reassure_at = now + HEARTBEAT * 2;
-        let waiting = self.readable.iter().take_while(|(began_at, _)| now - *began_at >= HEARTBEAT);
-        waiting.map(|(_, conn)| *conn).collect()
+    pub fn iter(&self) -> impl Iterator<Item = ConnId> {
+        self.readable.iter().map(|(_, conn)| *conn)
     }
 }

@@ -81,6 +81,8 @@ pub(crate) struct Sockets {
     table: Table,
     buffers: ReadBuffers,
     relieved: bool,
+    /// When the clients that wait are next looked over.
+    reassure_at: Instant,
 }
 
 impl Sockets {
@@ -108,6 +110,7 @@ impl Sockets {
             events: Events::with_capacity(EVENTS_PER_TURN),
             buffers: ReadBuffers { wire: vec![0; NODE_SLICE_BYTES], decrypted: Vec::new() },
             relieved: false,
+            reassure_at: Instant(0),
         })
     }
 

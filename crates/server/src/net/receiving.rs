@@ -2,14 +2,14 @@
 //!
 //! Every node is heard in every turn. Clients share a budget in rotation, so a firehose delays a trickle by one
 //! slice, and under overload the queue forms in the clients' own sockets while replication and heartbeats go on.
-//! [Large frames](super::large_frames) are finished one after another.
+//! [Large frames](super::large_frames) are finished one after another. Clients that wait are [told so](Reassurance).
 
 use std::io::ErrorKind;
 
-use tidelog_node::ReadBudget;
-use tidelog_protocol::net::{ConnId, Network};
+use tidelog_node::{ReadBudget, Reassurance};
+use tidelog_protocol::Now;
+use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::NodeFrame;
-use tidelog_protocol::{Now, frame};
 
 use super::connection::Party;
 use super::delivery::Delivery;
@@ -21,7 +21,8 @@ pub(super) const NODE_SLICE_BYTES: usize = 2 << 20;
 const CLIENT_BYTES_PER_TURN: usize = 1 << 20;
 /// What a read counts for in that budget however little it brings.
 const READ_COST_BYTES: usize = 1 << 10;
-const HANDSHAKE_STEPS_PER_TURN: usize = 8;
+const GREETINGS_PER_TURN: usize = 128;
+const HANDSHAKES_PER_TURN: usize = 8;
 const MIN_CLIENT_SLICE_BYTES: usize = 16 << 10;
 const MAX_CLIENT_SLICE_BYTES: usize = 256 << 10;
 /// While so many large frames wait, a client's slice is only a glance, since it may well begin another.
@@ -40,6 +41,7 @@ impl Sockets {
         self.door.admit(now.instant, &mut self.table, |conn| service.on_accepted(now, conn));
         self.hear_nodes(now, budget, service);
         self.hear_clients(now, budget, service);
+        self.hear_greetings(now, service);
         self.shake_hands(now, service);
         self.door.show_out(now.instant, &mut self.table);
         while let Some(conn) = self.table.failed.pop_first() {
@@ -79,18 +81,24 @@ impl Sockets {
                 break;
             }
         }
-        self.table
-            .large_frames
-            .take_due_a_word(now.instant)
-            .into_iter()
-            .for_each(|conn| reassure(conn, &mut self.table));
+        if now.instant >= self.reassure_at {
+            self.reassure_at = now.instant + Reassurance::EVERY;
+            self.table.reassure_all(now.instant);
+        }
+    }
+
+    fn hear_greetings(&mut self, now: Now, service: &mut impl Service) {
+        for _ in 0..self.table.greetings.len().min(GREETINGS_PER_TURN) {
+            let Some(conn) = self.table.greetings.pop_front() else { return };
+            self.hear(now, conn, GLANCE_BYTES, service);
+        }
     }
 
     fn shake_hands(&mut self, now: Now, service: &mut impl Service) {
         let Table { handshakes, open, .. } = &mut self.table;
         // Those at the back may never get a turn, and so have to be cleared away once they are closed.
         while handshakes.pop_back_if(|conn| !open.contains_key(conn)).is_some() {}
-        for _ in 0..HANDSHAKE_STEPS_PER_TURN {
+        for _ in 0..HANDSHAKES_PER_TURN {
             let Some(conn) = self.table.handshakes.pop_front() else { return };
             self.hear(now, conn, MIN_CLIENT_SLICE_BYTES, service);
         }
@@ -132,12 +140,14 @@ impl Sockets {
             let frame_bytes = connection.inbox.held_bytes() + connection.inbox.missing_bytes();
             let began_at = connection.large_frame_since.filter(|_| !has_delivered).unwrap_or(now.instant);
             connection.large_frame_since = (frame_bytes > MIN_CLIENT_SLICE_BYTES).then_some(began_at);
-            let needs_reassuring = connection.needs_reassuring(now.instant, has_delivered);
+            let is_in_a_frame = connection.inbox.held_bytes() > 0;
             if connection.readable {
                 self.table.queue_read(conn);
-            }
-            if needs_reassuring {
-                reassure(conn, &mut self.table);
+            } else if has_delivered || !is_in_a_frame {
+                connection.reassurance.on_served();
+            } else if party == Party::Client {
+                // Its frame trickles in, and any ping is behind that.
+                self.table.reassure(now.instant, conn);
             }
             if is_new_client {
                 self.table.move_to_crowd(conn);
@@ -148,8 +158,4 @@ impl Sockets {
         }
         bytes.len()
     }
-}
-
-fn reassure(conn: ConnId, table: &mut Table) {
-    table.outbox(conn).into_iter().for_each(|it| frame::write(&NodeFrame::Reading, it));
 }

@@ -34,7 +34,10 @@ pub(super) struct Table {
     pub readable_nodes: VecDeque<ConnId>,
     pub readable_clients: VecDeque<ConnId>,
     pub large_frames: LargeFrames,
-    /// Strangers' handshakes are dear, so they wait apart, and the newest goes first: in a storm, whoever
+    /// Strangers that are about to greet. They cannot be told that the node is busy, and some are nodes, so they do not
+    /// wait behind the clients. Nor behind new handshakes, or the work on their own would be wasted.
+    pub greetings: VecDeque<ConnId>,
+    /// A handshake is dear to begin, so those wait apart, and the newest goes first: in a storm, whoever
     /// has waited longest is about to give up.
     pub handshakes: VecDeque<ConnId>,
     pub to_write: Vec<ConnId>,
@@ -66,6 +69,7 @@ impl Table {
             readable_nodes: VecDeque::new(),
             readable_clients: VecDeque::new(),
             large_frames: LargeFrames::default(),
+            greetings: VecDeque::new(),
             handshakes: VecDeque::new(),
             to_write: Vec::new(),
             failed: BTreeSet::new(),
@@ -136,7 +140,7 @@ impl Table {
 
     /// Whether anything is left over for the next turn.
     pub fn has_work(&self) -> bool {
-        let queues = [&self.readable_nodes, &self.readable_clients, &self.handshakes];
+        let queues = [&self.readable_nodes, &self.readable_clients, &self.greetings, &self.handshakes];
         !self.failed.is_empty() || self.large_frames.len() > 0 || queues.iter().any(|queue| !queue.is_empty())
     }
 
@@ -148,9 +152,25 @@ impl Table {
                 Party::Client if let Some(since) = connection.large_frame_since => {
                     self.large_frames.push(since, conn)
                 }
-                Party::Stranger(_) if connection.is_handshaking() => self.handshakes.push_front(conn),
-                Party::Client | Party::Stranger(_) => self.readable_clients.push_back(conn),
+                Party::Client => self.readable_clients.push_back(conn),
+                Party::Stranger(_) if connection.awaits_hello() => self.handshakes.push_front(conn),
+                Party::Stranger(_) => self.greetings.push_back(conn),
             }
+        }
+    }
+
+    /// Tells the clients that have long waited to be read that the node is alive.
+    pub fn reassure_all(&mut self, now: Instant) {
+        let waiting: Vec<_> = self.readable_clients.iter().copied().chain(self.large_frames.iter()).collect();
+        waiting.into_iter().for_each(|conn| self.reassure(now, conn));
+    }
+
+    /// The same for one client, which waits.
+    pub fn reassure(&mut self, now: Instant, conn: ConnId) {
+        let waiting = self.readable_clients.len() + self.large_frames.len();
+        let Some(reassurance) = self.open.get_mut(&conn).map(|it| &mut it.reassurance) else { return };
+        if let Some(word) = reassurance.on_waiting(now, waiting) {
+            (self as &mut dyn Network).send(conn, &word);
         }
     }
 

@@ -5,6 +5,7 @@ use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
+use tidelog_protocol::timing::BUSY_FOR;
 use tidelog_protocol::wire::{Greeting, NodeFrame, Role};
 use tidelog_protocol::{codec, frame};
 use tidelog_security::{Authority, node_name};
@@ -95,8 +96,8 @@ fn framed(body: &[u8]) -> Vec<u8> {
 
 /// The next frame, but for word that one of our own is still being read. That comes or not by the clock.
 fn read_frame(stream: &mut TcpStream) -> Vec<u8> {
-    let reading = codec::encode(&NodeFrame::Reading);
-    std::iter::repeat_with(|| read_any_frame(stream)).find(|body| *body != reading).unwrap()
+    let busy = codec::encode(&NodeFrame::Busy(*BUSY_FOR.start()));
+    std::iter::repeat_with(|| read_any_frame(stream)).find(|body| *body != busy).unwrap()
 }
 
 fn read_any_frame(stream: &mut TcpStream) -> Vec<u8> {
@@ -145,7 +146,7 @@ fn a_client_hears_from_the_node_while_its_frame_trickles_in() {
             let Ok(()) = writer.write_all(&[byte]) else { return };
         }
     });
-    assert_eq!(codec::decode(&read_any_frame(&mut client)), Ok(NodeFrame::Reading));
+    assert!(matches!(codec::decode(&read_any_frame(&mut client)), Ok(NodeFrame::Busy(_))));
     client.shutdown(Shutdown::Both).unwrap();
 }
 
@@ -153,8 +154,7 @@ fn a_client_hears_from_the_node_while_its_frame_trickles_in() {
 fn crowd_body(client: usize, round: usize) -> Vec<u8> {
     let bytes = [9, 200, 3_000, 70, 24_000, 1, 11_000][(client + round) % 7];
     let bytes = if (client + round).is_multiple_of(61) { 150_000 } else { bytes };
-    // A lone byte has its top bit set, or its echo could be taken for the node's word that it is reading.
-    (0..bytes).map(|at| (at % 251 + client * 7 + round) as u8 | u8::from(bytes == 1) << 7).collect()
+    (0..bytes).map(|at| (at % 251 + client * 7 + round) as u8).collect()
 }
 
 #[test]

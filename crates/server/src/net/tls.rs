@@ -52,6 +52,11 @@ impl Session {
         self.tls.is_handshaking()
     }
 
+    /// Whether no keys have been agreed yet.
+    pub fn awaits_hello(&self) -> bool {
+        self.is_handshaking() && self.tls.negotiated_key_exchange_group().is_none()
+    }
+
     /// Whether nothing is waiting in it, to be encrypted or to be sent.
     pub fn is_flushed(&self) -> bool {
         !self.is_handshaking() && !self.tls.wants_write()

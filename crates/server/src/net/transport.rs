@@ -137,7 +137,12 @@ impl Transport {
         self.session.as_ref().is_some_and(|session| session.is_with_node())
     }
 
-    /// Whether a read may leave it with something to write, and cost far more than its bytes suggest.
+    /// Whether a read may cost a key exchange and a signature.
+    pub fn awaits_hello(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.awaits_hello())
+    }
+
+    /// Whether a read may leave it with something to write.
     pub fn is_handshaking(&self) -> bool {
         self.session.as_ref().is_some_and(|session| session.is_handshaking())
     }

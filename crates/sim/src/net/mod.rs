@@ -41,6 +41,13 @@ pub(crate) enum Arrival {
     Closed(ConnId, Closing),
 }
 
+impl Arrival {
+    pub fn conn(&self) -> ConnId {
+        let (Self::Accepted(conn) | Self::Bytes(conn) | Self::Frame(conn, _) | Self::Closed(conn, _)) = self;
+        *conn
+    }
+}
+
 /// One machine's side of the network.
 #[derive(Default)]
 struct Port {
@@ -248,9 +255,27 @@ pub(crate) struct Sockets<'a> {
 
 impl Sockets<'_> {
     pub fn next_arrival(&mut self) -> Option<Arrival> {
+        self.next_unread().inspect(|arrival| self.on_read(arrival))
+    }
+
+    /// What [`next_unread`](Self::next_unread) gave has now been read.
+    pub fn on_read(&mut self, arrival: &Arrival) {
+        if let Arrival::Frame(conn, frame) = arrival {
+            let pipe = self.net.port(self.host).conns[conn.0 as usize];
+            self.net.open_window(pipe.reverse(), frame.len());
+        }
+    }
+
+    /// How many connections have been written to in this turn.
+    pub fn count_written_to(&mut self) -> usize {
+        self.net.port(self.host).written_to.iter().map(|pipe| pipe.0).collect::<FastSet<_>>().len()
+    }
+
+    /// The next arrival, which goes on filling its sender's window until it is read.
+    pub fn next_unread(&mut self) -> Option<Arrival> {
         loop {
             let (pipe, segment) = self.net.port(self.host).inbox.pop_front()?;
-            if let Segment::Frame(frame) = &segment {
+            if let (Segment::Frame(frame), None) = (&segment, self.net.pipes[pipe.reverse().0].conn) {
                 self.net.open_window(pipe, frame.len());
             }
             let own = &mut self.net.pipes[pipe.reverse().0];

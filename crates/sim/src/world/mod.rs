@@ -11,6 +11,7 @@ mod files;
 mod giving_up;
 mod kafka_members;
 mod object_store;
+mod receiving;
 mod restoring;
 mod server;
 mod setup;

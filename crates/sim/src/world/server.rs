@@ -4,17 +4,17 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_node::{Config, DuplicateNode, LONG_TURN, Node, Wait};
+use tidelog_node::{Config, DuplicateNode, Node, Wait};
 use tidelog_protocol::net::Endpoint;
 use tidelog_protocol::{Instant, NodeId, Random};
 use tidelog_storage::{Done, Fatal, Job, Lane, MemoryDisk};
 
 use super::object_store::StoreJobs;
+use super::receiving::{Costs, Receiving, Unread};
 use super::{DiskSpeed, World, hand_over};
 use crate::agenda::Agenda;
 use crate::clients::Moment;
 use crate::dice::Dice;
-use crate::net::{Arrival, Sockets};
 use crate::objects::ObjectStore;
 use crate::{Checked, Host, ReplicaState, require};
 
@@ -30,8 +30,7 @@ pub(super) struct Server {
     pub disk_handicap: Duration,
     /// How much it writes, if that is limited. Jobs then share it, first come first served.
     pub disk_bytes_per_ms: Option<u64>,
-    /// What it costs to take in a byte. Unless the node is starved, its turns take no time.
-    pub time_per_byte: Duration,
+    pub costs: Costs,
     /// The disk fails until the machine is rebooted, so the node may stop, or may not start.
     pub is_disk_failing: bool,
     /// The node may not start, but must not stop.
@@ -57,8 +56,7 @@ pub(super) struct Process {
     map_index: u64,
     turn_ends_at: Instant,
     wait: Wait,
-    /// What clients have sent since the node last wanted to read them.
-    unread: VecDeque<Arrival>,
+    unread: Unread,
     /// Each job, by when it ends. It runs then, all at once.
     jobs: Agenda<Job>,
     busy_until: BTreeMap<Lane, Instant>,
@@ -79,7 +77,7 @@ impl Server {
             disk_handicap,
             lobby: None,
             disk_bytes_per_ms: None,
-            time_per_byte: Duration::ZERO,
+            costs: Costs::default(),
             is_disk_failing,
             is_disk_full,
             is_scrapped,
@@ -114,22 +112,6 @@ impl Process {
             busy_until,
             draining: VecDeque::new(),
             store_jobs: StoreJobs::default(),
-        }
-    }
-
-    fn next_arrival(&mut self, reads_clients: bool, sockets: &mut Sockets<'_>) -> Option<Arrival> {
-        if reads_clients {
-            return self.unread.pop_front().or_else(|| sockets.next_arrival());
-        }
-        loop {
-            match sockets.next_arrival()? {
-                arrival @ (Arrival::Frame(conn, _) | Arrival::Closed(conn, _))
-                    if self.node.is_client(conn) =>
-                {
-                    self.unread.push_back(arrival)
-                }
-                arrival => return Some(arrival),
-            }
         }
     }
 
@@ -236,21 +218,13 @@ impl World {
             return Ok(Instant::NEVER);
         }
         process.store_jobs.advance(moment, &mut process.node);
-        let (mut sockets, mut took) = (self.net.sockets(host), Duration::ZERO);
+        let mut sockets = self.net.sockets(host);
         let reads_clients = process.wait.clients_at.is_none_or(|at| moment.local.instant >= at);
-        // A real loop may find its timers due before it has read all its sockets.
-        while took < LONG_TURN
-            && !self.random.chance(0.02)
-            && let Some(arrival) = process.next_arrival(reads_clients, &mut sockets)
-        {
-            match &arrival {
-                Arrival::Accepted(conn) => process.node.on_accepted(moment.local, *conn),
-                Arrival::Frame(_, frame) => took += server.time_per_byte * frame.len() as u32,
-                Arrival::Bytes(_) | Arrival::Closed(..) => {}
-            }
-            hand_over(arrival, moment.local, &mut process.node, &mut sockets)?;
-        }
+        let (node, costs, random) = (&mut process.node, server.costs, &mut self.random);
+        let reading = Receiving { now: moment.local, node, sockets: &mut sockets, costs, random };
+        let mut took = reading.receive(&mut process.unread, reads_clients)?;
         let wake_at = process.node.turn(moment.local, &mut sockets);
+        took += costs.of_writes(&mut sockets);
         drop(sockets);
         process.wait = process.node.on_turn_ended(took);
         process.turn_ends_at = moment.real + took.max(process.wait.not_before - moment.local.instant);

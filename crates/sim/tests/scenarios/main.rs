@@ -21,6 +21,7 @@ mod clones;
 mod consent;
 mod coverage;
 mod crashes;
+mod crowds;
 mod cuts;
 mod damage;
 mod damaged_alike;

@@ -10,8 +10,9 @@
 
 use std::time::Duration;
 
+use rand::Rng;
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::timing::RECENT;
+use tidelog_protocol::timing::{BACKOFF, RECENT};
 use tidelog_protocol::wire::{CallId, ClientFrame, Members, Request};
 use tidelog_protocol::{Instant, Random, marks};
 
@@ -31,7 +32,9 @@ pub(super) struct Entry {
     pub conn: Option<ConnId>,
     pub patience: Patience,
     /// Counts the connections lost since a node last answered.
-    pub backoff: Backoff,
+    backoff: Backoff,
+    /// How many of them were to nodes that had no room.
+    turned_away: u8,
     pub discovery: Discovery,
     pub is_hasty: bool,
     /// It is left as soon as it has named the other nodes once more.
@@ -61,6 +64,7 @@ impl Entry {
             conn,
             patience,
             backoff,
+            turned_away: 0,
             discovery,
             is_hasty,
             is_leaving,
@@ -196,6 +200,21 @@ impl Entry {
     pub fn on_failure(&mut self, now: Instant, random: &mut Random) {
         // The time that the attempt itself took counts towards the wait.
         (self.conn, self.redial_at) = (None, now.max(self.dialled_at + self.backoff.next(random)));
+    }
+
+    /// That failure was for want of room. Each such try costs a live node a handshake, so once every node has turned the
+    /// client away, the waits go on doubling. Other failures cost nobody anything, and must not delay a recovery.
+    pub fn on_no_room(&mut self, now: Instant, directory: &Directory, random: &mut Random) {
+        self.turned_away = self.turned_away.saturating_add(1);
+        if let laps @ 1.. = usize::from(self.turned_away) / directory.len().min(MAX_LAP) {
+            let limit = FAILURE_MEMORY.min(BACKOFF / 2 * (1 << laps.min(8)));
+            self.redial_at = now + random.random_range(limit / 2..=limit);
+        }
+    }
+
+    pub fn on_answer(&mut self) {
+        self.backoff.reset();
+        self.turned_away = 0;
     }
 
     fn move_in(&mut self, conn: ConnId, net: &mut dyn Network) {

@@ -1,13 +1,14 @@
 //! The pool of connections, each watched for silence.
 //!
 //! A paused or cut-off node closes nothing, so only silence gives it away. Any bytes are a sign of life. An idle
-//! connection costs nothing: it is pinged only while somebody waits on it.
+//! connection costs nothing: it is pinged only while somebody waits on it. A node that has said that it is busy is not
+//! pinged for as long as it has asked.
 
 use std::time::Duration;
 
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::timing::{ACK_TIMEOUT, RECENT, RETRY};
-use tidelog_protocol::wire::{ClientFrame, Greeting, Request, Role};
+use tidelog_protocol::timing::{ACK_TIMEOUT, BUSY_FOR, RECENT, RETRY};
+use tidelog_protocol::wire::{ClientFrame, Greeting, NodeFrame, Request, Role};
 use tidelog_protocol::{Address, FastMap, Instant};
 
 use super::home::IDENTITY_CALL;
@@ -45,6 +46,8 @@ pub(super) struct Link {
     /// The last time that it was too narrow for what the node was sending.
     pub congested_at: Instant,
     pub page_at: Instant,
+    /// Its node has said that it may be silent until then.
+    pub busy_until: Instant,
     watch: Watch,
     round_trip: Duration,
     /// When the frame that is still arriving began to.
@@ -71,12 +74,12 @@ impl Link {
                 self.watch = Watch::Idle
             }
             Watch::Idle if self.users > 0 => self.watch = Watch::QuietSince(now),
-            Watch::QuietSince(since) if now - since >= SLOW_AFTER => self.ping(now, net),
+            Watch::QuietSince(since) if now >= self.busy_until.max(since + SLOW_AFTER) => self.ping(now, net),
             _ => {}
         }
         match self.watch {
             Watch::Idle => Instant::NEVER,
-            Watch::QuietSince(since) => since + SLOW_AFTER,
+            Watch::QuietSince(since) => self.busy_until.max(since + SLOW_AFTER),
             Watch::PingedAt(at) => at + self.ping_timeout + self.round_trip + slack,
         }
     }
@@ -128,6 +131,7 @@ impl Links {
             ping_timeout,
             congested_at: Instant(0),
             page_at: Instant(0),
+            busy_until: Instant(0),
             watch: Watch::Idle,
             round_trip: Duration::ZERO,
             frame_began_at: None,
@@ -217,22 +221,25 @@ impl Links {
     }
 
     /// A frame has arrived. It gives the connection, and whether these are its first words.
-    pub fn on_frame(&mut self, now: Instant, conn: ConnId, is_pong: bool) -> Option<(&Link, bool)> {
+    pub fn on_frame(&mut self, now: Instant, conn: ConnId, frame: &NodeFrame) -> Option<(&Link, bool)> {
         let link = self.get_mut(conn)?;
         let is_first = !std::mem::replace(&mut link.has_spoken, true);
         // The least that is seen, since the rest is time spent in queues. A dial takes two round trips.
         if is_first && !link.is_identified {
             link.round_trip = ACK_TIMEOUT.min((now - link.opened_at) / 2);
         }
-        if let (Watch::PingedAt(at), true) = (link.watch, is_pong) {
-            link.round_trip = link.round_trip.min(now - at);
+        match (frame, link.watch) {
+            (NodeFrame::Pong, Watch::PingedAt(at)) => link.round_trip = link.round_trip.min(now - at),
+            (NodeFrame::Busy(silence), _) => link.busy_until = now + *silence.min(BUSY_FOR.end()),
+            _ => {}
         }
         (link.watch, link.frame_began_at) = (Watch::Idle, None);
         Some((link, is_first))
     }
 
     pub fn slack(&self, now: Instant, conn: ConnId) -> Duration {
-        self.round_trip(conn) + self.congestion_slack(now)
+        self.get(conn).map_or(Duration::ZERO, |link| link.round_trip + (link.busy_until - now))
+            + self.congestion_slack(now)
     }
 
     pub fn round_trip(&self, conn: ConnId) -> Duration {

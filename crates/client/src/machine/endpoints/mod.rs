@@ -29,7 +29,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::{ACK_TIMEOUT, RECENT};
-use tidelog_protocol::wire::{AdminResponse, CallId, ClientFrame, NodeFrame, Refusal, Request, Response};
+use tidelog_protocol::wire::{
+    AdminResponse, CallId, ClientFrame, NO_ROOM, NodeFrame, Refusal, Request, Response,
+};
 use tidelog_protocol::{Address, Instant, Now, PartitionId, Random, codec, marks};
 
 pub use calls::Answer;
@@ -137,7 +139,7 @@ impl Endpoints {
             self.on_identity(now, conn, answer, net);
             return None;
         }
-        let (link, is_first) = self.links.on_frame(now, conn, matches!(frame, NodeFrame::Pong))?;
+        let (link, is_first) = self.links.on_frame(now, conn, &frame)?;
         let is_entry = link.purpose == Purpose::Entry;
         if link.purpose == Purpose::Timing {
             return None;
@@ -151,7 +153,12 @@ impl Endpoints {
             self.entry.on_first_words(now, conn, &mut self.directory, &mut self.links, net);
         }
         match frame {
-            NodeFrame::Goodbye(reason) => self.fail(now, conn, &format!("said: {reason}"), net),
+            NodeFrame::Goodbye(reason) => {
+                self.fail(now, conn, &format!("said: {reason}"), net);
+                if is_entry && reason == NO_ROOM {
+                    self.entry.on_no_room(now, &self.directory, &mut self.random);
+                }
+            }
             NodeFrame::Reply(_, Err(refusal @ Refusal::NoCluster)) => {
                 self.fail(now, conn, &format!("said: {refusal}"), net)
             }
@@ -164,7 +171,7 @@ impl Endpoints {
             }
             NodeFrame::Forward(address, bytes) => self.forward(now, &address, bytes, net),
             frame if is_entry => return self.on_entry_frame(now, conn, frame, net),
-            NodeFrame::Pong | NodeFrame::Reading | NodeFrame::Slow => {}
+            NodeFrame::Pong | NodeFrame::Busy(_) | NodeFrame::Slow => {}
             frame => return Some(frame),
         }
         None
@@ -266,7 +273,7 @@ impl Endpoints {
         net: &mut dyn Network,
     ) -> Option<NodeFrame> {
         if !matches!(frame, NodeFrame::Slow) {
-            self.entry.backoff.reset();
+            self.entry.on_answer();
         }
         match frame {
             NodeFrame::Reply(MEMBERS_CALL, Ok(Response::Members(members))) => {
@@ -299,7 +306,7 @@ impl Endpoints {
                 self.calls.on_answer(now, id, answer)
             }
             NodeFrame::Pending(id) => self.calls.on_pending(now, id),
-            NodeFrame::Reading => self.entry.patience.excused_at = now,
+            NodeFrame::Busy(_) => self.entry.patience.excused_at = now,
             NodeFrame::Referral(address) if self.may_roam() => self.directory.recommend(address),
             NodeFrame::Slow if self.entry.on_slow(now, &mut self.directory) => self.close(conn, net),
             NodeFrame::Pong | NodeFrame::Referral(_) | NodeFrame::Slow => {}
@@ -411,6 +418,11 @@ impl Endpoints {
     /// the node turned out to be dead.
     pub fn entry_conn(&self) -> Option<ConnId> {
         self.entry.conn.filter(|conn| self.has_spoken(*conn) && self.is_at_home(*conn))
+    }
+
+    /// Until when the entry node has said that it is busy.
+    pub(crate) fn busy_until(&self) -> Instant {
+        self.entry.conn.and_then(|conn| self.links.get(conn)).map_or(Instant(0), |link| link.busy_until)
     }
 
     /// The connection for this partition's writes, if that is not the entry node's.

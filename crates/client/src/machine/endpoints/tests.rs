@@ -96,6 +96,35 @@ fn the_first_of_several_dials_to_be_answered_is_the_entry_node() {
 }
 
 #[test]
+fn a_busy_node_is_neither_pinged_nor_left_for_as_long_as_it_asks_within_a_limit() {
+    for (asked_ms, patience_ms) in [(0, 200), (1500, 1500), (60_000, 2000)] {
+        let mut rig = Rig::connected();
+        rig.hear(ConnId(1), &NodeFrame::Busy(Duration::from_millis(asked_ms)));
+        let sent = rig.net.open[&ConnId(1)].clone();
+        rig.wait(patience_ms - 1, true);
+        assert_eq!(rig.net.open[&ConnId(1)], sent);
+        rig.wait(440, true);
+        assert!(rig.endpoints.is_open(ConnId(1)));
+        rig.wait(20, true);
+        assert!(!rig.endpoints.is_open(ConnId(1)));
+    }
+}
+
+#[test]
+fn dials_thin_out_while_every_node_has_no_room_and_not_for_other_failures() {
+    let dials_in_a_minute = |reason: &str| {
+        let mut rig = Rig::new(&["a", "b", "c"]);
+        for _ in 0..6000 {
+            rig.wait(10, true);
+            rig.hear(ConnId(rig.net.dialled.len() as u64), &NodeFrame::Goodbye(reason.into()));
+        }
+        rig.net.dialled.len()
+    };
+    let [full, cut_off] = [NO_ROOM, "it is cut off"].map(dials_in_a_minute);
+    assert!(full < 30 && cut_off > 120, "it dials {full} and {cut_off} times");
+}
+
+#[test]
 fn a_node_that_failed_a_read_is_not_the_next_entry_node() {
     for failed in ["b", "c"] {
         let mut rig = Rig::connected();
@@ -138,7 +167,7 @@ fn a_far_node_gets_longer_to_answer_a_ping() {
         let mut rig = Rig::connected();
         let conn = rig.read_from("b");
         rig.wait(first_words_ms, false);
-        rig.hear(conn, &NodeFrame::Reading);
+        rig.hear(conn, &NodeFrame::Busy(Duration::ZERO));
         rig.wait(750, false);
         assert_eq!(rig.endpoints.is_open(conn), is_kept);
     }

@@ -58,6 +58,7 @@ impl<T> Pool<T> {
                 | AckStatus::OutOfOrder { .. }
                 | AckStatus::Busy
                 | AckStatus::Unavailable
+                | AckStatus::Overdue
         ) {
             self.queues.close_breaker(partition);
         }
@@ -66,6 +67,9 @@ impl<T> Pool<T> {
         }
         let in_flight = self.queues.flowing_bytes();
         let queue = &mut self.queues[slot];
+        if !matches!(status, AckStatus::Committed { .. }) {
+            queue.keep_time(now);
+        }
         match status {
             AckStatus::Committed { first_seq, next_seq, first_offset, skipped } => {
                 self.producers[owner].is_bound = true;
@@ -84,6 +88,7 @@ impl<T> Pool<T> {
                 }
             }
             AckStatus::Pending => queue.on_pending(now),
+            AckStatus::Overdue => {}
             AckStatus::Referral(address) => {
                 if self.endpoints.on_referral(now, conn, partition, &address, net) {
                     queue.probe();

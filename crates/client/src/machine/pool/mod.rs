@@ -100,6 +100,8 @@ pub struct Pool<T = u64> {
     next_deadline: Instant,
     /// Finding what is overdue takes a look at everything, so it is not done before this.
     may_sweep_at: Instant,
+    /// While the entry node is busy, probes go together, once for each time that it says so.
+    may_probe_at: Instant,
     stats: PoolStats,
 }
 
@@ -124,6 +126,7 @@ impl<T> Pool<T> {
             key_expiries: FastMap::default(),
             next_deadline: Instant::NEVER,
             may_sweep_at: Instant(0),
+            may_probe_at: Instant(0),
             stats: PoolStats::default(),
         }
     }
@@ -305,7 +308,7 @@ impl<T> Pool<T> {
     }
 
     fn sweep_due(&self) -> Instant {
-        self.next_deadline.min(self.queues.first_due()).max(self.may_sweep_at)
+        self.next_deadline.min(self.queues.first_due().max(self.may_probe_at)).max(self.may_sweep_at)
     }
 
     fn sweep(&mut self, now: Instant, net: &mut dyn Network) {

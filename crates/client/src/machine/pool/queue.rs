@@ -9,6 +9,9 @@
 //!
 //! A record gets its number when it is first sent, and is in doubt from then until an ack settles
 //! it. It never changes its number or its session while in doubt, so the partition can tell a repeat.
+//!
+//! The entry node owes an ack for each batch, and says so if one is overdue. So a queue keeps the time itself only for the
+//! records that it had sent when it last heard of any trouble, or changed its connection.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -20,7 +23,7 @@ use tidelog_protocol::{Instant, KeyHash, Offset, PartitionId, ProducerId, Random
 use super::ProducerHandle;
 use super::holes::Holes;
 use super::pending::{Buffer, Pending};
-use crate::machine::timing::Backoff;
+use crate::machine::timing::{Backoff, OWED_TIMEOUT};
 use crate::{Outcome, Reason};
 
 /// A queue's place in its pool. It travels in a batch's tag, so an ack finds its queue without a search.
@@ -49,6 +52,8 @@ pub(super) struct Queue<T> {
     /// No new record is numbered until all below this are decided: fillers are outside the buffer's limit, and the answer to
     /// a probe may be that nothing is known.
     held_below: u64,
+    /// The entry node owes an ack for the numbers from here on.
+    owed_from: u64,
     withdrawn: Option<Box<Withdrawn>>,
     /// One lost batch draws an `AckStatus::Gap` for every batch behind it, and only the first is news.
     rewound_to: Option<u64>,
@@ -128,6 +133,7 @@ impl<T> Queue<T> {
             numbered: 0,
             resent_below: 0,
             held_below: 0,
+            owed_from: 0,
             withdrawn: None,
             rewound_to: None,
             in_flight_bytes: 0,
@@ -211,9 +217,31 @@ impl<T> Queue<T> {
         self.has_unconfirmed() && now - self.waiting_since >= wait
     }
 
-    /// Gives an overdue ack more time.
-    pub fn wait_on(&mut self, now: Instant) {
-        self.due = now + ACK_TIMEOUT;
+    fn ack_timeout(&self) -> Duration {
+        if self.next_seq < self.owed_from { ACK_TIMEOUT } else { OWED_TIMEOUT }
+    }
+
+    /// Gives a late ack more time, if it is owed by a node that was `busy_until` lately, or else has not taken the `usual` time.
+    /// Says whether it has.
+    pub fn wait_on(&mut self, now: Instant, busy_until: Instant, usual: Duration) -> bool {
+        match self.waited(now) {
+            Some(_) if self.next_seq >= self.owed_from => self.due = busy_until + OWED_TIMEOUT,
+            Some(waited) if waited < usual => self.due = now + ACK_TIMEOUT,
+            _ => {}
+        }
+        self.due > now
+    }
+
+    /// The entry node owes nothing more for what has been sent.
+    pub fn keep_time(&mut self, now: Instant) {
+        if self.next_seq >= std::mem::replace(&mut self.owed_from, self.next_seq + self.numbered as u64) {
+            // The node was at work on it until now, and has failed only from here on.
+            self.progress_at =
+                self.progress_at.max(Instant(0) + (now - Instant(0)).saturating_sub(ACK_TIMEOUT));
+            if self.state == State::Flowing && self.cursor > 0 {
+                self.due = self.due.min(self.waiting_since + ACK_TIMEOUT);
+            }
+        }
     }
 
     /// What it has in flight, unless it is in trouble. Then it must not take up the other queues' room.
@@ -268,7 +296,7 @@ impl<T> Queue<T> {
         }
         let follows_holes = !is_probe && self.load(records, holes);
         if self.due == Instant::NEVER {
-            self.due = now + ACK_TIMEOUT + self.backoff.clone().next(random);
+            self.due = now + self.ack_timeout() + self.backoff.clone().next(random);
         }
         self.state = State::Flowing;
         Numbering { first_seq, unsettled, fresh, follows_holes }
@@ -300,6 +328,8 @@ impl<T> Queue<T> {
         if is_resend {
             marks::reached("producer sent records again");
             self.resent_below = self.resent_below.max(self.next_seq + self.cursor.min(self.numbered) as u64);
+            // The entry node would take a late ack of the first attempt for this batch's, which may have more records.
+            self.owed_from = self.owed_from.max(self.next_seq + self.cursor as u64);
         }
         self.numbered = self.numbered.max(self.cursor);
         follows_holes == Some(true)
@@ -322,7 +352,7 @@ impl<T> Queue<T> {
             (self.progress_at, self.waiting_since, self.was_busy) = (now, now, false);
             self.backoff.reset();
             if self.state == State::Flowing {
-                self.due = if self.cursor > 0 { now + ACK_TIMEOUT } else { Instant::NEVER };
+                self.due = if self.cursor > 0 { now + self.ack_timeout() } else { Instant::NEVER };
             }
         }
     }
@@ -458,6 +488,7 @@ impl<T> Queue<T> {
     /// Asks what has become of the records in flight, without sending them again.
     pub fn probe(&mut self) {
         (self.state, self.due, self.rewound_to) = (State::OwesProbe, Instant::NEVER, None);
+        self.owed_from = self.end_seq();
     }
 
     /// Nobody can say any more what became of the records in doubt, except the key table.

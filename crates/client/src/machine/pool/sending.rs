@@ -121,11 +121,11 @@ impl<T> Pool<T> {
     pub(super) fn time_out_queues(&mut self, now: Instant, net: &mut dyn Network) {
         for slot in self.queues.take_due(now) {
             let queue = &mut self.queues[slot];
-            if queue.waited(now).is_some_and(|waited| waited < self.flow.ack_timeout(now)) {
-                queue.wait_on(now);
+            if queue.wait_on(now, self.endpoints.busy_until(), self.flow.ack_timeout(now)) {
                 self.queues.schedule(slot);
                 continue;
             }
+            self.may_probe_at = self.endpoints.busy_until();
             if queue.time_out(self.endpoints.random()) {
                 self.stats.timeouts += 1;
             }

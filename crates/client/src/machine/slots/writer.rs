@@ -350,6 +350,8 @@ impl<T> SlotWriter<T> {
                 queue.on_lapsed(now, (serial, time), &mut self.outcomes, self.endpoints.random())
             }
             (AckStatus::Pending, _) => queue.on_pending(now),
+            // A slot writer keeps the time itself.
+            (AckStatus::Overdue, _) => {}
             (AckStatus::Referral(address), _) => {
                 if self.endpoints.on_referral(now, conn, partition, &address, net) {
                     queue.probe_now(now);

@@ -42,6 +42,7 @@ impl Node {
                 self.cx.pace.on_peer_reached(self.cx.now.instant, peer);
             } else {
                 self.cx.pace.on_peer_lost(self.cx.now.instant, peer);
+                self.batcher.on_peer_lost(peer);
             }
             let tell = |group: &mut Group| {
                 if let PeerEvent::Restarted(_) = event {

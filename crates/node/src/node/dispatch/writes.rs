@@ -114,6 +114,9 @@ impl Node {
         if !self.cx.peers.has_room_to_relay(to) || (is_backed_up && !request.is_question()) {
             return self.push_back_on(&request);
         }
+        if request.caller.node == self.cx.me && !request.is_question() {
+            self.batcher.on_writes_passed_on(request.partition(), to);
+        }
         let leg = self.leg_to(to);
         if request.caller.relay == Some(self.cx.me) && leg == Leg::BetweenCells && !request.is_question() {
             // The entry node took the leader to be in this cell.

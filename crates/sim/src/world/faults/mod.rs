@@ -26,7 +26,7 @@ impl World {
         self.consumers.iter_mut().for_each(|consumer| consumer.slowness = Duration::ZERO);
         self.nodes().map(Host::Node).chain(self.clients()).for_each(|host| self.resume(host));
         for node in self.nodes() {
-            self.servers[node].time_per_byte = Duration::ZERO;
+            self.servers[node].costs = Default::default();
             self.repair_disk(node);
             if self.is_stopping(node) {
                 self.kill(node);

@@ -171,6 +171,12 @@ impl World {
     /// From now on, each byte that a node receives takes this much of its time. Zero ends that.
     pub fn starve(&mut self, node: usize, per_byte: Duration) {
         tracing::info!("n{node} takes {per_byte:?} over each byte");
-        self.servers[node].time_per_byte = per_byte;
+        self.servers[node].costs.per_byte = per_byte;
+    }
+
+    /// From now on, each read or write of a socket takes this much of a node's time, and a new connection takes as much as twenty.
+    pub fn starve_of_system_calls(&mut self, node: usize, per_call: Duration) {
+        tracing::info!("n{node} takes {per_call:?} over each system call");
+        self.servers[node].costs.per_call = per_call;
     }
 }

@@ -1,0 +1,160 @@
+//! How a node reads its sockets. It pushes back as the real shell does.
+//!
+//! Nodes and strangers are heard first. Clients then share the rest of the turn in rotation, so under overload their
+//! frames and pings wait unread, and fill their windows. Those that wait are [told so](Reassurance).
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tidelog_node::{LONG_TURN, Node, Reassurance};
+use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::{Instant, Now, Random};
+
+use super::hand_over;
+use crate::Checked;
+use crate::dice::Dice;
+use crate::net::{Arrival, Sockets};
+
+/// Clients get this much of a turn, however long the nodes have taken.
+const LEAST_FOR_CLIENTS: Duration = LONG_TURN.checked_div(4).unwrap();
+/// One read of a client takes no more frames once it has this much.
+const SLICE_BYTES: usize = 1 << 10;
+/// A connection must be accepted, secured and in the end closed.
+const CALLS_A_CONNECTION: u32 = 20;
+
+/// What a node's time goes on. Unless it is starved, its turns take none.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Costs {
+    pub per_byte: Duration,
+    pub per_call: Duration,
+}
+
+impl Costs {
+    pub fn of_writes(self, sockets: &mut Sockets<'_>) -> Duration {
+        if self.per_call.is_zero() {
+            Duration::ZERO
+        } else {
+            self.per_call * sockets.count_written_to() as u32
+        }
+    }
+
+    fn of(self, arrival: &Arrival) -> Duration {
+        match arrival {
+            Arrival::Accepted(_) => self.per_call * CALLS_A_CONNECTION,
+            Arrival::Frame(_, frame) => self.per_byte * frame.len() as u32,
+            Arrival::Bytes(_) | Arrival::Closed(..) => Duration::ZERO,
+        }
+    }
+}
+
+/// What clients have sent, and the node has yet to read.
+#[derive(Default)]
+pub(super) struct Unread {
+    sockets: BTreeMap<ConnId, (VecDeque<Arrival>, Reassurance)>,
+    /// Those of them that are not empty.
+    line: VecDeque<ConnId>,
+    reassure_at: Instant,
+}
+
+impl Unread {
+    pub fn is_empty(&self) -> bool {
+        self.line.is_empty()
+    }
+
+    fn push(&mut self, arrival: Arrival) {
+        let (arrivals, _) = self.sockets.entry(arrival.conn()).or_default();
+        self.line.extend(arrivals.is_empty().then_some(arrival.conn()));
+        arrivals.push_back(arrival);
+    }
+
+    /// One read of the first client in line, which then goes to the back.
+    fn next_slice(&mut self) -> Option<Vec<Arrival>> {
+        let (conn, mut slice, mut bytes) = (self.line.pop_front()?, Vec::new(), 0);
+        let (arrivals, reassurance) = self.sockets.get_mut(&conn)?;
+        while let Some(arrival) = arrivals.pop_front_if(|_| bytes < SLICE_BYTES) {
+            bytes += if let Arrival::Frame(_, frame) = &arrival { frame.len() } else { 0 };
+            slice.push(arrival);
+        }
+        if arrivals.is_empty() {
+            reassurance.on_served()
+        } else {
+            self.line.push_back(conn)
+        }
+        Some(slice)
+    }
+
+    fn reassure(&mut self, now: Instant, net: &mut dyn Network) {
+        if now < self.reassure_at {
+            return;
+        }
+        self.reassure_at = now + Reassurance::EVERY;
+        for conn in &self.line {
+            let Some((_, reassurance)) = self.sockets.get_mut(conn) else { continue };
+            reassurance.on_waiting(now, self.line.len()).iter().for_each(|word| net.send(*conn, word));
+        }
+    }
+}
+
+/// The first half of one turn.
+pub(super) struct Receiving<'a, 'net> {
+    pub now: Now,
+    pub node: &'a mut Node,
+    pub sockets: &'a mut Sockets<'net>,
+    pub costs: Costs,
+    pub random: &'a mut Random,
+}
+
+impl Receiving<'_, '_> {
+    /// Hands the node this turn's share of what has arrived, and says how long that took.
+    pub fn receive(mut self, unread: &mut Unread, reads_clients: bool) -> Checked<Duration> {
+        let mut took = Duration::ZERO;
+        if self.is_cut_short() {
+            return Ok(took);
+        }
+        while took < LONG_TURN
+            && let Some(arrival) = self.sockets.next_unread()
+        {
+            if self.node.is_client(arrival.conn()) {
+                unread.push(arrival);
+                continue;
+            }
+            took += self.read(arrival)?;
+            if self.is_cut_short() {
+                break;
+            }
+        }
+        let limit = LONG_TURN.max(took + LEAST_FOR_CLIENTS);
+        while reads_clients
+            && took < limit
+            && let Some(slice) = unread.next_slice()
+        {
+            took += self.costs.per_call;
+            for arrival in slice {
+                // The node may have closed the connection since this arrived.
+                match self.node.is_client(arrival.conn()) {
+                    true => took += self.read(arrival)?,
+                    false => self.sockets.on_read(&arrival),
+                }
+            }
+            if self.is_cut_short() {
+                break;
+            }
+        }
+        unread.reassure(self.now.instant, self.sockets);
+        Ok(took)
+    }
+
+    /// A real loop may find its timers due before it has read all its sockets.
+    fn is_cut_short(&mut self) -> bool {
+        self.random.chance(0.02)
+    }
+
+    fn read(&mut self, arrival: Arrival) -> Checked<Duration> {
+        let took = self.costs.of(&arrival);
+        self.sockets.on_read(&arrival);
+        if let Arrival::Accepted(conn) = arrival {
+            self.node.on_accepted(self.now, conn);
+        }
+        hand_over(arrival, self.now, self.node, self.sockets).map(|()| took)
+    }
+}
