@@ -103,7 +103,8 @@ impl<'a> Evidence<'_, 'a> {
     /// and producers were held back.
     fn shares_a_flood(&self, id: NodeId, timed_at: Instant) -> bool {
         let Survey { now, map, liveness, .. } = *self.survey;
-        let was_then = |at: Option<Instant>| at.is_some_and(|at| timed_at < at + SAME_FLOOD);
+        // One disk is the last to work a flood off, so its slowness counts only from that flood's end.
+        let was_then = |at: Option<Instant>| at.is_some_and(|at| timed_at < at + SAME_FLOOD + SLOW_FOR);
         map.placed_on(id).any(|partition| {
             let members = self.members(partition.into());
             let heard = || members.iter().filter_map(|member| liveness.latest(now, map, *member));
