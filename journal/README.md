@@ -609,6 +609,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A backup left out records that every copy had](bugs/a-backup-left-out-records-after-an-election.md)
   - [A dead replica held a partition that had to jump](bugs/a-dead-replica-held-a-partition-that-must-jump.md)
   - [The simulator's checker lost track of a backup's partitions](bugs/the-checker-lost-track-of-a-backup.md)
+  - [The simulator's checker blamed a loss for a batch that the log had kept](bugs/the-checker-blamed-a-loss-for-a-kept-batch.md)
   - [A backup lost the partitions that other nodes had ended since](bugs/a-backup-lost-what-later-nodes-had-ended.md)
   - [An upgrade split a cluster of two builds](bugs/an-upgrade-split-a-cluster-of-two-builds.md)
   - [Retention overtook a start from a time](bugs/retention-overtook-a-start-from-a-time.md)

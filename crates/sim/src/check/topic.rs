@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_client::{Found, Mark};
+use tidelog_protocol::wire::REMEMBERED_BATCHES;
 use tidelog_protocol::{
     FastMap, Instant, Offset, Partition, PartitionId, SavedRecord, Slots, Stream, Timestamp,
 };
@@ -36,6 +37,8 @@ pub(crate) struct Topic {
     records: BTreeMap<(u32, u64), Stored>,
     /// What searches have found, to be checked once the records around them are known.
     searches: Vec<(u32, Mark, Found)>,
+    /// Checked once the topic has been read, which shows what a loss has kept.
+    failures: Vec<FailureAfterLoss>,
     /// In a restored cluster, the batches before this one are the old cluster's.
     first_own: Option<BatchId>,
 }
@@ -61,6 +64,16 @@ struct Stored {
     index: u32,
     /// Its native offset and its time, once it has been read.
     read: Option<(Offset, Timestamp)>,
+}
+
+/// A batch that was told that it may be stored, while its slot had reason to doubt its sender.
+#[derive(Clone, Copy)]
+struct FailureAfterLoss {
+    batch: BatchId,
+    /// Where the offsets went on after the loss.
+    loss_start: Offset,
+    /// It had a try without an answer in an earlier epoch. If the log has kept that try, the loss is not why it failed.
+    may_be_a_repeat: bool,
 }
 
 /// What a record holds.
@@ -97,6 +110,10 @@ impl Topic {
 
     pub fn on_implied(&mut self, id: BatchId) {
         self.batches[id as usize].is_implied = true;
+    }
+
+    pub fn on_failed_after_loss(&mut self, batch: BatchId, loss_start: Offset, may_be_a_repeat: bool) {
+        self.failures.push(FailureAfterLoss { batch, loss_start, may_be_a_repeat });
     }
 
     /// One past the last record of `slot` that is known.
@@ -139,6 +156,7 @@ impl Topic {
         let mut topic =
             Self { first_own: Some(self.batches.len() as BatchId), searches: Vec::new(), ..self.clone() };
         topic.batches.iter_mut().for_each(|batch| batch.acked_at = None);
+        topic.failures.clear();
         topic
     }
 }
@@ -328,6 +346,39 @@ impl Checker {
             require!(Order, is_excused, "batch {id} is at {base} of slot {}, before {earlier:?}", batch.slot);
         }
         self.topic.searches.iter().try_for_each(|&(slot, mark, found)| self.check_search(slot, mark, found))
+    }
+
+    /// A loss fails no more of a producer's batches in a slot than can be in flight. Call this once the topic has been read.
+    pub fn check_failures_after_losses(&self) -> Checked {
+        let mut counts = FastMap::default();
+        for &FailureAfterLoss { batch, loss_start, may_be_a_repeat } in &self.topic.failures {
+            if may_be_a_repeat && self.may_have_survived(batch, loss_start) {
+                continue;
+            }
+            let Batch { sender, slot, .. } = self.topic.batches[batch as usize];
+            let count = counts.entry((sender, slot, loss_start)).or_insert(0);
+            *count += 1;
+            require!(
+                Saved,
+                *count <= REMEMBERED_BATCHES,
+                "one loss has failed {count} batches of {sender} in slot {slot}, up to batch {batch}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Whether a batch has been read from the part of its slot that a loss kept, or that part can no longer be read whole.
+    fn may_have_survived(&self, id: BatchId, loss_start: Offset) -> bool {
+        let Batch { slot, base, .. } = self.topic.batches[id as usize];
+        let read = base.and_then(|base| self.topic.records.get(&(slot, base))?.read);
+        self.chain_of(slot).filter(|it| it.partition.start < loss_start).any(|known| {
+            let Partition { stream, start, ending, .. } = known.partition;
+            let may_hold_it = match read {
+                Some((offset, _)) => ending.is_some_and(|end| (start..end.offset).contains(&offset)),
+                None => known.fate == Fate::Expired || self.lineage.is_deleted(stream),
+            };
+            may_hold_it || self.lineage.has_a_gap(stream, self.topic.slots().range(slot).first())
+        })
     }
 
     /// What was found is past the mark, and the record before it is not.

@@ -155,6 +155,7 @@ impl World {
         self.run_for(secs(2))?;
         self.add_slot_consumer(1 << 20, false);
         self.finish_topic_clients()?;
+        self.checker.check_failures_after_losses()?;
         let may_be_gone = self.checker.lineage.has_expired_any() || self.checker.lineage.has_deleted_any();
         match self.checker.unplaced_batch() {
             Some(batch) if !may_be_gone => broken!(Saved, "batch {batch} was saved, and is not in its slot"),

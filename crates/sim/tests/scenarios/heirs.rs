@@ -310,6 +310,52 @@ fn a_producers_clock_that_has_been_ahead_is_not_believed_after_a_loss() {
     });
 }
 
+/// A producer misses the answers to a window of saved batches, and renumbers them while their partition is down. Its clock
+/// is ahead, so the batches that it makes after the forced seal are doubted too.
+fn renumber_across_a_forced_seal(s: &mut Stage, are_kept: bool) {
+    let ([a, b, c], voters) = (s.members(P1), s.members::<3>(METADATA));
+    s.assume(!voters.contains(&a) || !voters.contains(&b));
+    s.make_gateways_cautious();
+    let conduct = Conduct::InOrderWithRefusals;
+    let producer = s.add_idempotent_producer(Sending { loss: 0.0, conduct, ..LOSSY });
+    s.skew_clock(producer, 20_000);
+    s.wait(secs(1));
+    s.save_in_every_slot();
+    if !are_kept {
+        s.hold(appends(P1).to(c));
+        s.wait(ms(100));
+    }
+    [a, b, c].into_iter().for_each(|node| s.stall_disk(node, ms(150)));
+    s.wait(ms(100));
+    s.pause(producer);
+    s.wait(secs(1));
+    [a, b].into_iter().for_each(|node| s.cut_power(node));
+    s.restart_slot_gateway(producer);
+    s.wait(secs(14));
+    s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
+    s.wait(secs(1));
+    s.save_in_every_slot();
+    s.settle_slots();
+}
+
+#[test]
+fn renumbered_batches_that_a_forced_seal_kept_fail_beside_the_five_that_it_doubts() {
+    Scenario::of(7, 1)
+        .with_slots(1)
+        .losing_records()
+        .reaches("a batch that began an epoch was just like an earlier one")
+        .play(|s| renumber_across_a_forced_seal(s, true));
+}
+
+#[test]
+fn renumbered_batches_that_a_forced_seal_lost_are_among_the_five_that_it_doubts() {
+    Scenario::of(7, 1)
+        .with_slots(1)
+        .losing_records()
+        .reaches("a batch may have been read before a loss")
+        .play(|s| renumber_across_a_forced_seal(s, false));
+}
+
 #[test]
 fn a_reading_that_is_cut_from_a_salvaged_log_is_stored_when_it_is_sent_again() {
     in_small_pieces(archiving(3, 1)).play(|s| {

@@ -125,7 +125,7 @@ struct SlotQueue {
     has_had_refusal: bool,
     /// The highest offset that it has been given.
     saved_at: u64,
-    /// Where the offsets went on after a loss, and how many of its batches have failed for that.
+    /// Where the offsets went on after a loss, and how many of its batches have failed with no other possible cause.
     doubted: (u64, usize),
 }
 
@@ -270,6 +270,7 @@ impl SlotProducer {
                 .is_some_and(|at| at.0 < loss.before || checker.clocks.may_have_seemed_ahead(self.host))
             && queue.saved_at < loss.start
             && queue.doubted.1 < REMEMBERED_BATCHES;
+        let may_be_a_repeat = checker.topic.has_cautious_gateways && open.is_renumbered;
         queue.saved_at = queue.saved_at.max(*answer.as_ref().unwrap_or(&0));
         open.was_unanswered |= answer == Err(AppendError::TimedOut) || is_saved && is_lost;
         open.is_settled = match (answer, open.sequence) {
@@ -289,13 +290,13 @@ impl SlotProducer {
             }
             // Its records have times, so a forced seal doubts it, even if that turns out to have lost nothing. It need not be stored.
             (Err(AppendError::MayBeStored), Some(_)) if may_have_been_lost => {
-                (queue.has_had_refusal, queue.doubted.1) = (true, queue.doubted.1 + 1);
+                queue.has_had_refusal = true;
+                queue.doubted.1 += usize::from(!may_be_a_repeat);
+                checker.topic.on_failed_after_loss(id, loss.start, may_be_a_repeat);
                 true
             }
             // No two of its batches are alike, so it is. The producer fails it, and raises its epoch.
-            (Err(AppendError::MayBeStored), Some(_))
-                if checker.topic.has_cautious_gateways && open.is_renumbered =>
-            {
+            (Err(AppendError::MayBeStored), Some(_)) if may_be_a_repeat => {
                 queue.has_had_refusal = true;
                 checker.on_batch_saved(id, None).map(|()| true)?
             }
