@@ -215,6 +215,8 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Finding a home when a zone is lost](finding-a-home.md)
 - [Tables, and the memory limit](tables-and-the-memory-limit.md)
 - [Overload that fed itself](overload.md)
+- [A busy node says so, and owes an answer for each batch](a-busy-node-says-so.md)
+- [A short flood left the cluster collapsed](bugs/a-flood-left-the-cluster-collapsed.md)
 - [One slow node](slow-nodes.md)
 - [What an idle node does](calm-links.md)
 - [Getting the map to 1,000 nodes](spreading-the-map.md)

@@ -103,6 +103,7 @@ The rule picks whose turn it is, and each queue still sends its own records in o
 With 200 gateways of 32 producers, the starved nodes save 441 records in ten seconds, and none in the next ten: `known_issue_hundreds_of_throttled_gateways_stall_a_starved_cluster`.
 We tried batches of a sixteenth of the window (441 records), one batch in flight until the first ack and while acks are very late (665), a round trip between sends with longer patience for acks (461), and all of those together (682).
 With each, nothing at all was saved in the second ten seconds. None was kept. The cure would have to hold back pools that have had no answer, and their probes and dials too, which is also what finds a dead node.
+Since [a busy node says so](../a-busy-node-says-so.md), they save about 380 a second. The test asks for 700.
 
 ## What is left
 

@@ -1,0 +1,82 @@
+# A busy node says so, and owes an answer for each batch
+
+## The problem
+
+[A short flood left the cluster collapsed](bugs/a-flood-left-the-cluster-collapsed.md). A node pushes back by leaving sockets unread, and clients guessed what the silence meant. Each wrong guess was a dial or a probe, which made the silence longer.
+
+We used three tests. In the first two, three real nodes share one core and have 256 partitions.
+
+- **The flood:** 10,000 gateways send 5,000 records a second, then 50,000 for 5 s, and then 5,000 again.
+- **The outage:** 3,000 gateways send 12,000 a second over TLS, and all their packets vanish for 60 s.
+- **The scenario:** `a_cluster_recovers_from_a_short_flood_by_many_gateways`, with 600 gateways. The simulator had read everything in order of arrival. It now hears peers first and clients in rotation, and can charge for system calls.
+
+The machine had 32 cores and a load average of 55 to 160, so real rates vary by a factor of two. A *light write* is one to another stream.
+
+## The design
+
+1. **A client that waits is [told so](../crates/node/src/admission/reassurance.rs),** with how long the node may now be silent: 0.25 ms for each client that waits, between 0.2 and 2 s. So a node sends at most 4,000 such words a second until 8,000 wait. This replaces two timers that did the same for large frames only.
+2. **The entry node [owes an answer](../crates/node/src/batching/owed.rs) for each batch.** It says `Overdue` after 0.24 to 0.7 s, and `Unavailable` as soon as it loses the peer that had the batch. Until then a producer only pings its connection. After any word of trouble it keeps the time as it used to, so failover takes the paths that were already tested.
+3. **A partition's probes share one request,** behind its records. They are not in the same request, since a probe takes other routes and needs no room.
+4. **Greetings have a line of their own,** of 128 a turn, so neither a peer nor `status` waits behind the crowd. Only a handshake's first step counts towards the 8 a turn.
+5. **A client that every node turns away for want of room backs off to 10 s.** Other failures keep their 0.5 s. Two dead nodes of three, at 2 s each, would nearly use up the five seconds that are promised. That was reasoned, and not run.
+
+## What each gains by itself
+
+One run each, with switches in a build shortly before the last. The floods ran for 15 s after their end, and the scenario for 20 s.
+
+| | flood: backlog saved after, s | light write, s | batches and probes for a saved record | scenario: records left | dials | probes |
+|---|---|---|---|---|---|---|
+| without 1 and 2 | never | 20 | 3.2, and 137 at the end | 11,529 | 9,636 | 38,461 |
+| without 1 | never | 20 | 1.0, and 64 at the end | 11,473 | 9,593 | 22,665 |
+| without 2 | 7 | 2.0 | 1.6 | 4,028 | 0 | 131,255 |
+| without 3 | 3 | 1.3 | 1.0 | 192 | 0 | 121 |
+| all | 7 | 2.6 | 1.1 | 189 | 0 | 55 |
+
+The first ends the collapse. The second removes the probes, which matters more as nodes have less time. The third shows no gain here, since few probes are left.
+
+After an outage of 10 s, the fourth cut dials from 4,520 to 3,600 and the longest `status` from 1.6 to 0.8 s. The backlog took 9 s without it and 10 s with it.
+In its unit test, the fifth cuts a client's dials from over 120 a minute to under 30.
+
+## Results
+
+| | cec5bfce | earlier builds of this | as committed |
+|---|---|---|---|
+| flood: backlog saved after, s | never | 2 | 6, 4, 6 |
+| flood: longest light write, s | 14.6 | 1.3 | 2.3, 2.2, 1.8 |
+| outage: backlog saved after, s | never | 18 | 33, 32, **and twice not within 40** |
+| outage: longest light write, s | 12.8 | 1.6 | 2.0, 2.4, 4.5, 1.7 |
+
+The last column had four cores in place of eight, with another test beside it, except for the last outage. The two that failed still owed 448,000 and 207,000 records, of 720,000, where cec5bfce owed 573,000. The run of 18 s had P-256 certificates, which were not kept.
+
+**Failover.** Six real nodes on two cores took 20,000 records a second. The builds ran alternately. These are acks' waits around the fault, in milliseconds.
+
+| | p99.9 before | after | longest before | after |
+|---|---|---|---|---|
+| kill | 379, 295, 291 | 97, 295, 139 | 428, 316, 301 | 338, 328, 179 |
+| pause | 918, 942, 913 | 909, 897, 897 | 974, 1,004, 965 | 976, 1,068, 956 |
+| cut | 930, 946, 926 | 942, 999, 893 | 984, 1,007, 981 | **1,131, 1,094, 1,032** |
+
+The one longest wait after a cut was 50 to 150 ms worse in all three pairs, and we have not traced that. The simulator's `failover` example shows nothing like it. Its worst of 30 seeds went from 269 to 253 ms for a kill, from 945 to 927 for a pause, and from 892 to 871 for a cut.
+By design, a node that freezes while over 800 clients wait is left up to 1.8 s later.
+
+**A calm day.** In the `gateways` example a gateway has 10.0 packets a second, as before, and a record 1.01 between nodes, where it had 1.00. Before the flood the nodes used 69% of their core, and had used 76%, which is within the noise.
+
+## What failed
+
+- **We kept a plain timeout of 10 s in the producer, in case a node broke its word.** After the outage, large frames waited longer than that. Probes rose to 100,000 a second, and the backlog was not saved. The time now runs from the node's last word.
+- **We deleted the producer's own measure of the round trip.** On thin links 20 of 48 seeds then stalled, where none had. It is back, for acks that are no longer owed.
+- **The node timed only the acks that it still waited for.** Once the round trip passed the timeout it measured nothing, and called every batch overdue. It now times one straggler for each partition.
+- **On losing a peer, the node gave up on every partition with a replica there.** Among 240 nodes the extra probes made too many dials, on 5 of 8 seeds. It now remembers where batches went.
+- **A resend can carry new records too.** A late ack of the first attempt paid for it, and nobody timed the rest. `a_shut_window_changes_no_outcome_order_or_deadline` found that.
+- **Two handshakes a turn, in place of eight,** made 6,120 dials for 3,600, and the backlog took 13 s for 10.
+- **Cheaper curves.** P-384 takes about half of the nodes' time in the first seconds after an outage. We put X25519 first, and rustls still chose P-384: it ranks X25519 and P-256 as weakened. We left its choice alone.
+
+## What is left
+
+- **The outage is only narrowed.** The calm load alone uses 75 to 90% of that core. We have three guesses, and have tested none:
+  - A queue that was in doubt when its connection changed probes again after each of the node's words, though its last probe still waits behind a large frame. One run had 20,000 to 40,000 batches and probes a second for 25,000 saved records, with no dials. While its node is busy, a pool should not probe again before it has had some ack.
+  - Large frames get half of a read budget that may have shrunk to 32 KiB, so gateways that have caught up crowd out the backlog.
+  - In two runs on four cores, elections began 7 s in, and dials went on at 300 a second for up to 25 s. A node may have been called slow, and have sent its clients away.
+- Slot writers keep their own time, and their questions travel alone.
+- Several scenarios pass their own seeds and fail others, before this change too. At cec5bfce, `overload_on_thin_links_only_slows_the_flood_down` failed 15 of 160. It failed 22 before the straggler was timed, and was not counted again.
+- `none_of_several_equal_disks_is_called_slow_in_a_flood` failed 2 of 24 at cec5bfce, and its first seed after this change. The last disk to work off a flood was called slow at once. It now gets the usual 2 s from the flood's end.
