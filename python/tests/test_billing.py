@@ -195,22 +195,28 @@ def test_a_place_does_not_stay_behind_another_workers_readings(client, tmp_path)
         with contextlib.closing(sqlite3.connect(depot.database, timeout=60)) as database:
             return [checkpoint for (checkpoint,) in database.execute("SELECT checkpoint FROM places")]
 
-    def is_all_covered():
+    def reach_the_end(checkpoints: list[str]) -> bool:
+        """Two tokens of one place can differ, so it asks whether the end takes a member further."""
         with client.join("quiet", f"check-{next(checks)}") as member:
             member.next_event()
-            for checkpoint in places():
+            for checkpoint in checkpoints:
                 member.start_from(checkpoint)
-            return member.checkpoints() == end
+            reached = member.checkpoints()
+            for checkpoint in end.values():
+                member.start_from(checkpoint)
+            return member.checkpoints() == reached
 
     try:
         workers = [depot.start_worker(EXAMPLE / "fleet_total.py") for _ in range(2)]
         wait_until(lambda: depot.drive() or all(worker.said() for worker in workers), "both have work")
+        earlier = places()
         with client.producer("quiet") as producer:
             producer.send("van-7", "1")
         with client.join("quiet", "end", start="latest") as member:
             member.next_event()
             end, checks = member.checkpoints(), itertools.count()
-        wait_until(is_all_covered, "both places are at the end")
+        assert not reach_the_end(earlier)
+        wait_until(lambda: reach_the_end(places()), "both places are at the end")
     finally:
         for process in depot.processes:
             process.kill()
