@@ -117,10 +117,12 @@ The other entries follow by subject. The bugs in bold are among the worst.
   - [A node's loop waited for a write to its run file](bugs/the-loop-waited-for-the-run-file.md)
   - [An injected sync delay outlasted its order](bugs/an-injected-delay-outlasted-its-order.md)
   - [Under overload, equal disks looked unequal, and leaders were deposed](bugs/equal-disks-looked-unequal.md)
+  - [`produce` misread ordinary files](bugs/produce-misread-ordinary-files.md)
 
 ## Reading
 
 - [Reading through lineage](reading-through-lineage.md)
+- [A checkpoint carries its history](a-checkpoint-carries-its-history.md)
 - [Consumer groups](consumer-groups.md)
 - [Kafka's groups: in the log, with tickets](kafka-groups.md)
 - [Every Kafka call: late, at a stale node, and in a topic that is made again](every-call-kafka.md)
@@ -131,10 +133,11 @@ The other entries follow by subject. The bugs in bold are among the worst.
   - [A reader used half of a small buffer](bugs/small-buffer-half-used.md)
   - **[The client APIs lost, doubled, skipped and reordered records](bugs/the-client-apis-gave-wrong-answers.md)**
   - [A slow pipe held up checkpoints](bugs/a-slow-pipe-held-up-checkpoints.md)
+  - [A reader shunned healthy holders](bugs/a-reader-shunned-healthy-holders.md)
+  - [A topic's name never uses an offset twice](bugs/a-name-never-uses-an-offset-twice.md)
 
 ## Disks
 
-- [One table of Kafka's client libraries, and a typed header](one-table-of-clients.md)
 - [The block: sorted, framed and compressed once](the-block.md)
 - [Counting the bill: readings, and bytes across zones](counting-the-bill.md)
 - [How a node lays out its disk](storage-layout.md)
@@ -169,6 +172,10 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - Bugs:
   - [A restore believed old folders](bugs/a-restore-believed-old-folders.md)
   - [Readers that had gone kept the cache](bugs/readers-that-had-gone-kept-the-cache.md)
+  - [A quiet partition was never archived](bugs/a-quiet-partition-was-never-archived.md)
+  - [Archiving stopped for good after `give-up`](bugs/a-stamp-was-used-twice.md)
+  - [A restore listed false losses in a store that lists in no order](bugs/a-store-that-lists-in-no-order.md)
+  - [An object without records outlived a restore](bugs/an-empty-object-outlived-a-restore.md)
 
 ## Running a cluster
 
@@ -195,6 +202,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
   - [A drain polled a node that was cut off](bugs/a-drain-polled-a-node-that-was-cut-off.md)
   - [Two waits that began again](bugs/two-waits-that-began-again.md)
   - [What the sixth search found](bugs/what-the-sixth-search-found.md)
+  - [Every local user could read a secured node's records](bugs/every-local-user-could-read-the-records.md)
 
 ## Speed and scale
 
@@ -248,6 +256,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [What AWS's own clients needed](kinesis-clients.md)
 - [Every call of the Kinesis API, late or at a node that is behind](every-call-kinesis.md)
 - [The Kafka listener](kafka-listener.md)
+- [One table of Kafka's client libraries, and a typed header](one-table-of-clients.md)
 - [Comparing every answer with Apache Kafka's](comparing-with-kafka.md)
 - [The dashboard keeps the lineage in the browser](dashboard.md)
 

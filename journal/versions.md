@@ -1,5 +1,7 @@
 # Versions: one number, which an operator raises
 
+Version 4 is reached by [a migration at a stop of all nodes](migration.md) instead. `scripts/rolling-upgrade` is in `cec5bfce`.
+
 ## The problem
 
 A node refused any other version of the protocol or the folder, and [every format is positional](wire-format.md). So any change of a format meant stopping the
