@@ -509,3 +509,24 @@ From reading. `test_workers.py` is as strict as at a3dea9c8, or stricter, though
 |---|---|
 | `check_prefixes` lets `--accept-gaps` leave out the end of a sealed partition, and not only all of it | A restore keeps a salvaged start on purpose (`stored_start`). Seed 4 had one that lagged three records behind the seal. The gap must still be accepted, lie above the kept ending, and be listed. **It is wider by that one case** |
 | the audit's KB3 expects a topic that is made again to begin at 2³² times its count of namesakes | As strict: it still demands one exact first offset, and every one after it |
+
+## A second reading of the changes since cec5bfce
+
+A reader who wrote none of them read every change that alters or deletes lines of a test, check or mutant, and ran nothing.
+
+| change | verdict |
+|---|---|
+| Tests of two builds in one cluster, of old clients, and of serving below version 3, with `workloads/upgrade.toml` and eight mutants | Their subject is [gone on purpose](migration.md). Old data has more tests: three real builds' samples, and `scenarios/migration.rs`. |
+| The audit's upgrades | **Weaker.** `migration` has no topic, and its load ends before the stop. `test_migration.py` now takes librdkafka through one, from nodes that pose as old builds. No test does so for Kinesis. |
+| The search's start at version 1, and the key table that is sent again in `cuts.rs` | Both had been dropped, and are back. |
+| The check of restored prefixes | **Looser, and rightly.** With `--accept-gaps` it allowed only a partition that was emptied, but cec5bfce also kept a salvaged start. A hole within that start still fails, as does a gap that was not accepted or not listed. Seed 4 is still played. |
+| The count of Kafka batches that a loss may fail | [The old check was wrong.](bugs/the-checker-blamed-a-loss-for-a-kept-batch.md) The limit is still five, with a new mutant. It is looser in that a renumbered batch is counted only if the topic is read whole afterwards. |
+| The audit's KB3, and Kafka's tests of a topic that is made again | As strict. Each demands one exact first offset, which the audit works out for itself. The six tests of the older guards have the same demands, in `test_forgotten_names.py`. |
+| Simulated nodes hear their peers first, and their clients in rotation | **Easier for a starved node,** but the real one already read so at cec5bfce. No limit or load has changed. |
+| The producer's model, and the batcher's tests of probes | As strict, for the new protocol. The model loses, doubles and delays what it did. It now also says when an ack is overdue, so only the node's tests and the simulator show that a real node does. |
+| Readers that stop with `OtherHistory`, `GapHasRecords` or `Damaged` | Narrow. The first two are excused only if the reader would have skipped a record. Damage and reused offsets are allowed only in the scenarios about them. |
+| A sole holder's lost object, and the stopping node's port | Each demands the fixed behaviour as exactly as it demanded the old. |
+| The client that has not heard of a node's return, in `test_group_admin.py` | It pauses the node that it killed. The file's other tests still kill it. |
+| Three uses of `is_shard_unlimited` in `groups/tests/shard.rs` | As strict, but **they test a state that no cluster can now be in,** since they turn the shard's own limit off. With it, [some honest members are refused](../docs/operations.md#memory). |
+| Seeds 7400025, 7400572, 7400916 and 9100263 | **They prove little,** since changes to the simulator have made them other runs. |
+| Two more mutants | That of a sibling's gap went with its code, and its test stays. **A restore's own jump in the offsets has lost its mutant,** though the rule remains: the clock's floor now hides it. |
