@@ -528,5 +528,6 @@ A reader who wrote none of them read every change that alters or deletes lines o
 | A sole holder's lost object, and the stopping node's port | Each demands the fixed behaviour as exactly as it demanded the old. |
 | The client that has not heard of a node's return, in `test_group_admin.py` | It pauses the node that it killed. The file's other tests still kill it. |
 | Three uses of `is_shard_unlimited` in `groups/tests/shard.rs` | As strict, but **they test a state that no cluster can now be in,** since they turn the shard's own limit off. With it, [some honest members are refused](../docs/operations.md#memory). |
+| The billing example's last places | As strict. It compares places, since two tokens of one place can now differ, and also demands that earlier places fall short. |
 | Seeds 7400025, 7400572, 7400916 and 9100263 | **They prove little,** since changes to the simulator have made them other runs. |
 | Two more mutants | That of a sibling's gap went with its code, and its test stays. **A restore's own jump in the offsets has lost its mutant,** though the rule remains: the clock's floor now hides it. |
