@@ -38,12 +38,17 @@ def eventually(holds):
         time.sleep(0.1)
 
 
-def test_every_metric_that_is_named_exists(nodes, secured):
+def test_every_metric_that_is_named_exists(nodes, secured, tmp_path):
     nodes.tidelog("stream", "create", "named", "--partitions", 1)
     nodes.tidelog("group", "reset", "named", "g", "--from", "earliest")
     eventually(lambda: 'tidelog_group_members{stream="named",group="g"}' in scrape(nodes))
     served = {name.split("{")[0].removesuffix("_count") for name in scrape(nodes)}
     served |= set(re.findall(r"^tidelog_\w+", scrape_secured(secured), re.MULTILINE))
+    archiving = Nodes(tmp_path)
+    archiving.up_flags = ["--object-store", f"file://{tmp_path}/store"]
+    with archiving:
+        eventually(lambda: "tidelog_oldest_unarchived_record_seconds" in scrape(archiving))
+        served.add("tidelog_oldest_unarchived_record_seconds")
     crates = {f"tidelog_{crate.name}" for crate in (TOP / "crates").iterdir()}
     for page in [*(TOP / "deploy").iterdir(), *(TOP / "docs").glob("*.md")]:
         assert set(re.findall(r"\btidelog_\w+", page.read_text())) - crates <= served, page
