@@ -23,3 +23,6 @@ A member without epochs still has its group's other slots put at the start. That
 **Left.** franz-go still refuses its own commits, since the topic's id is new. A restore does not know of a topic that was made and deleted after its last catalogue. An open partition of over 2³² records would overlap its namesake, as it would a forced seal's heir.
 
 **Tests.** Five expected failures in `test_made_again.py` and `test_fetches.py` now pass. `test_forgotten_names.py` holds the older guards.
+
+An earlier outside reproduction, of a Java consumer that skipped the start of a remade topic, waits for a record at offset 29, and so can no longer reach a verdict.
+`test_made_again.py` and `test_fetches.py` hold consumers to the same promise.
