@@ -93,6 +93,35 @@ A promise becomes held when no known issue or exception takes from it. The table
 | 151 | a damaged object of the right size is not listed |
 | 155 | a node whose seeds lead to no cluster honours a revoked `admin.toml` |
 
+## 8d434bcd to 8a44d5a8: the migration to version 4, seeds 7101 to 7132
+
+This covers what changed since cec5bfce, and is not the whole audit. It had 110 runs of debug builds on six cores, at load averages of up to 350.
+They saved 26.4 million records, of which 18 million were floods, through 5,839 reshards, 308 kills, 115 stops, 118 pauses and 88 cuts.
+**No run showed a saved record lost, or one doubled or reordered against a promise.** Twenty runs failed. The 14 at 8a44d5a8 all passed.
+
+Beside the audit's scenarios, these were played in its harness, and are not in the repository:
+
+- 30 upgrades from 0aab3ce, bfbccf96 and cec5bfce, with Kafka and Kinesis clients running, and native ones resuming from old checkpoints. Nodes were killed, paused, absent, wiped, or changed singly and put back. Some had TLS or a store.
+- Random fetches and seeks by time on a skewed topic, a topic made again under its consumers, and freezes under producers without an id and under Kinesis's.
+- Floods under faults, checkpoints through retention, and a forced seal of a file that was damaged on every holder.
+
+In two more runs, quiet partitions of an older build were archived after 611 s and nine kills, and a restore had all their records.
+The worst failovers of three runs were 0.96, 0.93 and 1.00 s. Beside them, cec5bfce's release build took 0.88, 0.81 and 0.98 s.
+
+| failed runs | what happened | outcome |
+|---|---|---|
+| 1 flood of 60 producers, on syncs of 100 ms and links of 150 Mbit/s | Light writes waited up to 15.8 s around faults (48). | **Open.** cec5bfce waited up to 27.8 s, and a producer had not finished 150 s after its input. |
+| 3 upgrades | An old build's split or merge, under way at the stop, said `refused` and had happened (62). | Old clients cannot be changed, so the upgrade's page warns of it. Their `produce` says `unknown`. |
+| 6 upgrades | `upgrade --to 4` failed on a migrated cluster while a node was away or had just started. | Fixed in c52e04da. |
+| 1 upgrade from 0aab3ce with a wiped node | The cluster waited for that node, so nothing was read back. | As documented. |
+| The same, with `node give-up` | Offsets jumped, and 5,865 unacknowledged Kafka records failed. So did `upgrade`, as above. | As documented for a loss. Every acknowledged record was kept. |
+| `kafka-planned-stops`, 1 upgrade, 1 run of freezes | Waits of 11.4 s and 6.8 s, and checkpoints 1.9 s apart, at load averages over 200. | Not traced. Later commits passed with other seeds, at about 100. |
+| `five-clients-briefly`, `five-clients-topics-made-again` | The check expected a topic that is made again to begin at 0. | The check changed in 5c49d310, and the first passes. The second was not repeated. |
+| 1 flood | It demanded `healthy` while links of 60 Mbit/s stayed full, and writes waited 11 s. The flood was not read back. | Replaced by a **milder** one, with six producers for ten, wider links, and rests. That passes, with waits of 4.5 s. cec5bfce waited 4.6 and 5.9 s. |
+| 2 runs of random fetches | The script misread answers, and refused the documented high watermark of -1. | The script was mended. |
+
+Not checked: the return of voters with a history that was given up, a flood from thousands of clients, losses of power, and Kafka clients other than librdkafka across an upgrade.
+
 ## a3dea9c8 and c441165d: the whole audit, seeds 4401 and 4402
 
 All 252 scenarios were run once on each, on a busy machine. 249 passed on the first, and 250 on the second. No check found a saved record lost, doubled or reordered, but for what scenarios bring about or allow.
