@@ -531,3 +531,14 @@ A reader who wrote none of them read every change that alters or deletes lines o
 | The billing example's last places | As strict. It compares places, since two tokens of one place can now differ, and also demands that earlier places fall short. |
 | Seeds 7400025, 7400572, 7400916 and 9100263 | **They prove little,** since changes to the simulator have made them other runs. |
 | Two more mutants | That of a sibling's gap went with its code, and its test stays. **A restore's own jump in the offsets has lost its mutant,** though the rule remains: the clock's floor now hides it. |
+
+## Outside reproductions that can no longer set themselves up
+
+At b3e7eb52, 125 of the 135 reproductions of earlier bugs passed, and none showed its bug. The other ten reached no verdict.
+
+| scripts | why | what stands in |
+|---|---|---|
+| three of rolling upgrades | They run two builds side by side, which the migration ends. | The migration's scenarios, and the stored samples of each earlier build. |
+| five of hostile native clients | They write the frames of protocol 2 by hand, and are refused as old clients. | Each passed once its greeting said 3, and its subscriptions had an empty anchor. |
+| a Java consumer of a remade topic | It waits for offset 29, and a namesake begins at 2³². | It passed once it waited for the last offset that its writes were given. |
+| reused numbers and the memory limit | It could not set itself up at cec5bfce either. | Nothing new. |

@@ -20,3 +20,8 @@ A reader's zone must not follow from its number alone. Ranges and leaders are bo
 Each run of three has one in each zone, from a seeded start.
 
 The size of a partition's object was first added to `describe`'s answer. That answer turned out to be stored, among the map's remembered answers, so the benchmark lists the store instead.
+
+## The first figures
+
+`day-readings.toml` crosses 6.2 to 6.3 bytes for each saved, where arithmetic on its hops had given 6.3. `numbered-ramp.toml` writes 12.4 bytes to disk for each saved, which we have not traced.
+Commit 0e689630 is the first that can play readings, and its nodes do the same work as cec5bfce's.
