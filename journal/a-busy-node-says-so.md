@@ -48,6 +48,17 @@ In its unit test, the fifth cuts a client's dials from over 120 a minute to unde
 
 The last column had four cores in place of eight, with another test beside it, except for the last outage. The two that failed still owed 448,000 and 207,000 records, of 720,000, where cec5bfce owed 573,000. The run of 18 s had P-256 certificates, which were not kept.
 
+Four later runs of b3e7eb52 had eight cores each, at a load average of 20 to 50. The flood's backlog was saved after 15 and 12 s, with light writes of 2.9 and 3.0 s.
+The outage's was saved once after 32 s, and **once not within 40,** with 178,000 records owed. The calm load alone took 94% of the nodes' core.
+
+**`day.toml`,** alternately with cec5bfce, on a host that withheld processor time in five of the six runs. None lost, doubled or reordered a record.
+
+| | cec5bfce | b3e7eb52 |
+|---|---|---|
+| seconds withheld | 1,330 / 124 / 299 | 3 / 274 / 320 |
+| reshard wait p99, ms | **50,070** / 37 / **80** | 37 / **68** / **61** |
+| records a server CPU-second | 14,900 / 24,000 / 18,800 | 24,900 / 18,800 / 18,300 |
+
 **Failover.** Six real nodes on two cores took 20,000 records a second. The builds ran alternately. These are acks' waits around the fault, in milliseconds.
 
 | | p99.9 before | after | longest before | after |
