@@ -8,6 +8,9 @@ use tidelog_protocol::{KeyHash, Offset, Record, SavedRecord, Slots, Timestamp};
 use crate::record::Base;
 use crate::{Batch, MAX_BATCH_BYTES, MAX_BLOCK_BYTES, MAX_RECORDS, TimeSpan};
 
+/// All of a record but its value.
+const USUAL_FRONT_BYTES: usize = 32;
+
 /// Why a draft does not take something. The draft is then as it was.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
@@ -89,6 +92,12 @@ impl<'a> Draft<'a> {
         let (created, fronts, records, batches, total) = Default::default();
         let (offsets, saved) = (first_offset..first_offset, TimeSpan(saved_at, saved_at));
         Self { offsets, saved, created, slots, fronts, records, batches, total, next_record: first_offset }
+    }
+
+    /// Makes room for so many more records.
+    pub fn reserve(&mut self, records: usize) {
+        self.records.reserve(records);
+        self.fronts.reserve(records * USUAL_FRONT_BYTES);
     }
 
     /// The first offset that is not used up.

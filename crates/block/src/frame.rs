@@ -46,6 +46,17 @@ impl Frame {
         if is_sound { Ok(()) } else { Err(Malformed) }
     }
 
+    /// Whether any of its records may have one of `hashes`.
+    pub fn may_have(&self, hashes: HashRange) -> bool {
+        self.hashes.first() <= hashes.last() && hashes.first() <= self.hashes.last()
+    }
+
+    /// What the index can say of the hashes from `first` to `last`.
+    pub(crate) fn stored_hashes(first: KeyHash, last: KeyHash) -> Option<HashRange> {
+        let low_bits = u64::from(u32::MAX);
+        HashRange::new(KeyHash(first.0 & !low_bits), KeyHash(last.0 | low_bits))
+    }
+
     pub(crate) fn put(&self, out: &mut Vec<u8>) {
         let hashes = [self.hashes.first(), self.hashes.last()].map(|it| ((it.0 >> 32) as u32).to_le_bytes());
         let sizes = (self.count, self.place.len(), self.plain_bytes);
@@ -59,7 +70,7 @@ impl Frame {
         let is_sound = (1..=plain_bytes).contains(&count)
             && stored_bytes.max(plain_bytes) <= MAX_FRAME_BYTES
             && (codec != Codec::Plain || stored_bytes == plain_bytes);
-        let hashes = HashRange::new(KeyHash(first), KeyHash(last | u64::from(u32::MAX)));
+        let hashes = Self::stored_hashes(KeyHash(first), KeyHash(last));
         Ok(Self {
             hashes: hashes.filter(|_| is_sound).ok_or(Malformed)?,
             place: start..start + stored_bytes,

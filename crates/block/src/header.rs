@@ -7,10 +7,16 @@ use tidelog_protocol::codec::{self, Malformed};
 use tidelog_protocol::{HashRange, Offset, Slots, Timestamp};
 
 use crate::record::{from_step, step};
-use crate::{Batch, Codec, Frame, MAX_BLOCK_BYTES, MAX_RECORDS};
+use crate::{Batch, Codec, Frame, MAX_BLOCK_BYTES, MAX_RECORDS, Outline};
 
-const FORMAT: u8 = 2;
+/// Bytes 4 to 7 of every packed block. A flat block has the top of its first offset there, which is below 2^63.
+pub const MARK: [u8; 4] = *b"tlb\x82";
 const CHECKSUM_BYTES: usize = 4;
+
+/// Whether `block` begins as a packed block does. No flat block can.
+pub fn is_packed(block: &[u8]) -> bool {
+    block.get(..Header::PREFIX_BYTES).is_some_and(|prefix| prefix.ends_with(&MARK))
+}
 
 /// The earliest and the latest of some times.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,7 +50,7 @@ pub struct Header {
 
 impl Header {
     /// So many of a block's first bytes are enough for [`length`](Self::length), and every block has them.
-    pub const PREFIX_BYTES: usize = 6;
+    pub const PREFIX_BYTES: usize = 8;
 
     /// The size of the header that begins with `prefix`.
     pub fn length(prefix: &[u8]) -> Result<usize, Malformed> {
@@ -52,10 +58,17 @@ impl Header {
     }
 
     fn fields(prefix: &[u8]) -> Result<Range<usize>, Malformed> {
-        let mut rest = prefix;
-        let (FORMAT, length @ ..=MAX_BLOCK_BYTES) = codec::take(&mut rest)? else { return Err(Malformed) };
-        let start = prefix.len() - rest.len();
-        Ok(start..start + length)
+        let length = prefix.first_chunk().filter(|_| is_packed(prefix)).ok_or(Malformed)?;
+        let length @ ..=MAX_BLOCK_BYTES = u32::from_le_bytes(*length) as usize else { return Err(Malformed) };
+        Ok(Self::PREFIX_BYTES..Self::PREFIX_BYTES + length)
+    }
+
+    pub(crate) fn outline(block: &[u8]) -> Result<Outline, Malformed> {
+        let mut fields = block.get(Self::fields(block)?).ok_or(Malformed)?;
+        let mut number = || codec::take_varint(&mut fields);
+        let (first, span, first_saved, last_saved) = (number()?, number()?, number()?, number()?);
+        let offsets = first..first.checked_add(span).ok_or(Malformed)?;
+        Ok(Outline { offsets, saved_at: from_step(last_saved, Timestamp(first_saved)) })
     }
 
     /// Reads the header at the front of `block`. The frames need not be there.
@@ -95,11 +108,15 @@ impl Header {
     /// Reads the header of a whole block, and checks every frame. It unpacks nothing.
     pub fn verify(block: &[u8]) -> Result<Self, Malformed> {
         let header = Self::parse(block)?;
-        if header.block_bytes() != block.len() {
+        header.check_frames(block)?;
+        Ok(header)
+    }
+
+    pub(crate) fn check_frames(&self, block: &[u8]) -> Result<(), Malformed> {
+        if self.block_bytes() != block.len() {
             return Err(Malformed);
         }
-        header.frames.iter().try_for_each(|frame| frame.check(&block[header.place(frame)]))?;
-        Ok(header)
+        self.frames.iter().try_for_each(|frame| frame.check(&block[self.place(frame)]))
     }
 
     /// Where one of its frames lies in the block.
@@ -109,14 +126,17 @@ impl Header {
 
     /// The frames that may have records of `hashes`. They lie side by side.
     pub fn frames_of(&self, hashes: HashRange) -> impl Iterator<Item = &Frame> + Clone {
-        self.frames
-            .iter()
-            .filter(move |it| it.hashes.first() <= hashes.last() && hashes.first() <= it.hashes.last())
+        self.frames.iter().filter(move |frame| frame.may_have(hashes))
     }
 
     /// How many records the block has.
     pub fn count(&self) -> usize {
         self.frames.iter().map(|frame| frame.count).sum()
+    }
+
+    /// The size of its frames when they are unpacked.
+    pub fn plain_bytes(&self) -> usize {
+        self.frames.iter().map(|frame| frame.plain_bytes).sum()
     }
 
     /// The size of the whole block.
@@ -131,7 +151,7 @@ impl Header {
     fn is_within_bounds(&self) -> bool {
         let slots = self.slots.map_or(0, Slots::count);
         self.count() <= MAX_RECORDS
-            && self.frames.iter().map(|frame| frame.plain_bytes).sum::<usize>() <= MAX_BLOCK_BYTES
+            && self.plain_bytes() <= MAX_BLOCK_BYTES
             && self
                 .batches
                 .iter()
@@ -155,24 +175,32 @@ impl Header {
         batches.next().is_none().then_some(())
     }
 
-    /// Appends it to `out`. `fields` is scratch space.
-    pub(crate) fn put(&self, fields: &mut Vec<u8>, out: &mut Vec<u8>) {
+    /// No header with so many batches and frames is larger.
+    pub(crate) fn most_bytes(batches: usize, frames: usize) -> usize {
+        96 + 56 * batches + 32 * frames
+    }
+
+    /// Completes one that a packer has made, and [put](Self::put) in so many bytes, to what [`parse`](Self::parse) would give.
+    pub(crate) fn completed(mut self, bytes: usize) -> Self {
+        self.match_frames_to_batches().expect("a packer's frames hold whole batches");
+        Self { bytes, ..self }
+    }
+
+    /// Appends it to `out`.
+    pub(crate) fn put(&self, out: &mut Vec<u8>) {
         let Self { offsets, saved, created, slots, batches, frames, .. } = self;
         let times = [saved.1, created.0, created.1].map(|it| step(it, saved.0));
         let counts = (batches.len(), frames.len());
-        fields.clear();
-        codec::encode_into(
-            &(offsets.start, offsets.end - offsets.start, saved.0, times, slots, counts),
-            fields,
-        );
+        let start = out.len();
+        out.extend([[0; 4], MARK].as_flattened());
+        codec::encode_into(&(offsets.start, offsets.end - offsets.start, saved.0, times, slots, counts), out);
         let mut before = &Batch::default();
         for (batch, count) in batches {
-            batch.put(*count, std::mem::replace(&mut before, batch), offsets.start, fields);
+            batch.put(*count, std::mem::replace(&mut before, batch), offsets.start, out);
         }
-        frames.iter().for_each(|frame| frame.put(fields));
-        let start = out.len();
-        codec::encode_into(&(FORMAT, fields.len()), out);
-        out.extend_from_slice(fields);
+        frames.iter().for_each(|frame| frame.put(out));
+        let length = (out.len() - start - Self::PREFIX_BYTES) as u32;
+        out[start..][..size_of::<u32>()].copy_from_slice(&length.to_le_bytes());
         out.extend(codec::checksum(&out[start..]).to_le_bytes());
     }
 }

@@ -6,9 +6,11 @@
 //!
 //! A leader adds records to a [`Draft`], and a [`Packer`] makes the block's bytes once. Whoever only stores or forwards
 //! them parses the [`Header`]. A reader picks frames from its index, and an [`Unpacker`] gives their records.
+//! A [`Block`] does both for bytes that are all at hand, and also reads the *flat* blocks of older releases.
 //! All of it is pure, so it can run on any thread, and in the simulator. docs/block-format.md has the bytes.
 
 mod batch;
+mod block;
 mod draft;
 mod frame;
 mod header;
@@ -18,10 +20,11 @@ mod sampling;
 mod unpack;
 
 pub use batch::{Batch, BatchKind, Producer};
+pub use block::{Block, Outline};
 pub use draft::{Draft, Refusal};
 pub use frame::{Codec, Frame};
-pub use header::{Header, TimeSpan};
-pub use pack::Packer;
+pub use header::{Header, MARK, TimeSpan, is_packed};
+pub use pack::{Packer, pack_records};
 pub use sampling::Sampling;
 pub use unpack::{Unpacker, VerbatimDecoder};
 

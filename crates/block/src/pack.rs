@@ -1,23 +1,42 @@
 //! Turning a draft into a block: grouping its records, cutting them into frames, and compressing those.
 
+use std::cell::{OnceCell, RefCell};
 use std::ops::Range;
 
+use bytes::Bytes;
 use smallvec::SmallVec;
-use tidelog_protocol::{HashRange, KeyHash, Slots, codec};
+use tidelog_protocol::{KeyHash, Offset, Record, SavedRecord, Slots, Timestamp, codec};
 use zstd::zstd_safe::{self, CCtx};
 
+use crate::block::Unpacked;
 use crate::draft::{DraftBatch, Entry, Tally};
-use crate::{Codec, Draft, Frame, Header, MAX_BATCH_BYTES, MAX_FRAME_BYTES, Sampling};
+use crate::{Block, Codec, Draft, Frame, Header, MAX_BATCH_BYTES, MAX_FRAME_BYTES, Sampling};
 
 /// Higher levels give vans' readings nothing more.
 const ZSTD_LEVEL: i32 = 1;
 
-/// Makes blocks. It holds a compressor and scratch space, so keep one for each thread.
+thread_local!(static ZSTD: RefCell<CCtx<'static>> = RefCell::new(CCtx::create()));
+
+/// Makes blocks, with its thread's compressor.
 pub struct Packer {
     frame_bytes: usize,
-    zstd: CCtx<'static>,
-    plain: Vec<u8>,
-    packed: Vec<u8>,
+}
+
+/// A block of `records` with consecutive offsets, for tests and tools. A topic's records need their slot offsets.
+///
+/// # Panics
+/// If a [`Draft`] refuses one.
+pub fn pack_records<'a>(
+    first_offset: Offset,
+    saved_at: Timestamp,
+    slots: Option<Slots>,
+    records: impl IntoIterator<Item = Record<'a>>,
+) -> Bytes {
+    let mut draft = Draft::new(first_offset, saved_at, slots);
+    for (offset, record) in (first_offset..).zip(records) {
+        draft.push(&SavedRecord { offset, saved_at, record }).expect("the records fit a block");
+    }
+    Packer::default().block(draft, &mut Sampling::default()).bytes().clone()
 }
 
 /// The frames of the block that is being made.
@@ -25,6 +44,7 @@ struct Output<'a> {
     fronts: &'a [u8],
     sampling: &'a mut Sampling,
     index: SmallVec<[Frame; 4]>,
+    unpacked: Unpacked,
     bytes: &'a mut Vec<u8>,
     /// Where in `bytes` the first frame is.
     start: usize,
@@ -45,7 +65,7 @@ impl Packer {
     /// One whose frames unpack to about `frame_bytes` at most, unless a record or a batch is larger.
     pub fn new(frame_bytes: usize) -> Self {
         let frame_bytes = frame_bytes.clamp(1, MAX_FRAME_BYTES - MAX_BATCH_BYTES);
-        Self { frame_bytes, zstd: CCtx::create(), plain: Vec::new(), packed: Vec::new() }
+        Self { frame_bytes }
     }
 
     /// Appends the block's two parts to `header` and `frames`. The block is the first followed by the second, and
@@ -57,19 +77,57 @@ impl Packer {
         header: &mut Vec<u8>,
         frames: &mut Vec<u8>,
     ) {
+        self.pack_frames(draft, sampling, frames).0.put(header);
+    }
+
+    /// The block in one piece. It keeps its frames as they were before compression, so reading it unpacks nothing.
+    pub fn block(&mut self, draft: Draft<'_>, sampling: &mut Sampling) -> Block {
+        // The header is written last, just before the frames, so that those need not be moved.
+        let verbatim = draft.batches.iter().filter(|it| it.verbatim.is_some()).count();
+        let most_frames = draft.total.plain_bytes.div_ceil(self.frame_bytes) + 2 * verbatim;
+        let room = Header::most_bytes(draft.batches.len(), most_frames.min(draft.total.count));
+        let mut buffer = Vec::with_capacity(2 * room + zstd_safe::compress_bound(draft.total.plain_bytes));
+        buffer.resize(room, 0);
+        let (header, unpacked) = self.pack_frames(draft, sampling, &mut buffer);
+        let end = buffer.len();
+        header.put(&mut buffer);
+        let start = room.checked_sub(buffer.len() - end).expect("no header is larger than its bound");
+        buffer.copy_within(end.., start);
+        buffer.truncate(end);
+        // The log counts only a block's length, so one that has shrunk must not keep its buffer.
+        let bytes = match buffer.capacity() > (end - start) + (end - start) / 8 {
+            true => Bytes::copy_from_slice(&buffer[start..]),
+            false => Bytes::from(buffer).slice(start..),
+        };
+        Block::packed(bytes, header.completed(room - start), unpacked)
+    }
+
+    fn pack_frames(
+        &mut self,
+        draft: Draft<'_>,
+        sampling: &mut Sampling,
+        frames: &mut Vec<u8>,
+    ) -> (Header, Unpacked) {
         let Draft { offsets, saved, created, slots, fronts, mut records, mut batches, total, .. } = draft;
         // Equal frames pack better than full ones and a scrap.
         let frame_bytes = total.plain_bytes.div_ceil(total.plain_bytes.div_ceil(self.frame_bytes).max(1));
         let (index, start) = (SmallVec::new(), frames.len());
-        let mut out = Output { fronts: &fronts, sampling, index, bytes: frames, start, frame_bytes };
+        let mut out = Output {
+            fronts: &fronts,
+            sampling,
+            index,
+            unpacked: Unpacked::new(),
+            bytes: frames,
+            start,
+            frame_bytes,
+        };
         match slots {
             Some(slots) => self.pack_by_slot(slots, &mut batches, &records, &mut out),
             None => self.pack_by_hash(&mut records, &mut out),
         }
         let batches = batches.iter().map(|it| (it.batch, it.tally.count as u32)).collect();
         let created = created.unwrap_or(saved);
-        Header { offsets, saved, created, slots, batches, frames: out.index, bytes: 0 }
-            .put(&mut self.plain, header);
+        (Header { offsets, saved, created, slots, batches, frames: out.index, bytes: 0 }, out.unpacked)
     }
 
     fn pack_by_hash(&mut self, records: &mut [Entry<'_>], out: &mut Output<'_>) {
@@ -96,6 +154,7 @@ impl Packer {
             let codec = match frame[0].verbatim {
                 Some(bytes) => {
                     out.bytes.extend_from_slice(bytes);
+                    out.unpacked.push(OnceCell::new());
                     Codec::Verbatim
                 }
                 None if tally.count == 0 => continue,
@@ -116,23 +175,29 @@ impl Packer {
         out: &mut Output<'_>,
     ) -> Codec {
         let is_tried = out.sampling.should_try(tally.plain_bytes);
-        self.plain.clear();
-        let plain = if is_tried { &mut self.plain } else { &mut *out.bytes };
+        let mut gathered = Vec::new();
+        let plain = if is_tried { &mut gathered } else { &mut *out.bytes };
         plain.reserve(tally.plain_bytes);
         for Entry { front: Range { start, end }, value, .. } in records {
             plain.extend_from_slice(&out.fronts[*start as usize..*end as usize]);
             plain.extend_from_slice(value);
         }
         if !is_tried {
+            out.unpacked.push(Vec::new().into());
             return Codec::Plain;
         }
-        self.packed.clear();
-        self.packed.reserve(zstd_safe::compress_bound(self.plain.len()));
-        self.zstd
-            .compress(&mut self.packed, &self.plain, ZSTD_LEVEL)
+        let start = out.bytes.len();
+        out.bytes.reserve(zstd_safe::compress_bound(gathered.len()));
+        let mut room = std::io::Cursor::new(&mut *out.bytes);
+        room.set_position(start as u64);
+        ZSTD.with_borrow_mut(|zstd| zstd.compress(&mut room, &gathered, ZSTD_LEVEL))
             .expect("there is room for the worst case");
-        let has_shrunk = out.sampling.on_tried(self.plain.len(), self.packed.len());
-        out.bytes.extend_from_slice(if has_shrunk { &self.packed } else { &self.plain });
+        let has_shrunk = out.sampling.on_tried(gathered.len(), out.bytes.len() - start);
+        if !has_shrunk {
+            out.bytes.truncate(start);
+            out.bytes.extend_from_slice(&std::mem::take(&mut gathered));
+        }
+        out.unpacked.push(gathered.into());
         if has_shrunk { Codec::Zstd } else { Codec::Plain }
     }
 }
@@ -143,7 +208,7 @@ impl Output<'_> {
         let Tally { count, plain_bytes, has_key_seqs } = tally;
         let place = self.index.last().map_or(0, |it| it.place.end)..self.bytes.len() - self.start;
         let checksum = codec::checksum(&self.bytes[self.start + place.start..]);
-        let hashes = HashRange::new(first, last).expect("they are sorted");
+        let hashes = Frame::stored_hashes(first, last).expect("they are sorted");
         self.index.push(Frame {
             place,
             first_batch: 0,

@@ -1,5 +1,6 @@
 //! Getting records out of a block. Nothing unpacks to more than its header says, and that is bounded.
 
+use std::cell::RefCell;
 use std::io::Cursor;
 
 use tidelog_protocol::codec::Malformed;
@@ -12,17 +13,25 @@ use crate::{Codec, Frame, Header};
 /// Gives each record of a Kafka batch, in order, in bounded time and memory. It need not set their hashes.
 pub type VerbatimDecoder = fn(&[u8], &mut dyn FnMut(Record<'_>)) -> Result<(), Malformed>;
 
-/// Unpacks frames. It holds a decompressor and the bytes that it last gave, so keep one for each thread.
+thread_local!(static ZSTD: RefCell<DCtx<'static>> = RefCell::new(DCtx::create()));
+
+/// Unpacks frames. It holds only the bytes that it last gave: the decompressor is its thread's.
 pub struct Unpacker {
-    zstd: DCtx<'static>,
     decode_verbatim: VerbatimDecoder,
     plain: Vec<u8>,
+}
+
+impl Default for Unpacker {
+    /// One for the frames that nodes write, none of which is verbatim.
+    fn default() -> Self {
+        Self::new(|_, _| Err(Malformed))
+    }
 }
 
 impl Unpacker {
     /// One that reads verbatim frames with `decode_verbatim`.
     pub fn new(decode_verbatim: VerbatimDecoder) -> Self {
-        Self { zstd: DCtx::create(), decode_verbatim, plain: Vec::new() }
+        Self { decode_verbatim, plain: Vec::new() }
     }
 
     /// Checks the `stored` bytes of one frame, and gives what [`Header::records`] walks. A plain frame is not copied.
@@ -69,6 +78,17 @@ impl Unpacker {
         if records.is_sorted_by(|a, b| a.offset < b.offset) { Ok(records) } else { Err(Malformed) }
     }
 
+    /// Checks a frame, and gives it unpacked, or nothing if it is plain already.
+    pub(crate) fn into_unpacked(
+        mut self,
+        header: &Header,
+        frame: &Frame,
+        stored: &[u8],
+    ) -> Result<Vec<u8>, Malformed> {
+        self.unpack(header, frame, stored)?;
+        Ok(self.plain)
+    }
+
     /// Checks a frame, and appends it unpacked unless it is plain already.
     fn append(&mut self, header: &Header, frame: &Frame, stored: &[u8]) -> Result<(), Malformed> {
         frame.check(stored)?;
@@ -80,7 +100,7 @@ impl Unpacker {
                 self.plain.reserve(frame.plain_bytes);
                 let mut room = Cursor::new(&mut self.plain);
                 room.set_position(start as u64);
-                self.zstd.decompress(&mut room, stored).map_err(|_| Malformed)?;
+                ZSTD.with_borrow_mut(|zstd| zstd.decompress(&mut room, stored)).map_err(|_| Malformed)?;
             }
             Codec::Verbatim => {
                 let ((base, _), mut count) = (header.bases(frame).next().ok_or(Malformed)?, 0);

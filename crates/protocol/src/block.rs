@@ -1,4 +1,4 @@
-//! The records of one log entry: many producers' records, with consecutive offsets.
+//! A *flat* block: the records of one log entry as older releases stored them, with consecutive offsets.
 //!
 //! ```text
 //! first offset: 8 bytes | saved at: 8 bytes | count: 4 bytes | records
@@ -14,7 +14,7 @@ const PREFETCHED_AHEAD_BYTES: usize = 512;
 
 /// A view of an encoded block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Block<'a> {
+pub struct FlatBlock<'a> {
     /// The offset of the first record.
     pub first_offset: Offset,
     /// When the leader took the records.
@@ -25,12 +25,16 @@ pub struct Block<'a> {
     pub records: &'a [u8],
 }
 
-impl<'a> Block<'a> {
+impl<'a> FlatBlock<'a> {
+    /// The size of what comes before the records.
+    pub const HEADER_BYTES: usize = HEADER_BYTES;
+
     /// Reads the header. The records are not looked at.
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
         let (mut header, records) = bytes.split_at_checked(HEADER_BYTES).ok_or(Malformed)?;
         let (first_offset, saved_at, count) = (header.get_u64_le(), header.get_u64_le(), header.get_u32_le());
-        first_offset.checked_add(count.into()).ok_or(Malformed)?;
+        // No offset has its top bit set, and a packed block's mark does.
+        i64::try_from(first_offset).map_err(|_| Malformed)?;
         Ok(Self { first_offset, saved_at: Timestamp(saved_at), count, records })
     }
 

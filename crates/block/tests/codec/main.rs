@@ -1,5 +1,6 @@
 //! The block's codec, through its public calls.
 
+mod both_kinds;
 mod examples;
 mod model;
 mod properties;
