@@ -443,10 +443,13 @@ impl Admin {
         ask: impl FnOnce(&mut Endpoints) -> CallId,
     ) -> Result<Response, Error> {
         let call = OpenCall { driver: &self.driver, id: self.driver.with(|endpoints, _| ask(endpoints)) };
-        let waited = self.client.options().call_timeout;
+        let (began, waited) = (tokio::time::Instant::now(), self.client.options().call_timeout);
         match tokio::time::timeout(waited, self.driver.wait(|endpoints, _| endpoints.take_answer(call.id)))
             .await
         {
+            Ok(Err(Refusal::Unavailable(trouble))) => {
+                Err(Error::TimedOut { waited: began.elapsed(), trouble })
+            }
             Ok(answer) => Ok(answer?),
             Err(_) => Err(Error::TimedOut {
                 waited,

@@ -18,7 +18,7 @@ pub enum Error {
     /// The cluster said no, and would say so again.
     #[error(transparent)]
     Refused(#[from] Refusal),
-    /// No answer came in time. A change that was asked for may or may not have been made.
+    /// No answer came in time, or before the client was shut out. A change that was asked for may or may not have been made.
     #[error("no answer from the cluster in {} s: {trouble}", waited.as_secs_f32())]
     TimedOut {
         /// How long was allowed.

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{ACK_TIMEOUT, DOWN_AFTER, IDLE_TIMEOUT, REQUEST_TIMEOUT, RETRY};
-use tidelog_protocol::wire::{CallId, ClientFrame, Refusal, Request, Response};
+use tidelog_protocol::wire::{
+    AdminRequest, CallId, ClientFrame, GroupChange, GroupRequest, Refusal, Request, Response,
+};
 use tidelog_protocol::{Instant, Random};
 
 use crate::machine::timing::Backoff;
@@ -15,7 +17,8 @@ const ANSWER_WITHIN: Duration = ACK_TIMEOUT.saturating_add(RETRY);
 /// How many repeats may await answers. Calls pile up in an outage, and would crowd out the election that ends it.
 const MAX_REPEATS: usize = 128;
 
-/// The last word on a call. It is never a refusal that asking again could cure.
+/// The last word on a call. Asking again could cure no refusal. [`Refusal::Unavailable`] says that a change was sent,
+/// and that the client was shut out before it heard the outcome.
 pub type Answer = Result<Response, Refusal>;
 
 /// The calls that have no answer yet, and the answers that have not been taken.
@@ -35,6 +38,8 @@ struct OpenCall {
     backoff: Backoff,
     /// When the present node was first asked.
     asked_at: Option<Instant>,
+    /// It is a change, and some node may have taken it up.
+    is_in_doubt: bool,
     /// It has been asked, and not refused since.
     is_awaited: bool,
     /// The present node has refused it, so that one is not at work on it.
@@ -56,6 +61,7 @@ impl Calls {
             due: Instant(0),
             backoff: Backoff::default(),
             asked_at: None,
+            is_in_doubt: false,
             is_awaited: false,
             was_refused: false,
             grace: Duration::ZERO,
@@ -78,8 +84,10 @@ impl Calls {
         self.answers.remove(at).map(|(_, answer)| answer)
     }
 
-    pub fn refuse_all(&mut self, refusal: &Refusal) {
-        self.answers.extend(std::mem::take(&mut self.open).into_keys().map(|id| (id, Err(refusal.clone()))));
+    /// The client is not let in, so no call will be answered.
+    pub fn on_shut_out(&mut self, why: &str) {
+        let open = std::mem::take(&mut self.open);
+        self.answers.extend(open.into_iter().map(|(id, call)| (id, call.shut_out(why.into()))));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -105,7 +113,11 @@ impl Calls {
         for (_, call) in self.open.range_mut(id..).filter(|(_, call)| call.is_awaited && answer.is_ok()) {
             (call.due, call.asked_at) = (call.due.max(now + ANSWER_WITHIN), Some(now));
         }
-        if self.open.remove(&id).is_some() {
+        if let Some(call) = self.open.remove(&id) {
+            let answer = match answer {
+                Err(refusal) if refusal == Refusal::revoked() => call.shut_out(refusal.to_string()),
+                answer => answer,
+            };
             self.answers.push_back((id, answer));
         }
     }
@@ -115,11 +127,12 @@ impl Calls {
         self.open.values().filter_map(OpenCall::owed_since).min()
     }
 
-    /// Asks whatever is due, and says when something next is.
+    /// Asks whatever is due, and says when something next is. Changes wait until the node has let the client in,
+    /// so that a client with the wrong credentials is never in doubt.
     pub fn ask(
         &mut self,
         now: Instant,
-        conn: ConnId,
+        (conn, is_let_in): (ConnId, bool),
         slack: Duration,
         random: &mut Random,
         net: &mut dyn Network,
@@ -132,14 +145,14 @@ impl Calls {
         let mut room = MAX_REPEATS.saturating_sub(awaited.count());
         let mut due: Vec<_> = self.open.iter_mut().filter(|(_, call)| call.due <= now).collect();
         due.sort_by_key(|(_, call)| call.due);
-        for (id, call) in due {
+        for (id, call) in due.into_iter().filter(|(_, call)| is_let_in || !call.is_change()) {
             if call.askings() > 0 {
                 let Some(rest) = room.checked_sub(1) else { continue };
                 room = rest;
             }
             net.send(conn, &ClientFrame::Call(*id, call.request.clone()));
             call.asked_at.get_or_insert(now);
-            call.is_awaited = true;
+            (call.is_awaited, call.is_in_doubt) = (true, call.is_change());
             call.due = now + ANSWER_WITHIN + slack + call.backoff.next(random);
         }
         // Those that found no room get it when an answer comes, or when another is due.
@@ -148,6 +161,19 @@ impl Calls {
 }
 
 impl OpenCall {
+    fn is_change(&self) -> bool {
+        matches!(
+            self.request,
+            Request::Admin(AdminRequest::Change(..))
+                | Request::GiveUp(_)
+                | Request::Group(GroupRequest::Change(_, GroupChange::Reset(..) | GroupChange::Delete(_)))
+        )
+    }
+
+    fn shut_out(&self, why: String) -> Answer {
+        Err(if self.is_in_doubt { Refusal::Unavailable(why) } else { Refusal::Denied(why) })
+    }
+
     fn owed_since(&self) -> Option<Instant> {
         self.asked_at.map(|at| if self.was_refused { at } else { at + self.grace })
     }

@@ -165,7 +165,7 @@ impl Endpoints {
             NodeFrame::Denied(ref reason) => {
                 self.fail(now, conn, &format!("said: {reason}"), net);
                 if is_entry {
-                    self.calls.refuse_all(&Refusal::Denied(reason.clone()));
+                    self.calls.on_shut_out(reason);
                 }
                 return Some(frame);
             }
@@ -209,7 +209,10 @@ impl Endpoints {
                 return self.tend(now, is_writing, net);
             }
             Some(conn) if self.may_roam() && !self.is_at_home(conn) => self.home.trial_due(conn),
-            Some(conn) => self.calls.ask(now, conn, self.links.slack(now, conn), &mut self.random, net),
+            Some(conn) => {
+                let is_let_in = self.links.get(conn).is_some_and(|link| link.is_identified);
+                self.calls.ask(now, (conn, is_let_in), self.links.slack(now, conn), &mut self.random, net)
+            }
             None if is_waiting => self.entry.dial_due(),
             None => Instant::NEVER,
         };

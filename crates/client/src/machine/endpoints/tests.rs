@@ -96,6 +96,37 @@ fn the_first_of_several_dials_to_be_answered_is_the_entry_node() {
 }
 
 #[test]
+fn a_change_is_called_refused_only_if_no_node_can_have_made_it() {
+    use tidelog_protocol::wire::{AdminChange, AdminRequest, Nonce};
+
+    let why = || Refusal::revoked().to_string();
+    let change = Request::Admin(AdminRequest::Change(Nonce(1), AdminChange::Drain("b".into()), None));
+    for (request, is_let_in, is_by_reply, expected) in [
+        (&change, false, false, Refusal::revoked()),
+        (&change, true, false, Refusal::Unavailable(why())),
+        (&change, true, true, Refusal::Unavailable(why())),
+        (&Request::Admin(AdminRequest::Status), true, false, Refusal::revoked()),
+    ] {
+        let mut rig = Rig::new(&["a"]);
+        let call = rig.endpoints.call(request.clone());
+        rig.wait(1, false);
+        if is_let_in {
+            rig.hear(ConnId(1), &NodeFrame::Reply(IDENTITY_CALL, Err(Refusal::Unavailable("busy".into()))));
+            rig.wait(1, false);
+        }
+        let frame = codec::encode(&ClientFrame::Call(call, request.clone()));
+        assert_eq!(rig.net.open[&ConnId(1)].windows(frame.len()).any(|it| it == &frame[..]), is_let_in);
+        let denial = if is_by_reply {
+            NodeFrame::Reply(call, Err(Refusal::revoked()))
+        } else {
+            NodeFrame::Denied(why())
+        };
+        rig.hear(ConnId(1), &denial);
+        assert_eq!(rig.endpoints.take_answer(call).unwrap().err(), Some(expected));
+    }
+}
+
+#[test]
 fn a_busy_node_is_neither_pinged_nor_left_for_as_long_as_it_asks_within_a_limit() {
     for (asked_ms, patience_ms) in [(0, 200), (1500, 1500), (60_000, 2000)] {
         let mut rig = Rig::connected();
