@@ -14,8 +14,9 @@ impl Clock {
         Self { start: std::time::Instant::now() }
     }
 
+    /// The wall clock is read first, so a pause between the readings errs the same way as its rounding does.
     pub fn now(&self) -> Now {
-        Now { instant: self.instant(), wall: SystemTime::now().into() }
+        Now { wall: SystemTime::now().into(), instant: self.instant() }
     }
 
     pub fn instant(&self) -> Instant {

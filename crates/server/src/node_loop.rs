@@ -125,7 +125,7 @@ impl NodeLoop {
         self.gate.node.set_headroom(heap::headroom(), heap::headroom_for_callers());
         self.sockets.receive(now, self.node().read_budget(), &mut self.gate);
         // Records are dated in the node's turn. After a pause, some of those that were just read were sent after `now`.
-        let now = Now { wall: self.clock.now().wall, ..now };
+        let now = self.clock.now();
         self.obey(now);
         let due = self.gate.turn(now, self.sockets.network());
 

@@ -14,6 +14,7 @@
 
 use std::time::Duration;
 
+use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::{Instant, NodeId, Now};
 
 use super::senders::Senders;
@@ -38,6 +39,8 @@ pub(crate) struct Aligned {
     step_after_last_turn: Instant,
     /// What the wall clock is ahead of the monotonic one, modulo 2^64.
     wall_offset_us: u64,
+    /// When a reading of the clocks last agreed with that.
+    offset_seen_at: Instant,
     senders: Senders,
 }
 
@@ -53,6 +56,7 @@ impl Aligned {
             began_at,
             step_after_last_turn,
             wall_offset_us: 0,
+            offset_seen_at: now,
             senders: Senders::default(),
         }
     }
@@ -67,11 +71,17 @@ impl Aligned {
         divisor.map_or(Duration::ZERO, |divisor| self.usual / divisor as u32)
     }
 
-    /// The wall clock is rounded down, so the highest offset is the truest, until the clock is set back.
+    /// The wall clock is read first and rounded down, so the highest offset is the truest. A lower one is believed only
+    /// if it lasts, as it does when the clock has been set back.
     fn read_wall_clock(&mut self, now: Now) {
         let offset_us = (now.wall.0 * WALL_GRAIN_US).wrapping_sub(now.instant.0);
-        if self.wall_offset_us.wrapping_sub(offset_us) >= WALL_GRAIN_US {
-            self.wall_offset_us = offset_us;
+        let lower_by_us = self.wall_offset_us.wrapping_sub(offset_us);
+        if lower_by_us < WALL_GRAIN_US {
+            self.offset_seen_at = now.instant;
+        } else if lower_by_us.cast_signed() < 0
+            || now.instant - self.offset_seen_at >= RETRY.max(self.usual * 4)
+        {
+            (self.wall_offset_us, self.offset_seen_at) = (offset_us, now.instant);
         }
     }
 

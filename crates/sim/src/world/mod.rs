@@ -209,7 +209,7 @@ impl World {
 
     fn turn(&mut self, host: Host) -> Checked {
         let (now, cpu) = (self.now, *self.cpu(host));
-        let moment = cpu.moment(now);
+        let moment = cpu.read_clocks(now, &mut self.random);
         self.cpu(host).turn_at = Instant::NEVER;
         let had_arrivals = self.net.has_arrivals(host);
         let client: &mut dyn Client = match host {

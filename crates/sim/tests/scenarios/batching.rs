@@ -32,6 +32,30 @@ fn a_trickle_of_writes_makes_an_entry_an_interval() {
     );
 }
 
+/// An entry that is made before the other nodes' writes have come is followed by a second, with a sync and pushes of its own.
+#[test]
+fn an_interval_makes_one_entry_though_the_two_clocks_disagree() {
+    const INTERVALS: u64 = 100;
+    let interval = ms(16);
+    Scenario::of(3, 1).with_batch_interval(interval).play(|s| {
+        let add_gateway = |node| s.add_gateway(&[STREAM], Default::default(), Some(node));
+        let producers: Vec<_> = (0..3).flat_map(add_gateway).collect();
+        let entries_after = |s: &mut Stage, intervals: u64| {
+            for _ in 0..intervals * 8 {
+                producers.iter().zip(0..).for_each(|(producer, van)| _ = s.write(*producer, Van(van), None));
+                s.wait(interval / 8);
+            }
+            s.replicas_of(P1.into()).map(|(_, it)| it.applied.index).max().unwrap_or(0)
+        };
+        let before = entries_after(s, 30);
+        (0..3).for_each(|node| s.part_clocks(Host::Node(node), ms(6)));
+        let entries = entries_after(s, INTERVALS) - before;
+        // The simulator cuts one turn in fifty short, and the writes that it leaves unread are late.
+        let complaint = format_args!("{INTERVALS} intervals made {entries} entries");
+        s.expect(Promise::Sanity, entries.abs_diff(INTERVALS) <= INTERVALS / 8, complaint);
+    });
+}
+
 /// The write is sent early in an interval, so its entry node reads it well before the next begins.
 fn is_delivered_within_its_interval(
     s: &mut Stage,

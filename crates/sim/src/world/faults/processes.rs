@@ -168,6 +168,12 @@ impl World {
         self.checker.clocks.on_skew(host, skew_ms, &self.checker.lineage.map);
     }
 
+    /// Until it restarts, a process is often held up between reading its two clocks, for up to `gap`.
+    pub fn part_clocks(&mut self, host: Host, gap: Duration) {
+        tracing::info!("{host}'s clocks are read up to {gap:?} apart");
+        self.cpu(host).clock_gap = gap;
+    }
+
     /// From now on, each byte that a node receives takes this much of its time. Zero ends that.
     pub fn starve(&mut self, node: usize, per_byte: Duration) {
         tracing::info!("n{node} takes {per_byte:?} over each byte");
