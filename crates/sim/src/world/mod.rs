@@ -10,6 +10,7 @@ mod faults;
 mod files;
 mod giving_up;
 mod kafka_members;
+mod meter;
 mod object_store;
 mod receiving;
 mod restoring;

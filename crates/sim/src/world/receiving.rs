@@ -11,6 +11,7 @@ use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::{Instant, Now, Random};
 
 use super::hand_over;
+use super::meter::Meter;
 use crate::Checked;
 use crate::dice::Dice;
 use crate::net::{Arrival, Sockets};
@@ -101,6 +102,7 @@ pub(super) struct Receiving<'a, 'net> {
     pub node: &'a mut Node,
     pub sockets: &'a mut Sockets<'net>,
     pub costs: Costs,
+    pub meter: Meter,
     pub random: &'a mut Random,
 }
 
@@ -155,6 +157,6 @@ impl Receiving<'_, '_> {
         if let Arrival::Accepted(conn) = arrival {
             self.node.on_accepted(self.now, conn);
         }
-        hand_over(arrival, self.now, self.node, self.sockets).map(|()| took)
+        self.meter.run(|| hand_over(arrival, self.now, self.node, self.sockets)).map(|()| took)
     }
 }

@@ -9,6 +9,7 @@ use tidelog_protocol::net::Endpoint;
 use tidelog_protocol::{Instant, NodeId, Random};
 use tidelog_storage::{Done, Fatal, Job, Lane, MemoryDisk};
 
+use super::meter::Meter;
 use super::object_store::StoreJobs;
 use super::receiving::{Costs, Receiving, Unread};
 use super::{DiskSpeed, World, hand_over};
@@ -31,6 +32,7 @@ pub(super) struct Server {
     /// How much it writes, if that is limited. Jobs then share it, first come first served.
     pub disk_bytes_per_ms: Option<u64>,
     pub costs: Costs,
+    pub meter: Meter,
     /// The disk fails until the machine is rebooted, so the node may stop, or may not start.
     pub is_disk_failing: bool,
     /// The node may not start, but must not stop.
@@ -78,6 +80,7 @@ impl Server {
             lobby: None,
             disk_bytes_per_ms: None,
             costs: Costs::default(),
+            meter: Meter::default(),
             is_disk_failing,
             is_disk_full,
             is_scrapped,
@@ -115,9 +118,9 @@ impl Process {
         }
     }
 
-    fn begin_jobs(&mut self, now: Instant, speed: DiskSpeed, random: &mut Random) {
+    fn begin_jobs(&mut self, now: Instant, speed: DiskSpeed, meter: Meter, random: &mut Random) {
         let mut jobs = Vec::new();
-        self.node.take_jobs(&mut jobs).expect("no scenario makes reads fail");
+        meter.run(|| self.node.take_jobs(&mut jobs)).expect("no scenario makes reads fail");
         for job in jobs {
             let busy_until = self.busy_until.entry(job.lane()).or_default();
             let start =
@@ -132,20 +135,21 @@ impl Process {
         moment: Moment,
         disk: &MemoryDisk,
         bytes_per_ms: Option<u64>,
+        meter: Meter,
     ) -> Result<(), Fatal> {
         while self.jobs.next_at() <= moment.real {
             let job = self.jobs.pop().expect("one is due");
             let (lane, before, done) = (job.lane(), disk.written_bytes(), job.run());
             let micros = bytes_per_ms.map_or(0, |rate| (disk.written_bytes() - before) * 1000 / rate);
             if lane == Lane::Read || (micros == 0 && self.draining.is_empty()) {
-                self.node.on_job_done(moment.local, done)?;
+                meter.run(|| self.node.on_job_done(moment.local, done))?;
             } else {
                 let free_at = self.draining.back().map_or(moment.real, |(at, _)| moment.real.max(*at));
                 self.draining.push_back((free_at + Duration::from_micros(micros), done));
             }
         }
         while let Some((_, done)) = self.draining.pop_front_if(|(at, _)| *at <= moment.real) {
-            self.node.on_job_done(moment.local, done)?;
+            meter.run(|| self.node.on_job_done(moment.local, done))?;
         }
         Ok(())
     }
@@ -209,7 +213,7 @@ impl World {
             return Ok(Instant::NEVER);
         }
         if server.stalled_until <= moment.real
-            && let Err(fatal) = process.end_jobs(moment, &server.disk, server.disk_bytes_per_ms)
+            && let Err(fatal) = process.end_jobs(moment, &server.disk, server.disk_bytes_per_ms, server.meter)
         {
             require!(Sanity, server.is_disk_failing, "{host} stopped: {fatal}");
             tracing::info!("stops: {fatal}");
@@ -221,9 +225,10 @@ impl World {
         let mut sockets = self.net.sockets(host);
         let reads_clients = process.wait.clients_at.is_none_or(|at| moment.local.instant >= at);
         let (node, costs, random) = (&mut process.node, server.costs, &mut self.random);
-        let reading = Receiving { now: moment.local, node, sockets: &mut sockets, costs, random };
+        let reading =
+            Receiving { now: moment.local, node, sockets: &mut sockets, costs, meter: server.meter, random };
         let mut took = reading.receive(&mut process.unread, reads_clients)?;
-        let wake_at = process.node.turn(moment.local, &mut sockets);
+        let wake_at = server.meter.run(|| process.node.turn(moment.local, &mut sockets));
         took += costs.of_writes(&mut sockets);
         drop(sockets);
         process.wait = process.node.on_turn_ended(took);
@@ -231,6 +236,7 @@ impl World {
         process.begin_jobs(
             moment.real,
             self.setup.disk_speed.slower_by(server.disk_handicap),
+            server.meter,
             &mut self.random,
         );
         let drained_at = process.draining.front().map_or(Instant::NEVER, |(at, _)| *at);

@@ -1,0 +1,127 @@
+//! What the nodes' loops allocate under a steady load, summed over the cluster.
+//!
+//! Each test changes one count of the load, and divides the difference in cost by the difference in that count.
+//! Allocated bytes stand for copies into new buffers. To see the figures:
+//!
+//! `cargo test -p tidelog-sim --test costs -- --nocapture`
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use tidelog_protocol::{LogId, StreamSettings};
+use tidelog_sim::{Checked, Producer, Reading, Setup, Van, World, secs};
+
+const STREAM: &str = "vans";
+const INTERVAL: Duration = Duration::from_millis(16);
+/// Buffers and tables have reached their sizes by then.
+const WARM_INTERVALS: u32 = 60;
+const MEASURED_INTERVALS: u32 = 125;
+const PADDING_BYTES: usize = 180;
+
+/// Each node's gateway has records for every partition, in nearly every interval.
+const USUAL: Load = Load { nodes: 3, partitions: 6, records: 240 };
+
+#[derive(Clone, Copy)]
+struct Load {
+    nodes: usize,
+    partitions: u32,
+    /// In each interval.
+    records: u32,
+}
+
+/// The figures for one interval.
+#[derive(Clone, Copy, Debug)]
+struct Cost {
+    allocations: f64,
+    bytes: f64,
+    entries: f64,
+    packets: f64,
+}
+
+thread_local!(static ALLOCATED: Cell<(u64, u64)> = const { Cell::new((0, 0)) });
+
+fn count_allocations(work: &mut dyn FnMut()) {
+    let info = allocation_counter::measure(work);
+    ALLOCATED.set((ALLOCATED.get().0 + info.count_total, ALLOCATED.get().1 + info.bytes_total));
+}
+
+impl Load {
+    fn cost(self) -> Checked<Cost> {
+        let mut setup = Setup { zones: 3, ..Setup::default() };
+        setup.config.storage = Default::default();
+        (setup.config.batch_interval, setup.config.connections_for_batching) = (INTERVAL, 0);
+        let mut world = World::new(setup, 1);
+        world.bootstrap(self.nodes, 3)?;
+        world.create_stream(STREAM, self.partitions, StreamSettings::default())?;
+        let producers: Vec<_> = world
+            .nodes()
+            .flat_map(|node| world.add_gateway(&[STREAM], Default::default(), Some(node)))
+            .collect();
+        world.add_consumer(STREAM, Default::default(), Duration::ZERO, None);
+        world.run_for(secs(2))?;
+        self.write(WARM_INTERVALS, &producers, &mut world)?;
+
+        let (entries, packets) = (entries_in(&world), world.packets().between_nodes);
+        world.meter_nodes(count_allocations);
+        self.write(MEASURED_INTERVALS, &producers, &mut world)?;
+        assert!(world.unanswered().count() < 4 * self.records as usize, "the cluster has fallen behind");
+        let (allocations, bytes) = ALLOCATED.take();
+        let [allocations, bytes, entries, packets] =
+            [allocations, bytes, entries_in(&world) - entries, world.packets().between_nodes - packets]
+                .map(|total| total as f64 / f64::from(MEASURED_INTERVALS));
+        Ok(Cost { allocations, bytes, entries, packets })
+    }
+
+    fn write(self, intervals: u32, producers: &[Producer], world: &mut World) -> Checked {
+        for _ in 0..intervals {
+            for (van, producer) in (0..self.records).zip(producers.iter().cycle()) {
+                let reading = Reading { padding_bytes: PADDING_BYTES, ..Van(van).into() };
+                world.write(*producer, reading, None).expect("the gateway has room");
+            }
+            world.run_for(INTERVAL)?;
+        }
+        Ok(())
+    }
+}
+
+fn entries_in(world: &World) -> u64 {
+    let replicas = world.nodes().flat_map(|node| world.replicas_on(node));
+    let leaders = replicas.filter(|it| matches!(it.log, LogId::Partition(_)) && it.leading_term.is_some());
+    leaders.map(|it| it.applied.index).sum()
+}
+
+/// Demands that each of the `count` more of `what` that `heavier` has costs at most so many allocations and bytes.
+fn expect_each(what: &str, count: f64, [usual, heavier]: [Cost; 2], limits: (f64, f64)) {
+    let each = ((heavier.allocations - usual.allocations) / count, (heavier.bytes - usual.bytes) / count);
+    println!(
+        "{what}: {:.2} allocations, {:.0} bytes\n  from {usual:.1?}\n  to   {heavier:.1?}",
+        each.0, each.1
+    );
+    assert!(each.0 <= limits.0 && each.1 <= limits.1, "{what} costs {each:.2?}, which is over {limits:?}");
+}
+
+#[test]
+fn one_more_record() -> Checked {
+    let costs = [USUAL.cost()?, Load { records: 2 * USUAL.records, ..USUAL }.cost()?];
+    expect_each("a record of 200 bytes", USUAL.records.into(), costs, (0.8, 3300.0));
+    Ok(())
+}
+
+/// That is its three entry nodes' batches, its three replicas, its acks and its reader's page.
+#[test]
+fn one_more_entry() -> Checked {
+    let costs = [USUAL.cost()?, Load { partitions: 3 * USUAL.partitions, ..USUAL }.cost()?];
+    expect_each("an entry", costs[1].entries - costs[0].entries, costs, (90.0, 45_000.0));
+    Ok(())
+}
+
+/// A link is one node's traffic to another. It brings each of that one's partitions another batch.
+#[test]
+fn one_more_peer() -> Checked {
+    let (larger, links) = (Load { nodes: 6, ..USUAL }, |load: Load| (load.nodes * (load.nodes - 1)) as f64);
+    let costs = [USUAL.cost()?, larger.cost()?];
+    expect_each("a link in an interval", links(larger) - links(USUAL), costs, (13.0, 9000.0));
+    let packets = costs[0].packets / links(USUAL);
+    assert!(packets <= 4.5, "a link carries {packets:.1} packets in an interval");
+    Ok(())
+}
