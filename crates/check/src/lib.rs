@@ -18,6 +18,6 @@ mod tests;
 mod violation;
 
 pub use extents::{Extent, Extents};
-pub use history::{Answer, History, Place, Reading, Van, Write, WriteId};
+pub use history::{Answer, History, Place, Reading, Van, Write, WriteId, padding};
 pub use lineage::check_lineage;
 pub use violation::{Checked, Promise, Violation};

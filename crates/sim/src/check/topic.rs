@@ -78,7 +78,8 @@ struct FailureAfterLoss {
 
 /// What a record holds.
 pub(crate) fn value_of(batch: BatchId, index: u32, padding_bytes: usize) -> Vec<u8> {
-    [&batch.to_le_bytes()[..], &index.to_le_bytes(), &vec![0; padding_bytes]].concat()
+    let padding = tidelog_check::padding(u64::from(batch) << 32 | u64::from(index), padding_bytes);
+    [&batch.to_le_bytes()[..], &index.to_le_bytes(), &padding].concat()
 }
 
 impl Topic {
