@@ -12,6 +12,8 @@ use crate::Error;
 use crate::driver::dial::OnConnect;
 use crate::machine::{Endpoints, PoolOptions, SharedHome};
 
+const ZONE_VARIABLE: &str = "TIDELOG_ZONE";
+
 /// How a [`Client`] behaves.
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
@@ -35,6 +37,8 @@ pub struct Client {
     seeds: Arc<[Address]>,
     options: ClientOptions,
     is_pinned: bool,
+    /// Empty if it was given none.
+    zone: Arc<str>,
     home: SharedHome,
     pub(crate) on_connect: Option<OnConnect>,
 }
@@ -52,6 +56,7 @@ impl Client {
             seeds: seeds.ok_or_else(|| Error::BadAddress(cluster.into()))?,
             options,
             is_pinned: false,
+            zone: std::env::var(ZONE_VARIABLE).unwrap_or_default().into(),
             home: SharedHome::default(),
             on_connect: None,
         })
@@ -61,6 +66,15 @@ impl Client {
     #[must_use]
     pub fn with(&self, options: ClientOptions) -> Self {
         Self { options, ..self.clone() }
+    }
+
+    /// The same client, which keeps to the nodes that were started with this `--zone` while they can serve it.
+    ///
+    /// The default is `TIDELOG_ZONE`. With neither, or an empty name, it is taken to be in the zone of the first node that
+    /// answers it, unless that would crowd the zone.
+    #[must_use]
+    pub fn in_zone(self, zone: &str) -> Self {
+        Self { zone: zone.into(), ..self }
     }
 
     /// The same client, but its entry node is always its first seed. That is for a service within that node.
@@ -91,9 +105,9 @@ impl Client {
     /// A new entry node connection, for a state machine to be built on.
     pub fn endpoints(&self) -> Endpoints {
         if self.is_pinned {
-            return Endpoints::pinned(self.seeds[0].clone(), fresh_random());
+            return Endpoints::pinned(self.seeds[0].clone(), fresh_random()).in_zone(&self.zone);
         }
-        Endpoints::new(self.seeds.clone(), fresh_random()).sharing(self.home.clone())
+        Endpoints::new(self.seeds.clone(), fresh_random()).sharing(self.home.clone()).in_zone(&self.zone)
     }
 }
 

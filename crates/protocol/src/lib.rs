@@ -49,7 +49,7 @@ pub use ids::{
     StreamId,
 };
 pub use kinesis::{KinesisChange, KinesisState};
-pub use lineage::{Child, Decision, Digest, Ending, Intent, Located, LogPosition, Partition};
+pub use lineage::{Child, Decision, Digest, Ending, Holder, Intent, Located, LogPosition, Partition};
 pub use page::{Page, PageWriter, SavedRecord};
 pub use prefetch::{prefetch, prefetch_room, warm};
 pub use range_map::RangeMap;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HashRange, IntentId, Member, NodeId, Offset, PartitionId, StreamId, Timestamp};
+use crate::{Address, HashRange, IntentId, NodeId, Offset, PartitionId, StreamId, Timestamp};
 
 /// A hash range, a set of replicas and a log. It is opened once and sealed once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +32,18 @@ pub struct Located {
     /// The partition.
     pub partition: Partition,
     /// Its replicas, or if it has been released, nodes that will read it from the object store.
-    pub holders: Vec<Member>,
+    pub holders: Vec<Holder>,
+}
+
+/// A node that a partition can be read from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    /// Its incarnation.
+    pub id: NodeId,
+    /// Its advertised address.
+    pub address: Address,
+    /// Its zone, which is empty if it was given none.
+    pub zone: String,
 }
 
 /// A place in a Raft log. The order is Raft's own for "more up to date".

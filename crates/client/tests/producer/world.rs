@@ -180,7 +180,7 @@ impl World {
                 let is_cut_off = self.cut_off.contains(node);
                 return each(&batches).filter(|_| !is_cut_off).for_each(|batch| self.relay(conn, batch));
             }
-            ClientFrame::Gather(_) => return,
+            ClientFrame::Gather(_) | ClientFrame::Zone(_) => return,
             ClientFrame::Ping => NodeFrame::Pong,
             ClientFrame::Call(id, request) => NodeFrame::Reply(
                 id,

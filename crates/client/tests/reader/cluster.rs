@@ -179,6 +179,7 @@ impl Cluster {
                 self.served.entry((conn, id)).and_modify(|served| served.credit += i64::from(more));
             }
             ClientFrame::Unsubscribe(id) => drop(self.served.remove(&(conn, id))),
+            ClientFrame::Zone(_) => {}
             ClientFrame::Produce(_) | ClientFrame::Gather(_) | ClientFrame::Forwarded(_) => {
                 panic!("a reader has no business writing")
             }

@@ -6,8 +6,8 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use tidelog_protocol::wire::{End, LineagePage, Refusal, Routes, Succession};
 use tidelog_protocol::{
-    Checkpoint, Ending, HashRange, KeyHash, Located, Member, NodeId, Offset, Partition, PartitionId, Random,
-    RangeMap, StreamId,
+    Checkpoint, Ending, HashRange, Holder, KeyHash, Located, Member, NodeId, Offset, Partition, PartitionId,
+    Random, RangeMap, StreamId,
 };
 
 pub const STREAM: StreamId = StreamId(7);
@@ -42,7 +42,8 @@ impl Part {
         if self.sealed_in > epoch {
             (partition.ending, partition.children) = (None, Vec::new());
         }
-        Located { holders: partition.replicas.iter().copied().map(member).collect(), partition }
+        let holder = |id| Holder { id, address: member(id).address, zone: String::new() };
+        Located { holders: partition.replicas.iter().copied().map(holder).collect(), partition }
     }
 }
 

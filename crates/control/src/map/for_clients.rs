@@ -1,7 +1,9 @@
 //! What any node can tell a client from its own map: routes for producers, and lineage for readers.
 
+use std::collections::BTreeMap;
+
 use tidelog_protocol::wire::{HistoryPage, LineagePage, PartitionStatus, Routes, Succession};
-use tidelog_protocol::{Checkpoint, Digest, Located, Member, Partition, PartitionId, StreamId};
+use tidelog_protocol::{Checkpoint, Digest, Holder, Located, Partition, PartitionId, StreamId};
 
 use super::lineage::is_unread;
 use super::listing::Listing;
@@ -12,6 +14,12 @@ use super::{Attempt, Map, NodeInfo, Paged, Pages, Standing, Unloaded};
 const MAX_ROUTES: usize = 512;
 /// How many nodes a reader is offered for a partition that none holds.
 const SERVERS_OF_AN_OBJECT: usize = 3;
+/// More zones than this are racks or machines, and a server in each would only lengthen every listing.
+const MAX_ZONES_WITH_A_SERVER: usize = 6;
+
+fn holder(NodeInfo { member, zone, .. }: &NodeInfo) -> Holder {
+    Holder { id: member.id, address: member.address.clone(), zone: zone.clone() }
+}
 
 impl Map {
     /// The open partitions that opened after `since_epoch`. Epochs start at 1, so zero gives them all.
@@ -52,7 +60,7 @@ impl Map {
             return Located { partition: partition.clone(), holders: self.servers_of(partition.id) };
         }
         let nodes = partition.replicas.iter().filter_map(|id| self.node(*id));
-        let mut holders: Vec<_> = nodes.filter(|it| !it.superseded).map(|it| it.member.clone()).collect();
+        let mut holders: Vec<_> = nodes.filter(|it| !it.superseded).map(holder).collect();
         holders.sort_by_key(|holder| self.silent.contains(&holder.id));
         if self.is_only_in_store(partition.id) {
             let mut servers = self.servers_of(partition.id);
@@ -63,19 +71,30 @@ impl Map {
         Located { partition: partition.clone(), holders }
     }
 
-    /// Any node can serve a released partition. Rendezvous hashing sends its readers to one cache.
-    fn servers_of(&self, id: PartitionId) -> Vec<Member> {
+    /// Any node can serve a released partition. Rendezvous hashing sends its readers to one cache in each zone.
+    fn servers_of(&self, id: PartitionId) -> Vec<Holder> {
         let rank = |NodeInfo { member, draining, .. }: &NodeInfo| {
             let draw = Digest(member.id.0).then(&id.0.to_le_bytes()).0;
             (self.silent.contains(&member.id), *draining || self.slow.contains(&member.id), draw)
         };
         let mut nodes: Vec<_> = self.nodes().filter(|it| !it.superseded).map(|it| (rank(it), it)).collect();
+        let mut best_of_zone = BTreeMap::new();
+        for &(rank, node) in &nodes {
+            let best = best_of_zone.entry(&node.zone).or_insert((rank, node));
+            if rank < best.0 {
+                *best = (rank, node);
+            }
+        }
         if nodes.len() > SERVERS_OF_AN_OBJECT {
             nodes.select_nth_unstable_by_key(SERVERS_OF_AN_OBJECT, |(rank, _)| *rank);
             nodes.truncate(SERVERS_OF_AN_OBJECT);
         }
+        if best_of_zone.len() <= MAX_ZONES_WITH_A_SERVER {
+            nodes.extend(best_of_zone.into_values());
+        }
         nodes.sort_unstable_by_key(|(rank, _)| *rank);
-        nodes.into_iter().map(|(_, node)| node.member.clone()).collect()
+        nodes.dedup_by_key(|(_, node)| node.member.id);
+        nodes.into_iter().map(|(_, node)| holder(node)).collect()
     }
 
     /// How a partition's hashes carry on, if it is sealed.

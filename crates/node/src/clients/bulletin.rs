@@ -16,8 +16,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use tidelog_control::{Map, NodeInfo};
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::timing::RECENT;
-use tidelog_protocol::wire::{Call, Contact, Members, Response};
-use tidelog_protocol::{Instant, Member, NodeId};
+use tidelog_protocol::wire::{Call, ClientZone, Contact, Members, Response};
+use tidelog_protocol::{FastMap, Instant, Member, NodeId};
 
 use crate::context::Context;
 
@@ -31,6 +31,8 @@ const NAMED_OUT_OF_REACH: usize = 4;
 pub(super) struct Bulletin {
     /// This node's.
     pub zone: String,
+    /// Those of the clients that have said where they are.
+    pub client_zones: FastMap<ConnId, ClientZone>,
     askers: BTreeMap<ConnId, Call>,
     /// The clients that are to move: when, so that not all dial at once, and where to.
     moves: BTreeMap<ConnId, (Instant, NodeId)>,
@@ -54,6 +56,7 @@ impl Bulletin {
 
     pub fn on_closed(&mut self, conn: ConnId) {
         self.askers.remove(&conn);
+        self.client_zones.remove(&conn);
         self.moves.remove(&conn);
     }
 

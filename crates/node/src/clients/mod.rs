@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use tidelog_control::Map;
 use tidelog_groups::MemberConnections;
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::wire::{Call, CallId, Caller, GREETING_TIME, NodeFrame};
+use tidelog_protocol::wire::{Call, CallId, Caller, ClientZone, GREETING_TIME, NodeFrame};
 use tidelog_protocol::{FastSet, Instant, Member};
 
 use self::bulletin::Bulletin;
@@ -56,6 +56,18 @@ impl Clients {
 
     pub fn on_greeted(&mut self, conn: ConnId) {
         self.greeted.insert(conn);
+    }
+
+    pub fn on_zone(&mut self, conn: ConnId, ClientZone { name, is_guess }: ClientZone) {
+        let name = name[..name.floor_char_boundary(ClientZone::MAX_NAME_BYTES)].to_owned();
+        self.bulletin.client_zones.insert(conn, ClientZone { name, is_guess });
+    }
+
+    /// Whether the client on `conn` has said that it is in another zone than this node's.
+    #[allow(dead_code, reason = "nothing is counted or compressed by it yet")]
+    pub fn is_in_another_zone(&self, conn: ConnId) -> bool {
+        let own = &self.bulletin.zone;
+        !own.is_empty() && self.bulletin.client_zones.get(&conn).is_some_and(|zone| zone.name != *own)
     }
 
     pub fn on_hangup(&mut self, conn: ConnId) {

@@ -21,6 +21,7 @@ mod produce;
 mod read;
 mod slots;
 mod store;
+mod zone;
 
 use std::time::Duration;
 
@@ -44,6 +45,7 @@ pub use produce::*;
 pub use read::*;
 pub use slots::*;
 pub use store::*;
+pub use zone::*;
 
 /// From a client to a node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,6 +66,8 @@ pub enum ClientFrame {
     Gather(u8),
     /// What another node gave the client in a [`NodeFrame::Forward`].
     Forwarded(Bytes),
+    /// Where the client is. It is not answered.
+    Zone(ClientZone),
 }
 
 /// From a node to a client.

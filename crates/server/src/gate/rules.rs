@@ -49,6 +49,7 @@ impl<'a> Bearer<'a> {
             | ClientFrame::Unsubscribe(_)
             | ClientFrame::Ping
             | ClientFrame::Forwarded(_)
+            | ClientFrame::Zone(_)
             | ClientFrame::Gather(_) => None,
         };
         let allowed = refusal.is_none().then_some(frame);

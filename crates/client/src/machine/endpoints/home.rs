@@ -42,6 +42,8 @@ pub(super) enum Say {
 #[derive(Debug)]
 pub(super) struct Theirs {
     pub bootstrap: Option<Bootstrap>,
+    /// The node's own.
+    pub zone: String,
     /// Only a restored cluster has any. It is empty if the node has yet to learn them.
     forebears: Option<Vec<Forebear>>,
 }
@@ -49,9 +51,9 @@ pub(super) struct Theirs {
 impl Theirs {
     pub fn of(answer: Answer) -> Option<Self> {
         match answer.ok()? {
-            Response::Identify(it) => Some(Self { bootstrap: it.bootstrap, forebears: None }),
+            Response::Identify(it) => Some(Self { bootstrap: it.bootstrap, zone: it.zone, forebears: None }),
             Response::IdentifyRestored(it, all) => {
-                Some(Self { bootstrap: it.bootstrap, forebears: Some(all) })
+                Some(Self { bootstrap: it.bootstrap, zone: it.zone, forebears: Some(all) })
             }
             _ => None,
         }
@@ -282,7 +284,7 @@ impl Home {
     }
 
     /// Takes in what a node says of its cluster. If it is not to be used, this says why.
-    pub fn admit(&mut self, Theirs { bootstrap, forebears }: Theirs, say: Say) -> Result<(), String> {
+    pub fn admit(&mut self, Theirs { bootstrap, forebears, .. }: Theirs, say: Say) -> Result<(), String> {
         let (theirs, before) = (bootstrap.as_ref(), self.cluster);
         match (self.cluster, theirs) {
             (None, _) => {}

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{ACK_TIMEOUT, BUSY_FOR, RECENT, RETRY};
-use tidelog_protocol::wire::{ClientFrame, Greeting, NodeFrame, Request, Role};
+use tidelog_protocol::wire::{ClientFrame, ClientZone, Greeting, NodeFrame, Request, Role};
 use tidelog_protocol::{Address, FastMap, Instant};
 
 use super::home::IDENTITY_CALL;
@@ -94,6 +94,8 @@ impl Link {
 pub(super) struct Links {
     /// Oldest first.
     open: Vec<Link>,
+    /// What each node is told of where the client is.
+    pub zone: Option<ClientZone>,
     /// Connections share the client's own network, so one that is congested may be starving the others.
     pub congested_until: Instant,
     /// The nodes whose last dial was slow, as it is when they are far or their names are slow to find: until when that
@@ -114,6 +116,9 @@ impl Links {
         let conn = if purpose == Purpose::Entry { net.dial_urgently(address) } else { net.dial(address) };
         net.send(conn, &Greeting::from(Role::Client));
         net.send(conn, &ClientFrame::Call(IDENTITY_CALL, Request::Identify));
+        if let Some(zone) = &self.zone {
+            net.send(conn, &ClientFrame::Zone(zone.clone()));
+        }
         let slow = self.slow_dials.get(address).filter(|(until, _)| now < *until);
         let ping_timeout = slow.map_or(PING_TIMEOUT, |(_, wait)| *wait);
         // Most clients never have a second, and a process may have thousands of clients.
@@ -136,6 +141,12 @@ impl Links {
             round_trip: Duration::ZERO,
             frame_began_at: None,
         })
+    }
+
+    /// Tells every node, now and from now on, that the client is in `zone`.
+    pub fn announce(&mut self, zone: ClientZone, net: &mut dyn Network) {
+        self.open.iter().for_each(|link| net.send(link.conn, &ClientFrame::Zone(zone.clone())));
+        self.zone = Some(zone);
     }
 
     pub fn get(&self, conn: ConnId) -> Option<&Link> {

@@ -7,6 +7,7 @@
 //! - [`calls`] are asked there until they are answered.
 //! - [`detours`] carry the writes that the entry node cannot deliver.
 //! - [`trickles`] says how long a page may take on a congested connection.
+//! - [`zone`] knows where the client is.
 //!
 //! Whatever a connection was for, its failure is dealt with in one place, and counts against its node for every purpose.
 
@@ -22,6 +23,7 @@ mod patience;
 #[cfg(test)]
 mod tests;
 mod trickles;
+mod zone;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -44,6 +46,7 @@ pub(crate) use home::SharedHome;
 use home::{Home, IDENTITY_CALL, PROOF_CALL, Say, Theirs};
 use links::{Links, Purpose};
 use trickles::Trickles;
+use zone::Whereabouts;
 
 /// A client's way into the cluster.
 ///
@@ -58,6 +61,7 @@ pub struct Endpoints {
     calls: Calls,
     detours: Detours,
     trickles: Trickles,
+    whereabouts: Whereabouts,
     has_changed: bool,
     trouble: Option<String>,
     random: Random,
@@ -69,9 +73,21 @@ impl Endpoints {
     /// # Panics
     /// If there are no seeds.
     pub fn new(seeds: impl Into<Arc<[Address]>>, mut random: Random) -> Self {
-        let (links, home, calls, detours, trickles, has_changed, trouble) = Default::default();
+        let (links, home, calls, detours, trickles, whereabouts, has_changed, trouble) = Default::default();
         let (directory, entry) = (Directory::new(seeds.into()), Entry::new(&mut random));
-        Self { links, directory, home, entry, calls, detours, trickles, has_changed, trouble, random }
+        Self {
+            links,
+            directory,
+            home,
+            entry,
+            calls,
+            detours,
+            trickles,
+            whereabouts,
+            has_changed,
+            trouble,
+            random,
+        }
     }
 
     /// Calls and writes through this one node and no other.
@@ -250,6 +266,7 @@ impl Endpoints {
                 return net.send(conn, &ClientFrame::Call(PROOF_CALL, request));
             }
         }
+        let entry_zone = theirs.as_ref().filter(|_| say != Say::None).map(|theirs| theirs.zone.clone());
         // Only a secured node that is busy refuses, and that has accepted this client's credentials.
         match theirs.map(|theirs| self.home.admit(theirs, say)) {
             None => self.home.on_refusal(),
@@ -261,6 +278,9 @@ impl Endpoints {
         }
         link.is_identified = true;
         self.has_changed |= link.has_spoken;
+        if let Some(zone) = entry_zone {
+            self.on_entry_zone(zone, net);
+        }
     }
 
     /// Whether the node on `conn` cannot be of another cluster than the client's. Until then, its pushes must be held.

@@ -11,7 +11,7 @@ use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{BACKOFF, CONNECT_TIMEOUT, HEARTBEAT, RECENT, REQUEST_TIMEOUT};
 use tidelog_protocol::wire::{ClientFrame, SubscriptionId};
-use tidelog_protocol::{Anchor, Instant, Member, NodeId, Offset, Page, marks};
+use tidelog_protocol::{Anchor, Holder, Instant, NodeId, Offset, Page, marks};
 
 use super::Records;
 use super::position::{Known, Leg};
@@ -75,7 +75,7 @@ enum Source {
 #[derive(Debug)]
 struct Subscribed {
     id: SubscriptionId,
-    holder: Member,
+    holder: Holder,
     conn: ConnId,
     /// What the holder may still send. It is negative after an overdraft.
     credit: i64,
@@ -243,7 +243,7 @@ impl Feed {
     }
 
     pub fn on_unreadable(&mut self, object: Option<String>) {
-        if let Source::Subscribed(Subscribed { holder: Member { id: node, .. }, .. }) = self.source {
+        if let Source::Subscribed(Subscribed { holder: Holder { id: node, .. }, .. }) = self.source {
             self.found_bad.retain(|(other, _)| *other != node);
             self.found_bad.push((node, object));
         }
@@ -252,7 +252,7 @@ impl Feed {
     /// Why it can go no further, if no holder can read its next records. One alone may have an old map.
     pub fn unreadable(&self, known: &Known) -> Option<Error> {
         let (_, object) = self.found_bad.last().filter(|_| self.ready && self.pages.is_empty())?;
-        let has_found_it_bad = |holder: &Member| self.found_bad.iter().any(|(node, _)| *node == holder.id);
+        let has_found_it_bad = |holder: &Holder| self.found_bad.iter().any(|(node, _)| *node == holder.id);
         let partition = self.leg.partition;
         match object {
             _ if !known.holders.iter().all(has_found_it_bad) => None,
@@ -305,8 +305,8 @@ impl Feed {
 
     /// A slow holder's pages may come just often enough to pass for a sound one's, so its own word is taken.
     fn leaves_quarantined(&self, subscribed: &Subscribed, known: &Known, supplies: &Supplies) -> bool {
-        let score = |holder: &Member| supplies.endpoints.score(supplies.now, &holder.address);
-        let has_failed = |holder: &Member| subscribed.is_last_resort && self.tried.contains(&holder.id);
+        let score = |holder: &Holder| supplies.endpoints.score(supplies.now, &holder.address);
+        let has_failed = |holder: &Holder| subscribed.is_last_resort && self.tried.contains(&holder.id);
         score(&subscribed.holder) == Score::Quarantined
             && known.holders.iter().any(|holder| score(holder) == Score::Good && !has_failed(holder))
     }
@@ -325,7 +325,7 @@ impl Feed {
     }
 
     /// A tail comes soonest from the leader, which is listed first. History is spread over the holders.
-    fn choose<'k>(&self, known: &'k Known, supplies: &mut Supplies) -> Option<&'k Member> {
+    fn choose<'k>(&self, known: &'k Known, supplies: &mut Supplies) -> Option<&'k Holder> {
         let Supplies { now, endpoints, .. } = supplies;
         let best = known.holders.iter().map(|holder| endpoints.score(*now, &holder.address)).min()?;
         let is_early = self.failing_since.is_none_or(|since| *now - since < GOOD_ONLY_FOR);
@@ -340,7 +340,7 @@ impl Feed {
         (!is_early || best != Score::Good || score == Score::Good).then_some(holder)
     }
 
-    fn subscribe(&mut self, holder: &Member, known: &Known, supplies: &mut Supplies) {
+    fn subscribe(&mut self, holder: &Holder, known: &Known, supplies: &mut Supplies) {
         let Supplies { now, endpoints, subscriptions, net, window, .. } = supplies;
         let credit = window.saturating_sub(self.buffered_bytes) as u32;
         let conn = endpoints.acquire(*now, &holder.address, *net);
@@ -404,7 +404,7 @@ impl Feed {
     /// A tail may be quiet for ever, so only pings and [its leader](super::quiet) can show that its holder is no good.
     fn watch_tail(&mut self, known: &Known, supplies: &mut Supplies) -> Instant {
         let Source::Subscribed(subscribed) = &self.source else { return Instant::NEVER };
-        let Subscribed { holder: Member { id: node, .. }, quiet_since, behind_since, .. } = *subscribed;
+        let Subscribed { holder: Holder { id: node, .. }, quiet_since, behind_since, .. } = *subscribed;
         // When all of them are slow the cluster is busy, and hopping about would only add to its work.
         let has_better = known
             .holders

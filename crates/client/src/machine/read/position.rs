@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_protocol::wire::{LineagePage, Succession};
 use tidelog_protocol::{
-    Anchor, Checkpoint, HashRange, Located, Member, Offset, PartitionId, RangeMap, StreamId, Trail, marks,
+    Anchor, Checkpoint, HashRange, Holder, Located, Offset, PartitionId, RangeMap, StreamId, Trail, marks,
 };
 
 use super::Records;
@@ -44,7 +44,7 @@ pub(super) struct Known {
     has_log: bool,
     parents: Vec<PartitionId>,
     children: Vec<PartitionId>,
-    pub holders: Vec<Member>,
+    pub holders: Vec<Holder>,
     /// Its holders read it from the object store, and the first is the likeliest to have it in memory.
     pub is_released: bool,
 }

@@ -75,6 +75,7 @@ impl Node {
             Ok(ClientFrame::Forwarded(bytes)) => {
                 signals::on_forwarded(caller, &bytes, &self.map, &mut self.cx)
             }
+            Ok(ClientFrame::Zone(zone)) => self.clients.on_zone(conn, zone),
             Ok(ClientFrame::Ping) => self.answer(caller, NodeFrame::Pong.into()),
             Ok(ClientFrame::Gather(count)) => self.batcher.gather_acks(conn, count),
             Err(undecoded) => match undecoded.answer() {
