@@ -148,7 +148,8 @@ pub fn run(mut args: Args) -> Result<()> {
     tidelog_client::ration_descriptors(tidelog_server::spare_descriptors);
     tidelog_client::ration_memory(tidelog_server::headroom);
     // The services on the other ports are clients of the cluster like any other, which find it through this node.
-    let (client, identity) = (Client::new(options.listen.as_str())?, options.security.identity());
+    let client = Client::new(options.listen.as_str())?.in_zone(&options.node.zone);
+    let identity = options.security.identity();
     let memory_bytes = options.node.memory_bytes;
     let routes = routes(&client, identity, memory_bytes, names);
     let is_restart = options.dir.join("manifest-0").exists();
