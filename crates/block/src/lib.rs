@@ -16,7 +16,6 @@ mod frame;
 mod header;
 mod pack;
 mod record;
-mod sampling;
 mod unpack;
 
 pub use batch::{Batch, BatchKind, Producer};
@@ -25,7 +24,7 @@ pub use draft::{Draft, Refusal};
 pub use frame::{Codec, Frame};
 pub use header::{Header, MARK, TimeSpan, is_packed};
 pub use pack::{Packer, pack_records};
-pub use sampling::Sampling;
+pub use tidelog_protocol::compression::Sampling;
 pub use unpack::{Unpacker, VerbatimDecoder};
 
 /// The most that one record, or one batch of a topic, takes when it is unpacked. Any Kafka batch of 4 MiB fits.

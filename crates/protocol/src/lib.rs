@@ -2,6 +2,7 @@
 //! wire messages. Nothing here knows of sockets, files or clocks.
 
 pub mod codec;
+pub mod compression;
 pub mod frame;
 pub mod frame_buffer;
 pub mod inbox;

@@ -5,7 +5,8 @@ const LEAST_BYTES: usize = 256;
 /// Of values that do not shrink, about one byte in so many is tried.
 const MOST_SKIPPED: usize = 64;
 
-/// How one partition's values have compressed of late. After each frame that did not shrink, twice as much goes untried.
+/// How the values of one partition, link or connection have compressed of late.
+/// After each frame that did not shrink, twice as much goes untried.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Sampling {
     skipped_per_byte: usize,
@@ -13,14 +14,15 @@ pub struct Sampling {
 }
 
 impl Sampling {
-    pub(crate) fn should_try(&mut self, plain_bytes: usize) -> bool {
+    /// Whether to compress the next frame, which has this size. Ask once for each frame.
+    pub fn should_try(&mut self, plain_bytes: usize) -> bool {
         let is_due = self.bytes_to_skip == 0;
         self.bytes_to_skip = self.bytes_to_skip.saturating_sub(plain_bytes);
         is_due && plain_bytes >= LEAST_BYTES
     }
 
     /// Says whether to keep the compressed form. It must save an eighth, since every reader pays to unpack it.
-    pub(crate) fn on_tried(&mut self, plain_bytes: usize, packed_bytes: usize) -> bool {
+    pub fn on_tried(&mut self, plain_bytes: usize, packed_bytes: usize) -> bool {
         let has_shrunk = packed_bytes <= plain_bytes - plain_bytes / 8;
         self.skipped_per_byte =
             if has_shrunk { 0 } else { (2 * self.skipped_per_byte).clamp(1, MOST_SKIPPED) };
