@@ -56,3 +56,9 @@ delivery came 2.3 to 2.6 ms before the median ack, where it had come 1.3 to 1.8 
 - **A waker for each socket**, so that a member's turn does not look at its two idle connections. It saved 2% of the readers' time, for 40 lines.
 - **Taking the nodes' read side as the difference from a run without readers.** That run used *more*, 12 cores against 9. With only 24 connections a node has no
   batch interval, and makes many more entries.
+
+## Writing a reading
+
+Once the benchmark played readings, their JSON was the generator's largest cost, a tenth of it. The loop over sensors divided by each period, and each digit was a branch that could not be foreseen.
+Unrolled, and with eight digits at a time from a table, a reading takes 163 to 166 ns, from 366 to 370 (three alternating runs, the best thousand of each). A million readings are the same bytes.
+The rest of that profile was the pool's bookkeeping (22%), the checker's table (8%) and drawing keys (5%), nearly all misses. They cannot be tuned on a busy machine, so they are as they were.

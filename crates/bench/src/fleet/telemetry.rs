@@ -37,19 +37,31 @@ pub fn write_json(seed: u64, van: u64, n: u64, now_ms: u64, out: &mut Vec<u8>) {
     let me = mix(mix(0, seed), van);
     let noise = mix(mix(me, 0), n);
     let wander = |word, shift: u32| drift(mix(me, word), n, 32) + (noise >> shift) % 256;
-    out.extend_from_slice(b"{\"van\":\"");
-    out.extend_from_slice(&hex(me >> 16));
-    field("\",\"seq\":", (mix(me, 1) % 10_000_000 + n) as i64, 0, out);
+    let mut text = Text { bytes: [0; _], len: 0 };
+    text.put(b"{\"van\":\"");
+    text.put(&hex(me >> 16));
+    text.field("\",\"seq\":", (mix(me, 1) % 10_000_000 + n) as i64, 0);
     // It was taken up to 2 s before it was sent.
-    field(",\"ts\":", (now_ms - noise % 2000) as i64, 0, out);
-    field(",\"lat\":", 36_000_000 + (mix(me, 2) % 24_000_000 + wander(3, 16)) as i64, 6, out);
-    field(",\"lon\":", -9_000_000 + (mix(me, 4) % 39_000_000 + wander(5, 32)) as i64, 6, out);
-    for (Sensor { label, places, period, bounds }, word) in SENSORS.iter().zip(6..) {
-        let draw = drift(mix(me, word), n, *period);
-        let (band, within) = (draw as usize / 8192, draw as i64 % 8192);
-        field(label, bounds[band] + (bounds[band + 1] - bounds[band]) * within / 8192, *places, out);
+    text.field(",\"ts\":", (now_ms - noise % 2000) as i64, 0);
+    text.field(",\"lat\":", 36_000_000 + (mix(me, 2) % 24_000_000 + wander(3, 16)) as i64, 6);
+    text.field(",\"lon\":", -9_000_000 + (mix(me, 4) % 39_000_000 + wander(5, 32)) as i64, 6);
+    // A loop is not unrolled, and would then divide by each period and look up each label.
+    macro_rules! sensors {
+        ($($index:literal)*) => { $(SENSORS[$index].write(mix(me, 6 + $index), n, &mut text);)* };
     }
-    out.push(b'}');
+    sensors!(0 1 2 3 4 5 6 7 8 9);
+    text.put(b"}");
+    out.extend_from_slice(&text.bytes[..text.len]);
+}
+
+impl Sensor {
+    #[inline(always)]
+    fn write(&self, state: u64, n: u64, text: &mut Text) {
+        let Self { label, places, period, bounds } = self;
+        let draw = drift(state, n, *period);
+        let (band, within) = (draw as usize / 8192, draw as i64 % 8192);
+        text.field(label, bounds[band] + (bounds[band + 1] - bounds[band]) * within / 8192, *places);
+    }
 }
 
 /// The low 48 bits.
@@ -74,22 +86,58 @@ fn drift(state: u64, n: u64, period: u64) -> u64 {
     ((mix(state, knot) >> 48) * (period - step) + (mix(state, knot + 1) >> 48) * step) / period
 }
 
-/// `format!` would double the generator's cost for a record.
-#[inline(always)]
-fn field(label: &str, value: i64, places: usize, out: &mut Vec<u8>) {
-    let mut text = [b'-'; 22];
-    let (mut start, mut rest, mut digits) = (text.len(), value.unsigned_abs(), 0);
-    while rest > 0 || digits <= places {
-        if digits == places && places > 0 {
-            start -= 1;
-            text[start] = b'.';
-        }
-        start -= 1;
-        text[start] = b'0' + (rest % 10) as u8;
-        (rest, digits) = (rest / 10, digits + 1);
+/// A reading as it is written. No branch depends on a number's length, which the processor could not foresee.
+struct Text {
+    bytes: [u8; 320],
+    len: usize,
+}
+
+/// The four digits of each number below 10,000, one in each byte, with the first lowest.
+static DIGITS: [u32; 10_000] = {
+    let (mut all, mut n) = ([0; 10_000], 0);
+    while n < 10_000 {
+        all[n as usize] = (n / 1000) | (n / 100 % 10) << 8 | (n / 10 % 10) << 16 | (n % 10) << 24;
+        n += 1;
     }
-    out.extend_from_slice(label.as_bytes());
-    out.extend_from_slice(&text[start - usize::from(value < 0)..]);
+    all
+};
+
+impl Text {
+    #[inline(always)]
+    fn put(&mut self, bytes: &[u8]) {
+        self.bytes[self.len..][..bytes.len()].copy_from_slice(bytes);
+        self.len += bytes.len();
+    }
+
+    #[inline(always)]
+    fn field(&mut self, label: &str, value: i64, places: usize) {
+        const EIGHT_DIGITS: u64 = 100_000_000;
+        self.put(label.as_bytes());
+        self.put(b"-");
+        self.len -= usize::from(value >= 0);
+        let unit = 10_u64.pow(places as u32);
+        let whole = value.unsigned_abs() / unit;
+        if whole < EIGHT_DIGITS {
+            self.digits(whole, 1);
+        } else {
+            self.digits(whole / EIGHT_DIGITS, 1);
+            self.digits(whole % EIGHT_DIGITS, 8);
+        }
+        if places > 0 {
+            self.put(b".");
+            self.digits(value.unsigned_abs() % unit, places);
+        }
+    }
+
+    /// Up to eight digits, with zeros in front to make at `least` so many.
+    #[inline(always)]
+    fn digits(&mut self, number: u64, least: usize) {
+        let [high, low] = [number / 10_000, number % 10_000].map(|it| u64::from(DIGITS[it as usize]));
+        let digits = high | low << 32;
+        let unwanted = (digits | 1 << (64 - 8 * least)).trailing_zeros() as usize / 8;
+        self.put(&((digits | u64::from_le_bytes([b'0'; 8])) >> (8 * unwanted)).to_le_bytes());
+        self.len -= unwanted;
+    }
 }
 
 #[cfg(test)]
