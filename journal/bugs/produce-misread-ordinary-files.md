@@ -5,7 +5,7 @@ A number plate was cut at its space. A blank line made it fail after it had stor
 
 **Cause.** Any line that did not begin with `{` was taken for a key and a value, so no input could be of the wrong form.
 
-**Fix.** [Input](../../crates/tidelog/src/commands/produce/input/mod.rs) has two kinds of fault. A bad record is refused and the rest go on, as the documents promised. A fault of form ends the command.
+**Fix.** [Input](../../crates/ingest/src/input/mod.rs) has two kinds of fault. A bad record is refused and the rest go on, as the documents promised. A fault of form ends the command.
 A file is read twice, first only for faults of form, so none of it is stored. A pipe must stream, so only the lines that came with the fault are held back. `--json` still answers every line.
 
 | choice | why |

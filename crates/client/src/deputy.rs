@@ -11,6 +11,9 @@ use crate::{Client, ClientOptions};
 /// Beyond this, the session that has gone unused for longest is dropped, and made again when it is needed.
 const MAX_SESSIONS: usize = 64;
 
+/// Keeps a stopping node running until what it gives is dropped. It gives nothing if it is too late to begin a write.
+pub type BeginWrite = Arc<dyn Fn() -> Option<Box<dyn Send + Sync>> + Send + Sync>;
+
 /// Who a session is for. In a cluster without security, nobody in particular.
 type Caller = Option<CredentialId>;
 

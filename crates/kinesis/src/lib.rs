@@ -43,7 +43,7 @@ use axum::http::{Extensions, HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Extension, Router};
-use tidelog_client::{Client, ClientOptions, Deputy, PoolOptions};
+use tidelog_client::{BeginWrite, Client, ClientOptions, Deputy, PoolOptions};
 use tidelog_protocol::{CredentialId, Version};
 use tidelog_security::{ClusterKey, NodeIdentity};
 
@@ -59,9 +59,6 @@ use signature::Signature;
 const PATIENCE: Duration = Duration::from_secs(20);
 /// A region means nothing here. It is only echoed in ARNs.
 const DEFAULT_REGION: &str = "us-east-1";
-
-/// Keeps a stopping node running until what it gives is dropped. It gives nothing if it is too late to begin a write.
-pub type BeginWrite = Arc<dyn Fn() -> Option<Box<dyn Send + Sync>> + Send + Sync>;
 
 struct Service {
     deputy: Deputy<Session>,

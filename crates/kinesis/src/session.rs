@@ -1,10 +1,10 @@
 //! One caller's connections, which all of that caller's requests share.
 
-use std::collections::BTreeMap;
+use std::borrow::Borrow;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use tidelog_client::{Admin, Client, Producer, Shares};
+use tidelog_client::{Admin, Client, Producer, ProducersByStream, Shares};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::{End, Kin};
 use tidelog_protocol::{Located, PartitionId, Stream, StreamId};
@@ -15,8 +15,6 @@ use crate::log_search::LogSearches;
 use crate::pages::Pages;
 use crate::room::{NodeRoom, Room};
 
-/// With more streams than this in use, some are looked up again.
-const MAX_WRITERS: usize = 1024;
 /// Their requests fit a caller's room even as base64, and they leave some of the producers' buffer for the records of
 /// requests that have ended.
 const WRITING_BYTES: usize = 20 << 20;
@@ -41,8 +39,7 @@ pub(crate) struct Session {
     pub unpacking: Arc<Shares<StreamId>>,
     pub answers: Room,
     pub subscriptions: Room,
-    client: Client,
-    writers: Mutex<BTreeMap<String, Arc<Writer>>>,
+    writers: ProducersByStream<Writer>,
 }
 
 /// Each has a share of its own.
@@ -63,8 +60,7 @@ pub(crate) struct Writer {
 
 impl Session {
     pub fn new(client: Client, rooms: &[NodeRoom; 3]) -> Self {
-        let ([requests, answers, subscriptions], writers) =
-            (rooms.each_ref().map(NodeRoom::for_caller), Mutex::default());
+        let [requests, answers, subscriptions] = rooms.each_ref().map(NodeRoom::for_caller);
         Self {
             admin: client.admin(),
             own_node: client.clone().pinned().admin(),
@@ -77,8 +73,7 @@ impl Session {
             unpacking: Shares::of(UNPACKING_BYTES),
             answers,
             subscriptions,
-            client,
-            writers,
+            writers: client.into(),
         }
     }
 
@@ -103,26 +98,25 @@ impl Session {
 
     /// Whoever has changed a stream may write to it at once.
     pub fn on_stream_changed(&self, stream: &str) {
-        if let Some(writer) = lock(&self.writers).get(stream) {
+        if let Some(writer) = self.writers.get(stream) {
             *lock(&writer.stream) = None;
         }
     }
 
     pub async fn writer(&self, stream: &str) -> Result<Arc<Writer>> {
-        if let Some(known) = lock(&self.writers).get(stream) {
-            return Ok(known.clone());
-        }
-        let other = lock(&self.writers).values().next().cloned();
-        let producer = match other {
-            Some(other) => other.producer.sibling(stream).await?,
-            None => self.client.producer(stream).await?,
-        };
-        let mut writers = lock(&self.writers);
-        if writers.len() >= MAX_WRITERS {
-            writers.pop_last();
-        }
-        let writer = Writer { producer, stream: Mutex::default() };
-        Ok(writers.entry(stream.into()).or_insert(writer.into()).clone())
+        Ok(self.writers.get_or_open(stream).await?)
+    }
+}
+
+impl From<Producer> for Writer {
+    fn from(producer: Producer) -> Self {
+        Self { producer, stream: Mutex::default() }
+    }
+}
+
+impl Borrow<Producer> for Writer {
+    fn borrow(&self) -> &Producer {
+        &self.producer
     }
 }
 

@@ -4,9 +4,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
 use tidelog_client::{Client, Start};
+use tidelog_ingest::KEY_MARK;
 use tidelog_protocol::{HashFunction, HashRange, Timestamp};
-
-pub const KEY_MARK: &str = ".key-";
 
 #[derive(Debug, clap::Args)]
 pub struct Place {

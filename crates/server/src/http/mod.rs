@@ -34,7 +34,7 @@ const MAX_THREADS: usize = 4;
 #[derive(Default)]
 pub struct Routes {
     /// Under [`Security::Tls`](crate::Security::Tls) a request reaches these only with a valid credential,
-    /// which it carries as an extension of type [`tidelog_protocol::Credential`].
+    /// which it carries as an extension of type [`tidelog_protocol::Credential`]. It always has a [`BeginWrite`].
     pub guarded: Router,
     /// These find out for themselves who is asking. A request has a [`BeginWrite`] as an extension, and the cluster's
     /// [version](tidelog_protocol::Version) if the node knows it.
@@ -64,17 +64,17 @@ pub(crate) fn start(
     (node, writes): (NodeHandle, Writes),
 ) -> Result<Runtime> {
     let identity = identity_file.map(|file| file.identity.clone());
+    let standing = Standing::of(node.clone(), writes);
     let mut routes = Router::new()
         .route("/metrics", get(metrics::serve))
         .with_state((node.clone(), extra.cluster_metrics, identity_file.cloned()))
-        .merge(extra.guarded);
+        .merge(extra.guarded.layer(axum::Extension(standing.begin_write.clone())));
     if let Some(identity) = &identity {
         let state = (node.clone(), identity.cluster_key().clone());
         routes = routes.layer(from_fn_with_state(state, guard::require_credential));
     }
     let checks = Router::new().route("/healthz", get(health::alive)).route("/readyz", get(health::ready));
-    let self_guarding =
-        extra.self_guarding.layer(from_fn_with_state(Standing::of(node.clone(), writes), standing::tell));
+    let self_guarding = extra.self_guarding.layer(from_fn_with_state(standing, standing::tell));
     let checks = checks.with_state(node.clone());
     routes = checks.clone().merge(self_guarding).merge(routes).layer(from_fn(guard::refuse_other_sites));
     if identity.is_none() {

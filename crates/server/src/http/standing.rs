@@ -21,7 +21,7 @@ pub(super) struct Standing {
     node: NodeHandle,
     /// The version never falls, so the node is asked only until it is the newest.
     newest: Arc<OnceLock<Version>>,
-    begin_write: BeginWrite,
+    pub begin_write: BeginWrite,
 }
 
 impl Standing {

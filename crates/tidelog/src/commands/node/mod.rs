@@ -233,7 +233,11 @@ fn routes(
     let metrics = tidelog_dashboard::StreamMetrics::new(client, identity);
     Routes {
         cluster_metrics: Some(Arc::new(move |caller| Box::pin(metrics.clone().text(caller)))),
-        guarded: tidelog_dashboard::routes(client, identity),
+        guarded: tidelog_dashboard::routes(client, identity).merge(tidelog_ingest::routes(
+            client,
+            identity,
+            memory_bytes,
+        )),
         self_guarding: tidelog_kinesis::routes(client, identity, memory_bytes),
         names,
     }

@@ -2,30 +2,10 @@
 
 use std::io;
 
-use serde::Serialize;
-use tidelog_client::Outcome;
-use tidelog_protocol::{Offset, PartitionId};
+use tidelog_ingest::{Answer, Numbered};
 
 use crate::output;
 use crate::printer::Printer;
-
-#[derive(Debug, Serialize)]
-#[serde(tag = "outcome", rename_all = "lowercase")]
-pub enum Answer {
-    Saved { partition: PartitionId, offset: Option<Offset> },
-    Refused { reason: String },
-    Unknown { reason: String },
-}
-
-impl From<Outcome> for Answer {
-    fn from(outcome: Outcome) -> Self {
-        match outcome {
-            Outcome::Saved { partition, offset } => Self::Saved { partition, offset },
-            Outcome::Refused(reason) => Self::Refused { reason: reason.to_string() },
-            Outcome::Unknown(reason) => Self::Unknown { reason: reason.to_string() },
-        }
-    }
-}
 
 /// Scripts get every answer. People get the bad ones, and the good ones too while they are typing.
 #[derive(Debug)]
@@ -44,12 +24,6 @@ impl Answers {
 
     /// `line` counts from 0, though people are told as their editors count.
     pub fn give(&mut self, line: u64, answer: Answer) {
-        #[derive(Serialize)]
-        struct Numbered {
-            line: u64,
-            #[serde(flatten)]
-            answer: Answer,
-        }
         self.given += 1;
         self.saved += u64::from(matches!(answer, Answer::Saved { .. }));
         match answer {

@@ -3,7 +3,6 @@
 //! Feeding and answering run side by side, so neither waits for the other until a buffer is full.
 
 mod answers;
-mod input;
 
 use std::io::{self, IsTerminal};
 use std::pin::pin;
@@ -11,15 +10,15 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures_util::FutureExt;
-use tidelog_client::{ProducerHandle, ProducerPool, Write};
+use tidelog_client::{ProducerHandle, ProducerPool};
+use tidelog_ingest::{Answer, Form, Run};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::interrupt::Interrupt;
 use crate::session::Session;
 use crate::{output, units};
-use answers::{Answer, Answers};
-use input::{Form, Record, Run};
+use answers::Answers;
 
 /// After Ctrl-C, how long records on their way get to be settled.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
@@ -53,7 +52,7 @@ struct Producer {
 pub async fn run(Args { stream, deadline, form, session }: Args) -> Result<()> {
     let pool = session.client()?.pool();
     let producer = Producer { handle: pool.open(&stream), pool, deadline, interrupt: Interrupt::listen()? };
-    let runs = input::read_stdin(form, session.json);
+    let runs = tidelog_ingest::read_stdin(form, session.json);
     let mut answers = Answers::new(session.json, io::stdin().is_terminal())?;
     let (bad_lines, refusals) = mpsc::channel(QUEUED_BAD_LINES);
     let feeding = async { Ok(producer.feed_and_settle(runs, bad_lines).await) };
@@ -107,26 +106,14 @@ impl Producer {
         while let Some(run) = runs.recv().await {
             let run = run?;
             let numbered = || run.iter().map(|(n, line)| (*n, line));
-            let records =
-                numbered().filter_map(|(n, line)| Some((self.handle, n, self.write(line.as_ref().ok()?))));
+            let records = numbered()
+                .filter_map(|(n, line)| Some((self.handle, n, line.as_ref().ok()?.write(self.deadline))));
             self.pool.submit(records).await;
             for (n, reason) in numbered().filter_map(|(n, line)| Some((n, line.as_ref().err()?))) {
                 bad_lines.send((n, reason.clone())).await?;
             }
         }
         Ok(())
-    }
-
-    fn write<'a>(&self, record: &'a Record) -> Write<'a> {
-        let Record { key, value, headers, key_seq, may_be_first, hash } = record;
-        Write {
-            key_seq: *key_seq,
-            may_be_first: may_be_first.unwrap_or(true),
-            hash: *hash,
-            may_split_key: true,
-            deadline: self.deadline,
-            ..Write::new(key, value).headers(headers.as_headers())
-        }
     }
 
     async fn answer(&self, mut refusals: mpsc::Receiver<(u64, String)>, answers: &mut Answers) -> Result<()> {

@@ -14,25 +14,44 @@ use std::cell::RefCell;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::os::fd::AsFd;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::builder::NonEmptyStringValueParser;
+use tidelog_client::Write;
 use tidelog_protocol::{HeaderBuf, KeyHash};
 use tokio::sync::mpsc::{self, Receiver};
 
-use self::text::{Decoded, READ_BYTES};
+pub(crate) use self::text::MAX_LINE_BYTES;
+use self::text::{Decoded, Lines, READ_BYTES};
 
 /// One line's record, or why it has none.
 pub type Line = Result<Record, String>;
 
+/// What a line asks to have stored.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Record {
-    pub key: Vec<u8>,
-    pub value: Vec<u8>,
-    pub headers: HeaderBuf,
-    pub key_seq: Option<u64>,
-    pub may_be_first: Option<bool>,
-    pub hash: Option<KeyHash>,
+    key: Vec<u8>,
+    value: Vec<u8>,
+    headers: HeaderBuf,
+    key_seq: Option<u64>,
+    may_be_first: Option<bool>,
+    hash: Option<KeyHash>,
+}
+
+impl Record {
+    /// What to give a producer.
+    pub fn write(&self, deadline: Option<Duration>) -> Write<'_> {
+        let Self { key, value, headers, key_seq, may_be_first, hash } = self;
+        Write {
+            key_seq: *key_seq,
+            may_be_first: may_be_first.unwrap_or(true),
+            hash: *hash,
+            may_split_key: true,
+            deadline,
+            ..Write::new(key, value).headers(headers.as_headers())
+        }
+    }
 }
 
 /// Lines that arrived together, each after its number.
@@ -40,6 +59,7 @@ pub type Run = Vec<(u64, Line)>;
 
 // What the command line says of the input.
 #[derive(Debug, Default, clap::Args)]
+#[allow(missing_docs, reason = "it would replace the command's own help")]
 pub struct Form {
     /// Read CSV with a header. Each row is a record, whose value is the row as a JSON object
     #[arg(long, requires = "key_column")]
@@ -119,6 +139,13 @@ pub fn read_stdin(form: Form, answers_each_line: bool) -> Receiver<Result<Run>> 
         read().or_else(|error| sender.blocking_send(Err(error)))
     });
     runs
+}
+
+/// The lines of a text as `produce --json` reads them, unless there are more than `most`.
+pub(crate) fn read_json_lines(text: &[u8], most: usize) -> Option<Vec<Line>> {
+    let mut lines = Lines::new(Decoded::new(text), false);
+    let next = || lines.advance().expect("memory can be read").map(|_| lines::json_record(&lines));
+    Some(Vec::from_iter(std::iter::from_fn(next).take(most + 1))).filter(|all| all.len() <= most)
 }
 
 const NOTHING_STORED: &str = "nothing is stored";

@@ -5,7 +5,7 @@ use std::io::BufRead;
 use anyhow::{Result, anyhow, ensure};
 
 use super::text::{Lines, NOT_TEXT, is_text};
-use super::{Record, Sink, json};
+use super::{Line, Record, Sink, json};
 
 const TOO_LONG: &str = "the line is too long: a value may be up to 1 MiB";
 
@@ -13,20 +13,23 @@ const TOO_LONG: &str = "the line is too long: a value may be up to 1 MiB";
 pub fn read_json(input: impl BufRead, sink: &mut impl Sink) -> Result<()> {
     let mut lines = Lines::new(input, false);
     while let Some(number) = lines.advance()? {
-        let line = lines.line();
-        let explain = |why| match line.trim_ascii() {
-            line if !is_text(line) => format!("the line {NOT_TEXT}"),
-            line if line.contains(&b'\r') => format!("{why}. With --json, a CR alone does not end a line"),
-            line if json::opens_a_document(line) => {
-                format!("{why}. An array or indented JSON is read only without --json")
-            }
-            _ => why,
-        };
-        sink.take(number, || {
-            if lines.is_too_long() { Err(TOO_LONG.into()) } else { json::parse(line).map_err(explain) }
-        });
+        sink.take(number, || json_record(&lines));
     }
     Ok(())
+}
+
+/// The record of the present line, which must be JSON.
+pub fn json_record(lines: &Lines<impl BufRead>) -> Line {
+    let line = lines.line();
+    let explain = |why| match line.trim_ascii() {
+        line if !is_text(line) => format!("the line {NOT_TEXT}"),
+        line if line.contains(&b'\r') => format!("{why}. With --json, a CR alone does not end a line"),
+        line if json::opens_a_document(line) => {
+            format!("{why}. An array or indented JSON is read only without --json")
+        }
+        _ => why,
+    };
+    if lines.is_too_long() { Err(TOO_LONG.into()) } else { json::parse(line).map_err(explain) }
 }
 
 /// Each line is JSON, or a key and a value. Whatever suggests that the whole input is of another form is an error.

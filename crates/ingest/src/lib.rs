@@ -1,0 +1,14 @@
+//! Records from text, and an answer for each line. `tidelog produce` and the HTTP port share both, so they agree.
+
+#![allow(clippy::disallowed_methods, reason = "this is a shell, with threads and the real clock")]
+
+mod answer;
+mod input;
+mod post;
+
+pub use answer::{Answer, Numbered};
+pub use input::{Form, Line, Record, Run, read_stdin};
+pub use post::routes;
+
+/// In a checkpoint that `consume --key` prints, this parts the token from the key's hash.
+pub const KEY_MARK: &str = ".key-";

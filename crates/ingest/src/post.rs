@@ -1,0 +1,179 @@
+//! `POST /streams/NAME/records`: the lines of `produce --json` in, and its answers out.
+//!
+//! A request is read whole before any of it is sent on, so every [`Rejection`] means that nothing is stored.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, Bytes, HttpBody};
+use axum::extract::{Path, Query, Request, State};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::post;
+use axum::{Extension, Router};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use serde::Deserialize;
+use tidelog_client::{
+    BeginWrite, Client, ClientOptions, Deputy, Error, PoolOptions, Producer, ProducersByStream, Share, Shares,
+};
+use tidelog_protocol::wire::Refusal;
+use tidelog_protocol::{Credential, CredentialId};
+use tidelog_security::NodeIdentity;
+use tokio::time::timeout;
+
+use crate::input::{self, MAX_LINE_BYTES};
+use crate::{Answer, Line, Numbered};
+
+const MAX_BODY_BYTES: usize = MAX_LINE_BYTES;
+const MAX_LINES: usize = 10_000;
+/// What a line costs beyond its text: its record's bookkeeping, and its answer.
+const LINE_BYTES: usize = 512;
+/// It outlasts a failover, and is within most HTTP clients' and proxies' own timeouts.
+const USUAL_DEADLINE: Duration = Duration::from_secs(20);
+const MAX_DEADLINE: Duration = Duration::from_secs(300);
+const BODY_TIME: Duration = Duration::from_secs(60);
+/// A request waits for memory only while those ahead of it end this often.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+type Rejection = (StatusCode, String);
+type Caller = Option<CredentialId>;
+
+struct Service {
+    deputy: Deputy<ProducersByStream>,
+    /// A caller that sends slowly holds up only itself.
+    arriving: Arc<Shares<Caller>>,
+    /// A stream that is down holds up only its own writes.
+    writing: Arc<Shares<(Caller, String)>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Options {
+    /// In seconds.
+    deadline: Option<f64>,
+}
+
+/// Serves through `client`. Each request needs a [`BeginWrite`] as an extension. Given a node's identity, it also needs
+/// a [`Credential`] that the server has checked.
+pub fn routes(client: &Client, identity: Option<&NodeIdentity>, memory_bytes: usize) -> Router {
+    let pool = PoolOptions { buffer_bytes: memory_bytes / 8, ..PoolOptions::default() };
+    let client =
+        client.with(ClientOptions { call_timeout: USUAL_DEADLINE, pool, ..ClientOptions::default() });
+    let service = Service {
+        deputy: Deputy::new(client, identity.cloned()),
+        arriving: Shares::of(pool.buffer_bytes),
+        writing: Shares::of(pool.buffer_bytes),
+    };
+    Router::new().route("/streams/{stream}/records", post(serve)).with_state(Arc::new(service))
+}
+
+async fn serve(
+    State(service): State<Arc<Service>>,
+    Path(stream): Path<String>,
+    Query(options): Query<Options>,
+    Extension(begin_write): Extension<BeginWrite>,
+    request: Request,
+) -> Result<Response, Rejection> {
+    let (deadline, caller) = (options.deadline()?, request.extensions().get::<Credential>().map(|it| it.id));
+    let most_bytes = most_bytes_of(&request)?;
+    let arriving =
+        reserve(&service.arriving, caller, 2 * most_bytes + LINE_BYTES * most_bytes.min(MAX_LINES) / 2)
+            .await?;
+    let body = receive(request.into_body()).await?;
+    let producer = service.deputy.session(caller).get_or_open(&stream).await.map_err(rejection)?;
+    let lines = input::read_json_lines(&body, MAX_LINES).ok_or_else(too_large)?;
+    let share =
+        reserve(&service.writing, (caller, stream), 2 * body.len() + LINE_BYTES * lines.len()).await?;
+    drop((body, arriving));
+    let write =
+        begin_write().ok_or_else(|| reject(StatusCode::SERVICE_UNAVAILABLE, "this node is stopping"))?;
+    // The records stay in memory if the caller hangs up, so their share must too.
+    let saving = tokio::spawn(async move {
+        let (status, text) = save(&producer, lines, deadline).await;
+        let answers = Bytes::from_owner(Answers { text, _held: (share, write) });
+        (status, [(header::CONTENT_TYPE, "application/x-ndjson")], answers).into_response()
+    });
+    Ok(saving.await.expect("without answers the connection must end, since any status would say too much"))
+}
+
+/// A caller that looks only at the status must not take a lost line for a saved one. Nor may a proxy be told to send them all again.
+async fn save(producer: &Producer, lines: Vec<Line>, deadline: Duration) -> (StatusCode, Vec<u8>) {
+    let writes = Vec::from_iter(lines.iter().flatten().map(|record| record.write(Some(deadline))));
+    let mut deliveries = producer.send_all(&writes).await.into_iter();
+    let (mut status, mut text) = (StatusCode::OK, Vec::new());
+    for (line, record) in (0..).zip(lines) {
+        let answer = match record {
+            Ok(_) => deliveries.next().expect("each record has one").await.into(),
+            Err(reason) => Answer::Refused { reason },
+        };
+        if !matches!(answer, Answer::Saved { .. }) {
+            status = StatusCode::UNPROCESSABLE_ENTITY;
+        }
+        serde_json::to_writer(&mut text, &Numbered { line, answer }).expect("it is only numbers and text");
+        text.push(b'\n');
+    }
+    (status, text)
+}
+
+/// Keeps its memory counted, and a stopping node running, until it has been sent.
+struct Answers<T> {
+    text: Vec<u8>,
+    _held: T,
+}
+
+impl<T> AsRef<[u8]> for Answers<T> {
+    fn as_ref(&self) -> &[u8] {
+        &self.text
+    }
+}
+
+impl Options {
+    fn deadline(&self) -> Result<Duration, Rejection> {
+        let deadline = self.deadline.map_or(Ok(USUAL_DEADLINE), Duration::try_from_secs_f64).ok();
+        let bad = || reject(StatusCode::BAD_REQUEST, "give a deadline above 0, and up to 300 seconds");
+        deadline.filter(|it| !it.is_zero() && *it <= MAX_DEADLINE).ok_or_else(bad)
+    }
+}
+
+fn most_bytes_of(request: &Request) -> Result<usize, Rejection> {
+    if request.headers().get(header::CONTENT_ENCODING).is_some_and(|it| it != "identity") {
+        return Err(reject(StatusCode::UNSUPPORTED_MEDIA_TYPE, "send the lines without a Content-Encoding"));
+    }
+    let bytes = request.body().size_hint().upper().unwrap_or(MAX_BODY_BYTES as u64);
+    usize::try_from(bytes).ok().filter(|bytes| *bytes <= MAX_BODY_BYTES).ok_or_else(too_large)
+}
+
+async fn receive(body: Body) -> Result<Bytes, Rejection> {
+    match timeout(BODY_TIME, Limited::new(body, MAX_BODY_BYTES).collect()).await {
+        Ok(Ok(whole)) => Ok(whole.to_bytes()),
+        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(too_large()),
+        Ok(Err(error)) => Err(reject(StatusCode::BAD_REQUEST, error)),
+        Err(_) => Err(reject(StatusCode::REQUEST_TIMEOUT, "the body took over a minute")),
+    }
+}
+
+async fn reserve<K: Ord + Clone>(
+    shares: &Arc<Shares<K>>,
+    key: K,
+    bytes: usize,
+) -> Result<Share<K>, Rejection> {
+    let full = || reject(StatusCode::TOO_MANY_REQUESTS, "this caller has too much under way at this node");
+    shares.room_for(&key, PATIENCE).await.then(|| shares.take(key, bytes)).ok_or_else(full)
+}
+
+fn rejection(error: Error) -> Rejection {
+    let status = match error {
+        Error::Refused(Refusal::Denied(_)) => StatusCode::FORBIDDEN,
+        Error::Refused(Refusal::UnknownStream(_) | Refusal::Invalid(_)) => StatusCode::NOT_FOUND,
+        _ => StatusCode::SERVICE_UNAVAILABLE,
+    };
+    reject(status, error)
+}
+
+fn too_large() -> Rejection {
+    reject(StatusCode::PAYLOAD_TOO_LARGE, "a request may have up to 8 MiB and 10,000 lines")
+}
+
+fn reject(status: StatusCode, why: impl std::fmt::Display) -> Rejection {
+    (status, format!("nothing is stored: {why}\n"))
+}
