@@ -15,6 +15,7 @@ mod draft;
 mod frame;
 mod header;
 mod pack;
+mod parcel;
 mod record;
 mod unpack;
 
@@ -24,6 +25,7 @@ pub use draft::{Draft, Refusal};
 pub use frame::{Codec, Frame};
 pub use header::{Header, MARK, TimeSpan, is_packed};
 pub use pack::{Packer, pack_records};
+pub use parcel::{Share, Slicer, open_parcel};
 pub use tidelog_protocol::compression::Sampling;
 pub use unpack::{Unpacker, VerbatimDecoder};
 

@@ -17,7 +17,7 @@ const HAS_CREATED_AT: u8 = 64;
 const HAS_HEADERS: u8 = 128;
 
 /// What a record's fields count from: its block, or in a topic its batch.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Base {
     offset: Offset,
     span: u64,
@@ -34,6 +34,13 @@ impl Base {
     pub fn of_batch(batch: &Batch, slots: Slots, saved_at: Timestamp) -> Self {
         let slot = Some((slots, batch.slot, batch.slot_offset));
         Self { offset: batch.offset, span: batch.span.into(), saved_at, slot }
+    }
+
+    /// For one that has come without its header. None of its offsets may overflow.
+    pub fn checked(self) -> Result<Self, Malformed> {
+        let first = self.offset.max(self.slot.map_or(0, |(.., first)| first));
+        let has_slot = self.slot.is_none_or(|(slots, slot, _)| slot < slots.count());
+        first.checked_add(self.span).filter(|_| has_slot).map(|_| self).ok_or(Malformed)
     }
 
     /// A hash does not compress, so it is stored only if it is not this one, which is cheap to compute.

@@ -92,16 +92,10 @@ impl Unpacker {
     /// Checks a frame, and appends it unpacked unless it is plain already.
     fn append(&mut self, header: &Header, frame: &Frame, stored: &[u8]) -> Result<(), Malformed> {
         frame.check(stored)?;
-        let (start, end) = (self.plain.len(), self.plain.len() + frame.plain_bytes);
+        let end = self.plain.len() + frame.plain_bytes;
         match frame.codec {
             Codec::Plain => return Ok(()),
-            Codec::Zstd => {
-                // zstd writes only within the capacity, and never grows it.
-                self.plain.reserve(frame.plain_bytes);
-                let mut room = Cursor::new(&mut self.plain);
-                room.set_position(start as u64);
-                ZSTD.with_borrow_mut(|zstd| zstd.decompress(&mut room, stored)).map_err(|_| Malformed)?;
-            }
+            Codec::Zstd => decompress(stored, frame.plain_bytes, &mut self.plain)?,
             Codec::Verbatim => {
                 let ((base, _), mut count) = (header.bases(frame).next().ok_or(Malformed)?, 0);
                 (self.decode_verbatim)(stored, &mut |record| {
@@ -115,6 +109,16 @@ impl Unpacker {
         }
         if self.plain.len() == end { Ok(()) } else { Err(Malformed) }
     }
+}
+
+/// Appends what `packed` holds, which must be exactly so many bytes.
+pub(crate) fn decompress(packed: &[u8], bytes: usize, out: &mut Vec<u8>) -> Result<(), Malformed> {
+    // zstd writes only within the capacity, and never grows it.
+    out.reserve(bytes);
+    let mut room = Cursor::new(out);
+    room.set_position(room.get_ref().len() as u64);
+    let unpacked = ZSTD.with_borrow_mut(|zstd| zstd.decompress(&mut room, packed));
+    if unpacked == Ok(bytes) { Ok(()) } else { Err(Malformed) }
 }
 
 impl Header {
@@ -142,7 +146,7 @@ impl Header {
     }
 
     /// What the records count from, and how many count from each, from the frame's first record on.
-    fn bases(&self, frame: &Frame) -> impl Iterator<Item = (Base, usize)> {
+    pub(crate) fn bases(&self, frame: &Frame) -> impl Iterator<Item = (Base, usize)> {
         let of_block = (Base::of_block(self.offsets.start, self.offsets.end, self.saved.0), frame.count);
         let batches = self.batches.iter().skip(frame.first_batch);
         let of_batches = batches.filter_map(|(batch, count)| {

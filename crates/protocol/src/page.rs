@@ -125,6 +125,13 @@ impl PageWriter {
         self.last = (offset, saved_at);
     }
 
+    /// The same, for a record that is still to be encoded.
+    #[inline]
+    pub fn push_saved(&mut self, saved: &SavedRecord<'_>) {
+        self.push(saved.offset, saved.saved_at, &[]);
+        saved.record.encode_into(&mut self.bytes);
+    }
+
     /// The size so far.
     pub fn bytes(&self) -> usize {
         self.bytes.len()
@@ -136,6 +143,11 @@ impl PageWriter {
         if self.bytes.len() >= SHARED_FROM_BYTES {
             self.bytes.shrink_to(2 * self.bytes.len());
         }
-        Page { from: self.from, next, last_saved_at: Timestamp(0), bytes: self.bytes.into() }
+        self.finish_with(next, Bytes::from)
+    }
+
+    /// The same, for a caller that wants the memory back afterwards.
+    pub fn finish_with(self, next: Offset, own: impl FnOnce(Vec<u8>) -> Bytes) -> Page {
+        Page { from: self.from, next, last_saved_at: Timestamp(0), bytes: own(self.bytes) }
     }
 }

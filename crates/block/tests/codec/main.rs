@@ -3,4 +3,5 @@
 mod both_kinds;
 mod examples;
 mod model;
+mod parcels;
 mod properties;

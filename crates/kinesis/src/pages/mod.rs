@@ -11,7 +11,7 @@ use tidelog_client::machine::Endpoints;
 use tidelog_client::{Client, Driver};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::{ClientFrame, NodeFrame, Push, Request, Subscription, SubscriptionId};
-use tidelog_protocol::{Address, Instant, Located, Now, Offset, Page, Partition};
+use tidelog_protocol::{Address, Instant, Located, Now, Offset, Page, PageWriter, Partition};
 use tokio::sync::oneshot;
 
 use crate::error::{Kind, Result};
@@ -208,15 +208,24 @@ impl Fetcher {
 }
 
 impl Fetch {
+    fn on_page(&mut self, used_credit: u32, page: Page) {
+        let credit = &mut self.subscription.credit;
+        *credit = credit.saturating_sub(used_credit);
+        self.is_over |= *credit == 0 || page.next >= self.terms.until;
+        if !page.bytes.is_empty() {
+            let is_probe = self.terms.purpose == Purpose::Probe;
+            self.pages.push(if is_probe { Page { bytes: Default::default(), ..page } } else { page });
+        }
+    }
+
     fn on_push(&mut self, push: Push) {
         match push {
-            Push::Page(page) => {
-                let credit = &mut self.subscription.credit;
-                *credit = credit.saturating_sub(page.bytes.len() as u32);
-                self.is_over |= *credit == 0 || page.next >= self.terms.until;
-                if !page.bytes.is_empty() {
-                    let is_probe = self.terms.purpose == Purpose::Probe;
-                    self.pages.push(if is_probe { Page { bytes: Default::default(), ..page } } else { page });
+            Push::Page(page) => self.on_page(page.bytes.len() as u32, page),
+            Push::Parcel(parcel) => {
+                let mut page = PageWriter::new(parcel.from, 0);
+                match tidelog_block::open_parcel(&parcel, self.subscription.range, &mut page) {
+                    Ok(()) => self.on_page(parcel.credit, page.finish(parcel.next)),
+                    Err(_) => self.is_over = true,
                 }
             }
             Push::Leader(_) | Push::KeySeqsMayRepeat => {}

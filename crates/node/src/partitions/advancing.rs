@@ -147,7 +147,9 @@ impl Partitions {
                         &block,
                         self.replicas.hosted.get(&id).is_some_and(|it| it.seen.is_leading),
                     );
-                    self.feeds.on_committed(cx.now.instant, id, block);
+                    if let Ok(block) = tidelog_block::Block::parse(block) {
+                        self.feeds.on_committed(cx.now.instant, id, block);
+                    }
                 }
                 Effect::Waited(wait) => {
                     self.commit_waits.record(wait);

@@ -1,9 +1,12 @@
 //! Reading: subscriptions to one partition, and the lineage that says which to read next.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::NodeFrame;
 use crate::{
     Anchor, HashRange, Located, NodeId, Offset, Page, Partition, PartitionId, RangeMap, StreamId, Timestamp,
+    codec, frame,
 };
 
 /// Chosen by the client, and not reused on a connection.
@@ -54,7 +57,7 @@ pub struct Subscription {
     pub anchor: Anchor,
 }
 
-/// News of a subscription. Anything but a page or a hint ends it.
+/// News of a subscription. Anything but records or a hint ends it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Push {
     /// The next records. Each page begins where the last one ended.
@@ -75,6 +78,38 @@ pub enum Push {
     KeySeqsMayRepeat,
     /// The log contradicts the subscription's anchor.
     OtherHistory,
+    /// The next records, in a form that the reader makes a page of.
+    Parcel(Parcel),
+}
+
+/// What stands for a [`Page`] while it crosses the network. The `tidelog-block` crate writes and opens its bytes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parcel {
+    /// Where the page begins.
+    pub from: Offset,
+    /// Where the following page begins.
+    pub next: Offset,
+    /// The credit that it uses up. That is about its size unpacked, and it may unpack to no more.
+    pub credit: u32,
+    /// Frames and slices of blocks.
+    pub bytes: Bytes,
+}
+
+impl Parcel {
+    /// A parcel that claims more is refused.
+    pub const MAX_CREDIT: usize = 1 << 20;
+
+    /// Appends the frame that pushes it to `out`, with `bytes` in place of its own, of which it must have none.
+    pub fn write_with(self, bytes: &[u8], id: SubscriptionId, out: &mut Vec<u8>) {
+        debug_assert!(self.bytes.is_empty());
+        frame::write_with(out, |body| {
+            codec::encode_into(&NodeFrame::Push(id, Push::Parcel(self)), body);
+            // The last byte is the length of its own.
+            body.pop();
+            codec::put_varint(bytes.len() as u64, body);
+            body.extend_from_slice(bytes);
+        });
+    }
 }
 
 /// How a sealed partition's hashes carry on.

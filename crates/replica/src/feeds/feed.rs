@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use bytes::Bytes;
-use tidelog_protocol::net::{Network, Pressure};
+use tidelog_block::Block;
+use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::Push;
 use tidelog_protocol::{Anchor, HashRange, Instant, Offset, StreamId};
 
@@ -18,15 +18,13 @@ use super::subscriber::{Key, Subscriber};
 const PATIENCE: Duration = Duration::from_millis(500);
 /// How often a clogged connection is looked at again.
 pub(super) const UNCLOG_TIME: Duration = Duration::from_millis(10);
-/// What one push may queue for all its readers together. Those that it does not reach catch up in turn.
-const MAX_PUSH_BYTES: usize = 32 << 20;
-/// The same, of the records that it sorts for them. A reader with little credit is sent few of its own.
-const MAX_PICKED_RECORDS: usize = 1 << 20;
+/// Room for so many is kept from one push to the next.
+const USUAL_FRESH_BLOCKS: usize = 4;
 
 pub(super) struct Feed {
     subscribers: BTreeMap<Key, Subscriber>,
     /// The blocks committed since the last push.
-    fresh: Vec<Bytes>,
+    fresh: Vec<Block>,
     /// Since when nothing more can be expected from the replica.
     stuck_since: Option<Instant>,
     /// It has had readers since before the seal. They are about to go on to the children, and must not queue
@@ -95,7 +93,7 @@ impl Feed {
         self.subscribers.values().filter(|it| !it.is_idle()).map(|it| it.range)
     }
 
-    pub fn on_committed(&mut self, block: Bytes) {
+    pub fn on_committed(&mut self, block: Block) {
         self.fresh.push(block);
     }
 
@@ -109,7 +107,7 @@ impl Feed {
         &mut self,
         now: Instant,
         supply: &Supply,
-        reads: &mut Reads,
+        (reads, scratch): (&mut Reads, &mut Vec<u8>),
         net: &mut dyn Network,
     ) -> (Instant, Vec<Key>) {
         self.released_end = match supply {
@@ -136,7 +134,7 @@ impl Feed {
             subscriber.check.on_log(&offsets, self.tail, may_grow);
             subscriber.confirm_anchor(net);
         }
-        self.push_fresh(now, net);
+        self.push_fresh(now, scratch, net);
 
         let (mut again_at, mut ended) = (Instant::NEVER, Vec::new());
         for subscriber in self.subscribers.values_mut().filter(|subscriber| !subscriber.reading) {
@@ -184,37 +182,19 @@ impl Feed {
         (again_at, ended)
     }
 
-    /// Sends the fresh blocks to the subscribers that have reached them. Each page is sent before the next is made,
+    /// Sends the fresh blocks to the subscribers that have reached them. Each is sent its part before the next one's is made,
     /// so a connection with many subscriptions is soon seen to be clogged.
-    fn push_fresh(&mut self, now: Instant, net: &mut dyn Network) {
-        let blocks = std::mem::take(&mut self.fresh);
-        let Some(fresh) = Fresh::parse(&blocks) else { return };
-        // A page is copied to its connection at once, so the next can be made in the same memory while that is in the cache.
-        let (mut pushed_bytes, mut scratch) = (0, Vec::new());
-        for subscriber in self.subscribers.values_mut() {
-            // The rest queue for reads, and so get the room that comes free in turn.
-            if net.pressure() >= Pressure::Full {
-                return;
-            }
-            let is_ready = fresh.offsets.contains(&subscriber.next)
-                && !subscriber.reading
-                && subscriber.check == AnchorCheck::Over
-                && subscriber.allowance(net.pressure()) > 0
-                && !subscriber.is_clogged(net);
-            if !is_ready {
-                continue;
-            }
-            match fresh.page_for(subscriber, net.pressure(), &mut scratch) {
-                None => subscriber.next = fresh.offsets.end,
-                Some(page) => {
-                    pushed_bytes += page.bytes.len();
-                    scratch = subscriber.send(now, page, net);
+    fn push_fresh(&mut self, now: Instant, scratch: &mut Vec<u8>, net: &mut dyn Network) {
+        if let Some(fresh) = Fresh::new(&self.fresh) {
+            for subscriber in self.subscribers.values_mut() {
+                // Storage reports a block that is damaged, when the readers come to it there.
+                if fresh.is_spent(net) || fresh.push_to(now, subscriber, scratch, net).is_err() {
+                    break;
                 }
             }
-            if pushed_bytes >= MAX_PUSH_BYTES || fresh.picked.get() >= MAX_PICKED_RECORDS {
-                return;
-            }
         }
+        self.fresh.clear();
+        self.fresh.shrink_to(USUAL_FRESH_BLOCKS);
     }
 }
 
@@ -241,8 +221,9 @@ fn catch_up(
 mod tests {
     use tidelog_protocol::net::ConnId;
     use tidelog_protocol::wire::{Subscription, SubscriptionId, Succession};
-    use tidelog_protocol::{Address, BlockWriter, KeyHash, PartitionId, Record, Timestamp};
+    use tidelog_protocol::{Address, KeyHash, PartitionId, Record, Timestamp};
 
+    use super::super::tests::{block_of, noise};
     use super::*;
 
     /// Connections whose clients never read.
@@ -274,7 +255,9 @@ mod tests {
             ConnId(1),
             &Subscription { id, partition, range, from: 0, credit: 1, anchor: Default::default() },
         ));
-        supplies.iter().for_each(|supply| _ = feed.serve(now, supply, &mut reads, &mut Deaf::default()));
+        supplies.iter().for_each(|supply| {
+            _ = feed.serve(now, supply, (&mut reads, &mut Vec::new()), &mut Deaf::default())
+        });
         reads
     }
 
@@ -296,11 +279,8 @@ mod tests {
                 Subscription { id, partition, range, from: 0, credit: u32::MAX, anchor: Default::default() };
             feed.add(Subscriber::new(now, ConnId(n % connections), &wanted));
         }
-        let (mut block, mut record) = (BlockWriter::new(0, 0), Vec::new());
-        Record::new(KeyHash(1 << 63), b"", &vec![0; 1 << 20]).encode_into(&mut record);
-        block.push(&record);
-        feed.on_committed(block.finish(Timestamp(0)));
-        feed.serve(now, &Supply::Open(0..1, None), &mut Reads::default(), &mut net);
+        feed.on_committed(block_of(0, [Record::new(KeyHash(1 << 63), b"", &noise(1 << 20))]));
+        feed.serve(now, &Supply::Open(0..1, None), (&mut Reads::default(), &mut Vec::new()), &mut net);
         net.0.values().map(Vec::len).sum()
     }
 
@@ -325,14 +305,8 @@ mod tests {
             };
             feed.add(Subscriber::new(now, ConnId(1), &wanted));
         }
-        let mut block = BlockWriter::new(0, 0);
-        for hash in 0..10_000 {
-            let mut record = Vec::new();
-            Record::new(KeyHash(hash), b"", b"").encode_into(&mut record);
-            block.push(&record);
-        }
-        feed.on_committed(block.finish(Timestamp(0)));
-        feed.serve(now, &Supply::Open(0..10_000, None), &mut reads, &mut Deaf::default());
+        feed.on_committed(block_of(0, (0..10_000).map(|hash| Record::new(KeyHash(hash), b"", b""))));
+        feed.serve(now, &Supply::Open(0..10_000, None), (&mut reads, &mut Vec::new()), &mut Deaf::default());
         assert!((800..1000).contains(&reads.live.len()));
     }
 }

@@ -1,93 +1,120 @@
-//! The records that a partition has just committed, and each reader's part of them.
+//! The blocks that a partition has just committed, and each reader's part of them.
 //!
-//! It is the records that are indexed, and not the readers, who may ask for any number of overlapping ranges. So a
-//! reader costs the records in its range, and one that can take nothing costs nothing.
+//! A block is sorted by hash, so a reader's part is a few slices of it, and costs the node nothing for each record. A reader
+//! that cannot take all of its part gets a page with the first records, and the rest from storage.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::Cell;
 use std::ops::Range;
 
-use bytes::Bytes;
 use smallvec::SmallVec;
-use tidelog_protocol::net::Pressure;
-use tidelog_protocol::{Block, HashRange, KeyHash, Offset, Page, Timestamp, marks};
+use tidelog_block::{Block, Slicer};
+use tidelog_protocol::codec::Malformed;
+use tidelog_protocol::net::{Network, Pressure};
+use tidelog_protocol::{Instant, Offset, marks};
 
 use super::subscriber::Subscriber;
 
-/// For one reader in one batch interval.
-const USUAL_RECORDS: usize = 128;
+/// What one push may queue for all its readers together. Those that it does not reach catch up in turn.
+const MAX_PUSH_BYTES: usize = 32 << 20;
+/// The same, of the records that it sorts for them. A reader with little credit is sent few of its own.
+const MAX_SORTED_RECORDS: usize = 1 << 20;
+/// Looking at so many hashes takes about as long as sorting one record.
+const SCANS_A_SORT: usize = 32;
 
 pub(super) struct Fresh<'a> {
-    pub offsets: Range<Offset>,
-    /// One for each of those offsets.
-    records: Vec<(KeyHash, Timestamp, &'a [u8])>,
-    /// From the lowest of their hashes to the highest.
-    hashes: HashRange,
-    /// Their hashes and offsets, in hash order. Only a reader that wants some and not others needs it.
-    by_hash: OnceCell<Vec<(KeyHash, Offset)>>,
-    /// How many records have been picked out for such readers, whether or not they could take them.
-    pub picked: Cell<usize>,
+    offsets: Range<Offset>,
+    blocks: SmallVec<[(&'a Block, Option<Slicer<'a>>); 2]>,
+    sent_bytes: Cell<usize>,
+    scans: Cell<usize>,
 }
 
 impl<'a> Fresh<'a> {
     /// `None` unless the blocks follow each other. A replica that starts over replays those that it has given before.
-    pub fn parse(blocks: &'a [Bytes]) -> Option<Self> {
-        let blocks: Vec<_> = blocks.iter().filter_map(|block| Block::parse(block).ok()).collect();
-        let offsets = blocks.first()?.first_offset..blocks.last()?.end_offset();
-        if !blocks.is_sorted_by(|a, b| a.end_offset() == b.first_offset) {
-            return None;
-        }
-        let mut records = Vec::with_capacity((offsets.end - offsets.start) as usize);
-        for block in &blocks {
-            records.extend(block.iter().map(|(_, record, encoded)| (record.hash, block.saved_at, encoded)));
-        }
-        let hashes = || records.iter().map(|(hash, ..)| *hash);
-        let hashes = HashRange::new(hashes().min()?, hashes().max()?)?;
-        Some(Self { offsets, records, hashes, by_hash: OnceCell::new(), picked: Cell::new(0) })
+    pub fn new(blocks: &'a [Block]) -> Option<Self> {
+        let offsets = blocks.first()?.first_offset()..blocks.last()?.end_offset();
+        blocks.is_sorted_by(|a, b| a.end_offset() == b.first_offset()).then(|| Self {
+            offsets,
+            blocks: blocks.iter().map(|block| (block, Slicer::new(block))).collect(),
+            sent_bytes: Cell::new(0),
+            scans: Cell::new(0),
+        })
     }
 
-    /// The next page of a subscriber that has reached these records, if any of them are for it. It is made in `scratch`.
-    pub fn page_for(
-        &self,
-        subscriber: &Subscriber,
-        pressure: Pressure,
-        scratch: &mut Vec<u8>,
-    ) -> Option<Page> {
-        if subscriber.range.covers(self.hashes) {
-            return self.page_of(subscriber.next..self.offsets.end, subscriber, pressure, scratch);
-        }
-        let by_hash = self.by_hash.get_or_init(|| {
-            let mut all: Vec<_> =
-                self.records.iter().map(|(hash, ..)| *hash).zip(self.offsets.clone()).collect();
-            all.sort_unstable();
-            all
-        });
-        let first = by_hash.partition_point(|(hash, _)| *hash < subscriber.range.first());
-        let inside = by_hash[first..].iter().take_while(|(hash, _)| *hash <= subscriber.range.last());
-        let mut wanted: SmallVec<[_; USUAL_RECORDS]> = inside.map(|(_, offset)| *offset).collect();
-        self.picked.set(self.picked.get() + wanted.len());
-        wanted.retain(|it| *it >= subscriber.next);
-        wanted.sort_unstable();
-        self.page_of(wanted.iter().copied(), subscriber, pressure, scratch)
+    /// Whether no more should be sent. The readers that are left queue for reads, and so get the room that comes free in turn.
+    pub fn is_spent(&self, net: &dyn Network) -> bool {
+        net.pressure() >= Pressure::Full
+            || self.sent_bytes.get() >= MAX_PUSH_BYTES
+            || self.scans.get() >= MAX_SORTED_RECORDS * SCANS_A_SORT
     }
 
-    fn page_of(
+    /// Sends a subscriber that has reached these blocks as much of them as it can take. `parts` is only for its memory.
+    pub fn push_to(
         &self,
-        wanted: impl Iterator<Item = Offset>,
+        now: Instant,
+        subscriber: &mut Subscriber,
+        parts: &mut Vec<u8>,
+        net: &mut dyn Network,
+    ) -> Result<(), Malformed> {
+        while self.offsets.contains(&subscriber.next) && subscriber.can_take_more(net) && !self.is_spent(net)
+        {
+            let unsent =
+                &self.blocks[self.blocks.partition_point(|(it, _)| it.end_offset() <= subscriber.next)..];
+            let sent_bytes = match self.gather(unsent, subscriber, net.pressure(), parts)? {
+                Some((next, credit)) => subscriber.send_parcel(now, next, (credit, parts), net),
+                None => self.send_first_records(now, unsent[0].0, subscriber, net)?,
+            };
+            self.sent_bytes.update(|bytes| bytes + sent_bytes);
+        }
+        Ok(())
+    }
+
+    /// Puts its shares of whole blocks in `parts`. It gives where they end and the credit that they use, unless not one fits.
+    fn gather(
+        &self,
+        blocks: &[(&Block, Option<Slicer>)],
         subscriber: &Subscriber,
         pressure: Pressure,
-        scratch: &mut Vec<u8>,
-    ) -> Option<Page> {
-        let (mut page, mut next) = (None, self.offsets.end);
-        for offset in wanted {
-            let (_, saved_at, encoded) = self.records[(offset - self.offsets.start) as usize];
-            let page = page.get_or_insert_with(|| subscriber.begin_page(std::mem::take(scratch)));
-            page.push(offset, saved_at, encoded);
-            if page.bytes() >= subscriber.allowance(pressure) {
+        parts: &mut Vec<u8>,
+    ) -> Result<Option<(Offset, usize)>, Malformed> {
+        parts.clear();
+        let (mut next, mut credit) = (None, 0);
+        for (block, slicer) in blocks {
+            let Some(slicer) = slicer.as_ref().filter(|_| credit < subscriber.allowance(pressure)) else {
+                break;
+            };
+            let share = slicer.share(subscriber.range)?;
+            self.scans.update(|scans| scans + share.scanned);
+            if credit + share.credit() > subscriber.parcel_allowance(pressure) {
+                break;
+            }
+            share.put(parts);
+            (next, credit) = (Some(block.end_offset()), credit + share.credit());
+        }
+        Ok(next.map(|next| (next, credit)))
+    }
+
+    fn send_first_records(
+        &self,
+        now: Instant,
+        block: &Block,
+        subscriber: &mut Subscriber,
+        net: &mut dyn Network,
+    ) -> Result<usize, Malformed> {
+        self.scans.update(|scans| scans + block.count() * SCANS_A_SORT);
+        let (mut page, mut next) = (subscriber.begin_page(), block.end_offset());
+        for saved in block.read(subscriber.range, subscriber.next)? {
+            page.push_saved(&saved);
+            if page.bytes() >= subscriber.allowance(net.pressure()) {
                 marks::reached("reader ran out of credit");
-                next = offset + 1;
+                next = saved.offset + 1;
                 break;
             }
         }
-        Some(page?.finish(next))
+        let bytes = page.bytes();
+        match bytes {
+            0 => subscriber.next = next,
+            _ => subscriber.send(now, page.finish(next), net),
+        }
+        Ok(bytes)
     }
 }

@@ -1,6 +1,6 @@
 //! Pushing committed records to readers.
 //!
-//! A reader that has caught up is served from the blocks just committed, which are parsed once however
+//! A reader that has caught up is served from the blocks just committed, which are unpacked at most once, however
 //! many readers share the partition. One that is behind is served from storage, a page at a time and in
 //! turn with the others. Both are under the reader's credit, so a stuck reader costs nothing.
 
@@ -15,7 +15,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use bytes::Bytes;
+use tidelog_block::Block;
 use tidelog_protocol::net::{ConnId, Network, Pressure};
 use tidelog_protocol::wire::{NodeFrame, Push, Subscription, SubscriptionId, Succession};
 use tidelog_protocol::{
@@ -93,6 +93,8 @@ pub struct Feeds {
     has_lost_subscribers: bool,
     /// What the subscriptions that have been given up or become idle since the last turn were reading from the object store.
     left: Vec<(PartitionId, HashRange)>,
+    /// A parcel is copied to its connection at once, so each is made in this memory while that is in the cache.
+    scratch: Vec<u8>,
     catch_up_bytes: u64,
     headroom: Headroom,
 }
@@ -159,7 +161,7 @@ impl Feeds {
     }
 
     /// A block has been committed.
-    pub fn on_committed(&mut self, now: Instant, partition: PartitionId, block: Bytes) {
+    pub fn on_committed(&mut self, now: Instant, partition: PartitionId, block: Block) {
         if let Some(feed) = self.feeds.get_mut(&partition) {
             feed.on_committed(block);
             self.look_at(partition, now);
@@ -218,7 +220,7 @@ impl Feeds {
                 Supply::Sealed(_, it) | Supply::Released(_, it) => Anchor::new(it.end, it.last_saved_at),
                 _ => Anchor::NONE,
             };
-            let (again_at, ended) = feed.serve(now, &supply, &mut self.reads, net);
+            let (again_at, ended) = feed.serve(now, &supply, (&mut self.reads, &mut self.scratch), net);
             let idle_at = feed.find_idle(now, |range| self.left.push((partition, range)));
             self.look_at(partition, again_at.min(idle_at));
             ended.into_iter().for_each(|(conn, id)| self.unsubscribe(conn, id));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidelog_protocol::frame_buffer::{FrameBuffer, SHARED_FROM_BYTES};
 use tidelog_protocol::net::{ConnId, Network, Pressure};
 use tidelog_protocol::timing::RETRY;
-use tidelog_protocol::wire::{NodeFrame, Push, Subscription, SubscriptionId};
+use tidelog_protocol::wire::{NodeFrame, Parcel, Push, Subscription, SubscriptionId};
 use tidelog_protocol::{Anchor, HashRange, Instant, NodeId, Offset, Page, PageWriter};
 
 use super::anchor_check::AnchorCheck;
@@ -33,8 +33,6 @@ pub(super) struct Subscriber {
     pub subscribed_at: Instant,
     credit: i64,
     demand: Demand,
-    /// The next page is likely to be about as large as the last.
-    last_page_bytes: usize,
     /// It is queued for a read, or one is in flight.
     pub reading: bool,
     leader_hinted: Option<NodeId>,
@@ -53,6 +51,10 @@ enum Demand {
     Reading,
 }
 
+fn page_limit(pressure: Pressure) -> usize {
+    if pressure == Pressure::Low { MAX_PAGE_BYTES } else { BYTES_UNDER_PRESSURE }
+}
+
 impl Subscriber {
     pub fn new(now: Instant, conn: ConnId, request: &Subscription) -> Self {
         Self {
@@ -64,7 +66,6 @@ impl Subscriber {
             subscribed_at: now,
             credit: request.credit.into(),
             demand: Demand::OnFirstCredit,
-            last_page_bytes: 0,
             reading: false,
             leader_hinted: None,
             awaits_warning: request.id == request.id.warning_of_repeats(),
@@ -97,8 +98,17 @@ impl Subscriber {
 
     /// How large its next page may be.
     pub fn allowance(&self, pressure: Pressure) -> usize {
-        let limit = if pressure == Pressure::Low { MAX_PAGE_BYTES } else { BYTES_UNDER_PRESSURE };
-        self.credit.clamp(0, limit as i64) as usize
+        self.credit.clamp(0, page_limit(pressure) as i64) as usize
+    }
+
+    /// How large its next parcel may be. That cannot end inside a block, and a full block is a little larger than a page.
+    pub fn parcel_allowance(&self, pressure: Pressure) -> usize {
+        self.credit.clamp(0, (page_limit(pressure) * 3 / 2) as i64) as usize
+    }
+
+    /// Whether fresh records may be pushed to it now.
+    pub fn can_take_more(&self, net: &dyn Network) -> bool {
+        !self.reading && self.check == AnchorCheck::Over && self.credit > 0 && !self.is_clogged(net)
     }
 
     pub fn is_clogged(&self, net: &dyn Network) -> bool {
@@ -142,20 +152,37 @@ impl Subscriber {
         (credit - self.credit) as usize
     }
 
-    pub fn begin_page(&self, mut scratch: Vec<u8>) -> PageWriter {
-        scratch.clear();
-        scratch.reserve(1024 + self.last_page_bytes * 5 / 4);
-        PageWriter::over(self.told, scratch)
+    pub fn begin_page(&self) -> PageWriter {
+        PageWriter::new(self.told, 0)
     }
 
-    /// Gives back the page's memory, unless the network has kept it.
-    pub fn send(&mut self, now: Instant, page: Page, net: &mut dyn Network) -> Vec<u8> {
-        (self.next, self.told, self.told_at) = (page.next, page.next, Some(now));
-        self.last_page_bytes = page.bytes.len();
-        self.credit -= page.bytes.len() as i64;
-        let bytes = page.bytes.clone();
+    pub fn send(&mut self, now: Instant, page: Page, net: &mut dyn Network) {
+        self.on_sent(now, page.next, page.bytes.len());
         self.push(Push::Page(page), net);
-        bytes.try_into_mut().map(Vec::from).unwrap_or_default()
+    }
+
+    /// Moves it on to `next`, with a parcel unless there are no `parts`. Returns the credit that this has used.
+    pub fn send_parcel(
+        &mut self,
+        now: Instant,
+        next: Offset,
+        (credit, parts): (usize, &[u8]),
+        net: &mut dyn Network,
+    ) -> usize {
+        self.next = next;
+        if !parts.is_empty() {
+            if let Some(outbox) = net.outbox(self.key.0) {
+                let parcel = Parcel { from: self.told, next, credit: credit as u32, ..Parcel::default() };
+                parcel.write_with(parts, self.key.1, outbox);
+            }
+            self.on_sent(now, next, credit);
+        }
+        credit
+    }
+
+    fn on_sent(&mut self, now: Instant, next: Offset, credit: usize) {
+        (self.next, self.told, self.told_at) = (next, next, Some(now));
+        self.credit -= credit as i64;
     }
 
     /// When it should be told how far it has got, if it does not know.

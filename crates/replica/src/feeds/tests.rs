@@ -1,6 +1,7 @@
 //! What all of a node's readers can take from it together.
 
-use tidelog_protocol::{Address, BlockWriter, KeyHash, PageWriter, Record, Timestamp};
+use rand::{RngCore, SeedableRng};
+use tidelog_protocol::{Address, KeyHash, PageWriter, Random, Record, Timestamp};
 
 use super::*;
 
@@ -63,6 +64,17 @@ impl Source for Partition {
     fn abandon(&mut self, _: PartitionId, _: HashRange) {}
 }
 
+pub fn block_of<'a>(first: Offset, records: impl IntoIterator<Item = Record<'a>>) -> Block {
+    Block::parse(tidelog_block::pack_records(first, Timestamp(0), None, records)).unwrap()
+}
+
+/// Bytes that do not compress.
+pub fn noise(bytes: usize) -> Vec<u8> {
+    let mut noise = vec![0; bytes];
+    Random::seed_from_u64(1).fill_bytes(&mut noise);
+    noise
+}
+
 fn subscribe(feeds: &mut Feeds, (conn, id): (u64, u64), stream: u64, net: &mut Narrow) {
     let (id, partition) = (SubscriptionId(id), PartitionId(stream));
     let wanted = Subscription {
@@ -100,13 +112,10 @@ fn readers_on_a_full_link_hold_little_between_them_and_are_served_in_turn() {
 
 #[test]
 fn live_readers_that_are_cut_off_hold_little_between_them() {
-    let (mut feeds, mut net, mut record) = (Feeds::default(), Narrow::default(), Vec::new());
+    let (mut feeds, mut net, value) = (Feeds::default(), Narrow::default(), noise(100_000));
     (0..200).for_each(|conn| subscribe(&mut feeds, (conn, 0), 1, &mut net));
-    Record::new(KeyHash(1), b"", &[0; 100_000]).encode_into(&mut record);
     for offset in 0..10 {
-        let mut block = BlockWriter::new(offset, 0);
-        block.push(&record);
-        feeds.on_committed(NOW, PartitionId(1), block.finish(Timestamp(0)));
+        feeds.on_committed(NOW, PartitionId(1), block_of(offset, [Record::new(KeyHash(1), b"", &value)]));
         feeds.turn(NOW, &mut Partition(offset + 1, Vec::new()), &mut net);
     }
     assert!((LIMIT / 2..LIMIT * 3 / 2).contains(&net.bytes()), "{} bytes are queued", net.bytes());

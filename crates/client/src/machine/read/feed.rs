@@ -169,10 +169,11 @@ impl Feed {
         (room >= window as i64 / 2).then(|| room.try_into().unwrap_or(u32::MAX))
     }
 
+    /// Takes a page, which has used up so much credit.
     pub fn on_page(
         &mut self,
         now: Instant,
-        page: Page,
+        (page, credit): (Page, usize),
         known: &Known,
         endpoints: &mut Endpoints,
     ) -> Result<(), Malformed> {
@@ -185,7 +186,7 @@ impl Feed {
             endpoints.suspect(now, &subscribed.holder.address);
         }
         let (records, next) = (Records::check(self.leg.partition, self.leg.range, page)?, self.fetched_to);
-        subscribed.credit -= records.bytes() as i64;
+        subscribed.credit -= credit as i64;
         // Pages that come far apart may be all that a slow holder can give, so they put off no question.
         if now - subscribed.quiet_since < BACKOFF {
             subscribed.asked_about_at = now;

@@ -37,7 +37,6 @@ pub use records::Records;
 pub(crate) use seek::{Search, Seeker};
 pub(crate) use walk::Walk;
 
-use self::spares::Spares;
 use super::Endpoints;
 use crate::Error;
 
@@ -49,21 +48,13 @@ pub struct Reader {
     opening: Opening,
     open: Option<(Bounds, Walk)>,
     failure: Option<Error>,
-    spares: Spares,
 }
 
 impl Reader {
     /// A reader of the stream named `stream`.
     pub fn new(endpoints: Endpoints, stream: &str, options: ReaderOptions) -> Self {
         let opening = Opening::new(stream, options.range, Some(options.start.clone()), options.until_end);
-        Self {
-            endpoints: endpoints.hasty(),
-            options,
-            opening,
-            open: None,
-            failure: None,
-            spares: Spares::default(),
-        }
+        Self { endpoints: endpoints.hasty(), options, opening, open: None, failure: None }
     }
 
     /// The stream, once the place to start from is fixed.
@@ -165,7 +156,7 @@ impl Endpoint for Reader {
     }
 
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
-        let frame = match self.spares.decode(now.instant, body) {
+        let frame = match self.open.as_mut().and_then(|(_, walk)| walk.spares.decode(now.instant, body)) {
             Some(page) => self.endpoints.receive_decoded(now.instant, conn, page, net),
             None => self.endpoints.receive(now.instant, conn, body, net),
         };

@@ -6,10 +6,15 @@
 use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
+use tidelog_block::open_parcel;
+use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::frame_buffer::SHARED_FROM_BYTES;
 use tidelog_protocol::timing::RECENT;
-use tidelog_protocol::wire::{NodeFrame, Push};
-use tidelog_protocol::{Instant, Page};
+use tidelog_protocol::wire::{NodeFrame, Parcel, Push};
+use tidelog_protocol::{HashRange, Instant, Page, PageWriter};
+
+/// A page's first record has its whole time, which a parcel's credit does not count.
+const FIRST_TIME_BYTES: usize = 16;
 
 type Shelf = Mutex<Vec<Vec<u8>>>;
 
@@ -28,25 +33,46 @@ struct Loan {
 impl Spares {
     /// The frame in `body`, if it is a large page.
     pub fn decode(&mut self, now: Instant, body: &[u8]) -> Option<NodeFrame> {
-        if body.len() < SHARED_FROM_BYTES {
-            if now - self.used_at >= RECENT {
-                (self.shelf, self.used_at) = (Arc::default(), Instant::NEVER);
-            }
-            return None;
+        let (id, page, records) = self.is_large(now, body.len()).then(|| NodeFrame::page_in(body))??;
+        let mut buffer = self.take(records.len());
+        buffer.extend_from_slice(records);
+        Some(NodeFrame::Push(id, Push::Page(Page { bytes: self.lend(buffer), ..page })))
+    }
+
+    /// The page that a parcel stands for.
+    pub fn open(&mut self, now: Instant, parcel: &Parcel, hashes: HashRange) -> Result<Page, Malformed> {
+        let bytes = Parcel::MAX_CREDIT.min(parcel.credit as usize);
+        let is_large = self.is_large(now, bytes);
+        let buffer = if is_large { self.take(bytes) } else { Vec::with_capacity(bytes + FIRST_TIME_BYTES) };
+        let mut page = PageWriter::over(parcel.from, buffer);
+        open_parcel(parcel, hashes, &mut page)?;
+        Ok(page.finish_with(parcel.next, |mut buffer| {
+            // The reader's limit counts a page's length, and most of a parcel may have been for other readers.
+            buffer.shrink_to(2 * buffer.len());
+            if is_large { self.lend(buffer) } else { buffer.into() }
+        }))
+    }
+
+    /// The spares are dropped once no page has been large for a while.
+    fn is_large(&mut self, now: Instant, bytes: usize) -> bool {
+        if bytes >= SHARED_FROM_BYTES {
+            self.used_at = now;
+        } else if now - self.used_at >= RECENT {
+            (self.shelf, self.used_at) = (Arc::default(), Instant::NEVER);
         }
-        let (id, page, records) = NodeFrame::page_in(body)?;
-        self.used_at = now;
-        let page = Page { bytes: self.copy(records), ..page };
-        Some(NodeFrame::Push(id, Push::Page(page)))
+        bytes >= SHARED_FROM_BYTES
     }
 
     /// The reader's limit counts a page's length, so one gets no buffer that is far larger.
-    fn copy(&self, bytes: &[u8]) -> Bytes {
+    fn take(&self, bytes: usize) -> Vec<u8> {
         let spare = self.shelf.lock().ok().and_then(|mut shelf| shelf.pop());
-        let fits = |spare: &Vec<u8>| (bytes.len()..2 * bytes.len()).contains(&spare.capacity());
-        let mut buffer = spare.filter(fits).unwrap_or_else(|| Vec::with_capacity(bytes.len() / 8 * 9));
+        let fits = |spare: &Vec<u8>| (bytes..2 * bytes).contains(&spare.capacity());
+        let mut buffer = spare.filter(fits).unwrap_or_else(|| Vec::with_capacity(bytes / 8 * 9));
         buffer.clear();
-        buffer.extend_from_slice(bytes);
+        buffer
+    }
+
+    fn lend(&self, buffer: Vec<u8>) -> Bytes {
         Bytes::from_owner(Loan { buffer, shelf: Arc::downgrade(&self.shelf) })
     }
 }

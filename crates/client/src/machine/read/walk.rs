@@ -18,6 +18,7 @@ use super::gaps::{Gap, Gaps};
 use super::lookups::Lookups;
 use super::position::{Leg, Position};
 use super::quiet::QuietTails;
+use super::spares::Spares;
 use super::subscriptions::Subscriptions;
 use super::{Records, Waiting};
 use crate::Error;
@@ -47,6 +48,7 @@ pub(crate) struct Walk {
     early: Vec<(ConnId, NodeFrame)>,
     lookups: Lookups,
     quiet: QuietTails,
+    pub(super) spares: Spares,
     unlisted: Option<PartitionId>,
     buffer_bytes: usize,
     buffered_bytes: usize,
@@ -71,6 +73,7 @@ impl Walk {
             early: Vec::new(),
             lookups: Lookups::default(),
             quiet: QuietTails::default(),
+            spares: Spares::default(),
             unlisted: None,
             buffer_bytes,
             buffered_bytes: 0,
@@ -253,7 +256,7 @@ impl Walk {
         if !endpoints.is_at_home(conn) || self.early.iter().any(|(waiting, _)| *waiting == conn) {
             return self.early.push((conn, frame));
         }
-        if let NodeFrame::Push(id, Push::Page(_)) = &frame {
+        if let NodeFrame::Push(id, Push::Page(_) | Push::Parcel(_)) = &frame {
             endpoints.on_page(now, conn, self.subscriptions.leg_of(*id).is_some());
         }
         let is_sound = match frame {
@@ -348,16 +351,20 @@ impl Walk {
         let (Some(feed), Some(known)) = (self.feeds.get_mut(&leg), self.position.known(leg.partition)) else {
             return Ok(());
         };
+        let buffered_before = feed.buffered_bytes();
         match push {
             // Each subscription may overdraw by a record, and there may be thousands of both.
-            Push::Page(_) if is_full => {
+            Push::Page(_) | Push::Parcel(_) if is_full => {
                 marks::reached("reader dropped a page for lack of room");
                 feed.pause(&mut self.subscriptions);
             }
             Push::Page(page) => {
-                let before = feed.buffered_bytes();
-                feed.on_page(now, page, known, endpoints)?;
-                self.buffered_bytes += feed.buffered_bytes() - before;
+                let credit = page.bytes.len();
+                feed.on_page(now, (page, credit), known, endpoints)?;
+            }
+            Push::Parcel(parcel) => {
+                let page = self.spares.open(now, &parcel, leg.range)?;
+                feed.on_page(now, (page, parcel.credit as usize), known, endpoints)?;
             }
             Push::Leader(leader) => {
                 feed.on_leader(leader);
@@ -385,6 +392,7 @@ impl Walk {
                 self.must_replan = true;
             }
         }
+        self.buffered_bytes += feed.buffered_bytes() - buffered_before;
         enqueue(&mut self.queue, leg, feed);
         Ok(())
     }
