@@ -10,10 +10,11 @@ use tidelog_protocol::{
     BlockWriter, Ending, HashRange, KeyHash, LogId, PartitionId, Random, Record, StreamId, Timestamp, codec,
 };
 
-use crate::query::Query;
+use crate::query::{Query, Reading};
 use crate::region::{Chunk, Region};
 use crate::sectors;
 use crate::segment::{self, Footer, Pieces, Repair, SegmentFile};
+use crate::shared_runs::SharedRuns;
 use crate::wal::{Batch, Manifest, Op};
 use crate::{Disk, Entry, MemoryDisk, Options, Store, piece};
 
@@ -95,7 +96,8 @@ proptest! {
         file.disk.write(file.name, 0, &forged).unwrap();
         let chunk = Chunk { region: Region::of(0, &forged), index_bytes, last_index: 2, end_offset: u64::MAX };
         let _ = chunk.decode(&file, &forged);
-        let _ = segment::read_page(&file, &[chunk], 0, Query { range: HashRange::ALL, from: 0, max_bytes: 99 });
+        let query = Query { range: HashRange::ALL, from: 0, max_bytes: 99 };
+        let _ = segment::read_page(&file, &[chunk], 0, Reading::new(file.partition, query, SharedRuns::new(0)));
         chunk.splice_pieces(&file, &mut vec![0; forged.len()], &forged);
     }
 

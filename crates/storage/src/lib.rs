@@ -35,8 +35,10 @@ mod options;
 mod piece;
 mod query;
 mod region;
+mod run;
 mod sectors;
 mod segment;
+mod shared_runs;
 mod store;
 mod wal;
 
@@ -50,7 +52,7 @@ pub use entry::{Entry, HardState, Snapshot};
 pub use error::{Fatal, OpenError, Unavailable, WriteError};
 pub use lane::Lane;
 pub use log::{Absent, Log};
-pub use object::{Buckets, Export, Layout};
+pub use object::{Export, Layout, OldForm, Selection};
 pub use options::Options;
 pub use segment::{Part, Progress, Repair};
 pub use store::{

@@ -134,7 +134,7 @@ pub async fn verify(
     let (layout, mut digest) = (&source.layout, Digest::default());
     for chunk in layout.chunks_from(0) {
         let bytes = source.get(bucket, layout.chunk_span(chunk)).await?;
-        digest = layout.digest(chunk, &bytes, digest).map_err(|_| source.damaged())?;
+        digest = layout.prove(chunk, &bytes, digest).map_err(|_| source.damaged())?;
     }
     source.check_table(bucket).await?;
     source.read_keys(bucket, |_| {}).await?;

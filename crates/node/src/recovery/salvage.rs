@@ -12,7 +12,7 @@ use tidelog_control::{Attempt, COORDINATOR_SHARDS, Folder, Map, Remains, Salvage
 use tidelog_protocol::wire::Commits;
 use tidelog_protocol::{ClusterId, LogId, Partition, PartitionId, Random, codec};
 use tidelog_replica::{Spec, SurvivingLog};
-use tidelog_storage::{Accepted, Disk, Export, FileName, OpenError, Store, WriteError};
+use tidelog_storage::{Accepted, Disk, Export, FileName, OldForm, OpenError, Store, WriteError};
 use tidelog_tiering::{Bucket, Catalogue, salvage, verify};
 
 use crate::Config;
@@ -209,13 +209,10 @@ impl Salvage {
                 Err(error) if error.bad_object().is_none() => return Err(error.into()),
                 Err(_) => unmended.push(id),
             }
-            // The object had no key table and no ties if it was made before the cluster had its safeguards, and longer chunks if an
-            // earlier build made it.
-            for (has_safeguards, is_earlier) in [(true, false), (false, false), (true, true), (false, true)] {
+            for form in [None].into_iter().chain(OldForm::ALL.map(Some)) {
                 let export = || {
                     let export = self.store.export(id, self.chunk_bytes)?().ok()?;
-                    let export = if is_earlier { export.cut_by_bytes_alone() } else { export };
-                    Some(if has_safeguards { export } else { export.without_safeguards() })
+                    Some(form.into_iter().fold(export, Export::in_old_form))
                 };
                 // Only the very same object may have its name.
                 let fits = |mut it: Export| {

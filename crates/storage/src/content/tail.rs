@@ -2,11 +2,12 @@
 
 use std::collections::VecDeque;
 
-use tidelog_protocol::{Block, LogPosition, Offset, PageWriter};
+use bytes::Bytes;
+use tidelog_block::Outline;
+use tidelog_protocol::{LogPosition, Offset};
 
 use crate::Entry;
 use crate::location::Location;
-use crate::query::{Query, Scanned};
 
 /// About what an entry costs beyond its bytes: its slot here and the allocator's overheads.
 const ENTRY_OVERHEAD_BYTES: usize = size_of::<Held>() + 48;
@@ -50,7 +51,7 @@ impl Tail {
     pub fn push(&mut self, entry: Entry) {
         let Totals { bytes, end_offset } = self.totals(self.last_index());
         let end_offset =
-            Block::parse(&entry.block).map_or(end_offset, |block| block.end_offset().max(end_offset));
+            Outline::of(&entry.block).map_or(end_offset, |block| block.offsets.end.max(end_offset));
         self.held.push_back(Held {
             totals: Totals { bytes: bytes + entry.bytes() as u64, end_offset },
             entry,
@@ -97,31 +98,12 @@ impl Tail {
         bytes as usize + (through - after) as usize * ENTRY_OVERHEAD_BYTES
     }
 
-    /// A page of the records up to the entry `committed`, unless it would start before the tail does.
-    pub fn read(&self, query: Query, committed: u64) -> Option<Scanned> {
-        if query.from < self.totals_before.end_offset {
-            return None;
-        }
-        let skipped = self.held.partition_point(|held| held.totals.end_offset <= query.from) as u64;
-        let after = (self.before + skipped).min(committed);
-        let room = self.memory_bytes(after, committed).min(query.max_bytes) * 17 / 16;
-        let (mut page, mut next, mut bytes) = (PageWriter::new(query.from, room), query.from, 0);
-        for block in self.between(after, committed).filter_map(|entry| Block::parse(&entry.block).ok()) {
-            bytes += block.records.len() as u64;
-            for (offset, record, encoded) in block.iter() {
-                if offset >= next && query.range.contains(record.hash) {
-                    page.push(offset, block.saved_at, encoded);
-                    next = offset + 1;
-                    if page.bytes() >= query.max_bytes {
-                        return Some(Scanned { page: page.finish(next), bytes, wasted_at: None });
-                    }
-                }
-            }
-        }
-        Some(Scanned {
-            page: page.finish(next.max(self.totals(committed).end_offset)),
-            bytes,
-            wasted_at: None,
+    /// The blocks up to the entry `committed` that have offsets from `from` on, unless they start before the tail does.
+    pub fn blocks(&self, from: Offset, committed: u64) -> Option<impl Iterator<Item = &Bytes>> {
+        let skipped = self.held.partition_point(|held| held.totals.end_offset <= from) as u64;
+        (from >= self.totals_before.end_offset).then(|| {
+            let entries = self.between((self.before + skipped).min(committed), committed);
+            entries.map(|entry| &entry.block).filter(|block| Outline::of(block).is_ok())
         })
     }
 

@@ -1,17 +1,24 @@
 //! Making an object, a chunk at a time.
 
-use bytes::Bytes;
-use tidelog_protocol::{Block, Ending, Partition, ProducerId, Version};
+use std::collections::VecDeque;
 
-use super::ties::Ties;
+use bytes::Bytes;
+use tidelog_block::Block;
+use tidelog_protocol::{Digest, Ending, Partition, ProducerId, Version};
+
+use super::frame::Packer;
+use super::old::OldForm;
+use super::packed::{self, TopicTable};
+use super::summary::{Contents, Summary};
 use crate::region::{Chunk, Region};
+use crate::run::Run;
 use crate::segment::{Footer, KEY_BYTES_A_PIECE, LastResort, Pieces, SegmentFile};
 use crate::{Entry, Unavailable, piece};
 
 /// A chunk ends beyond so many too, since to encode or decode one takes 80 bytes for each, however small they are.
-const CHUNK_RECORDS: u64 = 1 << 17;
+pub const CHUNK_RECORDS: usize = 1 << 17;
 
-type Source<T> = Box<dyn Iterator<Item = Result<T, Unavailable>> + Send>;
+pub type Source<T> = Box<dyn Iterator<Item = Result<T, Unavailable>> + Send>;
 
 /// The bytes of an object, in order. Each step blocks. After an error it must not be used again.
 pub struct Export {
@@ -23,13 +30,36 @@ pub struct Export {
     /// The pieces of the key table.
     keys: Source<Vec<u8>>,
     chunk_bytes: usize,
-    chunk_records: u64,
-    has_ties: bool,
+    old_form: Option<OldForm>,
+    /// Those that have been read, and are in no chunk yet.
+    blocks: VecDeque<Bytes>,
+    /// That of the blocks which are.
+    digest: Digest,
+    packer: Packer,
+    summaries: Vec<Summary>,
     /// Zero until the footer has been made.
     footer_bytes: u32,
 }
 
 impl Export {
+    pub(super) fn new(footer: Footer, entries: Source<Vec<Entry>>, chunk_bytes: usize) -> Self {
+        let (producers, keys) = (Box::new(std::iter::empty()), Box::new(std::iter::empty()));
+        let (old_form, blocks, digest, packer, summaries, footer_bytes) = Default::default();
+        Self {
+            footer,
+            entries,
+            producers,
+            keys,
+            chunk_bytes,
+            old_form,
+            blocks,
+            digest,
+            packer,
+            summaries,
+            footer_bytes,
+        }
+    }
+
     /// A failure of the disk passes for damage here. The repair that follows meets it again, and stops the node.
     pub(crate) fn of_file(
         file: SegmentFile,
@@ -38,8 +68,9 @@ impl Export {
         version: Version,
     ) -> Result<Self, Unavailable> {
         let mut footer = Footer::read(&file).or(Err(Unavailable))?;
-        let (tables, key_table, keeps_keys) = (file.clone(), file.clone(), version >= Version::SAFEGUARDS);
-        let keys = std::mem::take(&mut footer.keys).into_iter().filter(move |_| keeps_keys);
+        let (tables, key_table, has_safeguards) =
+            (file.clone(), file.clone(), version >= Version::SAFEGUARDS);
+        let keys = std::mem::take(&mut footer.keys).into_iter().filter(move |_| has_safeguards);
         let keys = Box::new(keys.map(move |it| key_table.read_piece(it.at, it.bytes).or(Err(Unavailable))));
         let mut previous = None;
         let read_chunk = move |chunk: Chunk| {
@@ -53,16 +84,10 @@ impl Export {
         };
         let entries = Box::new(std::mem::take(&mut footer.chunks).into_iter().map(read_chunk));
         let producers = Box::new(std::mem::take(&mut footer.producers).into_iter().map(read_piece));
-        Ok(Self {
-            footer,
-            entries,
-            producers,
-            keys,
-            chunk_bytes,
-            chunk_records: CHUNK_RECORDS,
-            has_ties: version >= Version::SAFEGUARDS,
-            footer_bytes: 0,
-        })
+        // Until the migration an earlier release may yet be started on the cluster, and must be able to read it.
+        let old_form =
+            (version < Version::FOURTH).then_some(OldForm { has_safeguards, is_cut_by_bytes_alone: false });
+        Ok(Self { producers, keys, old_form, ..Self::new(footer, entries, chunk_bytes) })
     }
 
     /// The object of a log that was never sealed, up to where it is to end. It has no producer table.
@@ -72,7 +97,6 @@ impl Export {
         (file, chunks, tail): (SegmentFile, Vec<Chunk>, Vec<Entry>),
         mut reader: LastResort,
         chunk_bytes: usize,
-        version: Version,
     ) -> Self {
         let mut previous = None;
         let settled = chunks.into_iter().map(move |chunk| {
@@ -86,17 +110,7 @@ impl Export {
         let Partition { id, stream, range, parents, start, .. } = partition.clone();
         let (chunks, producers, keys) = Default::default();
         let footer = Footer { id, stream, range, parents, start, ending, chunks, producers, keys };
-        let (producers, keys) = (Box::new(std::iter::empty()), Box::new(std::iter::empty()));
-        Self {
-            footer,
-            entries,
-            producers,
-            keys,
-            chunk_bytes,
-            chunk_records: CHUNK_RECORDS,
-            has_ties: version >= Version::SAFEGUARDS,
-            footer_bytes: 0,
-        }
+        Self::new(footer, entries, chunk_bytes)
     }
 
     /// Gives the object this key table.
@@ -106,14 +120,10 @@ impl Export {
         Self { keys: Box::new(starts.map(piece)), ..self }
     }
 
-    /// Cuts its chunks as earlier builds did, to make one of their objects again.
-    pub fn cut_by_bytes_alone(self) -> Self {
-        Self { chunk_records: u64::MAX, ..self }
-    }
-
-    /// Leaves out what objects have had since cluster version 3, to make an earlier one again.
-    pub fn without_safeguards(self) -> Self {
-        Self { has_ties: false, ..self.with_keys(Bytes::new()) }
+    /// Makes the object that an earlier release did.
+    pub fn in_old_form(self, form: OldForm) -> Self {
+        let export = if form.has_safeguards { self } else { self.with_keys(Bytes::new()) };
+        Self { old_form: Some(form), ..export }
     }
 
     /// The size of the object, and of the footer that it ends with, once all of it has been made.
@@ -126,29 +136,43 @@ impl Export {
         self.footer.ending.digest == ending.digest && self.sizes() == sizes
     }
 
+    /// The partition's digest is of its blocks' stored bytes, which an object cannot give back. So it is checked here, and
+    /// no object gets a footer unless it was made of those very blocks.
+    fn next_block(&mut self) -> Result<Option<Bytes>, Unavailable> {
+        while self.blocks.is_empty() {
+            let Some(entries) = self.entries.next() else {
+                return if self.digest == self.footer.ending.digest { Ok(None) } else { Err(Unavailable) };
+            };
+            self.blocks.extend(entries?.into_iter().map(|entry| entry.block).filter(|it| !it.is_empty()));
+        }
+        Ok(self.blocks.pop_front().inspect(|block| self.digest = self.digest.then(block)))
+    }
+
     fn next_chunk(&mut self) -> Result<Option<Bytes>, Unavailable> {
-        let previous = self.footer.chunks.last();
-        let (mut blocks, mut bytes, mut records) = (Vec::new(), 0, 0);
-        while bytes < self.chunk_bytes
-            && records < self.chunk_records
-            && let Some(entries) = self.entries.next()
+        if let Some(form) = self.old_form {
+            return form.next_chunk(&mut self.footer, &mut self.entries, self.chunk_bytes);
+        }
+        let (mut run, mut topic, mut end_offset) = (Run::default(), TopicTable::default(), None);
+        run.bytes.reserve_exact(self.footer.ending.bytes.min(self.chunk_bytes as u64) as usize / 8 * 9);
+        while run.bytes.len() < self.chunk_bytes
+            && run.places.len() + topic.batches() < CHUNK_RECORDS
+            && let Some(bytes) = self.next_block()?
         {
-            for Entry { block, .. } in entries?.into_iter().filter(|it| Block::parse(&it.block).is_ok()) {
-                let index = previous.map_or(0, |chunk| chunk.last_index) + blocks.len() as u64 + 1;
-                bytes += block.len();
-                records += Block::parse(&block).map_or(0, |it| it.end_offset() - it.first_offset);
-                blocks.push(Entry { index, block, ..Entry::default() });
-            }
+            let block = Block::parse(&bytes[..]).or(Err(Unavailable))?;
+            run.add(&block).or(Err(Unavailable))?;
+            block.header().inspect(|header| topic.add(header));
+            end_offset = Some(block.end_offset());
         }
-        if blocks.is_empty() {
-            return Ok(None);
-        }
-        let mut out = Vec::with_capacity(bytes + bytes / 8);
-        let mut chunk = Chunk::encode(&self.footer.id, previous, &blocks, 1, &mut out);
-        if self.has_ties {
-            Ties::of(&self.footer).add_to(&mut chunk, &mut out);
-        }
-        self.footer.chunks.push(chunk);
+        let Some(end_offset) = end_offset else { return Ok(None) };
+        let (at, contents) = (self.footer.at(), Contents::of(&run));
+        let (out, index_bytes) = packed::pack(&mut run, &topic, self.footer.id.seed(at), &mut self.packer);
+        self.summaries.push(Summary::new(&out[..index_bytes as usize], contents));
+        self.footer.chunks.push(Chunk {
+            region: Region::of(at, &out),
+            index_bytes,
+            last_index: 0,
+            end_offset,
+        });
         Ok(Some(out.into()))
     }
 
@@ -171,6 +195,9 @@ impl Export {
             }
         }
         let start = out.len();
+        if !self.summaries.is_empty() {
+            Summary::encode_all(&self.summaries, &self.footer, &mut out);
+        }
         self.footer.encode_into(&id, &mut out);
         self.footer_bytes = (out.len() - start) as u32;
         Ok(out.into())
@@ -182,49 +209,5 @@ impl Iterator for Export {
 
     fn next(&mut self) -> Option<Self::Item> {
         (self.footer_bytes == 0).then(|| self.next_chunk()?.map_or_else(|| self.tables_and_footer(), Ok))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tidelog_protocol::{BlockWriter, HashRange, KeyHash, PartitionId, Record, StreamId, Timestamp};
-
-    use super::*;
-
-    fn of_tiny_records() -> Export {
-        let mut record = Vec::new();
-        Record::new(KeyHash(0), b"", b"1").encode_into(&mut record);
-        let entry = move |n: u64| {
-            let mut block = BlockWriter::new(n * 1000, 0);
-            (0..1000).for_each(|_| block.push(&record));
-            Ok(vec![Entry { block: block.finish(Timestamp(0)), ..Entry::default() }])
-        };
-        let (parents, chunks, producers, keys) = Default::default();
-        let (id, stream, range, ending) =
-            (PartitionId(1), StreamId(1), HashRange::ALL, Ending::empty_at(400_000));
-        Export {
-            footer: Footer { id, stream, range, parents, start: 0, ending, chunks, producers, keys },
-            entries: Box::new((0..400).map(entry)),
-            producers: Box::new(std::iter::empty()),
-            keys: Box::new(std::iter::empty()),
-            chunk_bytes: 16 << 20,
-            chunk_records: CHUNK_RECORDS,
-            has_ties: true,
-            footer_bytes: 0,
-        }
-    }
-
-    fn count_chunks(mut export: Export) -> usize {
-        std::iter::from_fn(|| export.next_chunk().unwrap()).count()
-    }
-
-    #[test]
-    fn a_chunk_of_tiny_records_ends_long_before_its_bytes_would_end_it() {
-        assert_eq!(count_chunks(of_tiny_records()), 4);
-    }
-
-    #[test]
-    fn an_earlier_builds_object_of_tiny_records_can_be_made_again() {
-        assert_eq!(count_chunks(of_tiny_records().cut_by_bytes_alone()), 1);
     }
 }

@@ -7,129 +7,184 @@ use tidelog_protocol::{
     Digest, Ending, HashRange, Offset, Page, PageWriter, PartitionId, ProducerId, prefetch,
 };
 
+use super::packed::{self, PackedIndex};
+use super::summary::{Contents, Summary};
 use super::ties::Ties;
 use crate::piece::{self, CHECKSUM_BYTES};
-use crate::region::{Chunk, Region};
-use crate::segment::{Footer, Index, Pieces, by_offset};
+use crate::region::Region;
+use crate::segment::{Footer, Index, Pieces, Stored, by_offset};
 use crate::store::count_in;
 
 /// Neighbours by offset lie anywhere in a chunk, so each is asked of memory this many records before it is copied.
 const PREFETCH_AHEAD: usize = 8;
+/// About the most that a record's offset and time take in a page.
+const STEPS_BYTES: usize = 6;
 /// Four megabytes.
 const KEY_PIECES_A_RUN: usize = 64;
 
 /// An object's footer.
 #[derive(Debug)]
-pub struct Layout(Footer);
+pub struct Layout {
+    footer: Footer,
+    /// One for each chunk, or none in an object of an [old form](super::OldForm).
+    summaries: Vec<Summary>,
+}
 
-/// The part of one chunk that has the records of a hash range.
+/// The part of one chunk that has the records of a hash range: some frames, or in an old object some buckets.
 #[derive(Debug)]
-pub struct Buckets {
+pub struct Selection {
     partition: PartitionId,
-    index: Index,
+    index: AnyIndex,
     numbers: Range<usize>,
     range: HashRange,
     offsets: Range<Offset>,
     /// Where they are in the object.
     pub span: Range<u64>,
+    /// About what they unpack to.
+    pub plain_bytes: usize,
+}
+
+#[derive(Debug)]
+enum AnyIndex {
+    Packed(PackedIndex),
+    Old(Index),
 }
 
 impl Layout {
     /// The footer that `end` ends with.
     pub fn parse(partition: PartitionId, end: &[u8]) -> Result<Self, Malformed> {
-        Footer::parse(&partition, end).map(Self)
+        let footer = Footer::parse(&partition, end)?;
+        let is_packed = footer.chunks.first().is_some_and(packed::is_packed);
+        let summaries = if is_packed { Summary::parse_all(&footer, end)? } else { Vec::new() };
+        Ok(Self { footer, summaries })
     }
 
     /// The partition's hashes.
     pub fn range(&self) -> HashRange {
-        self.0.range
+        self.footer.range
     }
 
     /// How the partition ended.
     pub fn ending(&self) -> Ending {
-        self.0.ending
+        self.footer.ending
     }
 
     /// What it takes up in memory.
     pub fn memory_bytes(&self) -> usize {
-        self.0.memory_bytes()
+        self.footer.memory_bytes() + size_of_val(&*self.summaries)
     }
 
     /// The chunks that have records from this offset on.
     pub fn chunks_from(&self, from: Offset) -> Range<usize> {
-        self.0.chunks.partition_point(|chunk| chunk.end_offset <= from)..self.0.chunks.len()
+        self.footer.chunks.partition_point(|chunk| chunk.end_offset <= from)..self.footer.chunks.len()
     }
 
     /// Where a chunk is.
     pub fn chunk_span(&self, chunk: usize) -> Range<u64> {
-        span(self.0.chunks[chunk].region)
+        span(self.footer.chunks[chunk].region)
+    }
+
+    /// About what a chunk unpacks to.
+    pub fn plain_bytes(&self, chunk: usize) -> u64 {
+        let stored = self.footer.chunks[chunk].region.bytes.into();
+        self.summaries.get(chunk).map_or(stored, |it| it.contents.plain_bytes.max(stored))
     }
 
     /// Whether these are a chunk's bytes. Its pieces' own checksums would fit another cluster's object too.
     pub fn is_chunk(&self, chunk: usize, bytes: &[u8]) -> bool {
-        self.0.chunks[chunk].region.holds(bytes)
+        self.footer.chunks[chunk].region.holds(bytes)
     }
 
     /// Where a chunk's index is.
     pub fn index_span(&self, chunk: usize) -> Range<u64> {
-        let chunk = &self.0.chunks[chunk];
+        let chunk = &self.footer.chunks[chunk];
         chunk.region.at..chunk.region.at + u64::from(chunk.index_bytes)
     }
 
-    /// Looks `range` up in the bytes of a chunk's index.
-    pub fn buckets(&self, chunk: usize, index: &[u8], range: HashRange) -> Result<Buckets, Malformed> {
-        let (Footer { id, start, chunks, .. }, index_span) = (&self.0, self.index_span(chunk));
-        let index: Index = codec::decode(piece::open(index, id.seed(index_span.start))?)?;
-        let numbers = index.overlapping(range);
-        let at = index_span.end + index.bytes(0..numbers.start);
-        let span = at..at + index.bytes(numbers.clone());
+    /// Looks `range` up in the bytes of a chunk's index. In an old object, only ties or the whole chunk show whose those are.
+    pub fn select(&self, chunk: usize, index: &[u8], range: HashRange) -> Result<Selection, Malformed> {
+        let (Footer { id, start, chunks, .. }, index_span) = (&self.footer, self.index_span(chunk));
+        let seed = id.seed(index_span.start);
+        let (skipped, bytes, plain_bytes, numbers, index) = match self.summaries.get(chunk) {
+            Some(summary) if !summary.has_index(index) => return Err(Malformed),
+            Some(_) => {
+                let (index, _) = PackedIndex::at(index, seed).ok_or(Malformed)?;
+                let frames = index.overlapping(range);
+                let (skipped, bytes) = (index.bytes(0..frames.start), index.bytes(frames.clone()));
+                (skipped, bytes, index.plain_bytes(frames.clone()), frames, AnyIndex::Packed(index))
+            }
+            None => {
+                let index: Index = codec::decode(piece::open(index, seed)?)?;
+                let buckets = index.overlapping(range);
+                let (skipped, bytes) = (index.bytes(0..buckets.start), index.bytes(buckets.clone()));
+                (skipped, bytes, bytes as usize, buckets, AnyIndex::Old(index))
+            }
+        };
+        let span = index_span.end + skipped..index_span.end + skipped + bytes;
         let offsets = chunks[..chunk].last().map_or(*start, |it| it.end_offset)..chunks[chunk].end_offset;
-        Ok(Buckets { partition: *id, index, numbers, range, offsets, span })
+        Ok(Selection { partition: *id, index, numbers, range, offsets, span, plain_bytes })
     }
 
-    /// Where the ties of the index are, and of a chunk's buckets up to the last of these, if the object has any.
-    pub fn ties_span(&self, chunk: usize, buckets: &Buckets) -> Range<u64> {
-        let all = (buckets.index.ties_bytes() + CHECKSUM_BYTES) as u64;
-        let start = self.chunk_span(chunk).end.saturating_sub(all);
-        start..start + ((1 + buckets.numbers.end) * CHECKSUM_BYTES) as u64
+    /// In an old object, where the ties of the index would be, and of a chunk's buckets up to the last of these.
+    pub fn ties_span(&self, chunk: usize, buckets: &Selection) -> Option<Range<u64>> {
+        let AnyIndex::Old(index) = &buckets.index else { return None };
+        let start = self.chunk_span(chunk).end.saturating_sub((index.ties_bytes() + CHECKSUM_BYTES) as u64);
+        Some(start..start + ((1 + buckets.numbers.end) * CHECKSUM_BYTES) as u64)
     }
 
     /// Whether the bytes of that span show a chunk's index to be of these very records. They never do in an object from
     /// before version 3.
     pub fn is_index(&self, chunk: usize, index: &[u8], ties: &[u8]) -> bool {
-        let Chunk { region, index_bytes, .. } = self.0.chunks[chunk];
-        ties.starts_with(&Ties::of(&self.0).make(region.at, [index_bytes], index))
+        let Range { start, end } = self.index_span(chunk);
+        ties.starts_with(&Ties::of(&self.footer).make(start, [(end - start) as u32], index))
     }
 
     /// The same for the bytes of some buckets.
-    pub fn are_buckets(&self, buckets: &Buckets, bytes: &[u8], ties: &[u8]) -> bool {
-        let sizes = buckets.index.buckets[buckets.numbers.clone()].iter().map(|(_, size)| *size);
-        ties.ends_with(&Ties::of(&self.0).make(buckets.span.start, sizes, bytes))
+    pub fn are_buckets(&self, buckets: &Selection, bytes: &[u8], ties: &[u8]) -> bool {
+        let AnyIndex::Old(index) = &buckets.index else { return false };
+        let sizes = index.buckets[buckets.numbers.clone()].iter().map(|(_, size)| *size);
+        ties.ends_with(&Ties::of(&self.footer).make(buckets.span.start, sizes, bytes))
     }
 
-    /// Checks every piece of a chunk, and carries the digest on over its blocks.
-    pub fn digest(&self, chunk: usize, bytes: &[u8], before: Digest) -> Result<Digest, Malformed> {
-        let entries = self.0.chunks[chunk].decode(&self.0.id, bytes)?;
-        Ok(entries.iter().fold(before, |digest, entry| digest.then(&entry.block)))
+    /// Checks every byte of a chunk, and that it gives the records that it was made of. Gives the digest that the chunks so
+    /// far prove: an old object's blocks can be rebuilt, and a packed one's summaries are tied to the footer's digest.
+    pub fn prove(&self, chunk: usize, bytes: &[u8], before: Digest) -> Result<Digest, Malformed> {
+        let Some(summary) = self.summaries.get(chunk) else {
+            let entries = self.footer.chunks[chunk].decode(&self.footer.id, bytes)?;
+            return Ok(entries.iter().fold(before, |digest, entry| digest.then(&entry.block)));
+        };
+        let Range { start, end } = self.index_span(chunk);
+        let (index, frames) = bytes.split_at_checked((end - start) as usize).ok_or(Malformed)?;
+        let Selection { index: AnyIndex::Packed(index), offsets, .. } =
+            self.select(chunk, index, HashRange::ALL)?
+        else {
+            return Err(Malformed);
+        };
+        let run = index.unpack(index.all(), frames)?;
+        let is_whole = self.is_chunk(chunk, bytes)
+            && Contents::of(&run) == summary.contents
+            && run.places.iter().all(|it| offsets.contains(&it.offset))
+            && index.leads_to_all_of(&run, frames);
+        if is_whole { Ok(self.footer.ending.digest) } else { Err(Malformed) }
     }
 
     /// Where the producer table is.
     pub fn table_span(&self) -> Range<u64> {
-        self.0.chunks.last().map_or(0, |chunk| chunk.region.end())
-            ..self.0.keys.first().map_or(self.0.at(), |it| it.at)
+        self.footer.chunks.last().map_or(0, |chunk| chunk.region.end())
+            ..self.footer.keys.first().map_or(self.footer.at(), |it| it.at)
     }
 
     /// Where the key table is, in runs of whole pieces.
     pub fn key_spans(&self) -> impl Iterator<Item = Range<u64>> {
-        self.0.keys.chunks(KEY_PIECES_A_RUN).map(|run| run[0].at..run[run.len() - 1].end())
+        self.footer.keys.chunks(KEY_PIECES_A_RUN).map(|run| run[0].at..run[run.len() - 1].end())
     }
 
     /// Adds to `keys` what the bytes of one of those runs hold.
     pub fn read_keys(&self, run: usize, mut bytes: &[u8], keys: &mut Vec<u8>) -> Result<(), Malformed> {
-        for region in self.0.keys.iter().skip(run * KEY_PIECES_A_RUN).take(KEY_PIECES_A_RUN) {
+        for region in self.footer.keys.iter().skip(run * KEY_PIECES_A_RUN).take(KEY_PIECES_A_RUN) {
             let piece =
                 bytes.split_off(..region.bytes as usize).filter(|it| region.holds(it)).ok_or(Malformed)?;
-            keys.extend_from_slice(piece::open(piece, self.0.id.seed(region.at))?);
+            keys.extend_from_slice(piece::open(piece, self.footer.id.seed(region.at))?);
         }
         Ok(())
     }
@@ -138,30 +193,40 @@ impl Layout {
     pub fn check_table(&self, mut bytes: &[u8]) -> Result<(), Malformed> {
         let mut is_next =
             |piece: &Region| bytes.split_off(..piece.bytes as usize).is_some_and(|it| piece.holds(it));
-        self.0.producers.iter().all(|(_, piece)| is_next(piece)).then_some(()).ok_or(Malformed)
+        self.footer.producers.iter().all(|(_, piece)| is_next(piece)).then_some(()).ok_or(Malformed)
     }
 
     /// Where the piece of the producer table is that would have `producer`.
     pub fn producer_span(&self, producer: ProducerId) -> Option<Range<u64>> {
-        self.0.producer_piece(producer).map(span)
+        self.footer.producer_piece(producer).map(span)
     }
 
     /// How many of a producer's numbers the partition decided, from the bytes of its piece.
     pub fn count_saved(&self, producer: ProducerId, piece: &[u8]) -> Result<u64, Malformed> {
-        let at = self.0.producer_piece(producer).filter(|it| it.holds(piece)).ok_or(Malformed)?.at;
-        Ok(count_in(&codec::decode(piece::open(piece, self.0.id.seed(at))?)?, producer))
+        let at = self.footer.producer_piece(producer).filter(|it| it.holds(piece)).ok_or(Malformed)?.at;
+        Ok(count_in(&codec::decode(piece::open(piece, self.footer.id.seed(at))?)?, producer))
     }
 }
 
-impl Buckets {
+impl Selection {
     /// Their records in offset order, in pages of about `page_bytes` that cover the whole chunk.
     pub fn pages(&self, bytes: &[u8], page_bytes: usize) -> Result<Vec<Page>, Malformed> {
-        let mut records =
-            self.index.records(&self.partition, self.span.start, self.numbers.clone(), bytes)?;
-        records.retain(|record| self.range.contains(record.hash));
-        let begin = |from| PageWriter::new(from, bytes.len().min(page_bytes + page_bytes / 32));
+        let run;
+        let records = match &self.index {
+            AnyIndex::Packed(index) => {
+                run = index.unpack(self.numbers.clone(), bytes)?;
+                run.records(self.range)
+            }
+            AnyIndex::Old(index) => {
+                let mut records =
+                    index.records(&self.partition, self.span.start, self.numbers.clone(), bytes)?;
+                records.retain(|record| self.range.contains(record.hash));
+                by_offset(records)
+            }
+        };
+        let wanted_bytes: usize = records.iter().map(|it: &Stored| it.encoded.len() + STEPS_BYTES).sum();
+        let begin = |from| PageWriter::new(from, wanted_bytes.min(page_bytes + page_bytes / 32));
         let (mut pages, mut page) = (Vec::new(), begin(self.offsets.start));
-        let records = by_offset(records);
         for (place, record) in records.iter().enumerate() {
             records.get(place + PREFETCH_AHEAD).inspect(|later| prefetch(later.encoded));
             if page.bytes() >= page_bytes {

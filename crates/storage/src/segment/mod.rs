@@ -35,7 +35,7 @@ pub use file::{Pieces, SegmentFile};
 pub use finder::{Finder, Gap, LastResort, Read, contains};
 pub use footer::{Footer, ProducerCounts};
 pub use fork::ForkCheck;
-pub use order::by_offset;
+pub use order::{Stored, by_offset};
 #[cfg(test)]
 pub use patchwork::Lent;
 pub use records::{MAX_CHUNKS_A_READ, read_page};

@@ -1,112 +1,79 @@
 //! Reading the records of a hash range from chunks.
 
-use tidelog_protocol::{Block, Offset, PageWriter};
+use tidelog_block::Outline;
+use tidelog_protocol::Offset;
 
-use super::order::Stored;
-use super::{Effort, SegmentFile, Stub};
+use super::{Index, SegmentFile, by_offset};
 use crate::error::{ReadError, if_intact};
-use crate::query::{Query, Scanned};
+use crate::query::{Reading, Scanned};
 use crate::region::Chunk;
 
 /// Bounds the time for which a reader that finds little holds a thread.
 pub const MAX_CHUNKS_A_READ: usize = 64;
-/// A reader of less than a chunk divided by this is narrow, and is worth sorting it for.
-const NARROW_DIVISOR: usize = 8;
 
 /// Reads from the first few of `chunks`. There are no records between the last of them and `end`.
 pub fn read_page(
     file: &SegmentFile,
     chunks: &[Chunk],
     end: Offset,
-    query: Query,
+    mut reading: Reading,
 ) -> Result<Scanned, ReadError> {
-    let chunks = query.remaining(chunks);
-    let mut reading = Reading {
-        query,
-        page: PageWriter::new(query.from, 0),
-        next: query.from,
-        scanned_bytes: 0,
-        wasted_at: None,
-    };
-    let mut finished = 0;
+    let chunks = reading.query.remaining(chunks);
+    let (mut finished, mut bytes, mut wasted_at) = (0, 0, None);
     for chunk in chunks.iter().take(MAX_CHUNKS_A_READ) {
         let before = reading.page.bytes();
-        match reading.add(file, chunk) {
+        match add(file, chunk, &mut reading) {
             // The next read will meet the damage, and this one can still give what came before it.
             Err(ReadError::Damaged) if finished > 0 => break,
-            result => result?,
+            result => bytes += result?,
         }
-        finished += usize::from(reading.next >= chunk.end_offset);
+        if reading.next < chunk.end_offset {
+            break;
+        }
+        finished += 1;
+        wasted_at = reading.has_wasted.then_some(chunk.region.at);
         // A page that ended inside a chunk would have the next one scan that chunk again.
-        let is_full = 2 * reading.page.bytes() - before >= query.max_bytes;
-        // Stubs are about to be written out for a narrow reader, and it should not rebuild them meanwhile.
-        if is_full || reading.wasted_at.is_some() {
+        if reading.is_over()
+            || reading.has_wasted
+            || 2 * reading.page.bytes() - before >= reading.query.max_bytes
+        {
             break;
         }
     }
-    let next = if finished == chunks.len() { reading.next.max(end) } else { reading.next };
-    Ok(Scanned {
-        page: reading.page.finish(next),
-        bytes: reading.scanned_bytes,
-        wasted_at: reading.wasted_at,
-    })
+    if finished == chunks.len() {
+        reading.next = reading.next.max(end);
+    }
+    Ok(Scanned { page: reading.finish(), bytes, wasted_at })
 }
 
-struct Reading {
-    query: Query,
-    page: PageWriter,
-    next: Offset,
-    scanned_bytes: u64,
-    wasted_at: Option<u64>,
+/// Says how many bytes it has read.
+fn add(file: &SegmentFile, chunk: &Chunk, reading: &mut Reading) -> Result<u64, ReadError> {
+    if let Some(index) = if_intact(chunk.read_index(file))? {
+        return add_buckets(file, chunk, &index, reading);
+    }
+    let mut bytes = 0;
+    reading.add_chunk(chunk, || {
+        bytes += u64::from(chunk.region.bytes);
+        let blocks = chunk.read_entries(file)?.into_iter().map(|entry| entry.block);
+        Ok::<_, ReadError>(blocks.filter(|block| Outline::of(block).is_ok()).collect())
+    })?;
+    Ok(bytes)
 }
 
-impl Reading {
-    fn add(&mut self, file: &SegmentFile, chunk: &Chunk) -> Result<(), ReadError> {
-        let Some(index) = if_intact(chunk.read_index(file))? else { return self.add_whole(file, chunk) };
-        let buckets = index.overlapping(self.query.range);
-        let (skipped, wanted) = (index.bytes(0..buckets.start), index.bytes(buckets.clone()));
-        let at = chunk.region.at + u64::from(chunk.index_bytes) + skipped;
-        let read = file.read(at, wanted.min(chunk.region.bytes.into()) as usize)?;
-        self.scanned_bytes += u64::from(chunk.index_bytes) + wanted;
-
-        self.add_records(chunk, index.records(file, at, buckets, &read)?);
-        Ok(())
-    }
-
-    /// Adds a chunk that has no index, which is a stub unless it is damaged or has just been written out.
-    fn add_whole(&mut self, file: &SegmentFile, chunk: &Chunk) -> Result<(), ReadError> {
-        let stub = Stub::read(file, chunk.region, Effort::Read)?;
-        let rebuilt = stub.map(|stub| if_intact(stub.rebuild(file, Effort::Read))).transpose()?.flatten();
-        let entries = rebuilt.map_or_else(|| chunk.read_entries(file), |rebuilt| Ok(rebuilt.entries))?;
-        self.scanned_bytes += u64::from(chunk.region.bytes);
-        let mut records = Vec::new();
-        for block @ Block { saved_at, .. } in
-            entries.iter().filter_map(|entry| Block::parse(&entry.block).ok())
-        {
-            records.extend(block.iter().map(|(offset, it, encoded)| Stored {
-                hash: it.hash,
-                offset,
-                saved_at,
-                encoded,
-            }));
-        }
-        let wanted = records.iter().filter(|record| self.query.range.contains(record.hash)).count();
-        self.wasted_at = (wanted * NARROW_DIVISOR < records.len()).then_some(chunk.region.at);
-        self.add_records(chunk, records);
-        Ok(())
-    }
-
-    fn add_records(&mut self, chunk: &Chunk, mut records: Vec<Stored<'_>>) {
-        let offsets = self.next..chunk.end_offset;
-        records.retain(|record| offsets.contains(&record.offset) && self.query.range.contains(record.hash));
-        records.sort_unstable_by_key(|record| record.offset);
-        for record in records {
-            self.page.push(record.offset, record.saved_at, record.encoded);
-            if self.page.bytes() >= self.query.max_bytes {
-                self.next = record.offset + 1;
-                return;
-            }
-        }
-        self.next = self.next.max(chunk.end_offset);
-    }
+/// An older release's chunk is sorted already, unless it is a stub.
+fn add_buckets(
+    file: &SegmentFile,
+    chunk: &Chunk,
+    index: &Index,
+    reading: &mut Reading,
+) -> Result<u64, ReadError> {
+    let range = reading.query.range;
+    let buckets = index.overlapping(range);
+    let (skipped, wanted) = (index.bytes(0..buckets.start), index.bytes(buckets.clone()));
+    let at = chunk.region.at + u64::from(chunk.index_bytes) + skipped;
+    let read = file.read(at, wanted.min(chunk.region.bytes.into()) as usize)?;
+    let mut records = index.records(file, at, buckets, &read)?;
+    records.retain(|record| record.offset < chunk.end_offset && range.contains(record.hash));
+    reading.add_records(&by_offset(records), chunk.end_offset);
+    Ok(u64::from(chunk.index_bytes) + wanted)
 }

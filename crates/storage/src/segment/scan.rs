@@ -4,11 +4,12 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidelog_protocol::{Digest, PartitionId, codec};
+use tidelog_protocol::{Digest, HashRange, PartitionId, codec};
 
 use super::chunk::Row;
 use super::order::{Stored, by_offset};
 use super::{Effort, Index, Pieces, SegmentFile, Stub};
+use crate::object::PackedIndex;
 use crate::piece::{self, CHECKSUM_BYTES};
 use crate::region::{Chunk, Region};
 use crate::{Entry, Fatal, FileName};
@@ -45,6 +46,11 @@ pub fn scan<E>(
         };
         if head.starts_with(&ZEROS) {
             at += (head.iter().take_while(|byte| **byte == 0).count() - ZEROS.len()) as u64 + 1;
+        } else if let Some((index, index_bytes)) = PackedIndex::at(head, partition.seed(at)) {
+            let runs = index.unpack_intact(&read(at + index_bytes as u64, index.bytes_after() as usize)?);
+            let records = runs.iter().flat_map(|run| run.records(HashRange::ALL)).collect();
+            taken = at + index_bytes as u64 + index.bytes_after();
+            take(std::mem::replace(&mut at, taken)..taken, Found::Records(by_offset(records)))?;
         } else if let Some((index, index_bytes)) = index_at(head, partition.seed(at)) {
             let start = at;
             at += index_bytes as u64;

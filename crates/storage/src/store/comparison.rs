@@ -1,7 +1,7 @@
 //! Finding out whether a log that is about to be deleted has committed records that its sealed partition lacks.
 //!
 //! A disk that goes back unnoticed can lead the others to commit new records in place of saved ones. An object has no
-//! terms, so it is blocks that are compared, the last one first. Unless the log has forked, that takes one chunk.
+//! terms, so it is records that are compared, the last block first. Unless the log has forked, that takes one chunk.
 
 use std::ops::Range;
 
@@ -11,8 +11,9 @@ use tidelog_protocol::{Block, Ending, LogId, LogPosition, Offset, PartitionId, m
 use super::setting_aside::last_common_index;
 use super::{Event, Store};
 use crate::region::Chunk;
+use crate::run::Run;
 use crate::segment::{Footer, LastResort, Part, SegmentFile, contains, intact_blocks};
-use crate::{Entry, Fatal, Lane};
+use crate::{Entry, Fatal, Lane, object};
 
 /// How one step of a comparison ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,7 +102,9 @@ impl Comparison {
         if self.footer.is_none() {
             self.footer = Footer::parse(&id, answer).ok().filter(|it| it.ending.digest == digest);
         }
+        // A chunk of a file gives entries, and one of an object only records.
         let mut theirs: Option<(usize, Vec<Entry>)> = None;
+        let mut records = Run::default();
         while let Some((entry, offsets)) = self.last_block()? {
             if offsets.end <= self.ending.offset {
                 let Some(Footer { chunks, .. }) = &self.footer else {
@@ -112,18 +115,23 @@ impl Comparison {
                     && theirs.as_ref().is_none_or(|(at_hand, _)| *at_hand != number)
                 {
                     let Chunk { region, .. } = chunk;
-                    let Some(Ok(entries)) = region.holds(answer).then(|| chunk.decode(&id, answer)) else {
+                    let decode = || match object::unpack(id, chunk, answer) {
+                        Some(run) => run.map(|run| records = run).map(|()| Vec::new()),
+                        None => chunk.decode(&id, answer),
+                    };
+                    let Some(Ok(entries)) = region.holds(answer).then(decode) else {
                         return Ok(Compared::Needs(Part::Bytes { at: region.at, bytes: region.bytes }));
                     };
                     theirs = Some((number, entries));
                 }
                 let mut blocks = theirs.iter().flat_map(|(_, entries)| entries).map(|it| &it.block);
-                if self.is_damaged && blocks.clone().any(|it| contains(it, &entry.block)) {
+                let is_in_object = records.has_all_of(&entry.block);
+                if self.is_damaged && (is_in_object || blocks.clone().any(|it| contains(it, &entry.block))) {
                     self.common_offset = self.common_offset.max(offsets.end);
                     self.ours.1.clear();
                     continue;
                 }
-                if blocks.any(|it| *it == entry.block) {
+                if is_in_object || blocks.any(|it| *it == entry.block) {
                     self.common_offset = self.common_offset.max(offsets.end);
                     marks::reached("storage: a log was found in its partition's records");
                     return Ok(self.verdict(LogPosition { term: entry.term, index: entry.index }));

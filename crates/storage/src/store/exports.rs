@@ -48,13 +48,6 @@ impl Store {
     pub fn export_log(&self, partition: &Partition, ending: Ending, chunk_bytes: usize) -> Option<Export> {
         let image = self.logs.get(&LogId::Partition(partition.id))?.state().content.image();
         let log = (SegmentFile::open(&self.shared.disk, partition.id), image.outline.chunks, image.entries);
-        Some(Export::of_log(
-            partition,
-            ending,
-            log,
-            self.last_resort(partition.id),
-            chunk_bytes,
-            self.version(),
-        ))
+        Some(Export::of_log(partition, ending, log, self.last_resort(partition.id), chunk_bytes))
     }
 }

@@ -3,14 +3,16 @@
 use std::collections::{BTreeMap, btree_map};
 use std::sync::Arc;
 
-use tidelog_protocol::{HashRange, LogId, Offset, PartitionId, ProducerId, codec};
+use bytes::Bytes;
+use tidelog_protocol::{HashRange, LogId, Offset, Page, PartitionId, ProducerId, codec};
 
 use super::{Event, Store};
 use crate::cache::Cache;
 use crate::error::{ReadError, if_intact};
-use crate::query::{Query, Scanned};
+use crate::query::{Query, Reading, Scanned};
 use crate::region::Chunk;
 use crate::segment::{self, Footer, MAX_CHUNKS_A_READ, ProducerCounts, SegmentFile};
+use crate::shared_runs::SharedRuns;
 use crate::{Fatal, Lane, Options, Unavailable};
 
 /// What is kept in memory of sealed files.
@@ -20,24 +22,39 @@ pub struct Shelf {
     counts: Cache<(PartitionId, u64), Arc<ProducerCounts>>,
     /// Counts that were not in memory. All of a partition's producers tend to ask at once, and share a job.
     uncounted: BTreeMap<PartitionId, Vec<(u64, ProducerId)>>,
+    runs: SharedRuns,
     ticks: u64,
 }
 
 /// Producers ask about a partition just after its seal, and seldom again.
 const TICKS_TO_KEEP_COUNTS: u64 = 30;
+const TICKS_TO_KEEP_RUNS: u64 = 10;
+/// A read decompresses at most the cache's size divided by this on the loop: 64 KiB, or a tenth of a millisecond.
+const UNPACKED_ON_THE_LOOP_DIVISOR: usize = 512;
+/// A job is given blocks from memory until it has so many bytes.
+const RECENT_BYTES_A_JOB: usize = 1 << 20;
 
 type Pieces = BTreeMap<u64, Result<Arc<ProducerCounts>, Unavailable>>;
 
 impl Shelf {
     pub fn new(options: &Options) -> Self {
         let (footers, counts) = (Cache::new(options.cache_bytes / 4), Cache::new(options.cache_bytes / 8));
-        Self { footers, counts, uncounted: BTreeMap::new(), ticks: 0 }
+        Self {
+            footers,
+            counts,
+            uncounted: BTreeMap::new(),
+            runs: SharedRuns::new(options.cache_bytes),
+            ticks: 0,
+        }
     }
 
     pub fn tick(&mut self) {
         self.ticks += 1;
         if self.ticks.is_multiple_of(TICKS_TO_KEEP_COUNTS) {
             self.counts.age();
+        }
+        if self.ticks.is_multiple_of(TICKS_TO_KEEP_RUNS) {
+            self.runs.age();
         }
     }
 
@@ -75,16 +92,21 @@ impl Store {
         max_bytes: usize,
     ) {
         let query = Query { range, from, max_bytes };
+        let mut reading = Reading::new(partition, query, self.shelf.runs.clone());
         if self.has_sealed(partition) {
-            return self.read_sealed(ticket, partition, query);
+            return self.read_sealed(ticket, partition, reading);
         }
         let Some(log) = self.logs.get(&LogId::Partition(partition)).cloned() else {
             return self.events.push_back(Event::Read { ticket, result: Err(Unavailable) });
         };
         let content = &log.state().content;
-        if let Some(Scanned { page, .. }) = content.tail.read(query, content.outline.committed) {
-            self.counters.recent_bytes += page.bytes.len() as u64;
-            return self.events.push_back(Event::Read { ticket, result: Ok(page) });
+        let recent = |from| content.tail.blocks(from, content.outline.committed);
+        if let Some(blocks) = recent(from) {
+            let most_bytes = self.shared.options.cache_bytes / UNPACKED_ON_THE_LOOP_DIVISOR;
+            return match reading.add_on_the_loop(blocks, most_bytes) {
+                Ok(false) if let Some(rest) = recent(reading.next) => self.read_recent(ticket, reading, rest),
+                result => self.on_recent(ticket, result.map(|_| reading.finish()).or(Err(Unavailable))),
+            };
         }
         let chunks: Vec<_> =
             query.remaining(&content.outline.chunks).iter().take(MAX_CHUNKS_A_READ).copied().collect();
@@ -93,7 +115,7 @@ impl Store {
         let sample = chunks.first().filter(|_| !self.own_segments.contains(&partition)).map(|it| it.region);
         let work = move || {
             sample.map(|region| file.read_region(region)).transpose()?;
-            segment::read_page(&file, &chunks, 0, query)
+            segment::read_page(&file, &chunks, 0, reading)
         };
         self.spawn(Lane::Read, work, move |store, result| {
             if sample.is_some() && result.is_ok() && store.has_log(LogId::Partition(partition)) {
@@ -104,12 +126,37 @@ impl Store {
         });
     }
 
-    fn read_sealed(&mut self, ticket: u64, partition: PartitionId, query: Query) {
+    fn read_recent<'a>(
+        &mut self,
+        ticket: u64,
+        mut reading: Reading,
+        blocks: impl Iterator<Item = &'a Bytes>,
+    ) {
+        let mut bytes = 0;
+        let has_room = |block: &&Bytes| {
+            bytes += block.len();
+            bytes - block.len() < RECENT_BYTES_A_JOB
+        };
+        let blocks = Vec::from_iter(blocks.take_while(has_room).cloned());
+        let work = move || reading.add_in_a_job(&blocks).map(|()| reading.finish());
+        self.spawn(Lane::Read, work, move |store, page| {
+            store.on_recent(ticket, page.or(Err(Unavailable)));
+            Ok(())
+        });
+    }
+
+    fn on_recent(&mut self, ticket: u64, result: Result<Page, Unavailable>) {
+        self.counters.recent_bytes += result.as_ref().map_or(0, |page| page.bytes.len() as u64);
+        self.events.push_back(Event::Read { ticket, result });
+    }
+
+    fn read_sealed(&mut self, ticket: u64, partition: PartitionId, reading: Reading) {
+        let query = reading.query;
         let file = SegmentFile::sealed(&self.shared.disk, partition);
         let footer = self.shelf.footer_of(&file);
         let work = move || {
             let footer = footer()?;
-            Ok((if_intact(segment::read_page(&file, &footer.chunks, footer.ending.offset, query))?, footer))
+            Ok((if_intact(segment::read_page(&file, &footer.chunks, footer.ending.offset, reading))?, footer))
         };
         self.spawn(Lane::Read, work, move |store, result| {
             let ours = if_intact(result)?.filter(|(_, footer)| store.is_ours(footer));

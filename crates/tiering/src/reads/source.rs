@@ -5,10 +5,13 @@ use std::ops::Range;
 use bytes::Bytes;
 use tidelog_control::{Map, Object, Standing};
 use tidelog_protocol::{Digest, HashRange, Page, PartitionId};
-use tidelog_storage::{Buckets, Layout};
+use tidelog_storage::{Layout, Selection};
 
 use super::{Part, Upload};
 use crate::{Bucket, Error, Name};
+
+/// The most that is unpacked on the node's loop, beyond what is stored.
+const INFLATED_AT_ONCE_BYTES: usize = 32 << 10;
 
 /// A partition's object, as the map has it.
 #[derive(Clone, Copy, Debug)]
@@ -78,13 +81,12 @@ impl Source {
         }
     }
 
-    /// About how many bytes of a chunk are records of `range`.
+    /// About how many bytes of a chunk are records of `range`, once they are unpacked.
     pub fn expected_bytes(&self, chunk: usize, range: HashRange) -> usize {
-        let span = self.layout.chunk_span(chunk);
-        (u128::from(span.end - span.start) * range.width() / self.layout.range().width()) as usize
+        (u128::from(self.layout.plain_bytes(chunk)) * range.width() / self.layout.range().width()) as usize
     }
 
-    /// A chunk's records of `range`. A narrow reader fetches the index, its ties, and then only its own buckets. If what
+    /// A chunk's records of `range`. A narrow reader fetches the index, and then only its own frames. If what
     /// it needs is larger than `room_bytes`, it gives that size instead.
     ///
     /// Any request may find another object under the name, so each answer is checked against the footer or its digest.
@@ -95,47 +97,55 @@ impl Source {
         (page_bytes, room_bytes): (usize, usize),
     ) -> Result<Part, Error> {
         let (all, index) = (self.layout.chunk_span(chunk), self.layout.index_span(chunk));
-        let run = |buckets: &Buckets, bytes: &[u8]| {
-            buckets.pages(bytes, page_bytes).map(Part::Run).map_err(|_| self.damaged())
+        let run = |selection: &Selection, bytes: &[u8]| {
+            selection.pages(bytes, page_bytes).map(Part::Run).map_err(|_| self.damaged())
         };
-        if all.end - all.start - self.expected_bytes(chunk, range) as u64 > self.small_bytes {
+        if self.layout.plain_bytes(chunk) - self.expected_bytes(chunk, range) as u64 > self.small_bytes {
             let index = self.get(bucket, index.clone()).await?;
-            let buckets = self.buckets((chunk, range), &index)?;
-            let ties = self.get(bucket, self.layout.ties_span(chunk, &buckets)).await?;
+            let selection = self.select((chunk, range), &index)?;
+            let ties = match self.layout.ties_span(chunk, &selection) {
+                Some(span) => Some(self.get(bucket, span).await?),
+                None => None,
+            };
             // Otherwise only the whole chunk can show whose it is.
-            let is_tied = self.layout.is_index(chunk, &index, &ties);
-            let wanted = if is_tied { buckets.span.clone() } else { all.clone() };
-            let size = (wanted.end - wanted.start) as usize;
+            let is_tied = ties.as_ref().is_none_or(|ties| self.layout.is_index(chunk, &index, ties));
+            let size = if is_tied { selection.plain_bytes } else { (all.end - all.start) as usize };
             if size > room_bytes {
                 return Ok(Part::Larger(size));
             }
             if is_tied {
-                let bytes = self.get(bucket, wanted).await?;
-                let is_ours = self.layout.are_buckets(&buckets, &bytes, &ties);
-                return if is_ours { run(&buckets, &bytes) } else { Err(self.damaged()) };
+                let bytes = self.get(bucket, selection.span.clone()).await?;
+                let is_ours = ties.is_none_or(|ties| self.layout.are_buckets(&selection, &bytes, &ties));
+                return if is_ours { run(&selection, &bytes) } else { Err(self.damaged()) };
             }
         }
         let whole = self.get(bucket, all.clone()).await?;
         if !self.layout.is_chunk(chunk, &whole) {
             return Err(self.damaged());
         }
-        let buckets = self.buckets((chunk, range), &self.cut(&whole, all.start, index)?)?;
-        run(&buckets, &self.cut(&whole, all.start, buckets.span.clone())?)
+        let selection = self.select((chunk, range), &self.cut(&whole, all.start, index)?)?;
+        if selection.plain_bytes > room_bytes {
+            return Ok(Part::Larger(selection.plain_bytes));
+        }
+        run(&selection, &self.cut(&whole, all.start, selection.span.clone())?)
     }
 
-    /// Pages at once, if the object is in memory and intact.
+    /// Pages at once, if the object is in memory and intact, and they take little unpacking.
     pub fn pages_in_memory(
         &self,
         (chunk, range): (usize, HashRange),
         page_bytes: usize,
     ) -> Option<Vec<Page>> {
         let within = |span: Range<u64>| self.whole.as_ref()?.get(span.start as usize..span.end as usize);
-        let buckets = self.buckets((chunk, range), within(self.layout.index_span(chunk))?).ok()?;
-        buckets.pages(within(buckets.span.clone())?, page_bytes).ok()
+        let selection = self.select((chunk, range), within(self.layout.index_span(chunk))?).ok()?;
+        let bytes = within(selection.span.clone())?;
+        (selection.plain_bytes <= bytes.len() + INFLATED_AT_ONCE_BYTES)
+            .then(|| selection.pages(bytes, page_bytes))?
+            .ok()
     }
 
-    fn buckets(&self, (chunk, range): (usize, HashRange), index: &[u8]) -> Result<Buckets, Error> {
-        self.layout.buckets(chunk, index, range).map_err(|_| self.name.damaged())
+    fn select(&self, (chunk, range): (usize, HashRange), index: &[u8]) -> Result<Selection, Error> {
+        self.layout.select(chunk, index, range).map_err(|_| self.name.damaged())
     }
 
     /// Checks every piece of the producer table.

@@ -27,7 +27,7 @@ fn narrow() -> HashRange {
 
 /// The object of a partition in which every value is made of one byte.
 fn object_of(byte: u8) -> (Stored, Bytes) {
-    object_at(Version::SAFEGUARDS, byte, 0)
+    object_at(Version::FOURTH, byte, 0)
 }
 
 /// Its records' hashes begin at `first_hash`.
@@ -163,7 +163,7 @@ fn an_object_that_was_uploaded_again_is_read_under_its_new_name() {
 /// Chunks end where those of the holder's file do, so another holder's upload has other ones.
 fn read_on_after_another_upload(chunk_bytes: [usize; 2]) {
     let [(lost, old), (mut again, new)] =
-        chunk_bytes.map(|it| object_in_chunks((Version::SAFEGUARDS, OURS, 0), 10, it));
+        chunk_bytes.map(|it| object_in_chunks((Version::FOURTH, OURS, 0), 10, it));
     again.object.attempt = Attempt(2);
     for from in 0..RECORDS {
         let reads = &mut Reads::new(&Options { small_bytes: 64, ..Options::default() });
@@ -188,7 +188,7 @@ fn an_object_that_is_uploaded_again_in_larger_chunks_stops_no_node() {
 /// Questions about all of them are open at once, fetches end in any order, and many fail.
 #[test]
 fn readers_of_several_uploads_get_every_record_whatever_the_order_of_their_fetches() {
-    let mut uploads = [3000, 4000, 7000].map(|it| object_in_chunks((Version::SAFEGUARDS, OURS, 0), 10, it));
+    let mut uploads = [3000, 4000, 7000].map(|it| object_in_chunks((Version::FOURTH, OURS, 0), 10, it));
     (1..).zip(&mut uploads).for_each(|(attempt, (it, _))| it.object.attempt = Attempt(attempt));
     let half = HashRange::new(KeyHash(0), KeyHash(u64::MAX / RECORDS * (RECORDS / 2 - 1))).unwrap();
     let readers = [(HashRange::ALL, RECORDS), (HashRange::ALL, RECORDS), (half, RECORDS / 2)];
@@ -243,7 +243,7 @@ fn a_reader_of_the_new_object_does_not_wait_for_the_lost_ones_footer() {
 #[test]
 fn an_object_that_changes_during_a_narrow_read_gives_its_own_records_or_none() {
     const GETS: usize = 6;
-    let versions = [Version::FIRST, Version::SAFEGUARDS];
+    let versions = [Version::FIRST, Version::SAFEGUARDS, Version::FOURTH];
     for (our_version, their_version) in versions.into_iter().flat_map(|it| versions.map(|other| (it, other)))
     {
         let (stored, ours) = object_at(our_version, OURS, 0);
@@ -259,20 +259,24 @@ fn an_object_that_changes_during_a_narrow_read_gives_its_own_records_or_none() {
 }
 
 #[test]
-fn a_narrow_reader_needs_no_other_buckets_of_an_object_with_ties() {
-    let (stored, ours) = object_of(OURS);
-    let mut damaged = ours.to_vec();
-    damaged[ours.len() / 2] ^= 1;
-    after_a_read(stored, &damaged.into());
+fn a_narrow_reader_needs_no_other_frames_or_buckets() {
+    for version in [Version::SAFEGUARDS, Version::FOURTH] {
+        let (stored, ours) = object_at(version, OURS, 0);
+        let mut damaged = ours.to_vec();
+        damaged[ours.len() / 2] ^= 1;
+        after_a_read(stored, &damaged.into());
+    }
 }
 
 #[test]
-fn the_chunks_of_an_object_with_ties_are_found_without_its_footer() {
-    let (Stored { object, .. }, ours) = object_of(OURS);
-    let size = object.bytes - u64::from(object.footer_bytes);
-    let read = |_, at: u64, bytes: usize| {
-        Ok::<_, ()>(ours[..size as usize].iter().skip(at as usize).take(bytes).copied().collect())
-    };
-    let dumped = tidelog_storage::dump(ID, size, &[], read, |_| Ok(())).unwrap();
-    assert_eq!((dumped.records, dumped.is_damaged()), (RECORDS, false));
+fn the_chunks_of_an_object_are_found_without_its_footer() {
+    for version in [Version::SAFEGUARDS, Version::FOURTH] {
+        let (Stored { object, .. }, ours) = object_at(version, OURS, 0);
+        let size = object.bytes - u64::from(object.footer_bytes);
+        let read = |_, at: u64, bytes: usize| {
+            Ok::<_, ()>(ours[..size as usize].iter().skip(at as usize).take(bytes).copied().collect())
+        };
+        let dumped = tidelog_storage::dump(ID, size, &[], read, |_| Ok(())).unwrap();
+        assert_eq!((dumped.records, dumped.is_damaged()), (RECORDS, false));
+    }
 }

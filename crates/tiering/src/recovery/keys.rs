@@ -7,6 +7,9 @@ use tidelog_protocol::{HashRange, Page};
 use crate::reads::{Part, Source};
 use crate::{Bucket, Error, Options, Stored};
 
+/// Readings unpack to about this many times their size.
+const USUAL_RATIO: usize = 4;
+
 /// An object's word on its keys.
 #[derive(Debug)]
 pub enum Keys {
@@ -66,7 +69,10 @@ impl<T> Turns<T> {
     }
 
     pub fn add(&mut self, ticket: u64, object_bytes: u64, read: T) {
-        self.waiting.push_back((ticket, object_bytes.min(self.chunk_bytes as u64) as usize, read));
+        // Only its footer says what an object unpacks to, so even a small one is taken for a good part of a chunk.
+        let bytes =
+            (object_bytes as usize).saturating_mul(USUAL_RATIO).clamp(self.chunk_bytes / 4, self.chunk_bytes);
+        self.waiting.push_back((ticket, bytes, read));
     }
 
     /// The next that may begin.

@@ -1,0 +1,94 @@
+//! What an object says of each chunk beside its footer, so that it is fetched with that.
+//!
+//! ```text
+//! summaries: a piece | its size: 4 | footer | trailer
+//! ```
+//!
+//! The piece's seed has the partition's digest in it. That ties each index to the digest, and through it each frame.
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::codec::{self, Malformed};
+use tidelog_protocol::{Record, Timestamp};
+use twox_hash::XxHash3_64;
+
+use crate::piece;
+use crate::run::Run;
+use crate::segment::{Footer, Pieces};
+
+const TRAILER_BYTES: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    #[serde(with = "postcard::fixint::le")]
+    index_checksum: u64,
+    pub contents: Contents,
+}
+
+/// What some records come to, whatever their order and however they are packed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contents {
+    /// The sum of a hash of each record, with its offset and its time.
+    #[serde(with = "postcard::fixint::le")]
+    digest: u64,
+    count: u64,
+    pub plain_bytes: u64,
+    /// The earliest and the latest.
+    saved: (Timestamp, Timestamp),
+    /// The same of the producers' times. A record without one counts with its saved time.
+    created: (Timestamp, Timestamp),
+}
+
+impl Contents {
+    pub fn of(run: &Run) -> Self {
+        let (count, plain_bytes) = (run.places.len() as u64, run.bytes.len() as u64);
+        let none = (Timestamp(u64::MAX), Timestamp(0));
+        let mut contents = Self { digest: 0, count, plain_bytes, saved: none, created: none };
+        let widened = |(first, last): (Timestamp, Timestamp), time| (first.min(time), last.max(time));
+        for place in &run.places {
+            let encoded = run.encoded(place);
+            let words = [XxHash3_64::oneshot(encoded), place.offset, place.saved_at.0].map(u64::to_le_bytes);
+            let created_at = Record::take(&mut &*encoded).ok().and_then(|(record, _)| record.created_at);
+            contents.digest = contents.digest.wrapping_add(XxHash3_64::oneshot(words.as_flattened()));
+            contents.saved = widened(contents.saved, place.saved_at);
+            contents.created = widened(contents.created, created_at.unwrap_or(place.saved_at));
+        }
+        contents
+    }
+}
+
+impl Summary {
+    pub fn new(index: &[u8], contents: Contents) -> Self {
+        Self { index_checksum: XxHash3_64::oneshot(index), contents }
+    }
+
+    pub fn has_index(&self, index: &[u8]) -> bool {
+        XxHash3_64::oneshot(index) == self.index_checksum
+    }
+
+    pub fn encode_all(all: &[Self], footer: &Footer, out: &mut Vec<u8>) {
+        let start = out.len();
+        codec::encode_into(all, out);
+        piece::close(out, start, seed(footer));
+        out.extend(((out.len() - start) as u32).to_le_bytes());
+    }
+
+    /// Those before the `footer` that `end` ends with.
+    pub fn parse_all(footer: &Footer, end: &[u8]) -> Result<Vec<Self>, Malformed> {
+        // A trailer begins with the footer's size.
+        let (before, _) =
+            split_sized(&end[..end.len() - TRAILER_BYTES + size_of::<u32>()]).ok_or(Malformed)?;
+        let (_, piece) = split_sized(before).ok_or(Malformed)?;
+        let all: Vec<Self> = codec::decode(piece::open(piece, seed(footer))?)?;
+        Some(all).filter(|it| it.len() == footer.chunks.len()).ok_or(Malformed)
+    }
+}
+
+fn seed(footer: &Footer) -> u64 {
+    footer.id.seed(footer.at()) ^ footer.ending.digest.0
+}
+
+/// Splits off the last part of `bytes`, which its size follows.
+fn split_sized(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (rest, size) = bytes.split_last_chunk()?;
+    Some(rest.split_at(rest.len().checked_sub(u32::from_le_bytes(*size) as usize)?))
+}

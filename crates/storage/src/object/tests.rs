@@ -1,0 +1,185 @@
+//! Objects that are made of blocks, and read back.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use tidelog_block::{Block, pack_records};
+use tidelog_protocol::codec::Malformed;
+use tidelog_protocol::{
+    BlockWriter, Digest, Ending, HashFunction, HashRange, KeyHash, Page, PartitionId, Partitioner, Random,
+    Record, Slots, StreamId, Timestamp,
+};
+
+use super::*;
+use crate::segment::Footer;
+use crate::{Entry, Unavailable};
+
+const ID: PartitionId = PartitionId(1);
+
+fn digest_of(blocks: &[Bytes]) -> Digest {
+    blocks.iter().fold(Digest::default(), |digest, block| digest.then(block))
+}
+
+fn export(blocks: &[Bytes], digest: Digest, chunk_bytes: usize) -> Export {
+    let end = Block::parse(blocks.last().unwrap()).unwrap().end_offset();
+    let (parents, chunks, producers, keys) = Default::default();
+    let (stream, range, ending) = (StreamId(1), HashRange::ALL, Ending { digest, ..Ending::empty_at(end) });
+    let footer = Footer { id: ID, stream, range, parents, start: 0, ending, chunks, producers, keys };
+    let entries =
+        Vec::from_iter(blocks.iter().map(|it| Ok(vec![Entry { block: it.clone(), ..Entry::default() }])));
+    Export::new(footer, Box::new(entries.into_iter()), chunk_bytes)
+}
+
+fn object(blocks: &[Bytes], chunk_bytes: usize) -> Vec<u8> {
+    export(blocks, digest_of(blocks), chunk_bytes).flat_map(Result::unwrap).collect()
+}
+
+fn flat<'a>(first: u64, saved_at: Timestamp, records: impl IntoIterator<Item = Record<'a>>) -> Bytes {
+    let mut block = BlockWriter::new(first, 0);
+    for record in records {
+        let mut encoded = Vec::new();
+        record.encode_into(&mut encoded);
+        block.push(&encoded);
+    }
+    block.finish(saved_at)
+}
+
+/// Blocks of both kinds, with every field that a record can have, holes, and values that do and do not shrink.
+fn varied_blocks(seed: u64, count: usize) -> Vec<Bytes> {
+    let random = &mut Random::seed_from_u64(seed);
+    let slots = Slots::new(seed as u32 % 2 * 5, Partitioner::Murmur2);
+    let (mut offset, mut time, mut slot_ends) = (0, 1000, [0; 5]);
+    let mut noise = [0; 300];
+    let block = |_| {
+        random.fill(&mut noise[..]);
+        let values = if seed % 3 == 2 { &noise } else { &[b'v'; 300] };
+        let keys = Vec::from_iter((0..random.random_range(1..30)).map(|_| [random.random_range(0..40u8); 3]));
+        let records = Vec::from_iter(keys.iter().map(|key| {
+            let (key, slot) = (&key[..usize::from(key[0]).min(3)], random.random_range(0..5));
+            let hash = slots.map_or(HashFunction::Xxh3.hash(key), |it| it.place(slot, key));
+            let explicit_hash = slots.is_none() && random.random_bool(0.1);
+            slot_ends[slot as usize] += 1;
+            Record {
+                hash: if explicit_hash { KeyHash(random.random_range(0..3)) } else { hash },
+                explicit_hash,
+                null_key: key.is_empty(),
+                key_seq: random.random_bool(0.5).then_some(time),
+                created_at: random.random_bool(0.5).then(|| Timestamp(random.random_range(0..5000))),
+                slot_offset: slots.map(|_| slot_ends[slot as usize]),
+                ..Record::new(hash, key, &values[random.random_range(0..300)..])
+            }
+        }));
+        time += [0, 7, 1 << 40][random.random_range(0..3)];
+        let (first, saved_at) = (offset, Timestamp(time));
+        offset += records.len() as u64 + random.random_range(0..2);
+        if random.random_bool(0.2) {
+            flat(first, saved_at, records)
+        } else {
+            pack_records(first, saved_at, slots, records)
+        }
+    };
+    (0..count).map(block).collect()
+}
+
+fn cut(object: &[u8], span: Range<u64>) -> &[u8] {
+    &object[span.start as usize..span.end as usize]
+}
+
+/// Also says how many bytes it has fetched.
+fn read(object: &[u8], range: HashRange) -> Result<(Vec<Page>, usize), Malformed> {
+    let (layout, mut pages, mut fetched) = (Layout::parse(ID, object)?, Vec::new(), 0);
+    for chunk in layout.chunks_from(0) {
+        let index = cut(object, layout.index_span(chunk));
+        let selection = layout.select(chunk, index, range)?;
+        let frames = cut(object, selection.span.clone());
+        pages.extend(selection.pages(frames, 1000)?);
+        fetched += index.len() + frames.len();
+    }
+    Ok((pages, fetched))
+}
+
+fn prove(object: &[u8]) -> Result<Digest, Malformed> {
+    let layout = Layout::parse(ID, object)?;
+    let prove = |digest, chunk| layout.prove(chunk, cut(object, layout.chunk_span(chunk)), digest);
+    layout.chunks_from(0).try_fold(Digest::default(), prove)
+}
+
+fn assert_same(pages: &[Page], blocks: &[Bytes], range: HashRange) {
+    let blocks = Vec::from_iter(blocks.iter().map(|it| Block::parse(it).unwrap()));
+    let expected = Vec::from_iter(blocks.iter().flat_map(|it| it.read(range, 0).unwrap()));
+    assert_eq!(Vec::from_iter(pages.iter().flat_map(Page::iter).map(Result::unwrap)), expected);
+}
+
+#[test]
+fn every_reader_gets_its_records_with_their_own_offsets_and_times() {
+    for seed in 0..30 {
+        let blocks = varied_blocks(seed, 20);
+        let object = object(&blocks, 1000 << (seed % 7));
+        assert_eq!(prove(&object), Ok(digest_of(&blocks)));
+        let first = Block::parse(&blocks[0]).unwrap();
+        let keys = first.records().unwrap().into_iter().map(|it| HashRange::only(it.record.hash));
+        for range in keys.chain([1, 5, 16].into_iter().flat_map(|count| HashRange::ALL.slices(count))) {
+            assert_same(&read(&object, range).unwrap().0, &blocks, range);
+        }
+    }
+}
+
+#[test]
+fn any_changed_byte_is_noticed_and_gives_no_wrong_record() {
+    for seed in 0..3 {
+        let blocks = varied_blocks(seed, 3);
+        let sound = object(&blocks, 3000);
+        for at in 0..sound.len() {
+            let mut object = sound.clone();
+            object[at] ^= 1 << (at % 8);
+            assert_eq!(prove(&object), Err(Malformed), "byte {at}");
+            if let Ok((pages, _)) = read(&object, HashRange::ALL) {
+                assert_same(&pages, &blocks, HashRange::ALL);
+            }
+        }
+    }
+}
+
+#[test]
+fn blocks_that_do_not_come_to_the_partitions_digest_make_no_object() {
+    let blocks = varied_blocks(0, 5);
+    let mut export = export(&blocks[1..], digest_of(&blocks), 1000);
+    assert_eq!(export.find_map(Result::err), Some(Unavailable));
+}
+
+#[test]
+fn one_key_costs_a_few_kilobytes_in_a_topic_as_in_a_plain_stream() {
+    let keys = Vec::from_iter((0..20_000u64).map(|n| format!("van-{}", n % 4999)));
+    let values =
+        Vec::from_iter((0..20_000u64).map(|n| format!("{:>200}", n.wrapping_mul(0x9e37_79b9_7f4a_7c15))));
+    for slots in [0, 1].map(|count| Slots::new(count, Partitioner::Murmur2)) {
+        let hash = |key: &[u8]| slots.map_or(HashFunction::Xxh3.hash(key), |it| it.place(0, key));
+        let record = |n: u64| {
+            let (key, value) = (keys[n as usize].as_bytes(), values[n as usize].as_bytes());
+            Record { slot_offset: slots.map(|_| n), ..Record::new(hash(key), key, value) }
+        };
+        let block = |first| pack_records(first, Timestamp(first), slots, (first..first + 20).map(record));
+        let blocks = Vec::from_iter((0..20_000).step_by(20).map(block));
+        let (object, range) = (object(&blocks, 16 << 20), HashRange::only(hash(b"van-7")));
+        let (pages, fetched) = read(&object, range).unwrap();
+        assert_same(&pages, &blocks, range);
+        assert!(fetched < 10_000 && object.len() < 500_000, "{fetched} bytes of {}", object.len());
+    }
+}
+
+fn chunks_of_tiny_records(form: Option<OldForm>) -> usize {
+    let block = |n: u64| flat(n * 1000, Timestamp(0), [Record::new(KeyHash(0), b"", b"1"); 1000]);
+    let blocks = Vec::from_iter((0..400).map(block));
+    form.into_iter().fold(export(&blocks, digest_of(&blocks), 16 << 20), Export::in_old_form).count() - 1
+}
+
+#[test]
+fn a_chunk_of_tiny_records_ends_long_before_its_bytes_would_end_it() {
+    assert_eq!(chunks_of_tiny_records(None), 4);
+}
+
+#[test]
+fn an_earlier_builds_object_of_tiny_records_can_be_made_again() {
+    assert_eq!(OldForm::ALL.map(Some).map(chunks_of_tiny_records), [4, 4, 1, 1]);
+}

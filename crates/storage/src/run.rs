@@ -1,0 +1,85 @@
+//! A *run*: the records of some consecutive blocks, unpacked into the encoding that pages have.
+//!
+//! Sorted by hash, it is what an object's chunk is packed from and unpacks to, and what narrow readers of a file share.
+
+use tidelog_block::Block;
+use tidelog_protocol::codec::Malformed;
+use tidelog_protocol::{HashRange, KeyHash, Offset, Timestamp};
+
+use crate::segment::{Stored, by_offset};
+
+#[derive(Default)]
+pub struct Run {
+    pub bytes: Vec<u8>,
+    pub places: Vec<Place>,
+}
+
+/// One record, and where it is in its run's bytes.
+#[derive(Clone, Copy)]
+pub struct Place {
+    pub hash: KeyHash,
+    pub offset: Offset,
+    pub saved_at: Timestamp,
+    pub start: u32,
+    pub end: u32,
+}
+
+impl Place {
+    pub const NONE: Self = Self { hash: KeyHash(0), offset: 0, saved_at: Timestamp(0), start: 0, end: 0 };
+
+    fn order(&self) -> u128 {
+        u128::from(self.hash.0) << 64 | u128::from(self.offset)
+    }
+
+    pub fn bytes(&self) -> usize {
+        (self.end - self.start) as usize
+    }
+}
+
+impl Run {
+    pub fn add(&mut self, block: &Block<&[u8]>) -> Result<(), Malformed> {
+        for saved in block.records()? {
+            let (hash, offset, saved_at) = (saved.record.hash, saved.offset, saved.saved_at);
+            let start = self.bytes.len() as u32;
+            saved.record.encode_into(&mut self.bytes);
+            self.places.push(Place { hash, offset, saved_at, start, end: self.bytes.len() as u32 });
+        }
+        Ok(())
+    }
+
+    pub fn sort_by_hash(&mut self) {
+        self.places.sort_unstable_by_key(Place::order);
+    }
+
+    #[inline]
+    pub fn encoded(&self, place: &Place) -> &[u8] {
+        &self.bytes[place.start as usize..place.end as usize]
+    }
+
+    /// Whether it has each of a block's records, with the same offset and time. The run must be sorted by hash.
+    pub fn has_all_of(&self, block: &[u8]) -> bool {
+        let mut other = Self::default();
+        let is_sound = Block::parse(block).and_then(|block| other.add(&block)).is_ok();
+        let has = |theirs: &Place| {
+            let found =
+                self.places.binary_search_by_key(&theirs.order(), Place::order).map(|at| &self.places[at]);
+            found.is_ok_and(|ours| {
+                ours.saved_at == theirs.saved_at && self.encoded(ours) == other.encoded(theirs)
+            })
+        };
+        is_sound && other.places.iter().all(has)
+    }
+
+    /// The records of `range`, in the order of their offsets. The run must be sorted by hash.
+    pub fn records(&self, range: HashRange) -> Vec<Stored<'_>> {
+        let places = &self.places[self.places.partition_point(|it| it.hash < range.first())..];
+        let places = &places[..places.partition_point(|it| it.hash <= range.last())];
+        let stored = |place @ &Place { hash, offset, saved_at, .. }| Stored {
+            hash,
+            offset,
+            saved_at,
+            encoded: self.encoded(place),
+        };
+        by_offset(places.iter().map(stored).collect())
+    }
+}
