@@ -11,7 +11,7 @@ use tidelog_protocol::{
 };
 
 use crate::query::{Query, Reading};
-use crate::region::{Chunk, Region};
+use crate::region::{Chunk, Head, Region};
 use crate::sectors;
 use crate::segment::{self, Footer, Pieces, Repair, SegmentFile};
 use crate::shared_runs::SharedRuns;
@@ -94,7 +94,7 @@ proptest! {
         add_piece(&file, &mut forged, &bucket);
         add_piece(&file, &mut forged, &table);
         file.disk.write(file.name, 0, &forged).unwrap();
-        let chunk = Chunk { region: Region::of(0, &forged), index_bytes, last_index: 2, end_offset: u64::MAX };
+        let chunk = Chunk { region: Region::of(0, &forged), head: Head::Index(index_bytes), last_index: 2, end_offset: u64::MAX };
         let _ = chunk.decode(&file, &forged);
         let query = Query { range: HashRange::ALL, from: 0, max_bytes: 99 };
         let _ = segment::read_page(&file, &[chunk], 0, Reading::new(file.partition, query, SharedRuns::new(0)));
@@ -116,7 +116,7 @@ proptest! {
         let chunks = sizes.into_iter().map(|(bytes, index_bytes)| {
             let region = Region { at, bytes, checksum: 0 };
             at = region.end();
-            Chunk { region, index_bytes: index_bytes % 100, last_index: 0, end_offset: 0 }
+            Chunk { region, head: (index_bytes & 0x8000_003f).into(), last_index: 0, end_offset: 0 }
         });
         footer(chunks.collect()).encode_into(&file, &mut end);
         let mut repair = Repair::new(file, None, 0, 100);

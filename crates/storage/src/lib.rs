@@ -1,8 +1,8 @@
 //! A node's logs on disk.
 //!
 //! Every change goes first to one write-ahead log (`wal`), so that one sync covers all of a node's Raft
-//! groups. Committed entries of a partition then move to its segment file (`segment`), in chunks sorted
-//! by hash. A busy node leaves them in the write-ahead log's files instead, and writes only a stub for each
+//! groups. Committed entries of a partition then move to its segment file (`segment`), in chunks of
+//! whole entries. A busy node leaves them in the write-ahead log's files instead, and writes only a stub for each
 //! chunk. Large entries go to the segment at once. Either way they are written only once. Sealing adds a footer and renames the
 //! file. `docs/storage-format.md` has the bytes.
 //!
@@ -40,6 +40,7 @@ mod sectors;
 mod segment;
 mod shared_runs;
 mod store;
+mod table;
 mod wal;
 
 pub use basics::Watermark;

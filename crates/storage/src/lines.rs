@@ -2,7 +2,8 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use tidelog_protocol::{Block, Header, Offset, PartitionId};
+use tidelog_block::Block;
+use tidelog_protocol::{Header, Offset, PartitionId, SavedRecord};
 
 /// Adds a line for each of the block's records, and says how many.
 pub fn append_lines(partition: PartitionId, block: &[u8], out: &mut Vec<u8>) -> u64 {
@@ -35,9 +36,9 @@ pub(crate) fn is_earlier_form(earlier: &[u8], later: &[u8]) -> bool {
 
 fn append(partition: PartitionId, block: &[u8], usage: Use, out: &mut Vec<u8>) -> u64 {
     let Ok(block) = Block::parse(block) else { return 0 };
-    for (offset, record, _) in block.iter() {
-        let origin =
-            format!(r#""partition":{partition},"offset":{offset},"saved_at_ms":{}"#, block.saved_at.0);
+    let records = block.records().unwrap_or_default();
+    for SavedRecord { offset, saved_at, record } in &records {
+        let origin = format!(r#""partition":{partition},"offset":{offset},"saved_at_ms":{}"#, saved_at.0);
         let mut fields = vec![origin, field("key", record.key), field("value", record.value)];
         fields.extend(record.key_seq.map(|number| format!(r#""key_seq":{number}"#)));
         let headers = Vec::from_iter(record.headers.iter().map(header));
@@ -50,7 +51,7 @@ fn append(partition: PartitionId, block: &[u8], usage: Use, out: &mut Vec<u8>) -
         }
         out.extend_from_slice(format!("{{{}}}\n", fields.join(",")).as_bytes());
     }
-    block.count.into()
+    records.len() as u64
 }
 
 /// The offset of the record that such a line is of, unless its start is damaged.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use common::{entries, open, seeded, settle};
-use tidelog_protocol::{BlockWriter, KeyHash, LogId, PartitionId, Record, Timestamp};
+use tidelog_protocol::{KeyHash, LogId, PartitionId, Record, Timestamp};
 use tidelog_storage::{Disk, Entry, FileName, Lane, MemoryDisk, Options, Store};
 
 fn replace(store: &mut Store, id: u64) {
@@ -43,10 +43,9 @@ fn the_tails_of_many_logs_do_not_queue_up_on_a_slow_disk() {
 /// As lines these records take six times the room.
 #[test]
 fn a_tail_takes_nothing_of_the_reserve() {
-    let (disk, mut block, mut record) = (Arc::new(MemoryDisk::new()), BlockWriter::new(0, 0), Vec::new());
-    Record::new(KeyHash(1), b"van", &[0; 1000]).encode_into(&mut record);
-    (0..500).for_each(|_| block.push(&record));
-    let entry = Entry { index: 1, term: 1, command: Bytes::new(), block: block.finish(Timestamp(1)) };
+    let (disk, record) = (Arc::new(MemoryDisk::new()), Record::new(KeyHash(1), b"van", &[0; 1000]));
+    let block = common::block_of(0, Timestamp(1), &[record; 500]);
+    let entry = Entry { index: 1, term: 1, command: Bytes::new(), block };
     let mut store = with_tails(&disk, 1, &[entry]);
     disk.set_capacity(Some((disk.used_bytes() + (100 << 10)) * 4 / 3));
     store.tick();

@@ -185,7 +185,10 @@ fn a_lost_stubs_records_are_set_aside_exported_and_replayed() {
             let lines = node.disk.read(FileName::SetAside(ID), 0, usize::MAX).unwrap();
             assert_eq!(lines.iter().filter(|it| **it == b'\n').count(), 2000);
             if store.has_sealed(ID) {
-                assert!(export(&store) == export(&whole.start()));
+                // An earlier release's objects have only flat blocks.
+                if node.options == SHARING || common::has_flat_blocks() {
+                    assert!(export(&store) == export(&whole.start()));
+                }
             } else {
                 store.try_everything(ID);
                 assert!(

@@ -295,13 +295,9 @@ fn a_slow_segment_shows_as_memory_and_holds_up_no_write() {
 }
 
 /// The entries as if one had been saved every so many milliseconds.
-fn spaced(mut entries: Vec<Entry>, gap_ms: u64) -> Vec<Entry> {
-    for entry in &mut entries {
-        let mut block = entry.block.to_vec();
-        block[8..16].copy_from_slice(&(entry.index * gap_ms).to_le_bytes());
-        entry.block = block.into();
-    }
-    entries
+fn spaced(entries: Vec<Entry>, gap_ms: u64) -> Vec<Entry> {
+    let space = |entry @ Entry { index, .. }| common::changed(entry, |time, _| time.0 = index * gap_ms);
+    entries.into_iter().map(space).collect()
 }
 
 #[test]

@@ -93,6 +93,7 @@ fn records_are_written_once_and_other_replicas_see_the_same_file() {
 
 #[test]
 fn chunks_are_written_out_for_narrow_readers_and_not_for_wide_ones() {
+    common::use_flat_blocks();
     let mut node = Node::new(OPTIONS);
     let written = node.written_for_each_byte();
     node.read(FIRST, HashRange::ALL);

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidelog_protocol::{Block, PartitionId};
+use tidelog_block::Block;
+use tidelog_protocol::PartitionId;
 
 use super::Wanted;
 use crate::region::Chunk;
@@ -53,7 +54,8 @@ impl<'a> Gaps<'a> {
         read: impl Read<E>,
         give: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
-        let parse = |block: &Bytes| Block::parse(block).ok().map(|it| it.first_offset..it.end_offset());
+        let parse =
+            |block: &Bytes| Block::parse(block).ok().filter(|it| it.count() > 0).map(|it| it.offsets());
         let after = next.iter().find(|it| parse(it).is_some());
         // A stub from before version 3 does not say where its hole ends, so only the offsets can show a gap.
         let (end, start) = (self.last.as_ref().and_then(parse), after.and_then(parse));

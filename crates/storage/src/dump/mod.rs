@@ -4,7 +4,8 @@ mod gaps;
 
 use std::ops::Range;
 
-use tidelog_protocol::{Block, Offset, PartitionId};
+use tidelog_block::Outline;
+use tidelog_protocol::{Offset, PartitionId};
 
 use self::gaps::Gaps;
 use crate::disk::SECTOR_BYTES;
@@ -22,7 +23,7 @@ const STUB_AND_HOLE_BYTES: usize = 64 << 10;
 pub struct Dumped {
     /// How many records were given.
     pub records: u64,
-    /// How many offsets between the first and the last of those had none that could be read.
+    /// How many offsets are known to have had a record that could not be read.
     pub missing_records: u64,
     /// How many entries were left in shared files that are gone, damaged or cannot be told from others.
     pub missing_entries: u64,
@@ -92,6 +93,7 @@ pub(crate) fn dump_records<E>(
     let take = |place: Range<u64>, found: Found<'_>| {
         dumped.lacks_start |= dumped.records + dumped.missing_entries == 0 && place.start > end;
         let blocks = match found {
+            Found::Blocks(blocks) => blocks,
             Found::Records(records) => Vec::from_iter(records.iter().map(|it| it.block())),
             Found::Stub(stub) => {
                 let chunks = footer.iter().flat_map(|footer| &footer.chunks);
@@ -178,9 +180,12 @@ impl Dumped {
 
     /// A segment may end in chunks that were being written over, and their offsets go back.
     fn add(&mut self, partition: PartitionId, bytes: &[u8], lines: &mut Vec<u8>) {
-        let Some(block) = Block::parse(bytes).ok().filter(|it| it.first_offset >= self.next) else { return };
-        self.missing_records += if self.records == 0 { 0 } else { block.first_offset - self.next };
-        self.records += append_lines_to_replay(partition, bytes, lines);
-        self.next = block.end_offset();
+        let offsets = Outline::of(bytes).ok().map(|it| it.offsets);
+        let Some(offsets) = offsets.filter(|it| it.start >= self.next) else { return };
+        let first = if self.records + self.missing_records == 0 { offsets.start } else { self.next };
+        let records = append_lines_to_replay(partition, bytes, lines);
+        self.missing_records += offsets.end - first - records;
+        self.records += records;
+        self.next = offsets.end;
     }
 }

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidelog_protocol::{Block, Timestamp};
+use tidelog_block::Outline;
+use tidelog_protocol::{FlatBlock, Timestamp};
+use twox_hash::XxHash3_64;
 
 use crate::{Entry, Options};
 
@@ -36,9 +38,12 @@ struct Beginning {
 }
 
 impl Beginning {
-    fn of(block: &Block<'_>) -> Self {
-        let chance = block.iter().next().map_or(0, |(_, record, _)| record.hash.0 % 32);
-        Self { at: block.saved_at, percent: 100 - chance as u32 }
+    fn of(block: &[u8], at: Timestamp) -> Self {
+        let chance = match FlatBlock::parse(block) {
+            Ok(flat) => flat.iter().next().map_or(0, |(_, record, _)| record.hash.0),
+            Err(_) => XxHash3_64::oneshot(&block[..block.len().min(64)]),
+        };
+        Self { at, percent: 100 - (chance % 32) as u32 }
     }
 }
 
@@ -48,8 +53,9 @@ impl Cutter {
         let Filling { entries, bytes, beginning } = &mut self.filling;
         *entries += 1;
         *bytes += entry.bytes();
-        let age = Block::parse(&entry.block)
-            .map(|block| block.saved_at - beginning.get_or_insert_with(|| Beginning::of(&block)).at);
+        let age = Outline::of(&entry.block).map(|block| {
+            block.saved_at - beginning.get_or_insert_with(|| Beginning::of(&entry.block, block.saved_at)).at
+        });
         let percent = beginning.map_or(100, |beginning| beginning.percent);
         let is_old = age.is_ok_and(|age| age >= MAX_AGE * percent / 100)
             && *bytes >= options.chunk_bytes / LEAST_SIZE_DIVISOR;

@@ -10,7 +10,7 @@ use super::frame::Packer;
 use super::old::OldForm;
 use super::packed::{self, TopicTable};
 use super::summary::{Contents, Summary};
-use crate::region::{Chunk, Region};
+use crate::region::{Chunk, Head, Region};
 use crate::run::Run;
 use crate::segment::{Footer, KEY_BYTES_A_PIECE, LastResort, Pieces, SegmentFile};
 use crate::{Entry, Unavailable, piece};
@@ -169,7 +169,7 @@ impl Export {
         self.summaries.push(Summary::new(&out[..index_bytes as usize], contents));
         self.footer.chunks.push(Chunk {
             region: Region::of(at, &out),
-            index_bytes,
+            head: Head::Index(index_bytes),
             last_index: 0,
             end_offset,
         });

@@ -98,7 +98,7 @@ impl Layout {
     /// Where a chunk's index is.
     pub fn index_span(&self, chunk: usize) -> Range<u64> {
         let chunk = &self.footer.chunks[chunk];
-        chunk.region.at..chunk.region.at + u64::from(chunk.index_bytes)
+        chunk.region.at..chunk.region.at + u64::from(chunk.head.bytes())
     }
 
     /// Looks `range` up in the bytes of a chunk's index. In an old object, only ties or the whole chunk show whose those are.

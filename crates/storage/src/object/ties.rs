@@ -36,7 +36,7 @@ impl Ties {
     /// Adds them to a chunk that has just been encoded as `bytes`, with no padding.
     pub fn add_to(self, chunk: &mut Chunk, bytes: &mut Vec<u8>) {
         let index: Index = codec::take(&mut &bytes[..]).expect("a chunk begins with its index");
-        let sizes = std::iter::once(chunk.index_bytes).chain(index.buckets.iter().map(|(_, size)| *size));
+        let sizes = std::iter::once(chunk.head.bytes()).chain(index.buckets.iter().map(|(_, size)| *size));
         let (at, table) = (chunk.region.at, sizes.clone().map(u64::from).sum::<u64>());
         let ties = self.make(at, sizes, bytes);
         bytes.truncate(bytes.len() - CHECKSUM_BYTES);

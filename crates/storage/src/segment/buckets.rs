@@ -23,7 +23,7 @@ impl<'a> Buckets<'a> {
         if index.buckets.is_empty() {
             buckets.damaged.push((0..bytes.len(), KeyHash(0)..=last_hash));
         }
-        let (first, mut end) = (chunk.region.at + u64::from(chunk.index_bytes), 0);
+        let (first, mut end) = (chunk.region.at + u64::from(chunk.head.bytes()), 0);
         for (number, (hash, size)) in index.buckets.iter().enumerate() {
             let within = end..end + *size as usize;
             end = within.end;

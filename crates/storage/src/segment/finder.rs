@@ -5,7 +5,8 @@
 
 use std::collections::VecDeque;
 
-use tidelog_protocol::{Block, Offset, PartitionId, marks};
+use tidelog_block::Block;
+use tidelog_protocol::{Offset, PartitionId, Record, SavedRecord, marks};
 
 use super::stub::Rebuilt;
 use super::{Effort, SegmentFile, Stub};
@@ -33,7 +34,7 @@ pub struct Gap<'a> {
     pub before: Option<&'a [u8]>,
     /// A block, or the start of one.
     pub after: Option<&'a [u8]>,
-    /// How many bytes of records may be taken though nothing shows them to be committed.
+    /// How many bytes of records, as they are stored, may be taken though nothing shows them to be committed.
     pub unproven_bytes: u64,
 }
 
@@ -95,7 +96,8 @@ impl Finder {
     pub fn fill<E>(&mut self, gap: Gap<'_>, read: impl Read<E>) -> Result<Vec<Entry>, E> {
         while self.read_on(read)?.is_some() {}
         let [before, after] = [gap.before, gap.after].map(|it| Block::parse(it?).ok());
-        let missing = before.map_or(0, |it| it.end_offset())..after.map_or(Offset::MAX, |it| it.first_offset);
+        let missing =
+            before.map_or(0, |it| it.end_offset())..after.map_or(Offset::MAX, |it| it.first_offset());
         let entries = &self.directory.entries;
         let listed = |index: u64| {
             let is_missing =
@@ -121,7 +123,8 @@ impl Finder {
             let mut bytes = 0;
             for index in run {
                 let Some(entry) = entries[&index].read(read)? else { break };
-                bytes += Block::parse(&entry.block).map_or(0, |it| it.records.len() as u64);
+                bytes +=
+                    Block::parse(&entry.block).map_or(0, |it| it.bytes().len().min(it.record_bytes()) as u64);
                 if Some(index) > committed && bytes > gap.unproven_bytes {
                     break;
                 }
@@ -137,7 +140,7 @@ impl Finder {
             return Ok(None);
         };
         for (index, listed) in &self.directory.entries {
-            if listed.offsets.as_ref().is_some_and(|it| it.contains(&block.first_offset))
+            if listed.offsets.as_ref().is_some_and(|it| it.contains(&block.first_offset()))
                 && listed.read(read)?.is_some_and(|entry| contains(&entry.block, part))
             {
                 return Ok(Some(*index));
@@ -149,8 +152,7 @@ impl Finder {
 
 /// Whether a chunk may have been a stub that is lost: nothing at its place says what it is.
 pub fn is_unrecognizable(file: &SegmentFile, chunk: &Chunk) -> Result<bool, Fatal> {
-    Ok(if_intact(chunk.read_index(file))?.is_none()
-        && Stub::read(file, chunk.region, Effort::Recover)?.is_none())
+    Ok(!chunk.is_written(file)? && Stub::read(file, chunk.region, Effort::Recover)?.is_none())
 }
 
 /// Reads a file's chunks with all that its folder can do, however long that takes.
@@ -197,10 +199,14 @@ impl LastResort {
 /// Whether a block has all the records of `part`, at the same offsets and time.
 pub fn contains(block: &[u8], part: &[u8]) -> bool {
     let (Ok(block), Ok(part)) = (Block::parse(block), Block::parse(part)) else { return false };
-    let records =
-        block.iter().skip_while(|(offset, ..)| *offset < part.first_offset).take(part.count as usize);
-    block.saved_at == part.saved_at
-        && records
-            .map(|(offset, _, bytes)| (offset, bytes))
-            .eq(part.iter().map(|(offset, _, bytes)| (offset, bytes)))
+    if !block.offsets().contains(&part.first_offset()) {
+        return false;
+    }
+    let (Ok(whole), Ok(some)) = (block.records(), part.records()) else { return false };
+    some.iter().all(|ours| {
+        let Ok(found) = whole.binary_search_by_key(&ours.offset, |it| it.offset) else { return false };
+        // What stands for a damaged block has no slot offsets.
+        let slot_offset = ours.record.slot_offset.or(whole[found].record.slot_offset);
+        whole[found] == SavedRecord { record: Record { slot_offset, ..ours.record }, ..*ours }
+    })
 }

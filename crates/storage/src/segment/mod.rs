@@ -8,7 +8,6 @@
 //! repair another's. A replica may leave a [stub](Stub) in place of a chunk, which no other node can tell.
 //! Everything here blocks, and runs in jobs.
 
-mod blanks;
 mod buckets;
 mod chunk;
 mod file;
@@ -16,31 +15,31 @@ mod finder;
 mod footer;
 mod fork;
 mod majority;
+mod mending;
 mod order;
-mod patchwork;
 mod records;
-mod remnants;
 mod repair;
 mod rewrite;
 mod scan;
+mod sorted;
 mod splice;
 mod stub;
 mod whole;
 mod write;
 
-pub use chunk::Index;
-#[cfg(test)]
-pub(crate) use chunk::Row;
 pub use file::{Pieces, SegmentFile};
 pub use finder::{Finder, Gap, LastResort, Read, contains};
 pub use footer::{Footer, ProducerCounts};
 pub use fork::ForkCheck;
 pub use order::{Stored, by_offset};
-#[cfg(test)]
-pub use patchwork::Lent;
 pub use records::{MAX_CHUNKS_A_READ, read_page};
 pub use repair::{Part, Progress, Repair};
 pub use rewrite::{MAX_CHUNKS_A_REWRITE, Rewritten, rewrite};
 pub use scan::{Found, digest_without_footer, intact_blocks, scan, start_without_footer};
+pub use sorted::Index;
+#[cfg(test)]
+pub use sorted::Lent;
+#[cfg(test)]
+pub(crate) use sorted::Row;
 pub use stub::{Effort, STUB_BYTES, Stub, fill_in};
 pub use write::{Appended, Appending, Closing, KEY_BYTES_A_PIECE, append, seal};

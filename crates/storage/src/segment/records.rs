@@ -70,10 +70,10 @@ fn add_buckets(
     let range = reading.query.range;
     let buckets = index.overlapping(range);
     let (skipped, wanted) = (index.bytes(0..buckets.start), index.bytes(buckets.clone()));
-    let at = chunk.region.at + u64::from(chunk.index_bytes) + skipped;
+    let at = chunk.region.at + u64::from(chunk.head.bytes()) + skipped;
     let read = file.read(at, wanted.min(chunk.region.bytes.into()) as usize)?;
     let mut records = index.records(file, at, buckets, &read)?;
     records.retain(|record| record.offset < chunk.end_offset && range.contains(record.hash));
     reading.add_records(&by_offset(records), chunk.end_offset);
-    Ok(u64::from(chunk.index_bytes) + wanted)
+    Ok(u64::from(chunk.head.bytes()) + wanted)
 }

@@ -11,7 +11,7 @@ use tidelog_protocol::{Digest, Ending, PartitionId, Version, codec, marks};
 
 use super::finder::{Finder, is_unrecognizable};
 use super::majority::DamagedCopies;
-use super::patchwork::{Patchwork, remaining_entries};
+use super::sorted::{Patchwork, remaining_entries};
 use super::splice::splice;
 use super::stub::{self, Effort, Stub};
 use super::{Footer, ForkCheck, SegmentFile};
@@ -38,7 +38,7 @@ pub enum Part {
         /// Its length.
         bytes: u32,
     },
-    /// Those that are left of the entries of one chunk. It is asked for from [`Version::SAFEGUARDS`] on.
+    /// Those that are left of the entries of one sorted chunk. It is asked for from [`Version::SAFEGUARDS`] on.
     Entries {
         /// Where the chunk starts.
         at: u64,
@@ -74,7 +74,9 @@ pub struct Repair {
     draft: Vec<u8>,
     /// Of the first of those, or of the footer.
     copies: DamagedCopies,
-    /// Of the first of those, if it is a stub that has lost some entries.
+    /// Where the last chunk is whose draft began as the [remains](Chunk::remains) of its stub.
+    damaged_stub_at: Option<u64>,
+    /// Of the first of those, if it is the stub of a sorted chunk, and has lost some entries.
     patchwork: Option<Patchwork>,
     /// The oldest shared file that its stubs may refer to.
     pub(crate) first_shared: Option<u64>,
@@ -163,6 +165,7 @@ impl Repair {
             unchecked,
             draft,
             copies,
+            damaged_stub_at: None,
             patchwork: None,
             first_shared: None,
             is_last_resort: false,
@@ -319,7 +322,9 @@ impl Repair {
                 }
                 if let Some(stub) = Stub::read(&self.file, region, Effort::Read)? {
                     stub.files().into_iter().for_each(|it| self.file.disk.unstamp(FileName::Shared(it)));
-                    if let Some(chunk) = chunk.filter(|_| self.version >= Version::SAFEGUARDS) {
+                    if let Some(chunk) =
+                        chunk.filter(|it| it.is_sorted() && self.version >= Version::SAFEGUARDS)
+                    {
                         self.patchwork = Some(Patchwork::new(&self.file, chunk, stub)?);
                         return Ok(Progress::Needs(Part::Entries { at: region.at }));
                     }
@@ -372,7 +377,7 @@ impl Repair {
         if is_good(ours) {
             return Ok(true);
         }
-        if chunk.is_some() && !self.is_copy() {
+        if let Some(chunk) = chunk.filter(|_| !self.is_copy()) {
             if stub::rebuild(file, region, Effort::Read)?.is_some() {
                 return Ok(true);
             }
@@ -381,8 +386,17 @@ impl Repair {
                 stub::replace(file, &[(region, rebuilt.bytes)])?;
                 return Ok(true);
             }
+            if self.damaged_stub_at != Some(region.at)
+                && !chunk.is_written(file)?
+                && let Some(stub) = Stub::read(file, region, Effort::Recover)?
+                && let Some(remains) = chunk.remains(file, &stub)?
+            {
+                ours.copy_from_slice(&remains);
+                self.damaged_stub_at = Some(region.at);
+            }
         }
-        let Some(theirs) = theirs else { return Ok(false) };
+        let remade = chunk.and_then(|chunk| chunk.remake(file, ours));
+        let Some(theirs) = remade.as_deref().or(theirs) else { return Ok(false) };
         let majority = if is_good(theirs) { None } else { self.copies.vote(ours, theirs) };
         let mut repair_with = |other: &[u8]| {
             if let Some(chunk) = chunk.filter(|_| !is_good(other)) {
@@ -396,6 +410,11 @@ impl Repair {
         if !repair_with(theirs) && !majority.as_deref().is_some_and(repair_with) {
             marks::reached("storage: a replica's bytes did not repair ours");
             return Ok(false);
+        }
+        if self.damaged_stub_at == Some(region.at) {
+            marks::reached("storage: stub repaired with another replica's entries");
+            stub::replace(file, &[(region, ours.to_vec())])?;
+            return Ok(true);
         }
         file.disk.write(file.name, region.at, ours)?;
         self.unsynced_bytes += ours.len();

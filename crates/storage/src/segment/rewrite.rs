@@ -35,7 +35,7 @@ pub fn rewrite(
     let (mut rebuilt, mut finder, is_there) = (Vec::new(), None, file.disk.size(file.name)? > 0);
     for chunk in chunks.iter().take(MAX_CHUNKS_A_REWRITE) {
         // A record could be made to look like the copy of a stub, so a chunk that is there is not searched for one.
-        let is_written = if_intact(chunk.read_index(file))?.is_some();
+        let is_written = chunk.is_written(file)?;
         let stub = if is_written { None } else { Stub::read(file, chunk.region, Effort::Recover)? };
         if let Some(stub) = stub {
             if stubs.len() == most {

@@ -1,4 +1,4 @@
-//! Finding the chunks of a file that nothing describes. A chunk's index and a stub each have a checksum that holds only
+//! Finding the chunks of a file that nothing describes. A chunk's table or index, and a stub, each have a checksum that holds only
 //! at their own place, so every place is tried.
 
 use std::ops::Range;
@@ -6,23 +6,27 @@ use std::ops::Range;
 use bytes::Bytes;
 use tidelog_protocol::{Digest, HashRange, PartitionId, codec};
 
-use super::chunk::Row;
+use super::mending::blocks_left;
 use super::order::{Stored, by_offset};
+use super::sorted::Row;
 use super::{Effort, Index, Pieces, SegmentFile, Stub};
 use crate::object::PackedIndex;
 use crate::piece::{self, CHECKSUM_BYTES};
-use crate::region::{Chunk, Region};
+use crate::region::{Chunk, Head, Region};
+use crate::table::Table;
 use crate::{Entry, Fatal, FileName};
 
 const READ_BYTES: usize = 1 << 20;
-/// No index and no stub is larger.
+/// No table, index or stub is larger.
 const HEAD_BYTES: usize = 256 << 10;
-/// Neither begins with so many.
+/// None begins with so many.
 const ZEROS: [u8; 16] = [0; 16];
 
 /// One chunk.
 pub enum Found<'a> {
-    /// Those of its records that are intact, in order.
+    /// Its blocks, or [what is left](blocks_left) of them.
+    Blocks(Vec<Bytes>),
+    /// Those of a sorted chunk's records that are intact, in order.
     Records(Vec<Stored<'a>>),
     Stub(Stub),
 }
@@ -46,6 +50,12 @@ pub fn scan<E>(
         };
         if head.starts_with(&ZEROS) {
             at += (head.iter().take_while(|byte| **byte == 0).count() - ZEROS.len()) as u64 + 1;
+        } else if let Some((table, region)) =
+            Table::find(head, at, |at| partition.seed(at)).filter(|(_, region)| region.at >= taken.min(at))
+        {
+            let chunk = read(region.at, region.bytes as usize)?.into();
+            take(region.at..region.end(), Found::Blocks(blocks_left(&table, &chunk)))?;
+            (at, taken) = (region.end(), region.end());
         } else if let Some((index, index_bytes)) = PackedIndex::at(head, partition.seed(at)) {
             let runs = index.unpack_intact(&read(at + index_bytes as u64, index.bytes_after() as usize)?);
             let records = runs.iter().flat_map(|run| run.records(HashRange::ALL)).collect();
@@ -85,10 +95,11 @@ pub fn intact_blocks(file: &SegmentFile, Chunk { region, .. }: &Chunk) -> Result
     let read = |at, bytes: usize| file.read(at, bytes.min(region.end().saturating_sub(at) as usize));
     scan(file.partition, region.at, read, |place, found| {
         // Any that begins further on is left over from before the chunk.
-        if let Found::Records(records) = found
-            && place.start == region.at
-        {
-            blocks.extend(records.iter().map(Stored::block));
+        match found {
+            _ if place.start != region.at => {}
+            Found::Blocks(found) => blocks = found,
+            Found::Records(records) => blocks.extend(records.iter().map(Stored::block)),
+            Found::Stub(_) => {}
         }
         Ok(())
     })?;
@@ -101,7 +112,7 @@ pub fn digest_without_footer(file: &SegmentFile) -> Result<Option<Digest>, Fatal
     let take = |Range { start: at, end }: Range<u64>, found: Found<'_>| {
         let blocks = match found {
             Found::Stub(stub) => blocks_of(&stub, file)?,
-            Found::Records(_) => {
+            Found::Blocks(_) | Found::Records(_) => {
                 let entries = entries_between(file, at, end)?;
                 is_intact &= entries.is_some();
                 entries.unwrap_or_default().into_iter().map(|it| it.block).collect()
@@ -125,7 +136,7 @@ pub fn start_without_footer<E: From<Fatal>>(
     scan(file.partition, 0, read, |place, found| {
         let entries = match found {
             _ if next_at.take() != Some(place.start) => None,
-            Found::Records(_) => entries_between(file, place.start, place.end)?,
+            Found::Blocks(_) | Found::Records(_) => entries_between(file, place.start, place.end)?,
             Found::Stub(stub) => choices_of(&stub, file)?
                 .into_iter()
                 .map(|mut it| it.pop().filter(|_| it.is_empty()))
@@ -142,11 +153,15 @@ pub fn start_without_footer<E: From<Fatal>>(
     })
 }
 
-/// The entries of the chunk that lies there, if it is intact. Their indexes are not known.
+/// The entries of the chunk that lies there, if it is intact. A sorted one's indexes are not known.
 fn entries_between(file: &SegmentFile, at: u64, end: u64) -> Result<Option<Vec<Entry>>, Fatal> {
     let bytes = file.read(at, (end - at) as usize)?;
-    let index_bytes = index_at(&bytes, file.seed(at)).map_or(0, |(_, bytes)| bytes as u32);
-    let chunk = Chunk { region: Region::of(at, &bytes), index_bytes, last_index: u64::MAX, end_offset: 0 };
+    if let Some((table, _)) = Table::find(&bytes, at, |at| file.seed(at)) {
+        let entries = || table.rows.iter().map(|row| codec::decode(&bytes[row.entry.clone()]).ok()).collect();
+        return Ok(table.holds(&bytes).then(entries).flatten());
+    }
+    let head = Head::Index(index_at(&bytes, file.seed(at)).map_or(0, |(_, bytes)| bytes as u32));
+    let chunk = Chunk { region: Region::of(at, &bytes), head, last_index: u64::MAX, end_offset: 0 };
     Ok(chunk.decode(file, &bytes).ok())
 }
 

@@ -19,12 +19,12 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::{Offset, PartitionId, codec, marks};
 use twox_hash::XxHash3_64;
 
-use super::patchwork::Remaining;
+use super::sorted::Remaining;
 use super::{Pieces, SegmentFile};
 use crate::disk::SECTOR_BYTES;
 use crate::error::{ReadError, WriteError, if_intact};
 use crate::location::Location;
-use crate::region::{Chunk, Region};
+use crate::region::{Chunk, Head, Region};
 use crate::wal::OwnEntries;
 use crate::{Disk, Entry, Fatal, FileName, piece};
 
@@ -219,22 +219,25 @@ impl Stub {
 
     /// The chunk, if these are its entries.
     pub fn assemble(&self, file: &impl Pieces, entries: Vec<Entry>) -> Option<Rebuilt> {
+        marks::reached("storage: chunk rebuilt from shared files");
+        if let Some(bytes) = Chunk::assemble(file, self.region, &entries) {
+            return Some(Rebuilt { entries, bytes });
+        }
         let region = Region { at: 0, bytes: 0, checksum: 0 };
         let previous = Chunk {
             region: Region { at: self.region.at, ..region },
-            index_bytes: 0,
+            head: Head::Index(0),
             last_index: 0,
             end_offset: self.end_offset_before,
         };
         let mut bytes = Vec::with_capacity(self.region.bytes as usize);
-        let chunk = Chunk::encode_padded(
+        let chunk = Chunk::encode_sorted(
             file,
             Some(&previous),
             &entries,
             |end| end.max(self.region.end()),
             &mut bytes,
         );
-        marks::reached("storage: chunk rebuilt from shared files");
         (chunk.region == self.region).then_some(Rebuilt { entries, bytes })
     }
 
@@ -265,13 +268,20 @@ pub fn fill_in(
     bytes: &mut Vec<u8>,
     effort: Effort,
 ) -> Result<(), Fatal> {
-    for Chunk { region, .. } in chunks {
+    for chunk @ Chunk { region, .. } in chunks {
         let within = (region.at - at) as usize..(region.end() - at) as usize;
-        if !bytes.get(within.clone()).is_some_and(|ours| region.holds(ours))
-            && let Some(rebuilt) = rebuild(file, *region, effort)?
+        if bytes.get(within.clone()).is_some_and(|ours| region.holds(ours)) {
+            continue;
+        }
+        let mut found = rebuild(file, *region, effort)?.map(|rebuilt| rebuilt.bytes);
+        if found.is_none()
+            && let Some(stub) = Stub::read(file, *region, effort)?
         {
+            found = chunk.remains(file, &stub)?;
+        }
+        if let Some(found) = found {
             bytes.resize(bytes.len().max(within.end), 0);
-            bytes[within].copy_from_slice(&rebuilt.bytes);
+            bytes[within].copy_from_slice(&found);
         }
     }
     Ok(())

@@ -6,7 +6,8 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidelog_protocol::{Block, Ending, LogId, LogPosition, Offset, PartitionId, marks};
+use tidelog_block::Block;
+use tidelog_protocol::{Ending, LogId, LogPosition, Offset, PartitionId, marks};
 
 use super::setting_aside::last_common_index;
 use super::{Event, Store};
@@ -158,9 +159,9 @@ impl Comparison {
             if let Some(entry) = entries.last() {
                 match Block::parse(&entry.block)
                     .ok()
-                    .filter(|it| it.count > 0 && entry.index <= self.committed)
+                    .filter(|it| it.count() > 0 && entry.index <= self.committed)
                 {
-                    Some(block) => return Ok(Some((entry.clone(), block.first_offset..block.end_offset()))),
+                    Some(block) => return Ok(Some((entry.clone(), block.offsets()))),
                     None => _ = entries.pop(),
                 }
             } else if let Some(chunk) = chunks.pop() {

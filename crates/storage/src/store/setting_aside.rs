@@ -275,24 +275,27 @@ impl Remainder {
         };
         let later =
             |entries: Vec<Entry>| entries.into_iter().filter(|it| it.index > after_index).map(|it| it.block);
-        let lines_of = |blocks: Vec<Bytes>| {
-            let mut lines = Vec::new();
-            blocks.iter().for_each(|it| _ = append_lines_to_replay(file.partition, it, &mut lines));
-            lines
+        // A block at a time, since a chunk may unpack to hundreds of times its size.
+        let mut add = |blocks: Vec<Bytes>, offsets: Range<Offset>| {
+            blocks.iter().try_for_each(|block| {
+                let mut lines = Vec::new();
+                append_lines_to_replay(file.partition, block, &mut lines);
+                add(&lines, offsets.clone())
+            })
         };
         let mut is_damaged = false;
         for (number, chunk) in chunks.iter().enumerate().filter(|(_, it)| it.last_index > after_index) {
             match reader.entries(file, chunks[..number].last(), chunk)? {
-                Some(entries) => add(&lines_of(later(entries).collect()), unsure_if_intact.clone())?,
+                Some(entries) => add(later(entries).collect(), unsure_if_intact.clone())?,
                 None => {
                     is_damaged = true;
                     let unsure = if unsure_if_intact.is_empty() { &unsure } else { &unsure_if_intact };
-                    add(&lines_of(intact_blocks(file, chunk)?), unsure.clone())?;
+                    add(intact_blocks(file, chunk)?, unsure.clone())?;
                 }
             }
             unsure.end = unsure.start;
         }
-        add(&lines_of(later(tail).collect()), 0..0)?;
+        add(later(tail).collect(), 0..0)?;
         Ok(is_damaged)
     }
 }

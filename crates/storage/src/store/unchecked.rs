@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use tidelog_block::Outline;
 use tidelog_protocol::{Ending, PartitionId, marks};
 
 use super::Store;
@@ -56,8 +57,9 @@ fn check(file: &SegmentFile, ending: Ending) -> Result<Option<u64>, WriteError> 
     };
     let unchecked = FileName::Unchecked(partition);
     let mut set_aside = Merging::set_aside(file.disk.clone(), partition)?;
-    // The lines of one chunk, and its number.
-    let (mut kept, mut at_hand, mut unread) = (BTreeSet::new(), None, Vec::new());
+    // The blocks of one chunk and its number, and the lines of one of those blocks and its offsets.
+    let (mut blocks, mut at_hand) = (Vec::new(), None);
+    let (mut kept, mut kept_offsets, mut unread) = (BTreeSet::new(), 0..0, Vec::new());
     let bytes = disk.size(unchecked)?;
     for at in (0..bytes).step_by(READ_BYTES) {
         unread.extend(disk.read(unchecked, at, READ_BYTES)?);
@@ -74,14 +76,19 @@ fn check(file: &SegmentFile, ending: Ending) -> Result<Option<u64>, WriteError> 
                 let Some(entries) = if_intact(chunk.recover_entries(file))? else {
                     return set_aside.abandon().map(|()| Some(chunk.region.at));
                 };
-                let mut lines = Vec::new();
-                for entry in &entries {
-                    append_lines_to_replay(partition, &entry.block, &mut lines);
-                    // As an earlier build wrote them.
-                    append_lines(partition, &entry.block, &mut lines);
-                }
-                kept = lines.split_inclusive(|byte| *byte == b'\n').map(<[u8]>::to_vec).collect();
+                let offsets = |block: &[u8]| Outline::of(block).map_or(0..0, |it| it.offsets);
+                blocks = entries.into_iter().map(|it| (offsets(&it.block), it.block)).collect();
                 at_hand = number;
+            }
+            if let Some(offset) = offset_of(line).filter(|it| !kept_offsets.contains(it))
+                && let Some((offsets, block)) = blocks.iter().find(|(offsets, _)| offsets.contains(&offset))
+            {
+                let mut lines = Vec::new();
+                append_lines_to_replay(partition, block, &mut lines);
+                // As an earlier build wrote them.
+                append_lines(partition, block, &mut lines);
+                kept = lines.split_inclusive(|byte| *byte == b'\n').map(<[u8]>::to_vec).collect();
+                kept_offsets = offsets.clone();
             }
             if !kept.contains(line) {
                 missing.extend_from_slice(line);

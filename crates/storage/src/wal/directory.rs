@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tidelog_protocol::{Block, LogId, NodeId, Offset, PartitionId, codec};
+use tidelog_block::Outline;
+use tidelog_protocol::{LogId, NodeId, Offset, PartitionId, codec};
 
 use super::{Batch, Op, writer};
 use crate::disk::SECTOR_BYTES;
@@ -114,7 +115,7 @@ impl Directory {
             for (Entry { index, term, block, .. }, previous_term) in entries.iter().zip(previous_terms) {
                 let location = places.get(&(*index, *term)).and_then(|it| Location::new(0, at, it.clone()));
                 let Some(location) = location else { continue };
-                let offsets = Block::parse(block).ok().map(|it| it.first_offset..it.end_offset());
+                let offsets = Outline::of(block).ok().map(|it| it.offsets);
                 let listed = Listed { name, location, term: *term, previous_term, owner, offsets };
                 self.entries.insert(*index, listed);
             }

@@ -2,13 +2,15 @@
 
 #![allow(dead_code, reason = "each test file uses its own part of this")]
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
+use tidelog_block::{Block, Draft, Packer, Sampling};
 use tidelog_protocol::{
-    Block, BlockWriter, Digest, Ending, HashRange, KeyHash, LogPosition, Offset, Partition, PartitionId,
-    Random, Record, StreamId, Timestamp,
+    BlockWriter, Digest, Ending, HashRange, KeyHash, LogPosition, Offset, Partition, PartitionId, Random,
+    Record, SavedRecord, StreamId, Timestamp,
 };
 use tidelog_storage::{Disk, Entry, Event, Fatal, Options, Store, Unavailable};
 
@@ -17,6 +19,46 @@ pub type Seen = (Offset, Timestamp, Vec<u8>);
 
 /// The records, and where the reader ends up.
 pub type Read = Result<(Vec<Seen>, Offset), Unavailable>;
+
+thread_local! {
+    /// `STORAGE_BLOCKS=flat` runs every test on the blocks of earlier releases, and so on sorted chunks.
+    static IS_FLAT: Cell<bool> = Cell::new(std::env::var("STORAGE_BLOCKS").is_ok_and(|it| it == "flat"));
+}
+
+/// For a test of what only those need.
+pub fn use_flat_blocks() {
+    IS_FLAT.set(true);
+}
+
+pub fn has_flat_blocks() -> bool {
+    IS_FLAT.get()
+}
+
+/// A block of the kind that is being tested. A packed one's frames are small, so that most have several.
+pub fn block_of(first_offset: Offset, saved_at: Timestamp, records: &[Record]) -> Bytes {
+    let (mut flat, mut draft) = (BlockWriter::new(first_offset, 0), Draft::new(first_offset, saved_at, None));
+    for (offset, &record) in (first_offset..).zip(records) {
+        let mut encoded = Vec::new();
+        record.encode_into(&mut encoded);
+        flat.push(&encoded);
+        draft.push(&SavedRecord { offset, saved_at, record }).unwrap();
+    }
+    match has_flat_blocks() {
+        true => flat.finish(saved_at),
+        false => Packer::new(1 << 10).block(draft, &mut Sampling::default()).bytes().clone(),
+    }
+}
+
+/// The entry with another block, whose time and last value are as `change` leaves them.
+pub fn changed(entry: Entry, change: impl FnOnce(&mut Timestamp, &mut [u8])) -> Entry {
+    let block = Block::parse(entry.block.clone()).unwrap();
+    let mut records = Vec::from_iter(block.records().unwrap().iter().map(|it| it.record));
+    let last = records.last_mut().unwrap();
+    let (mut saved_at, mut value) = (block.saved_at(), last.value.to_vec());
+    change(&mut saved_at, &mut value);
+    last.value = &value;
+    Entry { block: block_of(block.first_offset(), saved_at, &records), ..entry }
+}
 
 pub fn seeded(seed: u64) -> Random {
     Random::seed_from_u64(seed)
@@ -49,7 +91,7 @@ pub fn events(store: &mut Store) -> Vec<Event> {
     std::iter::from_fn(|| store.next_event()).collect()
 }
 
-fn blocks(entries: &[Entry]) -> impl DoubleEndedIterator<Item = Block<'_>> {
+fn blocks(entries: &[Entry]) -> impl DoubleEndedIterator<Item = Block<&Bytes>> {
     entries.iter().filter_map(|entry| Block::parse(&entry.block).ok())
 }
 
@@ -65,18 +107,20 @@ pub fn entry_after(
     value_bytes: usize,
     random: &mut Random,
 ) -> Entry {
-    let mut block = BlockWriter::new(end_offset(entries), 0);
+    let mut values = Vec::new();
     for _ in 0..records {
-        let (mut value, mut encoded) = (vec![0; value_bytes], Vec::new());
+        let mut value = vec![0; value_bytes];
         random.fill(&mut value[..]);
         // A few hashes come up again and again, as a hot key's does.
         let hash =
             if random.random_ratio(1, 50) { u64::MAX / random.random_range(1..3) } else { random.random() };
-        Record::new(KeyHash(hash), b"van", &value).encode_into(&mut encoded);
-        block.push(&encoded);
+        values.push((KeyHash(hash), value));
     }
-    let block =
-        if records == 0 { Bytes::new() } else { block.finish(Timestamp(random.random_range(900..1100))) };
+    let records = Vec::from_iter(values.iter().map(|(hash, value)| Record::new(*hash, b"van", value)));
+    let block = match records.is_empty() {
+        true => Bytes::new(),
+        false => block_of(end_offset(entries), Timestamp(random.random_range(900..1100)), &records),
+    };
     let command = random.random::<[u8; 6]>().to_vec().into();
     Entry { index: entries.len() as u64 + 1, term, command, block }
 }
@@ -98,7 +142,7 @@ pub fn ended(id: PartitionId, entries: &[Entry]) -> Partition {
         position: LogPosition { term: last.term, index: last.index },
         digest: with_blocks().fold(Digest::default(), |digest, block| digest.then(block)),
         bytes: with_blocks().map(|block| block.len() as u64).sum(),
-        last_saved_at: blocks(entries).next_back().map(|block| block.saved_at).unwrap_or_default(),
+        last_saved_at: blocks(entries).next_back().map(|block| block.saved_at()).unwrap_or_default(),
     };
     let (parents, children, replicas) = Default::default();
     let (stream, range) = (StreamId(1), HashRange::ALL);
@@ -107,9 +151,9 @@ pub fn ended(id: PartitionId, entries: &[Entry]) -> Partition {
 
 /// What a reader should get of `entries`.
 pub fn records_of(entries: &[Entry], range: HashRange, from: Offset) -> Vec<Seen> {
-    let all = blocks(entries).flat_map(|block| block.iter().map(move |record| (record, block.saved_at)));
-    all.filter(|((offset, record, _), _)| *offset >= from && range.contains(record.hash))
-        .map(|((offset, record, _), saved_at)| (offset, saved_at, record.value.to_vec()))
+    let seen = |it: SavedRecord| (it.offset, it.saved_at, it.record.value.to_vec());
+    blocks(entries)
+        .flat_map(|it| Vec::from_iter(it.read(range, from).unwrap().into_iter().map(seen)))
         .collect()
 }
 

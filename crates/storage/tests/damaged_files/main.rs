@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use common::{ended, entries, events, open, read_all, records_of, seeded, settle};
-use tidelog_protocol::{Block, HashRange, LogId, PartitionId, Version, Versions};
+use tidelog_protocol::{HashRange, LogId, PartitionId, Version, Versions};
 use tidelog_storage::{
     Disk, Entry, Event, FileName, Layout, MemoryDisk, Options, Orphaned, Part, Progress, RealDisk, Repair,
     Store, Upkeep,
@@ -167,7 +167,7 @@ fn repair_stub_and_chunk(place: impl Fn(&[u8], Range<usize>) -> usize) {
     lose_entry(&stubs, &log_entries()[305]);
     written_out.tamper(FileName::Sealed(ID), |file| {
         let layout = Layout::parse(ID, file).unwrap();
-        let offset = Block::parse(&log_entries()[305].block).unwrap().first_offset;
+        let offset = common::end_offset(&log_entries()[..305]);
         let chunk = layout.chunk_span(layout.chunks_from(offset).start);
         let at = place(file, chunk.start as usize..chunk.end as usize);
         file[at..][..32].fill(0);

@@ -69,6 +69,7 @@ fn an_old_builds_write_ahead_file_does_not_pass_for_part_of_a_run_of_this_build(
 /// One write is missing before it, which could have been a start of the old build.
 #[test]
 fn an_old_builds_write_ahead_file_after_a_small_gap_stops_the_start_until_it_is_moved_away() {
+    common::use_flat_blocks();
     assert!(plant_each_write_ahead_file(NOT_UPGRADED, OLD_BUILD, [493]) > 0);
 }
 
@@ -113,6 +114,7 @@ fn no_write_ahead_file_is_disowned_for_going_back_to_an_old_build() {
 /// Only the start's write says that those before and after it are of two runs.
 #[test]
 fn a_lost_start_costs_no_write_ahead_file_of_the_run_before_or_after() {
+    common::use_flat_blocks();
     let (entries, mut disowned) = (log_entries(), Vec::new());
     let damage = [(2, 0), (2, 1), (20, 0), (20, 1)];
     for (earlier, (newest, version)) in [(OLD_BUILD, NOT_UPGRADED), (NOT_UPGRADED, OLD_BUILD)] {
@@ -242,11 +244,7 @@ fn plant_each_write_ahead_file(
 
 /// The same entries, with other bytes in each record's value.
 fn others_entries() -> Vec<Entry> {
-    let forge = |entry: Entry| {
-        let mut block = entry.block.to_vec();
-        *block.last_mut().unwrap() ^= 1;
-        Entry { block: block.into(), ..entry }
-    };
+    let forge = |entry| common::changed(entry, |_, value| *value.last_mut().unwrap() ^= 1);
     log_entries().into_iter().map(forge).collect()
 }
 

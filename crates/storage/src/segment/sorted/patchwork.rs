@@ -9,10 +9,10 @@ use bytes::Bytes;
 use tidelog_protocol::{codec, marks};
 
 use super::remnants::{Remnants, Search, overlay};
-use super::{Effort, SegmentFile, Stub};
 use crate::error::if_intact;
 use crate::location::Scraps;
 use crate::region::Chunk;
+use crate::segment::{Effort, SegmentFile, Stub};
 use crate::{Entry, Fatal};
 
 /// How much is assembled before a search is given up.
@@ -246,7 +246,7 @@ mod tests {
                 vec![Entry { index: 1, term: 2, command: Bytes::new(), block: block.finish(Timestamp(9)) }];
             let chunk = Chunk::encode(&file, None, &entries, 1, &mut whole);
             let (bytes, index_bytes, end) =
-                (codec::encoded_bytes(&entries[0]), chunk.index_bytes as usize, whole.len());
+                (codec::encoded_bytes(&entries[0]), chunk.head.bytes() as usize, whole.len());
             let (sector, all) = (bytes / 3..bytes / 3 + 984, 0..bytes);
             for (blank, damage, can_be_mended) in [
                 (sector.clone(), [0..1, 0..1], true),

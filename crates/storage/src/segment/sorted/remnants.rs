@@ -12,13 +12,13 @@ use bytes::Bytes;
 use tidelog_protocol::{Block, BlockWriter, Offset, Record, Timestamp, codec};
 
 use super::blanks::{Budget, WithBlanks};
-use super::buckets::Buckets;
-use super::chunk::{Row, Shape};
-use super::{Index, Pieces};
+use super::chunk::{Index, Row, Shape};
 use crate::Entry;
 use crate::location::Scraps;
 use crate::piece::{self, CHECKSUM_BYTES};
 use crate::region::Chunk;
+use crate::segment::Pieces;
+use crate::segment::buckets::Buckets;
 
 /// The most ways of reading one entry that are tried.
 const MAX_GUESSES: usize = 16;
@@ -58,7 +58,7 @@ impl<'a> Remnants<'a> {
         known: &[Option<Entry>],
         first: &Scraps,
     ) -> Option<Self> {
-        let (index, bytes) = bytes.split_at_checked(chunk.index_bytes as usize)?;
+        let (index, bytes) = bytes.split_at_checked(chunk.head.bytes() as usize)?;
         let index = piece::open(index, file.seed(chunk.region.at)).and_then(codec::decode::<Index>).ok();
         let blocks = Vec::from_iter(known.iter().flatten().filter_map(|it| Block::parse(&it.block).ok()));
         let buckets_end = index.as_ref().map(|it| it.bytes(0..it.buckets.len()) as usize);
@@ -302,7 +302,7 @@ fn ends_before(start: usize) -> impl Iterator<Item = usize> {
 
 /// Where the entry table begins, if it is intact. `bytes` are those after the index.
 fn find_table(file: &impl Pieces, chunk: &Chunk, bytes: &[u8], rows: usize) -> Option<usize> {
-    let (count, first) = (codec::encode(&rows), chunk.region.at + u64::from(chunk.index_bytes));
+    let (count, first) = (codec::encode(&rows), chunk.region.at + u64::from(chunk.head.bytes()));
     (0..bytes.len()).rfind(|at| {
         let (table, mut padding) = (&bytes[*at..], &bytes[*at..]);
         table.starts_with(&count)
