@@ -254,6 +254,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Python polls the Rust futures itself](python-binding.md)
 - [The Kinesis API is a client, with no rights of its own](kinesis-api.md)
 - [What AWS's own clients needed](kinesis-clients.md)
+- [Exporting each record once](exporting-once.md)
 - [A plain POST](a-plain-post.md)
 - [Every call of the Kinesis API, late or at a node that is behind](every-call-kinesis.md)
 - [The Kafka listener](kafka-listener.md)

@@ -26,7 +26,7 @@ use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode};
 use tidelog_tiering::{Bucket, Cursor, Error, Listed, Parts};
 use tokio::io::AsyncWriteExt;
 
-pub use open::open;
+pub use open::{open, open_plain};
 
 /// How long a request may take, its retries included, and a second more for each [`SLOWEST_BYTES_PER_S`] it carries.
 const DEADLINE: Duration = Duration::from_secs(8);

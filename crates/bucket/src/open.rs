@@ -19,7 +19,16 @@ pub fn open(url: &str, counters: Arc<Counters>) -> Arc<dyn Bucket> {
     open_with(url, counters, AmazonS3Builder::from_env())
 }
 
+/// The same store, for files that are not a cluster's.
+pub fn open_plain(url: &str) -> Result<Arc<dyn ObjectStore>, String> {
+    store_at(url, Arc::default(), AmazonS3Builder::from_env()).objects
+}
+
 pub(crate) fn open_with(url: &str, counters: Arc<Counters>, settings: AmazonS3Builder) -> Arc<dyn Bucket> {
+    Arc::new(store_at(url, counters, settings))
+}
+
+fn store_at(url: &str, counters: Arc<Counters>, settings: AmazonS3Builder) -> Store {
     let mut lister = None;
     let dir = url.strip_prefix("file://").map(PathBuf::from).filter(|dir| dir.is_absolute());
     let objects = match (&dir, url.strip_prefix("s3://")) {
@@ -32,7 +41,7 @@ pub(crate) fn open_with(url: &str, counters: Arc<Counters>, settings: AmazonS3Bu
         }
         _ => Err("its URL must be s3://BUCKET/PREFIX or file:///DIR".into()),
     };
-    Arc::new(Store { objects, dir, lister, counters, deadline: DEADLINE })
+    Store { objects, dir, lister, counters, deadline: DEADLINE }
 }
 
 fn folder(dir: &Path) -> Result<Arc<dyn ObjectStore>, String> {

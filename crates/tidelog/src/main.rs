@@ -24,8 +24,8 @@ use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
 
 use commands::{
-    bench, certs, cluster, completions, consume, credential, demo, dump, group, init, node, partition,
-    produce, salvage, status, stream, upgrade,
+    bench, certs, cluster, completions, consume, credential, demo, dump, export, group, init, node,
+    partition, produce, salvage, status, stream, upgrade,
 };
 use usage::Usage;
 
@@ -39,6 +39,8 @@ enum Command {
     Produce(produce::Args),
     /// Read records to standard output
     Consume(consume::Args),
+    /// Write a stream as Parquet files, by date and hour
+    Export(export::Args),
     /// Create, inspect, configure and delete streams
     #[command(alias = "topic")]
     Stream(stream::Args),
@@ -76,6 +78,7 @@ impl Command {
             Self::Demo(args) => demo::run(args),
             Self::Produce(args) => session::block_on(produce::run(args)),
             Self::Consume(args) => session::block_on(consume::run(args)),
+            Self::Export(args) => session::block_on(export::run(args)),
             Self::Stream(args) => session::block_on(stream::run(args)),
             Self::Partition(args) => session::block_on(partition::run(args)),
             Self::Group(args) => session::block_on(group::run(args)),

@@ -72,7 +72,7 @@ pub async fn run(mut args: Args) -> Result<()> {
 }
 
 /// Waits for a reader or member to open, however long that takes. `None` if it is interrupted.
-async fn open<T>(
+pub async fn open<T>(
     attempt: impl AsyncFn() -> Result<T>,
     client: &Client,
     interrupt: &Interrupt,

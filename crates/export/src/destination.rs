@@ -1,0 +1,187 @@
+//! Where the files go, and how each appears exactly once.
+//!
+//! ```text
+//! _tidelog/staged/ROUND-RANDOM     a file that no query sees yet
+//! _tidelog/commits/ROUND           the checkpoint after the round, and where its staged files belong
+//! date=DATE/hour=HOUR/ROUND.parquet
+//! ```
+//!
+//! Creating its commit decides a round, and only one writer can. Commits are numbered from 1 with no gaps, and are never
+//! deleted, so a writer that has been overtaken fails however long it has slept.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+use object_store::path::Path;
+use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
+use serde::{Deserialize, Serialize};
+
+const STAGED: &str = "_tidelog/staged";
+
+/// A folder, or a prefix in S3, that has the export of one stream.
+#[derive(Debug)]
+pub struct Destination {
+    store: Arc<dyn ObjectStore>,
+    rounds: u64,
+    last: Option<Commit>,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Commit {
+    checkpoint: String,
+    /// The final name of each staged file.
+    files: BTreeMap<String, String>,
+}
+
+impl Destination {
+    /// Opens `s3://BUCKET/PREFIX` or a folder, and finishes the round that an earlier run left committed.
+    pub async fn open(place: &str) -> Result<Self> {
+        let url = if place.contains("://") {
+            place.into()
+        } else {
+            std::fs::create_dir_all(place)?;
+            format!("file://{}", std::fs::canonicalize(place)?.display())
+        };
+        Self::resume(tidelog_bucket::open_plain(&url).map_err(anyhow::Error::msg)?).await
+    }
+
+    /// The token that covers all that has been exported, unless this is the first run.
+    pub fn checkpoint(&self) -> Option<&str> {
+        self.last.as_ref().map(|commit| &*commit.checkpoint)
+    }
+
+    async fn resume(store: Arc<dyn ObjectStore>) -> Result<Self> {
+        let folders = store.list_with_delimiter(None).await?.common_prefixes;
+        let (mut this, mut step) = (Self { store, rounds: 0, last: None }, 1);
+        while step > 0 {
+            match this.commit_of(this.rounds + step).await? {
+                Some(commit) => (this.rounds, this.last, step) = (this.rounds + step, Some(commit), 2 * step),
+                None => step /= 2,
+            }
+        }
+        ensure!(
+            this.rounds > 0 || !folders.iter().any(|it| it.as_ref().starts_with("date=")),
+            "it has dated folders, but no _tidelog/commits to say which records they hold: export to an empty place"
+        );
+        this.publish().await?;
+        Ok(this)
+    }
+
+    /// Adds a round: a file for each of some folders, and the checkpoint that follows their records.
+    pub(crate) async fn add(&mut self, files: Vec<(String, Bytes)>, checkpoint: String) -> Result<()> {
+        let (round, mut commit) = (self.rounds + 1, Commit { checkpoint, files: BTreeMap::new() });
+        for (folder, bytes) in files {
+            let staged = format!("{STAGED}/{round:010}-{:032x}", rand::random::<u128>());
+            self.store.put(&Path::from(&*staged), bytes.into()).await?;
+            commit.files.insert(staged, format!("{folder}/{round:010}.parquet"));
+        }
+        let text = serde_json::to_vec(&commit)?;
+        match self.store.put_opts(&name_of_commit(round), text.into(), PutMode::Create.into()).await {
+            // It may be the work of a first attempt, whose answer was lost.
+            Err(Error::AlreadyExists { .. }) => ensure!(
+                self.commit_of(round).await?.as_ref() == Some(&commit),
+                "another export is writing to the same place, so this one has stopped"
+            ),
+            created => drop(created?),
+        }
+        (self.rounds, self.last) = (round, Some(commit));
+        self.publish().await
+    }
+
+    /// Gives the last round's files their names, and deletes those that can no longer be committed. Every earlier round was
+    /// published before the next was committed.
+    async fn publish(&self) -> Result<()> {
+        let Some(Commit { files, .. }) = &self.last else { return Ok(()) };
+        let undecided = format!("{STAGED}/{:010}", self.rounds + 1);
+        for staged in self.store.list(Some(&STAGED.into())).try_collect::<Vec<_>>().await? {
+            let staged = staged.location;
+            let done = match files.get(staged.as_ref()) {
+                Some(name) => self.store.rename(&staged, &Path::from(&**name)).await,
+                None if staged.as_ref() < undecided.as_str() => self.store.delete(&staged).await,
+                None => Ok(()),
+            };
+            // Another run has got there first.
+            if !matches!(done, Err(Error::NotFound { .. })) {
+                done?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn commit_of(&self, round: u64) -> Result<Option<Commit>> {
+        let name = name_of_commit(round);
+        match self.store.get(&name).await {
+            Err(Error::NotFound { .. }) => Ok(None),
+            found => serde_json::from_slice(&found?.bytes().await?)
+                .map(Some)
+                .with_context(|| format!("{name} is damaged")),
+        }
+    }
+}
+
+fn name_of_commit(round: u64) -> Path {
+    format!("_tidelog/commits/{round:010}").into()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+    use super::*;
+
+    const STEP: Duration = Duration::from_secs(1);
+    const RECORDS: u8 = 12;
+
+    /// Exports the records that are left, so many in each round, with each request taking a step.
+    async fn run(store: Arc<InMemory>, each_round: u8) -> Result<()> {
+        let (wait_get_per_call, wait_put_per_call, wait_delete_per_call) = (STEP, STEP, STEP);
+        let slow = ThrottleConfig {
+            wait_get_per_call,
+            wait_put_per_call,
+            wait_delete_per_call,
+            ..Default::default()
+        };
+        let mut destination = Destination::resume(Arc::new(ThrottledStore::new(store, slow))).await?;
+        let first = destination.checkpoint().map_or(0, |it| it.parse().unwrap());
+        for round in Vec::from_iter(first..RECORDS).chunks(each_round.into()) {
+            let files = round.iter().map(|record| (format!("date={record}"), Bytes::from(vec![*record])));
+            destination.add(files.collect(), (round[round.len() - 1] + 1).to_string()).await?;
+        }
+        Ok(())
+    }
+
+    async fn exported(store: &InMemory) -> Vec<u8> {
+        let mut records = Vec::new();
+        for file in store.list(None).try_collect::<Vec<_>>().await.unwrap() {
+            if file.location.extension() == Some("parquet") {
+                records.extend(store.get(&file.location).await.unwrap().bytes().await.unwrap());
+            }
+        }
+        records.sort_unstable();
+        records
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_record_is_there_once_wherever_a_run_stops_and_though_it_wakes_later() {
+        for steps in 0.. {
+            let store = Arc::new(InMemory::new());
+            let mut first = Box::pin(run(store.clone(), 3));
+            if let Ok(outcome) = tokio::time::timeout(STEP * steps + STEP / 2, &mut first).await {
+                return assert!(outcome.is_ok() && steps > 20, "{outcome:?} in {steps} steps");
+            }
+            run(store.clone(), 2).await.unwrap();
+            assert_eq!(exported(&store).await, Vec::from_iter(0..RECORDS));
+            assert!(store.list(Some(&STAGED.into())).try_next().await.unwrap().is_none());
+            if let Err(error) = first.await {
+                assert!(error.to_string().starts_with("another export"), "{error}");
+            }
+            assert_eq!(exported(&store).await, Vec::from_iter(0..RECORDS));
+        }
+    }
+}
