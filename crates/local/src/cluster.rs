@@ -123,7 +123,7 @@ impl Cluster {
     /// Deals the nodes that have no zone out over `count` zones, in turn.
     pub fn spread_over_zones(&mut self, count: usize) {
         for (node, zone) in self.manifest.nodes.iter_mut().zip((0..count).cycle()) {
-            node.zone.get_or_insert(format!("zone-{zone}"));
+            node.zone.get_or_insert(crate::zone_name(zone));
         }
     }
 

@@ -32,3 +32,8 @@ pub use cluster::Cluster;
 pub use node::{EXIT_WITH_STDIN, NodeSpec};
 pub use ports::Ports;
 pub use rustix::process::Signal;
+
+/// What a local cluster calls its zone with this number.
+pub fn zone_name(number: usize) -> String {
+    format!("zone-{number}")
+}

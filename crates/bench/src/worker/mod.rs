@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tidelog_client::{Client, ClientOptions, PoolOptions};
+use tidelog_local::zone_name;
 use tokio::net::TcpStream;
 use tokio::task::LocalSet;
 
@@ -103,7 +104,13 @@ impl Worker {
         let (dials, dialled) = mpsc::channel();
         let in_zone = |zone| {
             let dials = share.counts_crossings.then(|| dials.clone());
-            client.clone().on_connect(move |socket| {
+            // Only the zones of a cluster that the benchmark has started are known by name.
+            let client = if share.counts_crossings {
+                client.clone().in_zone(&zone_name(zone))
+            } else {
+                client.clone()
+            };
+            client.on_connect(move |socket| {
                 if let (Some(dials), Ok(cookie)) = (&dials, rustix::net::sockopt::socket_cookie(socket)) {
                     _ = dials.send((cookie, zone));
                 }
