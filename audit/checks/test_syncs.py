@@ -1,13 +1,17 @@
 """The watcher of syncs counts a write that a kill kept out of its log, as far as it reached the file."""
 
+import ctypes
+import random
 import subprocess
 import sys
 import tempfile
 import unittest
 from pathlib import Path
 
-from harness import syncs
+from harness import packed, syncs
 from harness.cluster import Node
+
+from .test_sealed import shared_file
 
 WRITE, SYNC = "os.pwrite(file, b'mark-0000001 mark-0000002', 9)", "os.fsync(file)"
 
@@ -20,16 +24,16 @@ class KillsInAWrite(unittest.TestCase):
         self.node.dir.mkdir(parents=True)
         syncs.fit([self.node], Path(folder.name))
 
-    def run_node(self, step):
+    def run_node(self, step, name="segment-1"):
         self.node.before_start(self.node)
-        script = f"import os; file = os.open('wal-1', os.O_RDWR | os.O_CREAT); {step}"
+        script = f"import os; file = os.open('{name}', os.O_RDWR | os.O_CREAT); {step}"
         subprocess.run([*self.node.enter, sys.executable, "-c", script], cwd=self.node.dir, check=True)
 
     def write_and_die(self, file_bytes):
         self.run_node(WRITE)
         log = self.node.log.with_suffix(".syncs")
         log.write_text(log.read_text().splitlines(keepends=True)[0])
-        with open(self.node.dir / "wal-1", "r+b") as file:
+        with open(self.node.dir / "segment-1", "r+b") as file:
             file.truncate(file_bytes)
 
     def durable_after(self, step):
@@ -44,3 +48,14 @@ class KillsInAWrite(unittest.TestCase):
     def test_what_never_reached_the_file_does_not(self):
         self.write_and_die(file_bytes=25)
         self.assertEqual(self.durable_after(SYNC), {1})
+
+    def test_marks_are_seen_in_a_compressed_frame_that_lies_over_several_sectors(self) -> None:
+        plain = b"".join(random.Random(mark).randbytes(20).hex().encode() + b"mark-%07d" % mark for mark in range(99))
+        frame = ctypes.create_string_buffer(len(plain))
+        size = packed.zstd().ZSTD_compress(frame, len(frame), plain, len(plain), 1)
+        sectors = shared_file(frame.raw[:size])
+        self.assertTrue(len(sectors) > 1024 and b"mark-0000050" not in sectors)
+        self.assertIn(plain, packed.unpacked("wal-1", sectors))
+        self.assertEqual(len(packed.places("wal-1", sectors, b"mark-0000050")), 1)
+        self.run_node(f"os.pwrite(file, {sectors}, 0); {SYNC}", "wal-1")
+        self.assertEqual(self.durable_after("pass"), set(range(99)))

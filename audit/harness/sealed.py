@@ -13,8 +13,9 @@ from collections import namedtuple
 SECTOR, SECTOR_HEAD, SECTOR_BODY = 512, 16, 492
 STUB_BYTES, TRAILER = 4096, 16
 DAMAGED = "damaged"
+TABLE_MARK, TABLE_BIT = b"rows", 1 << 31
 
-Chunk = namedtuple("Chunk", "place size checksum")
+Chunk = namedtuple("Chunk", "place size checksum table_size end_offset", defaults=(0, 0))
 Block = namedtuple("Block", "offset time records")
 Rebuilt = namedtuple("Rebuilt", "content shared_files")
 
@@ -46,16 +47,36 @@ def are_alike(fingerprints):
 
 def rebuild(folder, partition, content):
     """Only stubs are replaced. Every other byte is taken as it lies, and no damage is put right for the node."""
-    content, shared_files = bytearray(content), set()
-    for chunk in _chunks(content, partition):
+    (digest, chunks), blocks = _footer(content, partition), []
+    rebuilt, shared_files = bytearray(content), set()
+    for chunk in chunks:
         span = slice(chunk.place, chunk.place + chunk.size)
-        if checksum(content[span]) != chunk.checksum:
+        if (found := _blocks_if_intact(content[span], partition, chunk)) is None:
             stub = _stub(content, partition, chunk)
             shared_files |= {number for number, _, _ in stub}
-            content[span] = encode_chunk([_read_shared(folder, *where) for where in stub], partition, chunk)
-            if checksum(content[span]) != chunk.checksum:
+            encode = encode_chunk if chunk.table_size else encode_sorted_chunk
+            rebuilt[span] = encode([_read_shared(folder, *where) for where in stub], partition, chunk)
+            if (found := _blocks_if_intact(rebuilt[span], partition, chunk)) is None:
                 raise Damaged(f"the stub at {chunk.place} does not give its chunk back")
-    return Rebuilt(bytes(content), shared_files)
+        blocks += found
+    # A table's checksum does not cover the frames. A file that has records in sorted chunks has no frames.
+    has_sorted_records = any(chunk.end_offset and not chunk.table_size for chunk in chunks)
+    if not has_sorted_records and functools.reduce(lambda seed, block: checksum(block, seed), blocks, 0) != digest:
+        raise Damaged("its blocks do not have the footer's digest")
+    return Rebuilt(bytes(rebuilt), shared_files)
+
+
+def _blocks_if_intact(content: bytes, partition: int, chunk: Chunk) -> list[bytes] | None:
+    """A sorted chunk gives none."""
+    if checksum(content[: chunk.table_size or None]) != chunk.checksum:
+        return None
+    if not chunk.table_size:
+        return []
+    rest = _Cursor(content[chunk.table_size :])
+    entries = [_take_entry(rest) for _ in range(_Cursor(content[len(TABLE_MARK) + 4 :]).varint())]
+    if encode_chunk([front + block for front, block in entries], partition, chunk) != content:
+        return None
+    return [block for _, block in entries if block]
 
 
 @functools.cache
@@ -113,7 +134,8 @@ class _Cursor:
         return self.take(self.varint())
 
 
-def _chunks(content, partition):
+def _footer(content, partition):
+    """The digest of the blocks, and the chunks."""
     size = int.from_bytes(content[-TRAILER:][:4], "little")
     whole = content[-TRAILER - size : -TRAILER]
     if piece(whole[:-4], partition, 2**64 - 1) != whole:
@@ -121,10 +143,12 @@ def _chunks(content, partition):
     footer = _Cursor(whole)
     footer.varints(2), footer.take(16)  # id, stream and range
     footer.varints(footer.varint()), footer.varint()  # parents and start
-    footer.varints(3), footer.take(8), footer.varints(2)  # the ending
+    _, digest, _ = footer.varints(3), footer.fixed(8), footer.varints(2)  # the ending
+    chunks = []
     for _ in range(footer.varint()):
-        yield Chunk(footer.varint(), footer.varint(), footer.fixed(8))
-        footer.varints(3)
+        region, (head, _, end_offset) = (*footer.varints(2), footer.fixed(8)), footer.varints(3)
+        chunks.append(Chunk(*region, max(0, head - TABLE_BIT), end_offset))
+    return digest, chunks
 
 
 def _stub(content, partition, chunk):
@@ -167,7 +191,26 @@ def _decode_entry(content):
     return term, command, Block(offset, time, records)
 
 
-def encode_chunk(entries, partition, chunk):
+def _take_entry(cursor: _Cursor) -> tuple[bytes, bytes]:
+    """All that comes before the block, and the block."""
+    start = cursor.at
+    _, _, size = cursor.varints(2), cursor.string(), cursor.varint()  # index and term, command
+    return cursor.content[start : cursor.at], cursor.take(size)
+
+
+def encode_chunk(entries: list[bytes], partition: int, chunk: Chunk) -> bytes:
+    table, end = TABLE_MARK + chunk.size.to_bytes(4, "little") + varints(len(entries)), 0
+    for front, block in (_take_entry(_Cursor(entry)) for entry in entries):
+        header = block[: 8 + int.from_bytes(block[:4], "little") + 4]
+        first, span = _Cursor(header[8:]).varints(2) if block else (end, 0)
+        table += varints((first - end) % 2**64, span, len(front), len(header), len(block) - len(header))
+        table += piece(front, 0, 0)[-4:] + piece(header, 0, 0)[-4:]
+        end = first + span
+    table = piece(table, partition, chunk.place)
+    return b"".join([table, *entries]).ljust(chunk.size - len(table), b"\0") + table
+
+
+def encode_sorted_chunk(entries, partition, chunk):
     entries = [_decode_entry(entry) for entry in entries]
     blocks = [block for _, _, block in entries if block]
     first = blocks[0] if blocks else Block(0, 0, [])

@@ -6,11 +6,13 @@ import struct
 import subprocess
 from pathlib import Path
 
+from .packed import unpacked
+
 
 def fit(nodes, folder):
     """Call it before the nodes start. Each disk begins quick and honest."""
     library, source = folder / "watched_syncs.so", Path(__file__).with_name("watched_syncs.c")
-    subprocess.run(["cc", "-shared", "-fPIC", "-pthread", "-o", library, source], check=True)
+    subprocess.run(["cc", "-shared", "-fPIC", "-pthread", "-o", library, source, "-l:libzstd.so.1"], check=True)
     for node in nodes:
         _orders(node).touch()
         behave(node)
@@ -38,7 +40,7 @@ def log_cut_writes(node):
         for thread, (name, place, size) in filter(lambda each: each[1], last.items()):
             with contextlib.suppress(FileNotFoundError), open(path := node.dir / name, "rb") as file:
                 file.seek(int(place))
-                for mark in re.findall(rb"mark-(\d{7})", file.read(int(size))):
+                for mark in re.findall(rb"mark-(\d{7})", unpacked(name, file.read(int(size)))):
                     log.write(f"wrote {path.stat().st_ino} {mark.decode()}\n")
             log.write(f"logged {thread}\n")
 

@@ -1,5 +1,5 @@
 /* Preloaded into a node, this delays its real syncs, and logs to $SYNC_LOG which marks each of them made durable.
- * A mark is "mark-" and seven digits, anywhere in what is written to a file. syncs.py reads the log:
+ * A mark is "mark-" and seven digits, anywhere in what is written to a file, compressed or not. syncs.py reads the log:
  *
  *     wrote INODE MARK      began INODE SYNC      synced SYNC NAME TIME
  *
@@ -23,7 +23,12 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { PREFIX = 5, DIGITS = 7 };
+enum { PREFIX = 5, DIGITS = 7, SECTOR = 512, SECTOR_HEAD = 16, SECTOR_BODY = 492, MOST_FRAME_BYTES = 16 << 20 };
+
+/* Declared here, so that the library is enough without its headers. */
+size_t ZSTD_findFrameCompressedSize(const void *, size_t);
+unsigned long long ZSTD_getFrameContentSize(const void *, size_t);
+size_t ZSTD_decompress(void *, size_t, const void *, size_t);
 
 static const volatile struct {
     int32_t delay_ms;
@@ -65,24 +70,48 @@ static void name_of(int file, char name[64]) {
     sscanf(strrchr(path, '/') + 1, "%63s", name);
 }
 
-/* Any other way of writing goes unseen, which makes the check fail and not pass. */
-ssize_t pwrite64(int file, const void *bytes, size_t size, off64_t place) {
-    while (orders->writes_hang) usleep(10000);
-    const char *at = memmem(bytes, size, "mark-", PREFIX);
-    if (!at) return syscall(SYS_pwrite64, file, bytes, size, place);
-    char name[64];
-    long thread = syscall(SYS_gettid);
-    name_of(file, name);
-    dprintf(log_file, "writing %ld %s %ld %zu\n", thread, name, (long)place, size);
-    ssize_t written = syscall(SYS_pwrite64, file, bytes, size, place);
-    int error = errno;
-    const char *end = (const char *)bytes + (written > 0 ? written : 0);
+static void log_marks(int file, const char *at, const char *end) {
     while (at < end && (at = memmem(at, end - at, "mark-", PREFIX)) && end - at >= PREFIX + DIGITS) {
         char digits[DIGITS + 1] = {0};
         at += PREFIX;
         if (strspn(memcpy(digits, at, DIGITS), "0123456789") == DIGITS)
             dprintf(log_file, "wrote %lu %s\n", inode(file), digits);
     }
+}
+
+static void log_compressed_marks(int file, const char *at, const char *end) {
+    for (; (at = memmem(at, end - at, "\x28\xb5\x2f\xfd", 4)); at++) {
+        size_t stored = ZSTD_findFrameCompressedSize(at, end - at), size = ZSTD_getFrameContentSize(at, end - at);
+        if (stored > MOST_FRAME_BYTES || size > MOST_FRAME_BYTES) continue; /* So is any error. */
+        char *plain = malloc(size);
+        if (ZSTD_decompress(plain, size, at, stored) == size) log_marks(file, plain, plain + size);
+        free(plain);
+    }
+}
+
+/* In a write-ahead file a frame runs on from the body of one sector to that of the next. */
+static void log_write(int file, const char *name, const char *bytes, size_t size) {
+    char *bodies = strstr(name, "wal-") || strstr(name, "shared-") ? malloc(size) : NULL;
+    if (bodies) {
+        for (size_t n = 0; n < size / SECTOR; n++)
+            memcpy(bodies + n * SECTOR_BODY, bytes + n * SECTOR + SECTOR_HEAD, SECTOR_BODY);
+        bytes = bodies, size = size / SECTOR * SECTOR_BODY;
+    }
+    log_marks(file, bytes, bytes + size);
+    log_compressed_marks(file, bytes, bytes + size);
+    free(bodies);
+}
+
+/* Any other way of writing goes unseen, which makes the check fail and not pass. */
+ssize_t pwrite64(int file, const void *bytes, size_t size, off64_t place) {
+    while (orders->writes_hang) usleep(10000);
+    char name[64];
+    long thread = syscall(SYS_gettid);
+    name_of(file, name);
+    dprintf(log_file, "writing %ld %s %ld %zu\n", thread, name, (long)place, size);
+    ssize_t written = syscall(SYS_pwrite64, file, bytes, size, place);
+    int error = errno;
+    if (written > 0) log_write(file, name, bytes, written);
     dprintf(log_file, "logged %ld\n", thread);
     errno = error;
     return written;

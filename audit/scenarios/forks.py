@@ -4,6 +4,7 @@ import time
 from functools import partial
 
 from harness import disks, memory
+from harness.packed import unpacked
 from harness.record import within
 from harness.side import Side
 from harness.stage import scenario
@@ -16,8 +17,7 @@ LOST = 100
 
 
 def _has_them(node):
-    """Each value has its words twice, since the edge of a sector may cut them."""
-    found = b"".join(disks.copy(node.dir).values())
+    found = b"".join(unpacked(name, content) for name, content in disks.copy(node.dir).items())
     return all(b"ONLY-COPY-%03d" % n in found for n in range(LOST))
 
 

@@ -7,6 +7,7 @@ import time
 from collections import Counter
 
 from harness import clocks
+from harness.packed import places
 from harness.record import within
 from harness.resharder import open_partitions
 from harness.side import Side
@@ -118,9 +119,10 @@ def _cut_the_ends_off_two(s):
     token = s.cli.call("consume", side.name, "--until-end").json["checkpoint"]
     s.cluster.kill(*pair)
     for node in pair:
-        for path in node.dir.glob("wal-*"):
-            if (place := path.read_bytes().find(b"DOOMED")) >= 0:
-                os.truncate(path, max(0, place // 4096 - 1) * 4096)
+        found = {path: places(path.name, path.read_bytes(), b"DOOMED") for path in node.dir.glob("wal-*")}
+        assert any(found.values()), "the records are not in a write-ahead file"
+        for path in filter(found.get, found):
+            os.truncate(path, max(0, found[path][0] // 4096 - 1) * 4096)
     s.cluster.start(*s.cluster.nodes)
     time.sleep(LONG_S)
     later = _produce(s, side.name, *[{"key": "van-7", "value": "later"}] * 150, flags=("--deadline", 5))

@@ -4,6 +4,7 @@ import time
 from functools import partial
 
 from harness import disks, sealed, syncs
+from harness.packed import places
 from harness.record import within
 from harness.resharder import open_partitions
 from harness.side import Side
@@ -107,10 +108,14 @@ def _damage_every_log(s):
     (partition,) = open_partitions(s.cli, side.name)
     s.cluster.kill(*s.cluster.nodes)
     for node in s.cluster.nodes:
-        holed = [path for path in node.dir.iterdir() if b"DOOMED" in path.read_bytes()]
-        assert holed, "the records are not in the folder"
-        for path in holed:
-            path.write_bytes(path.read_bytes().replace(b"DOOMED", bytes(6)))
+        holed = {path: places(path.name, path.read_bytes(), b"DOOMED") for path in node.dir.iterdir()}
+        assert any(holed.values()), "the records are not in the folder"
+        for path in filter(holed.get, holed):
+            content = bytearray(path.read_bytes())
+            for place in holed[path]:
+                # Two sectors are more than parity makes up for.
+                content[place : place + 600] = b"?" * len(content[place : place + 600])
+            path.write_bytes(content)
     s.cluster.start(*s.cluster.nodes)
     time.sleep(STUCK_S)
     later = _produce(s, side.name, {"key": "van-7", "value": "later"}, flags=("--deadline", 5))

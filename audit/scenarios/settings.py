@@ -9,6 +9,7 @@ import time
 from functools import partial
 
 from harness import disks
+from harness.packed import places
 from harness.record import within
 from harness.resharder import open_partitions
 from harness.stage import scenario
@@ -146,5 +147,5 @@ def _expect_no_secret_is_kept(s, *credentials):
     secrets = [re.search(rb'^secret = "(.+)"', each.read_bytes(), re.MULTILINE)[1] for each in credentials]
     for node in s.cluster.nodes:
         files = {**disks.copy(node.dir), node.log.name: node.log.read_bytes()}
-        leaks = [name for name, content in files.items() if any(secret in content for secret in secrets)]
+        leaks = [name for name, content in files.items() if any(places(name, content, each) for each in secrets)]
         s.expect("T3", not leaks, "no secret is in a data folder or a log", leaks)

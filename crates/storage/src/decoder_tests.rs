@@ -39,7 +39,11 @@ fn block() -> impl Strategy<Value = Vec<u8>> {
             }
             [&block.finish(Timestamp(time))[..], &excess].concat()
         });
-    prop_oneof![well_formed, bytes(40)]
+    let packed = (0..40u64, vec(bytes(200), 0..6), bytes(2)).prop_map(|(offset, values, excess)| {
+        let records = values.iter().map(|value| Record::new(KeyHash(offset), b"key", value));
+        [&tidelog_block::pack_records(offset, Timestamp(7), None, records)[..], &excess].concat()
+    });
+    prop_oneof![4 => well_formed, 1 => packed, 4 => bytes(40)]
 }
 
 fn entries() -> impl Strategy<Value = Vec<Entry>> {

@@ -66,6 +66,16 @@ fn golden_formats() {
     let location = Location { address: 5 << 32 | 600, bytes: 70 };
     let stub = || Stub::new(&footer.chunks[1], footer.chunks.first(), vec![location]);
 
+    let packed = tidelog_block::pack_records(
+        12,
+        Timestamp(1005),
+        None,
+        [Record::new(KeyHash(1), b"van", b"a reading")],
+    );
+    let (entries, mut chunk) =
+        ([Entry { block: packed, ..entry(5) }, Entry { index: 6, ..entry(1) }], Vec::new());
+    let listed = crate::region::Chunk::encode(&file, footer.chunks.last(), &entries, 16, &mut chunk);
+
     let files = Vec::from_iter(WalFile::new(FileName::Wal(2), 4096, 3));
     Manifest { version: Version::FIRST, revision: 4, node: NodeId(5), files, next_shared: 6 }
         .save(&*disk)
@@ -98,6 +108,9 @@ fn golden_formats() {
         .bytes("a manifest's file", &read(FileName::Manifest(0)))
         .bytes("a write's sectors", &write)
         .bytes("a sealed file", &read(file.name))
+        .layout::<crate::table::StoredRow>("a row of a chunk's table")
+        .bytes("a chunk of packed blocks", &chunk)
+        .bytes("that chunk in a footer", &tidelog_protocol::codec::encode(&listed))
         .bytes("a stub", &stub().encode(&file).unwrap())
         .bytes("a stub with contents", &stub().with_contents(&[entry(4)]).encode(&file).unwrap())
         .bytes("an object", &object(Version::FIRST))

@@ -5,9 +5,7 @@ mod common;
 use std::sync::Arc;
 
 use common::{ended, entries, events, open, read_all, records_of, seeded, settle, try_settle};
-use tidelog_protocol::{
-    BlockWriter, Ending, HashRange, KeyHash, LogId, PartitionId, ProducerId, Record, Timestamp,
-};
+use tidelog_protocol::{Ending, HashRange, KeyHash, LogId, PartitionId, ProducerId, Record, Timestamp};
 use tidelog_storage::{Disk, Entry, Event, FileName, Job, Lane, MemoryDisk, Options, Replayer, Store};
 
 const KEPT: PartitionId = PartitionId(1);
@@ -28,12 +26,11 @@ fn kept() -> Vec<Entry> {
 }
 
 fn deleted() -> Vec<Entry> {
-    let mut record = Vec::new();
-    Record::new(KeyHash(1), b"van", &[MARK; 100]).encode_into(&mut record);
+    // A packed block of the longer one is compressed.
+    let value = &[MARK; 300][..if common::has_flat_blocks() { 100 } else { 300 }];
     let entry = |offset| {
-        let mut block = BlockWriter::new(offset, 0);
-        block.push(&record);
-        Entry { index: offset + 1, term: 1, block: block.finish(Timestamp(1)), ..Entry::default() }
+        let block = common::block_of(offset, Timestamp(1), &[Record::new(KeyHash(1), b"van", value)]);
+        Entry { index: offset + 1, term: 1, block, ..Entry::default() }
     };
     (0..ENTRIES).map(entry).collect()
 }
@@ -56,10 +53,24 @@ fn after_a_deletion(options: Options) -> (Arc<MemoryDisk>, Store) {
     (disk, store)
 }
 
-fn files_with_deleted_records(disk: &MemoryDisk) -> Vec<FileName> {
-    let has_any = |file: &FileName| {
-        disk.read(*file, 0, usize::MAX).unwrap().chunks_exact(32).any(|it| it == [MARK; 32])
+/// A file's bytes, and after them what every frame of zstd in it unpacks to. A search for a value needs this.
+fn unpacked(disk: &dyn Disk, file: FileName) -> Vec<u8> {
+    let mut all = disk.read(file, 0, usize::MAX).unwrap();
+    let bodies = match file {
+        FileName::Wal(_) | FileName::Shared(_) => {
+            Vec::from_iter(all.chunks_exact(512).map(|it| &it[16..508])).concat()
+        }
+        _ => all.clone(),
     };
+    for at in (0..bodies.len()).filter(|at| bodies[*at..].starts_with(b"\x28\xb5\x2f\xfd")) {
+        let stored = zstd::zstd_safe::find_frame_compressed_size(&bodies[at..]).unwrap_or(0);
+        _ = tidelog_protocol::compression::decompress(&bodies[at..][..stored], 16 << 20, &mut all);
+    }
+    all
+}
+
+fn files_with_deleted_records(disk: &MemoryDisk) -> Vec<FileName> {
+    let has_any = |file: &FileName| unpacked(disk, *file).chunks_exact(32).any(|it| it == [MARK; 32]);
     disk.list().unwrap().into_iter().filter(has_any).collect()
 }
 

@@ -20,5 +20,5 @@ def give_up():
     if who: d = c.run("node", "give-up", who[0], "--accept-loss", timeout=15); say("give-up:", d.returncode, d.stdout, d.stderr)
 time.sleep(7); give_up(); [n.start() for n in rest * CONTROL]; time.sleep(5); c.healthy(3) or give_up(); ok = c.healthy(12); ok or say(c.status()["problems"])
 d = c.run("consume", "s", "--until-end", "--json", timeout=6); got = {t: d.stdout.count("<<" + t) for t in ("sealed", "open", "later")}
-disk = {m for n in c.nodes for f in glob.glob(n.dir + "/*") if os.path.isfile(f) and not re.search("wal|spare", f) for m in re.findall(rb"<<(?:sealed|open)\d+>>", open(f, "rb").read())}
+disk = {m for n in c.nodes for f in glob.glob(n.dir + "/*") if os.path.isfile(f) and not re.search("wal|spare", f) for m in re.findall(rb"<<(?:sealed|open)\d+>>", open(f, "rb").read() + sp.run([BIN, "dump", f], capture_output=True).stdout)}
 verdict(got["sealed"] + got["open"] < 200, f"healthy {bool(ok)}, read exit {d.returncode} {d.stderr[-150:]}, {got}; the backup had 100 sealed and 100 open; {len(disk)} of them are in some file")

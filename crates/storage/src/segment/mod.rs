@@ -24,6 +24,8 @@ mod scan;
 mod sorted;
 mod splice;
 mod stub;
+#[cfg(test)]
+mod tests;
 mod whole;
 mod write;
 
