@@ -66,8 +66,9 @@ impl Image {
     }
 }
 
-pub(crate) fn entry_from_library(entry: eraftpb::Entry) -> Entry {
-    Entry { index: entry.index, term: entry.term, command: entry.context, block: entry.data }
+/// Takes its contents, and leaves its place.
+pub(crate) fn entry_from_library(entry: &mut eraftpb::Entry) -> Entry {
+    Entry { index: entry.index, term: entry.term, command: entry.take_context(), block: entry.take_data() }
 }
 
 fn entry_to_library(Entry { index, term, command, block }: Entry) -> eraftpb::Entry {

@@ -6,7 +6,8 @@
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType as Kind};
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{LogPosition, NodeId};
+use smallvec::SmallVec;
+use tidelog_protocol::{LogPosition, NodeId, codec};
 
 use crate::log::Image;
 use crate::recovery::inquiry::{InquiryId, LogReport, NOTHING_WILL_DO};
@@ -61,6 +62,11 @@ impl Message {
         matches!(self.0, Body::Inquire { demand: NOTHING_WILL_DO, .. })
     }
 
+    /// Whether it only tells of a commit. It may overtake the group's other messages, or wait a moment for company.
+    pub fn is_commit_notice(&self) -> bool {
+        matches!(self.0, Body::CommitNotice(_))
+    }
+
     /// Whether it carries a snapshot, which may be of any size.
     pub fn is_snapshot(&self) -> bool {
         matches!(self.0, Body::Raft(_, Raft::Snapshot(..)))
@@ -68,7 +74,9 @@ impl Message {
 
     /// What it is for.
     pub fn purpose(&self) -> Purpose {
-        let Body::Raft(_, message) = &self.0 else { return Purpose::Inquiry };
+        let Body::Raft(_, message) = &self.0 else {
+            return if self.is_commit_notice() { Purpose::Lead } else { Purpose::Inquiry };
+        };
         match message {
             Raft::Append { .. } | Raft::Heartbeat { .. } | Raft::Snapshot(..) | Raft::TakeOver => {
                 Purpose::Lead
@@ -148,11 +156,15 @@ pub(crate) enum Body {
     },
     /// "I may have promised anything in the terms before this one. Take no more part in them." It follows a `SoundReport`.
     Fence(u64),
+    /// "I have committed this entry, which I made in my present term."
+    CommitNotice(LogPosition),
+    /// "I have readers. Send me those for a while."
+    WantCommits,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Raft {
-    Append { after: LogPosition, commit: u64, entries: Vec<WireEntry> },
+    Append { after: LogPosition, commit: u64, entries: SmallVec<[WireEntry; 1]> },
     Appended { index: u64, commit: u64 },
     Rejected { index: u64, commit: u64, hint: LogPosition },
     Heartbeat { commit: u64, round: Bytes },
@@ -168,6 +180,7 @@ pub(crate) enum Raft {
 pub(crate) struct WireEntry {
     pub term: u64,
     command: Bytes,
+    #[serde(with = "codec::shared")]
     block: Bytes,
 }
 

@@ -18,6 +18,8 @@ const SNAPSHOT_TICKS: u32 = 40;
 #[derive(Default)]
 pub(super) struct Heartbeats {
     next_at: Option<Instant>,
+    /// The last entry that every follower in reach was seen to have.
+    acked_by_all: u64,
     /// For each follower, how far it had got at the last tick, and for how many it has stood still.
     followers: Vec<(NodeId, u64, u32)>,
     /// The followers whose probe has been repeated since the last tick.
@@ -52,7 +54,12 @@ impl Group {
             self.send_heartbeats(peers);
         }
         if let Some(patience) = self.patience_with_followers(peers) {
+            let last = self.raw.raft.raft_log.last_index();
             let heartbeats = &mut self.tenure().heartbeats;
+            // The entries that the tick was set for have been acked, so a busy group that is well never ticks.
+            if patience > RETRY && std::mem::replace(&mut heartbeats.acked_by_all, last) < last {
+                heartbeats.next_at = Some(now + RETRY);
+            }
             heartbeats.next_at = Some(heartbeats.wake_at().min(now + patience));
         }
     }

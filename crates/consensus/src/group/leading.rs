@@ -1,12 +1,13 @@
 //! What only a leader does: proposing, and keeping what its other duties need for the term.
 
 use bytes::Bytes;
-use raft::ProgressState;
-use raft::eraftpb::{self, MessageType};
+use raft::{ProgressState, eraftpb};
+use smallvec::SmallVec;
 use tidelog_protocol::timing::BACKOFF;
 use tidelog_protocol::{Instant, NodeId, codec};
 
 use super::Group;
+use super::commits::Listener;
 use super::confirming::Rounds;
 use super::heartbeats::Heartbeats;
 use super::leader_transfer::LeaderTransfer;
@@ -20,6 +21,7 @@ pub(super) struct Tenure {
     pub heartbeats: Heartbeats,
     pub leader_transfer: LeaderTransfer,
     pub rounds: Rounds,
+    pub listeners: SmallVec<[Listener; 2]>,
     /// The index of the last change of members that it proposed.
     pub last_change_of_members: u64,
     /// The index of an entry that the voters must take before one of them may leave.
@@ -48,13 +50,15 @@ impl Group {
     }
 
     pub(super) fn append(&mut self, command: &Command<'_>, block: Bytes) -> u64 {
-        let entry =
-            eraftpb::Entry { context: codec::encode(command).into(), data: block, ..Default::default() };
-        let mut message =
-            eraftpb::Message { msg_type: MessageType::MsgPropose, from: self.me.0, ..Default::default() };
-        message.entries.push(entry);
         assert!(self.can_propose(), "only a leader proposes");
-        self.raw.step(message).expect("a leader that is not handing over takes every proposal");
+        let mut context = Vec::with_capacity(codec::encoded_bytes(command));
+        codec::encode_into(command, &mut context);
+        let entry = eraftpb::Entry { context: context.into(), data: block, ..Default::default() };
+        assert!(
+            self.raw.raft.append_entry(&mut [entry]),
+            "the library is given no limit on what is uncommitted"
+        );
+        self.raw.raft.bcast_append();
         self.raw.raft.raft_log.last_index()
     }
 

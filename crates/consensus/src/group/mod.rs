@@ -1,9 +1,11 @@
 //! One replica of one Raft group.
 //!
-//! [`progress`] moves every entry from the library to the disk, the peers and the owner. The other files are
+//! [`progress`] moves every entry from the library to the disk, the peers and the owner, which is all
+//! that a [`steady`] group does. The other files are
 //! what happens less often: an [`election`], a [`recovery`] after a start, a change of [`members`], and a
 //! leader's duties, which begin in [`leading`].
 
+mod commits;
 mod confirming;
 mod election;
 mod heartbeats;
@@ -13,9 +15,11 @@ mod members;
 mod progress;
 mod recovery;
 mod snapshots;
+mod steady;
 #[cfg(test)]
 mod tests;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::LazyLock;
 
@@ -61,6 +65,13 @@ pub struct Group {
     /// A state that the owner has yet to be given.
     restored: Option<Bytes>,
     unsynced: VecDeque<Unsynced>,
+    /// The library's term, vote and commit index, when they were last compared with the log's.
+    library_state: (u64, u64, u64),
+    /// The latest that it has been sent.
+    commit_notice: LogPosition,
+    /// The commit that it had heard of when it last asked for notices, and when that was.
+    commits_wanted: Cell<(LogPosition, Instant)>,
+    is_steady: bool,
     /// Present from a start until the replica has caught up.
     inquiry: Option<Inquiry>,
     /// A member that the inquiry did not hear may have held these terms, so it elects nobody in them.
@@ -117,10 +128,15 @@ impl Group {
             ..Default::default()
         };
         let raw = RawNode::new(&config, RaftLog::new(log.clone(), &members, commit), &SILENT);
+        let raw = raw.expect("the configuration is constant and valid");
         let mut group = Self {
             id,
             me,
-            raw: raw.expect("the configuration is constant and valid"),
+            library_state: (raw.raft.term, raw.raft.vote, raw.raft.raft_log.committed),
+            commit_notice: LogPosition::default(),
+            commits_wanted: Cell::default(),
+            is_steady: false,
+            raw,
             log,
             members_are_vouched_for: false,
             library_members: members.clone(),
@@ -155,6 +171,7 @@ impl Group {
 
     /// Takes a message from the replica on `from`.
     pub fn receive(&mut self, from: NodeId, Message(body): Message, around: &mut Surroundings<'_>) {
+        let (leader, is_routine) = (self.leader(), self.is_routine(&body));
         if matches!(body, Body::Inquire { .. } | Body::Raft(_, Raft::AskVote { .. })) {
             self.dismiss_if_removed(from, around.peers);
             self.say_if_removed(from, around.peers);
@@ -175,7 +192,13 @@ impl Group {
             Body::StillLeading => self.on_still_leading(from, around.peers),
             Body::Resigned => self.note_not_leading(from),
             Body::Raft(term, message) => self.on_raft(from, term, message, around),
+            Body::CommitNotice(commit) if leader == Some(from) => {
+                self.commit_notice = self.commit_notice.max(commit)
+            }
+            Body::CommitNotice(_) => {}
+            Body::WantCommits => self.on_want_commits(from),
         }
+        self.is_steady &= is_routine && self.leader() == leader;
     }
 
     fn on_raft(&mut self, from: NodeId, mut term: u64, mut message: Raft, around: &mut Surroundings<'_>) {
@@ -240,9 +263,9 @@ impl Group {
         inquiry.min(tenure).min(self.campaign_at).min(replay)
     }
 
-    /// Whether it should be advanced when the store next syncs.
-    pub fn awaits_disk(&self) -> bool {
-        !self.unsynced.is_empty()
+    /// It should be advanced when the store has synced this.
+    pub fn awaited_write(&self) -> Option<u64> {
+        self.unsynced.front().map(|oldest| oldest.write)
     }
 
     /// Which group it is.

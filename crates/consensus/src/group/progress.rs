@@ -1,4 +1,6 @@
 //! Moving a group on: entries to disk, messages to peers, and commits to the owner.
+//!
+//! This does the job of the library's `Ready`, which would clone each entry twice and allocate half a dozen lists.
 
 use bytes::Bytes;
 use raft::{ProgressState, eraftpb};
@@ -7,9 +9,9 @@ use tidelog_protocol::{Instant, LogPosition, NodeId, codec, marks};
 use tidelog_storage::{Absent, Entry, HardState};
 
 use super::Group;
+use crate::Surroundings;
 use crate::log::{Command, entry_from_library};
 use crate::message::{Body, Raft};
-use crate::{Peers, Surroundings};
 
 /// How much is replayed in one turn, so that a starting node keeps answering its peers.
 const REPLAY_BYTES: u64 = 1 << 20;
@@ -29,12 +31,21 @@ pub enum Committed<'a> {
     },
 }
 
-/// Promises that must wait for a write.
+/// A promise that must wait for a write.
 pub(super) struct Unsynced {
-    write: u64,
+    pub write: u64,
     since: Instant,
-    ready: u64,
-    messages: Vec<eraftpb::Message>,
+    promise: Promise,
+}
+
+enum Promise {
+    /// The term and the vote. Nobody is told, but later promises rest on them.
+    Vote,
+    /// To the library: the snapshot at this index is stored.
+    Snapshot(u64),
+    /// To the library: the entries up to this one are.
+    Entries(LogPosition),
+    Message(NodeId, Body),
 }
 
 impl Group {
@@ -58,36 +69,34 @@ impl Group {
         self.mind_elections(around);
         self.mind_followers(around);
         self.work_through_ready(around, &mut apply);
+        self.is_steady = self.may_be_steady(around);
     }
 
-    fn work_through_ready(&mut self, around: &mut Surroundings<'_>, apply: &mut impl FnMut(Committed<'_>)) {
+    pub(super) fn work_through_ready(
+        &mut self,
+        around: &mut Surroundings<'_>,
+        apply: &mut impl FnMut(Committed<'_>),
+    ) {
         loop {
             self.release_synced(around);
-            // A snapshot is applied before it is durable, and the library panics if it is told so.
-            let applied = self.applied.index.min(self.raw.raft.raft_log.persisted);
-            if self.raw.raft.raft_log.applied < applied {
-                self.raw.advance_apply_to(applied);
-            }
-            if !self.raw.has_ready() {
+            self.write_ready(around);
+            self.send_ready(around);
+            self.restore(&mut *apply);
+            // A change of members may send messages, and commit more.
+            if !self.apply_committed(apply) {
                 return;
             }
-            let committed = self.write_ready(around);
-            self.restore(&mut *apply);
-            for entry in committed {
-                self.apply(&entry_from_library(entry), apply);
-            }
-            self.log.commit_to(self.applied.index);
         }
     }
 
-    /// Appends what Raft wants written, sends what need not wait for that, and returns what is committed.
-    fn write_ready(&mut self, around: &mut Surroundings<'_>) -> Vec<eraftpb::Entry> {
-        let mut ready = self.raw.ready();
-        // A leader replicates while its own disk is still writing.
-        self.transmit(ready.take_messages(), around.peers);
-        if let Some(state) = ready.hs() {
-            let state = HardState { term: state.term, vote: (state.vote != 0).then_some(NodeId(state.vote)) };
-            let old = self.log.hard_state();
+    /// Appends what Raft wants written.
+    fn write_ready(&mut self, around: &mut Surroundings<'_>) {
+        let raft = &self.raw.raft;
+        let (term, vote, commit) = (raft.term, raft.vote, raft.raft_log.committed);
+        let before = std::mem::replace(&mut self.library_state, (term, vote, commit));
+        if self.library_state != before {
+            let (state, old) =
+                (HardState { term, vote: (vote != 0).then_some(NodeId(vote)) }, self.log.hard_state());
             if state != old {
                 assert!(state.term >= old.term, "{:?}: a term never falls", self.id);
                 assert!(state.term > old.term || old.vote.is_none(), "{:?}: one vote in a term", self.id);
@@ -95,26 +104,68 @@ impl Group {
                 self.term_write = around.store.written();
             }
         }
-        if !ready.snapshot().is_empty() {
-            self.install(ready.snapshot());
+        if (term, vote) != (before.0, before.1) {
+            self.await_write(around.store.written(), Promise::Vote, around);
         }
-        if !ready.entries().is_empty() {
-            self.log.append(ready.take_entries().into_iter().map(entry_from_library).collect());
+        if let Some(snapshot) = self.raw.raft.raft_log.unstable.snapshot.take() {
+            self.install(&snapshot);
+            self.await_write(around.store.written(), Promise::Snapshot(self.applied.index), around);
         }
-        self.note_confirmations(ready.take_read_states());
-        // An answer that writes nothing itself may still rest on this group's earlier writes.
+        let unstable = &mut self.raw.raft.raft_log.unstable;
+        if let Some(&eraftpb::Entry { term, index, .. }) = unstable.entries.last() {
+            self.log.append(unstable.entries.iter_mut().map(entry_from_library).collect::<Vec<_>>());
+            unstable.stable_entries(index, term);
+            self.await_write(around.store.written(), Promise::Entries(LogPosition { term, index }), around);
+        }
+        let answers = std::mem::take(&mut self.raw.raft.read_states);
+        self.note_confirmations(answers);
+    }
+
+    fn await_write(&mut self, write: u64, promise: Promise, around: &Surroundings<'_>) {
         let earlier_write = self.unsynced.back().map_or(0, |earlier| earlier.write);
-        let write = if ready.must_sync() { around.store.written() } else { earlier_write };
         assert!(write >= earlier_write, "promises are released in the order of their writes");
-        self.unsynced.push_back(Unsynced {
-            write,
-            since: around.now.instant,
-            ready: ready.number(),
-            messages: ready.take_persisted_messages(),
-        });
-        let committed = ready.take_committed_entries();
-        self.raw.advance_append_async(ready);
-        committed
+        self.unsynced.push_back(Unsynced { write, since: around.now.instant, promise });
+    }
+
+    /// A leader replicates while its own disk is still writing. Whatever another replica says may rest on any of its writes.
+    fn send_ready(&mut self, around: &mut Surroundings<'_>) {
+        let mut messages = std::mem::take(&mut self.raw.raft.msgs);
+        for mut message in messages.drain(..) {
+            let (to, term) = (NodeId(message.to), message.term);
+            // A probe may be rejected or repeated, and copies of a full append would clog a slow link. It keeps
+            // one entry that is not acked yet, since the library stops probing only when an ack is news.
+            if message.entries.len() > 1
+                && let Some(probed) =
+                    self.raw.raft.prs().get(to.0).filter(|it| it.state == ProgressState::Probe)
+            {
+                message.entries.truncate(probed.matched.saturating_sub(message.index) as usize + 1);
+            }
+            let Some(body) = Raft::from_library(message).map(|it| Body::Raft(term, it)) else { continue };
+            match self.unsynced.back().filter(|_| !self.is_leader()) {
+                Some(earlier) => self.await_write(earlier.write, Promise::Message(to, body), around),
+                None => self.send(to, body, around.peers),
+            }
+        }
+        self.raw.raft.msgs = messages;
+        self.send_commit_notices(around.peers);
+    }
+
+    /// Applies what is both committed and on this disk. Returns whether there was any.
+    fn apply_committed(&mut self, apply: &mut impl FnMut(Committed<'_>)) -> bool {
+        self.follow_commit_heard();
+        let log = &self.raw.raft.raft_log;
+        let (first, last) = (self.applied.index + 1, log.committed.min(log.persisted));
+        if first <= last {
+            let entries = self.log.entries_at_hand(first, last + 1, u64::MAX);
+            let entries = entries.expect("an entry stays in memory until it has been applied");
+            entries.iter().for_each(|entry| self.apply(entry, apply));
+            self.log.commit_to(self.applied.index);
+        }
+        // A snapshot is applied before it is durable, and the library panics if it is told so.
+        if self.raw.raft.raft_log.applied < self.applied.index.min(last) {
+            self.raw.advance_apply_to(self.applied.index.min(last));
+        }
+        first <= last
     }
 
     pub(super) fn has_stalled_disk(&self, now: Instant) -> bool {
@@ -134,22 +185,11 @@ impl Group {
     fn release_synced(&mut self, around: &mut Surroundings<'_>) {
         let durable = around.store.durable();
         while let Some(synced) = self.unsynced.pop_front_if(|waiting| waiting.write <= durable) {
-            self.raw.on_persist_ready(synced.ready);
-            self.transmit(synced.messages, around.peers);
-        }
-    }
-
-    fn transmit(&self, messages: Vec<eraftpb::Message>, peers: &mut dyn Peers) {
-        for mut message in messages {
-            let (to, term) = (NodeId(message.to), message.term);
-            // A probe may be rejected or repeated, and copies of a full append would clog a slow link. It keeps
-            // one entry that is not acked yet, since the library stops probing only when an ack is news.
-            if let Some(probed) = self.raw.raft.prs().get(to.0).filter(|it| it.state == ProgressState::Probe)
-            {
-                message.entries.truncate(probed.matched.saturating_sub(message.index) as usize + 1);
-            }
-            if let Some(message) = Raft::from_library(message) {
-                self.send(to, Body::Raft(term, message), peers);
+            match synced.promise {
+                Promise::Vote => {}
+                Promise::Snapshot(index) => self.raw.raft.on_persist_snap(index),
+                Promise::Entries(last) => self.raw.raft.on_persist_entries(last.index, last.term),
+                Promise::Message(to, body) => self.send(to, body, around.peers),
             }
         }
     }

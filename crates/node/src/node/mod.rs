@@ -385,6 +385,7 @@ impl Node {
             .send_answers(net)
             .into_iter()
             .for_each(|conn| self.dismiss(conn, "read your answers", net));
+        self.cx.peers.take_notified().for_each(|node| self.batcher.hold_direct_ack(node));
         self.batcher.take_links().for_each(|node| self.cx.peers.flush_soon(node));
         if self.unsupported_version().is_none() && self.may_speak() {
             self.cx.peers.flush(&self.cx.store, self.map.map(), net);

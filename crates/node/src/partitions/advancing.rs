@@ -5,7 +5,7 @@ use tidelog_protocol::{Instant, Intent, PartitionId, TimeOfDay};
 use tidelog_replica::{Effect, FULL_ENTRY_BYTES, Outlook, Replica, Signal};
 
 use super::Partitions;
-use super::replicas::Visible;
+use super::replicas::{Hosted, Visible};
 use super::tables::Tables;
 use crate::context::{self, Context};
 use crate::message::ControllerRequest;
@@ -26,7 +26,11 @@ impl Partitions {
     pub fn advance(&mut self, map: &Map, cx: &mut Context) {
         let (now, mut replayed_bytes) = (cx.now.instant, 0);
         self.share_out_room(map, cx);
-        for id in self.replicas.take_due(now) {
+        self.replicas.mind_timers(now);
+        for id in std::mem::take(&mut self.replicas.ready) {
+            if self.carry_on(id, map, cx) {
+                continue;
+            }
             let room_bytes = if self.replicas.any_awaits_room() { 0 } else { cx.pace.room_bytes(now) };
             let replaying = self.replicas.get(id).filter(|replica| replica.group.is_replaying(now));
             match replaying.map(Replica::bytes) {
@@ -43,6 +47,23 @@ impl Partitions {
             cx.pace.on_held_back();
         }
         self.gather_tables(map, cx);
+        self.replicas.mind_timers(now);
+    }
+
+    /// Returns whether the replica was only stirred, and had nothing to decide.
+    fn carry_on(&mut self, id: PartitionId, map: &Map, cx: &mut Context) -> bool {
+        let is_plain =
+            |it: &&mut Hosted| !it.is_touched && it.finalize_at == Instant::NEVER && !it.is_finalizing;
+        let Some(hosted) = self.replicas.hosted.get_mut(&id).filter(is_plain) else { return false };
+        let applied = hosted.replica.group.applied();
+        if !hosted.replica.carry_on(&mut cx.around(), &mut self.effects) {
+            return false;
+        }
+        hosted.is_ready = false;
+        self.tables.have_changed |= hosted.replica.group.applied() != applied && hosted.reweigh();
+        self.carry_out_effects(id, map, cx);
+        self.replicas.schedule(id);
+        true
     }
 
     /// Those that have been held back propose one entry each, in turn, for as long as the disk has room.
@@ -59,7 +80,7 @@ impl Partitions {
         let Some(hosted) = replicas.hosted.get_mut(&id).filter(|hosted| !hosted.is_finalizing) else {
             return;
         };
-        hosted.is_ready = false;
+        (hosted.is_ready, hosted.is_touched) = (false, false);
         let replica = &mut hosted.replica;
         if hosted.finalize_at != Instant::NEVER
             && let Standing::Sealed(partition) = map.standing(id)
@@ -67,7 +88,6 @@ impl Partitions {
             partition.ending.into_iter().for_each(|ending| _ = replica.learn_ending(ending));
         }
         replicas.waiting_bytes -= replica.waiting_bytes();
-        let table_bytes = replica.table_bytes();
         let outlook = outlook(map, &self.tables, cx.time_of_day(map), replica);
         let outlook = Outlook {
             room_bytes,
@@ -84,13 +104,13 @@ impl Partitions {
             hosted.next_turn =
                 hosted.next_turn.max(replicas.awaiting_room.turn_after(replica.spec().stream, bytes));
         }
-        self.tables.have_changed |= replica.table_bytes() != table_bytes;
         replicas.waiting_bytes += replica.waiting_bytes();
 
         if replica.wants_tables() {
             self.heirs.begin(now, id);
         }
         let seen = Visible::of(replica);
+        self.tables.have_changed |= hosted.reweigh();
         let (before, should_finalize) =
             (std::mem::replace(&mut hosted.seen, seen), now >= hosted.finalize_at);
         self.carry_out_effects(id, map, cx);

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidelog_archive::Archive;
-use tidelog_consensus::Group;
+use tidelog_consensus::{Group, Message};
 use tidelog_control::{Map, PartitionReport, Survivor};
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::Push;
@@ -118,6 +118,12 @@ impl Partitions {
         self.replicas.touch(id).map(|replica| &mut replica.group)
     }
 
+    pub fn on_raft_message(&mut self, from: NodeId, id: PartitionId, message: Message, cx: &mut Context) {
+        if let Some(hosted) = self.replicas.stir(id) {
+            hosted.replica.group.receive(from, message, &mut cx.around());
+        }
+    }
+
     /// Gives the request back if its replica cannot take it.
     pub fn submit(&mut self, now: Instant, request: PartitionRequest) -> Option<PartitionRequest> {
         self.replicas.submit(now, request)
@@ -160,7 +166,7 @@ impl Partitions {
     /// Takes what the store has finished.
     pub fn follow_store(&mut self, map: &Map, cx: &mut Context, net: &mut dyn Network) {
         if std::mem::replace(&mut self.synced, cx.store.durable()) != self.synced {
-            self.replicas.on_synced();
+            self.replicas.on_synced(self.synced);
         }
         while let Some(event) = cx.store.next_event() {
             match event {

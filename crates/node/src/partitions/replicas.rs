@@ -1,6 +1,7 @@
 //! The partition replicas on this node, and whose turn it is.
 //!
-//! A node may have thousands, so only those that something has happened to are advanced.
+//! A node may have thousands, so only those that something has happened to get a turn. One that has only had Raft's
+//! messages or a sync is *stirred*, and may need no more than to carry on. Anything else *touches* it.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -15,8 +16,8 @@ pub(super) struct Replicas {
     pub hosted: FastMap<PartitionId, Hosted>,
     /// Those to advance in the next turn.
     pub ready: Vec<PartitionId>,
-    /// Those to advance when the store next syncs.
-    awaiting_disk: Vec<PartitionId>,
+    /// Those that wait for a write to be synced, and which.
+    awaiting_disk: Vec<(u64, PartitionId)>,
     /// Those that wait for room on the disk.
     pub awaiting_room: Turns,
     timers: BinaryHeap<Reverse<(Instant, PartitionId)>>,
@@ -27,11 +28,14 @@ pub(super) struct Replicas {
 pub(super) struct Hosted {
     pub replica: Replica,
     pub is_ready: bool,
+    pub is_touched: bool,
     awaits_disk: bool,
     awaits_room: bool,
     /// It gets room no sooner than this.
     pub next_turn: Turn,
-    /// Its earliest entry in `timers`.
+    /// When it next has work.
+    due_at: Instant,
+    /// Its earliest entry in `timers`, which is no later.
     wake_at: Instant,
     /// When to turn it into a file, once the map shows it sealed.
     pub finalize_at: Instant,
@@ -39,9 +43,15 @@ pub(super) struct Hosted {
     pub is_finalizing: bool,
     /// What its readers and the controller last had reason to believe.
     pub seen: Visible,
+    table_bytes: usize,
 }
 
 impl Hosted {
+    /// Returns whether its tables' size has changed since the last call.
+    pub fn reweigh(&mut self) -> bool {
+        std::mem::replace(&mut self.table_bytes, self.replica.table_bytes()) != self.table_bytes
+    }
+
     /// About what it would propose in one turn.
     fn wanted_bytes(&self) -> usize {
         self.replica.waiting_bytes().min(FULL_ENTRY_BYTES)
@@ -86,11 +96,18 @@ impl Replicas {
 
     /// A replica that is about to be given something, and so will be advanced in the next turn.
     pub fn touch(&mut self, id: PartitionId) -> Option<&mut Replica> {
+        let hosted = self.stir(id)?;
+        hosted.is_touched = true;
+        Some(&mut hosted.replica)
+    }
+
+    /// The same for a Raft message or a sync, whose consequences the replica can judge for itself.
+    pub fn stir(&mut self, id: PartitionId) -> Option<&mut Hosted> {
         let hosted = self.hosted.get_mut(&id).filter(|hosted| !hosted.is_finalizing)?;
         if !std::mem::replace(&mut hosted.is_ready, true) {
             self.ready.push(id);
         }
-        Some(&mut hosted.replica)
+        Some(hosted)
     }
 
     pub fn insert(&mut self, id: PartitionId, replica: Replica) {
@@ -99,8 +116,11 @@ impl Replicas {
         self.hosted.insert(
             id,
             Hosted {
+                table_bytes: replica.table_bytes(),
                 replica,
                 is_ready,
+                is_touched: true,
+                due_at: Instant::NEVER,
                 awaits_disk,
                 awaits_room,
                 next_turn,
@@ -136,11 +156,13 @@ impl Replicas {
         refused
     }
 
-    pub fn on_synced(&mut self) {
-        for id in std::mem::take(&mut self.awaiting_disk) {
+    pub fn on_synced(&mut self, durable: u64) {
+        let mut awaiting = std::mem::take(&mut self.awaiting_disk);
+        for (_, id) in awaiting.extract_if(.., |(write, _)| *write <= durable) {
             self.hosted.entry(id).and_modify(|hosted| hosted.awaits_disk = false);
-            self.touch(id);
+            self.stir(id);
         }
+        self.awaiting_disk = awaiting;
     }
 
     pub fn any_awaits_room(&self) -> bool {
@@ -163,23 +185,33 @@ impl Replicas {
         }
     }
 
-    /// Those that have work now.
-    pub fn take_due(&mut self, now: Instant) -> Vec<PartitionId> {
-        while let Some(&Reverse((at, id))) = self.timers.peek().filter(|Reverse((at, _))| *at <= now) {
+    /// Lists those whose time has come as ready.
+    ///
+    /// A busy replica's time keeps being put off. Its timer is moved only once it is the next, so that it wakes nobody.
+    pub fn mind_timers(&mut self, now: Instant) {
+        while let Some(&Reverse((at, id))) = self.timers.peek() {
+            let hosted = self.hosted.get_mut(&id).filter(|hosted| hosted.wake_at == at);
+            if hosted.as_ref().is_some_and(|hosted| hosted.due_at == at && now < at) {
+                return;
+            }
             self.timers.pop();
-            if let Some(hosted) = self.hosted.get_mut(&id).filter(|hosted| hosted.wake_at == at) {
-                hosted.wake_at = Instant::NEVER;
+            let Some(hosted) = hosted else { continue };
+            hosted.wake_at = if hosted.due_at <= now { Instant::NEVER } else { hosted.due_at };
+            if hosted.due_at <= now {
                 self.touch(id);
+            } else if hosted.due_at != Instant::NEVER {
+                self.timers.push(Reverse((hosted.due_at, id)));
             }
         }
-        std::mem::take(&mut self.ready)
     }
 
     /// Arranges for a replica that has just been advanced to be advanced again when it needs to be.
     pub fn schedule(&mut self, id: PartitionId) {
         let Some(hosted) = self.hosted.get_mut(&id) else { return };
-        if hosted.replica.group.awaits_disk() && !std::mem::replace(&mut hosted.awaits_disk, true) {
-            self.awaiting_disk.push(id);
+        if let Some(write) = hosted.replica.group.awaited_write()
+            && !std::mem::replace(&mut hosted.awaits_disk, true)
+        {
+            self.awaiting_disk.push((write, id));
         }
         let is_held_back = hosted.replica.is_held_back() && !hosted.is_finalizing;
         if is_held_back && !std::mem::replace(&mut hosted.awaits_room, true) {
@@ -190,6 +222,7 @@ impl Replicas {
             );
         }
         let wake_at = hosted.replica.wake_at().min(hosted.finalize_at);
+        hosted.due_at = wake_at;
         if wake_at < hosted.wake_at {
             hosted.wake_at = wake_at;
             self.timers.push(Reverse((wake_at, id)));

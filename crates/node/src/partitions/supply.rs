@@ -53,6 +53,9 @@ impl Records<'_> {
 
 impl Source for Records<'_> {
     fn supply(&mut self, id: PartitionId) -> Supply {
+        if let Some(replica) = self.replicas.get(id) {
+            replica.group.want_commits(self.cx.now.instant, &mut self.cx.peers);
+        }
         if !self.needs_object(id) {
             return match supply(id, self.cx.me, self.replicas.get(id), self.map, &self.cx.store) {
                 Supply::Absent

@@ -39,6 +39,8 @@ pub(crate) struct Peers {
     budget: Budget,
     to_self: VecDeque<PeerMessage>,
     restarted: Vec<NodeId>,
+    /// Those that have been given commit notices in this turn.
+    notified: Vec<NodeId>,
     /// Envelopes give the watermark as of the last Raft message. Later writes promised nothing, and advertising them
     /// would have idle nodes saving each other's watermarks for ever.
     spoke_raft: bool,
@@ -76,6 +78,7 @@ impl Peers {
             budget,
             to_self,
             restarted,
+            notified: Vec::new(),
             spoke_raft,
             had_backlog,
             has_records_to_release: false,

@@ -40,6 +40,12 @@ impl tidelog_consensus::Peers for Peers {
         if self.has_left_groups {
             return;
         }
+        if message.is_commit_notice() {
+            if self.enqueue(to, PeerMessage::Raft(log, message)) && !self.notified.contains(&to) {
+                self.notified.push(to);
+            }
+            return;
+        }
         self.spoke_raft = true;
         // So whoever leads with this node's help has heard of them.
         if !self.causes.is_empty() && !matches!(log, LogId::Partition(_)) {

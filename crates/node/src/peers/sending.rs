@@ -38,6 +38,11 @@ impl Peers {
         is_reachable
     }
 
+    /// The peers for which commit notices have begun to wait. They should leave with the acks of the same commits.
+    pub fn take_notified(&mut self) -> impl Iterator<Item = NodeId> {
+        self.notified.drain(..)
+    }
+
     /// Has all that waits for `node` sent at the end of this turn.
     pub fn flush_soon(&mut self, node: NodeId) {
         self.transport.wake(node);

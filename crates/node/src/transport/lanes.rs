@@ -29,7 +29,7 @@ impl Lane {
     /// Any other message is small or has a limit of its own, and does not wait.
     pub fn of(message: &PeerMessage) -> Option<Self> {
         match message {
-            PeerMessage::Raft(log, _) => Some(Self::Group(*log)),
+            PeerMessage::Raft(log, raft) if !raft.is_commit_notice() => Some(Self::Group(*log)),
             PeerMessage::PartitionRequest(request) => Some(Self::Requests(request.partition())),
             PeerMessage::DirectWrites(writes) => Some(Self::Requests(writes.partition)),
             _ => None,

@@ -68,6 +68,10 @@ pub struct Replica {
     may_hide_light_callers: bool,
     /// The ending that the map has published, once this log is known to reach it.
     published: Option<Ending>,
+    /// It was open and in no reshard when it was last advanced, and has applied only records since.
+    is_settled: bool,
+    /// As of its last [`Outlook`].
+    room_for_receipts: usize,
 }
 
 impl Replica {
@@ -92,6 +96,8 @@ impl Replica {
             is_held_back: false,
             may_hide_light_callers: false,
             published: None,
+            is_settled: false,
+            room_for_receipts: usize::MAX,
         }
     }
 
@@ -122,6 +128,7 @@ impl Replica {
         around: &mut Surroundings<'_>,
         effects: &mut Vec<Effect>,
     ) {
+        self.group.reconsider();
         self.commit(around, effects);
         let gap = outlook.gaps.and_then(|gaps| Gap::before(&self.spec, gaps));
         // A frozen partition cannot note it. So it must thaw before it sends its table for any later intent.
@@ -129,6 +136,10 @@ impl Replica {
         let outlook = Outlook { intent: outlook.intent.filter(may_see), ..outlook };
         let gap = gap.filter(|gap| self.state.has_yet_to_note(gap));
         self.lead.iter_mut().for_each(|lead| lead.is_noting_a_gap = gap.is_some());
+        self.is_settled = outlook.intent.is_none()
+            && gap.is_none()
+            && self.state.phase == Phase::Open
+            && !self.state.is_adopting(&self.spec);
         // Its children would inherit only some of its tables, or numbers that are lost.
         if self.state.is_adopting(&self.spec) {
             self.propose_tables();
@@ -148,7 +159,37 @@ impl Replica {
         if self.lead.is_some() {
             self.commit(around, effects);
         }
-        self.state.receipts.forget(around.now.instant, outlook.room_for_receipts.unwrap_or(usize::MAX));
+        self.room_for_receipts = outlook.room_for_receipts.unwrap_or(usize::MAX);
+        self.trim_state(around.now.instant);
+    }
+
+    /// Does what its group's messages and syncs call for. Returns whether that was all, or it must be advanced.
+    ///
+    /// That is all for a replica that has no requests and no reshard in sight, and so nothing to decide.
+    pub fn carry_on(&mut self, around: &mut Surroundings<'_>, effects: &mut Vec<Effect>) -> bool {
+        if self.has_nothing_to_decide() {
+            let applied = self.group.applied();
+            self.commit(around, effects);
+            if self.group.applied() != applied {
+                self.trim_state(around.now.instant);
+            }
+        }
+        self.has_nothing_to_decide()
+    }
+
+    fn has_nothing_to_decide(&self) -> bool {
+        let is_idle = |lead: &Lead| {
+            lead.gathering.is_none() && lead.askers.is_empty() && !lead.appender.stamper.claims.has_changes()
+        };
+        self.is_settled
+            && self.group.is_steady()
+            && self.waiting.is_empty()
+            && self.lead.as_ref().is_none_or(is_idle)
+    }
+
+    /// Bounds the receipts that are kept, and the entries that a start would replay.
+    fn trim_state(&mut self, now: Instant) {
+        self.state.receipts.forget(now, self.room_for_receipts);
         // No snapshot has the last pieces, and a sealed log has little more to replay.
         if self.state.last_pieces.is_empty() && self.group.is_due_a_snapshot(self.tuning.snapshot_after_bytes)
         {
@@ -162,7 +203,7 @@ impl Replica {
     /// Moves the log on, applies what it commits, and answers whoever was waiting for that.
     fn commit(&mut self, around: &mut Surroundings<'_>, effects: &mut Vec<Effect>) {
         let (state, mut phase_may_have_changed, mut key_work) = (&mut self.state, false, 0);
-        self.group.advance(around, |committed| match committed {
+        self.group.carry_on(around, |committed| match committed {
             Committed::Snapshot(bytes) => *state = State::from_snapshot(bytes),
             Committed::Entry { position, command, block } => {
                 let command: Command = codec::decode(command).expect(UNREADABLE);
@@ -176,6 +217,7 @@ impl Replica {
         });
         self.group.count_work(key_work);
         if phase_may_have_changed {
+            self.is_settled = false;
             self.group.announce_commit();
             self.commit(around, effects);
         }

@@ -26,6 +26,8 @@ impl Node {
             && self.groups().all(|group| group.id() != log)
         {
             self.cx.peers.post(from, PeerMessage::Raft(log, answer));
+        } else if let LogId::Partition(id) = log {
+            self.partitions.on_raft_message(from, id, message, &mut self.cx);
         } else {
             self.with_group(log, |group, around| group.receive(from, message, around));
         }

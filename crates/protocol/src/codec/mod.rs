@@ -3,6 +3,8 @@
 //! Structured values are [postcard](https://postcard.jamesmunns.com/wire-format), which is positional:
 //! a type's bytes never change. Enums may gain variants at the end, for use from a new [`Version`](crate::Version) on.
 
+pub mod shared;
+
 use serde::{Deserialize, Serialize};
 
 /// Bytes that do not decode.
