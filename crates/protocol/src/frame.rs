@@ -49,11 +49,16 @@ pub fn write_with(out: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
     header.copy_from_slice(&header_for(body.len(), codec::checksum(body)));
 }
 
-/// The header for a body that is in pieces.
-pub(crate) fn header_of(pieces: &[Bytes]) -> [u8; HEADER_BYTES] {
+/// Appends the beginning of a frame to `out`, whose body is `label` and then the `pieces` that will follow it.
+pub(crate) fn begin(label: &impl Serialize, pieces: &[Bytes], out: &mut Vec<u8>) {
+    let start = out.len();
+    out.extend_from_slice(&[0; HEADER_BYTES]);
+    codec::encode_into(label, out);
+    let (header, label) = out[start..].split_at_mut(HEADER_BYTES);
     let mut checksum = Digest::new(CrcAlgorithm::Crc32Iscsi);
+    checksum.update(label);
     pieces.iter().for_each(|piece| checksum.update(piece));
-    header_for(checksum.get_amount() as usize, checksum.finalize() as u32)
+    header.copy_from_slice(&header_for(checksum.get_amount() as usize, checksum.finalize() as u32));
 }
 
 fn header_for(body_bytes: usize, checksum: u32) -> [u8; HEADER_BYTES] {

@@ -10,6 +10,8 @@ use crate::{codec, frame};
 
 /// A shorter byte string is cheaper to copy than to keep track of.
 pub const SHARED_FROM_BYTES: usize = 16 << 10;
+/// The same among a frame's other pieces, where it is one more slice for the same system call.
+const PIECE_FROM_BYTES: usize = 2 << 10;
 /// From this size on, the network is given the frame buffer's own buffer instead of a copy.
 const HANDED_OVER_FROM_BYTES: usize = 64 << 10;
 
@@ -39,6 +41,7 @@ impl FrameBuffer {
 
     /// Adds `message`. `records` are byte strings inside it, in order, that need not be copied.
     pub fn add<'a>(&mut self, message: &impl Serialize, records: impl Iterator<Item = &'a Bytes>) {
+        let records = records.filter(|it| it.len() >= PIECE_FROM_BYTES).peekable();
         postcard::serialize_with_flavor(message, Packing { frame_buffer: self, records })
             .expect("every type that we encode has a known length");
     }
@@ -54,36 +57,35 @@ impl FrameBuffer {
             }
             return self.own.clear();
         }
-        let Self { own, shared, .. } = std::mem::take(self);
-        let (own, mut at) = (Bytes::from(own), 0);
-        let mut pieces = vec![Bytes::from(codec::encode(label))];
-        for (place, bytes) in shared {
+        let own = match self.own.len() {
+            HANDED_OVER_FROM_BYTES.. => Bytes::from(std::mem::take(&mut self.own)),
+            _ => Bytes::copy_from_slice(&self.own),
+        };
+        let (mut pieces, mut at) = (Vec::with_capacity(2 * self.shared.len() + 1), 0);
+        for (place, bytes) in self.shared.drain(..) {
             pieces.extend([own.slice(at..place), bytes]);
             at = place;
         }
         pieces.push(own.slice(at..));
-        net.outbox(conn).into_iter().for_each(|out| out.extend(frame::header_of(&pieces)));
-        for piece in pieces {
-            if piece.len() >= SHARED_FROM_BYTES {
-                net.send_bytes(conn, piece);
-            } else if let Some(out) = net.outbox(conn) {
-                out.extend_from_slice(&piece);
-            }
-        }
+        self.own.clear();
+        self.shared_bytes = 0;
+        let Some(out) = net.outbox(conn) else { return };
+        frame::begin(label, &pieces, out);
+        pieces.into_iter().filter(|piece| !piece.is_empty()).for_each(|piece| net.send_bytes(conn, piece));
     }
 }
 
 /// The encoder shows only slices, so records are recognised by where they lie in memory.
-struct Packing<'a, I> {
+struct Packing<'a, I: Iterator> {
     frame_buffer: &'a mut FrameBuffer,
-    records: I,
+    records: std::iter::Peekable<I>,
 }
 
 impl<'a, I: Iterator<Item = &'a Bytes>> Packing<'_, I> {
-    #[cold]
+    #[inline(never)]
     fn push_shared(&mut self, bytes: &[u8]) {
-        let known = self.records.find(|records| std::ptr::eq(&records[..], bytes));
-        let shared = known.map_or_else(|| Bytes::copy_from_slice(bytes), Bytes::clone);
+        let known = self.records.next_if(|records| std::ptr::eq(&records[..], bytes));
+        let Some(shared) = known.cloned() else { return self.frame_buffer.own.extend_from_slice(bytes) };
         self.frame_buffer.shared_bytes += shared.len();
         self.frame_buffer.shared.push((self.frame_buffer.own.len(), shared));
     }
@@ -100,7 +102,7 @@ impl<'a, I: Iterator<Item = &'a Bytes>> postcard::ser_flavors::Flavor for Packin
 
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        if bytes.len() < SHARED_FROM_BYTES {
+        if bytes.len() < PIECE_FROM_BYTES {
             codec::append(bytes, &mut self.frame_buffer.own);
         } else {
             self.push_shared(bytes);
@@ -157,7 +159,7 @@ mod tests {
                 let message = (number, Bytes::from(vec![number; size]), number);
                 frame_buffer.add(&message, is_declared.then_some(&message.1).into_iter());
                 codec::encode_into(&message, &mut body);
-                large.extend((is_declared && size >= SHARED_FROM_BYTES).then_some(message.1));
+                large.extend((is_declared && size >= PIECE_FROM_BYTES).then_some(message.1));
             }
             frame_buffer.send(&"label", ConnId(0), &mut wire);
 

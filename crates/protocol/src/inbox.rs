@@ -2,9 +2,13 @@
 //!
 //! Whole frames are handed on from where they were read. Only a frame that is cut off at the end of a
 //! read is copied, so a connection between frames holds no memory. The copy grows with what arrives,
-//! never with what the header announces.
+//! never with what the header announces. A large one is then [shared](codec::shared) by what is decoded from it.
 
+use bytes::Bytes;
+
+use crate::codec;
 use crate::frame::{self, BadFrame, HEADER_BYTES};
+use crate::frame_buffer::SHARED_FROM_BYTES;
 
 /// Whoever takes the frames.
 pub trait Frames {
@@ -38,9 +42,29 @@ impl Inbox {
             self.make_room(wanted.len());
             self.0.extend_from_slice(wanted);
             fresh = rest;
-            if let Some(body) = frame::take(&mut &self.0[..], limit)? {
-                frames.take(body);
-                self.0 = Vec::new();
+            self.hand_on(frames)?;
+        }
+        Ok(())
+    }
+
+    /// The frame so far, for a socket to append to. It has room for `most_bytes` more, but none past its end.
+    /// Follow this with [`hand_on`](Self::hand_on).
+    pub fn unfinished(&mut self, most_bytes: usize) -> &mut Vec<u8> {
+        self.make_room(self.missing_bytes().min(most_bytes));
+        &mut self.0
+    }
+
+    /// Hands on the frame that it holds, if that is whole.
+    pub fn hand_on(&mut self, frames: &mut impl Frames) -> Result<(), BadFrame> {
+        if let Some(limit) = frames.limit()
+            && frame::take(&mut &self.0[..], limit)?.is_some()
+        {
+            let frame = std::mem::take(&mut self.0);
+            if frame.len() < SHARED_FROM_BYTES {
+                frames.take(&frame[HEADER_BYTES..]);
+            } else {
+                let frame = Bytes::from(frame);
+                codec::shared::within(&frame, || frames.take(&frame[HEADER_BYTES..]));
             }
         }
         Ok(())

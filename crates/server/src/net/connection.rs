@@ -5,14 +5,17 @@ use std::io;
 use tidelog_node::Reassurance;
 use tidelog_protocol::inbox::Inbox;
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::{CredentialId, Instant};
+use tidelog_protocol::{CredentialId, Instant, frame};
 
 use super::outbox::Outbox;
-use super::transport::{ReadBuffers, Transport};
+use super::transport::{ReadBuffers, Received, Transport};
 use super::writer_threads::WriteJob;
 
 /// A client that leaves this much unread is not listened to until it has caught up.
 const MAX_CLIENT_BACKLOG_BYTES: usize = 16 << 20;
+
+/// Copying this much costs about as much as one more system call.
+const DIRECT_FROM_BYTES: usize = 32 << 10;
 
 /// Who is at the other end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +47,8 @@ pub(super) struct Connection {
     pub heard_at: Instant,
     /// When the frame in its inbox began to arrive, if that is a large one of a client's.
     pub large_frame_since: Option<Instant>,
+    /// Its last frame was large, so only the header of the next is read until that one's size is known.
+    expects_large_frame: bool,
     pub reassurance: Reassurance,
     /// Bytes may be waiting in the socket. No event will say so again.
     pub readable: bool,
@@ -68,6 +73,7 @@ impl Connection {
             outbox: Outbox::default(),
             heard_at: now,
             large_frame_since: None,
+            expects_large_frame: false,
             reassurance: Reassurance::default(),
             readable: false,
             writable: party != Party::Node,
@@ -104,7 +110,7 @@ impl Connection {
         self.readable && if self.hung_up { self.lent_bytes == 0 } else { !deaf }
     }
 
-    /// Reads once, up to `limit` bytes.
+    /// Reads once, up to `limit` bytes. The rest of a node's large frame goes straight to the inbox, and is not returned.
     pub fn read<'a>(
         &mut self,
         now: Instant,
@@ -112,7 +118,15 @@ impl Connection {
         limit: usize,
     ) -> io::Result<&'a [u8]> {
         let transport = self.transport.as_mut().ok_or(io::ErrorKind::NotConnected)?;
-        let received = transport.read(buffers, limit)?;
+        let is_direct = self.party == Party::Node && !transport.has_tls();
+        let received = if is_direct && self.inbox.missing_bytes() >= DIRECT_FROM_BYTES {
+            self.expects_large_frame = true;
+            Received { bytes: &[], more: transport.read_into(self.inbox.unfinished(limit))? }
+        } else if std::mem::take(&mut self.expects_large_frame) {
+            transport.read(buffers, limit.min(self.inbox.missing_bytes() + frame::HEADER_BYTES))?
+        } else {
+            transport.read(buffers, limit)?
+        };
         (self.readable, self.heard_at) = (received.more || self.hung_up, now);
         if self.party == Party::Stranger(Trust::None) && transport.is_with_node() {
             self.party = Party::Stranger(Trust::Full);

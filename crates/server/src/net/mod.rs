@@ -1,7 +1,8 @@
 //! The node's sockets, all served by one thread.
 //!
-//! System calls are the cost, so a turn makes at most one read and one write for each ready connection,
-//! and none for the others. Every read lands in one shared buffer, and an idle connection holds none.
+//! System calls are the cost, so a turn makes one read and one write for each ready connection, and none for
+//! the others. Reads land in one common buffer, and an idle connection holds none. Only a node that sends in bulk is read
+//! more often: each of its large frames goes into a buffer of its own, which then becomes the log's.
 //!
 //! The node says how much a turn may read, and when its clients are read at all.
 
@@ -43,7 +44,7 @@ use crate::mailbox::MAIL;
 use crowd::{CROWD, Crowd};
 use door::{DOOR, Door};
 
-use receiving::NODE_SLICE_BYTES;
+use receiving::READ_BYTES;
 use table::Table;
 use transport::ReadBuffers;
 
@@ -108,7 +109,7 @@ impl Sockets {
             crowd,
             writer_threads,
             events: Events::with_capacity(EVENTS_PER_TURN),
-            buffers: ReadBuffers { wire: vec![0; NODE_SLICE_BYTES], decrypted: Vec::new() },
+            buffers: ReadBuffers { wire: vec![0; READ_BYTES], decrypted: Vec::new() },
             relieved: false,
             reassure_at: Instant(0),
         })

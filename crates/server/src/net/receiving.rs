@@ -17,7 +17,9 @@ use super::table::Table;
 use super::transport::Transport;
 use super::{Service, Sockets, drill};
 
-pub(super) const NODE_SLICE_BYTES: usize = 2 << 20;
+/// The most that is read into the common buffer at once, so that it stays in the processor's cache.
+pub(super) const READ_BYTES: usize = MAX_CLIENT_SLICE_BYTES;
+const NODE_SLICE_BYTES: usize = 2 << 20;
 const CLIENT_BYTES_PER_TURN: usize = 1 << 20;
 /// What a read counts for in that budget however little it brings.
 const READ_COST_BYTES: usize = 1 << 10;
@@ -52,7 +54,15 @@ impl Sockets {
     fn hear_nodes(&mut self, now: Now, budget: ReadBudget, service: &mut impl Service) {
         for _ in 0..self.table.readable_nodes.len() {
             let Some(conn) = self.table.readable_nodes.pop_front() else { return };
-            self.hear(now, conn, budget.of(NODE_SLICE_BYTES), service);
+            let mut left_bytes = budget.of(NODE_SLICE_BYTES);
+            loop {
+                let bytes = self.hear(now, conn, left_bytes.min(READ_BYTES), service);
+                left_bytes = left_bytes.saturating_sub(bytes.max(READ_COST_BYTES));
+                // It has gone to the back of the queue if it has more.
+                if left_bytes == 0 || self.table.readable_nodes.pop_back_if(|last| *last == conn).is_none() {
+                    break;
+                }
+            }
         }
     }
 
@@ -107,7 +117,7 @@ impl Sockets {
     /// Reads once and hands on the frames. Says how many bytes there were.
     fn hear(&mut self, now: Now, conn: ConnId, slice_bytes: usize, service: &mut impl Service) -> usize {
         let Some(connection) = self.table.open.get_mut(&conn) else { return 0 };
-        let handshaking = connection.is_handshaking();
+        let (handshaking, held_bytes) = (connection.is_handshaking(), connection.inbox.held_bytes());
 
         let bytes = match connection.read(now.instant, &mut self.buffers, slice_bytes) {
             Ok(bytes) => bytes,
@@ -120,11 +130,13 @@ impl Sockets {
             }
         };
         let (mut inbox, party) = (std::mem::take(&mut connection.inbox), connection.party);
-        self.table.traffic.received_bytes += bytes.len() as u64;
+        let count = bytes.len() + inbox.held_bytes() - held_bytes;
+        self.table.traffic.received_bytes += count as u64;
 
         let (table, limits) = (&mut self.table, &self.door.limits);
         let mut delivery = Delivery { now, conn, service, table, limits, party, has_delivered: false };
-        let fed = inbox.feed(bytes, &mut delivery);
+        let fed =
+            if bytes.is_empty() { inbox.hand_on(&mut delivery) } else { inbox.feed(bytes, &mut delivery) };
         let Delivery { party, has_delivered, .. } = delivery;
         if party == Party::Node && inbox.held_bytes() > 0 {
             service.on_bytes(now, conn);
@@ -156,6 +168,6 @@ impl Sockets {
         if handshaking {
             self.table.queue_write(conn);
         }
-        bytes.len()
+        count
     }
 }

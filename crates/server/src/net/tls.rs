@@ -1,6 +1,6 @@
 //! TLS on the port that nodes and clients share.
 
-use std::io::{self, BufRead, Write};
+use std::io::{self, BufRead, IoSlice, Write};
 
 use rustls::{ClientConnection, ServerConnection};
 use tidelog_protocol::frame;
@@ -102,11 +102,12 @@ impl Session {
         Ok(out)
     }
 
-    /// Encrypts and sends until `bytes` are used up, the socket is full, or the handshake has to wait.
-    pub fn send(&mut self, bytes: &[u8], socket: &mut impl Write) -> io::Result<Sent> {
+    /// Encrypts and sends until `pieces` are used up, the socket is full, or the handshake has to wait.
+    pub fn send(&mut self, mut pieces: &mut [IoSlice<'_>], socket: &mut impl Write) -> io::Result<Sent> {
         let mut taken = 0;
         loop {
-            let count = self.tls.writer().write(&bytes[taken..])?;
+            let count = self.tls.writer().write_vectored(pieces)?;
+            IoSlice::advance_slices(&mut pieces, count);
             (taken, self.unsent_bytes) = (taken + count, self.unsent_bytes + count);
             if !self.tls.wants_write() {
                 self.unsent_bytes = 0;

@@ -14,7 +14,7 @@ use super::nonblocking::{Sent, zero_if_blocked};
 use super::tls::Session;
 
 /// Well under what any system allows, since a short write is taken for a full socket.
-const MAX_PIECES_A_WRITE: usize = 64;
+const MAX_PIECES_A_WRITE: usize = 256;
 /// Enough for a message that fits one record.
 const TLS_OVERHEAD_BYTES: usize = 32;
 
@@ -85,6 +85,18 @@ impl Transport {
         Ok(Received { bytes, more: count == limit })
     }
 
+    /// Reads straight into the spare room of `frame`, and says whether more may be waiting. It must have no TLS.
+    pub fn read_into(&mut self, frame: &mut Vec<u8>) -> io::Result<bool> {
+        match rustix::io::read(self.socket.stream(), rustix::buffer::spare_capacity(frame)) {
+            Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
+            result => zero_if_blocked(result.map_err(Into::into)).map(|_| frame.len() == frame.capacity()),
+        }
+    }
+
+    pub fn has_tls(&self) -> bool {
+        self.session.is_some()
+    }
+
     /// Sends from the front of `pieces`, in one system call, or with TLS a few.
     pub fn write<'a>(&mut self, mut pieces: impl Iterator<Item = &'a [u8]>) -> io::Result<Sent> {
         let (first, mut socket) = (pieces.next().unwrap_or_default(), &*self.socket);
@@ -94,19 +106,21 @@ impl Transport {
                 return Ok(Sent { bytes: 0, blocked: true });
             }
         }
-        if let Some(session) = &mut self.session {
-            return session.send(first, &mut socket);
-        }
-        let (offered, result) = match pieces.next() {
-            None if first.is_empty() => (0, Ok(0)),
-            None => (first.len(), socket.write(first)),
-            Some(second) => {
-                let pieces = [first, second].into_iter().chain(pieces).take(MAX_PIECES_A_WRITE);
-                let slices: Vec<_> = pieces.map(IoSlice::new).collect();
-                (slices.iter().map(|slice| slice.len()).sum(), socket.write_vectored(&slices))
+        let mut send = |slices: &mut [IoSlice<'_>]| {
+            if let Some(session) = &mut self.session {
+                return session.send(slices, &mut socket);
             }
+            let result = match &*slices {
+                [only] if only.is_empty() => Ok(0),
+                [only] => socket.write(only),
+                several => socket.write_vectored(several),
+            };
+            let offered: usize = slices.iter().map(|slice| slice.len()).sum();
+            zero_if_blocked(result).map(|bytes| Sent { bytes, blocked: bytes < offered })
         };
-        zero_if_blocked(result).map(|bytes| Sent { bytes, blocked: bytes < offered })
+        let Some(second) = pieces.next() else { return send(&mut [IoSlice::new(first)]) };
+        let pieces = [first, second].into_iter().chain(pieces).take(MAX_PIECES_A_WRITE);
+        send(&mut Vec::from_iter(pieces.map(IoSlice::new)))
     }
 
     /// Whether all that it has been given has gone to the socket.
@@ -123,7 +137,7 @@ impl Transport {
     pub fn pack(&mut self, bytes: Vec<u8>) -> io::Result<(Arc<Socket>, Vec<u8>)> {
         let Some(session) = &mut self.session else { return Ok((self.socket.clone(), bytes)) };
         let mut encrypted = Vec::with_capacity(bytes.len() + TLS_OVERHEAD_BYTES);
-        session.send(&bytes, &mut encrypted)?;
+        session.send(&mut [IoSlice::new(&bytes)], &mut encrypted)?;
         Ok((self.socket.clone(), encrypted))
     }
 
