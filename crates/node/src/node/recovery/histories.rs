@@ -65,6 +65,7 @@ pub(in crate::node) fn is_for_an_operator(frame: &ClientFrame) -> bool {
     matches!(
         frame,
         ClientFrame::Ping
+            | ClientFrame::Zone(_)
             | ClientFrame::Call(_, Identify | Members | Waits | GiveUp(_) | Admin(AdminRequest::Status))
     )
 }
