@@ -256,6 +256,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [The Kinesis API is a client, with no rights of its own](kinesis-api.md)
 - [What AWS's own clients needed](kinesis-clients.md)
 - [Exporting each record once](exporting-once.md)
+- [Kafka's consumer protocol, when requests come twice or late](the-consumer-protocol.md)
 - [A plain POST](a-plain-post.md)
 - [Every call of the Kinesis API, late or at a node that is behind](every-call-kinesis.md)
 - [The Kafka listener](kafka-listener.md)

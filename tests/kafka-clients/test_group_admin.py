@@ -182,14 +182,6 @@ def test_a_group_is_closed_to_a_credential_that_cannot_read_its_topic(secured_si
         only(admin.delete_consumer_groups(["private"]))
     assert committed(consumer(site, "private", reader), ours).offset == 9
 
-
-def test_the_new_group_protocol_is_refused_at_once(site):
-    settings = {"group.id": "next", "group.protocol": "consumer"}
-    reader = site.client("java", "read", site.create("next", 1), settings).finish()
-    assert "Set group.protocol=classic" in reader.log.read_text()
-    member = Consumer(site.settings() | settings)
-    member.subscribe(["next"])
-    assert "not supported" in member.poll(60).error().str()
     member.close()
 
 

@@ -11,11 +11,11 @@ from upheaval import Traffic, check_exactly_once, kill_each_node
 CLIENTS, SLOTS = {"java": {}, "confluent": {}, "franz": {"finish.before.rebalance": True}}, 32
 
 
-def lags(site):
+def lags(site, groups=CLIENTS, topic="shared"):
     """What `kafka-consumer-groups` shows for each group and slot."""
-    groups = [word for client in CLIENTS for word in ["--group", client]]
+    groups = [word for group in groups for word in ["--group", group]]
     rows = [line.split() for line in site.tool("consumer.group.ConsumerGroupCommand", "--describe", *groups)]
-    return [row[5] for row in rows if row[1:2] == ["shared"]]
+    return [row[5] for row in rows if row[1:2] == [topic]]
 
 
 def test_groups_read_each_record_once(site):

@@ -120,10 +120,6 @@ def test_other_calls_are_refused_at_once(site):
         "acls", *JAVA, "org.apache.kafka.tools.AclCommand", "--bootstrap-server", site.bootstrap, "--list"
     )
     assert "UnsupportedVersionException" in acls.finish().output.read_text()
-    java = site.client(
-        "java", "read", site.create("next", 1), {"group.id": "g", "group.protocol": "consumer"}
-    )
-    assert "UnsupportedVersionException" in java.finish().complaint()
 
 
 def test_many_topics_are_deleted_at_once(site):

@@ -22,4 +22,5 @@ pub use connections::MemberConnections;
 pub use coordinator::{Coordinator, Order};
 pub use deletions::DeletedGroups;
 pub use growth::Partitions;
+pub use kafka::Consumers as KafkaConsumers;
 pub use shard::{Command, CoordinatorShard, Effect};

@@ -40,6 +40,7 @@ fn golden_formats_of_metadata() {
         .layout::<Option<Vec<tidelog_protocol::Address>>>("the note of known seeds")
         .layout::<Command>("an entry of a coordinator shard")
         .layout::<CoordinatorShard>("a coordinator shard's snapshot")
+        .layout::<tidelog_groups::KafkaConsumers>("what may follow a Kafka group, from version 4 on")
         .layout::<DeletedGroups>("what may follow a coordinator shard's snapshot")
         .layout::<BTreeMap<NodeId, Sighting>>("the note of peers' watermarks")
         .layout::<Doubt>("the note of the logs in doubt")

@@ -202,10 +202,45 @@ def leaves(side: Side) -> None:
     side.check("afterwards", "Heartbeat", 3, **static.speaker())
 
 
+def new_join(side: Side, **fields: Any) -> Message:
+    member = dict(MemberId="first", RebalanceTimeoutMs=60_000, TopicPartitions=[])
+    return member | dict(GroupId=side.name, SubscribedTopicNames=["unknown"]) | fields
+
+
 @case("ConsumerGroupHeartbeat")
 def new_protocol(side: Side) -> None:
-    member = dict(MemberId="Y29tcGFyaXNvbmNvbXBhcg", RebalanceTimeoutMs=60_000, TopicPartitions=[])
-    side.ask("a join", GroupId=side.name, SubscribedTopicNames=["unknown"], **member)
+    def beat(label: str, **fields: Any) -> None:
+        side.ask(label, **dict(GroupId=side.name, MemberId=new_join(side)["MemberId"]) | fields)
+
+    for label, fields in [
+        ("no group", dict(GroupId="")),
+        ("no timeout", dict(RebalanceTimeoutMs=-1)),
+        ("no subscription", dict(SubscribedTopicNames=None)),
+        ("no partitions", dict(TopicPartitions=None)),
+        ("an empty instance", dict(InstanceId="")),
+        ("an unknown assignor", dict(ServerAssignor="fancy")),
+        ("away without an instance", dict(MemberEpoch=-2)),
+        ("a negative epoch", dict(MemberEpoch=-3)),
+        *[("a bad pattern", dict(SubscribedTopicRegex="a)|(b"))] * side.version,
+    ]:
+        side.ask(label, **new_join(side, **fields))
+    side.ask("a join", **new_join(side, InstanceId="gateway"))
+    beat("an epoch to come", MemberEpoch=99)
+    beat("a stranger", MemberEpoch=1, MemberId="stranger")
+    beat("a stranger with the instance", MemberEpoch=1, MemberId="stranger", InstanceId="gateway")
+    side.ask("an instance in use", **new_join(side, InstanceId="gateway", MemberId="second"))
+    side.check("deleting", "DeleteGroups", 2, GroupsNames=[side.name])
+    beat("away", MemberEpoch=-2, InstanceId="gateway")
+    side.ask("a return", **new_join(side, InstanceId="gateway", MemberId="second"))
+    beat("leaving", MemberEpoch=-1, MemberId="second")
+
+
+@case("ConsumerGroupDescribe")
+def new_descriptions(side: Side) -> None:
+    side.ask("unknown", GroupIds=[side.name])
+    side.call("ConsumerGroupHeartbeat", 1, **new_join(side, InstanceId="gateway", RackId="a"))
+    side.ask("a member", GroupIds=[side.name])
+    side.check("as a classic group", "DescribeGroups", 5, Groups=[side.name])
 
 
 @case("OffsetCommit")

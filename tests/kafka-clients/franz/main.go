@@ -39,6 +39,9 @@ func main() {
 	if group, ok := settings["group.id"]; ok {
 		options = append(options, kgo.ConsumerGroup(group))
 	}
+	if settings["group.protocol"] == "consumer" {
+		options = append(options, kgo.ServerSideBalancer())
+	}
 	// By default, a rebalance that comes while a poll's records are being handled has them read again.
 	if settings["finish.before.rebalance"] != "" {
 		options = append(options, kgo.BlockRebalanceOnPoll(), kgo.OnPartitionsRevoked(commit), kgo.OnPartitionsLost(commit))

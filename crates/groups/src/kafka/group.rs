@@ -5,8 +5,9 @@ use std::fmt;
 
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use tidelog_protocol::wire::kafka_group::Rights;
+use tidelog_protocol::wire::kafka_group::{self, Answer, Rights, Speaker, Summary};
 
+use super::consumers::Consumers;
 use super::membership::Membership;
 use super::offsets::GroupOffsets;
 use super::{ITEM_BYTES, Tenant, tenant_of};
@@ -16,6 +17,7 @@ use crate::shard::Rules;
 pub(super) struct Group {
     pub maker: Tenant,
     pub members: Membership,
+    pub consumers: Consumers,
     pub offsets: GroupOffsets,
     /// The streams that its maker could read, if those were few, and it was made by a join under the safeguards.
     /// Or else the topics of its last offsets, if those have been deleted. Less any that a member has been found to lack.
@@ -24,13 +26,37 @@ pub(super) struct Group {
 
 impl Group {
     pub fn is_empty(&self) -> bool {
-        self.members.is_empty() && self.offsets.is_empty()
+        !self.has_members() && self.offsets.is_empty()
+    }
+
+    pub fn has_members(&self) -> bool {
+        !self.members.is_empty() || !self.consumers.is_empty()
+    }
+
+    pub fn members_bytes(&self) -> usize {
+        self.members.bytes() + self.consumers.bytes()
+    }
+
+    pub fn may_commit(&self, speaker: Option<&Speaker>) -> Result<(), kafka_group::Error> {
+        if self.consumers.is_empty() {
+            self.members.may_commit(speaker)
+        } else {
+            self.consumers.may_commit(speaker)
+        }
+    }
+
+    pub fn summary(&self) -> Summary {
+        if self.consumers.is_empty() { self.members.summary() } else { self.consumers.summary() }
+    }
+
+    pub fn describe(&self) -> Answer {
+        if self.consumers.is_empty() { self.members.describe() } else { self.consumers.describe() }
     }
 
     pub fn bytes(&self) -> usize {
         let rights: usize =
             self.makers_streams.iter().flatten().map(|it| size_of::<String>() + it.len()).sum();
-        if self.is_empty() { 0 } else { ITEM_BYTES + rights + self.members.bytes() + self.offsets.bytes() }
+        if self.is_empty() { 0 } else { ITEM_BYTES + rights + self.members_bytes() + self.offsets.bytes() }
     }
 
     /// What it asks for once it is known that its maker or a member has these `streams`, unless that is nothing.
@@ -59,11 +85,17 @@ impl Group {
 /// In a snapshot, this in place of the maker says that the maker's streams follow. Any other group is just as it was
 /// before those were kept.
 const HAS_STREAMS: Tenant = Some(u32::MAX);
+/// After that, these say that the true maker and streams follow, and then the consumers. No other group is written with them.
+const HAS_CONSUMERS: (Tenant, Option<Vec<String>>) = (None, None);
 
 impl Serialize for Group {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { maker, members, offsets, makers_streams } = self;
+        let Self { maker, members, consumers, offsets, makers_streams } = self;
         match makers_streams {
+            _ if *consumers != Consumers::default() => {
+                (HAS_STREAMS, members, offsets, HAS_CONSUMERS, (maker, makers_streams, consumers))
+                    .serialize(serializer)
+            }
             None if *maker != HAS_STREAMS => (maker, members, offsets).serialize(serializer),
             _ => (HAS_STREAMS, members, offsets, (maker, makers_streams)).serialize(serializer),
         }
@@ -72,7 +104,11 @@ impl Serialize for Group {
 
 impl<'de> Deserialize<'de> for Group {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_struct("Group", &["maker", "members", "offsets", "rights"], Fields)
+        deserializer.deserialize_struct(
+            "Group",
+            &["maker", "members", "offsets", "rights", "consumers"],
+            Fields,
+        )
     }
 }
 
@@ -87,8 +123,11 @@ impl<'de> Visitor<'de> for Fields {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Group, A::Error> {
         let (maker, members, offsets) = (take(&mut fields)?, take(&mut fields)?, take(&mut fields)?);
-        let (maker, makers_streams) = if maker == HAS_STREAMS { take(&mut fields)? } else { (maker, None) };
-        Ok(Group { maker, members, offsets, makers_streams })
+        let rights = if maker == HAS_STREAMS { take(&mut fields)? } else { (maker, None) };
+        let has_consumers = maker == HAS_STREAMS && rights == HAS_CONSUMERS;
+        let (maker, makers_streams, consumers) =
+            if has_consumers { take(&mut fields)? } else { (rights.0, rights.1, Consumers::default()) };
+        Ok(Group { maker, members, consumers, offsets, makers_streams })
     }
 }
 

@@ -123,7 +123,7 @@ impl Membership {
             Phase::Stable => is_same && self.leader != name.id,
             // The leader is assigning by the ids that it was given.
             Phase::CompletingRebalance => is_same && !is_restart,
-            Phase::PreparingRebalance | Phase::Empty => false,
+            _ => false,
         };
         if !keeps_generation {
             self.members.entry(name.id.clone()).and_modify(|member| member.is_waiting = true);
@@ -182,7 +182,7 @@ impl Membership {
                 }
             }
             Phase::CompletingRebalance => self.expel(&self.leader.clone()),
-            Phase::Stable | Phase::Empty => {}
+            _ => {}
         }
     }
 
@@ -312,7 +312,7 @@ impl Membership {
         match self.phase {
             Phase::Stable => Ok(Answer::Synced(Synced { assignment, summary: self.summary(), ticket })),
             Phase::CompletingRebalance => Ok(Answer::Wait),
-            Phase::PreparingRebalance | Phase::Empty => Err(Error::RebalanceInProgress),
+            _ => Err(Error::RebalanceInProgress),
         }
     }
 

@@ -1,9 +1,11 @@
-//! Kafka's consumer groups, under the classic protocol. They share the shards, the log and the coordinator of native
-//! groups, and nothing else: they go by name alone, since one may read many topics, and their leader assigns the slots.
+//! Kafka's consumer groups. They share the shards, the log and the coordinator of native
+//! groups, and nothing else: they go by name alone, since one may read many topics.
+//! A group's members are all of the classic protocol ([`membership`]), or all of the consumer protocol ([`consumers`]).
 //!
 //! All that Kafka's broker keeps in memory during a rebalance is replicated here, so a new coordinator carries on with
 //! it. Only the [`Timers`] start afresh.
 
+mod consumers;
 mod group;
 mod membership;
 mod offsets;
@@ -20,9 +22,9 @@ use tidelog_protocol::wire::MAX_NAME_BYTES;
 use tidelog_protocol::wire::kafka_group::{Action, Answer, Error, Offsets, Rights, Stamp, Ticket};
 use tidelog_protocol::{StreamId, codec};
 
-use crate::shard::Rules;
+use crate::shard::{BYTES_PER_RUN, Rules};
+pub use consumers::Consumers;
 use group::Group;
-use membership::Membership;
 use offsets::GroupOffsets;
 pub(crate) use timers::{Timeout, Timers};
 
@@ -66,15 +68,25 @@ pub(crate) fn vet(name: &str, rights: &Rights, action: &Action) -> Result<(), Er
     match action {
         _ if name.is_empty() || name.len() > MAX_NAME_BYTES => Err(Error::InvalidGroupId),
         _ if codec::encoded_bytes(&(rights, action)) > MAX_REQUEST_BYTES => Err(Error::TooLarge),
-        _ if action.join().is_some_and(|it| !SESSION_TIMEOUTS.contains(&it.profile.session_timeout)) => {
+        _ if session_timeout(action).is_some_and(|it| !SESSION_TIMEOUTS.contains(&it)) => {
             Err(Error::InvalidSessionTimeout)
         }
         _ => Ok(()),
     }
 }
 
+fn session_timeout(action: &Action) -> Option<Duration> {
+    match action {
+        Action::Beat(beat) => beat.profile.as_ref().map(|it| it.session_timeout),
+        _ => action.join().map(|it| it.profile.session_timeout),
+    }
+}
+
 fn may_grow_members(action: &Action) -> bool {
-    action.join().is_some() || matches!(action, Action::Sync(..))
+    match action {
+        Action::Beat(beat) => beat.profile.is_some() || beat.names.is_some() || beat.pattern.is_some(),
+        _ => action.join().is_some() || matches!(action, Action::Sync(..) | Action::Resolve(..)),
+    }
 }
 
 /// Changes.
@@ -94,11 +106,29 @@ impl KafkaGroups {
         let maker = group.map_or_else(|| tenant_of(rights), |group| group.maker);
         let within = |bytes| self.room_within(bytes, group, maker, action);
         let room = self.room(group, maker, rules).min(shards_room.map_or(usize::MAX, within));
+        let note_maker = |group: &mut Group| {
+            if let (true, Rules::Safeguards, Rights::Only(streams)) = (group.is_empty(), rules, rights) {
+                group.makers_streams = Some(streams.clone());
+            }
+        };
+        let has_consumers = group.is_some_and(|it| !it.consumers.is_empty());
         match action {
+            Action::Beat(_) if group.is_some_and(|it| !it.members.is_empty()) => Err(Error::GroupNotFound),
+            Action::Beat(beat) => self.change(name, maker, |group| {
+                note_maker(group);
+                group.consumers.beat(beat, room)
+            }),
+            Action::Resolve(id, stamp, topics) => {
+                self.change(name, maker, |group| group.consumers.resolve((id, *stamp), topics.clone(), room))
+            }
+            Action::Leave(_, member) if has_consumers => {
+                self.change(name, maker, |group| group.consumers.leave(member))
+            }
+            Action::Join(_) | Action::JoinComparingTopics(_) if has_consumers => {
+                Err(Error::InconsistentProtocol)
+            }
             Action::Join(join) | Action::JoinComparingTopics(join) => self.change(name, maker, |group| {
-                if let (true, Rules::Safeguards, Rights::Only(streams)) = (group.is_empty(), rules, rights) {
-                    group.makers_streams = Some(streams.clone());
-                }
+                note_maker(group);
                 group.members.join(join, room, matches!(action, Action::JoinComparingTopics(_)))
             }),
             Action::Sync(speaker, assignments) => {
@@ -108,12 +138,12 @@ impl KafkaGroups {
             Action::Commit(speaker, stamp, offsets) => {
                 let absent = if speaker.is_none() { self.deleted_at.into() } else { Stamp::default() };
                 self.change(name, maker, |group| {
-                    group.members.may_commit(speaker.as_ref())?;
+                    group.may_commit(speaker.as_ref())?;
                     group.offsets.commit(*stamp, absent, offsets, room)
                 })
             }
             Action::DeleteOffsets(..) | Action::Delete(_) if group.is_none() => Err(Error::GroupNotFound),
-            Action::Delete(_) if group.is_some_and(|it| !it.members.is_empty()) => Err(Error::NonEmptyGroup),
+            Action::Delete(_) if group.is_some_and(Group::has_members) => Err(Error::NonEmptyGroup),
             Action::Delete(_) => {
                 self.deleted_at = now;
                 self.change(name, maker, |group| group.offsets = GroupOffsets::default());
@@ -134,7 +164,9 @@ impl KafkaGroups {
 
     pub fn time_out(&mut self, name: &str, timeout: &Timeout) {
         self.change(name, None, |group| match timeout {
+            Timeout::Session(member) if group.consumers.has(member) => group.consumers.expel(member),
             Timeout::Session(member) => group.members.expel(member),
+            Timeout::Release(member, epoch) => group.consumers.stop_waiting(member, *epoch),
             Timeout::Rebalance(stage) => group.members.stop_waiting(*stage),
         })
     }
@@ -203,8 +235,8 @@ impl KafkaGroups {
     fn room_for_members(&self, bytes: usize, maker: Tenant) -> usize {
         let (mut of_all, mut of_maker) = (0, 0);
         for group in self.groups.values() {
-            of_all += group.members.bytes();
-            of_maker += if maker.is_some() && group.maker == maker { group.members.bytes() } else { 0 };
+            of_all += group.members_bytes();
+            of_maker += if maker.is_some() && group.maker == maker { group.members_bytes() } else { 0 };
         }
         bytes.saturating_sub(of_all).min((bytes / 2).saturating_sub(of_maker))
     }
@@ -240,10 +272,13 @@ impl KafkaGroups {
             Action::Fetch(slots) => {
                 Ok(Answer::Offsets(group.map(|it| it.offsets.fetch(slots.as_ref())).unwrap_or_default()))
             }
-            Action::Describe => Ok(group.ok_or(Error::GroupNotFound)?.members.describe()),
-            Action::Leave(..) | Action::Commit(..) | Action::DeleteOffsets(..) | Action::Delete(_) => {
-                Ok(Answer::Done)
-            }
+            Action::Describe => Ok(group.ok_or(Error::GroupNotFound)?.describe()),
+            Action::Beat(beat) => group.unwrap_or(&Group::default()).consumers.answer_beat(beat, ticket),
+            Action::Resolve(..)
+            | Action::Leave(..)
+            | Action::Commit(..)
+            | Action::DeleteOffsets(..)
+            | Action::Delete(_) => Ok(Answer::Done),
         }
     }
 
@@ -260,14 +295,14 @@ impl KafkaGroups {
 
     pub fn list(&self, rights: &Rights, shards: u32) -> Answer {
         let open = self.groups.iter().filter(|(_, group)| group.is_open_to(rights, Rules::Safeguards));
-        Answer::Groups(open.map(|(name, group)| (name.clone(), group.members.summary())).collect(), shards)
+        Answer::Groups(open.map(|(name, group)| (name.clone(), group.summary())).collect(), shards)
     }
 
     /// About how many bytes `action` walks or is answered with, besides its own.
     pub fn overhead_of(&self, name: &str, action: &Action) -> usize {
-        self.groups.get(name).map_or(0, |Group { members, offsets, .. }| match action {
+        self.groups.get(name).map_or(0, |Group { members, consumers, offsets, .. }| match action {
             Action::Fetch(slots) => offsets.bytes_of(slots.as_ref()),
-            Action::Describe => members.bytes(),
+            Action::Describe => members.bytes() + consumers.bytes(),
             Action::Join(_)
             | Action::JoinComparingTopics(_)
             | Action::Leave(..)
@@ -281,7 +316,13 @@ impl KafkaGroups {
     pub fn work_of(&self, name: &str, action: &Action) -> usize {
         let groups = if may_grow_members(action) { self.groups.len() } else { 0 };
         groups
-            + self.groups.get(name).map_or(0, |Group { members, .. }| match action {
+            + self.groups.get(name).map_or(0, |Group { members, consumers, .. }| match action {
+                Action::Beat(beat) => consumers.bytes_walked_by(&beat.speaker) / BYTES_PER_RUN,
+                Action::Resolve(.., topics) => {
+                    consumers.bytes() / BYTES_PER_RUN
+                        + topics.values().map(|it| it.1 as usize).sum::<usize>().min(MAX_GROUP_BYTES)
+                }
+                Action::Leave(..) if !consumers.is_empty() => consumers.bytes() / BYTES_PER_RUN,
                 // A static member's return has them all vote on the protocol again.
                 _ if action.join().is_some_and(|it| it.name.instance.is_some()) => {
                     members.len() * BYTES_PER_VOTE
@@ -307,7 +348,7 @@ impl KafkaGroups {
         with_offsets.map(|(name, group)| (name.clone(), group.offsets.fetch(None))).collect()
     }
 
-    fn memberships(&self) -> impl Iterator<Item = (&String, &Membership)> {
-        self.groups.iter().map(|(name, group)| (name, &group.members)).filter(|(_, it)| !it.is_empty())
+    fn with_members(&self) -> impl Iterator<Item = (&String, &Group)> {
+        self.groups.iter().filter(|(_, group)| group.has_members())
     }
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::{Instant, marks};
 
 use super::KafkaGroups;
+use super::group::Group;
 use super::membership::Stage;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +16,8 @@ pub(crate) enum Timeout {
     Session(String),
     /// The group has been in this stage for its rebalance timeout.
     Rebalance(Stage),
+    /// The member with this id has had slots to release, at this epoch, for its rebalance timeout.
+    Release(String, i32),
 }
 
 /// The timers of the groups that have members. Each starts when [`expired`](Self::expired) first sees the need of it.
@@ -25,6 +28,7 @@ pub(crate) struct Timers(BTreeMap<String, GroupTimers>);
 struct GroupTimers {
     stage: Option<(Stage, Instant)>,
     heard_at: BTreeMap<String, Instant>,
+    releases: BTreeMap<(String, i32), Instant>,
     /// When the coordinator was last late.
     excused_at: Option<Instant>,
 }
@@ -43,9 +47,13 @@ impl Timers {
     /// The coordinator could hear nobody for so long. A timer starts afresh, but only once: if its member has not been
     /// heard since the last time, it just stands still. Or else a coordinator that is often late would expel nobody.
     pub fn on_late(&mut self, now: Instant, late: Duration) {
-        for GroupTimers { stage, heard_at, excused_at } in self.0.values_mut() {
+        for GroupTimers { stage, heard_at, releases, excused_at } in self.0.values_mut() {
             let last = excused_at.replace(now);
-            for since in heard_at.values_mut().chain(stage.iter_mut().map(|(_, since)| since)) {
+            for since in heard_at
+                .values_mut()
+                .chain(releases.values_mut())
+                .chain(stage.iter_mut().map(|(_, since)| since))
+            {
                 *since = if Some(*since) > last { now } else { now.min(*since + late) };
             }
         }
@@ -54,11 +62,11 @@ impl Timers {
     /// What has run out, by group. Each such timer starts again, so that a slow log gets no repeats.
     pub fn expired(&mut self, now: Instant, groups: &KafkaGroups) -> Vec<(String, Timeout)> {
         let (mut old, mut expired) = (std::mem::take(&mut self.0), Vec::new());
-        for (name, members) in groups.memberships() {
+        for (name, Group { members, consumers, .. }) in groups.with_members() {
             let (name, mut timers) =
                 old.remove_entry(name).unwrap_or_else(|| (name.clone(), GroupTimers::default()));
             let mut heard = std::mem::take(&mut timers.heard_at);
-            for (id, timeout) in members.sessions() {
+            for (id, timeout) in members.sessions().chain(consumers.sessions()) {
                 let (id, mut heard_at) = heard.remove_entry(id).unwrap_or_else(|| (id.clone(), now));
                 if now - heard_at >= timeout {
                     marks::reached("a Kafka member's session timed out");
@@ -67,6 +75,16 @@ impl Timers {
                     heard_at = now;
                 }
                 timers.heard_at.insert(id, heard_at);
+            }
+            let releases = std::mem::take(&mut timers.releases);
+            for (release, timeout) in consumers.releases() {
+                let since = releases.get(&release).copied().unwrap_or(now);
+                if now - since < timeout {
+                    timers.releases.insert(release, since);
+                } else {
+                    marks::reached("a Kafka consumer took too long to release its slots");
+                    expired.push((name.clone(), Timeout::Release(release.0, release.1)));
+                }
             }
             timers.stage.take_if(|(stage, _)| *stage != members.stage());
             let (stage, since) = timers.stage.get_or_insert((members.stage(), now));

@@ -20,8 +20,6 @@ use crate::arrival::{self, Arrival, Pending};
 use crate::context::Context;
 use crate::lock;
 
-const GROUP_TYPE: &str = "classic";
-
 pub(crate) async fn begin_list(arrival: Arrival) -> anyhow::Result<Pending> {
     let label = arrival.label;
     let (cx, request) = arrival.decode::<ListGroupsRequest>().await?;
@@ -51,12 +49,12 @@ async fn list(cx: &Context, request: ListGroupsRequest) -> ListGroupsResponse {
         filter.is_empty() || filter.iter().any(|it| it.trim().eq_ignore_ascii_case(value))
     };
     let response = ListGroupsResponse::default();
-    if !passes(&request.types_filter, GROUP_TYPE) {
-        return response;
-    }
+    let is_wanted = |phase| {
+        passes(&request.types_filter, group_type(phase)) && passes(&request.states_filter, state(phase))
+    };
     let found = Box::pin(cx.session.admin.kafka_groups()).await.map_err(trouble);
     let groups = match found.and_then(|groups| hold(cx, codec::encoded_bytes(&groups)).map(|()| groups)) {
-        Ok(groups) => groups.into_iter().filter(|(_, it)| passes(&request.states_filter, state(it.phase))),
+        Ok(groups) => groups.into_iter().filter(|(_, it)| is_wanted(it.phase)),
         // A caller who may consume nothing may see no group.
         Err(ResponseError::GroupAuthorizationFailed) => return response,
         Err(error) => return response.with_error_code(error.code()),
@@ -66,7 +64,7 @@ async fn list(cx: &Context, request: ListGroupsRequest) -> ListGroupsResponse {
             .with_group_id(GroupId(name.into()))
             .with_protocol_type(summary.protocol_type.into())
             .with_group_state(state(summary.phase).into())
-            .with_group_type(GROUP_TYPE.into())
+            .with_group_type(group_type(summary.phase).into())
     });
     response.with_groups(listed.collect())
 }
@@ -83,8 +81,8 @@ pub(crate) async fn describe(cx: &Context, request: DescribeGroupsRequest) -> De
                     .with_protocol_data(if is_stable { summary.protocol.into() } else { StrBytes::new() })
                     .with_members(members.into_iter().map(|it| describe_member(it, is_stable)).collect())
             }
-            Err(error @ ResponseError::GroupIdNotFound) => {
-                let code = if cx.version < 6 { 0 } else { error.code() };
+            Ok(Answer::Consumers(_)) | Err(ResponseError::GroupIdNotFound) => {
+                let code = if cx.version < 6 { 0 } else { ResponseError::GroupIdNotFound.code() };
                 DescribedGroup::default().with_group_state("Dead".into()).with_error_code(code)
             }
             other => DescribedGroup::default().with_error_code(code(&other)),
@@ -123,6 +121,11 @@ fn state(phase: Phase) -> &'static str {
         Phase::Empty => "Empty",
         Phase::PreparingRebalance => "PreparingRebalance",
         Phase::CompletingRebalance => "CompletingRebalance",
-        Phase::Stable => "Stable",
+        Phase::Stable | Phase::Reconciled => "Stable",
+        Phase::Reconciling => "Reconciling",
     }
+}
+
+fn group_type(phase: Phase) -> &'static str {
+    if matches!(phase, Phase::Reconciling | Phase::Reconciled) { "consumer" } else { "classic" }
 }

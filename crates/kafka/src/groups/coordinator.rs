@@ -1,11 +1,8 @@
-//! Naming a group's coordinator, and refusing the protocols that it does not speak.
+//! Naming a group's coordinator.
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::find_coordinator_response::Coordinator;
-use kafka_protocol::messages::{
-    ConsumerGroupHeartbeatRequest, ConsumerGroupHeartbeatResponse, FindCoordinatorRequest,
-    FindCoordinatorResponse,
-};
+use kafka_protocol::messages::{FindCoordinatorRequest, FindCoordinatorResponse};
 
 use super::workers;
 use crate::context::Context;
@@ -49,16 +46,4 @@ pub(crate) async fn find_coordinator(
         .with_port(found.port)
         .with_error_code(found.error_code)
         .with_error_message(found.error_message)
-}
-
-/// It is what Kafka says when KIP-848 is turned off. If the request were merely not listed, librdkafka would wait for ever.
-pub(crate) async fn refuse_new_protocol(
-    _: &Context,
-    _: ConsumerGroupHeartbeatRequest,
-) -> ConsumerGroupHeartbeatResponse {
-    ConsumerGroupHeartbeatResponse::default()
-        .with_error_code(ResponseError::UnsupportedVersion.code())
-        .with_error_message(Some(
-            "tidelog has only the classic group protocol: set group.protocol=classic".into(),
-        ))
 }

@@ -1,10 +1,11 @@
-//! Consumer groups, under Kafka's classic protocol.
+//! Consumer groups, under Kafka's classic protocol and its consumer protocol.
 //!
 //! A client's entry node is named as the coordinator of all its groups, and relays to the real one. So that one can
-//! fail or move without the client hearing of it. KIP-848 and share groups are refused.
+//! fail or move without the client hearing of it. Share groups are refused.
 
 pub(crate) mod admin;
 pub(crate) mod commits;
+pub(crate) mod consumers;
 pub(crate) mod coordinator;
 mod member_ids;
 pub(crate) mod members;
@@ -44,6 +45,9 @@ async fn ask(cx: &Context, group: &str, action: Action) -> Result<Answer> {
     match &answer {
         Answer::Offsets(topics) => hold_items(cx, bytes, topics.values().map(|it| 1 + it.slots.len()).sum())?,
         Answer::Description(_, members) => hold_items(cx, bytes, members.len())?,
+        Answer::Consumers(group) => {
+            hold_items(cx, bytes, group.members.iter().map(|it| 1 + 3 * it.subscription.topics.len()).sum())?
+        }
         _ => hold(cx, bytes)?,
     }
     Ok(answer)
@@ -95,6 +99,9 @@ fn kafka_error(error: Error) -> ResponseError {
         Error::InconsistentProtocol => ResponseError::InconsistentGroupProtocol,
         Error::InvalidGroupId => ResponseError::InvalidGroupId,
         Error::InvalidSessionTimeout => ResponseError::InvalidSessionTimeout,
+        Error::FencedEpoch => ResponseError::FencedMemberEpoch,
+        Error::StaleEpoch => ResponseError::StaleMemberEpoch,
+        Error::UnreleasedInstance => ResponseError::UnreleasedInstanceId,
         Error::TooLarge => ResponseError::GroupMaxSizeReached,
         Error::GroupNotFound => ResponseError::GroupIdNotFound,
         Error::NonEmptyGroup => ResponseError::NonEmptyGroup,

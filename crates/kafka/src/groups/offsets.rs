@@ -18,6 +18,7 @@ use kafka_protocol::messages::{
 };
 use kafka_protocol::protocol::{Decodable, StrBytes};
 use tidelog_client::Error as ClientError;
+use tidelog_protocol::wire::kafka_consumers::Subscription;
 use tidelog_protocol::wire::kafka_group::{Action, Answer, Committed, MemberDescription, Offsets, Slots};
 use tidelog_protocol::wire::{Nonce, Refusal};
 
@@ -177,8 +178,20 @@ pub(crate) async fn delete(cx: &Context, request: OffsetDeleteRequest) -> Offset
 
 /// It fails if the group has members whose subscriptions cannot be read.
 async fn subscribed_topics(cx: &Context, group: &str) -> Result<BTreeSet<StrBytes>> {
-    let Answer::Description(summary, members) = ask(cx, group, Action::Describe).await? else {
-        return Err(ResponseError::UnknownServerError);
+    let (summary, members) = match ask(cx, group, Action::Describe).await? {
+        Answer::Description(summary, members) => (summary, members),
+        Answer::Consumers(group) => {
+            let names = |Subscription { names, topics, .. }| {
+                names.into_iter().chain(topics.into_values().map(|it| it.0))
+            };
+            return Ok(group
+                .members
+                .into_iter()
+                .flat_map(|it| names(it.subscription))
+                .map(StrBytes::from)
+                .collect());
+        }
+        _ => return Err(ResponseError::UnknownServerError),
     };
     let mut topics = BTreeSet::new();
     for MemberDescription { mut subscription, .. } in members {

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Nonce;
+use super::kafka_consumers::{Assigned, Beat, ConsumerGroup, Topics};
 use crate::StreamId;
 
 /// The longest text that may be committed with an offset, as in Kafka.
@@ -35,7 +36,7 @@ pub enum Action {
     Commit(Option<Speaker>, Stamp, Offsets),
     /// Answered with [`Answer::Offsets`]: those of these topics' slots, or all.
     Fetch(Option<Slots>),
-    /// Answered with [`Answer::Description`].
+    /// Answered with [`Answer::Description`], or with [`Answer::Consumers`].
     Describe,
     /// Forgets the offsets of these slots.
     DeleteOffsets(Nonce, Slots),
@@ -44,6 +45,10 @@ pub enum Action {
     /// As [`Self::Join`], but a static consumer that comes back with other topics causes a rebalance. Gateways send only
     /// this. The logs from before cluster version 4 have the other.
     JoinComparingTopics(Join),
+    /// A heartbeat of the consumer protocol. Answered with [`Answer::Assigned`], unless it leaves.
+    Beat(Beat),
+    /// The topics that the subscription of the member with this id stands for, after its beat with this stamp.
+    Resolve(String, Stamp, Topics),
 }
 
 /// The names of the streams on which the caller has the right that its action needs. A secured node fills this in,
@@ -164,6 +169,10 @@ pub enum Answer {
     Description(Summary, Vec<MemberDescription>),
     /// The groups of one shard, by name, and how many shards there are.
     Groups(Vec<(String, Summary)>, u32),
+    /// What a member of the consumer protocol may read.
+    Assigned(Assigned),
+    /// A group of such members.
+    Consumers(ConsumerGroup),
 }
 
 /// A generation, as one of its members is told of it.
@@ -217,6 +226,10 @@ pub enum Phase {
     CompletingRebalance,
     /// Each member has its assignment.
     Stable,
+    /// Under the consumer protocol, some member has slots to release or to gain.
+    Reconciling,
+    /// None has. Kafka calls this `Stable` too.
+    Reconciled,
 }
 
 /// One member of a group.
@@ -261,6 +274,12 @@ pub enum Error {
     NonEmptyGroup,
     /// The group has offsets of a topic on which the caller has no right.
     Unauthorized,
+    /// The member was never given that epoch, and must join again.
+    FencedEpoch,
+    /// The member has released slots since that epoch.
+    StaleEpoch,
+    /// Its instance's last member has not left.
+    UnreleasedInstance,
 }
 
 impl Action {
@@ -276,6 +295,7 @@ impl Action {
             | Self::JoinComparingTopics(Join { name, .. })
             | Self::AwaitJoin(name) => Some(name),
             Self::Sync(it, _) | Self::Heartbeat(it) | Self::Commit(Some(it), ..) => Some(&it.name),
+            Self::Beat(beat) => Some(&beat.speaker.name),
             _ => None,
         }
     }

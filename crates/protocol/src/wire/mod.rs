@@ -4,6 +4,7 @@
 //! and receives [`NodeFrame`]s. Any node takes any write or call, and relays it to whoever can answer.
 //! Subscriptions alone go straight to a node that holds the partition.
 
+pub mod kafka_consumers;
 pub mod kafka_group;
 
 mod ack;

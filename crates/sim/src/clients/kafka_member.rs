@@ -8,6 +8,7 @@ use bytes::Bytes;
 use rand::Rng;
 use tidelog_client::machine::Endpoints;
 use tidelog_protocol::net::{Endpoint, Network};
+use tidelog_protocol::wire::kafka_consumers::{Assigned, Beat, ConsumerProfile, JOINING, Topics};
 use tidelog_protocol::wire::kafka_group::{
     Action, Answer, Committed, Error, Join, Joined, MemberName, Profile, Rights, Speaker, Stamp, TopicOffsets,
 };
@@ -27,10 +28,23 @@ const STREAM: StreamId = StreamId(u64::MAX);
 const SESSION_TIMEOUT: Duration = secs(6);
 const REBALANCE_TIMEOUT: Duration = secs(4);
 const PAUSE: Duration = ms(100);
-/// After this it gives a commit up and sends the next, as a client does on a new connection.
+/// After this it gives a commit or a beat up and sends the next, as a client does on a new connection.
 const COMMIT_TIMEOUT: Duration = ms(600);
 
+/// How the members of a group get their slots.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum KafkaProtocol {
+    /// From their leader, in generations.
+    #[default]
+    Classic,
+    /// From the coordinator, at their heartbeats.
+    Consumer,
+    /// The same, but they never say that they have released any.
+    StuckConsumer,
+}
+
 pub(crate) struct KafkaMember {
+    protocol: KafkaProtocol,
     host: Host,
     endpoints: Endpoints,
     speaker: Speaker,
@@ -55,13 +69,24 @@ enum State {
 impl KafkaMember {
     pub const SLOTS: u8 = 32;
 
-    pub fn start(host: Host, endpoints: Endpoints, is_static: bool) -> Self {
+    pub fn start(host: Host, endpoints: Endpoints, is_static: bool, protocol: KafkaProtocol) -> Self {
         let name = MemberName { id: String::new(), instance: is_static.then(|| host.to_string()) };
-        let (speaker, state) = (Speaker { name, generation: -1 }, State::DueAt(Instant(0)));
+        let (speaker, state) = (Speaker { name, generation: JOINING }, State::DueAt(Instant(0)));
         let (is_new, positions, assigned, stamp, floor) = Default::default();
         let action = Action::TakeTicket;
-        let mut member =
-            Self { host, endpoints, speaker, is_new, positions, assigned, stamp, action, state, floor };
+        let mut member = Self {
+            protocol,
+            host,
+            endpoints,
+            speaker,
+            is_new,
+            positions,
+            assigned,
+            stamp,
+            action,
+            state,
+            floor,
+        };
         member.take_new_id();
         member
     }
@@ -98,7 +123,26 @@ impl KafkaMember {
         answer: Result<Answer, Error>,
         checker: &mut Checker,
     ) -> Checked<(Action, Duration)> {
+        let is_classic = self.protocol == KafkaProtocol::Classic;
         let next = match (&self.action, answer) {
+            (_, Ok(Answer::Ticket(ticket))) if !is_classic => {
+                self.stamp = Some(ticket.into());
+                self.beat()
+            }
+            (Action::Beat(beat), Ok(Answer::Assigned(assigned))) => {
+                return Ok((self.on_assigned(beat.stamp, assigned), PAUSE));
+            }
+            (Action::Resolve(..), Ok(Answer::Done)) => self.beat(),
+            // Its last life's session has yet to end.
+            (Action::Beat(_), Err(Error::UnreleasedInstance)) => return Ok((self.beat(), PAUSE)),
+            (Action::Resolve(..), Err(Error::Superseded)) => Action::TakeTicket,
+            (
+                _,
+                Err(Error::UnknownMember | Error::FencedEpoch | Error::StaleEpoch | Error::FencedInstance),
+            ) if !is_classic => {
+                (self.speaker.generation, self.positions) = (JOINING, None);
+                Action::TakeTicket
+            }
             (_, Ok(Answer::Ticket(ticket))) if self.positions.is_some() => {
                 self.stamp = Some(ticket.into());
                 self.commit()
@@ -127,14 +171,15 @@ impl KafkaMember {
                 let slots = offsets.values().flat_map(|topic| &topic.slots);
                 let stored: SlotOffsets = slots.map(|(slot, it)| (*slot, it.offset)).collect();
                 checker.kafka.check_fetched(self.host, &self.floor, &stored)?;
-                let start =
-                    |slot: &u8| (u32::from(*slot), stored.get(&u32::from(*slot)).copied().unwrap_or(0));
-                self.positions.get_or_insert_with(|| self.assigned.iter().map(start).collect());
+                let positions = self.positions.get_or_insert_default();
+                for slot in self.assigned.iter().copied().map(u32::from) {
+                    positions.entry(slot).or_insert(stored.get(&slot).copied().unwrap_or(0));
+                }
                 self.commit()
             }
             (Action::Commit(..), Ok(Answer::Done)) => {
                 checker.kafka.on_committed(self.host, self.positions.as_ref().expect("it is consuming"))?;
-                Action::Heartbeat(self.speaker.clone())
+                if is_classic { Action::Heartbeat(self.speaker.clone()) } else { self.beat() }
             }
             (Action::Heartbeat(_), Ok(Answer::Done)) => return Ok((Action::Fetch(None), PAUSE)),
             (Action::Commit(..), Err(Error::Superseded)) => Action::TakeTicket,
@@ -151,6 +196,34 @@ impl KafkaMember {
             (action, answer) => broken!(Sanity, "{} is answered {answer:?} to {action:?}", self.host),
         };
         Ok((next, Duration::ZERO))
+    }
+
+    fn beat(&mut self) -> Action {
+        let Some(stamp) = self.stamp.as_mut().map(Stamp::take) else { return Action::TakeTicket };
+        let (session_timeout, rebalance_timeout) = (SESSION_TIMEOUT, REBALANCE_TIMEOUT);
+        let profile = Some(ConsumerProfile { session_timeout, rebalance_timeout, ..Default::default() });
+        let owned = self.positions.iter().flatten().map(|(slot, _)| (STREAM, *slot));
+        let owned = (self.protocol == KafkaProtocol::Consumer).then(|| owned.collect());
+        Action::Beat(Beat {
+            speaker: self.speaker.clone(),
+            stamp,
+            profile,
+            names: None,
+            pattern: None,
+            owned,
+        })
+    }
+
+    fn on_assigned(&mut self, stamp: Stamp, assigned: Assigned) -> Action {
+        (self.speaker.generation, self.stamp) = (assigned.epoch, Some(assigned.ticket.into()));
+        self.assigned = assigned.slots.iter().map(|(_, slot)| *slot as u8).collect();
+        self.positions.get_or_insert_default().retain(|slot, _| assigned.slots.contains(&(STREAM, *slot)));
+        let topics = Topics::from([(STREAM, (TOPIC.into(), Self::SLOTS.into()))]);
+        if assigned.subscription.topics == topics {
+            Action::Fetch(None)
+        } else {
+            Action::Resolve(self.speaker.name.id.clone(), stamp, topics)
+        }
     }
 
     fn commit(&mut self) -> Action {
@@ -213,8 +286,11 @@ impl Client for KafkaMember {
         }
         if matches!(self.state, State::DueAt(due) if due <= now) {
             let request = GroupRequest::Kafka(KAFKA_GROUP.into(), Rights::All, self.action.clone().into());
-            let give_up_at =
-                if let Action::Commit(..) = self.action { now + COMMIT_TIMEOUT } else { Instant::NEVER };
+            let give_up_at = if let Action::Commit(..) | Action::Beat(_) = self.action {
+                now + COMMIT_TIMEOUT
+            } else {
+                Instant::NEVER
+            };
             self.state = State::Asked(self.endpoints.call(Request::Group(request)), give_up_at);
             self.floor = checker.kafka.acknowledged().clone();
         }

@@ -3,8 +3,8 @@
 use rand::Rng;
 use tidelog_protocol::{Instant, Random};
 
-use crate::World;
 use crate::dice::{Dice, secs};
+use crate::{KafkaProtocol, World};
 
 const MAX_MEMBERS: usize = 5;
 
@@ -23,6 +23,9 @@ impl KafkaGroup {
     pub fn act(&mut self, world: &mut World) {
         if world.now() < self.next_at {
             return;
+        }
+        if self.members == 0 && self.random.chance(0.5) {
+            world.set_kafka_protocol(KafkaProtocol::Consumer);
         }
         self.next_at = world.now() + self.random.up_to(secs(1));
         match self.random.random_range(0..MAX_MEMBERS) {

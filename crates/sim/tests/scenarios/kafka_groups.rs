@@ -4,7 +4,7 @@ use tidelog_control::COORDINATOR_SHARDS;
 use tidelog_protocol::LogId;
 use tidelog_protocol::wire::kafka_group::{Action, Answer, Error, Rights};
 use tidelog_protocol::wire::{GroupRequest, GroupResponse, Request, Response};
-use tidelog_sim::{Host, KAFKA_GROUP, Promise, Service, World, ms, secs};
+use tidelog_sim::{Host, KAFKA_GROUP, KafkaProtocol, Promise, Service, World, ms, secs};
 
 use crate::script::{Scenario, Stage, group_calls};
 
@@ -189,5 +189,65 @@ fn known_issue_a_restore_without_a_salvage_forgets_a_group_that_no_catalogue_has
         s.restore_beside(3);
         let restored = ask(s, Action::Fetch(None));
         s.expect(Promise::Checkpoints, restored != none, "the group begins anew");
+    });
+}
+
+fn start_consumers(s: &mut Stage, members: usize, is_static: bool) {
+    s.set_kafka_protocol(KafkaProtocol::Consumer);
+    start(s, members, is_static);
+}
+
+#[test]
+fn a_coordinator_is_killed_while_twenty_kafka_consumers_hand_slots_over() {
+    for delay in [0, 30, 100, 200, 300, 500] {
+        Scenario::of(3, 1).variant(format!("after {delay} ms")).play(|s| {
+            start_consumers(s, 12, false);
+            let coordinator = s.leader(shard());
+            (0..8).for_each(|_| _ = s.add_kafka_member(false));
+            s.wait(ms(delay));
+            s.cut_power(coordinator);
+            let is_stable = s.comes_true(secs(5), |world| world.kafka_group_lag().is_none());
+            s.expect(Promise::Recovery, is_stable, "the slots have not all been handed over");
+            s.wait(ms(300));
+        });
+    }
+}
+
+#[test]
+fn a_kafka_consumer_commits_after_it_has_been_expelled_and_then_joins_again() {
+    Scenario::of(3, 1).on_seeds(8).reaches("a Kafka member's session timed out").play(|s| {
+        start_consumers(s, 2, false);
+        s.pause(Host::KafkaMember(0));
+        s.wait(secs(8));
+        s.resume(Host::KafkaMember(0));
+        settle(s);
+    });
+}
+
+#[test]
+fn a_kafka_consumer_that_releases_nothing_is_expelled() {
+    Scenario::of(3, 1).reaches("a Kafka consumer took too long to release its slots").play(|s| {
+        s.set_kafka_protocol(KafkaProtocol::StuckConsumer);
+        start(s, 1, false);
+        start_consumers(s, 1, false);
+    });
+}
+
+#[test]
+fn kafka_consumers_beats_and_commits_come_again_after_their_slots_have_moved() {
+    Scenario::of(5, 1).reaches("a Kafka consumer's beat came twice, or late").play(|s| {
+        let calls = s.copy(group_calls());
+        start_consumers(s, 2, false);
+        s.lift(calls);
+        start_consumers(s, 3, true);
+        s.deliver(calls);
+        s.wait(secs(1));
+        let epoch = s.kafka_generation(0);
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.nodes().for_each(|node| s.start(node));
+        s.wait(secs(10));
+        s.expect(Promise::Recovery, s.kafka_generation(0) == epoch, "slots have moved");
+        s.restart_kafka_member(4);
+        settle(s);
     });
 }

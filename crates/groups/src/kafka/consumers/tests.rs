@@ -1,0 +1,146 @@
+use rand::{Rng, SeedableRng};
+use tidelog_protocol::{Random, StreamId};
+
+use super::*;
+
+const ROOM: usize = 1 << 30;
+
+fn topics(counts: &[u32]) -> Topics {
+    (1..).zip(counts).map(|(id, count)| (StreamId(id), (id.to_string(), *count))).collect()
+}
+
+/// A client, which reads what it was last told to.
+#[derive(Clone, Default)]
+struct Client {
+    id: String,
+    instance: Option<String>,
+    epoch: i32,
+    stamp: Stamp,
+    reading: SlotSet,
+}
+
+impl Client {
+    fn named(id: impl ToString) -> Self {
+        Self { id: id.to_string(), ..Self::default() }
+    }
+
+    fn speaker(&self) -> Speaker {
+        Speaker {
+            name: MemberName { id: self.id.clone(), instance: self.instance.clone() },
+            generation: self.epoch,
+        }
+    }
+
+    fn next_beat(&mut self) -> Beat {
+        let (profile, owned) = (Some(ConsumerProfile::default()), Some(self.reading.clone()));
+        Beat { speaker: self.speaker(), stamp: self.stamp.take(), profile, names: None, pattern: None, owned }
+    }
+
+    fn beat(&mut self, group: &mut Consumers, topics: &Topics) -> Result<Beat, Error> {
+        let beat = self.next_beat();
+        group.beat(&beat, ROOM)?;
+        if let Answer::Assigned(assigned) = group.answer_beat(&beat, Ticket::default())? {
+            (self.epoch, self.reading) = (assigned.epoch, assigned.slots);
+            group.resolve((&self.id, beat.stamp), topics.clone(), ROOM)?;
+        }
+        Ok(beat)
+    }
+}
+
+fn settle(clients: &mut [Client], group: &mut Consumers, topics: &Topics) {
+    for _ in 0..5 {
+        clients.iter_mut().for_each(|client| _ = client.beat(group, topics).unwrap());
+    }
+    assert_eq!(group.summary().phase, Phase::Reconciled);
+}
+
+#[test]
+fn no_slot_has_two_readers_though_beats_come_late_or_twice_and_answers_are_lost() {
+    for seed in 0..300 {
+        let random = &mut Random::seed_from_u64(seed);
+        let counts = Vec::from_iter((0..random.random_range(1..9)).map(|_| 1 << random.random_range(0..5)));
+        let (mut group, mut sent, topics) = (Consumers::default(), Vec::new(), topics(&counts));
+        let mut clients = Vec::from_iter((0..random.random_range(2..8)).map(Client::named));
+        for step in 100..300 {
+            let at = random.random_range(0..clients.len());
+            match random.random_range(0..10) {
+                0 => group.expel(&std::mem::replace(&mut clients[at], Client::named(step)).id),
+                1 | 2 => sent.push(clients[at].next_beat()),
+                3..6 if !sent.is_empty() => {
+                    _ = group
+                        .beat(&sent[random.random_range(sent.len().saturating_sub(12)..sent.len())], ROOM)
+                }
+                _ => sent.push(clients[at].beat(&mut group, &topics).unwrap()),
+            }
+            let read = Vec::from_iter(clients.iter().flat_map(|it| &it.reading));
+            assert_eq!(FastSet::from_iter(&read).len(), read.len(), "seed {seed}");
+        }
+        let silent = group.members.keys().filter(|id| clients.iter().all(|it| it.id != **id));
+        Vec::from_iter(silent.cloned()).iter().for_each(|id| group.expel(id));
+        settle(&mut clients, &mut group, &topics);
+        let shares = Vec::from_iter(clients.iter().map(|it| it.reading.len() as u32));
+        assert_eq!(shares.iter().sum::<u32>(), counts.iter().sum::<u32>());
+        assert!(shares.iter().max().unwrap() - shares.iter().min().unwrap() <= 1, "seed {seed}: {shares:?}");
+    }
+}
+
+#[test]
+fn a_newcomer_takes_only_its_share_and_only_a_release_fences_commits() {
+    let (mut group, topics) = (Consumers::default(), topics(&[12]));
+    let mut clients = Vec::from_iter((0..3).map(Client::named));
+    settle(&mut clients[..2], &mut group, &topics);
+    let before = clients[0].clone();
+    settle(&mut clients, &mut group, &topics);
+    assert!(clients[0].reading.len() == 4 && clients[0].reading.is_subset(&before.reading));
+    assert_eq!(group.may_commit(Some(&before.speaker())), Err(Error::StaleEpoch));
+
+    let before = clients[0].speaker();
+    group.expel("2");
+    settle(&mut clients[..2], &mut group, &topics);
+    assert!(clients[0].epoch > before.generation && group.may_commit(Some(&before)).is_ok());
+    assert_eq!(group.may_commit(Some(&clients[2].speaker())), Err(Error::UnknownMember));
+    assert_eq!(group.may_commit(None), Err(Error::UnknownMember));
+}
+
+#[test]
+fn a_static_member_is_replaced_only_once_it_is_away_and_then_no_slot_moves() {
+    let (mut group, topics) = (Consumers::default(), topics(&[6]));
+    let instance = |id| Client { instance: Some("gateway".into()), ..Client::named(id) };
+    let (mut clients, mut next) = ([instance("a"), Client::named("b")], instance("c"));
+    settle(&mut clients, &mut group, &topics);
+    assert_eq!(next.beat(&mut group, &topics), Err(Error::UnreleasedInstance));
+    Client { epoch: AWAY, ..clients[0].clone() }.beat(&mut group, &topics).unwrap();
+    next.beat(&mut group, &topics).unwrap();
+    assert_eq!((&next.reading, group.summary().phase), (&clients[0].reading, Phase::Reconciled));
+    assert_eq!(clients[0].beat(&mut group, &topics), Err(Error::FencedInstance));
+}
+
+#[test]
+fn range_gives_a_member_the_same_slots_of_topics_of_one_size() {
+    let (topics, none) = (topics(&[7, 7]), SlotSet::new());
+    let targets = assignors::assign(Assignor::Range, &[(&topics, &none); 3]);
+    let slots = Vec::from_iter(targets.iter().map(|target| Vec::from_iter(target.iter().map(|it| it.1))));
+    assert_eq!(slots, [&[0, 1, 2, 0, 1, 2][..], &[3, 4, 3, 4], &[5, 6, 5, 6]]);
+}
+
+#[test]
+fn slots_that_the_group_has_no_room_for_are_refused_before_any_is_made() {
+    let (mut group, mut client) = (Consumers::default(), Client::named("a"));
+    assert_eq!(client.beat(&mut group, &topics(&[u32::MAX])), Err(Error::TooLarge));
+    // Nor does another member's word that the topic is small make room for them.
+    Client::named("b").beat(&mut group, &topics(&[1])).unwrap();
+    assert_eq!(client.beat(&mut group, &topics(&[u32::MAX])), Err(Error::TooLarge));
+}
+
+#[test]
+fn a_snapshot_keeps_consumers_whoever_made_their_group() {
+    use crate::kafka::group::Group;
+
+    for (maker, makers_streams) in [(None, None), (Some(u32::MAX), None), (Some(7), Some(vec!["a".into()]))] {
+        let mut group = Group { maker, makers_streams, ..Group::default() };
+        for _ in 0..2 {
+            assert_eq!(codec::decode::<[Group; 2]>(&codec::encode(&[&group; 2])).unwrap()[1], group);
+            settle(&mut [Client::named(group.consumers.epoch)], &mut group.consumers, &Topics::new());
+        }
+    }
+}
