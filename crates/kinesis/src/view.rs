@@ -29,7 +29,7 @@ pub(crate) struct View<'a> {
 
 impl<'a> View<'a> {
     pub async fn of(session: &'a Session, stream: &'a str, id: PartitionId) -> Result<Self> {
-        let located = session.locate(stream, id).await?;
+        let located = session.pages.rank(session.locate(stream, id).await?);
         let (end, children) = match (session.admin.end_of(id).await, located.partition.ending) {
             (Ok(End::Open(end, _)), _) => (end, Ok(Vec::new())),
             (Ok(End::Sealed(succession)), _) => (succession.end, Ok(succession.children)),
@@ -92,7 +92,8 @@ impl<'a> View<'a> {
 
     async fn look_again(&mut self) -> Result<()> {
         tokio::time::sleep(BETWEEN_TRIES).await;
-        self.located = self.session.locate(self.stream, self.located.partition.id).await?;
+        self.located =
+            self.session.pages.rank(self.session.locate(self.stream, self.located.partition.id).await?);
         Ok(())
     }
 

@@ -28,7 +28,7 @@ mod spec;
 mod state;
 mod surviving_log;
 
-pub use feeds::{Feeds, Source, Supply};
+pub use feeds::{Feeds, Headway, Source, Supply};
 pub use file_replay::FileReplay;
 pub use inheritance::Tables;
 pub use load::Load;

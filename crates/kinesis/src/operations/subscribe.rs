@@ -97,7 +97,8 @@ impl Subscription {
             // Otherwise a busy shard would have its leader confirmed for each record.
             tokio::time::sleep(RETRY).await;
             let located = context.session.locate(&self.iterator.stream, self.iterator.partition).await?;
-            context.session.pages.wait_for(&located, self.iterator.next).await;
+            let pages = &context.session.pages;
+            pages.wait_for(&pages.rank(located), self.iterator.next).await;
         }
         // Even once the time has come, records from before it may lie ahead. It is dropped at the first that is given.
         let sequel = |it: &ShardIterator| {

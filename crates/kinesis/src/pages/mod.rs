@@ -18,6 +18,8 @@ use crate::error::{Kind, Result};
 
 /// A holder that answers pings may yet be far behind, or have a stuck disk.
 const HOLDER_TIME: Duration = Duration::from_secs(2);
+/// One that says that it is behind has this long left, in case it has the records.
+const BEHIND_TIME: Duration = Duration::from_millis(50);
 /// One that serves from the object store may be waiting for room or for a chunk, and says so if the store fails. To ask the next
 /// would only fetch that chunk again.
 const STORE_TIME: Duration = Duration::from_secs(15);
@@ -43,6 +45,16 @@ pub(crate) struct Pages(Driver<Fetcher>);
 impl Pages {
     pub fn new(client: &Client) -> Self {
         Self(Driver::spawn(client, Fetcher::new(client.endpoints())))
+    }
+
+    /// Puts first the holders that have not failed lately, and of those, the ones in this node's zone.
+    pub fn rank(&self, mut located: Located) -> Located {
+        self.0.with(|Fetcher { endpoints, .. }, now| {
+            located
+                .holders
+                .sort_by_key(|it| (endpoints.score(now.instant, &it.address), !endpoints.is_near(&it.zone)))
+        });
+        located
     }
 
     /// Pages that begin at the first of `offsets`, which must be saved already. They go on until they cover
@@ -228,7 +240,7 @@ impl Fetch {
                     Err(_) => self.is_over = true,
                 }
             }
-            Push::Leader(_) | Push::KeySeqsMayRepeat => {}
+            Push::Leader(_) | Push::Behind | Push::KeySeqsMayRepeat => {}
             Push::Finished(_) | Push::Elsewhere | Push::OtherHistory => self.is_over = true,
             Push::BadObject(name) => {
                 let why = format!(
@@ -260,6 +272,10 @@ impl Endpoint for Fetcher {
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
         self.mid_frame.remove(&conn);
         if let Some(NodeFrame::Push(id, push)) = self.endpoints.receive(now.instant, conn, body, net) {
+            if let (Push::Behind, Some(fetch)) = (&push, self.fetches.get_mut(&id)) {
+                fetch.deadline = fetch.deadline.min(now.instant + BEHIND_TIME);
+                self.endpoints.suspect(now.instant, &fetch.holder);
+            }
             self.on_push(conn, id, push, net);
         }
     }

@@ -6,13 +6,14 @@ use tidelog_control::{Map, Standing};
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::Succession;
 use tidelog_protocol::{Anchor, HashRange, Instant, NodeId, Offset, Partition, PartitionId, Stream};
-use tidelog_replica::{Phase, Replica, Source, Supply};
+use tidelog_replica::{Headway, Phase, Replica, Source, Supply};
 use tidelog_storage::Store;
 use tidelog_tiering::Ask;
 
 use super::replicas::Replicas;
 use super::{Files, Partitions, released};
 use crate::context::Context;
+use crate::health::Status;
 
 /// This node's replicas and files, and the object store.
 struct Records<'a> {
@@ -70,6 +71,30 @@ impl Source for Records<'_> {
         }
         let succession = released::succession(id, self.map, &mut self.cx.tiering);
         succession.map_or_else(|instead| instead, |(start, it)| Supply::Released(start, it))
+    }
+
+    fn headway(&mut self, id: PartitionId) -> Option<Headway> {
+        let Some(replica) = self.replicas.get(id) else {
+            return (self.map.standing(id) == Standing::Unborn).then(Headway::default);
+        };
+        let (cx, leader) = (&mut *self.cx, replica.group.leader());
+        if replica.is_final() || leader == Some(cx.me) {
+            return None;
+        }
+        // An idle group sends nothing, so a silent cut would otherwise be found only seconds after the next write.
+        leader.into_iter().for_each(|leader| cx.peers.check(leader));
+        replica.group.want_commits(cx.now.instant, &mut cx.peers);
+        let health = cx.peers.health();
+        let is_out_of_touch = |leader| health.status(leader) >= Status::Suspect || health.is_lagging(leader);
+        Some(Headway {
+            leader,
+            applied: replica.group.applied().index,
+            committed: replica.group.commit_heard(),
+            is_cut_off: leader.is_some_and(is_out_of_touch)
+                || replica.group.is_recovering()
+                || cx.is_stopping,
+            is_strained: cx.is_overloaded,
+        })
     }
 
     fn tail(&self, id: PartitionId) -> Anchor {

@@ -80,6 +80,8 @@ pub enum Push {
     OtherHistory,
     /// The next records, in a form that the reader makes a page of.
     Parcel(Parcel),
+    /// A hint: this follower lags, is cut off from its leader, or is overloaded. It is repeated while that lasts.
+    Behind,
 }
 
 /// What stands for a [`Page`] while it crosses the network. The `tidelog-block` crate writes and opens its bytes.

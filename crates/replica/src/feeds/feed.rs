@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidelog_block::Block;
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::Push;
-use tidelog_protocol::{Anchor, HashRange, Instant, Offset, StreamId};
+use tidelog_protocol::{Anchor, HashRange, Instant, NodeId, Offset, StreamId};
 
 use super::Supply;
 use super::anchor_check::AnchorCheck;
@@ -99,6 +99,10 @@ impl Feed {
 
     pub fn warn_of_repeats(&mut self, net: &mut dyn Network) {
         self.subscribers.values_mut().for_each(|subscriber| subscriber.warn_of_repeats(net));
+    }
+
+    pub fn say_behind(&mut self, now: Instant, leader: Option<NodeId>, net: &mut dyn Network) {
+        self.subscribers.values_mut().for_each(|subscriber| subscriber.say_behind(now, leader, net));
     }
 
     /// Sends what can be sent, and queues those who are behind in `reads`. Returns when to be called

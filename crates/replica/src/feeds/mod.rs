@@ -6,6 +6,7 @@
 
 mod anchor_check;
 mod feed;
+mod following;
 mod fresh;
 mod reads;
 mod subscriber;
@@ -23,6 +24,8 @@ use tidelog_protocol::{
 };
 
 use self::feed::{Feed, UNCLOG_TIME};
+use self::following::Following;
+pub use self::following::Headway;
 use self::reads::Reads;
 use self::subscriber::{Key, Subscriber};
 
@@ -61,6 +64,9 @@ pub trait Source {
     /// What there is of a partition now.
     fn supply(&mut self, partition: PartitionId) -> Supply;
 
+    /// How this node's replica is getting on, unless it leads or the partition has ended.
+    fn headway(&mut self, partition: PartitionId) -> Option<Headway>;
+
     /// The anchor at the end of an open partition's records.
     fn tail(&self, partition: PartitionId) -> Anchor;
 
@@ -89,6 +95,7 @@ pub struct Feeds {
     /// The partitions whose supply was [`Supply::Fetching`].
     fetching: BTreeSet<PartitionId>,
     reads: Reads,
+    following: Following,
     /// A subscription has ended since the last turn, while a read for it was under way.
     has_lost_subscribers: bool,
     /// What the subscriptions that have been given up or become idle since the last turn were reading from the object store.
@@ -212,6 +219,9 @@ impl Feeds {
             feed.due_at = Instant::NEVER;
             let supply = source.supply(partition);
             self.fetching.extend(matches!(supply, Supply::Fetching).then_some(partition));
+            if matches!(supply, Supply::Open(_, Some(_)) | Supply::Stranded(_) | Supply::Coming) {
+                self.following.watch(partition);
+            }
             if source.may_have_forgotten_keys(partition) {
                 feed.warn_of_repeats(net);
             }
@@ -225,12 +235,13 @@ impl Feeds {
             self.look_at(partition, again_at.min(idle_at));
             ended.into_iter().for_each(|(conn, id)| self.unsubscribe(conn, id));
         }
+        self.review_followers(now, source, net);
         self.abandon_left(source);
         if std::mem::take(&mut self.has_lost_subscribers) {
             source.cancel(&self.reads.abandon(|key| !self.partition_of.contains_key(key)));
         }
         if net.pressure() >= Pressure::Full {
-            return self.due.first().map_or(Instant::NEVER, |(at, _)| *at).min(now + UNCLOG_TIME);
+            return self.wake_at().min(now + UNCLOG_TIME);
         }
         let mut clogged = BTreeSet::new();
         self.reads.start(|key| {
@@ -246,7 +257,21 @@ impl Feeds {
             Some(source.read(partition, range, from, max_bytes))
         });
         clogged.into_iter().for_each(|partition| self.look_at(partition, now));
-        self.due.first().map_or(Instant::NEVER, |(at, _)| *at)
+        self.wake_at()
+    }
+
+    fn wake_at(&self) -> Instant {
+        self.due.first().map_or(Instant::NEVER, |(at, _)| *at).min(self.following.wake_at())
+    }
+
+    fn review_followers(&mut self, now: Instant, source: &mut dyn Source, net: &mut dyn Network) {
+        let headway = |partition| {
+            let headway = self.feeds.contains_key(&partition).then(|| source.headway(partition))??;
+            Some(Headway { is_strained: headway.is_strained || net.pressure() >= Pressure::Full, ..headway })
+        };
+        for (partition, leader) in self.following.review(now, headway) {
+            self.feeds.entry(partition).and_modify(|feed| feed.say_behind(now, leader, net));
+        }
     }
 
     /// The records that it has ever sent to readers who were behind. Each byte has used up a byte of credit.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidelog_protocol::frame_buffer::{FrameBuffer, SHARED_FROM_BYTES};
 use tidelog_protocol::net::{ConnId, Network, Pressure};
-use tidelog_protocol::timing::RETRY;
+use tidelog_protocol::timing::{BACKOFF, RETRY};
 use tidelog_protocol::wire::{NodeFrame, Parcel, Push, Subscription, SubscriptionId};
 use tidelog_protocol::{Anchor, HashRange, Instant, NodeId, Offset, Page, PageWriter};
 
@@ -36,6 +36,8 @@ pub(super) struct Subscriber {
     /// It is queued for a read, or one is in flight.
     pub reading: bool,
     leader_hinted: Option<NodeId>,
+    /// It is not told again that this follower is behind until then.
+    warned_until: Instant,
     awaits_warning: bool,
     pub check: AnchorCheck,
     /// The anchor at the log's end, when its feed was last served.
@@ -68,6 +70,7 @@ impl Subscriber {
             demand: Demand::OnFirstCredit,
             reading: false,
             leader_hinted: None,
+            warned_until: now,
             awaits_warning: request.id == request.id.warning_of_repeats(),
             check: AnchorCheck::new(request.anchor, request.range),
             tail: Anchor::NONE,
@@ -214,6 +217,14 @@ impl Subscriber {
             && let Some(leader) = leader
         {
             self.push(Push::Leader(leader), net);
+        }
+    }
+
+    pub fn say_behind(&mut self, now: Instant, leader: Option<NodeId>, net: &mut dyn Network) {
+        if now >= self.warned_until && !self.is_clogged(net) {
+            self.warned_until = now + BACKOFF;
+            self.hint_leader(leader, net);
+            self.push(Push::Behind, net);
         }
     }
 

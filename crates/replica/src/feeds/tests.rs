@@ -46,6 +46,10 @@ impl Source for Partition {
         Anchor::NONE
     }
 
+    fn headway(&mut self, _: PartitionId) -> Option<Headway> {
+        None
+    }
+
     fn supply(&mut self, _: PartitionId) -> Supply {
         Supply::Open(0..self.0, None)
     }

@@ -29,10 +29,20 @@ impl World {
         let is_seed =
             |node: &usize| self.setup.client_seeds.is_empty() || self.setup.client_seeds.contains(node);
         let seeds: Vec<_> = self.nodes().filter(is_seed).map(|node| self.address_of(node)).collect();
-        match pinned {
+        let endpoints = match pinned {
             Some(node) => Endpoints::pinned(self.address_of(node), self.random.fork()),
             None => Endpoints::new(seeds, self.random.fork()),
+        };
+        let zones = &mut self.setup.client_zones;
+        match zones.pop_front().inspect(|zone| zones.push_back(*zone)).flatten() {
+            Some(zone) => endpoints.in_zone(&format!("zone-{zone}")),
+            None => endpoints,
         }
+    }
+
+    /// The clients that start from now on are given the zone of this node.
+    pub fn start_clients_beside(&mut self, node: usize) {
+        self.setup.client_zones = [self.net.zones.get(&Host::Node(node)).copied()].into();
     }
 
     /// Starts a gateway with one producer for each entry of `streams`. It may be `pinned` to one node.

@@ -1,5 +1,6 @@
 //! All that is fixed for the length of a run.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::Rng;
@@ -27,6 +28,8 @@ pub struct Setup {
     pub machines: Vec<usize>,
     /// The nodes that clients are given as seeds. If this is empty, they are given all.
     pub client_seeds: Vec<usize>,
+    /// The zones that clients are given, each the next in turn. One that gets none reads where its entry node is.
+    pub client_zones: VecDeque<Option<usize>>,
     /// How the cluster's object store works, if it has one.
     pub store: Option<Service>,
     /// What every node is started with, its address, seeds and zone aside.
@@ -66,6 +69,7 @@ impl Default for Setup {
             reaction_time: Duration::from_micros(50),
 
             zones: 1,
+            client_zones: VecDeque::new(),
             zone_run: 1,
             machines: Vec::new(),
             client_seeds: Vec::new(),
@@ -127,6 +131,8 @@ impl Setup {
             },
             reaction_time: random.span(Duration::from_micros(10), ms(2)),
             zones: random.random_range(1..=3),
+            // In a cluster with fewer, some clients are in a zone that has no node.
+            client_zones: [Some(0), Some(1), None, Some(2), Some(1), Some(0), None].into(),
             zone_run: 1,
             machines: Vec::new(),
             client_seeds: Vec::new(),

@@ -67,6 +67,7 @@ mod memory;
 mod migration;
 mod missing_pages;
 mod moves;
+mod near_readers;
 mod object_store;
 mod other_stores;
 mod overtaking;

@@ -1,7 +1,8 @@
 //! Gets the pages of one leg, from whichever holder will give them.
 //!
 //! Every replica has the same committed records at the same offsets, so a feed may change holders at
-//! any moment and carry on from its last page.
+//! any moment and carry on from its last page. It prefers one in the reader's own zone, even to the leader. It leaves
+//! a follower that is behind, and [comes back](super::homing) later.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use tidelog_protocol::wire::{ClientFrame, SubscriptionId};
 use tidelog_protocol::{Anchor, Holder, Instant, NodeId, Offset, Page, marks};
 
 use super::Records;
+use super::homing::Homing;
 use super::position::{Known, Leg};
 use super::subscriptions::Subscriptions;
 use crate::Error;
@@ -61,6 +63,7 @@ pub(super) struct Feed {
     failing_since: Option<Instant>,
     hint: Option<NodeId>,
     heed_hints_from: Instant,
+    pub homing: Homing,
     /// It has had no records since it left a holder whose pages trickled.
     has_left_trickle: bool,
 }
@@ -88,6 +91,8 @@ struct Subscribed {
     asked_about_at: Instant,
     /// When the partition's leader showed that there is more, if nothing has come since.
     behind_since: Option<Instant>,
+    /// Its holder's word that it is behind counts until then.
+    warned_until: Instant,
 }
 
 impl Subscribed {
@@ -116,6 +121,7 @@ impl Feed {
             failing_since: None,
             hint: None,
             heed_hints_from: Instant(0),
+            homing: Homing::default(),
             has_left_trickle: false,
         }
     }
@@ -241,6 +247,17 @@ impl Feed {
 
     pub fn on_leader(&mut self, leader: NodeId) {
         self.hint = Some(leader);
+        self.heed_warning_until(Instant(0));
+    }
+
+    pub fn on_behind(&mut self, now: Instant) {
+        self.heed_warning_until(now + REQUEST_TIMEOUT);
+    }
+
+    fn heed_warning_until(&mut self, until: Instant) {
+        if let Source::Subscribed(subscribed) = &mut self.source {
+            subscribed.warned_until = until;
+        }
     }
 
     pub fn on_unreadable(&mut self, object: Option<String>) {
@@ -262,13 +279,15 @@ impl Feed {
         }
     }
 
-    pub fn on_finished(&mut self) {
+    pub fn on_finished(&mut self, subscriptions: &mut Subscriptions) {
+        self.homing.end_trial(subscriptions);
         self.source = Source::Finished;
         self.recover();
     }
 
     /// Ends its subscription, if it has one. It makes another when there is room.
     pub fn pause(&mut self, subscriptions: &mut Subscriptions) {
+        self.homing.end_trial(subscriptions);
         if let Source::Subscribed(subscribed) = &self.source {
             subscriptions.cancel(subscribed.id);
             self.source = Source::Wanted { from: Instant(0) };
@@ -325,19 +344,20 @@ impl Feed {
         from
     }
 
-    /// A tail comes soonest from the leader, which is listed first. History is spread over the holders.
+    /// The reader's own zone comes first. Then a tail comes soonest from the leader, which is listed first, and history is
+    /// spread over the holders.
     fn choose<'k>(&self, known: &'k Known, supplies: &mut Supplies) -> Option<&'k Holder> {
         let Supplies { now, endpoints, .. } = supplies;
         let best = known.holders.iter().map(|holder| endpoints.score(*now, &holder.address)).min()?;
         let is_early = self.failing_since.is_none_or(|since| *now - since < GOOD_ONLY_FOR);
         let untried = known.holders.iter().filter(|holder| !self.tried.contains(&holder.id));
         let ranked = untried.map(|holder| {
-            let score = endpoints.score(*now, &holder.address);
+            let (score, is_far) = (endpoints.score(*now, &holder.address), !endpoints.is_near(&holder.zone));
             let spread =
                 || (endpoints.read_conn(&holder.address).is_none(), endpoints.random().random::<u32>());
-            ((score, (known.is_sealed() && !known.is_released).then(spread)), holder)
+            ((score, is_far, (known.is_sealed() && !known.is_released).then(spread)), holder)
         });
-        let ((score, _), holder) = ranked.min_by_key(|(rank, _)| *rank)?;
+        let ((score, ..), holder) = ranked.min_by_key(|(rank, _)| *rank)?;
         (!is_early || best != Score::Good || score == Score::Good).then_some(holder)
     }
 
@@ -357,7 +377,9 @@ impl Feed {
             is_last_resort: endpoints.score(*now, &holder.address) == Score::Quarantined,
             asked_about_at: *now,
             behind_since: None,
+            warned_until: Instant(0),
         };
+        self.homing.restart(*now, subscriptions);
         (self.source, self.hint) = (Source::Subscribed(subscribed), None);
         self.tried.push(holder.id);
     }
@@ -427,7 +449,7 @@ impl Feed {
         }
         let settles_at =
             if self.failing_since.is_some() { quiet_since + CONNECT_TIMEOUT } else { Instant::NEVER };
-        let moves_at = self.heed_hint(node, known, supplies);
+        let moves_at = self.heed_hint(known, supplies).min(self.go_home(known, supplies));
         let owed_since = behind_since.filter(|_| has_better);
         settles_at.min(give_up_at).min(moves_at).min(self.watch_trickle(owed_since, supplies))
     }
@@ -450,30 +472,65 @@ impl Feed {
         Instant::NEVER
     }
 
-    /// Moves from `node` to the leader. A follower is only a little slower, so the leader must answer first.
-    /// A feed that is owed records also takes a leader with a bad score, unless that is worse than its holder's.
-    fn heed_hint(&mut self, node: NodeId, known: &Known, supplies: &mut Supplies) -> Instant {
-        let leader = known.holders.iter().find(|holder| Some(holder.id) == self.hint && holder.id != node);
-        let (Some(leader), now) = (leader, supplies.now) else { return Instant::NEVER };
-        if self.heed_hints_from > now {
-            return self.heed_hints_from;
-        }
-        let worst_accepted = match &self.source {
-            Source::Subscribed(Subscribed { holder, behind_since: Some(_), .. }) => {
-                supplies.endpoints.score(now, &holder.address)
-            }
-            _ => Score::Good,
+    /// Moves to the leader, unless that would leave a follower in the reader's own zone that keeps up. The leader must answer
+    /// first. A feed that is owed records also takes a leader with a bad score, unless that is worse than its holder's.
+    fn heed_hint(&mut self, known: &Known, supplies: &mut Supplies) -> Instant {
+        let Source::Subscribed(subscribed) = &self.source else { return Instant::NEVER };
+        let (now, endpoints, holder) = (supplies.now, &mut *supplies.endpoints, &subscribed.holder);
+        let is_warned = now < subscribed.warned_until;
+        // A follower that has never heard its leader names none.
+        let presumed =
+            known.holders.first().map(|it| it.id).filter(|id| is_warned && !self.tried.contains(id));
+        let leader =
+            known.holders.iter().find(|it| Some(it.id) == self.hint.or(presumed) && it.id != holder.id);
+        let Some(leader) = leader else { return Instant::NEVER };
+        let leaves_home = endpoints.is_near(&holder.zone) && !endpoints.is_near(&leader.zone);
+        let wanted_from = match subscribed.behind_since {
+            _ if is_warned || !leaves_home => now,
+            Some(since) => subscribed.late_at(now, since - subscribed.quiet_since + SLOW_AFTER, endpoints),
+            None => Instant::NEVER,
         };
-        let is_accepted = supplies.endpoints.score(now, &leader.address) <= worst_accepted;
-        if !is_accepted || !supplies.endpoints.probe(now, &leader.address, supplies.net) {
+        if wanted_from.max(self.heed_hints_from) > now {
+            return wanted_from.max(self.heed_hints_from);
+        }
+        let worst_accepted =
+            subscribed.behind_since.map_or(Score::Good, |_| endpoints.score(now, &holder.address));
+        let is_accepted = endpoints.score(now, &leader.address) <= worst_accepted;
+        if !is_accepted || !endpoints.probe(now, &leader.address, supplies.net) {
             return now + BACKOFF;
         }
         marks::reached("reader moved to the leader");
+        if leaves_home && self.hint.is_some() {
+            marks::reached("reader left a follower in its zone that was behind");
+            // So the partition's children are not waited for there.
+            endpoints.suspect(now, &holder.address);
+        }
         // Two replicas may each think that the other leads, and pass the reader back and forth.
         self.heed_hints_from = now + BACKOFF;
-        self.pause(supplies.subscriptions);
-        self.subscribe(leader, known, supplies);
+        // A guess begins no new round, or two replicas that are cut off would keep the reader from the others.
+        let tried = if self.hint.is_none() { std::mem::take(&mut self.tried) } else { Vec::new() };
+        self.move_to(leader, known, supplies);
+        self.tried.extend(tried);
         Instant::NEVER
+    }
+
+    /// Moves a tail that is read in another zone back to the reader's own, once a holder there is fit for it.
+    fn go_home(&mut self, known: &Known, supplies: &mut Supplies) -> Instant {
+        let Source::Subscribed(subscribed) = &self.source else { return Instant::NEVER };
+        let is_near = |holder: &Holder| supplies.endpoints.is_near(&holder.zone);
+        if is_near(&subscribed.holder) || !known.holders.iter().any(is_near) {
+            self.homing.end_trial(supplies.subscriptions);
+            return Instant::NEVER;
+        }
+        let Some(holder) = self.homing.tend(self.leg, known, supplies) else { return self.homing.due() };
+        marks::reached("reader came back to its zone");
+        self.move_to(holder, known, supplies);
+        Instant::NEVER
+    }
+
+    fn move_to(&mut self, holder: &Holder, known: &Known, supplies: &mut Supplies) {
+        self.pause(supplies.subscriptions);
+        self.subscribe(holder, known, supplies);
     }
 
     fn fail(&mut self, now: Instant) {

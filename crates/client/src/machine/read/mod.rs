@@ -3,7 +3,8 @@
 //! - [`opening`] finds the stream and the bounds of the read. [`proof`] shows that the name is current.
 //! - [`position`] knows where each hash is in the lineage, and so what may be delivered. [`gaps`] says what it has passed.
 //! - [`endings`] and [`strays`] stop a reader whose place is of another history.
-//! - [`feed`] gets one partition's pages, through [`subscriptions`]. [`quiet`] finds those that are given none.
+//! - [`feed`] gets one partition's pages, through [`subscriptions`]. [`quiet`] finds those that are given none, and
+//!   [`homing`] brings them back to the reader's zone.
 //! - [`walk`] keeps the right feeds going, within one buffer. A group's member has one too.
 
 #![allow(rustdoc::private_intra_doc_links, reason = "the module is private, and this is its map")]
@@ -11,6 +12,7 @@
 mod endings;
 mod feed;
 mod gaps;
+mod homing;
 mod lookups;
 mod opening;
 mod options;

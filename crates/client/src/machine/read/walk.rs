@@ -353,6 +353,7 @@ impl Walk {
         };
         let buffered_before = feed.buffered_bytes();
         match push {
+            _ if feed.homing.on_push(id, &push, &mut self.subscriptions) => {}
             // Each subscription may overdraw by a record, and there may be thousands of both.
             Push::Page(_) | Push::Parcel(_) if is_full => {
                 marks::reached("reader dropped a page for lack of room");
@@ -370,10 +371,14 @@ impl Walk {
                 feed.on_leader(leader);
                 self.sweep_at = AT_ONCE;
             }
+            Push::Behind => {
+                feed.on_behind(now);
+                self.sweep_at = AT_ONCE;
+            }
             Push::KeySeqsMayRepeat => self.key_seqs_may_repeat = true,
             Push::Finished(succession) => {
                 self.subscriptions.forget(id);
-                feed.on_finished();
+                feed.on_finished(&mut self.subscriptions);
                 self.position.on_succession(leg.partition, succession);
                 self.must_replan = true;
             }
