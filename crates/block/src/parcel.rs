@@ -10,10 +10,11 @@
 use std::cell::OnceCell;
 use std::ops::Range;
 
+use bytes::Bytes;
 use smallvec::SmallVec;
 use tidelog_protocol::codec::{self, Malformed, put_varint, take_field};
-use tidelog_protocol::wire::Parcel;
-use tidelog_protocol::{HashRange, KeyHash, Offset, PageWriter};
+use tidelog_protocol::wire::{Contents, Parcel};
+use tidelog_protocol::{HashRange, KeyHash, Offset, Page, PageWriter, compression};
 
 use crate::record::Base;
 use crate::unpack::decompress;
@@ -139,12 +140,40 @@ struct Received<'a> {
     bytes: &'a [u8],
 }
 
-/// Adds the parcel's records of `hashes` to `page`, in the order of their offsets. It unpacks no more than the parcel's credit.
-pub fn open_parcel(parcel: &Parcel, hashes: HashRange, page: &mut PageWriter) -> Result<(), Malformed> {
-    let mut room = Some(parcel.credit as usize).filter(|it| *it <= Parcel::MAX_CREDIT).ok_or(Malformed)?;
+/// The page of the parcel's records of `hashes`. It is made in `buffer`, which `own` is then given.
+///
+/// No part is unpacked unless all of them fit the parcel's credit.
+pub fn open_parcel(
+    parcel: &Parcel,
+    hashes: HashRange,
+    mut buffer: Vec<u8>,
+    own: impl FnOnce(Vec<u8>) -> Bytes,
+) -> Result<Page, Malformed> {
+    let Parcel { from, next, last_saved_at, .. } = *parcel;
+    let credit = Some(parcel.credit as usize).filter(|it| *it <= Parcel::MAX_CREDIT).ok_or(Malformed)?;
+    buffer.clear();
+    if parcel.contents == Contents::PackedPage {
+        compression::decompress(&parcel.bytes, credit, &mut buffer)?;
+        return Ok(Page { from, next, last_saved_at, bytes: own(buffer) });
+    }
+    let (mut page, mut unpacked) = (PageWriter::over(from, buffer), Vec::new());
+    let is_packed = parcel.contents == Contents::PackedParts;
+    if is_packed {
+        compression::decompress(&parcel.bytes, Parcel::MAX_CREDIT, &mut unpacked)?;
+    }
+    add_parts(if is_packed { &unpacked } else { &parcel.bytes }, credit, (hashes, from..next), &mut page)?;
+    Ok(Page { last_saved_at, ..page.finish_with(next, own) })
+}
+
+fn add_parts(
+    mut bytes: &[u8],
+    mut room: usize,
+    (hashes, offsets): (HashRange, Range<Offset>),
+    page: &mut PageWriter,
+) -> Result<(), Malformed> {
     let mut spend = |bytes: usize| room.checked_sub(bytes).map(|left| room = left).ok_or(Malformed);
     let (mut parts, mut runs) = (SmallVec::<[_; 8]>::new(), SmallVec::<[(Base, usize); 8]>::new());
-    let rest = &mut &parcel.bytes[..];
+    let rest = &mut bytes;
     while !rest.is_empty() {
         let count = codec::take(rest)?;
         for _ in 0..count {
@@ -174,7 +203,7 @@ pub fn open_parcel(parcel: &Parcel, hashes: HashRange, page: &mut PageWriter) ->
         for (base, count) in runs.by_ref().take(part.runs) {
             for _ in 0..*count {
                 let (record, saved) = (plain, base.take(&mut plain)?);
-                if (parcel.from..parcel.next).contains(&saved.offset) && hashes.contains(saved.record.hash) {
+                if offsets.contains(&saved.offset) && hashes.contains(saved.record.hash) {
                     order.push((saved.offset, found.len()));
                     found.push((base, record));
                 }

@@ -6,7 +6,7 @@ use proptest::sample::Index;
 use tidelog_block::{Block, Codec, Slicer, open_parcel, pack_records};
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::wire::Parcel;
-use tidelog_protocol::{HashRange, KeyHash, Offset, Page, PageWriter, Record, Timestamp};
+use tidelog_protocol::{HashRange, KeyHash, Offset, Page, Record, Timestamp};
 
 use crate::model::case;
 
@@ -17,8 +17,7 @@ fn parcel_of(block: &Block, hashes: HashRange, from: Offset) -> Parcel {
 }
 
 fn open(parcel: &Parcel, hashes: HashRange) -> Result<Page, Malformed> {
-    let mut page = PageWriter::new(parcel.from, 0);
-    open_parcel(parcel, hashes, &mut page).map(|()| page.finish(parcel.next))
+    open_parcel(parcel, hashes, Vec::new(), Bytes::from)
 }
 
 /// One compressed frame of 100 records, whose hashes are evenly spread.

@@ -11,7 +11,7 @@ use tidelog_client::machine::Endpoints;
 use tidelog_client::{Client, Driver};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::{ClientFrame, NodeFrame, Push, Request, Subscription, SubscriptionId};
-use tidelog_protocol::{Address, Instant, Located, Now, Offset, Page, PageWriter, Partition};
+use tidelog_protocol::{Address, Instant, Located, Now, Offset, Page, Partition};
 use tokio::sync::oneshot;
 
 use crate::error::{Kind, Result};
@@ -234,9 +234,8 @@ impl Fetch {
         match push {
             Push::Page(page) => self.on_page(page.bytes.len() as u32, page),
             Push::Parcel(parcel) => {
-                let mut page = PageWriter::new(parcel.from, 0);
-                match tidelog_block::open_parcel(&parcel, self.subscription.range, &mut page) {
-                    Ok(()) => self.on_page(parcel.credit, page.finish(parcel.next)),
+                match tidelog_block::open_parcel(&parcel, self.subscription.range, Vec::new(), Into::into) {
+                    Ok(page) => self.on_page(parcel.credit, page),
                     Err(_) => self.is_over = true,
                 }
             }

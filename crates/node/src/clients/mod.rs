@@ -64,7 +64,6 @@ impl Clients {
     }
 
     /// Whether the client on `conn` has said that it is in another zone than this node's.
-    #[allow(dead_code, reason = "nothing is counted or compressed by it yet")]
     pub fn is_in_another_zone(&self, conn: ConnId) -> bool {
         let own = &self.bulletin.zone;
         !own.is_empty() && self.bulletin.client_zones.get(&conn).is_some_and(|zone| zone.name != *own)

@@ -91,15 +91,31 @@ pub struct Parcel {
     pub from: Offset,
     /// Where the following page begins.
     pub next: Offset,
+    /// As [`Page::last_saved_at`].
+    pub last_saved_at: Timestamp,
     /// The credit that it uses up. That is about its size unpacked, and it may unpack to no more.
     pub credit: u32,
-    /// Frames and slices of blocks.
+    /// What its bytes are.
+    pub contents: Contents,
+    /// The bytes.
     pub bytes: Bytes,
 }
 
+/// What a [`Parcel`] holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Contents {
+    /// Frames and slices of blocks.
+    #[default]
+    Parts,
+    /// The same, compressed together.
+    PackedParts,
+    /// The page's own bytes, compressed.
+    PackedPage,
+}
+
 impl Parcel {
-    /// A parcel that claims more is refused.
-    pub const MAX_CREDIT: usize = 1 << 20;
+    /// A parcel that claims more is refused. A full page that ends with the largest record fits.
+    pub const MAX_CREDIT: usize = 2 << 20;
 
     /// Appends the frame that pushes it to `out`, with `bytes` in place of its own, of which it must have none.
     pub fn write_with(self, bytes: &[u8], id: SubscriptionId, out: &mut Vec<u8>) {

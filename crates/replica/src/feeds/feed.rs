@@ -8,11 +8,11 @@ use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::Push;
 use tidelog_protocol::{Anchor, HashRange, Instant, NodeId, Offset, StreamId};
 
-use super::Supply;
 use super::anchor_check::AnchorCheck;
 use super::fresh::Fresh;
 use super::reads::Reads;
 use super::subscriber::{Key, Subscriber};
+use super::{Scratch, Supply};
 
 /// How long readers wait here for a partition to open, or to find a leader, before they are sent away.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -111,7 +111,7 @@ impl Feed {
         &mut self,
         now: Instant,
         supply: &Supply,
-        (reads, scratch): (&mut Reads, &mut Vec<u8>),
+        (reads, scratch): (&mut Reads, &mut Scratch),
         net: &mut dyn Network,
     ) -> (Instant, Vec<Key>) {
         self.released_end = match supply {
@@ -188,7 +188,7 @@ impl Feed {
 
     /// Sends the fresh blocks to the subscribers that have reached them. Each is sent its part before the next one's is made,
     /// so a connection with many subscriptions is soon seen to be clogged.
-    fn push_fresh(&mut self, now: Instant, scratch: &mut Vec<u8>, net: &mut dyn Network) {
+    fn push_fresh(&mut self, now: Instant, scratch: &mut Scratch, net: &mut dyn Network) {
         if let Some(fresh) = Fresh::new(&self.fresh) {
             for subscriber in self.subscribers.values_mut() {
                 // Storage reports a block that is damaged, when the readers come to it there.
@@ -260,7 +260,7 @@ mod tests {
             &Subscription { id, partition, range, from: 0, credit: 1, anchor: Default::default() },
         ));
         supplies.iter().for_each(|supply| {
-            _ = feed.serve(now, supply, (&mut reads, &mut Vec::new()), &mut Deaf::default())
+            _ = feed.serve(now, supply, (&mut reads, &mut Scratch::default()), &mut Deaf::default())
         });
         reads
     }
@@ -284,7 +284,12 @@ mod tests {
             feed.add(Subscriber::new(now, ConnId(n % connections), &wanted));
         }
         feed.on_committed(block_of(0, [Record::new(KeyHash(1 << 63), b"", &noise(1 << 20))]));
-        feed.serve(now, &Supply::Open(0..1, None), (&mut Reads::default(), &mut Vec::new()), &mut net);
+        feed.serve(
+            now,
+            &Supply::Open(0..1, None),
+            (&mut Reads::default(), &mut Scratch::default()),
+            &mut net,
+        );
         net.0.values().map(Vec::len).sum()
     }
 
@@ -310,7 +315,12 @@ mod tests {
             feed.add(Subscriber::new(now, ConnId(1), &wanted));
         }
         feed.on_committed(block_of(0, (0..10_000).map(|hash| Record::new(KeyHash(hash), b"", b""))));
-        feed.serve(now, &Supply::Open(0..10_000, None), (&mut reads, &mut Vec::new()), &mut Deaf::default());
+        feed.serve(
+            now,
+            &Supply::Open(0..10_000, None),
+            (&mut reads, &mut Scratch::default()),
+            &mut Deaf::default(),
+        );
         assert!((800..1000).contains(&reads.live.len()));
     }
 }

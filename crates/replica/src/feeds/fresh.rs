@@ -12,6 +12,8 @@ use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::{Network, Pressure};
 use tidelog_protocol::{Instant, Offset, marks};
 
+use super::Scratch;
+use super::packing::Packing;
 use super::subscriber::Subscriber;
 
 /// What one push may queue for all its readers together. Those that it does not reach catch up in turn.
@@ -47,21 +49,21 @@ impl<'a> Fresh<'a> {
             || self.scans.get() >= MAX_SORTED_RECORDS * SCANS_A_SORT
     }
 
-    /// Sends a subscriber that has reached these blocks as much of them as it can take. `parts` is only for its memory.
+    /// Sends a subscriber that has reached these blocks as much of them as it can take.
     pub fn push_to(
         &self,
         now: Instant,
         subscriber: &mut Subscriber,
-        parts: &mut Vec<u8>,
+        scratch: &mut Scratch,
         net: &mut dyn Network,
     ) -> Result<(), Malformed> {
         while self.offsets.contains(&subscriber.next) && subscriber.can_take_more(net) && !self.is_spent(net)
         {
             let unsent =
                 &self.blocks[self.blocks.partition_point(|(it, _)| it.end_offset() <= subscriber.next)..];
-            let sent_bytes = match self.gather(unsent, subscriber, net.pressure(), parts)? {
-                Some((next, credit)) => subscriber.send_parcel(now, next, (credit, parts), net),
-                None => self.send_first_records(now, unsent[0].0, subscriber, net)?,
+            let sent_bytes = match self.gather(unsent, subscriber, net.pressure(), &mut scratch.parts)? {
+                Some(gathered) => subscriber.send_parts(now, gathered, scratch, net),
+                None => self.send_first_records(now, unsent[0].0, subscriber, &mut scratch.packing, net)?,
             };
             self.sent_bytes.update(|bytes| bytes + sent_bytes);
         }
@@ -98,6 +100,7 @@ impl<'a> Fresh<'a> {
         now: Instant,
         block: &Block,
         subscriber: &mut Subscriber,
+        packing: &mut Packing,
         net: &mut dyn Network,
     ) -> Result<usize, Malformed> {
         self.scans.update(|scans| scans + block.count() * SCANS_A_SORT);
@@ -110,11 +113,7 @@ impl<'a> Fresh<'a> {
                 break;
             }
         }
-        let bytes = page.bytes();
-        match bytes {
-            0 => subscriber.next = next,
-            _ => subscriber.send(now, page.finish(next), net),
-        }
-        Ok(bytes)
+        subscriber.next = next;
+        Ok(if page.bytes() > 0 { subscriber.send_records(now, page.finish(next), packing, net) } else { 0 })
     }
 }

@@ -8,6 +8,7 @@ mod anchor_check;
 mod feed;
 mod following;
 mod fresh;
+mod packing;
 mod reads;
 mod subscriber;
 #[cfg(test)]
@@ -26,6 +27,7 @@ use tidelog_protocol::{
 use self::feed::{Feed, UNCLOG_TIME};
 use self::following::Following;
 pub use self::following::Headway;
+use self::packing::Packing;
 use self::reads::Reads;
 use self::subscriber::{Key, Subscriber};
 
@@ -100,10 +102,16 @@ pub struct Feeds {
     has_lost_subscribers: bool,
     /// What the subscriptions that have been given up or become idle since the last turn were reading from the object store.
     left: Vec<(PartitionId, HashRange)>,
-    /// A parcel is copied to its connection at once, so each is made in this memory while that is in the cache.
-    scratch: Vec<u8>,
+    scratch: Scratch,
     catch_up_bytes: u64,
     headroom: Headroom,
+}
+
+/// A parcel is copied to its connection at once, so each is made in this memory while that is in the cache.
+#[derive(Default)]
+struct Scratch {
+    parts: Vec<u8>,
+    packing: Packing,
 }
 
 impl Feeds {
@@ -112,11 +120,11 @@ impl Feeds {
         self.headroom = headroom;
     }
 
-    /// Begins a subscription to a partition of `stream`.
+    /// Begins a subscription to a partition of `stream`, for a client that may be in another zone.
     pub fn subscribe(
         &mut self,
         now: Instant,
-        conn: ConnId,
+        (conn, is_far): (ConnId, bool),
         (request, stream): (&Subscription, Option<StreamId>),
         net: &mut dyn Network,
     ) {
@@ -129,10 +137,9 @@ impl Feeds {
         }
         self.count_by_stream.insert(stream, count + 1);
         self.partition_of.insert((conn, request.id), request.partition);
-        self.feeds
-            .entry(request.partition)
-            .or_insert_with(|| Feed::new(stream))
-            .add(Subscriber::new(now, conn, request));
+        let mut subscriber = Subscriber::new(now, conn, request);
+        subscriber.is_far = is_far;
+        self.feeds.entry(request.partition).or_insert_with(|| Feed::new(stream)).add(subscriber);
         self.look_at(request.partition, now);
     }
 
@@ -189,7 +196,8 @@ impl Feeds {
     /// ignored.
     pub fn on_read(&mut self, now: Instant, ticket: u64, page: Result<Page, Push>, net: &mut dyn Network) {
         let Some(key) = self.reads.end(ticket) else { return };
-        let Some((partition, subscriber)) = self.find(key) else { return };
+        let Some(&partition) = self.partition_of.get(&key) else { return };
+        let Some(subscriber) = self.feeds.get_mut(&partition).and_then(|feed| feed.find(key)) else { return };
         match page {
             _ if subscriber.check.is_pending() => {
                 subscriber.reading = false;
@@ -200,7 +208,9 @@ impl Feeds {
             Ok(_) if subscriber.is_clogged(net) || net.pressure() == Pressure::Overfull => {
                 subscriber.reading = false
             }
-            Ok(page) => self.catch_up_bytes += subscriber.on_read(now, page, net) as u64,
+            Ok(page) => {
+                self.catch_up_bytes += subscriber.on_read(now, page, &mut self.scratch.packing, net) as u64
+            }
             Err(farewell) => {
                 subscriber.push(farewell, net);
                 self.unsubscribe(key.0, key.1);
@@ -235,6 +245,7 @@ impl Feeds {
             self.look_at(partition, again_at.min(idle_at));
             ended.into_iter().for_each(|(conn, id)| self.unsubscribe(conn, id));
         }
+        self.scratch.packing.end_turn();
         self.review_followers(now, source, net);
         self.abandon_left(source);
         if std::mem::take(&mut self.has_lost_subscribers) {

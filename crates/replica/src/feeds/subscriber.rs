@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
+use tidelog_protocol::compression::Sampling;
 use tidelog_protocol::frame_buffer::{FrameBuffer, SHARED_FROM_BYTES};
 use tidelog_protocol::net::{ConnId, Network, Pressure};
 use tidelog_protocol::timing::{BACKOFF, RETRY};
-use tidelog_protocol::wire::{NodeFrame, Parcel, Push, Subscription, SubscriptionId};
+use tidelog_protocol::wire::{Contents, NodeFrame, Parcel, Push, Subscription, SubscriptionId};
 use tidelog_protocol::{Anchor, HashRange, Instant, NodeId, Offset, Page, PageWriter};
 
+use super::Scratch;
 use super::anchor_check::AnchorCheck;
+use super::packing::Packing;
 
 /// How soon a reader hears that the partition has moved on without a record for it.
 const PROGRESS_EVERY: Duration = Duration::from_millis(250);
@@ -33,6 +36,9 @@ pub(super) struct Subscriber {
     pub subscribed_at: Instant,
     credit: i64,
     demand: Demand,
+    /// It is in another zone.
+    pub is_far: bool,
+    sampling: Sampling,
     /// It is queued for a read, or one is in flight.
     pub reading: bool,
     leader_hinted: Option<NodeId>,
@@ -68,6 +74,8 @@ impl Subscriber {
             subscribed_at: now,
             credit: request.credit.into(),
             demand: Demand::OnFirstCredit,
+            is_far: false,
+            sampling: Sampling::default(),
             reading: false,
             leader_hinted: None,
             warned_until: now,
@@ -146,41 +154,83 @@ impl Subscriber {
         if is_at_tail { Page { last_saved_at: self.tail.saved_at, ..page } } else { page }
     }
 
-    /// Returns how much it has sent.
-    pub fn on_read(&mut self, now: Instant, page: Page, net: &mut dyn Network) -> usize {
-        let credit = self.credit;
-        if std::mem::take(&mut self.reading) && page.from == self.next {
-            self.send(now, self.dated(page), net);
+    /// Returns the credit that it has used.
+    pub fn on_read(
+        &mut self,
+        now: Instant,
+        page: Page,
+        packing: &mut Packing,
+        net: &mut dyn Network,
+    ) -> usize {
+        if !std::mem::take(&mut self.reading) || page.from != self.next {
+            return 0;
         }
-        (credit - self.credit) as usize
+        self.send_records(now, self.dated(page), packing, net)
+    }
+
+    /// Sends a page, compressed if that pays. Returns the credit that it has used.
+    pub fn send_records(
+        &mut self,
+        now: Instant,
+        page: Page,
+        packing: &mut Packing,
+        net: &mut dyn Network,
+    ) -> usize {
+        let credit = page.bytes.len();
+        match self.pack(&page.bytes, packing, net) {
+            Some(packed) => {
+                let Page { from, next, last_saved_at, .. } = page;
+                let (credit, contents) = (credit as u32, Contents::PackedPage);
+                let parcel = Parcel { from, next, last_saved_at, credit, contents, ..Parcel::default() };
+                self.send_parcel(now, parcel, packed, net);
+            }
+            None => self.send(now, page, net),
+        }
+        credit
+    }
+
+    fn pack<'a>(&mut self, plain: &[u8], packing: &'a mut Packing, net: &dyn Network) -> Option<&'a [u8]> {
+        let is_link_full = || net.pressure() > Pressure::Low && net.backlog(self.key.0) > 0;
+        let pays = (self.is_far || is_link_full()) && plain.len() <= Parcel::MAX_CREDIT;
+        pays.then(|| packing.pack(plain, &mut self.sampling))?
     }
 
     pub fn begin_page(&self) -> PageWriter {
         PageWriter::new(self.told, 0)
     }
 
-    pub fn send(&mut self, now: Instant, page: Page, net: &mut dyn Network) {
+    fn send(&mut self, now: Instant, page: Page, net: &mut dyn Network) {
         self.on_sent(now, page.next, page.bytes.len());
         self.push(Push::Page(page), net);
     }
 
     /// Moves it on to `next`, with a parcel unless there are no `parts`. Returns the credit that this has used.
-    pub fn send_parcel(
+    pub fn send_parts(
         &mut self,
         now: Instant,
-        next: Offset,
-        (credit, parts): (usize, &[u8]),
+        (next, credit): (Offset, usize),
+        Scratch { parts, packing }: &mut Scratch,
         net: &mut dyn Network,
     ) -> usize {
         self.next = next;
         if !parts.is_empty() {
-            if let Some(outbox) = net.outbox(self.key.0) {
-                let parcel = Parcel { from: self.told, next, credit: credit as u32, ..Parcel::default() };
-                parcel.write_with(parts, self.key.1, outbox);
-            }
-            self.on_sent(now, next, credit);
+            let is_mostly_plain = parts.len() > credit * 2 / 3;
+            let (contents, bytes) = match is_mostly_plain.then(|| self.pack(parts, packing, net)).flatten() {
+                Some(packed) => (Contents::PackedParts, packed),
+                None => (Contents::Parts, &parts[..]),
+            };
+            let parcel =
+                Parcel { from: self.told, next, credit: credit as u32, contents, ..Parcel::default() };
+            self.send_parcel(now, parcel, bytes, net);
         }
         credit
+    }
+
+    fn send_parcel(&mut self, now: Instant, parcel: Parcel, bytes: &[u8], net: &mut dyn Network) {
+        self.on_sent(now, parcel.next, parcel.credit as usize);
+        if let Some(outbox) = net.outbox(self.key.0) {
+            parcel.write_with(bytes, self.key.1, outbox);
+        }
     }
 
     fn on_sent(&mut self, now: Instant, next: Offset, credit: usize) {

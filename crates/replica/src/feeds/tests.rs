@@ -1,7 +1,8 @@
 //! What all of a node's readers can take from it together.
 
 use rand::{RngCore, SeedableRng};
-use tidelog_protocol::{Address, KeyHash, PageWriter, Random, Record, Timestamp};
+use tidelog_block::open_parcel;
+use tidelog_protocol::{Address, KeyHash, PageWriter, Random, Record, Timestamp, codec, frame};
 
 use super::*;
 
@@ -89,7 +90,7 @@ fn subscribe(feeds: &mut Feeds, (conn, id): (u64, u64), stream: u64, net: &mut N
         credit: u32::MAX,
         anchor: Default::default(),
     };
-    feeds.subscribe(NOW, ConnId(conn), (&wanted, Some(StreamId(stream))), net);
+    feeds.subscribe(NOW, (ConnId(conn), false), (&wanted, Some(StreamId(stream))), net);
 }
 
 #[test]
@@ -134,4 +135,40 @@ fn one_streams_readers_leave_subscriptions_for_anothers() {
     assert_eq!(feeds.subscriptions(), 201_000);
     [1, 2].into_iter().for_each(|conn| feeds.on_closed(ConnId(conn)));
     assert!(feeds.count_by_stream.is_empty());
+}
+
+/// The bytes that a reader of a quarter of the hashes is sent for 400 such values, and the size of its page.
+fn sent_for(value: impl Fn(usize) -> Vec<u8>, is_far: bool, is_fresh: bool) -> (usize, usize) {
+    let (mut feeds, mut net, partition) = (Feeds::default(), Narrow::default(), PartitionId(1));
+    let (id, range) = (SubscriptionId(1), HashRange::new(KeyHash(0), KeyHash((100 << 50) - 1)).unwrap());
+    let wanted = Subscription { id, partition, range, from: 0, credit: 1 << 20, anchor: Anchor::NONE };
+    feeds.subscribe(NOW, (ConnId(1), is_far), (&wanted, None), &mut net);
+    let values: Vec<_> = (0..400).map(value).collect();
+    let block = block_of(0, (0..).zip(&values).map(|(n, value)| Record::new(KeyHash(n << 50), b"", value)));
+    let mut stored = PageWriter::new(0, 0);
+    block.read(range, 0).unwrap().iter().for_each(|saved| stored.push_saved(saved));
+    let stored = stored.finish(400);
+    if is_fresh {
+        feeds.on_committed(NOW, partition, block);
+    }
+    feeds.turn(NOW, &mut Partition(400, Vec::new()), &mut net);
+    feeds.on_read(NOW, 0, Ok(stored.clone()), &mut net);
+    let page = match codec::decode(&net.0[&ConnId(1)][frame::HEADER_BYTES..]).unwrap() {
+        NodeFrame::Push(_, Push::Page(page)) => page,
+        NodeFrame::Push(_, Push::Parcel(it)) => open_parcel(&it, range, Vec::new(), Into::into).unwrap(),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(page, stored);
+    (net.bytes(), page.bytes.len())
+}
+
+#[test]
+fn only_what_crosses_zones_and_shrinks_is_compressed_for_its_reader() {
+    let noise = noise(400 * 60);
+    for is_fresh in [true, false] {
+        let percent = |(sent, plain): (usize, usize)| 100 * sent / plain;
+        assert!(percent(sent_for(|_| vec![7; 60], true, is_fresh)) < 20);
+        assert!((95..105).contains(&percent(sent_for(|_| vec![7; 60], false, is_fresh))));
+        assert!((80..105).contains(&percent(sent_for(|n| noise[n * 60..][..60].into(), true, is_fresh))));
+    }
 }

@@ -11,7 +11,7 @@ use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::frame_buffer::SHARED_FROM_BYTES;
 use tidelog_protocol::timing::RECENT;
 use tidelog_protocol::wire::{NodeFrame, Parcel, Push};
-use tidelog_protocol::{HashRange, Instant, Page, PageWriter};
+use tidelog_protocol::{HashRange, Instant, Page};
 
 /// A page's first record has its whole time, which a parcel's credit does not count.
 const FIRST_TIME_BYTES: usize = 16;
@@ -44,13 +44,11 @@ impl Spares {
         let bytes = Parcel::MAX_CREDIT.min(parcel.credit as usize);
         let is_large = self.is_large(now, bytes);
         let buffer = if is_large { self.take(bytes) } else { Vec::with_capacity(bytes + FIRST_TIME_BYTES) };
-        let mut page = PageWriter::over(parcel.from, buffer);
-        open_parcel(parcel, hashes, &mut page)?;
-        Ok(page.finish_with(parcel.next, |mut buffer| {
+        open_parcel(parcel, hashes, buffer, |mut buffer| {
             // The reader's limit counts a page's length, and most of a parcel may have been for other readers.
             buffer.shrink_to(2 * buffer.len());
             if is_large { self.lend(buffer) } else { buffer.into() }
-        }))
+        })
     }
 
     /// The spares are dropped once no page has been large for a while.

@@ -68,7 +68,12 @@ impl Node {
                 if stream.is_some_and(|stream| subscription.id.names_another(stream)) {
                     return net.send(conn, &NodeFrame::Push(subscription.id, Push::Elsewhere));
                 }
-                feeds.subscribe(now, conn, (&subscription, stream), net)
+                feeds.subscribe(
+                    now,
+                    (conn, self.clients.is_in_another_zone(conn)),
+                    (&subscription, stream),
+                    net,
+                )
             }
             Ok(ClientFrame::Credit(id, bytes)) => feeds.credit(now, conn, id, bytes),
             Ok(ClientFrame::Unsubscribe(id)) => feeds.unsubscribe(conn, id),

@@ -1,0 +1,32 @@
+//! Compressing records for one reader, where its link costs more than the node's time.
+//!
+//! That takes about a microsecond a record, which is ten times the rest of a push. So it is done only across zones and on a
+//! link that is full, and only so much in each turn. Frames that are stored compressed go as they are to any reader.
+
+use tidelog_protocol::compression::{self, Sampling};
+
+/// About 5 ms of a turn, for which writes wait. The rest is sent plain.
+const MOST_BYTES_A_TURN: usize = 1 << 20;
+
+/// What all of a node's readers share.
+#[derive(Default)]
+pub(super) struct Packing {
+    bytes_this_turn: usize,
+    packed: Vec<u8>,
+}
+
+impl Packing {
+    pub fn end_turn(&mut self) {
+        self.bytes_this_turn = 0;
+    }
+
+    /// `plain` compressed, if there is time and it shrinks.
+    pub fn pack(&mut self, plain: &[u8], sampling: &mut Sampling) -> Option<&[u8]> {
+        if self.bytes_this_turn >= MOST_BYTES_A_TURN || !sampling.should_try(plain.len()) {
+            return None;
+        }
+        self.bytes_this_turn += plain.len();
+        self.packed.clear();
+        compression::compress_sampled(plain, sampling, &mut self.packed).then_some(&self.packed)
+    }
+}
