@@ -123,6 +123,7 @@ impl Cluster {
                 Event::Damaged(partition) => archive.on_damaged(partition),
                 Event::Upkeep(upkeep) => archive.on_upkeep(self.now, upkeep),
                 Event::Read { .. }
+                | Event::PassedOn(..)
                 | Event::Counted { .. }
                 | Event::Sifted { .. }
                 | Event::Keys { .. }

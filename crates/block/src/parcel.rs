@@ -62,9 +62,7 @@ impl<'a> Slicer<'a> {
         for (place, frame) in self.header.frames.iter().enumerate() {
             let Some(wanted) = frame.hashes.intersection(hashes) else { continue };
             if goes_as_stored(frame, wanted) {
-                let bytes = self.block.bytes().get(self.header.place(frame)).ok_or(Malformed)?;
-                let is_packed = frame.codec == Codec::Zstd;
-                share.parts.push(Part { frame, records: 0..frame.count, bytes, is_packed });
+                share.parts.push(Part::stored(self.block.bytes(), self.header, frame).ok_or(Malformed)?);
                 continue;
             }
             // A scan assumes no order, so it serves a topic too, whose records are grouped only by slot.
@@ -105,7 +103,23 @@ fn goes_as_stored(frame: &Frame, wanted: HashRange) -> bool {
     }
 }
 
-impl Share<'_> {
+impl<'a> Part<'a> {
+    fn stored(block: &'a [u8], header: &Header, frame: &'a Frame) -> Option<Self> {
+        let bytes = block.get(header.place(frame))?;
+        Some(Self { frame, records: 0..frame.count, bytes, is_packed: frame.codec == Codec::Zstd })
+    }
+}
+
+impl<'a> Share<'a> {
+    /// All of a packed block's frames as they are stored.
+    pub fn whole(block: &'a Block<&[u8]>) -> Option<Self> {
+        let header = block.header()?;
+        let part = |frame: &'a Frame| {
+            Part::stored(block.bytes(), header, frame).filter(|_| frame.codec != Codec::Verbatim)
+        };
+        Some(Self { header, parts: header.frames.iter().map(part).collect::<Option<_>>()?, scanned: 0 })
+    }
+
     /// The credit that it uses up, which is about its size as a page. It is zero if there is nothing to send.
     pub fn credit(&self) -> usize {
         let plain_bytes =

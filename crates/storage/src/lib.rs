@@ -32,6 +32,7 @@ mod location;
 mod log;
 mod object;
 mod options;
+mod passing_on;
 mod piece;
 mod query;
 mod region;

@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use tidelog_block::{Block, Codec, Outline};
 use tidelog_protocol::codec::Malformed;
-use tidelog_protocol::{HashRange, Offset, Page, PageWriter, PartitionId, Timestamp, marks};
+use tidelog_protocol::{HashRange, Offset, PageWriter, PartitionId, Timestamp, marks};
 use twox_hash::XxHash3_64;
 
+use crate::passing_on::{Found, PassingOn};
 use crate::region::Chunk;
 use crate::run::{Place, Run};
 use crate::segment::Stored;
@@ -28,7 +29,7 @@ pub struct Query {
 
 /// A page, and how many bytes were read to make it.
 pub struct Scanned {
-    pub page: Page,
+    pub page: Found,
     pub bytes: u64,
     /// Where a stub of flat blocks is whose whole chunk was rebuilt for a few of its records.
     pub wasted_at: Option<u64>,
@@ -44,7 +45,9 @@ impl Query {
 /// A page that is being made. It has every record of the query below `next`.
 pub struct Reading {
     pub query: Query,
-    pub page: PageWriter,
+    page: PageWriter,
+    /// Only one of the two ever has records.
+    pub parcel: PassingOn,
     pub next: Offset,
     /// It has gone through flat blocks for a few of their records.
     pub has_wasted: bool,
@@ -68,6 +71,7 @@ impl Reading {
         Self {
             query,
             page,
+            parcel: PassingOn::default(),
             next: query.from,
             partition,
             runs,
@@ -81,8 +85,28 @@ impl Reading {
         self.is_full || self.walked_bytes >= MOST_BYTES_A_READ
     }
 
-    pub fn finish(self) -> Page {
-        self.page.finish(self.next)
+    /// The size of the records so far.
+    pub fn bytes(&self) -> usize {
+        self.page.bytes() + self.parcel.credit()
+    }
+
+    pub fn finish(self) -> Found {
+        match self.parcel.credit() {
+            0 => Found::Page(self.page.finish(self.next)),
+            _ => Found::Parcel(self.parcel.finish(self.query.from, self.next)),
+        }
+    }
+
+    /// Adds a block as it is stored, and says whether it could. A parcel ends before a block that it cannot take.
+    fn pass_on(&mut self, block: &Block<&[u8]>) -> bool {
+        let is_taken = self.page.bytes() == 0 && self.parcel.offer(block);
+        if is_taken {
+            marks::reached("storage: a block was passed on as it is stored");
+            (self.next, self.is_full) = (block.end_offset(), self.bytes() >= self.query.max_bytes);
+        } else {
+            self.is_full |= self.parcel.credit() > 0;
+        }
+        is_taken
     }
 
     /// Adds blocks that are in memory, unless that would decompress more than `most_bytes`. Says whether it has.
@@ -93,6 +117,12 @@ impl Reading {
     ) -> Result<bool, Malformed> {
         for bytes in blocks {
             let block = Block::parse(&bytes[..])?;
+            let is_taken = self.pass_on(&block);
+            if self.is_over() {
+                break;
+            } else if is_taken {
+                continue;
+            }
             let frames = block.header().into_iter().flat_map(|header| &header.frames);
             let packed = frames.filter(|it| it.codec != Codec::Plain).map(|it| it.plain_bytes).sum();
             let Some(left) = most_bytes.checked_sub(packed) else { return Ok(false) };
@@ -157,6 +187,9 @@ impl Reading {
             if self.is_over() || block.end_offset() <= self.next {
                 continue;
             }
+            if self.pass_on(&block) || self.is_over() {
+                continue;
+            }
             let records = block.read(self.query.range, 0)?;
             (all, wanted) = (all + block.count(), wanted + records.len());
             self.walked_bytes += block.record_bytes();
@@ -186,7 +219,8 @@ impl Reading {
     /// Says whether there is room for more.
     #[inline]
     fn push(&mut self, offset: Offset, saved_at: Timestamp, encoded: &[u8]) -> bool {
-        if offset >= self.next {
+        self.is_full |= self.parcel.credit() > 0;
+        if offset >= self.next && !self.is_full {
             self.page.push(offset, saved_at, encoded);
             (self.next, self.is_full) = (offset + 1, self.page.bytes() >= self.query.max_bytes);
         }

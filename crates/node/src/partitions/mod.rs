@@ -175,6 +175,9 @@ impl Partitions {
                         if self.damage.reads.remove(&ticket) { Push::Damaged } else { Push::Elsewhere };
                     self.feeds.on_read(cx.now.instant, ticket, result.or(Err(farewell)), net)
                 }
+                Event::PassedOn(ticket, parcel) => {
+                    self.feeds.on_passed_on(cx.now.instant, ticket, parcel, net)
+                }
                 Event::Counted { ticket, result } => self.on_counted(ticket, result.ok(), map, cx),
                 Event::Sifted { ticket, result } => self.on_log_searched(ticket, result.ok(), cx),
                 Event::Keys { ticket, result } => self.on_keys_read(ticket, result, cx),

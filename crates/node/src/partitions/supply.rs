@@ -108,16 +108,24 @@ impl Source for Records<'_> {
             || self.replicas.get(id).is_some_and(Replica::has_swept_keys)
     }
 
-    fn read(&mut self, id: PartitionId, range: HashRange, from: Offset, max_bytes: usize) -> u64 {
+    fn read(
+        &mut self,
+        id: PartitionId,
+        range: HashRange,
+        from: Offset,
+        (max_bytes, most_credit): (usize, usize),
+    ) -> u64 {
         *self.last_ticket += 1;
         let needs_object = self.needs_object(id);
         if !needs_object && self.files.is_beyond_repair(id, self.map) {
             self.doomed_reads.insert(*self.last_ticket);
         }
+        let is_whole = matches!(self.map.standing(id), Standing::Open(it) | Standing::Sealed(it) if range.covers(it.range));
+        let most_credit = if is_whole { most_credit } else { 0 };
         let (Context { store, tiering, .. }, ticket) = (&mut *self.cx, *self.last_ticket);
         match needs_object.then(|| released::object(id, self.map, tiering)).flatten() {
             Some(object) => tiering.ask(ticket, object, Ask::Records(range, from, max_bytes)),
-            None => store.read(ticket, id, range, from, max_bytes),
+            None => store.read_or_pass_on(ticket, id, (range, from), (max_bytes, most_credit)),
         }
         ticket
     }

@@ -19,7 +19,7 @@ use std::ops::Range;
 
 use tidelog_block::Block;
 use tidelog_protocol::net::{ConnId, Network, Pressure};
-use tidelog_protocol::wire::{NodeFrame, Push, Subscription, SubscriptionId, Succession};
+use tidelog_protocol::wire::{NodeFrame, Parcel, Push, Subscription, SubscriptionId, Succession};
 use tidelog_protocol::{
     Anchor, FastMap, HashRange, Headroom, Instant, NodeId, Offset, Page, PartitionId, StreamId,
 };
@@ -75,9 +75,10 @@ pub trait Source {
     /// Whether a key may have expired before any of the records that there are of a partition now.
     fn may_have_forgotten_keys(&self, partition: PartitionId) -> bool;
 
-    /// Starts reading the records of `range` from an offset on, up to the one that reaches `max_bytes`. It gives the
-    /// ticket for [`Feeds::on_read`].
-    fn read(&mut self, partition: PartitionId, range: HashRange, from: Offset, max_bytes: usize) -> u64;
+    /// Starts reading the records of `range` from an offset on, within the `limits` of a page and of a parcel. It gives the
+    /// ticket for [`Feeds::on_read`] or [`Feeds::on_passed_on`].
+    fn read(&mut self, partition: PartitionId, range: HashRange, from: Offset, limits: (usize, usize))
+    -> u64;
 
     /// Nobody wants the answers to these reads of the object store any more.
     fn cancel(&mut self, tickets: &BTreeSet<u64>);
@@ -204,10 +205,6 @@ impl Feeds {
                 subscriber.check.on_read(page.ok().as_ref());
                 self.left.push((partition, HashRange::ALL));
             }
-            // Thousands of its connection's reads may have waited for the object store together.
-            Ok(_) if subscriber.is_clogged(net) || net.pressure() == Pressure::Overfull => {
-                subscriber.reading = false
-            }
             Ok(page) => {
                 self.catch_up_bytes += subscriber.on_read(now, page, &mut self.scratch.packing, net) as u64
             }
@@ -215,6 +212,19 @@ impl Feeds {
                 subscriber.push(farewell, net);
                 self.unsubscribe(key.0, key.1);
             }
+        }
+        self.look_at(partition, now);
+    }
+
+    /// Takes the answer to a read that has found whole blocks.
+    pub fn on_passed_on(&mut self, now: Instant, ticket: u64, parcel: Parcel, net: &mut dyn Network) {
+        let Some((partition, subscriber)) = self.reads.end(ticket).and_then(|key| self.find(key)) else {
+            return;
+        };
+        if subscriber.end_read(parcel.from, net) {
+            let credit = parcel.credit;
+            subscriber.pass_on(now, parcel, net);
+            self.catch_up_bytes += u64::from(credit);
         }
         self.look_at(partition, now);
     }
@@ -264,8 +274,8 @@ impl Feeds {
                 clogged.insert(partition);
                 return None;
             }
-            let (range, from, max_bytes) = subscriber.wanted(net.pressure());
-            Some(source.read(partition, range, from, max_bytes))
+            let (range, from, limits) = subscriber.wanted(net.pressure());
+            Some(source.read(partition, range, from, limits))
         });
         clogged.into_iter().for_each(|partition| self.look_at(partition, now));
         self.wake_at()

@@ -7,7 +7,7 @@ use tidelog_protocol::frame_buffer::{FrameBuffer, SHARED_FROM_BYTES};
 use tidelog_protocol::net::{ConnId, Network, Pressure};
 use tidelog_protocol::timing::{BACKOFF, RETRY};
 use tidelog_protocol::wire::{Contents, NodeFrame, Parcel, Push, Subscription, SubscriptionId};
-use tidelog_protocol::{Anchor, HashRange, Instant, NodeId, Offset, Page, PageWriter};
+use tidelog_protocol::{Anchor, HashRange, Instant, NodeId, Offset, Page, PageWriter, Timestamp};
 
 use super::Scratch;
 use super::anchor_check::AnchorCheck;
@@ -128,10 +128,10 @@ impl Subscriber {
     }
 
     /// What to read for it.
-    pub fn wanted(&self, pressure: Pressure) -> (HashRange, Offset, usize) {
+    pub fn wanted(&self, pressure: Pressure) -> (HashRange, Offset, (usize, usize)) {
         match self.check.wanted() {
-            Some((range, offset)) => (range, offset, 1),
-            None => (self.range, self.next, self.allowance(pressure)),
+            Some((range, offset)) => (range, offset, (1, 0)),
+            None => (self.range, self.next, (self.allowance(pressure), self.parcel_allowance(pressure))),
         }
     }
 
@@ -150,8 +150,27 @@ impl Subscriber {
 
     /// A narrow reader's last record may be far below the page's end, so a page that reaches the log's end is dated.
     fn dated(&self, page: Page) -> Page {
-        let is_at_tail = page.next == self.tail.end && self.check == AnchorCheck::Over;
-        if is_at_tail { Page { last_saved_at: self.tail.saved_at, ..page } } else { page }
+        Page { last_saved_at: self.date_at(page.next), ..page }
+    }
+
+    fn date_at(&self, next: Offset) -> Timestamp {
+        if next == self.tail.end && self.check == AnchorCheck::Over {
+            self.tail.saved_at
+        } else {
+            Timestamp(0)
+        }
+    }
+
+    /// Says whether what has been read `from` there should be sent. Thousands of its connection's reads may have waited for
+    /// the object store together.
+    pub fn end_read(&mut self, from: Offset, net: &dyn Network) -> bool {
+        let has_room = !self.is_clogged(net) && net.pressure() < Pressure::Overfull;
+        std::mem::take(&mut self.reading) && from == self.next && has_room
+    }
+
+    pub fn pass_on(&mut self, now: Instant, parcel: Parcel, net: &mut dyn Network) {
+        self.on_sent(now, parcel.next, parcel.credit as usize);
+        self.push(Push::Parcel(Parcel { last_saved_at: self.date_at(parcel.next), ..parcel }), net);
     }
 
     /// Returns the credit that it has used.
@@ -162,7 +181,7 @@ impl Subscriber {
         packing: &mut Packing,
         net: &mut dyn Network,
     ) -> usize {
-        if !std::mem::take(&mut self.reading) || page.from != self.next {
+        if !self.end_read(page.from, net) {
             return 0;
         }
         self.send_records(now, self.dated(page), packing, net)
@@ -286,9 +305,12 @@ impl Subscriber {
 
     pub fn push(&self, push: Push, net: &mut dyn Network) {
         match &NodeFrame::Push(self.key.1, push) {
-            frame @ NodeFrame::Push(_, Push::Page(page)) if page.bytes.len() >= SHARED_FROM_BYTES => {
+            frame @ NodeFrame::Push(
+                _,
+                Push::Page(Page { bytes, .. }) | Push::Parcel(Parcel { bytes, .. }),
+            ) if bytes.len() >= SHARED_FROM_BYTES => {
                 let mut frame_buffer = FrameBuffer::default();
-                frame_buffer.add(frame, std::iter::once(&page.bytes));
+                frame_buffer.add(frame, std::iter::once(bytes));
                 frame_buffer.send(&(), self.key.0, net);
             }
             frame => net.send(self.key.0, frame),

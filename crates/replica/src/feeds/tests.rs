@@ -59,7 +59,7 @@ impl Source for Partition {
         false
     }
 
-    fn read(&mut self, _: PartitionId, _: HashRange, from: Offset, _: usize) -> u64 {
+    fn read(&mut self, _: PartitionId, _: HashRange, from: Offset, _: (usize, usize)) -> u64 {
         self.1.push(from);
         self.1.len() as u64 - 1
     }

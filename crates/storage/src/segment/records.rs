@@ -21,7 +21,7 @@ pub fn read_page(
     let chunks = reading.query.remaining(chunks);
     let (mut finished, mut bytes, mut wasted_at) = (0, 0, None);
     for chunk in chunks.iter().take(MAX_CHUNKS_A_READ) {
-        let before = reading.page.bytes();
+        let before = reading.bytes();
         match add(file, chunk, &mut reading) {
             // The next read will meet the damage, and this one can still give what came before it.
             Err(ReadError::Damaged) if finished > 0 => break,
@@ -33,9 +33,7 @@ pub fn read_page(
         finished += 1;
         wasted_at = reading.has_wasted.then_some(chunk.region.at);
         // A page that ended inside a chunk would have the next one scan that chunk again.
-        if reading.is_over()
-            || reading.has_wasted
-            || 2 * reading.page.bytes() - before >= reading.query.max_bytes
+        if reading.is_over() || reading.has_wasted || 2 * reading.bytes() - before >= reading.query.max_bytes
         {
             break;
         }

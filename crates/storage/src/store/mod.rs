@@ -86,6 +86,8 @@ pub enum Event {
         /// The records.
         result: Result<Page, Unavailable>,
     },
+    /// The other answer to [`Store::read_or_pass_on`], with its ticket.
+    PassedOn(u64, tidelog_protocol::wire::Parcel),
     /// The answer to [`Store::measure_start`], with the ending that it was given.
     Measured(PartitionId, tidelog_protocol::Ending, IntactStart),
     /// [`Store::shorten`] has given the sealed file this ending, if it could.

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, btree_map};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidelog_protocol::{HashRange, LogId, Offset, Page, PartitionId, ProducerId, codec};
+use tidelog_protocol::{HashRange, LogId, Offset, PartitionId, ProducerId, codec};
 
 use super::{Event, Store};
 use crate::cache::Cache;
 use crate::error::{ReadError, if_intact};
+use crate::passing_on::{Found, PassingOn};
 use crate::query::{Query, Reading, Scanned};
 use crate::region::Chunk;
 use crate::segment::{self, Footer, MAX_CHUNKS_A_READ, ProducerCounts, SegmentFile};
@@ -91,8 +92,20 @@ impl Store {
         from: Offset,
         max_bytes: usize,
     ) {
+        self.read_or_pass_on(ticket, partition, (range, from), (max_bytes, 0));
+    }
+
+    /// The same, but packed blocks that fit `most_credit` come in an [`Event::PassedOn`], whole, whatever their hashes.
+    pub fn read_or_pass_on(
+        &mut self,
+        ticket: u64,
+        partition: PartitionId,
+        (range, from): (HashRange, Offset),
+        (max_bytes, most_credit): (usize, usize),
+    ) {
         let query = Query { range, from, max_bytes };
         let mut reading = Reading::new(partition, query, self.shelf.runs.clone());
+        reading.parcel = PassingOn::up_to(most_credit);
         if self.has_sealed(partition) {
             return self.read_sealed(ticket, partition, reading);
         }
@@ -145,9 +158,17 @@ impl Store {
         });
     }
 
-    fn on_recent(&mut self, ticket: u64, result: Result<Page, Unavailable>) {
-        self.counters.recent_bytes += result.as_ref().map_or(0, |page| page.bytes.len() as u64);
-        self.events.push_back(Event::Read { ticket, result });
+    fn on_recent(&mut self, ticket: u64, result: Result<Found, Unavailable>) {
+        self.counters.recent_bytes += result.as_ref().map_or(0, Found::bytes);
+        self.answer_read(ticket, result);
+    }
+
+    fn answer_read(&mut self, ticket: u64, result: Result<Found, Unavailable>) {
+        self.events.push_back(match result {
+            Ok(Found::Parcel(parcel)) => Event::PassedOn(ticket, parcel),
+            Ok(Found::Page(page)) => Event::Read { ticket, result: Ok(page) },
+            Err(error) => Event::Read { ticket, result: Err(error) },
+        });
     }
 
     fn read_sealed(&mut self, ticket: u64, partition: PartitionId, reading: Reading) {
@@ -177,10 +198,10 @@ impl Store {
                     self.rewrites.wanted.entry(partition).or_insert(at);
                 }
                 self.counters.scanned_bytes += bytes;
-                self.counters.delivered_bytes += page.bytes.len() as u64;
+                self.counters.delivered_bytes += page.bytes();
                 page
             });
-        self.events.push_back(Event::Read { ticket, result });
+        self.answer_read(ticket, result);
     }
 
     /// Reports a failed read, unless the file was simply removed in the meantime.
