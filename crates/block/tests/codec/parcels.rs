@@ -13,7 +13,13 @@ use crate::model::case;
 fn parcel_of(block: &Block, hashes: HashRange, from: Offset) -> Parcel {
     let (share, mut bytes) = (Slicer::new(block).unwrap().share(hashes).unwrap(), Vec::new());
     share.put(&mut bytes);
-    Parcel { from, next: block.end_offset(), credit: share.credit() as u32, bytes: bytes.into() }
+    Parcel {
+        from,
+        next: block.end_offset(),
+        credit: share.credit() as u32,
+        bytes: bytes.into(),
+        ..Parcel::default()
+    }
 }
 
 fn open(parcel: &Parcel, hashes: HashRange) -> Result<Page, Malformed> {
