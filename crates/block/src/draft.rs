@@ -105,6 +105,11 @@ impl<'a> Draft<'a> {
         self.offsets.end
     }
 
+    /// The lowest offset that the next record may have. In a batch that has been begun, it is below [`next_offset`](Self::next_offset).
+    pub fn next_record(&self) -> Offset {
+        self.next_record
+    }
+
     /// Uses up the offsets below `end`, as compaction must when it drops a block's last records.
     pub fn skip_to(&mut self, end: Offset) {
         self.offsets.end = self.offsets.end.max(end);

@@ -1,21 +1,15 @@
 //! Turning a draft into a block: grouping its records, cutting them into frames, and compressing those.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::OnceCell;
 use std::ops::Range;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tidelog_protocol::{KeyHash, Offset, Record, SavedRecord, Slots, Timestamp, codec};
-use zstd::zstd_safe::{self, CCtx};
+use tidelog_protocol::{KeyHash, Offset, Record, SavedRecord, Slots, Timestamp, codec, compression};
 
 use crate::block::Unpacked;
 use crate::draft::{DraftBatch, Entry, Tally};
 use crate::{Block, Codec, Draft, Frame, Header, MAX_BATCH_BYTES, MAX_FRAME_BYTES, Sampling};
-
-/// Higher levels give vans' readings nothing more.
-const ZSTD_LEVEL: i32 = 1;
-
-thread_local!(static ZSTD: RefCell<CCtx<'static>> = RefCell::new(CCtx::create()));
 
 /// Makes blocks, with its thread's compressor.
 pub struct Packer {
@@ -86,7 +80,9 @@ impl Packer {
         let verbatim = draft.batches.iter().filter(|it| it.verbatim.is_some()).count();
         let most_frames = draft.total.plain_bytes.div_ceil(self.frame_bytes) + 2 * verbatim;
         let room = Header::most_bytes(draft.batches.len(), most_frames.min(draft.total.count));
-        let mut buffer = Vec::with_capacity(2 * room + zstd_safe::compress_bound(draft.total.plain_bytes));
+        // The end has room for the header while it is made, and for what zstd asks beyond a frame's size.
+        let mut buffer =
+            Vec::with_capacity(2 * room + draft.total.plain_bytes + draft.total.plain_bytes / 256);
         buffer.resize(room, 0);
         let (header, unpacked) = self.pack_frames(draft, sampling, &mut buffer);
         let end = buffer.len();
@@ -186,15 +182,8 @@ impl Packer {
             out.unpacked.push(Vec::new().into());
             return Codec::Plain;
         }
-        let start = out.bytes.len();
-        out.bytes.reserve(zstd_safe::compress_bound(gathered.len()));
-        let mut room = std::io::Cursor::new(&mut *out.bytes);
-        room.set_position(start as u64);
-        ZSTD.with_borrow_mut(|zstd| zstd.compress(&mut room, &gathered, ZSTD_LEVEL))
-            .expect("there is room for the worst case");
-        let has_shrunk = out.sampling.on_tried(gathered.len(), out.bytes.len() - start);
+        let has_shrunk = compression::compress_sampled(&gathered, out.sampling, out.bytes);
         if !has_shrunk {
-            out.bytes.truncate(start);
             out.bytes.extend_from_slice(&std::mem::take(&mut gathered));
         }
         out.unpacked.push(gathered.into());

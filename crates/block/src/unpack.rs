@@ -1,19 +1,13 @@
 //! Getting records out of a block. Nothing unpacks to more than its header says, and that is bounded.
 
-use std::cell::RefCell;
-use std::io::Cursor;
-
 use tidelog_protocol::codec::Malformed;
-use tidelog_protocol::{HashRange, Offset, Record, SavedRecord};
-use zstd::zstd_safe::DCtx;
+use tidelog_protocol::{HashRange, Offset, Record, SavedRecord, compression};
 
 use crate::record::Base;
 use crate::{Codec, Frame, Header};
 
 /// Gives each record of a Kafka batch, in order, in bounded time and memory. It need not set their hashes.
 pub type VerbatimDecoder = fn(&[u8], &mut dyn FnMut(Record<'_>)) -> Result<(), Malformed>;
-
-thread_local!(static ZSTD: RefCell<DCtx<'static>> = RefCell::new(DCtx::create()));
 
 /// Unpacks frames. It holds only the bytes that it last gave: the decompressor is its thread's.
 pub struct Unpacker {
@@ -113,11 +107,7 @@ impl Unpacker {
 
 /// Appends what `packed` holds, which must be exactly so many bytes.
 pub(crate) fn decompress(packed: &[u8], bytes: usize, out: &mut Vec<u8>) -> Result<(), Malformed> {
-    // zstd writes only within the capacity, and never grows it.
-    out.reserve(bytes);
-    let mut room = Cursor::new(out);
-    room.set_position(room.get_ref().len() as u64);
-    let unpacked = ZSTD.with_borrow_mut(|zstd| zstd.decompress(&mut room, packed));
+    let unpacked = compression::decompress(packed, bytes, out);
     if unpacked == Ok(bytes) { Ok(()) } else { Err(Malformed) }
 }
 

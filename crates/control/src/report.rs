@@ -137,6 +137,8 @@ pub struct Capacity {
     pub key_table_share: f32,
     /// The room on its disk.
     pub free_bytes: u64,
+    /// What is in use there, by anybody.
+    pub used_bytes: u64,
 }
 
 /// All that one replica's log holds, committed or not. The replica has stopped for good, and both the log
@@ -235,6 +237,8 @@ pub struct PartitionReport {
     pub crowds_a_node: bool,
     /// Whether its file is damaged, and no other replica can repair it.
     pub is_beyond_repair: bool,
+    /// It has an older release's blocks, and takes no records until it has rolled.
+    pub must_roll: bool,
     /// How full its key table is. At 1 it refuses new keys.
     pub key_table_fullness: f32,
 }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use tidelog_consensus::Group;
 
-use tidelog_protocol::{Block, Digest, Offset, Version};
+use tidelog_block::Block;
+use tidelog_protocol::{Digest, Offset, Version};
 use tidelog_replica::Phase;
 
 /// Counts since the node started.
@@ -16,6 +17,8 @@ pub struct Counters {
     pub records_saved: u64,
     /// Their size.
     pub bytes_saved: u64,
+    /// The size of their blocks, after compression.
+    pub packed_bytes_saved: u64,
     /// Writes that it refused because their partition had ended.
     pub redirects: u64,
     /// Writes that it refused because a queue or the disk was full.
@@ -27,10 +30,11 @@ pub struct Counters {
 }
 
 impl Counters {
-    pub(crate) fn count_block(&mut self, block: &[u8], as_leader: bool) {
-        if let (true, Ok(block)) = (as_leader, Block::parse(block)) {
-            self.records_saved += u64::from(block.count);
-            self.bytes_saved += block.records.len() as u64;
+    pub(crate) fn count_block(&mut self, block: &Block, as_leader: bool) {
+        if as_leader {
+            self.records_saved += block.count() as u64;
+            self.bytes_saved += block.record_bytes() as u64;
+            self.packed_bytes_saved += block.bytes().len() as u64;
         }
     }
 }

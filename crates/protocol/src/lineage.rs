@@ -76,7 +76,7 @@ pub struct Ending {
     pub position: LogPosition,
     /// The digest of its blocks.
     pub digest: Digest,
-    /// The size of its blocks.
+    /// The size of its blocks before compression.
     pub bytes: u64,
     /// When its last block was saved, or zero if it has none.
     pub last_saved_at: Timestamp,

@@ -7,27 +7,40 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use smallvec::SmallVec;
+use tidelog_block::{Block, Packer, Sampling};
 use tidelog_consensus::{Group, Surroundings};
 use tidelog_protocol::wire::{AckStatus, Batch, Caller, LeaderTime, Skip, WriteAcks, Writers, Writes};
 use tidelog_protocol::{
-    BlockWriter, FastMap, Instant, Offset, ProducerId, RangeMap, Record, Records, Version, codec, marks,
+    FastMap, Instant, LogPosition, Offset, ProducerId, RangeMap, Record, Records, SavedRecord, Timestamp,
+    Version, codec, marks,
 };
 
 use crate::Outlook;
 use crate::keys::Span;
-use crate::producers::{Advances, Row, RowCache};
+use crate::producers::{Advances, Row, RowCache, USUAL_BATCHES};
 use crate::receipts;
 use crate::slots::{Drafting, Stamper};
 use crate::state::{Command, Phase, State};
-use crate::{Effect, Load, Spec};
+use crate::{Effect, Load, Spec, Tuning};
 
 /// A producer chooses where its numbers start, and they must not wrap.
 const MAX_SEQ: u64 = u64::MAX / 2;
 
-/// From one entry node, for one partition, in one batch interval.
-const USUAL_BATCHES: usize = 32;
 /// Of keys, receipts or producers with records in flight.
 const USUAL_ROWS_AHEAD: usize = 1024;
+
+/// A draft's room for records is reckoned by this.
+const USUAL_RECORD_BYTES: usize = 128;
+/// The most that an entry takes of records as they are sent. That form is at least 11 bytes, and more than half as long as a
+/// block's, so these always fit a block, even in one batch.
+const MAX_SENT_BYTES: usize = tidelog_block::MAX_BATCH_BYTES / 2;
+const _: () = assert!(MAX_SENT_BYTES / 11 < tidelog_block::MAX_RECORDS);
+const _: () = assert!(MAX_SENT_BYTES > tidelog_protocol::frame::MAX_REQUEST_BYTES);
+const FITS: &str = "an entry's records are in order, and fit a block";
+
+/// One as long as a UUID takes no allocation.
+type Key = SmallVec<[u8; 36]>;
 
 /// Lives for one term of leadership.
 #[derive(Default)]
@@ -40,7 +53,7 @@ pub(crate) struct Appender {
     /// How many drafts have been proposed.
     drafts: u64,
     /// What each key with records in flight has had, and the offset of its last.
-    keys_ahead: FastMap<Box<[u8]>, (Span, Offset)>,
+    keys_ahead: FastMap<Key, (Span, Offset)>,
     /// The rows of the records in flight that came with a receipt.
     receipts_ahead: FastMap<u64, receipts::Row>,
     /// The calls that a retry in flight is the first to store, and the offset of its first record.
@@ -54,6 +67,8 @@ pub(crate) struct Appender {
     next_offset: Offset,
     in_flight: VecDeque<InFlight>,
     pub load: Load,
+    sampling: Sampling,
+    writes_flat_blocks: bool,
 }
 
 /// The acks that wait for an entry.
@@ -61,15 +76,17 @@ struct InFlight {
     index: u64,
     draft: u64,
     since: Instant,
+    /// Until it is applied. It has its frames as they were before compression, so the leader unpacks nothing.
+    block: Option<Box<Block>>,
     acks: Vec<(Caller, WriteAcks)>,
 }
 
-/// An entry in the making.
-pub(crate) struct Draft {
+/// An entry in the making. Its values stay in the requests until it is packed.
+pub(crate) struct Draft<'a> {
     term_start: LeaderTime,
-    block: BlockWriter,
+    block: tidelog_block::Draft<'a>,
+    sent_bytes: usize,
     advances: Advances,
-    has_key_seqs: bool,
     refuses_new_keys: bool,
     room_for_producers: usize,
     may_forget_keys: bool,
@@ -83,7 +100,7 @@ pub(crate) struct Draft {
     acks: Vec<(Caller, WriteAcks)>,
 }
 
-impl Draft {
+impl Draft<'_> {
     fn drafting<'a>(
         &self,
         number: u64,
@@ -114,12 +131,22 @@ fn is_of_a_read(batch: &Batch<'_>) -> bool {
 }
 
 impl Appender {
-    pub fn new(partition: tidelog_protocol::PartitionId, term: u64) -> Self {
-        Self { term_start: LeaderTime { partition, term, micros: 0 }, ..Self::default() }
+    pub fn new(partition: tidelog_protocol::PartitionId, term: u64, tuning: &Tuning) -> Self {
+        Self {
+            term_start: LeaderTime { partition, term, micros: 0 },
+            writes_flat_blocks: tuning.writes_flat_blocks,
+            ..Self::default()
+        }
     }
 
     /// Begins an entry with room for `bytes` of records.
-    pub fn draft(&mut self, state: &State, bytes: usize, outlook: &Outlook<'_>) -> Draft {
+    pub fn draft<'a>(
+        &mut self,
+        (spec, state): (&Spec, &State),
+        bytes: usize,
+        outlook: &Outlook<'_>,
+        saved_at: Timestamp,
+    ) -> Draft<'a> {
         assert!(state.phase == Phase::Open, "only an open partition takes records");
         self.next_offset = self.next_offset.max(state.next_offset);
         if self.drafts == 0 {
@@ -129,11 +156,13 @@ impl Appender {
             assert_eq!(self.next_offset, state.next_offset, "offsets are taken only by entries in flight");
             assert!(self.ahead.is_empty() && self.keys_ahead.is_empty(), "only entries in flight are ahead");
         }
+        let mut block = tidelog_block::Draft::new(self.next_offset, saved_at, spec.hash.slots());
+        block.reserve(bytes / USUAL_RECORD_BYTES);
         Draft {
             term_start: self.term_start,
-            block: BlockWriter::new(self.next_offset, bytes),
-            advances: Advances::default(),
-            has_key_seqs: false,
+            block,
+            sent_bytes: 0,
+            advances: Advances::with_capacity((bytes / USUAL_RECORD_BYTES).min(state.producers.len())),
             refuses_new_keys: outlook.refuses_new_keys,
             room_for_producers: outlook.room_for_producers.unwrap_or(usize::MAX),
             // The map may be older than the table.
@@ -151,16 +180,17 @@ impl Appender {
     }
 
     /// Adds whatever is new in `writes` to the draft. Any refusals are returned, as they need not wait.
-    pub fn add(
+    pub fn add<'a>(
         &mut self,
-        draft: &mut Draft,
-        (caller, writes): (Caller, &Writes),
+        draft: &mut Draft<'a>,
+        (caller, writes): (Caller, &'a Writes),
         (spec, state): (&Spec, &State),
         around: &mut Surroundings<'_>,
     ) -> Option<WriteAcks> {
-        let mut batches = Vec::with_capacity(USUAL_BATCHES);
-        batches.extend(writes.iter());
+        let batches = SmallVec::<[_; USUAL_BATCHES]>::from_iter(writes.iter());
         let rows = self.row_cache.rows(&state.producers, batches.iter().map(|(_, batch)| batch.producer));
+        let records = batches.iter().flat_map(|(_, batch)| Records(batch.records).flatten());
+        state.keys.warm(records.filter_map(|(record, _)| record.key_seq.and(Some(record.key))));
         let mut acks = WriteAcks::with_capacity(spec.id, batches.len());
         let mut refusals = WriteAcks::with_capacity(spec.id, 0);
         for ((conn, batch), row) in batches.iter().zip(rows) {
@@ -174,10 +204,10 @@ impl Appender {
     }
 
     /// Gives the status that the batch will have once the draft has committed, or else its refusal.
-    fn add_batch(
+    fn add_batch<'a>(
         &mut self,
-        draft: &mut Draft,
-        (batch, row): (&Batch<'_>, Option<Row>),
+        draft: &mut Draft<'a>,
+        (batch, row): (&Batch<'a>, Option<Row>),
         (spec, state): (&Spec, &State),
         around: &mut Surroundings<'_>,
     ) -> Result<AckStatus, AckStatus> {
@@ -187,6 +217,9 @@ impl Appender {
         }
         if draft.awaits_migration && !is_of_a_read(batch) {
             marks::reached("a write waited for its topic's old keys");
+            return Err(AckStatus::Busy);
+        }
+        if draft.sent_bytes + batch.records.len() > MAX_SENT_BYTES {
             return Err(AckStatus::Busy);
         }
         if batch.slot.is_some() {
@@ -240,7 +273,7 @@ impl Appender {
             }
             next_seq = next_seq.max(seq + 1);
             if let Some(receipt) = record.slot_offset {
-                let stored = self.push_once(draft, (&record, receipt), (spec, state), around);
+                let stored = self.push_once(draft, (&record, encoded.len(), receipt), (spec, state), around);
                 skipped.extend(stored.err().map(|skip| (seq, skip)));
             } else if record.filler {
                 marks::reached("filler took a number");
@@ -254,7 +287,7 @@ impl Appender {
                 }
                 skipped.push((seq, skip));
             } else {
-                self.push(draft, (&record, encoded), (spec, state), around);
+                self.push(draft, (&record, encoded.len()), (spec, state), around);
             }
         }
         if next_seq > expected_seq {
@@ -266,10 +299,10 @@ impl Appender {
 
     /// As [`add_batch`](Self::add_batch), for a batch that goes by Kafka's rules.
     #[inline(never)]
-    fn add_slot_batch(
+    fn add_slot_batch<'a>(
         &mut self,
-        draft: &mut Draft,
-        batch: &Batch<'_>,
+        draft: &mut Draft<'a>,
+        batch: &Batch<'a>,
         (spec, state): (&Spec, &State),
         around: &mut Surroundings<'_>,
     ) -> Result<AckStatus, AckStatus> {
@@ -277,9 +310,11 @@ impl Appender {
         let has_key = |key: &[u8]| self.keys_ahead.contains_key(key) || state.keys.get(key).is_some();
         let drafting = draft.drafting(self.drafts, &has_key, around);
         let placement = self.stamper.place(batch, (spec, &state.slots), drafting)?;
-        if placement.is_new {
+        if placement.is_new && placement.batch.span > 0 {
+            let offset = draft.block.next_offset();
+            draft.block.begin_batch(tidelog_block::Batch { offset, ..placement.batch }).expect(FITS);
             for (record, encoded) in Records(batch.records).flatten().skip(placement.left_out as usize) {
-                self.push(draft, (&record, encoded), (spec, state), around);
+                self.push(draft, (&record, encoded.len()), (spec, state), around);
             }
         }
         Ok(placement.status)
@@ -287,28 +322,30 @@ impl Appender {
 
     /// Appends a record. In a topic, whoever wrote it, it gets its slot's next offset.
     #[inline(always)]
-    fn push(
+    fn push<'a>(
         &mut self,
-        draft: &mut Draft,
-        (record, encoded): (&Record<'_>, &[u8]),
+        draft: &mut Draft<'a>,
+        (record, sent_bytes): (&Record<'a>, usize),
         (spec, state): (&Spec, &State),
         around: &mut Surroundings<'_>,
     ) {
-        match spec.hash.slots() {
-            None => draft.block.push(encoded),
-            Some(slots) => draft
-                .block
-                .push_stamped(encoded, self.stamper.stamp(slots.of_hash(record.hash), &state.slots)),
-        }
-        self.load.add(record.hash, encoded.len(), around.random);
+        let slot = spec.hash.slots().map(|slots| slots.of_hash(record.hash));
+        let slot_offset = slot.map(|slot| self.stamper.stamp(slot, &state.slots));
+        let (offset, saved_at) = (draft.block.next_record(), around.now.wall);
+        draft
+            .block
+            .push(&SavedRecord { offset, saved_at, record: Record { slot_offset, ..*record } })
+            .expect(FITS);
+        draft.sent_bytes += sent_bytes;
+        self.load.add(record.hash, sent_bytes, around.random);
     }
 
     /// Appends a record that came with a receipt, unless another attempt has, or may have. A filler only asks where that is.
     #[inline(never)]
-    fn push_once(
+    fn push_once<'a>(
         &mut self,
-        draft: &mut Draft,
-        (record, receipt): (&Record<'_>, u64),
+        draft: &mut Draft<'a>,
+        (record, sent_bytes, receipt): (&Record<'a>, usize, u64),
         (spec, state): (&Spec, &State),
         around: &mut Surroundings<'_>,
     ) -> Result<(), Skip> {
@@ -340,10 +377,7 @@ impl Appender {
             receipts::Row::stored_by_a_retry(receipt).write(&mut draft.receipts);
             self.retried_ahead.insert(call, row.offset);
         }
-        let (record, mut encoded) =
-            (Record { slot_offset: None, may_be_stored: false, ..*record }, Vec::new());
-        record.encode_into(&mut encoded);
-        self.push(draft, (&record, &encoded), (spec, state), around);
+        self.push(draft, (record, sent_bytes), (spec, state), around);
         Ok(())
     }
 
@@ -352,7 +386,7 @@ impl Appender {
         &mut self,
         (&Record { hash, key, may_be_stored, .. }, key_seq): (&Record<'_>, u64),
         follows_hole: bool,
-        draft: &mut Draft,
+        draft: &mut Draft<'_>,
         state: &State,
     ) -> Result<(), Skip> {
         let known = self.keys_ahead.get(key).map(|(span, _)| *span).or_else(|| state.keys.get(key));
@@ -375,46 +409,54 @@ impl Appender {
             marks::reached("record was kept from being its key's first");
             return Err(Skip::NoRoomForKey);
         }
-        self.keys_ahead.insert(key.into(), (status?, draft.block.next_offset()));
-        draft.has_key_seqs = true;
+        self.keys_ahead.insert(Key::from_slice(key), (status?, draft.block.next_offset()));
         Ok(())
     }
 
     /// Puts the draft, which has waited `since` then, in the log. If it holds only repeats, its acks
     /// wait for the originals.
-    pub fn propose(
-        &mut self,
-        (draft, since): (Draft, Instant),
-        state: &State,
-        group: &mut Group,
-        around: &Surroundings<'_>,
-    ) {
-        let Draft { block, advances, has_key_seqs, receipts, acks, .. } = draft;
+    pub fn propose(&mut self, (draft, since): (Draft<'_>, Instant), state: &State, group: &mut Group) {
+        let Draft { block, advances, receipts, acks, .. } = draft;
         let has_records = block.next_offset() > self.next_offset;
         self.next_offset = block.next_offset();
         let (slots, checks) = self.stamper.finish_draft(&state.slots);
+        let block = has_records.then(|| self.pack(block));
         let index = if has_records || !advances.is_empty() || !checks.is_empty() {
-            let block = if has_records { block.finish(around.now.wall) } else { Bytes::new() };
-            let command = match (slots.is_empty(), checks.is_empty()) {
-                _ if !receipts.is_empty() => Command::AppendWithReceipts {
-                    advances,
-                    has_key_seqs,
-                    slots,
-                    checks,
-                    receipts: receipts.into(),
-                },
-                (true, true) => Command::Append { advances, has_key_seqs },
-                (false, true) => Command::AppendToSlots { advances, has_key_seqs, slots },
-                (_, false) => Command::AppendWithChecks { advances, has_key_seqs, slots, checks },
-            };
-            group.propose(&codec::encode(&command), block)
+            let slots = (!slots.is_empty() || !checks.is_empty()).then_some((slots, checks));
+            let mut command = Vec::with_capacity(advances.usual_bytes() + receipts.len());
+            codec::encode_into(
+                &Command::AppendBlock { advances, slots, receipts: receipts.into() },
+                &mut command,
+            );
+            group.propose(&command, block.as_ref().map_or_else(Bytes::new, |block| block.bytes().clone()))
         } else {
             // A repeat is answered only when the original has committed.
             self.in_flight.back().map_or(0, |last| last.index)
         };
         assert!(self.in_flight.back().is_none_or(|last| last.index <= index), "acks wait in the log's order");
-        self.in_flight.push_back(InFlight { index, draft: self.drafts, since, acks });
+        self.in_flight.push_back(InFlight { index, draft: self.drafts, since, block, acks });
         self.drafts += 1;
+    }
+
+    fn pack(&mut self, draft: tidelog_block::Draft<'_>) -> Box<Block> {
+        let block = Box::new(Packer::default().block(draft, &mut self.sampling));
+        assert_eq!(
+            block.count() as u64,
+            block.end_offset() - block.first_offset(),
+            "every offset has a record"
+        );
+        if self.writes_flat_blocks { Box::new(crate::posing::flatten(&block)) } else { block }
+    }
+
+    /// The block of the committed entry at `position`, if this leader made it.
+    pub fn take_block(&mut self, position: LogPosition) -> Option<Box<Block>> {
+        let entry = self.in_flight.iter_mut().find(|entry| entry.index == position.index)?;
+        entry.block.take().filter(|_| position.term == self.term_start.term)
+    }
+
+    /// The memory that the blocks in flight hold beside their stored bytes.
+    pub fn unpacked_bytes(&self) -> usize {
+        self.in_flight.iter().flat_map(|entry| &entry.block).map(|block| block.unpacked_bytes()).sum()
     }
 
     /// How many drafts have acks that wait.
@@ -482,7 +524,13 @@ fn a_large_batchs_receipts_take_no_memory_once_it_is_applied() {
         offset,
     };
     appender.receipts_ahead.extend((0..100_000).map(|it| (it, row(it))));
-    appender.in_flight.push_back(InFlight { index: 1, draft: 0, since: Instant(0), acks: Vec::new() });
+    appender.in_flight.push_back(InFlight {
+        index: 1,
+        draft: 0,
+        since: Instant(0),
+        block: None,
+        acks: Vec::new(),
+    });
     let mut state = State::default();
     state.next_offset = 100_000;
     appender.acknowledge(Instant(0), 1, &state, &mut Vec::new());

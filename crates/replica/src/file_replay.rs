@@ -1,8 +1,9 @@
 //! Rebuilding a partition's state from its sealed file, so that the partition can end at an earlier entry.
 
 use bytes::Bytes;
+use tidelog_block::{Block, is_packed};
 use tidelog_consensus::{Committed, owners_entry};
-use tidelog_protocol::{Block, Ending, LogPosition, ProducerId, codec};
+use tidelog_protocol::{Ending, LogPosition, ProducerId, codec};
 use tidelog_storage::{Entry, Replayer};
 
 use crate::Spec;
@@ -24,16 +25,12 @@ impl FileReplay {
     /// The file may be another cluster's, and the state asserts that its entries follow each other.
     fn fits(&self, command: &[u8], block: &[u8]) -> bool {
         let State { phase, next_offset, .. } = &self.state;
+        let parsed = Block::parse(block).ok().filter(|it| it.verify().is_ok());
         match codec::decode(command) {
+            _ if parsed.is_none() && is_packed(block) => false,
             Ok(Command::Open(..)) => *phase == Phase::Reserved,
-            Ok(
-                Command::Append { .. }
-                | Command::AppendToSlots { .. }
-                | Command::AppendWithChecks { .. }
-                | Command::AppendWithReceipts { .. },
-            ) => {
-                *phase == Phase::Open
-                    && Block::parse(block).ok().is_none_or(|it| it.first_offset == *next_offset)
+            Ok(command) if command.is_append() => {
+                *phase == Phase::Open && parsed.is_none_or(|it| it.first_offset() == *next_offset)
             }
             decoded => decoded.is_ok(),
         }

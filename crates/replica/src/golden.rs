@@ -1,7 +1,8 @@
 //! A partition's log and snapshot.
 
+use tidelog_block::Block;
 use tidelog_golden::Formats;
-use tidelog_protocol::{Block, BlockWriter, KeyHash, PartitionId, Record, Timestamp, Versions};
+use tidelog_protocol::{BlockWriter, KeyHash, PartitionId, Record, Timestamp, Versions};
 
 use crate::keys::KeyTable;
 use crate::piece::Piece;
@@ -16,7 +17,7 @@ fn golden_formats() {
         Record { key_seq: Some(key_seq), ..Record::new(KeyHash(7), b"van", b"") }.encode_into(&mut record);
         block.push(&record);
     }
-    keys.add(&Block::parse(&block.finish(Timestamp(5000))).unwrap());
+    keys.add(&Block::parse(block.finish(Timestamp(5000))).unwrap());
     let mut receipt = Vec::new();
     receipts::Row { receipt: 1, check: 2, partition: PartitionId(3), offset: 300 }.write(&mut receipt);
     Formats::default()

@@ -16,12 +16,18 @@ use std::ops::{Range, RangeInclusive};
 use bytes::{Buf, BufMut, Bytes};
 use hashbrown::HashTable;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
+use tidelog_block::Block;
 use tidelog_protocol::wire::Skip;
-use tidelog_protocol::{Block, KeyedHasher, Timestamp};
+use tidelog_protocol::{KeyedHasher, SavedRecord, Timestamp, prefetch};
 
 const HEADER_BYTES: usize = 22;
 /// An index is made smaller once it has room for so many times its keys.
 const SPARSE_INDEX: usize = 5;
+/// So many lookups are begun before the first is needed, so that their cache misses overlap.
+const WARMED_KEYS: usize = 32;
+/// Enough of a row for its numbers and a usual key.
+const WARMED_ROW_BYTES: usize = 48;
 const UNDATED: u16 = 1 << 15;
 /// These two are set only since [`Version::SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS).
 const MAY_JUMP: u16 = 1 << 14;
@@ -145,18 +151,53 @@ impl KeyTable {
         Some(row_at(&self.rows, self.place_of(key)?).span)
     }
 
-    /// Takes in a committed block, all of whose `key_seq` records the leader has admitted.
-    pub fn add(&mut self, block: &Block<'_>) {
+    /// Starts loading the rows of keys that are about to be looked up. A lookup is three cache misses, each waiting for the last.
+    pub fn warm<'a>(&self, mut keys: impl Iterator<Item = &'a [u8]>) {
+        while !self.rows.is_empty() {
+            let hashes = keys.by_ref().take(WARMED_KEYS).map(|key| self.hasher.hash_one(key));
+            let hashes = SmallVec::<[u64; WARMED_KEYS]>::from_iter(hashes);
+            // The first candidate is nearly always the row, and to compare its key would be to wait for it.
+            for place in hashes.iter().filter_map(|hash| self.index.find(*hash, |_| true)) {
+                let row = &self.rows[*place as usize..];
+                prefetch(&row[..row.len().min(WARMED_ROW_BYTES)]);
+            }
+            if hashes.len() < WARMED_KEYS {
+                return;
+            }
+        }
+    }
+
+    /// Takes in a committed block, all of whose `key_seq` records the leader has admitted. Only their frames are unpacked.
+    pub fn add(&mut self, block: &Block) {
+        let mut numbered = Vec::new();
+        let walked = block.walk(
+            |frame| frame.has_key_seqs,
+            |SavedRecord { record, .. }| {
+                if let Some(key_seq) = record.key_seq {
+                    if numbered.is_empty() {
+                        numbered.reserve(block.count());
+                    }
+                    numbered.push((record.key, key_seq));
+                }
+            },
+        );
+        walked.expect("a committed block is damaged");
+        for numbered in numbered.chunks(WARMED_KEYS) {
+            self.warm(numbered.iter().map(|(key, _)| *key));
+            numbered.iter().for_each(|&(key, key_seq)| self.save(key, key_seq));
+        }
+    }
+
+    fn save(&mut self, key: &[u8], key_seq: u64) {
         // The block's date is from its leader's clock, which may be wrong. So the row waits for the cluster's.
         let (saved_in_second, is_undated) = (self.clock, true);
-        for (key, key_seq) in block.iter().filter_map(|(_, record, _)| Some((record.key, record.key_seq?))) {
-            debug_assert!(self.get(key).is_none_or(|known| known.last < key_seq), "a key_seq is stored once");
-            let known = self.get(key);
-            let span = Span::admit(known, key_seq)
-                .unwrap_or(Span::from(known.map_or(key_seq, |it| it.first)..=key_seq));
-            self.put(Row { key, span, saved_in_second, is_undated });
-            self.saved_count += 1;
-        }
+        let place = self.place_of(key);
+        let known = place.map(|place| self.row_at(place).span);
+        debug_assert!(known.is_none_or(|known| known.last < key_seq), "a key_seq is stored once");
+        let span =
+            Span::admit(known, key_seq).unwrap_or(Span::from(known.map_or(key_seq, |it| it.first)..=key_seq));
+        self.put_at(place, Row { key, span, saved_in_second, is_undated });
+        self.saved_count += 1;
     }
 
     pub fn saved_count(&self) -> u64 {
@@ -178,7 +219,12 @@ impl KeyTable {
 
     fn put(&mut self, row: Row<'_>) {
         self.clock = self.clock.max(row.saved_in_second);
-        let place = self.place_of(row.key).unwrap_or_else(|| self.insert(row));
+        self.put_at(self.place_of(row.key), row);
+    }
+
+    /// `place` is that of the key's row, if it has one.
+    fn put_at(&mut self, place: Option<u32>, row: Row<'_>) {
+        let place = place.unwrap_or_else(|| self.insert(row));
         if row.rank() > row_at(&self.rows, place).rank() {
             row.write(&mut self.rows[place as usize..]);
         }
@@ -375,16 +421,14 @@ impl<'de> Deserialize<'de> for KeyTable {
 
 #[cfg(test)]
 mod tests {
-    use tidelog_protocol::{BlockWriter, KeyHash, Record, codec};
+    use tidelog_block::pack_records;
+    use tidelog_protocol::{KeyHash, Record, codec};
 
     use super::*;
 
     fn save(table: &mut KeyTable, second: u64, key: &str, key_seq: u64) {
-        let (mut block, mut encoded) = (BlockWriter::new(0, 0), Vec::new());
-        Record { key_seq: Some(key_seq), ..Record::new(KeyHash(0), key.as_bytes(), b"") }
-            .encode_into(&mut encoded);
-        block.push(&encoded);
-        table.add(&Block::parse(&block.finish(Timestamp(second * 1000))).unwrap());
+        let record = Record { key_seq: Some(key_seq), ..Record::new(KeyHash(0), key.as_bytes(), b"") };
+        table.add(&Block::parse(pack_records(0, Timestamp(second * 1000), None, [record])).unwrap());
     }
 
     #[test]

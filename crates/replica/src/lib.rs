@@ -16,6 +16,7 @@ mod inheritance;
 mod keys;
 mod load;
 mod piece;
+mod posing;
 mod producers;
 mod rebuilt;
 mod receipts;

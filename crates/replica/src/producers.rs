@@ -6,10 +6,14 @@
 
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tidelog_protocol::{KeyedHasher, ProducerId, prefetch};
 
 /// A table of this size may always grow, so a quiet partition and a new one never keep a producer waiting.
 const SMALL_BYTES: usize = 16 << 10;
+
+/// From one entry node, for one partition, in one batch interval.
+pub(crate) const USUAL_BATCHES: usize = 32;
 
 /// Nothing is ever removed, so a row keeps its place: the partition rolls instead.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -83,7 +87,7 @@ impl RowCache {
         &mut self,
         table: &ProducerTable,
         producers: impl Iterator<Item = ProducerId> + Clone,
-    ) -> Vec<Option<Row>> {
+    ) -> SmallVec<[Option<Row>; USUAL_BATCHES]> {
         let places = (table.len() * 4).next_power_of_two();
         if self.0.len() != places {
             self.0 = vec![0; places];
@@ -103,6 +107,15 @@ impl RowCache {
 }
 
 impl Advances {
+    pub fn with_capacity(known: usize) -> Self {
+        Self { known: Vec::with_capacity(known), new: Vec::new() }
+    }
+
+    /// About what a command with these takes.
+    pub fn usual_bytes(&self) -> usize {
+        16 + 6 * self.known.len() + 20 * self.new.len()
+    }
+
     #[inline]
     pub fn push(&mut self, producer: ProducerId, row: Option<Row>, next_seq: u64) {
         match row {

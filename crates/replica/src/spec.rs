@@ -65,6 +65,8 @@ pub struct Tuning {
     pub max_key_table_bytes: usize,
     /// A slot remembers an idle producer for this long, however soon its stream's keys expire.
     pub least_producer_life: Duration,
+    /// Only for a test's node that poses as an older release, to get data to migrate.
+    pub writes_flat_blocks: bool,
 }
 
 impl Default for Tuning {
@@ -74,6 +76,7 @@ impl Default for Tuning {
             piece_bytes: 512 << 10,
             max_key_table_bytes: 1 << 30,
             least_producer_life: PRODUCER_LIFE,
+            writes_flat_blocks: false,
         }
     }
 }
@@ -100,7 +103,7 @@ pub struct Outlook<'a> {
     pub forgotten_writers: Writers,
     /// It is of a topic that may be from before there were claims, and has never been read.
     pub is_unread: bool,
-    /// Its topic takes nothing but the claims of the node that reads it.
+    /// It takes nothing but the claims of the node that reads its topic.
     pub awaits_migration: bool,
     /// That of its stream's routes.
     pub epoch: u64,

@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tidelog_block::{Block, is_packed};
 use tidelog_consensus::Committed;
-use tidelog_protocol::{Block, Decision, Digest, Ending, Intent, IntentId, LogPosition, Offset, Timestamp};
+use tidelog_protocol::{Decision, Digest, Ending, Intent, IntentId, LogPosition, Offset, Timestamp};
 use tidelog_protocol::{HashFunction, Partition, PartitionId, codec, marks};
 use tidelog_storage::Store;
 
@@ -26,7 +27,7 @@ const ANCESTORS: Source = Source(tidelog_protocol::PartitionId(0), 0);
 /// An entry of a partition's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
-    /// The entry's block holds records, which bring these producers up to these next numbers.
+    /// The first of older releases' four forms of [`AppendBlock`](Self::AppendBlock), which are only replayed.
     Append { advances: Advances, has_key_seqs: bool },
     /// A reserved child takes in some of a parent's key table.
     Inherit(Piece),
@@ -66,13 +67,23 @@ pub(crate) enum Command {
     },
     /// An ancestor has been given up, so no number that these hashes' keys or producers have had so far is called saved any more.
     NoteGap(Gap, HashFunction),
+    /// The entry's block, if it has one, holds records.
+    AppendBlock {
+        /// The next numbers that they bring native producers up to.
+        advances: Advances,
+        /// What the entry does to a topic's slots.
+        slots: Option<(SlotAdvances, SlotChecks)>,
+        /// The [rows](crate::receipts) of the records that came with a receipt.
+        receipts: bytes::Bytes,
+    },
 }
 
 impl Command {
     pub fn is_append(&self) -> bool {
         matches!(
             self,
-            Self::Append { .. }
+            Self::AppendBlock { .. }
+                | Self::Append { .. }
                 | Self::AppendToSlots { .. }
                 | Self::AppendWithChecks { .. }
                 | Self::AppendWithReceipts { .. }
@@ -119,6 +130,30 @@ pub(crate) struct State {
     /// In a snapshot they follow the rest, if there are any.
     #[serde(skip)]
     pub receipts: ReceiptTable,
+    /// Its last block was packed. Only then does a snapshot say so, after the receipts.
+    #[serde(skip)]
+    is_packed: bool,
+}
+
+/// A state as a snapshot has it. Later releases' fields follow the first's, and are left out while they say nothing.
+pub(crate) struct Snapshot<'a>(pub &'a State);
+
+impl Serialize for Snapshot<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self(state) = self;
+        match (bytes::Bytes::from(state.receipts.all_encoded()), state.is_packed) {
+            (receipts, true) => (state, receipts, true).serialize(serializer),
+            (receipts, false) if receipts.is_empty() => state.serialize(serializer),
+            (receipts, false) => (state, receipts).serialize(serializer),
+        }
+    }
+}
+
+/// The block of a committed entry, if it has one.
+pub(crate) fn committed_block(bytes: &bytes::Bytes) -> Option<Box<Block>> {
+    let block = Block::parse(bytes.clone()).ok();
+    assert!(block.is_some() || !is_packed(bytes), "a committed block is damaged");
+    block.map(Box::new)
 }
 
 impl State {
@@ -134,17 +169,20 @@ impl State {
         self.keys.encoded().len() + self.slots.row_count() * SlotTable::ROW_BYTES
     }
 
-    /// The receipts that a snapshot has after the rest, if any.
-    pub fn receipts_to_save(&self) -> Option<bytes::Bytes> {
-        Some(self.receipts.all_encoded()).filter(|rows| !rows.is_empty()).map(Into::into)
+    /// Whether an older release gave it its records. It then takes no more, and must roll.
+    pub fn has_flat_blocks(&self) -> bool {
+        self.bytes > 0 && !self.is_packed
     }
 
     pub fn from_snapshot(mut bytes: &[u8]) -> Self {
         let mut state: Self = codec::take(&mut bytes).expect(UNREADABLE);
-        if !bytes.is_empty() {
+        if !bytes.is_empty()
+            && let receipts @ [_, ..] = codec::take::<&[u8]>(&mut bytes).expect(UNREADABLE)
+        {
             // It does not say whose they are, so a parent's later rows must not push them out.
-            state.receipts.inherit(PartitionId(0), codec::decode(bytes).expect(UNREADABLE));
+            state.receipts.inherit(PartitionId(0), receipts);
         }
+        state.is_packed = !bytes.is_empty() && codec::decode(bytes).expect(UNREADABLE);
         state
     }
 
@@ -153,7 +191,11 @@ impl State {
         match committed {
             Committed::Snapshot(bytes) => *self = Self::from_snapshot(bytes),
             Committed::Entry { position, command, block } => {
-                self.apply(position, codec::decode(command).expect(UNREADABLE), block);
+                self.apply(
+                    position,
+                    codec::decode(command).expect(UNREADABLE),
+                    committed_block(block).as_deref(),
+                );
             }
         }
     }
@@ -165,8 +207,17 @@ impl State {
             && store.seal(partition, self.producers.iter().collect(), self.take_tables())
     }
 
-    pub fn apply(&mut self, position: LogPosition, command: Command, block: &[u8]) {
+    pub fn apply(&mut self, position: LogPosition, command: Command, block: Option<&Block>) {
         match command {
+            Command::AppendBlock { advances, slots, receipts } => {
+                self.append(advances, true, block);
+                if let Some((slots, checks)) = slots {
+                    self.slots.apply(slots, checks);
+                }
+                if !receipts.is_empty() {
+                    self.receipts.add(&receipts);
+                }
+            }
             Command::Append { advances, has_key_seqs } => self.append(advances, has_key_seqs, block),
             Command::AppendToSlots { advances, has_key_seqs, slots } => {
                 self.append(advances, has_key_seqs, block);
@@ -245,18 +296,18 @@ impl State {
         }
     }
 
-    fn append(&mut self, advances: Advances, has_key_seqs: bool, block: &[u8]) {
+    fn append(&mut self, advances: Advances, may_have_key_seqs: bool, block: Option<&Block>) {
         assert!(self.phase == Phase::Open, "a record was committed to a partition that is not open");
         self.producers.apply(advances);
-        if let Ok(header) = Block::parse(block) {
-            assert_eq!(header.first_offset, self.next_offset, "offsets are consecutive");
-            self.next_offset = header.end_offset();
-            self.last_saved_at = header.saved_at;
-            self.digest = self.digest.then(block);
-            self.bytes += block.len() as u64;
-            if has_key_seqs {
-                self.keys.add(&header);
-            }
+        let Some(block) = block else { return };
+        assert_eq!(block.first_offset(), self.next_offset, "offsets are consecutive");
+        self.next_offset = block.end_offset();
+        self.last_saved_at = block.saved_at();
+        self.digest = self.digest.then(block.bytes());
+        self.bytes += block.counted_bytes();
+        self.is_packed = block.header().is_some();
+        if may_have_key_seqs {
+            self.keys.add(block);
         }
     }
 
@@ -342,7 +393,7 @@ mod tests {
 
     fn after(commands: impl IntoIterator<Item = Command>) -> State {
         let mut state = State { phase: Phase::Open, ..State::default() };
-        commands.into_iter().for_each(|command| state.apply(LogPosition::default(), command, &[]));
+        commands.into_iter().for_each(|command| state.apply(LogPosition::default(), command, None));
         state
     }
 
@@ -359,15 +410,15 @@ mod tests {
         for room_bytes in [usize::MAX, 100_000] {
             let mut child = State::default();
             for piece in [receipts_from(1, 0..10), receipts_from(2, 100..40_000)] {
-                child.apply(LogPosition::default(), Inherit(piece), &[]);
+                child.apply(LogPosition::default(), Inherit(piece), None);
                 child.receipts.forget(Instant(0), room_bytes);
             }
-            let snapshot = codec::encode(&(&child, child.receipts_to_save().unwrap()));
+            let snapshot = codec::encode(&Snapshot(&child));
             for mut child in [State::from_snapshot(&snapshot), child] {
                 child.apply(
                     LogPosition::default(),
                     Open(Vec::new(), vec![receipts_from(2, 40_000..40_010)]),
-                    &[],
+                    None,
                 );
                 child.receipts.forget(Instant(0), room_bytes);
                 assert!((0..10).chain(39_000..40_010).all(|it| child.receipts.get(it).is_some()));
@@ -380,10 +431,10 @@ mod tests {
     fn a_child_that_starts_from_a_snapshot_in_mid_merge_keeps_the_quiet_parents_receipts() {
         let mut child = State::default();
         for piece in [receipts_from(1, 0..10), receipts_from(2, 100..200)] {
-            child.apply(LogPosition::default(), Inherit(piece), &[]);
+            child.apply(LogPosition::default(), Inherit(piece), None);
         }
-        child = State::from_snapshot(&codec::encode(&(&child, child.receipts_to_save().unwrap())));
-        child.apply(LogPosition::default(), Open(Vec::new(), vec![receipts_from(2, 200..33_000)]), &[]);
+        child = State::from_snapshot(&codec::encode(&Snapshot(&child)));
+        child.apply(LogPosition::default(), Open(Vec::new(), vec![receipts_from(2, 200..33_000)]), None);
         assert!((0..10).chain(3_000..33_000).all(|it| child.receipts.get(it).is_some()));
     }
 

@@ -33,6 +33,7 @@ pub(super) struct Load {
     pub producers: usize,
     pub crowds_a_node: bool,
     pub is_beyond_repair: bool,
+    pub must_roll: bool,
     pub key_table_fullness: f32,
     pub records_per_s: f64,
     pub bytes_per_s: f64,
@@ -72,6 +73,7 @@ impl Loads {
         (load.next_offset, load.total_bytes) = (report.next_offset, report.total_bytes);
         (load.producers, load.crowds_a_node) = (report.producers, report.crowds_a_node);
         load.is_beyond_repair = report.is_beyond_repair;
+        load.must_roll = report.must_roll;
         load.key_table_fullness = report.key_table_fullness;
 
         // Until a reshard is published, its load may be counted at the parents, the children or neither.

@@ -147,6 +147,8 @@ fn outgrown(survey: &Survey, entry: &Entry, settings: &StreamSettings, siblings:
         && survey.is_out_of_room(entry.partition.id);
     if load.total_bytes >= settings.roll_bytes {
         Some(format!("it holds {} bytes", load.total_bytes))
+    } else if load.must_roll {
+        Some("it has an older release's records, and takes no more".into())
     } else if load.is_beyond_repair {
         Some("every copy is damaged, and no reader would reach its later records".into())
     } else if load.producers >= survey.policy.max_producers {

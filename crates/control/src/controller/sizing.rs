@@ -49,7 +49,7 @@ impl Sizer {
         let reports: Vec<_> = working(survey).map(|(_, report)| report).collect();
         let sum = |figure: fn(&Report) -> f64| reports.iter().copied().map(figure).sum::<f64>();
         // Each is the part of what the working nodes can take that is called for.
-        let stored_bytes = stored_bytes(survey);
+        let stored_bytes = stored_bytes(survey, &reports);
         let shares = [
             self.records_per_s / sum(|it| it.capacity.records_per_s),
             sum(|it| it.capacity.key_table_share.into()) / reports.len() as f64 / FULLEST,
@@ -127,8 +127,13 @@ fn records_per_s(survey: &Survey) -> f64 {
     rates.sum()
 }
 
-/// The history that only the nodes have, with all its copies.
-fn stored_bytes(survey: &Survey) -> f64 {
+/// The history that only the nodes have, with all its copies. The map has its size before compression, so the disks'
+/// own figures bound it. A node that is away or leaving is taken to hold as much as the others.
+fn stored_bytes(survey: &Survey, working: &[&Report]) -> f64 {
     let lineages = survey.map.lineages().filter(|_| !survey.map.is_archiving());
-    lineages.map(|it| it.sealed_bytes as f64 * f64::from(it.stream.settings.replicas)).sum()
+    let unpacked: f64 =
+        lineages.map(|it| it.sealed_bytes as f64 * f64::from(it.stream.settings.replicas)).sum();
+    let used: f64 = working.iter().map(|it| it.capacity.used_bytes as f64).sum();
+    let holders = survey.map.nodes().filter(|node| !node.placed.is_empty()).count();
+    unpacked.min(used * (holders as f64 / working.len() as f64).max(1.0))
 }

@@ -65,6 +65,15 @@ fn nodes_are_kept_while_the_rest_could_not_hold_their_history() {
 }
 
 #[test]
+fn history_that_has_been_compressed_calls_for_no_more_nodes_than_it_fills() {
+    let mut cluster = carrying(9, 10_000.0);
+    cluster.make_history(1);
+    cluster.nodes.iter_mut().for_each(|node| (node.free_bytes, node.used_bytes) = (20_000_000, 8_000_000));
+    cluster.run_until(5, |it| it.map.wanted_nodes() > 3);
+    assert_eq!(cluster.map.wanted_nodes(), 6);
+}
+
+#[test]
 fn the_surplus_leaves_zones_even_and_voters_in_place_and_can_be_removed() {
     let mut cluster = carrying(11, 100_000.0);
     assert_eq!(surplus(&mut cluster), [6, 7, 8, 9, 10]);

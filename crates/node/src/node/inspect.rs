@@ -111,6 +111,7 @@ impl Node {
                 key_table_share: self.partitions.tables().key_bytes as f32
                     / self.admission.budget().for_keys() as f32,
                 free_bytes: cx.store.free_bytes(),
+                used_bytes: cx.store.used_bytes(),
             },
             led,
             lacking: self.partitions.lacking().take(MAX_LACKING).collect(),

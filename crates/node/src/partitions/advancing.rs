@@ -56,7 +56,10 @@ impl Partitions {
             |it: &&mut Hosted| !it.is_touched && it.finalize_at == Instant::NEVER && !it.is_finalizing;
         let Some(hosted) = self.replicas.hosted.get_mut(&id).filter(is_plain) else { return false };
         let applied = hosted.replica.group.applied();
-        if !hosted.replica.carry_on(&mut cx.around(), &mut self.effects) {
+        self.replicas.waiting_bytes -= hosted.replica.held_bytes();
+        let was_all = hosted.replica.carry_on(&mut cx.around(), &mut self.effects);
+        self.replicas.waiting_bytes += hosted.replica.held_bytes();
+        if !was_all {
             return false;
         }
         hosted.is_ready = false;
@@ -87,7 +90,7 @@ impl Partitions {
         {
             partition.ending.into_iter().for_each(|ending| _ = replica.learn_ending(ending));
         }
-        replicas.waiting_bytes -= replica.waiting_bytes();
+        replicas.waiting_bytes -= replica.held_bytes();
         let outlook = outlook(map, &self.tables, cx.time_of_day(map), replica);
         let outlook = Outlook {
             room_bytes,
@@ -104,7 +107,7 @@ impl Partitions {
             hosted.next_turn =
                 hosted.next_turn.max(replicas.awaiting_room.turn_after(replica.spec().stream, bytes));
         }
-        replicas.waiting_bytes += replica.waiting_bytes();
+        replicas.waiting_bytes += replica.held_bytes();
 
         if replica.wants_tables() {
             self.heirs.begin(now, id);
@@ -167,9 +170,7 @@ impl Partitions {
                         &block,
                         self.replicas.hosted.get(&id).is_some_and(|it| it.seen.is_leading),
                     );
-                    if let Ok(block) = tidelog_block::Block::parse(block) {
-                        self.feeds.on_committed(cx.now.instant, id, block);
-                    }
+                    self.feeds.on_committed(cx.now.instant, id, *block);
                 }
                 Effect::Waited(wait) => {
                     self.commit_waits.record(wait);

@@ -249,6 +249,7 @@ impl Partitions {
                 sample: load.sample,
                 producers: replica.producers(),
                 key_table_fullness: replica.key_table_fullness(),
+                must_roll: replica.must_roll(),
                 is_beyond_repair: self
                     .files
                     .archive

@@ -134,7 +134,7 @@ impl Replicas {
 
     pub fn remove(&mut self, id: PartitionId) -> Option<Replica> {
         let replica = self.hosted.remove(&id)?.replica;
-        self.waiting_bytes -= replica.waiting_bytes();
+        self.waiting_bytes -= replica.held_bytes();
         if self.hosted.values().all(|it| it.replica.spec().stream != replica.spec().stream) {
             self.awaiting_room.forget(replica.spec().stream);
         }

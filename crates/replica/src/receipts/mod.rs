@@ -227,7 +227,9 @@ impl ReceiptTable {
 /// Adds to `found` each of the ascending receipts `wanted` that a log entry's `command` has stored, with its record's offset.
 pub fn find_receipts(command: &[u8], wanted: &[u64], found: &mut Vec<(u64, Offset)>) {
     let Some(command) = tidelog_consensus::owners_command(command) else { return };
-    let Ok(crate::state::Command::AppendWithReceipts { receipts, .. }) = codec::decode(command) else {
+    use crate::state::Command::{AppendBlock, AppendWithReceipts};
+    let Ok(AppendBlock { receipts, .. } | AppendWithReceipts { receipts, .. }) = codec::decode(command)
+    else {
         return;
     };
     let mut encoded = &receipts[..];

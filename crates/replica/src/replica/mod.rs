@@ -1,6 +1,7 @@
 //! A partition's Raft group, the state that it builds, and the requests that wait for it.
 
 mod adopting;
+mod applying;
 mod ending;
 mod overtaking;
 mod proposing;
@@ -12,24 +13,19 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
-use tidelog_consensus::{Committed, Group, Round, Surroundings, Trust};
+use tidelog_consensus::{Group, Round, Surroundings, Trust};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::{
-    Digest, Ending, HashRange, Instant, Intent, IntentId, LogId, Offset, PartitionId, codec,
-};
+use tidelog_protocol::{Digest, Ending, HashRange, Instant, Intent, IntentId, LogId, Offset, PartitionId};
 
+use self::applying::Applying;
 pub use self::proposing::{Backlog, FULL_ENTRY_BYTES};
 use crate::appender::Appender;
 use crate::gap::Gap;
 use crate::inheritance::Inheritance;
 use crate::reshard::{Resharding, Turn};
 use crate::slots::Gathering;
-use crate::state::{Command, Phase, State, UNREADABLE};
+use crate::state::{Phase, Snapshot, State};
 use crate::{Effect, Load, Outlook, PartitionRequest, Signal, Spec, Tuning};
-
-/// Replaying a record with a `key_seq` takes a look into a large table, however small the record. Counted as at least
-/// this much, about two records of each key bring a snapshot.
-const KEYED_RECORD_WEIGHT_BYTES: u64 = 128;
 
 /// What a leader keeps for one term.
 struct Lead {
@@ -155,7 +151,8 @@ impl Replica {
         self.state.keys.note_changes(is_transferring);
         self.state.slots.note_changes(is_transferring);
         let refuses_new_keys = outlook.refuses_new_keys || self.key_table_fullness() >= 1.0;
-        self.serve_waiting(Outlook { refuses_new_keys, ..outlook }, around, effects);
+        let awaits_migration = outlook.awaits_migration || self.must_roll();
+        self.serve_waiting(Outlook { refuses_new_keys, awaits_migration, ..outlook }, around, effects);
         if self.lead.is_some() {
             self.commit(around, effects);
         }
@@ -193,28 +190,16 @@ impl Replica {
         // No snapshot has the last pieces, and a sealed log has little more to replay.
         if self.state.last_pieces.is_empty() && self.group.is_due_a_snapshot(self.tuning.snapshot_after_bytes)
         {
-            match self.state.receipts_to_save() {
-                Some(receipts) => self.group.save_snapshot(&(&self.state, receipts)),
-                None => self.group.save_snapshot(&self.state),
-            }
+            self.group.save_snapshot(&Snapshot(&self.state));
         }
     }
 
     /// Moves the log on, applies what it commits, and answers whoever was waiting for that.
     fn commit(&mut self, around: &mut Surroundings<'_>, effects: &mut Vec<Effect>) {
-        let (state, mut phase_may_have_changed, mut key_work) = (&mut self.state, false, 0);
-        self.group.carry_on(around, |committed| match committed {
-            Committed::Snapshot(bytes) => *state = State::from_snapshot(bytes),
-            Committed::Entry { position, command, block } => {
-                let command: Command = codec::decode(command).expect(UNREADABLE);
-                phase_may_have_changed |= !command.is_append();
-                let keys_before = state.keys.saved_count();
-                state.apply(position, command, block);
-                let keyed_records = state.keys.saved_count().saturating_sub(keys_before);
-                key_work += (keyed_records * KEYED_RECORD_WEIGHT_BYTES).saturating_sub(block.len() as u64);
-                effects.extend((!block.is_empty()).then(|| Effect::Committed(block.clone())));
-            }
-        });
+        let appender = self.lead.as_mut().map(|lead| &mut lead.appender);
+        let mut applying = Applying::new(&mut self.state, appender, effects);
+        self.group.carry_on(around, |committed| applying.take_in(committed));
+        let Applying { phase_may_have_changed, key_work, .. } = applying;
         self.group.count_work(key_work);
         if phase_may_have_changed {
             self.is_settled = false;
@@ -237,7 +222,7 @@ impl Replica {
         }
         if let (None, Some(term)) = (&self.lead, term) {
             tracing::debug!(partition = %self.spec.id, term, "leading");
-            let appender = Appender::new(self.spec.id, term);
+            let appender = Appender::new(self.spec.id, term, &self.tuning);
             let (resharding, askers, confirming) = Default::default();
             self.lead = Some(Lead {
                 term,

@@ -90,8 +90,8 @@ impl Replica {
         if self.takes_writes()
             && let Some(lead) = self.lead.as_mut().filter(|it| it.appender.stamper.claims.has_changes())
         {
-            let draft = lead.appender.draft(&self.state, 0, &outlook);
-            lead.appender.propose((draft, now), &self.state, &mut self.group, around);
+            let draft = lead.appender.draft((&self.spec, &self.state), 0, &outlook, around.now.wall);
+            lead.appender.propose((draft, now), &self.state, &mut self.group);
         }
         self.hold_time = REQUEST_TIMEOUT;
         if self.takes_writes() {
@@ -177,17 +177,19 @@ impl Replica {
         }
         self.waiting_bytes -= bytes;
         let record_bytes = bytes - count * size_of::<PartitionRequest>();
-        let mut draft = lead.appender.draft(&self.state, record_bytes, &outlook);
-        for (_, request) in self.waiting.drain(..count) {
+        let mut draft =
+            lead.appender.draft((&self.spec, &self.state), record_bytes, &outlook, around.now.wall);
+        for (_, request) in self.waiting.range(..count) {
             let Task::Write(writes) = &request.task else {
-                lead.confirming.push_back((self.group.confirm_leadership(), request));
+                lead.confirming.push_back((self.group.confirm_leadership(), request.clone()));
                 continue;
             };
             let refusals =
                 lead.appender.add(&mut draft, (request.caller, writes), (&self.spec, &self.state), around);
             effects.extend(refusals.map(|acks| Effect::Answer(request.caller, acks.into())));
         }
-        lead.appender.propose((draft, since), &self.state, &mut self.group, around);
+        lead.appender.propose((draft, since), &self.state, &mut self.group);
+        self.waiting.drain(..count);
         bytes
     }
 }

@@ -63,6 +63,8 @@ pub(crate) struct Placement {
     pub is_new: bool,
     /// All but so many of the first.
     pub left_out: u32,
+    /// What the block's header is to say of those, but for their offset.
+    pub batch: tidelog_block::Batch,
 }
 
 impl Stamper {
@@ -112,7 +114,7 @@ impl Stamper {
             // A refusal waits for the entry too, since its cause may be in flight.
             Err(refusal) => refusal,
         };
-        Ok(Placement { status, is_new: false, left_out: 0 })
+        Ok(Placement { status, is_new: false, left_out: 0, batch: Default::default() })
     }
 
     fn place_records(
@@ -128,7 +130,7 @@ impl Stamper {
             first_offset,
             skipped: Vec::new(),
         };
-        let said = |status| Ok(Placement { status, is_new: false, left_out: 0 });
+        let said = |status| Ok(Placement { status, is_new: false, left_out: 0, batch: Default::default() });
         if batch.is_probe() {
             return said(committed(0, sequence.first));
         }
@@ -285,7 +287,16 @@ impl Stamper {
         self.draft.batches.push(placed);
         self.checks.batches.push(check.map_or(Logged::Unchecked, Logged::Checked));
         let status = if left_out > 0 { AckStatus::MayBeStored } else { committed(slot_offset, next) };
-        Ok(Placement { status, is_new, left_out })
+        let Sequence { producer: id, epoch, first } = sequence.after(left_out);
+        let producer = sequence.is_issued().then_some(tidelog_block::Producer { id, epoch, sequence: first });
+        let batch = tidelog_block::Batch {
+            slot,
+            slot_offset,
+            span: count - left_out,
+            producer,
+            ..Default::default()
+        };
+        Ok(Placement { status, is_new, left_out, batch })
     }
 
     /// Answers a [`SlotCall::Look`]. A batch that is still in flight counts.

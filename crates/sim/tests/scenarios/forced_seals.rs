@@ -196,7 +196,10 @@ fn a_resend_from_before_the_migration_is_known_after_a_forced_seal() {
         s.write_through(a);
         s.save(numbered(1, 0));
         crate::migration::migrate(s);
-        s.until_healthy();
+        // The forced seal must meet the old entries, so it comes before the migration's roll.
+        s.until("the survivor has replayed it", |world| {
+            world.replicas_of(P1.into()).any(|(node, it)| node == a && it.content.0 == 1)
+        });
         [b, c].into_iter().for_each(|node| s.cut_power(node));
         force(s, P1);
         expect_outcome(s, numbered(1, 0), "repeat");

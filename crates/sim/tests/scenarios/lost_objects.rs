@@ -51,7 +51,13 @@ fn a_sole_holders_object_that_is_missed_is_named_and_can_be_put_back() {
         held_for_an_hour(3, 1).variant(format!("an election: {has_election}")).on_seeds(3).play(|s| {
             let ([holder], name, leader) = (s.members(P1), archive(s), s.leader(METADATA));
             s.assume(leader != holder);
-            s.damage(holder, Some(FileName::Sealed(P1)), Damage::Flip);
+            // It must be in the record, since the file has a second copy of most else.
+            s.tamper(holder, FileName::Sealed(P1), |file| {
+                let key = Van(1).key();
+                let at =
+                    file.windows(key.len()).position(|it| it == key).expect("it is too short to be packed");
+                file[at] ^= 1;
+            });
             let bytes = s.replace_object(&name, None);
             if has_election {
                 s.kill(leader);

@@ -300,3 +300,22 @@ fn children_that_the_map_has_not_heard_of_refuse_keys_that_there_is_no_memory_fo
         s.lift(held);
     });
 }
+
+#[test]
+fn a_leader_counts_an_entrys_unpacked_records_until_it_commits() {
+    Scenario::of(4, 1).play(|s| {
+        let (leader, outsider) = (s.leader(P1), s.outsider(P1));
+        let held = |world: &World| world.node(leader).map_or(0, |it| it.metrics().buffered_bytes);
+        s.write_through(outsider);
+        s.save(Van(1));
+        let trap = s.hold(acks(P1));
+        let write = s.send(Reading { padding_bytes: 100_001, ..Van(1).into() });
+        s.wait(ms(50));
+        s.expect(Promise::Overload, held(s) > 100_000, "they are not counted");
+        s.release(trap);
+        s.saved(write);
+        s.wait(ms(50));
+        // The log keeps the block, which is under half that.
+        s.expect(Promise::Overload, held(s) < 50_000, "they are still counted");
+    });
+}

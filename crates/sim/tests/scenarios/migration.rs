@@ -1,5 +1,7 @@
 //! All nodes of an older build are stopped and started on this one, and the cluster migrates by itself.
 
+use tidelog_control::Standing;
+use tidelog_node::Phase;
 use tidelog_protocol::{Instant, StreamSettings, Version, Versions};
 
 use crate::script::*;
@@ -51,15 +53,27 @@ enum Stop {
     MapMigrated,
     MapSpread,
     TopicRead,
+    RollPlanned,
+    RollSealed,
+    RollPublished,
 }
 
 #[test]
 fn a_migration_under_load_survives_a_crash_at_any_step() {
     use Stop::*;
     for old in [OLD_BUILDS[1], OLD_BUILDS[2]] {
-        for stop in
-            [InTheLobby, WhileFoldersOpen, FolderMarked, LeaderElected, MapMigrated, MapSpread, TopicRead]
-        {
+        for stop in [
+            InTheLobby,
+            WhileFoldersOpen,
+            FolderMarked,
+            LeaderElected,
+            MapMigrated,
+            MapSpread,
+            TopicRead,
+            RollPlanned,
+            RollSealed,
+            RollPublished,
+        ] {
             for hits_all in [false, true] {
                 let scenario = cluster_of(4, old).variant(format!("{old}, {stop:?}, all: {hits_all}"));
                 scenario.on_seeds(1).play(|s| crash_at(s, stop, hits_all));
@@ -90,6 +104,13 @@ fn crash_at(s: &mut Stage, stop: Stop, hits_all: bool) {
             has_migrated(world, node)
                 && world.node(node).is_some_and(|it| it.map().topics_to_read().is_empty())
         }
+        Stop::RollPlanned => world.map_on(node).is_some_and(|map| map.intent_of(P2).is_some()),
+        Stop::RollSealed => world
+            .replicas_of(P2.into())
+            .any(|(at, it)| at == node && matches!(it.phase, Some(Phase::Sealed(..)))),
+        Stop::RollPublished => {
+            world.map_on(node).is_some_and(|map| matches!(map.standing(P2), Standing::Sealed(_)))
+        }
     };
     s.until("a node gets there", |world| world.nodes().any(|node| is_there(world, node)));
     let first = s.nodes().find(|node| is_there(s, *node)).expect("one has");
@@ -105,6 +126,33 @@ fn crash_at(s: &mut Stage, stop: Stop, hits_all: bool) {
     expect_all_to_migrate(s);
     s.until_healthy();
     s.save_everywhere();
+}
+
+/// A replica knows its kind of block from the entries that it replays, or else from its snapshot.
+#[test]
+fn a_partition_with_an_older_releases_records_rolls_once_and_takes_no_more() {
+    for snapshot_after_bytes in [1, 1 << 20] {
+        let old = cluster_of(3, OLD_BUILDS[2]).variant(format!("snapshots after {snapshot_after_bytes}"));
+        old.with_nodes(|node| node.tuning.snapshot_after_bytes = snapshot_after_bytes).play(|s| {
+            let (van, consumer) = (s.van_in(P1), s.read(Default::default()));
+            let reading = |key_seq| Reading { van, key_seq: Some(key_seq), padding_bytes: 2001 };
+            let write = s.send(reading(0));
+            s.delivered(consumer, write);
+            s.wait(secs(1));
+            migrate(s);
+            let child = s.save(reading(1));
+            s.expect(Promise::Agreement, child != P1, "one partition has both kinds of block");
+            s.resume_from_checkpoint(consumer);
+
+            s.wait(secs(1));
+            s.nodes().for_each(|node| s.kill(node));
+            s.nodes().for_each(|node| s.start(node));
+            let (write, other) = (s.send(reading(2)), s.van_in(P2));
+            let stay = [s.saved(write), s.save(other)] == [child, P2];
+            s.expect(Promise::Agreement, stay, "a partition without such records has rolled");
+            s.delivered(consumer, write);
+        });
+    }
 }
 
 #[test]

@@ -63,6 +63,11 @@ impl Store {
         self.room.free_bytes
     }
 
+    /// How much of the disk was in use then.
+    pub fn used_bytes(&self) -> u64 {
+        self.room.total_bytes.saturating_sub(self.room.measured.0)
+    }
+
     /// About what can still be written, reserve and all.
     pub(super) fn last_bytes(&self) -> u64 {
         let (free_bytes, file_bytes) = self.room.measured;

@@ -39,6 +39,7 @@ pub struct Node {
     pub disk_full: bool,
     pub disk_filling: bool,
     pub free_bytes: u64,
+    pub used_bytes: u64,
     /// It is not full, and yet no sealed file fits.
     pub is_cramped: bool,
     pub slow: bool,
@@ -134,6 +135,7 @@ impl Cluster {
             disk_full: false,
             disk_filling: false,
             free_bytes: 1 << 40,
+            used_bytes: 1 << 30,
             is_cramped: false,
             slow: false,
             sync_time: Duration::ZERO,

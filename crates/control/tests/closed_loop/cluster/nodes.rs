@@ -142,7 +142,12 @@ impl Cluster {
             lateness: Default::default(),
             busy_percent: node.busy_percent,
             sync_time: node.sync_time,
-            capacity: Capacity { records_per_s: 20_000.0, key_table_share: 0.0, free_bytes: node.free_bytes },
+            capacity: Capacity {
+                records_per_s: 20_000.0,
+                key_table_share: 0.0,
+                free_bytes: node.free_bytes,
+                used_bytes: node.used_bytes,
+            },
             led,
             lacking: node.lacking.iter().copied().take(MAX_LACKING).collect(),
             lacking_count: node.lacking.len(),
@@ -184,6 +189,7 @@ impl Cluster {
             key_table_fullness: 0.0,
             crowds_a_node: false,
             is_beyond_repair: false,
+            must_roll: false,
         })
     }
 }

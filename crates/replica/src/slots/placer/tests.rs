@@ -277,7 +277,7 @@ fn an_heir_lists_its_strays_only_once_it_has_all_its_tables() {
     let (mut heir, mut inheritance) = (State::new(&spec), Inheritance::new(&spec, tables.into(), 1 << 10));
     let mut lists = Vec::new();
     while let Some(piece) = inheritance.next(&spec, 1 << 10) {
-        heir.apply(Default::default(), piece, &[]);
+        heir.apply(Default::default(), piece, None);
         lists.extend(heir.may_list_strays(&spec, 0).then(|| heir.slots.strays(HashRange::ALL)));
     }
     assert_eq!(lists, [Some(vec![slots().place(0, van.as_bytes())])]);
@@ -318,7 +318,7 @@ fn an_heir_refuses_the_claims_from_before_it_opened() {
     let spec = Spec { heir: Some(Heir { may_follow_a_loss: true, epoch: 5 }), ..spec() };
     let (mut state, mut inheritance) = (State::new(&spec), Inheritance::new(&spec, Vec::new(), 1 << 10));
     while let Some(piece) = inheritance.next(&spec, 1 << 10) {
-        state.apply(Default::default(), piece, &[]);
+        state.apply(Default::default(), piece, None);
     }
     let (mut heir, van) = (Partition { table: state.slots, has_safeguards: true }, &vans(1)[0]);
     assert_eq!(heir.put_claimed(van, 4), Err(AckStatus::Unclaimed));

@@ -38,7 +38,8 @@ impl World {
     /// Starts a node that is not running, without that wait.
     pub fn migrate_now(&mut self, node: usize) -> Checked {
         let server = &self.servers[node];
-        let config = server.lobby.as_ref().map_or(&server.config, |(_, config)| config).clone();
+        let mut config = server.lobby.as_ref().map_or(&server.config, |(_, config)| config).clone();
+        config.tuning.writes_flat_blocks = config.storage.versions.newest < tidelog_protocol::Version::FOURTH;
         self.kill(node);
         self.withdraw_salvage(node)?;
         let (host, now) = (Host::Node(node), self.now);

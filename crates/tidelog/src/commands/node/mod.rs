@@ -263,6 +263,7 @@ impl Args {
         }
         if let Some(version) = self.pose_as_version {
             config.storage.versions = Versions::up_to(Version(version));
+            config.tuning.writes_flat_blocks = true;
         }
         config.strict_recovery = self.strict_recovery;
         config.trust_disk = self.trust_disk;

@@ -1,0 +1,70 @@
+//! Applying committed entries. Each block is parsed once, and the key table and the readers share what is unpacked of it.
+
+use tidelog_consensus::Committed;
+use tidelog_protocol::codec;
+
+use super::Replica;
+use crate::Effect;
+use crate::appender::Appender;
+use crate::state::{Command, State, UNREADABLE, committed_block};
+
+/// Replaying a record with a `key_seq` takes a look into a large table, however small the record. Counted as at least
+/// this much, about two records of each key bring a snapshot.
+const KEYED_RECORD_WEIGHT_BYTES: u64 = 128;
+/// The log limits a turn's entries by their stored size. Beyond this, their unpacked frames are not kept for readers.
+const MAX_UNPACKED_BYTES: usize = 4 << 20;
+
+/// One turn's entries, on their way into the state.
+pub(super) struct Applying<'a> {
+    state: &'a mut State,
+    appender: Option<&'a mut Appender>,
+    effects: &'a mut Vec<Effect>,
+    unpacked_bytes: usize,
+    pub phase_may_have_changed: bool,
+    /// What replaying them would cost beyond their stored size.
+    pub key_work: u64,
+}
+
+impl<'a> Applying<'a> {
+    pub fn new(
+        state: &'a mut State,
+        appender: Option<&'a mut Appender>,
+        effects: &'a mut Vec<Effect>,
+    ) -> Self {
+        Self { state, appender, effects, unpacked_bytes: 0, phase_may_have_changed: false, key_work: 0 }
+    }
+
+    pub fn take_in(&mut self, committed: Committed<'_>) {
+        let Committed::Entry { position, command, block: stored } = committed else {
+            return self.state.take_in(committed);
+        };
+        let command: Command = codec::decode(command).expect(UNREADABLE);
+        self.phase_may_have_changed |= !command.is_append();
+        let own = self.appender.as_mut().and_then(|appender| appender.take_block(position));
+        let block = own.or_else(|| committed_block(stored));
+        let keys_before = self.state.keys.saved_count();
+        self.state.apply(position, command, block.as_deref());
+        let keyed_records = self.state.keys.saved_count().saturating_sub(keys_before);
+        self.key_work += (keyed_records * KEYED_RECORD_WEIGHT_BYTES).saturating_sub(stored.len() as u64);
+        if let Some(mut block) = block {
+            debug_assert!(block.bytes() == stored, "a position names one entry");
+            self.unpacked_bytes += block.unpacked_bytes();
+            if self.unpacked_bytes > MAX_UNPACKED_BYTES {
+                block.forget_unpacked();
+            }
+            self.effects.push(Effect::Committed(block));
+        }
+    }
+}
+
+impl Replica {
+    /// Whether it takes no records until it has rolled, since it has an older release's.
+    pub fn must_roll(&self) -> bool {
+        self.state.has_flat_blocks() && !self.tuning.writes_flat_blocks
+    }
+
+    /// The memory that records hold outside the log: waiting requests, and the unpacked frames of entries in flight.
+    pub fn held_bytes(&self) -> usize {
+        self.waiting_bytes + self.lead.as_ref().map_or(0, |lead| lead.appender.unpacked_bytes())
+    }
+}
