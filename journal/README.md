@@ -141,6 +141,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [The block: sorted, framed and compressed once](the-block.md)
 - [A partition's file of packed blocks](chunks-of-packed-blocks.md)
 - [Counting the bill: readings, and bytes across zones](counting-the-bill.md)
+- [Clients in their zones](clients-in-their-zones.md)
 - [How a node lays out its disk](storage-layout.md)
 - [Telling a torn write from a damaged one](torn-or-damaged.md)
 - [Cloned folders: look for the original, and let every member fence it](cloned-folders.md)

@@ -1,5 +1,6 @@
 //! The way into a cluster.
 
+use std::io::Write;
 use std::path::PathBuf;
 
 use pyo3::exceptions::PyValueError;
@@ -20,13 +21,24 @@ pub struct Client(tidelog_client::Client);
 #[pymethods]
 impl Client {
     #[new]
-    fn new(cluster: &str, timeout: f64, buffer_bytes: usize, credentials: Option<PathBuf>) -> PyResult<Self> {
+    fn new(
+        cluster: &str,
+        timeout: f64,
+        buffer_bytes: usize,
+        credentials: Option<PathBuf>,
+        zone: Option<&str>,
+    ) -> PyResult<Self> {
         let credentials = credentials.map(Credentials::load).transpose();
         let credentials = credentials.map_err(|bad| PyValueError::new_err(bad.to_string()))?;
         let pool = PoolOptions { buffer_bytes, ..PoolOptions::default() };
         let options = ClientOptions { call_timeout: errors::duration(timeout)?, credentials, pool };
 
-        tidelog_client::Client::with_options(cluster, options).map(Self).map_err(raise)
+        let mut client = tidelog_client::Client::with_options(cluster, options).map_err(raise)?;
+        if let Some(zone) = zone {
+            client = client.in_zone(zone);
+        }
+        // Python's own `warnings` would need the GIL, which a caller may hold while it waits for this client's lock.
+        Ok(Self(client.on_warning(|warning| _ = writeln!(std::io::stderr(), "tidelog: warning: {warning}"))))
     }
 
     fn admin(&self) -> Admin {

@@ -36,19 +36,21 @@ class ClientBase:
         credentials: str | os.PathLike[str] | None = None,
         timeout: float = 30,
         buffer_bytes: int = 32 << 20,
+        zone: str | None = None,
     ) -> None:
         """A client of the cluster that has a node at any of these addresses, given as "A,B,C" or a list.
 
         By default that is `$TIDELOG_CLUSTER`. A secured cluster needs a `credentials` file, by default
         `$TIDELOG_CREDENTIALS`. `timeout` limits, in seconds, opening things, committing and changing
-        streams. `buffer_bytes` limits each producer's records that have no outcome yet.
+        streams. `buffer_bytes` limits each producer's records that have no outcome yet. The client keeps to
+        the nodes of its `zone`, by default `$TIDELOG_ZONE`, or else that of the first node to answer.
         """
         cluster = cluster or os.environ.get("TIDELOG_CLUSTER")
         if not cluster:
             raise ValueError('name a node, as in Client("127.0.0.1:7450"), or set TIDELOG_CLUSTER')
         cluster = cluster if isinstance(cluster, str) else ",".join(cluster)
         credentials = credentials or os.environ.get("TIDELOG_CREDENTIALS")
-        self._native = _native.Client(cluster, timeout, buffer_bytes, credentials)
+        self._native = _native.Client(cluster, timeout, buffer_bytes, credentials, zone)
         self._admin = self._native.admin()
 
 

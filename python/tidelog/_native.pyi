@@ -16,7 +16,12 @@ def advance_interrupted_calls() -> None: ...
 
 class Client:
     def __init__(
-        self, cluster: str, timeout: float, buffer_bytes: int, credentials: str | PathLike[str] | None
+        self,
+        cluster: str,
+        timeout: float,
+        buffer_bytes: int,
+        credentials: str | PathLike[str] | None,
+        zone: str | None,
     ) -> None: ...
     def admin(self) -> Admin: ...
     def producer(self, stream: str) -> Call[Producer]: ...

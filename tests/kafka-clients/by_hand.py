@@ -131,10 +131,11 @@ class Connection:
     def count_brokers(self, topic):
         return struct.unpack_from(">i", self.ask(3, 0, array([text(topic)])))[0]
 
-    def leaders(self, topic, slots):
+    def leaders(self, topic, slots, zones=1):
         """The brokers that lead any of its slots."""
         answer = self.ask(3, 7, array([text(topic)]) + b"\0")
-        return {leader for _, _, leader, *_ in struct.iter_unpack(">h8i", answer[-34 * slots :])}
+        slot = struct.Struct(f">h{6 + 2 * zones}i")
+        return {leader for _, _, leader, *_ in slot.iter_unpack(answer[-slot.size * slots :])}
 
     def count_groups(self):
         return struct.unpack_from(">hi", self.ask(16, 0, b""))[1]

@@ -75,6 +75,22 @@ impl Admin {
         Ok(identity)
     }
 
+    /// What each node that is up has sent across zones, and saved, since it started.
+    pub async fn byte_counts(&self) -> Result<Vec<(Address, tidelog_protocol::wire::ByteCounts)>, Error> {
+        let Response::ByteCounts(counts) = self.call(Request::ByteCounts).await? else {
+            return Err(Error::Protocol);
+        };
+        Ok(counts)
+    }
+
+    /// For the Kafka gateway: the zone that the cluster takes [a Kafka client](Request::KafkaZone) to be in.
+    pub async fn zone_of_kafka_client(&self, client: u64) -> Result<Option<String>, Error> {
+        let Response::KafkaZone(zone) = self.call(Request::KafkaZone(client)).await? else {
+            return Err(Error::Protocol);
+        };
+        Ok(zone)
+    }
+
     /// Whether the cluster was restored from a copy of some forebear's store, so that the clients of that do not come to it.
     pub async fn may_be_a_drill(&self) -> Result<bool, Error> {
         self.identify().await?;

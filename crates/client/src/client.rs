@@ -1,7 +1,7 @@
 //! Where every use of the library begins.
 
 use std::panic::RefUnwindSafe;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use rand::SeedableRng;
@@ -10,7 +10,7 @@ use tidelog_security::Credentials;
 
 use crate::Error;
 use crate::driver::dial::OnConnect;
-use crate::machine::{Endpoints, PoolOptions, SharedHome};
+use crate::machine::{Endpoints, OnWarning, PoolOptions, SharedHome};
 
 const ZONE_VARIABLE: &str = "TIDELOG_ZONE";
 
@@ -39,6 +39,7 @@ pub struct Client {
     is_pinned: bool,
     /// Empty if it was given none.
     zone: Arc<str>,
+    on_warning: OnWarning,
     home: SharedHome,
     pub(crate) on_connect: Option<OnConnect>,
 }
@@ -57,6 +58,7 @@ impl Client {
             options,
             is_pinned: false,
             zone: std::env::var(ZONE_VARIABLE).unwrap_or_default().into(),
+            on_warning: once(|warning| tracing::warn!("{warning}")),
             home: SharedHome::default(),
             on_connect: None,
         })
@@ -75,6 +77,18 @@ impl Client {
     #[must_use]
     pub fn in_zone(self, zone: &str) -> Self {
         Self { zone: zone.into(), ..self }
+    }
+
+    /// The same client, which calls `show` once if no node is in its zone. By default that warning goes to `tracing`.
+    /// `show` must not use the client.
+    #[must_use]
+    pub fn on_warning(self, show: impl Fn(&str) + Send + Sync + RefUnwindSafe + 'static) -> Self {
+        Self { on_warning: once(show), ..self }
+    }
+
+    /// The zone that it was given.
+    pub fn zone(&self) -> Option<&str> {
+        Some(&*self.zone).filter(|zone| !zone.is_empty())
     }
 
     /// The same client, but its entry node is always its first seed. That is for a service within that node.
@@ -107,11 +121,20 @@ impl Client {
         if self.is_pinned {
             return Endpoints::pinned(self.seeds[0].clone(), fresh_random()).in_zone(&self.zone);
         }
-        Endpoints::new(self.seeds.clone(), fresh_random()).sharing(self.home.clone()).in_zone(&self.zone)
+        Endpoints::new(self.seeds.clone(), fresh_random())
+            .sharing(self.home.clone())
+            .warning_through(self.on_warning.clone())
+            .in_zone(&self.zone)
     }
 }
 
 /// Randomness for one state machine. Producer ids come from it, so it must never repeat.
 pub(crate) fn fresh_random() -> Random {
     Random::from_os_rng()
+}
+
+/// Each of a client's producers and readers gets the same warning.
+fn once(show: impl Fn(&str) + Send + Sync + RefUnwindSafe + 'static) -> OnWarning {
+    let shown = Once::new();
+    OnWarning(Arc::new(move |warning| shown.call_once(|| show(warning))))
 }

@@ -59,6 +59,10 @@ pub struct Report {
     pub busy_percent: u8,
     /// How long its last sync took, or the one under way if that is longer.
     pub sync_time: Duration,
+    /// How many clients have it as their entry node.
+    pub clients: u32,
+    /// What it has sent across zones, and saved.
+    pub bytes: tidelog_protocol::wire::ByteCounts,
     /// How much it can take.
     pub capacity: Capacity,
     /// The open partitions that it leads.

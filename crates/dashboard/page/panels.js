@@ -39,7 +39,7 @@ export function showHealth(words, style) {
   Object.assign(byId("health"), { textContent: words, className: `pill ${style}` });
 }
 
-export function showCluster({ nodes, problems, warnings, waits, taken_at }) {
+export function showCluster({ nodes, problems, warnings, waits, bytes: counts, taken_at }) {
   const down = nodes.filter((node) => !node.up).length;
   if (!problems.length) showHealth("Healthy", "good");
   else if (down === nodes.length) showHealth("No controller", "bad");
@@ -49,6 +49,8 @@ export function showCluster({ nodes, problems, warnings, waits, taken_at }) {
   byId("p99").textContent = wait(waits?.p99);
   commitWaits.add(taken_at, waits?.p99 ?? 0, waits?.p50 ?? 0);
 
+  showBytes(new Map(counts), taken_at);
+
   // Among a thousand nodes, those that need a look come first.
   const urgency = (node) => (!node.up ? 2 : node.repairing || node.draining ? 1 : 0);
   byId("nodes").replaceChildren(...nodes.toSorted((a, b) => urgency(b) - urgency(a)).map(nodeRow));
@@ -57,6 +59,24 @@ export function showCluster({ nodes, problems, warnings, waits, taken_at }) {
   const busy = repairing ? `${plural(repairing, "replica")} catching up or being copied.` : "";
   byId("repair").textContent = problems.length ? busy : "All data has its full count of replicas.";
   byId("problems").replaceChildren(...[...problems, ...warnings].map((line) => element("li", {}, line)));
+}
+
+// Nodes report their counts only every second or so, so rates are taken over several.
+const RATE_OVER_MS = 10_000;
+const surveys = [];
+
+function showBytes(counts, taken_at) {
+  surveys.push({ taken_at, counts });
+  while (surveys.length > 2 && taken_at - surveys[1].taken_at >= RATE_OVER_MS) surveys.shift();
+  // A node that has restarted counts from zero again.
+  const growth = (kind) =>
+    [...counts].reduce(
+      (sum, [address, now]) => sum + Math.max(0, now[kind] - (surveys[0].counts.get(address) ?? now)[kind]),
+      0,
+    );
+  const seconds = (taken_at - surveys[0].taken_at) / 1000;
+  byId("crossing").textContent = seconds ? `${bytes(growth("across_zones") / seconds)}/s` : "–";
+  byId("ratio").textContent = growth("packed") ? `${(growth("saved") / growth("packed")).toFixed(1)}×` : "–";
 }
 
 function nodeRow({ address, zone, up, draining, controller, leads, open, sealed, repairing, waits }) {

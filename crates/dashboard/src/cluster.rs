@@ -34,7 +34,13 @@ async fn survey(viewer: &Viewer) -> Result<(Value, f64), Error> {
         })
     };
     let all_waits: Vec<_> = status.nodes.iter().flat_map(|node| node.commit_waits.iter().copied()).collect();
+    // Only the controller has them, and the status matters most when there is none.
+    let bytes = match status.leader {
+        Some(_) => viewer.session.admin.byte_counts().await.unwrap_or_default(),
+        None => Vec::new(),
+    };
     let figures = json!({
+        "bytes": bytes,
         "problems": status.problems,
         "warnings": status.warnings,
         "nodes": status.nodes.iter().map(node).collect::<Value>(),

@@ -5,11 +5,13 @@ use std::sync::{Arc, Mutex};
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::protocol::StrBytes;
+use tidelog_protocol::Brokers;
 use tidelog_protocol::timing::RETRY;
 
-use crate::brokers::Cluster;
 use crate::brokers::dials::Redial;
 use crate::brokers::news::Prompts;
+use crate::brokers::zone::{Whereabouts, named_in};
+use crate::brokers::{Cluster, Location, checksum};
 use crate::clients::state::ClientState;
 use crate::clients::table::Quirk;
 use crate::fetch::state::FetchState;
@@ -30,6 +32,7 @@ pub(crate) struct Connection {
     pub client: ClientState,
     pub prompts: Mutex<Prompts>,
     pub redial: Redial,
+    pub whereabouts: Whereabouts,
     pub idempotent: IdempotentState,
     pub plain: PlainState,
     pub fetch: FetchState,
@@ -66,14 +69,48 @@ impl Context {
 
     /// The cluster as this client is to see it. It waits for the node to join one.
     pub async fn cluster(&self) -> Cluster {
-        self.cluster_from(self.connection.peer).await
+        self.view_of(self.brokers().await)
     }
 
-    /// The same, were the client at this address.
-    pub async fn cluster_from(&self, peer: IpAddr) -> Cluster {
+    /// The same, for an answer that sends the client to some broker. It first learns the client's zone.
+    pub async fn located_cluster(&self) -> Cluster {
+        if self.needs_placing() {
+            // A node without a map knows no zones.
+            self.brokers().await;
+            Box::pin(self.connection.whereabouts.ask(&self.session.admin, self.checksum())).await;
+        }
+        self.cluster().await
+    }
+
+    /// Keeps the nodes from forgetting the zone of a client that is reading or writing.
+    pub fn keep_zone(&self) {
+        if self.needs_placing() {
+            self.connection.whereabouts.keep_fresh(&self.session.admin, || self.checksum());
+        }
+    }
+
+    fn needs_placing(&self) -> bool {
+        self.session.zone.is_some() && named_in(&self.client_id).is_none()
+    }
+
+    fn checksum(&self) -> u64 {
+        checksum(self.connection.peer, &self.client_id)
+    }
+
+    pub fn view_of(&self, brokers: Brokers) -> Cluster {
+        let zone = self.connection.whereabouts.zone(&self.client_id);
+        let location = Location {
+            zone: zone.as_deref(),
+            wants_lookout: self.client_has(Quirk::LeavesAFrozenBrokerIfPrompted),
+        };
+        Cluster::new(brokers, self.connection.peer, &self.client_id, location)
+    }
+
+    /// It waits for the node to join a cluster.
+    pub async fn brokers(&self) -> Brokers {
         loop {
             match (self.connection.find_brokers)().await {
-                Some(brokers) => return Cluster::new(brokers, peer, &self.client_id),
+                Some(brokers) => return brokers,
                 None => tokio::time::sleep(RETRY).await,
             }
         }

@@ -199,6 +199,7 @@ impl Service {
                 client: ClientState::new(greeting, standing.patience.clone()),
                 prompts: Default::default(),
                 redial: Default::default(),
+                whereabouts: Default::default(),
                 idempotent: IdempotentState { spare_ids: self.spare_ids.clone(), ..Default::default() },
                 plain: PlainState::new(
                     session.writer.clone(),

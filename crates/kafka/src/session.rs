@@ -26,6 +26,8 @@ use crate::topic::{Topic, check_name};
 const MAX_TOPICS: usize = 4096;
 
 pub(crate) struct Session {
+    /// The node's own.
+    pub zone: Option<String>,
     pub admin: Admin,
     pub writer: SlotWriter,
     pub final_refusals: FinalRefusals,
@@ -56,6 +58,7 @@ impl Session {
     ) -> Self {
         let (warned, warned_of_jumps, topics) = Default::default();
         Self {
+            zone: client.zone().map(String::from),
             admin: client.admin(),
             writer: client.slot_writer(),
             final_refusals: FinalRefusals::default(),

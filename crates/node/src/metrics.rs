@@ -27,6 +27,8 @@ pub struct Counters {
     pub elections_won: u64,
     /// Reports, outcomes and calls that it served as the metadata group's leader.
     pub metadata_requests: u64,
+    /// As its network had counted them at the last maintenance.
+    pub bytes_across_zones: u64,
 }
 
 impl Counters {

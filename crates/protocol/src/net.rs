@@ -46,6 +46,11 @@ pub trait Network {
         Pressure::Low
     }
 
+    /// How many bytes it has sent to nodes in other zones, and exchanged with clients there.
+    fn bytes_across_zones(&self) -> u64 {
+        0
+    }
+
     /// Sends what can be sent without waiting, and closes. Nothing more is heard of `conn`.
     fn close(&mut self, conn: ConnId);
 }

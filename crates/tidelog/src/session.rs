@@ -1,6 +1,7 @@
 //! What every command that talks to a cluster has in common.
 
 use std::fmt::Display;
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -25,6 +26,9 @@ pub struct Session {
     /// What a secured cluster needs: a file from `tidelog certs` or `tidelog credential create`
     #[arg(long, env = "TIDELOG_CREDENTIALS", value_name = "FILE", global = true)]
     credentials: Option<PathBuf>,
+    /// The zone that this runs in, so that it uses the nodes there [default: that of the first node to answer]
+    #[arg(long, env = "TIDELOG_ZONE", global = true)]
+    zone: Option<String>,
     /// Print JSON, one object a line
     #[arg(long, global = true)]
     pub json: bool,
@@ -36,7 +40,9 @@ impl Session {
         let cluster = self.cluster.as_deref().ok_or_else(|| Usage(missing.into()))?;
         let credentials = self.credentials.as_ref().map(Credentials::load).transpose()?;
         let options = ClientOptions { call_timeout: self.timeout(), credentials, ..ClientOptions::default() };
-        Ok(Client::with_options(cluster, options).map_err(|error| Usage(error.to_string()))?)
+        let client = Client::with_options(cluster, options).map_err(|error| Usage(error.to_string()))?;
+        let client = client.in_zone(self.zone.as_deref().unwrap_or_default());
+        Ok(client.on_warning(|warning| _ = writeln!(std::io::stderr(), "warning: {warning}")))
     }
 
     pub fn admin(&self) -> Result<Admin> {

@@ -13,8 +13,8 @@ mod stakes;
 mod timing;
 
 pub use bootstrap::bootstrap_for;
-pub(crate) use endpoints::SharedHome;
 pub use endpoints::{Answer, Endpoints, Score};
+pub(crate) use endpoints::{OnWarning, SharedHome};
 pub use member::{GroupEvent, GroupOptions, Member};
 pub use pool::{Full, Pool, PoolOptions, PoolStats, ProducerHandle};
 pub use read::{Gap, Reader, ReaderOptions, Records, Start, Waiting};

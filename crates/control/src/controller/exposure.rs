@@ -1,6 +1,6 @@
 //! How far a group of voters depends on one zone, or on one machine.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_protocol::NodeId;
 
@@ -48,4 +48,29 @@ impl<'s, 'a> Exposure<'s, 'a> {
         let name = place(self.survey, node);
         among.iter().filter(|other| place(self.survey, **other) == name).count()
     }
+}
+
+/// One for each zone whose loss would leave a partition, or the metadata group, without a majority.
+pub(super) fn warnings(survey: &Survey) -> Vec<String> {
+    // A smaller group was never meant to outlive any loss.
+    let needed_by = |voters: &[NodeId]| -> BTreeSet<&str> {
+        let zones = || voters.iter().map(|voter| survey.zone(*voter));
+        let has_half = |zone: &&str| 2 * zones().filter(|other| other == zone).count() >= voters.len();
+        zones().filter(|zone| voters.len() >= FEWEST_PLACES && !zone.is_empty()).filter(has_half).collect()
+    };
+    let of_metadata = needed_by(survey.map.voters());
+    let mut partitions: BTreeMap<_, _> = of_metadata.iter().map(|zone| (*zone, 0)).collect();
+    for zone in survey.map.all_open().flat_map(|open| needed_by(&open.partition.replicas)) {
+        *partitions.entry(zone).or_default() += 1;
+    }
+    let advice = if Exposure::new(survey).zones < FEWEST_PLACES { ": run nodes in three zones" } else { "" };
+    let warning = |(zone, partitions): (&str, usize)| {
+        let stopped = match (partitions, of_metadata.contains(zone)) {
+            (0, _) => "the metadata group".into(),
+            (_, true) => format!("writes to {partitions} partition(s), and the metadata group"),
+            (_, false) => format!("writes to {partitions} partition(s)"),
+        };
+        format!("the loss of zone `{zone}` would stop {stopped}{advice}")
+    };
+    partitions.into_iter().map(warning).collect()
 }

@@ -283,6 +283,16 @@ impl Controller {
         archiving::absent_voters(&survey).next().is_some()
     }
 
+    /// What each node that is up has last reported of its bytes.
+    pub fn byte_counts(
+        &self,
+        now: Now,
+        map: &Map,
+    ) -> Vec<(tidelog_protocol::Address, tidelog_protocol::wire::ByteCounts)> {
+        let heard = map.nodes().filter_map(|node| self.liveness.latest(now.instant, map, node.member.id));
+        heard.map(|it| (it.report.member.address.clone(), it.report.bytes)).collect()
+    }
+
     /// Another node that says that it can use the object store. Voters come first, as their maps are the newest.
     pub fn other_user_of_the_store(&self, now: Now, map: &Map) -> Option<NodeId> {
         let nodes = map.voters().iter().copied().chain(map.nodes().map(|node| node.member.id));

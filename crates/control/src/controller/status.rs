@@ -45,6 +45,7 @@ pub(super) fn cluster(
     let mut status = ClusterStatus { problems: abridged(problems), warnings, leader, ..outline(map) };
     status.warnings.extend(abridged(map.topics_to_read_again().map(to_read_again).collect()));
     status.warnings.extend(Evidence { survey, stop: None }.warning_of_all_disks().map(String::from));
+    status.warnings.extend(abridged(super::exposure::warnings(survey)));
     if let Some(voters) = liveness.voters(now, map, LogId::Metadata) {
         status.voters = voters.iter().filter_map(|id| address(map, *id)).collect();
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidelog_protocol::wire::{HistoryPage, LineagePage, PartitionStatus, Routes, Succession};
+use tidelog_protocol::wire::{HistoryPage, LineagePage, MAX_ZONES, PartitionStatus, Routes, Succession};
 use tidelog_protocol::{Checkpoint, Digest, Holder, Located, Partition, PartitionId, StreamId};
 
 use super::lineage::is_unread;
@@ -14,8 +14,6 @@ use super::{Attempt, Map, NodeInfo, Paged, Pages, Standing, Unloaded};
 const MAX_ROUTES: usize = 512;
 /// How many nodes a reader is offered for a partition that none holds.
 const SERVERS_OF_AN_OBJECT: usize = 3;
-/// More zones than this are racks or machines, and a server in each would only lengthen every listing.
-const MAX_ZONES_WITH_A_SERVER: usize = 6;
 
 fn holder(NodeInfo { member, zone, .. }: &NodeInfo) -> Holder {
     Holder { id: member.id, address: member.address.clone(), zone: zone.clone() }
@@ -89,7 +87,7 @@ impl Map {
             nodes.select_nth_unstable_by_key(SERVERS_OF_AN_OBJECT, |(rank, _)| *rank);
             nodes.truncate(SERVERS_OF_AN_OBJECT);
         }
-        if best_of_zone.len() <= MAX_ZONES_WITH_A_SERVER {
+        if best_of_zone.len() <= MAX_ZONES {
             nodes.extend(best_of_zone.into_values());
         }
         nodes.sort_unstable_by_key(|(rank, _)| *rank);

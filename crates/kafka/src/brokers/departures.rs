@@ -79,7 +79,7 @@ pub(crate) async fn should_put_off_refusal(cx: &Context, since: Instant) -> bool
     }
     join_all(cx.cluster().await.others.iter().map(|node| cx.session.probes.of(node, since))).await;
     let Some(brokers) = (cx.connection.find_brokers)().await else { return false };
-    let Cluster { passed_over, .. } = Cluster::new(brokers.clone(), cx.connection.peer, &cx.client_id);
+    let Cluster { passed_over, .. } = cx.view_of(brokers.clone());
     let informed_at = lock(&cx.connection.prompts).informed_at;
     let mut seen = lock(&cx.session.departures.0);
     seen.update(brokers);
@@ -114,7 +114,7 @@ fn should_prompt(cx: &Context, first_version: i16) -> bool {
     let Some(brokers) = seen.brokers.clone().filter(|_| is_due) else { return false };
     prompts.checked_at = Some(Instant::now());
     drop((prompts, seen));
-    let cluster = Cluster::new(Brokers::clone(&brokers), cx.connection.peer, &cx.client_id);
+    let cluster = cx.view_of(Brokers::clone(&brokers));
     let is_news = cluster.passed_over.iter().any(|address| news.contains(address));
     if is_news && producer.is_some_and(|it| it.has(Quirk::AsksWhoLeadsSeldom)) {
         // It sends a refused slot nothing until it has asked, which it does every five seconds at most. So it is prompted

@@ -3,7 +3,7 @@
 //! Any node serves any slot, so each client is given a few entry nodes, and told that those lead a share each of
 //! every topic's slots. It needs only a few connections however large the cluster is, and a reshard changes nothing
 //! that it knows. They are chosen by rendezvous hashing, so all nodes name the same ones, and when one fails only its
-//! own share moves.
+//! own share moves. They are those of the client's [zone], while any there can be used.
 
 pub(crate) mod departures;
 pub(crate) mod dials;
@@ -11,11 +11,14 @@ pub(crate) mod forwarding;
 pub(crate) mod news;
 pub(crate) mod probes;
 pub(crate) mod redials;
+pub(crate) mod zone;
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use kafka_protocol::messages::BrokerId;
 use kafka_protocol::protocol::StrBytes;
+use tidelog_protocol::wire::MAX_ZONES;
 use tidelog_protocol::{Address, Brokers, ClusterId, StreamId};
 use twox_hash::XxHash3_64;
 use uuid::Uuid;
@@ -56,6 +59,11 @@ pub(crate) struct Cluster {
     has_first_choice: bool,
     /// Places in `brokers`, which may repeat.
     entry_nodes: Vec<usize>,
+    /// The place of a broker outside the client's zone, which leads each topic's last slot. It can
+    /// [tell the client](departures) that its whole zone has frozen.
+    lookout: Option<usize>,
+    /// For each zone, the usable brokers that this client would be given there.
+    of_zones: BTreeMap<String, Vec<BrokerId>>,
     /// Those that would be its entry nodes if they could be used.
     pub passed_over: Vec<Address>,
     /// Those of them that are down, by where nodes dial them.
@@ -66,14 +74,31 @@ pub(crate) struct Cluster {
     pub unusable: Vec<(Broker, bool)>,
 }
 
+/// Where a client is.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Location<'a> {
+    pub zone: Option<&'a str>,
+    /// A lookout would be of use to it.
+    pub wants_lookout: bool,
+}
+
+/// What a client is known by, on every node.
+pub(crate) fn checksum(peer: IpAddr, client_id: &str) -> u64 {
+    XxHash3_64::oneshot(format!("{peer} {client_id}").as_bytes())
+}
+
 impl Cluster {
     pub fn new(
         Brokers { cluster, forebears, last_stream, own, mut all }: Brokers,
         peer: IpAddr,
         client_id: &str,
+        location: Location,
     ) -> Self {
-        let client = XxHash3_64::oneshot(format!("{peer} {client_id}").as_bytes());
-        all.sort_by_cached_key(|it| XxHash3_64::oneshot_with_seed(client, it.address.as_str().as_bytes()));
+        let client = checksum(peer, client_id);
+        let is_near = |it: &tidelog_protocol::Broker| location.zone == Some(&it.zone);
+        all.sort_by_cached_key(|it| {
+            (!is_near(it), XxHash3_64::oneshot_with_seed(client, it.address.as_str().as_bytes()))
+        });
         // Slow ones are better than one that is down. And clients cope better with brokers that fail them than with none.
         if !all.iter().any(|it| it.is_usable) {
             all.iter_mut().for_each(|it| it.is_usable = it.is_up);
@@ -87,23 +112,38 @@ impl Cluster {
         seniors.sort_unstable();
         let lister = seniors.first().map(|it| it.1).unwrap_or_default();
         let next_lister = seniors.get(1).map_or(lister, |it| it.1);
-        let first = &all[..all.len().min(ENTRY_NODES)];
+        let near = &all[..all.partition_point(is_near)];
+        let usable_near = near.iter().filter(|it| it.is_usable).count();
+        let choices = if usable_near == 0 { brokers.len() } else { usable_near };
+        let lookout = (location.wants_lookout && !near.is_empty() && usable_near < brokers.len())
+            .then_some(usable_near);
+        let wanted = ENTRY_NODES.min(if near.is_empty() { all.len() } else { near.len() });
+        let first = &all[..wanted];
         let (mut kept, mut stand_ins) = (0.., first.iter().filter(|it| it.is_usable).count()..);
         let entry_nodes =
             first.iter().flat_map(|it| if it.is_usable { kept.next() } else { stand_ins.next() });
-        let others = all.iter().filter(|it| it.is_usable).take(ENTRY_NODES);
+        let usable = || all.iter().filter(|it| it.is_usable);
+        let others = usable().take(wanted.min(choices)).chain(lookout.and_then(|place| usable().nth(place)));
         let others =
             others.filter(|it| Some(&it.address) != own.as_ref()).map(|it| it.node.clone()).collect();
         let own = all.iter().filter(|it| it.is_usable).position(|it| Some(&it.address) == own.as_ref());
-        let mut entry_nodes: Vec<_> = entry_nodes.map(|place| place % brokers.len()).collect();
+        let mut entry_nodes: Vec<_> = entry_nodes.map(|place| place % choices).collect();
+        let mut of_zones = BTreeMap::<_, Vec<_>>::new();
+        for (broker, shown) in usable().zip(&brokers).filter(|(it, _)| !it.zone.is_empty()) {
+            let of_zone = of_zones.entry(broker.zone.clone()).or_default();
+            of_zone.extend((of_zone.len() < ENTRY_NODES).then_some(shown.id));
+        }
+        if of_zones.len() > MAX_ZONES {
+            of_zones.clear();
+        }
         if client_id.ends_with(WIDE_SUFFIX) {
             entry_nodes = with_aliases(&entry_nodes, &mut brokers);
         }
         let unusable = all.iter().filter(|it| !it.is_usable).map(|it| (it.into(), it.is_up)).collect();
         let (has_first_choice, mut usable) = (all.first().is_some_and(|it| it.is_usable), 0);
-        let ranked = all.into_iter().take_while(|it| {
+        let ranked = all.into_iter().filter(|it| {
             usable += usize::from(it.is_usable);
-            usable < ENTRY_NODES
+            usable < wanted || Some(usable) == lookout && !is_near(it)
         });
         let passed_over: Vec<_> = ranked.filter(|it| !it.is_usable).collect();
         let down = passed_over.iter().filter(|it| !it.is_up).map(|it| (Broker::from(it).id, it.node.clone()));
@@ -117,6 +157,8 @@ impl Cluster {
             own,
             has_first_choice,
             entry_nodes,
+            lookout,
+            of_zones,
             brokers,
             passed_over,
             down,
@@ -139,6 +181,7 @@ impl Cluster {
     pub fn keep_one_entry_node(&mut self) {
         if self.entry_nodes.len() <= ENTRY_NODES {
             self.entry_nodes.truncate(1);
+            self.lookout = None;
         }
     }
 
@@ -151,7 +194,7 @@ impl Cluster {
     /// seed's address, and would then release the wrong lock.
     pub fn lead_under_one_id(&mut self) {
         let entry_node = self.entry_nodes[0];
-        self.entry_nodes = vec![entry_node];
+        (self.entry_nodes, self.lookout) = (vec![entry_node], None);
         // That node would be asked under both its ids.
         if self.lister == self.brokers[entry_node].id {
             self.lister = self.next_lister;
@@ -165,6 +208,7 @@ impl Cluster {
     /// Takes the client's first choice out of what it is shown, unless no other can be used. That is its coordinator.
     /// All the rest are shown, or it could be left with a single broker long after the others had come back.
     pub fn leave_out_coordinator(&mut self) {
+        self.of_zones.clear();
         if self.has_first_choice && self.brokers.len() > 1 && self.entry_nodes.len() <= ENTRY_NODES {
             self.brokers.remove(0);
             self.own = self.own.and_then(|own| own.checked_sub(1));
@@ -176,7 +220,7 @@ impl Cluster {
 
     /// Has this node lead every slot, if it can be used. The client has shown that it can reach it.
     pub fn lead_from_here(&mut self) {
-        self.own.into_iter().for_each(|own| self.entry_nodes = vec![own]);
+        self.own.into_iter().for_each(|own| (self.entry_nodes, self.lookout) = (vec![own], None));
     }
 
     /// Whether the others may take this node for the lister. One that finds itself unusable cannot tell.
@@ -186,7 +230,20 @@ impl Cluster {
 
     /// Neighbouring slots share an entry node, so that each entry node writes to few partitions.
     pub fn leader(&self, slot: u32, slots: u32) -> &Broker {
-        &self.brokers[self.entry_nodes[slot as usize * self.entry_nodes.len() / slots as usize]]
+        let lookout = self.lookout.filter(|_| slot > 0 && slot + 1 == slots);
+        &self.brokers[lookout.unwrap_or_else(|| share_of(&self.entry_nodes, slot, slots))]
+    }
+
+    /// The broker that a consumer in `zone` should fetch this slot from.
+    pub fn replica_in(&self, zone: &str, slot: u32, slots: u32) -> Option<BrokerId> {
+        self.of_zones.get(zone).map(|brokers| share_of(brokers, slot, slots))
+    }
+
+    /// The slot's leader, and its replica in each other zone. Java fetches only from a broker that is listed as one.
+    pub fn replicas(&self, slot: u32, slots: u32) -> Vec<BrokerId> {
+        let leader = self.leader(slot, slots);
+        let others = self.of_zones.iter().filter(|(zone, _)| leader.rack.as_deref() != Some(zone));
+        [leader.id].into_iter().chain(others.map(|(_, brokers)| share_of(brokers, slot, slots))).collect()
     }
 
     /// It names the cluster that made the stream, and so outlasts a restore. Clients take a topic with another id for a namesake.
@@ -196,6 +253,10 @@ impl Cluster {
         let maker = all().find(|it| it.0 % StreamId::MARKS == stream.0 % StreamId::MARKS).or(all().next());
         Uuid::from_u64_pair(maker.unwrap_or(&self.id).0, stream.0)
     }
+}
+
+fn share_of<T: Copy>(brokers: &[T], slot: u32, slots: u32) -> T {
+    brokers[slot as usize * brokers.len() / slots as usize]
 }
 
 /// Puts a run of aliases in each entry node's place, and adds them to `brokers`.
@@ -231,11 +292,16 @@ mod tests {
     use super::*;
 
     fn of(all: Vec<tidelog_protocol::Broker>, client_id: &str) -> Cluster {
+        located(all, client_id, Location::default())
+    }
+
+    fn located(all: Vec<tidelog_protocol::Broker>, client_id: &str, location: Location) -> Cluster {
         let (cluster, forebears, last_stream) = (ClusterId(1), Vec::new(), StreamId(0));
         Cluster::new(
             Brokers { cluster, forebears, last_stream, own: None, all },
             [10, 0, 0, 1].into(),
             client_id,
+            location,
         )
     }
 
@@ -266,6 +332,39 @@ mod tests {
                 let after = leaders(nodes, &[failed], "van");
                 assert!(before.iter().zip(after).all(|(old, new)| (*old == failed) == (*old != new)));
             }
+        }
+    }
+
+    #[test]
+    fn leaders_are_in_the_clients_zone_while_any_there_can_be_used_and_a_failure_moves_no_other_slot() {
+        let cluster = |nodes: i32, down: &[i32], wants_lookout| {
+            let broker = |port: i32| tidelog_protocol::Broker {
+                address: format!("host:{port}").as_str().into(),
+                node: "host:1".into(),
+                zone: (port % 3).to_string(),
+                is_usable: !down.contains(&port),
+                is_up: !down.contains(&port),
+                started_at: 0,
+            };
+            located((0..nodes).map(broker).collect(), "van", Location { zone: Some("1"), wants_lookout })
+        };
+        for (nodes, wants_lookout) in [3, 6, 9, 20].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+            let leaders = |down: &[i32]| {
+                let cluster = cluster(nodes, down, wants_lookout);
+                Vec::from_iter((0..12).map(|slot| cluster.leader(slot, 12).port))
+            };
+            let abroad = |leaders: &[i32]| leaders.iter().filter(|port| *port % 3 != 1).count();
+            let before = leaders(&[]);
+            assert_eq!(abroad(&before), usize::from(wants_lookout));
+            for &failed in &before {
+                let after = leaders(&[failed]);
+                assert!(nodes == 3 || abroad(&after) == abroad(&before));
+                assert!(before.iter().zip(after).all(|(old, new)| (*old == failed) == (*old != new)));
+                assert_eq!(cluster(nodes, &[failed], wants_lookout).passed_over.len(), 1);
+            }
+            let without_zone = leaders(&Vec::from_iter((1..nodes).step_by(3)));
+            assert_eq!(abroad(&without_zone), 12);
+            assert!(!wants_lookout || without_zone[11] == before[11]);
         }
     }
 

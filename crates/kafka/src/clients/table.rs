@@ -110,9 +110,17 @@ table! {
         MovesOnlyTheRefusedSlot: Sarama,
         /// It sends a refused slot nothing until it has asked who leads, which it does every five seconds at most.
         AsksWhoLeadsSeldom: Franz,
+        /// Another broker can have it give up its requests to a frozen one. It names itself on every connection, so all nodes
+        /// agree on which leaders to give it for that.
+        LeavesAFrozenBrokerIfPrompted: Librdkafka,
 
         // Consumers
 
+        /// Every build of it reads zstd. Java needs a native library for that, librdkafka a build option, and KafkaJS and
+        /// kafka-python another package.
+        AlwaysReadsZstd: Franz | Sarama,
+        /// It can be built without gzip, which all the others read, but it has LZ4 in its own source.
+        MayLackGzip: Librdkafka,
         /// The leader epoch that it commits is that of its offset. Sarama sends back whichever it was first told.
         FollowsLeaderEpochs: Librdkafka | Java | Franz,
         /// If Metadata gives it a new leader epoch, it takes that and checks no offset, unless it is fenced.

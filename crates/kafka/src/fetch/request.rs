@@ -13,15 +13,16 @@ use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, Partition
 use kafka_protocol::messages::{FetchRequest, FetchResponse, TopicName};
 use tidelog_client::{Fetch, FetchError, Fetched, headroom};
 use tidelog_protocol::timing::{BACKOFF, RECENT, RETRY};
+use tidelog_protocol::wire::ClientZone;
 use tidelog_protocol::{FastSet, Slots, StreamId};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::brokers::departures::should_refuse_fetch;
+use crate::brokers::zone::named_in;
 use crate::context::Context;
 use crate::error::{Error, for_consumer};
-use crate::fetch::epoch_checks;
-use crate::fetch::epochs;
 use crate::fetch::readers::OpenReader;
+use crate::fetch::{compressing, epoch_checks, epochs, racks};
 use crate::records::Limit;
 use crate::room::SMALL_BYTES;
 use crate::topic::Topic;
@@ -48,6 +49,10 @@ pub(crate) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
         return FetchResponse::default().with_error_code(ResponseError::FetchSessionIdNotFound.code());
     }
     let deadline = Instant::now() + Duration::from_millis(size(request.max_wait_ms) as u64).min(PATIENCE);
+    cx.keep_zone();
+    let rack = (1..=ClientZone::MAX_NAME_BYTES)
+        .contains(&request.rack_id.len())
+        .then(|| request.rack_id.to_string());
     let mut named = Vec::new();
     for (name, partitions) in by_topic(request.topics) {
         named.push((cx.session.topic(&name).await, name, partitions));
@@ -118,11 +123,20 @@ pub(crate) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
     let slots = answers.iter_mut().flat_map(|topic| &mut topic.partitions);
     slots.for_each(|slot| slot.aborted_transactions = (request.isolation_level != 0).then(Vec::new));
     // KafkaJS heeds only an answer's first error.
-    let mut slots = answers.iter().flat_map(|topic| topic.partitions.iter().map(move |slot| (topic, slot)));
-    if let Some((topic, slot)) = slots.find(|(_, slot)| slot.error_code != 0)
+    let first_error = answers
+        .iter()
+        .find_map(|topic| Some((topic, topic.partitions.iter().find(|it| it.error_code != 0)?)));
+    if let Some((topic, slot)) = first_error
         && slot.error_code == ResponseError::OffsetOutOfRange.code()
     {
         lock(&cx.connection.fetch.positions).on_told(&topic.topic, slot.partition_index as u32);
+    }
+    let zone = rack.as_deref().or_else(|| named_in(&cx.client_id));
+    if cx.session.zone.as_deref().is_some_and(|own| zone != Some(own)) {
+        if let Some(rack) = &rack {
+            Box::pin(racks::refer(cx, rack, &mut answers)).await;
+        }
+        compressing::compress(cx, &mut answers).await;
     }
     FetchResponse::default().with_responses(answers)
 }

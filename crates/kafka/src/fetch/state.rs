@@ -3,6 +3,7 @@
 use std::sync::Mutex;
 
 use super::positions::Positions;
+use super::racks::Referrals;
 use super::readers::Readers;
 use super::searches::Searches;
 
@@ -11,4 +12,5 @@ pub(crate) struct FetchState {
     pub readers: Readers,
     pub searches: Searches,
     pub positions: Mutex<Positions>,
+    pub referrals: Mutex<Referrals>,
 }

@@ -22,7 +22,7 @@ pub(crate) async fn find_coordinator(
         GROUP_KEY => {
             let entry_node = match workers::cluster(cx).await {
                 Some(cluster) => cluster.entry_node().clone(),
-                None => cx.cluster().await.entry_node().clone(),
+                None => cx.located_cluster().await.entry_node().clone(),
             };
             Coordinator::default()
                 .with_node_id(entry_node.id)

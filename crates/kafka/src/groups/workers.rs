@@ -6,7 +6,7 @@
 
 use std::net::Ipv4Addr;
 
-use crate::brokers::Cluster;
+use crate::brokers::{Cluster, Location};
 use crate::clients::table::Quirk;
 use crate::context::Context;
 use crate::lock;
@@ -21,7 +21,7 @@ pub(crate) async fn cluster(cx: &Context) -> Option<Cluster> {
     if !cx.client_id.starts_with(PREFIX) || !cx.client_has(Quirk::MayBeAConnectWorker) {
         return None;
     }
-    Some(cx.cluster_from(Ipv4Addr::UNSPECIFIED.into()).await)
+    Some(Cluster::new(cx.brokers().await, Ipv4Addr::UNSPECIFIED.into(), &cx.client_id, Location::default()))
 }
 
 /// Whether this node is a worker's coordinator in place of one that is back. It must ask some broker, so none may be frozen.

@@ -67,6 +67,7 @@ pub(super) async fn queue(
     let began = Instant::now();
     let is_kept = sender.will_retry_unchanged && theirs.is_ok() && sequence.is_none();
     redials::on_write(cx);
+    cx.keep_zone();
     sequence
         .into_iter()
         .for_each(|it| lock(&cx.connection.idempotent.early_batches).on_batch((name, slot), it));

@@ -1,9 +1,9 @@
-//! The four codecs. Batches are stored without them, so only decompression is needed.
+//! The four codecs. A producer's batch may have any, and a consumer's is compressed anew.
 //!
-//! Its time is bounded too. A block of gzip or zstd may take a few bytes and give none, and yet cost microseconds for its tables.
+//! Decompression's time is bounded as well as its size. A block of gzip or zstd may take a few bytes and give none, and yet cost microseconds for its tables.
 
 use std::borrow::Cow;
-use std::io::{Cursor, Read};
+use std::io::{self, Cursor, Read, Write};
 
 use bytes::Buf;
 use kafka_protocol::ResponseError::{self, CorruptMessage, MessageTooLarge, UnsupportedCompressionType};
@@ -18,6 +18,35 @@ const MAX_COMPRESSED_BYTES: usize = MAX_BYTES + MAX_BYTES / 4;
 pub(super) const MAX_BLOCKS: usize = 4096;
 /// Java's client wraps Snappy's blocks in this, two version numbers, and a length for each.
 const XERIAL_MAGIC: &[u8] = b"\x82SNAPPY\0";
+
+/// Those that consumers are sent, by their numbers in a batch's attributes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Codec {
+    Gzip = 1,
+    Lz4 = 3,
+    Zstd = 4,
+}
+
+/// Appends `bytes` to `out`, at the codec's quickest level that has an entropy coder, if it has any.
+pub(super) fn compress(codec: Codec, bytes: &[u8], mut out: Vec<u8>) -> io::Result<Vec<u8>> {
+    match codec {
+        Codec::Gzip => {
+            let mut encoder = flate2::write::GzEncoder::new(out, flate2::Compression::new(2));
+            encoder.write_all(bytes)?;
+            encoder.finish()
+        }
+        Codec::Lz4 => {
+            let frame = lz4_flex::frame::FrameInfo::new().block_size(lz4_flex::frame::BlockSize::Max64KB);
+            let mut encoder = lz4_flex::frame::FrameEncoder::with_frame_info(frame, out);
+            encoder.write_all(bytes)?;
+            Ok(encoder.finish()?)
+        }
+        Codec::Zstd => {
+            out.extend(zstd::bulk::compress(bytes, 1)?);
+            Ok(out)
+        }
+    }
+}
 
 pub(super) fn decompress(codec: i16, bytes: &[u8]) -> Result<Cow<'_, [u8]>, ResponseError> {
     let records = match codec {

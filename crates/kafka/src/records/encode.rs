@@ -4,12 +4,16 @@ use bytes::BufMut;
 use tidelog_protocol::codec::put_varint;
 use tidelog_protocol::{Record, SavedRecord};
 
+use super::compression::{self, Codec};
 use super::{CHECKSUM_END, HEADER_BYTES, LENGTH_END, MAGIC};
 
 /// A record's time is its distance from its batch's first, and Sarama's count of that overflows at 292 years.
 const MAX_DISTANCE_MS: u64 = 250 * 365 * 24 * 3_600_000;
 /// Their headers are not counted in an answer's room. The consumer asks again for any records that are left.
 const MAX_BATCHES: usize = 64;
+
+/// So much of a long batch is compressed first, to see whether the rest is worth it.
+const SAMPLE_BYTES: usize = 8 << 10;
 
 /// How much of one slot an answer may hold.
 #[derive(Clone, Copy)]
@@ -68,6 +72,29 @@ pub(crate) fn encode_gap(next: u64, epoch: i32, limit: Limit) -> (Vec<u8>, Optio
     let mut batch = vec![0; HEADER_BYTES];
     finish(&mut batch, (next - 1, 0), (-1, -1), epoch);
     (batch, Some(next))
+}
+
+/// What [`encode`] has made, compressed, if it is a single batch and that saves an eighth of it.
+pub(crate) fn compress(batch: &[u8], codec: Codec) -> Option<Vec<u8>> {
+    let (header, records) = batch.split_at_checked(HEADER_BYTES)?;
+    let length = |batch: &[u8]| ((batch.len() - LENGTH_END) as u32).to_be_bytes();
+    let shrink = |records: &[u8]| {
+        let shrunk = compression::compress(codec, records, header.to_vec()).ok()?;
+        (shrunk.len() - HEADER_BYTES <= records.len() / 8 * 7).then_some(shrunk)
+    };
+    if !header[..LENGTH_END].ends_with(&length(batch)) {
+        return None;
+    }
+    if records.len() >= 8 * SAMPLE_BYTES {
+        shrink(&records[..SAMPLE_BYTES])?;
+    }
+    let mut batch = shrink(records)?;
+    let length = length(&batch);
+    let (unchecked, checked) = batch.split_at_mut(CHECKSUM_END);
+    (&mut *checked).put_i16(codec as i16);
+    *unchecked[..LENGTH_END].last_chunk_mut()? = length;
+    *unchecked.last_chunk_mut()? = crc_fast::crc32_iscsi(checked).to_be_bytes();
+    Some(batch)
 }
 
 /// Fills in the header.

@@ -9,8 +9,9 @@ mod pieces;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use compression::Codec;
 pub(crate) use decode::{Batch, Bounds};
-pub(crate) use encode::{Limit, encode, encode_gap};
+pub(crate) use encode::{Limit, compress, encode, encode_gap};
 
 const MAGIC: u8 = 2;
 /// The base offset, and then the length of all that follows.

@@ -187,3 +187,22 @@ fn the_largest_batch_may_come_in_several_members_or_frames() {
         assert_eq!(decompress(codec, &bytes[..bytes.len() - 1]), Err(CorruptMessage));
     }
 }
+
+#[test]
+fn a_batch_for_a_consumer_is_compressed_only_if_it_shrinks_and_is_alone() {
+    let sample = |time, value| Sample { time, key: None, value: Some(value), headers: Vec::new() };
+    for codec in [super::Codec::Gzip, super::Codec::Lz4, super::Codec::Zstd] {
+        for count in [20, 2000] {
+            let mut samples = Vec::from_iter((0..count).map(|n| sample(n, format!("{n:0200}").into())));
+            let (plain, noise) = (batch_of(&samples), || (0..200).map(|_| rand::random()).collect());
+            let smaller = super::compress(&plain, codec).unwrap();
+            assert!(smaller.len() < plain.len() / 4);
+            assert_eq!(samples_in(&smaller), Ok(samples.clone()));
+
+            let random = Vec::from_iter((0..count).map(|n| sample(n, noise())));
+            assert_eq!(super::compress(&batch_of(&random), codec), None);
+            samples.push(sample(1 << 60, Vec::new()));
+            assert_eq!(super::compress(&batch_of(&samples), codec), None);
+        }
+    }
+}

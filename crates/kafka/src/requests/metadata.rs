@@ -26,7 +26,7 @@ use crate::lock;
 use crate::topic::Topic;
 
 /// What a slot takes in the answer, before and after that is encoded.
-const SLOT_BYTES: usize = 200;
+const SLOT_BYTES: usize = 220;
 const LOOKUPS_AT_ONCE: usize = 16;
 /// What DescribeCluster can ask for.
 const BROKERS: i8 = 1;
@@ -42,7 +42,7 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
     let names = request.topics.iter().flatten().flat_map(|it| &it.name);
     let question = names.fold(0, |sum, name| sum ^ XxHash3_64::oneshot(name.as_bytes()));
     let is_stuck = lock(&cx.connection.prompts).on_question(Instant::now(), question);
-    let mut cluster = cx.cluster().await;
+    let mut cluster = cx.located_cluster().await;
     // A node that is lost is reason enough to keep asking, and its slots have moved already.
     let is_stuck = is_stuck && cluster.passed_over.is_empty();
     // When KafkaJS retries a send, it drops the records of slots that have moved to a broker which has answered already,
@@ -162,13 +162,13 @@ fn refusal(name: Option<TopicName>, id: Uuid, error: ResponseError) -> MetadataR
 
 fn describe(cluster: &Cluster, Topic { stream, slots, .. }: &Topic) -> MetadataResponseTopic {
     let slot = |slot| {
-        let leader = cluster.leader(slot, slots.count()).id;
+        let replicas = cluster.replicas(slot, slots.count());
         MetadataResponsePartition::default()
             .with_partition_index(slot as i32)
-            .with_leader_id(leader)
+            .with_leader_id(replicas[0])
             .with_leader_epoch(crate::fetch::epochs::of(stream.id))
-            .with_replica_nodes(vec![leader])
-            .with_isr_nodes(vec![leader])
+            .with_replica_nodes(replicas.clone())
+            .with_isr_nodes(replicas)
     };
     MetadataResponseTopic::default()
         .with_name(Some(TopicName(stream.name.clone().into())))

@@ -63,6 +63,7 @@ impl Clients {
                 true => cx.reply(call, Ok(Response::HasLatelyLostGroups(true))),
             },
             Request::Members => self.bulletin.on_call(call, map, cx),
+            Request::KafkaZone(client) => self.kafka_zones.on_call(call, client, map, cx),
             Request::End(partition) => ask_leader(call, partition, Question::End, cx),
             Request::FindReceipts(partition, search) => {
                 ask_leader(call, partition, Question::Receipts(search), cx)
@@ -87,7 +88,7 @@ impl Clients {
             Request::Resolve(_) if is_catching_up(map, cx) => {
                 cx.ask_controller(ControllerRequest::Call(call, request))
             }
-            Request::Admin(_) | Request::ResolveAfresh(_) => {
+            Request::Admin(_) | Request::ResolveAfresh(_) | Request::ByteCounts => {
                 cx.ask_controller(ControllerRequest::Call(call, request))
             }
             Request::Resolve(_) | Request::Partition(..) => {

@@ -3,6 +3,8 @@
 mod bounds;
 mod bulletin;
 mod calls;
+mod crowding;
+mod kafka_zones;
 mod listings;
 
 use std::collections::VecDeque;
@@ -11,11 +13,14 @@ use tidelog_control::Map;
 use tidelog_groups::MemberConnections;
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{Call, CallId, Caller, ClientZone, GREETING_TIME, NodeFrame};
-use tidelog_protocol::{FastSet, Instant, Member};
+use tidelog_protocol::{FastSet, Instant, Member, NodeId};
 
 use self::bulletin::Bulletin;
 pub(crate) use self::bulletin::is_cut_off;
 pub(crate) use self::calls::is_catching_up;
+pub(crate) use self::crowding::{ClientCensus, ZoneCounts};
+pub(crate) use self::kafka_zones::KafkaZoneMessage;
+use self::kafka_zones::KafkaZones;
 use self::listings::{Listings, PAGES_A_TURN};
 use crate::context::{Context, Effect};
 
@@ -25,6 +30,7 @@ pub(crate) struct Clients {
     /// Recent connections, and by when each must have introduced itself.
     newcomers: VecDeque<(Instant, ConnId)>,
     bulletin: Bulletin,
+    kafka_zones: KafkaZones,
     listings: Listings,
     members: MemberConnections,
     /// They have been told since the last maintenance that this node is slow.
@@ -33,8 +39,17 @@ pub(crate) struct Clients {
 
 impl Clients {
     pub fn new(me: Member, zone: String) -> Self {
-        let (greeted, newcomers, listings, members, are_warned) = Default::default();
-        Self { me, greeted, newcomers, bulletin: Bulletin::new(zone), listings, members, are_warned }
+        let (greeted, newcomers, kafka_zones, listings, members, are_warned) = Default::default();
+        Self {
+            me,
+            greeted,
+            newcomers,
+            bulletin: Bulletin::new(zone),
+            kafka_zones,
+            listings,
+            members,
+            are_warned,
+        }
     }
 
     pub fn contains(&self, conn: ConnId) -> bool {
@@ -69,6 +84,20 @@ impl Clients {
         !own.is_empty() && self.bulletin.client_zones.get(&conn).is_some_and(|zone| zone.name != *own)
     }
 
+    /// How many clients have chosen this node as their entry node.
+    pub fn count_entered(&self) -> u32 {
+        self.bulletin.count_askers() as u32
+    }
+
+    /// The controller has said how many clients have their entry nodes in each zone.
+    pub fn on_zone_counts(&mut self, counts: ZoneCounts) {
+        self.bulletin.crowding.reported = counts;
+    }
+
+    pub fn on_kafka_zone(&mut self, from: NodeId, message: KafkaZoneMessage, map: &Map, cx: &mut Context) {
+        self.kafka_zones.on_message(from, message, map, cx);
+    }
+
     pub fn on_hangup(&mut self, conn: ConnId) {
         self.members.on_hangup(conn);
     }
@@ -92,7 +121,9 @@ impl Clients {
     pub fn maintain(&mut self, map: &Map, cx: &mut Context) -> Vec<ConnId> {
         self.are_warned = false;
         self.bulletin.announce_changes(map, cx);
+        self.kafka_zones.maintain(map, cx);
         self.bulletin.move_clients(map, cx);
+        self.bulletin.invite_strays(map, cx);
         let overdue = std::iter::from_fn(|| self.newcomers.pop_front_if(|(by, _)| *by <= cx.now.instant));
         overdue.map(|(_, conn)| conn).filter(|conn| !self.greeted.contains(conn)).collect()
     }

@@ -73,6 +73,10 @@ pub(crate) enum PeerMessage {
     Witness(witness::Message),
     /// From the controller, in answer to a report: the nodes that have been given up. Since [`Version::SAFEGUARDS`].
     GivenUp(Vec<NodeId>),
+    /// About the zone of a Kafka client.
+    KafkaZone(crate::clients::KafkaZoneMessage),
+    /// From the controller, in answer to a report: how many clients have their entry nodes in each zone.
+    ZoneCounts(crate::clients::ZoneCounts),
     /// About whether the store has some objects. Since [`Version::SAFEGUARDS`], and before it between builds that speak it.
     Look(tidelog_tiering::Look),
     /// The sender is timing its link, and wants an answer. Since [`Version::SAFEGUARDS`].

@@ -56,6 +56,7 @@ pub(crate) struct Office {
     confirming: VecDeque<(Round, Call, Request)>,
     /// The shards that have sent their commits, which they do only once they have any that a restore brought.
     heirs: BTreeSet<u32>,
+    clients: crate::clients::ClientCensus,
 }
 
 impl MetadataHost {
@@ -182,7 +183,12 @@ impl MetadataHost {
             }
             let controller =
                 Controller::new(cx.me, self.policy.clone(), cx.now, Random::from_rng(&mut cx.random));
-            Office { controller, confirming: VecDeque::new(), heirs: BTreeSet::new() }
+            Office {
+                controller,
+                confirming: VecDeque::new(),
+                heirs: BTreeSet::new(),
+                clients: Default::default(),
+            }
         });
         cx.effects.extend(is_new.then_some(Effect::ReportSoon));
     }

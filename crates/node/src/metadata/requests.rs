@@ -87,6 +87,11 @@ impl MetadataHost {
                 if let Some(time) = office.controller.time_of_day(now, map) {
                     cx.peers.post(report.member.id, PeerMessage::Time(time));
                 }
+                if let Some(counts) =
+                    office.clients.on_report(now.instant, report.member.id, report.clients, map)
+                {
+                    cx.peers.post(report.member.id, PeerMessage::ZoneCounts(counts));
+                }
                 if let Some(given_up) = cx.suspicion.given_up_to_tell() {
                     cx.peers.post(report.member.id, PeerMessage::GivenUp(given_up));
                 }
@@ -156,6 +161,10 @@ impl MetadataHost {
                     cx.answer(call.caller, NodeFrame::Pending(call.id));
                 }
                 office.controller.on_request(cx.now, map, call, request, &mut self.orders);
+                continue;
+            }
+            if let Request::ByteCounts = request {
+                cx.reply(call, Ok(Response::ByteCounts(office.controller.byte_counts(cx.now, map))));
                 continue;
             }
             if let Request::HasLatelyLostGroups(stream) = request {

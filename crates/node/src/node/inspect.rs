@@ -75,6 +75,16 @@ impl Node {
         self.metadata.group().into_iter().chain(self.shards.groups())
     }
 
+    /// Whether the node or client on `conn` is known to be in another zone.
+    pub fn crosses_zones(&self, conn: ConnId) -> bool {
+        let is_elsewhere = |zone: &str| !zone.is_empty() && zone != self.config.zone;
+        match self.cx.peers.transport().peer_on(conn) {
+            _ if self.config.zone.is_empty() => false,
+            Some(peer) => self.map().node(peer).is_some_and(|peer| is_elsewhere(&peer.zone)),
+            None => self.clients.is_in_another_zone(conn),
+        }
+    }
+
     /// How it is, and how it has been in the `interval` since its last report.
     pub(super) fn report(&mut self, interval: Duration) -> Report {
         let (led, commit_waits) = self.partitions.take_report(interval);
@@ -105,6 +115,12 @@ impl Node {
             overloaded: cx.is_overloaded || was_behind,
             lateness: self.load.lateness(),
             busy_percent,
+            clients: self.clients.count_entered(),
+            bytes: tidelog_protocol::wire::ByteCounts {
+                across_zones: cx.counters.bytes_across_zones,
+                saved: cx.counters.bytes_saved,
+                packed: cx.counters.packed_bytes_saved,
+            },
             sync_time: cx.peers.sync_time(cx.me),
             capacity: Capacity {
                 records_per_s: self.config.records_per_s,

@@ -273,6 +273,7 @@ impl Node {
         cx.suspicion.save_watermarks(&mut cx.peers, &mut cx.store);
         cx.router.maintain(cx.now.instant);
         cx.peers.sample_zones(self.clients.count() > 0);
+        cx.counters.bytes_across_zones = net.bytes_across_zones();
         cx.store.save_commits();
         cx.store.tick();
         for conn in self.clients.maintain(map, cx) {

@@ -143,6 +143,11 @@ pub enum Request {
     HasLatelyLostGroups(crate::StreamId),
     /// One step of a search of a partition's log, newest first, for the records that came with some receipts.
     FindReceipts(PartitionId, ReceiptSearch),
+    /// The zone of the Kafka client whose address and `client.id` have this checksum. Every node gives the same answer. A client
+    /// that is new to the cluster is placed in this node's zone, unless that is crowded.
+    KafkaZone(u64),
+    /// What each node that is up has sent across zones, and saved, by its last report.
+    ByteCounts,
 }
 
 /// What [`Request::FindReceipts`] looks for, and where.
@@ -221,6 +226,10 @@ pub enum Response {
     IdentifyRestored(Identity, Vec<super::Forebear>),
     /// Whether it may have.
     HasLatelyLostGroups(bool),
+    /// The zone, if the cluster has zones to choose between.
+    KafkaZone(Option<String>),
+    /// Each node's.
+    ByteCounts(Vec<(Address, super::ByteCounts)>),
     /// What one step has found.
     FindReceipts {
         /// Receipts, each with its record's offset.

@@ -101,6 +101,10 @@ pub enum NodeFrame {
     Rebalance,
     /// Asks the client to pass these bytes to the node at this address, which this one cannot reach.
     Forward(Address, Bytes),
+    /// The client's entry node is outside its zone, and this node of its zone seems well.
+    Invitation(Contact),
+    /// No node is in the zone that the client was given. These are some of the zones that there are.
+    NoSuchZone(Vec<String>),
 }
 
 impl NodeFrame {

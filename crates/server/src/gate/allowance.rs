@@ -52,6 +52,8 @@ pub(super) fn answer_bytes(map: &Map, request: &Request) -> usize {
         }
         Request::SlotEnds(partition) => SLOT_BYTES * slots_in(map, *partition).unwrap_or(0),
         Request::SlotJumps(partition) => 4 * SLOT_BYTES * slots_in(map, *partition).unwrap_or(0),
+        Request::KafkaZone(_) => DESCRIPTION_BYTES + map.nodes().len(),
+        Request::ByteCounts => DESCRIPTION_BYTES * map.nodes().len(),
         Request::FindReceipts(..) => LOG_SEARCH_BYTES,
         Request::Members => DESCRIPTION_BYTES * 4 + map.nodes().len(),
         Request::Admin(AdminRequest::Describe { stream, lineage }) => {

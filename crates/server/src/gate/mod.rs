@@ -214,6 +214,10 @@ impl Service for Gate {
         self.node.on_accepted(now, conn);
     }
 
+    fn crosses_zones(&self, conn: ConnId) -> bool {
+        self.node.crosses_zones(conn)
+    }
+
     fn restrict(&mut self, now: Now, conn: ConnId, id: CredentialId, net: &mut dyn Network) {
         self.restricted.insert(conn, id);
         match self.node.map().credential(id) {

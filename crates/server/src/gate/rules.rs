@@ -137,7 +137,9 @@ impl<'a> Bearer<'a> {
         match request {
             Request::Members | Request::Identify => Ok(()),
             // An operator needs this most when the node is cut off.
-            Request::Admin(AdminRequest::Status) => self.last_known_credential().map(drop),
+            Request::Admin(AdminRequest::Status) | Request::KafkaZone(_) | Request::ByteCounts => {
+                self.last_known_credential().map(drop)
+            }
             Request::Admin(AdminRequest::SafeToStop(_) | AdminRequest::ListUsableStreams(_)) => {
                 self.credential().map(drop)
             }

@@ -121,6 +121,7 @@ impl Figures {
             ("batches", "Batches taken from this node's own clients", node.batches),
             ("saved_records", "Records committed in partitions that this node led", node.records_saved),
             ("saved_bytes", "The size of those records", node.bytes_saved),
+            ("saved_compressed_bytes", "Their size as stored and replicated", node.packed_bytes_saved),
             ("redirects", "Writes refused because their partition had ended", node.redirects),
             ("busy_refusals", "Writes refused because a queue or the disk was full", node.busy),
             ("elections_won", "Times that this node became a partition's leader", node.elections_won),
@@ -138,6 +139,12 @@ impl Figures {
             ("object_failures", "Requests to it that failed", objects.failures.load(Relaxed)),
             ("network_received_bytes", "Bytes from clients and nodes", traffic.received_bytes),
             ("network_sent_bytes", "Bytes to clients and nodes", traffic.sent_bytes),
+            ("cross_zone_node_bytes", "Bytes to nodes in other zones", traffic.cross_zone_node_bytes),
+            (
+                "cross_zone_client_bytes",
+                "Bytes to and from native clients in other zones",
+                traffic.cross_zone_client_bytes,
+            ),
             ("turned_away_connections", "Connections closed for cause or for room", traffic.turned_away),
         ]
     }

@@ -41,6 +41,8 @@ pub(super) struct Connection {
     /// `None` while the name that was dialled is being looked up.
     pub transport: Option<Transport>,
     pub party: Party,
+    /// The other end is known to be in another zone.
+    pub crosses_zones: bool,
     pub inbox: Inbox,
     pub outbox: Outbox,
     /// When it was last read from.
@@ -69,6 +71,7 @@ impl Connection {
         Self {
             transport,
             party,
+            crosses_zones: false,
             inbox: Inbox::default(),
             outbox: Outbox::default(),
             heard_at: now,

@@ -63,11 +63,31 @@ pub(crate) struct Traffic {
     pub sent_bytes: u64,
     /// Connections that the shell closed: for bad bytes, slowness or want of room.
     pub turned_away: u64,
+    /// Sent to nodes in other zones. What comes from them is in their counts.
+    pub cross_zone_node_bytes: u64,
+    /// Sent to clients in other zones, or received from them.
+    pub cross_zone_client_bytes: u64,
+}
+
+impl Traffic {
+    fn on_sent(&mut self, bytes: usize, connection: &connection::Connection) {
+        self.sent_bytes += bytes as u64;
+        match connection.party {
+            _ if !connection.crosses_zones => {}
+            connection::Party::Node => self.cross_zone_node_bytes += bytes as u64,
+            _ => self.cross_zone_client_bytes += bytes as u64,
+        }
+    }
 }
 
 /// An endpoint that others dial.
 pub(crate) trait Service: Endpoint {
     fn on_accepted(&mut self, now: Now, conn: ConnId);
+
+    /// Whether the other end of `conn` is known to be in another zone.
+    fn crosses_zones(&self, _conn: ConnId) -> bool {
+        false
+    }
 
     /// From its greeting on, the client on `conn` may do only what this credential allows.
     fn restrict(&mut self, now: Now, conn: ConnId, id: CredentialId, net: &mut dyn Network);

@@ -144,6 +144,10 @@ impl Sockets {
         if let Err(bad) = fed {
             self.table.turn_away(conn, &NodeFrame::Goodbye(bad.to_string()));
         } else if let Some(connection) = self.table.open.get_mut(&conn) {
+            connection.crosses_zones = service.crosses_zones(conn);
+            if connection.crosses_zones && party == Party::Client {
+                self.table.traffic.cross_zone_client_bytes += bytes.len() as u64;
+            }
             let is_new_client = party == Party::Client && connection.party != party;
             if party == Party::Node && connection.party != party {
                 connection.transport.iter().for_each(Transport::on_greeted_by_node);

@@ -41,7 +41,7 @@ impl Sockets {
         let Some(connection) = self.table.open.get_mut(&conn) else { return };
         match connection.write() {
             Ok(bytes) => {
-                self.table.traffic.sent_bytes += bytes as u64;
+                self.table.traffic.on_sent(bytes, connection);
                 self.relieved |= bytes >= LARGE_WRITE_BYTES;
                 if connection.readable {
                     self.table.queue_read(conn);
@@ -74,7 +74,7 @@ impl Sockets {
         for (conn, bytes) in self.writer_threads.take_returns() {
             let Some(connection) = self.table.open.get_mut(&conn) else { continue };
             let was_all_sent = bytes.is_empty();
-            self.table.traffic.sent_bytes += connection.take_back(bytes) as u64;
+            self.table.traffic.on_sent(connection.take_back(bytes), connection);
             if !was_all_sent {
                 // Only the loop's own write may decide that the socket is full. The event that says it has
                 // room again could have come and gone while the write job was on its way back.

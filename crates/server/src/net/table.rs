@@ -270,10 +270,14 @@ impl Network for Table {
         self.backlogs.pressure(self.latest.map(|conn| (conn, self.client_backlog(conn))))
     }
 
+    fn bytes_across_zones(&self) -> u64 {
+        self.traffic.cross_zone_node_bytes + self.traffic.cross_zone_client_bytes
+    }
+
     fn close(&mut self, conn: ConnId) {
         self.failed.remove(&conn);
         if let Some(mut connection) = self.open.remove(&conn) {
-            self.traffic.sent_bytes += connection.write().unwrap_or(0) as u64;
+            self.traffic.on_sent(connection.write().unwrap_or(0), &connection);
             self.recount(conn);
         }
     }

@@ -24,6 +24,11 @@ pub struct Producer {
 }
 
 impl World {
+    /// From now on, new clients are given these seeds, and each the next of these zones.
+    pub fn configure_clients(&mut self, seeds: &[usize], zones: &[Option<usize>]) {
+        (self.setup.client_seeds, self.setup.client_zones) = (seeds.into(), zones.to_vec().into());
+    }
+
     /// A connection to any node, or to one alone.
     pub(super) fn endpoints(&mut self, pinned: Option<usize>) -> Endpoints {
         let is_seed =

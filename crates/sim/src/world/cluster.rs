@@ -319,6 +319,8 @@ impl World {
         // That one asks for nothing, and ends by itself.
         let is_of_a_boot = |warning: &str| warning.starts_with("every machine has booted");
         let warnings = status.warnings.into_iter().filter(|it| !is_of_lines(it) && !is_of_a_boot(it));
+        // Where there are zones enough to avoid that, it is a problem too.
+        let warnings = warnings.filter(|it| !it.starts_with("the loss of zone"));
         let all: Vec<_> = status.problems.into_iter().chain(warnings).collect();
         if all.is_empty() {
             let running = self.nodes().filter(|node| self.is_running(*node));

@@ -40,3 +40,4 @@ mod stale_entry;
 mod strangers;
 mod streams;
 mod support;
+mod zones;

@@ -13,7 +13,7 @@ use std::time::Duration;
 use rand::Rng;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{BACKOFF, RECENT};
-use tidelog_protocol::wire::{CallId, ClientFrame, Members, Request};
+use tidelog_protocol::wire::{CallId, ClientFrame, ClientZone, Members, Request};
 use tidelog_protocol::{Instant, Random, marks};
 
 use super::directory::Directory;
@@ -50,7 +50,7 @@ pub(super) struct Entry {
 pub(super) enum Discovery {
     /// It is not asked for.
     Off,
-    /// The client moves to one at random, or else all clients would sit on the seeds.
+    /// The client moves to the first that is named, or else all clients would sit on the seeds.
     Spread,
     /// It is kept for the next failure.
     Remember,
@@ -135,8 +135,17 @@ impl Entry {
     }
 
     /// Takes in the entry node's list of nodes, and says whether to hang up on it.
-    pub fn on_members(&mut self, mut members: Members, directory: &mut Directory) -> bool {
+    pub fn on_members(
+        &mut self,
+        mut members: Members,
+        zone: Option<&ClientZone>,
+        directory: &mut Directory,
+    ) -> bool {
         let drawn = members.contacts.iter().find(|contact| contact.is_in_reach).cloned();
+        let is_nearer = drawn
+            .as_ref()
+            .zip(zone)
+            .is_some_and(|(drawn, zone)| drawn.zone == zone.name && members.zone != zone.name);
         if !members.is_cut_off {
             self.patience.quick_moves = 0;
         }
@@ -149,7 +158,7 @@ impl Entry {
         }
         if let Some(drawn) = drawn
             && std::mem::replace(&mut self.discovery, Discovery::Remember) == Discovery::Spread
-            && !directory.is_seed(&drawn.address)
+            && (is_nearer || !directory.is_seed(&drawn.address))
         {
             directory.appoint(drawn);
             return true;

@@ -7,7 +7,7 @@
 //! - [`calls`] are asked there until they are answered.
 //! - [`detours`] carry the writes that the entry node cannot deliver.
 //! - [`trickles`] says how long a page may take on a congested connection.
-//! - [`zone`] knows where the client is.
+//! - [`zone`] knows where the client is, and takes it back there after a failure.
 //!
 //! Whatever a connection was for, its failure is dealt with in one place, and counts against its node for every purpose.
 
@@ -46,6 +46,7 @@ pub(crate) use home::SharedHome;
 use home::{Home, IDENTITY_CALL, PROOF_CALL, Say, Theirs};
 use links::{Links, Purpose};
 use trickles::Trickles;
+pub(crate) use zone::OnWarning;
 use zone::Whereabouts;
 
 /// A client's way into the cluster.
@@ -208,6 +209,7 @@ impl Endpoints {
         if let Some(since) = self.calls.owed_since() {
             self.complain(now, since, net);
         }
+        self.follow_invitation(now, net);
         let is_waiting = is_writing || !self.calls.is_empty();
         if is_waiting && self.entry.dial_due() <= now {
             self.home.recall();
@@ -300,7 +302,7 @@ impl Endpoints {
         }
         match frame {
             NodeFrame::Reply(MEMBERS_CALL, Ok(Response::Members(members))) => {
-                if self.entry.on_members(members, &mut self.directory) {
+                if self.entry.on_members(members, self.links.zone.as_ref(), &mut self.directory) {
                     self.close(conn, net);
                 }
             }
@@ -328,6 +330,8 @@ impl Endpoints {
                 }
                 self.calls.on_answer(now, id, answer)
             }
+            NodeFrame::Invitation(contact) => self.on_invitation(now, contact),
+            NodeFrame::NoSuchZone(zones) => self.on_no_such_zone(&zones),
             NodeFrame::Pending(id) => self.calls.on_pending(now, id),
             NodeFrame::Busy(_) => self.entry.patience.excused_at = now,
             NodeFrame::Referral(address) if self.may_roam() => self.directory.recommend(address),

@@ -1,18 +1,47 @@
-//! The client's zone.
+//! The client's zone, and its way back there.
 //!
 //! A client that was given none guesses that it is in the zone of its first entry node. Nodes follow a guess only while
 //! that crowds no zone. So such a client reads in the zone of the entry node that it has now, and its reads are spread as
 //! its writes are.
+//!
+//! When an entry node fails, the next is in another zone, since the whole zone may have gone. That node later *invites* the
+//! client to a node of its own zone. The client moves only once that node has answered it, so a zone that is full, or that
+//! only the client cannot reach, holds up no write.
+
+use std::fmt;
+use std::panic::RefUnwindSafe;
+use std::sync::Arc;
 
 use tidelog_protocol::net::Network;
-use tidelog_protocol::wire::ClientZone;
+use tidelog_protocol::wire::{ClientZone, Contact};
+use tidelog_protocol::{Instant, marks};
 
-use super::Endpoints;
+use super::{Endpoints, Score};
+use crate::machine::timing::FAILURE_MEMORY;
+
+/// The wait between two returns doubles so many times, in case the zone's nodes answer and yet get nothing done.
+const MAX_DOUBLINGS: u8 = 5;
+
+/// Shows a warning to whoever runs the client.
+#[derive(Clone)]
+pub(crate) struct OnWarning(pub Arc<dyn Fn(&str) + Send + Sync + RefUnwindSafe>);
+
+impl fmt::Debug for OnWarning {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("OnWarning")
+    }
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Whereabouts {
     /// That of the last entry node to name one.
     entry_zone: Option<String>,
+    /// The node that the client has been invited to, until it answers or fails.
+    invited_to: Option<Box<Contact>>,
+    may_return_at: Instant,
+    /// How many returns have followed each other closely.
+    returns: u8,
+    on_warning: Option<OnWarning>,
 }
 
 /// Its zone.
@@ -21,6 +50,11 @@ impl Endpoints {
     #[must_use]
     pub fn in_zone(mut self, name: &str) -> Self {
         self.links.zone = (!name.is_empty()).then(|| ClientZone { name: name.into(), is_guess: false });
+        self
+    }
+
+    pub(crate) fn warning_through(mut self, on_warning: OnWarning) -> Self {
+        self.whereabouts.on_warning = Some(on_warning);
         self
     }
 
@@ -41,5 +75,47 @@ impl Endpoints {
             self.links.announce(ClientZone { name: name.clone(), is_guess: true }, net);
         }
         self.whereabouts.entry_zone = Some(name).filter(|name| !name.is_empty());
+    }
+
+    pub(super) fn on_no_such_zone(&mut self, zones: &[String]) {
+        let (Some(OnWarning(warn)), Some(zone)) = (self.whereabouts.on_warning.take(), self.zone()) else {
+            return;
+        };
+        let advice = match zones {
+            [] => "No node was started with --zone".into(),
+            _ => format!("The nodes' zones are `{}`", zones.join("`, `")),
+        };
+        warn(&format!("no node is in zone `{zone}`, so this client uses nodes of any zone. {advice}"));
+    }
+
+    pub(super) fn on_invitation(&mut self, now: Instant, contact: Contact) {
+        if self.may_roam() && now >= self.whereabouts.may_return_at {
+            self.whereabouts.invited_to = Some(contact.into());
+        }
+    }
+
+    /// Dials the node that it has been invited to, and makes that the next entry node once it has answered.
+    pub(super) fn follow_invitation(&mut self, now: Instant, net: &mut dyn Network) {
+        let Some(contact) = self.whereabouts.invited_to.take() else { return };
+        let Some(entry) = self.entry_conn().filter(|_| self.score(now, &contact.address) == Score::Good)
+        else {
+            return;
+        };
+        if !self.probe(now, &contact.address, net) {
+            self.whereabouts.invited_to = Some(contact);
+            return;
+        }
+        marks::reached("client returned to its zone");
+        let Whereabouts { entry_zone, may_return_at, returns, .. } = &mut self.whereabouts;
+        if now - *may_return_at >= FAILURE_MEMORY * (1 << MAX_DOUBLINGS) {
+            *returns = 0;
+        }
+        (*may_return_at, *returns) =
+            (now + FAILURE_MEMORY * (1 << *returns), MAX_DOUBLINGS.min(*returns + 1));
+        *entry_zone = Some(contact.zone.clone());
+        self.directory.appoint(*contact);
+        self.close(entry, net);
+        // Even if it is idle: until it is counted there, its place would be offered to others.
+        self.entry.dial(now, &mut self.directory, &mut self.links, &mut self.random, net);
     }
 }

@@ -126,6 +126,8 @@ impl Cluster {
         let blames_all = self.nodes.iter().position(|node| node.slow) == Some(n);
         let peers = self.nodes.iter().take(16).filter(|peer| peer.member.id != me);
         Report {
+            clients: 0,
+            bytes: Default::default(),
             waits: Vec::new(),
             member: node.member.clone(),
             zone: node.zone.clone(),

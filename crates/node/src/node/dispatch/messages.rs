@@ -61,6 +61,10 @@ impl Node {
             }
             PeerMessage::Forwarder(client) => self.cx.forwarding.offer(now, client),
             PeerMessage::Time(time) => self.cx.heard_time = Some((now, time)),
+            PeerMessage::ZoneCounts(counts) => self.clients.on_zone_counts(counts),
+            PeerMessage::KafkaZone(message) => {
+                self.clients.on_kafka_zone(from, message, self.map.map(), &mut self.cx)
+            }
             PeerMessage::Fragment(fragment) => {
                 self.cx.peers.on_fragment(from, fragment).into_iter().for_each(|it| self.on_message(from, it))
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_sim::{Producer, Promise, Van, World, WriteId, ms, secs};
+use tidelog_sim::{Host, Producer, Promise, Van, World, WriteId, ms, secs};
 
 use super::{ReaderOptions, STREAM, Stage};
 
@@ -27,6 +27,17 @@ impl Fleet {
         let mut fleet = Self { producers, consumers, next_van: 0 };
         fleet.round(s);
         fleet
+    }
+
+    /// The same, for more gateways.
+    #[track_caller]
+    pub fn add(&mut self, s: &mut Stage, gateways: usize) {
+        self.producers.extend((0..gateways).flat_map(|_| s.add_gateway(&[STREAM], Default::default(), None)));
+        self.round(s);
+    }
+
+    pub fn gateways(&self) -> impl Iterator<Item = Host> {
+        self.producers.iter().map(|producer| Host::Gateway(producer.gateway))
     }
 
     /// Has each gateway write once. Says how long it takes until all is saved and delivered.
