@@ -131,9 +131,7 @@ proptest! {
 
     #[test]
     fn a_write_survives_any_one_bad_sector_and_is_never_wrong(payload in bytes(3000), changes in vec((any::<Index>(), 1..=255u8), 0..3)) {
-        let mut prefixed = [&[0; sectors::PREFIX_BYTES][..], &payload].concat();
-        let mut written = vec![0; sectors::disk_bytes(prefixed.len(), 512)];
-        sectors::spread(9, &mut prefixed, &mut written);
+        let mut written = sectors::spread(9, &payload);
         changes.iter().for_each(|(at, change)| *at.get_mut(&mut written) ^= change);
         match sectors::gather(9, written.len() as u32 / 512, &written) {
             Some(gathered) => prop_assert_eq!(gathered, payload),

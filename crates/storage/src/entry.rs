@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{LogPosition, NodeId};
 
-/// Too short to be a block, so an entry that is not refilled cannot pass for a real one.
+/// The block of an entry that an earlier build wrote straight to its segment. It is too short to be a real one.
 const OUT_OF_LINE: &[u8] = b"hollow";
 
 /// One entry of a Raft log.
@@ -28,11 +28,6 @@ impl Entry {
 
     pub(crate) fn position(&self) -> LogPosition {
         LogPosition { term: self.term, index: self.index }
-    }
-
-    /// What stands for it in the write-ahead log, once it is in its segment.
-    pub(crate) fn out_of_line(&self) -> Self {
-        Self { command: Bytes::new(), block: Bytes::from_static(OUT_OF_LINE), ..*self }
     }
 
     pub(crate) fn is_out_of_line(&self) -> bool {

@@ -48,7 +48,7 @@ fn seal(disk: &Arc<dyn Disk>) -> Footer {
     };
     let closing =
         Closing { partition, ending, producers: vec![(ProducerId(8), 9)], keys: Bytes::from_static(b"keys") };
-    segment::seal(&appending, Vec::new(), closing).unwrap()
+    segment::seal(&appending, &mut Default::default(), closing).unwrap()
 }
 
 #[test]
@@ -80,9 +80,7 @@ fn golden_formats() {
     Manifest { version: Version::FIRST, revision: 4, node: NodeId(5), files, next_shared: 6 }
         .save(&*disk)
         .unwrap();
-    let mut payload = [&[0; sectors::PREFIX_BYTES][..], b"payload"].concat();
-    let mut write = vec![0; sectors::disk_bytes(payload.len(), 512)];
-    sectors::spread(7, &mut payload, &mut write);
+    let write = sectors::spread(7, b"payload");
 
     // Replicas can repair each other's files only if they cut them alike.
     let Options { chunk_bytes, chunk_entries, large_entry_bytes, .. } = Options::default();

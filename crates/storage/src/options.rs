@@ -12,11 +12,8 @@ pub struct Options {
     pub chunk_bytes: usize,
     /// The most entries in a chunk.
     pub chunk_entries: usize,
-    /// An entry of this size ends its chunk, and is worth a sync of its own to keep it out of the
-    /// write-ahead log.
+    /// An entry of this size ends its chunk, if that is of flat blocks.
     pub large_entry_bytes: usize,
-    /// That makes it wait for two syncs in a row, so it is done only while this much is unsynced.
-    pub placing_after_bytes: usize,
     /// Entries of this size are worth leaving in the write-ahead log's files, instead of writing them again.
     pub shared_entry_bytes: usize,
     /// That is done while they make up this much of what the log writes. Above 100 it never is.
@@ -45,7 +42,6 @@ impl Default for Options {
             chunk_bytes: 256 << 10,
             chunk_entries: 4096,
             large_entry_bytes: 64 << 10,
-            placing_after_bytes: 2 << 20,
             shared_entry_bytes: 4 << 10,
             least_shared_percent: 66,
             wal_bytes: 128 << 20,
@@ -65,7 +61,6 @@ impl Options {
         chunk_bytes: 512,
         chunk_entries: 8,
         large_entry_bytes: 160,
-        placing_after_bytes: 0,
         shared_entry_bytes: 16,
         least_shared_percent: 66,
         wal_bytes: 64 << 10,
@@ -86,6 +81,11 @@ impl Options {
     /// How much of the disk is kept for votes, seals and the map.
     pub(crate) fn reserve_of(&self, space: Space) -> u64 {
         self.reserve_bytes.min(space.total_bytes / 4)
+    }
+
+    /// A write to the write-ahead log takes no more ops once it has this size. Slow syncs limit a node to so much for each.
+    pub(crate) fn most_write_bytes(&self) -> usize {
+        (self.wal_bytes / 8).min(8 << 20) as usize
     }
 
     pub(crate) fn is_large(&self, entry: &Entry) -> bool {

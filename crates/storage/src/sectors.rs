@@ -9,13 +9,20 @@
 //! damaged. The last sector's parity makes up for any one other. It also shows which bits have flipped, so
 //! any number of sectors can be put right if each has only a bad byte or two.
 
+use std::hash::Hasher;
+use std::sync::LazyLock;
+
 use bytes::{Buf, BufMut};
+use twox_hash::XxHash3_64;
 
 use crate::disk::SECTOR_BYTES;
 use crate::piece::{self, CHECKSUM_BYTES};
 
 const LABEL_BYTES: usize = 16;
 pub const BODY_BYTES: usize = SECTOR_BYTES - LABEL_BYTES - CHECKSUM_BYTES;
+const CHECKED_BYTES: usize = LABEL_BYTES + BODY_BYTES;
+/// This much of a payload is still in the nearest cache after it has been copied.
+const CACHED_BYTES: usize = 8 << 10;
 const SEED: u64 = crate::FORMAT_VERSION as u64;
 /// With more bad bytes than this, trying them in pairs would take too long.
 const MAX_BAD_BYTES: usize = 64;
@@ -52,36 +59,116 @@ pub fn disk_bytes(prefixed_bytes: usize, page_bytes: usize) -> usize {
     ((prefixed_bytes.div_ceil(BODY_BYTES) + 1) * SECTOR_BYTES).next_multiple_of(page_bytes)
 }
 
-/// Fills in the prefix and lays the payload over `out`, which is [`disk_bytes`] long.
-pub fn spread(write: u64, prefixed: &mut [u8], out: &mut [u8]) {
-    let (mut prefix, payload) = prefixed.split_at_mut(PREFIX_BYTES);
-    prefix.put_u32_le(payload.len() as u32);
-    prefix.put_slice(&piece::checksum(payload, write));
+/// Lays a payload over sectors as it is encoded, so that it is copied once and checksummed while it is in the cache.
+pub struct Spreader<'a> {
+    write: u64,
+    sectors: &'a mut [[u8; SECTOR_BYTES]],
+    /// The sector that is being filled, and how much of its body is.
+    place: usize,
+    filled: usize,
+    parity: [u8; BODY_BYTES],
+    payload: XxHash3_64,
+}
 
-    let sectors = (out.len() / SECTOR_BYTES) as u32;
-    let mut parts = prefixed.chunks(BODY_BYTES);
-    let mut parity = [0; BODY_BYTES];
-    for (place, sector) in (0..).zip(out.chunks_exact_mut(SECTOR_BYTES)) {
-        let (checked, checksum) = sector.split_at_mut(LABEL_BYTES + BODY_BYTES);
-        let mut rest = &mut *checked;
-        Label { write, place, sectors }.put(&mut rest);
-        if place + 1 == sectors {
-            rest.put_slice(&parity);
-        } else {
-            let part = parts.next().unwrap_or_default();
-            rest.put_slice(part);
-            xor(&mut parity, part);
-            rest.fill(0);
-        }
-        checksum.copy_from_slice(&piece::checksum(checked, SEED));
+impl<'a> Spreader<'a> {
+    /// `out` is [`disk_bytes`] long, and may hold anything.
+    pub fn new(write: u64, out: &'a mut [u8]) -> Self {
+        let (sectors, payload) = (out.as_chunks_mut().0, XxHash3_64::with_seed(write));
+        Self { write, sectors, place: 0, filled: PREFIX_BYTES, parity: [0; BODY_BYTES], payload }
     }
+
+    pub fn push(&mut self, bytes: &[u8]) {
+        for mut step in bytes.chunks(CACHED_BYTES) {
+            let whole = step;
+            while let Some(part) = step.split_off(..BODY_BYTES - self.filled) {
+                body(&mut self.sectors[self.place])[self.filled..].copy_from_slice(part);
+                self.next_sector();
+            }
+            body(&mut self.sectors[self.place])[self.filled..][..step.len()].copy_from_slice(step);
+            self.filled += step.len();
+            self.payload.write(whole);
+        }
+    }
+
+    /// Adds the padding, the prefix and the parity.
+    pub fn finish(mut self) {
+        let (last, mut prefix) = (self.sectors.len() - 1, &mut body(&mut self.sectors[0])[..]);
+        prefix.put_u32_le((self.place * BODY_BYTES + self.filled - PREFIX_BYTES) as u32);
+        prefix.put_u32_le(self.payload.finish() as u32);
+        while self.place < last {
+            body(&mut self.sectors[self.place])[self.filled..].fill(0);
+            self.next_sector();
+        }
+        self.close(0);
+        *body(&mut self.sectors[last]) = self.parity;
+        self.close(last);
+    }
+
+    /// The first sector stays open for the prefix.
+    fn next_sector(&mut self) {
+        if self.place > 0 {
+            self.close(self.place);
+        }
+        (self.place, self.filled) = (self.place + 1, 0);
+    }
+
+    fn close(&mut self, place: usize) {
+        let label = Label { write: self.write, place: place as u32, sectors: self.sectors.len() as u32 };
+        let sector = &mut self.sectors[place];
+        label.put(&mut &mut sector[..]);
+        xor(&mut self.parity, body(sector));
+        let checksum = checksum(sector);
+        sector[CHECKED_BYTES..].copy_from_slice(&checksum);
+    }
+}
+
+impl postcard::ser_flavors::Flavor for Spreader<'_> {
+    type Output = ();
+
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.push(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        self.finish();
+        Ok(())
+    }
+}
+
+/// The sectors of a write that has this payload.
+#[cfg(test)]
+pub fn spread(write: u64, payload: &[u8]) -> Vec<u8> {
+    let mut out = vec![0xee; disk_bytes(PREFIX_BYTES + payload.len(), SECTOR_BYTES)];
+    let mut spreader = Spreader::new(write, &mut out);
+    spreader.push(payload);
+    spreader.finish();
+    out
+}
+
+fn body(sector: &mut [u8; SECTOR_BYTES]) -> &mut [u8; BODY_BYTES] {
+    sector[LABEL_BYTES..].first_chunk_mut().expect("a sector has a body")
+}
+
+/// That of a [piece](crate::piece) with [`SEED`]. XXH3 would otherwise derive its secret from the seed for every sector.
+fn checksum(sector: &[u8; SECTOR_BYTES]) -> [u8; CHECKSUM_BYTES] {
+    static SECRET: LazyLock<Box<[u8]>> = LazyLock::new(|| XxHash3_64::with_seed(SEED).into_secret());
+    let hash = XxHash3_64::oneshot_with_secret(&SECRET, &sector[..CHECKED_BYTES]);
+    (hash.expect("the secret is XXH3's own") as u32).to_le_bytes()
 }
 
 pub fn classify(sector: &[u8; SECTOR_BYTES]) -> Sector {
     if *sector == [0; SECTOR_BYTES] {
         return Sector::Blank;
     }
-    let Ok(mut checked) = piece::open(sector, SEED) else { return Sector::Garbled };
+    if sector[CHECKED_BYTES..] != checksum(sector) {
+        return Sector::Garbled;
+    }
+    let mut checked = &sector[..];
     let label =
         Label { write: checked.get_u64_le(), place: checked.get_u32_le(), sectors: checked.get_u32_le() };
     if label.place < label.sectors { Sector::Written(label) } else { Sector::Garbled }
@@ -110,6 +197,15 @@ pub fn recover(write: u64, sectors: u32, read: &mut [u8]) -> Option<Vec<u8>> {
 
 /// The payload of a write, from what was read of its sectors, unless more than one of them is amiss.
 pub fn gather(write: u64, sectors: u32, read: &[u8]) -> Option<Vec<u8>> {
+    payload(write, sectors, read, true)
+}
+
+/// The same, unless any is.
+pub fn gather_intact(write: u64, sectors: u32, read: &[u8]) -> Option<Vec<u8>> {
+    payload(write, sectors, read, false)
+}
+
+fn payload(write: u64, sectors: u32, read: &[u8], uses_parity: bool) -> Option<Vec<u8>> {
     let read = read.as_chunks::<SECTOR_BYTES>().0;
     let mut bodies = Vec::with_capacity((read.len() + 1) * BODY_BYTES);
     let (mut parity, mut missing) = ([0; BODY_BYTES], None);
@@ -121,7 +217,7 @@ pub fn gather(write: u64, sectors: u32, read: &[u8]) -> Option<Vec<u8>> {
                 xor(&mut parity, body);
                 bodies.extend_from_slice(body);
             }
-            None if missing.is_none() => {
+            None if uses_parity && missing.is_none() => {
                 missing = Some(bodies.len());
                 bodies.extend_from_slice(&[0; BODY_BYTES]);
             }

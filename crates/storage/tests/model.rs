@@ -65,9 +65,7 @@ fn seeds() -> std::ops::Range<u64> {
 fn a_crash_keeps_all_that_was_durable_and_demotes_nothing() {
     let ((), reached) = marks::watch(|| seeds().for_each(|seed| World::run(seed, Faults::Crashes)));
     for rare in [
-        "large entry written once",
-        "placed chunk given up",
-        "out-of-line entry refilled",
+        "a checkpoint's entries were found in earlier writes",
         "chunk left in shared files",
         "stub replaced by its chunk",
         "shared files rewritten",

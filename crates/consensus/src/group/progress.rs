@@ -113,7 +113,7 @@ impl Group {
         }
         let unstable = &mut self.raw.raft.raft_log.unstable;
         if let Some(&eraftpb::Entry { term, index, .. }) = unstable.entries.last() {
-            self.log.append(unstable.entries.iter_mut().map(entry_from_library).collect::<Vec<_>>());
+            self.log.append(unstable.entries.iter_mut().map(entry_from_library));
             unstable.stable_entries(index, term);
             self.await_write(around.store.written(), Promise::Entries(LogPosition { term, index }), around);
         }

@@ -119,22 +119,6 @@ impl Budget {
     pub fn fit(self, storage: Options) -> Options {
         let cache_bytes = storage.cache_bytes.min(self.queues / 12);
         let wal_bytes = storage.wal_bytes.min(LEAST_WAL_BYTES.max(self.queues as u64 / 3));
-        // A smaller log makes smaller writes, and each takes a sync. Only a few may queue before large entries go round them.
-        let placing_after_bytes = storage.placing_after_bytes.min(wal_bytes as usize / 64);
-        Options { cache_bytes, wal_bytes, placing_after_bytes, ..storage }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_small_node_places_large_entries_before_many_writes_have_queued() {
-        let sizes = |mib: usize| {
-            let options = Budget::new(mib << 20).fit(Options::default());
-            (options.wal_bytes >> 10, options.placing_after_bytes >> 10)
-        };
-        assert_eq!([512, 128].map(sizes), [(128 << 10, 2048), (16 << 10, 256)]);
+        Options { cache_bytes, wal_bytes, ..storage }
     }
 }

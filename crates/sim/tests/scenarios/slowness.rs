@@ -349,13 +349,9 @@ fn one_nodes_syncs_are_slow() {
 /// Found on real processes: `journal/bugs/slow-syncs-cap-a-producer.md`.
 #[test]
 fn a_producer_keeps_up_while_every_disk_is_slow() {
-    for (sync_ms, always_places) in [(450, false), (450, true), (700, false), (700, true)] {
-        let mut scenario = Scenario::of(3, 1).with_nodes(|config| config.storage = Default::default());
-        // A placed entry takes two syncs on each replica, which makes for the longest silences.
-        if always_places {
-            scenario = scenario.with_nodes(|config| config.storage.placing_after_bytes = 0);
-        }
-        scenario.variant(format!("{sync_ms} ms, always placing: {always_places}")).play(|s| {
+    for sync_ms in [450, 700] {
+        let scenario = Scenario::of(3, 1).with_nodes(|config| config.storage = Default::default());
+        scenario.variant(format!("{sync_ms} ms")).play(|s| {
             s.save(Van(1));
             s.slow_all_disks(ms(sync_ms));
             let mut writes = Vec::new();
@@ -366,9 +362,8 @@ fn a_producer_keeps_up_while_every_disk_is_slow() {
             let began = s.now();
             s.comes_true(secs(50), |world| world.unanswered().next().is_none());
             let wait = s.now() - began;
-            // A batch waits for the one before it. A commit may take four syncs if it is placed, or else
-            // three.
-            let limit = ms(sync_ms) * 2 * if always_places { 4 } else { 3 };
+            // A batch waits for the one before it, and a commit may take three syncs.
+            let limit = ms(sync_ms) * 2 * 3;
             s.expect(Promise::Recovery, wait < limit, format_args!("it is {wait:?} behind"));
             s.slow_all_disks(ms(1));
         });
@@ -388,23 +383,19 @@ fn a_producer_sends_a_burst_while_a_sync_takes_longer_than_a_request_is_held() {
 }
 
 fn a_burst_meets_syncs_of(sync: std::time::Duration) {
-    Scenario::of(3, 1)
-        .with_nodes(|config| config.storage = Options { placing_after_bytes: 0, ..Default::default() })
-        .play(|s| {
-            s.save(Van(1));
-            s.slow_all_disks(sync);
-            s.save(Van(1));
-            let gateway = s.gateway();
-            let entry_node = s.cast_one(s.connected_to(gateway));
-            (0..200).for_each(|van| _ = s.send(Reading { padding_bytes: 16_000, ..Van(van).into() }));
-            let is_at_entry_node = |world: &World| world.connected_to(gateway).eq([entry_node]);
-            s.until("all are answered", |world| {
-                world.unanswered().next().is_none() || !is_at_entry_node(world)
-            });
-            s.expect(Promise::Recovery, is_at_entry_node(s), "it leaves an entry node that works");
-            s.expect(Promise::Recovery, s.pool_stats().all(|it| it.busy == 0), "it is told to slow down");
-            s.slow_all_disks(ms(1));
-        });
+    Scenario::of(3, 1).with_nodes(|config| config.storage = Options::default()).play(|s| {
+        s.save(Van(1));
+        s.slow_all_disks(sync);
+        s.save(Van(1));
+        let gateway = s.gateway();
+        let entry_node = s.cast_one(s.connected_to(gateway));
+        (0..200).for_each(|van| _ = s.send(Reading { padding_bytes: 16_000, ..Van(van).into() }));
+        let is_at_entry_node = |world: &World| world.connected_to(gateway).eq([entry_node]);
+        s.until("all are answered", |world| world.unanswered().next().is_none() || !is_at_entry_node(world));
+        s.expect(Promise::Recovery, is_at_entry_node(s), "it leaves an entry node that works");
+        s.expect(Promise::Recovery, s.pool_stats().all(|it| it.busy == 0), "it is told to slow down");
+        s.slow_all_disks(ms(1));
+    });
 }
 
 #[test]

@@ -64,6 +64,11 @@ impl Outline {
         self.chunks.last().map_or(self.trimmed.index, |chunk| chunk.last_index)
     }
 
+    /// The term of an entry that the log has.
+    pub fn term(&self, index: u64) -> Option<u64> {
+        self.terms[..self.terms.partition_point(|first| first.index <= index)].last().map(|first| first.term)
+    }
+
     pub fn bytes(&self) -> usize {
         256 + self.chunks.len() * CHUNK_BYTES + self.snapshot.as_ref().map_or(0, StoredSnapshot::inline_bytes)
     }
@@ -91,11 +96,11 @@ impl Content {
     }
 
     pub fn term(&self, index: u64) -> Option<u64> {
-        let Outline { trimmed, terms, .. } = &self.outline;
+        let trimmed = self.outline.trimmed;
         if index <= trimmed.index || index > self.tail.last_index() {
             return (index == trimmed.index).then_some(trimmed.term);
         }
-        terms[..terms.partition_point(|first| first.index <= index)].last().map(|first| first.term)
+        self.outline.term(index)
     }
 
     /// Its last entry, if that is of the latest term that it knows.

@@ -8,6 +8,7 @@ use tidelog_protocol::{LogPosition, Offset};
 
 use crate::Entry;
 use crate::location::Location;
+use crate::wal::Pin;
 
 /// About what an entry costs beyond its bytes: its slot here and the allocator's overheads.
 const ENTRY_OVERHEAD_BYTES: usize = size_of::<Held>() + 48;
@@ -25,6 +26,8 @@ struct Held {
     totals: Totals,
     /// Where it is in a shared file, once it is durable there.
     location: Option<Location>,
+    /// Where it was appended to the write-ahead log, or the start of that if it is not known.
+    appended: Pin,
 }
 
 /// Counted up to and including one entry.
@@ -56,6 +59,7 @@ impl Tail {
             totals: Totals { bytes: bytes + entry.bytes() as u64, end_offset },
             entry,
             location: None,
+            appended: Pin::default(),
         });
     }
 
@@ -65,6 +69,20 @@ impl Tail {
         if let Some(held) = held.filter(|held| held.entry.term == position.term) {
             held.location = Some(location);
         }
+    }
+
+    /// Notes where the entries from `index` on were appended.
+    pub fn on_appended(&mut self, index: u64, pin: Pin) {
+        self.held.range_mut((index - self.before - 1) as usize..).for_each(|held| held.appended = pin);
+    }
+
+    /// Where the entry after `index` was appended, if there is one.
+    pub fn appended_after(&self, index: u64) -> Option<Pin> {
+        self.held.get((index - self.before) as usize).map(|held| held.appended)
+    }
+
+    pub fn get(&self, index: u64) -> Option<&Entry> {
+        self.held.get(index.checked_sub(self.before + 1)? as usize).map(|held| &held.entry)
     }
 
     pub fn location(&self, index: u64) -> Option<Location> {

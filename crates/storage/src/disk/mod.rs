@@ -7,11 +7,11 @@ mod drag;
 mod memory;
 mod name;
 mod opening;
+mod pages;
 mod privacy;
 mod quota;
 mod real;
 mod run_file;
-mod staging;
 mod stamp;
 mod trash;
 
@@ -21,6 +21,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use memory::MemoryDisk;
 pub use name::{FileName, Orphaned};
+pub use pages::Pages;
 pub use real::RealDisk;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::NodeId;
@@ -112,6 +113,11 @@ pub trait Disk: Send + Sync {
 
     /// Writes to the write-ahead log are aligned to this, on disk and in memory. It is a multiple of 512.
     fn page_bytes(&self) -> usize;
+
+    /// Whether those writes may be made from huge pages, which takes a little more memory.
+    fn may_use_huge_pages(&self) -> bool {
+        false
+    }
 
     /// What the machine remembers of `node`. Call it before [`remember`](Self::remember).
     fn recall(&self, node: NodeId) -> Recalled;

@@ -13,9 +13,9 @@ use twox_hash::XxHash3_64;
 
 use super::drag::Drag;
 use super::opening::patiently;
+use super::pages::aligned;
 use super::quota::{self, Quota};
 use super::run_file::RunFile;
-use super::staging::Staging;
 use super::trash::Trash;
 use super::{Disk, FileName, PAGE_BYTES, Recalled, Space, Tally, lock, privacy, stamp, unless_missing};
 use crate::cache::Cache;
@@ -23,6 +23,8 @@ use crate::{Fatal, OpenError, WriteError};
 
 const CACHED_FILES: usize = 256;
 const MAX_UNSYNCED_FILES: usize = 256;
+/// A node with no more memory than this has none to spare.
+const TIGHT_MEMORY_BYTES: usize = 256 << 20;
 
 /// A data folder, locked against other processes for as long as this lives.
 pub struct RealDisk {
@@ -32,7 +34,7 @@ pub struct RealDisk {
     quota: Mutex<Quota>,
     drag: Drag,
     trash: Trash,
-    staging: Staging,
+    may_use_huge_pages: bool,
     run_file: Option<Mutex<RunFile>>,
     /// The node's loop asks this, and must not wait for a write to that file.
     is_run_file_kept: AtomicBool,
@@ -43,6 +45,8 @@ struct Files {
     /// Kept open until they are synced, because the kernel may forget a failed write-back with the
     /// file's last descriptor.
     unsynced: FastMap<FileName, Arc<File>>,
+    /// The shared file that was last written, by a descriptor that bypasses the cache.
+    direct: Option<(FileName, Arc<File>)>,
     /// Counts renames and removals. A file that was opened during one may no longer have its name.
     forgotten: u64,
 }
@@ -61,7 +65,12 @@ impl RealDisk {
             Err(TryLockError::Error(error)) => return Err(refused(error).into()),
         }
         privacy::close_old_folder(&path).map_err(refused)?;
-        let files = Files { cached: Cache::new(CACHED_FILES), unsynced: FastMap::default(), forgotten: 0 };
+        let files = Files {
+            cached: Cache::new(CACHED_FILES),
+            unsynced: FastMap::default(),
+            direct: None,
+            forgotten: 0,
+        };
         let trash = Trash::open(&path).map_err(refused)?;
         Ok(Self {
             path,
@@ -70,7 +79,7 @@ impl RealDisk {
             quota: Mutex::default(),
             drag: Drag::default(),
             trash,
-            staging: Staging::default(),
+            may_use_huge_pages: false,
             run_file: None,
             is_run_file_kept: AtomicBool::new(false),
         })
@@ -78,7 +87,7 @@ impl RealDisk {
 
     /// Lets it write faster, with a little of the memory of a node that may use `memory_bytes`.
     pub fn with_memory(self, memory_bytes: usize) -> Self {
-        Self { staging: Staging::within(memory_bytes), ..self }
+        Self { may_use_huge_pages: memory_bytes > TIGHT_MEMORY_BYTES, ..self }
     }
 
     /// Has it keep the count of its writes in `run_folder`, which must not be copied or restored with the data.
@@ -165,9 +174,24 @@ impl RealDisk {
     /// Whole pages need not pass through the page cache, which would cost more than all else in writing them.
     /// The cached descriptor cannot be used, since it is read from at any alignment.
     fn write_past_cache(&self, name: FileName, at: u64, bytes: &[u8]) -> io::Result<()> {
-        let file = patiently(|| OpenOptions::new().write(true).open(self.path_of(name)))?;
+        let file = self.direct_file(name)?;
+        aligned(bytes, |bytes| file.write_all_at(bytes, at))
+    }
+
+    fn direct_file(&self, name: FileName) -> io::Result<Arc<File>> {
+        let files = lock(&self.files);
+        if let Some((_, file)) = files.direct.as_ref().filter(|(kept, _)| *kept == name) {
+            return Ok(file.clone());
+        }
+        let forgotten = files.forgotten;
+        drop(files);
+        let file = Arc::new(patiently(|| OpenOptions::new().write(true).open(self.path_of(name)))?);
         system::bypass_cache(&file);
-        self.staging.aligned(bytes, |bytes| file.write_all_at(bytes, at))
+        let mut files = lock(&self.files);
+        if files.forgotten == forgotten && matches!(name, FileName::Shared(_)) {
+            files.direct = Some((name, file.clone()));
+        }
+        Ok(file)
     }
 
     /// Makes a file again that has been deleted behind our back, from its descriptor.
@@ -204,7 +228,8 @@ impl RealDisk {
     /// Closes a file whose name has changed hands. Closing a removed file is slow, so not under the lock.
     fn forget(&self, name: FileName) {
         let mut files = lock(&self.files);
-        let last_holders = (files.cached.get(name), files.unsynced.remove(&name));
+        let direct = files.direct.take_if(|(kept, _)| *kept == name);
+        let last_holders = (files.cached.get(name), files.unsynced.remove(&name), direct);
         files.cached.remove(&name);
         files.forgotten += 1;
         drop(files);
@@ -272,9 +297,14 @@ impl Disk for RealDisk {
                 let file = self.file_to_change(name)?;
                 let is_aligned =
                     at.is_multiple_of(PAGE_BYTES as u64) && bytes.len().is_multiple_of(PAGE_BYTES);
+                // A stub's page waits in the cache, so that its file's next sync writes several at once.
+                let is_direct = match name {
+                    FileName::Segment(_) => bytes.len() > PAGE_BYTES,
+                    name => matches!(name, FileName::Shared(_)) && !bytes.is_empty(),
+                };
                 // A file that has been deleted behind our back can still be written, until it is missed.
                 if is_aligned
-                    && matches!(name, FileName::Segment(_) | FileName::Shared(_))
+                    && is_direct
                     && unless_missing(self.write_past_cache(name, at, bytes))?.is_some()
                 {
                     return Ok(());
@@ -350,6 +380,10 @@ impl Disk for RealDisk {
 
     fn page_bytes(&self) -> usize {
         PAGE_BYTES
+    }
+
+    fn may_use_huge_pages(&self) -> bool {
+        self.may_use_huge_pages
     }
 
     fn recall(&self, node: NodeId) -> Recalled {

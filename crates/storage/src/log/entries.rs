@@ -37,6 +37,12 @@ impl Log {
         why.filter(|_| entries.is_empty()).map_or(Ok(entries), Err)
     }
 
+    /// The same for one entry. It allocates nothing if that is among the newest.
+    pub fn entry_at_hand(&self, index: u64) -> Result<Entry, Absent> {
+        let newest = self.state().content.tail.get(index).cloned();
+        newest.map_or_else(|| self.entries_at_hand(index, index + 1, 0)?.pop().ok_or(Absent::Damaged), Ok)
+    }
+
     /// While this is set, no more entries leave memory. A replay would otherwise chase them to the disk, a job behind.
     pub fn set_being_replayed(&self, is_being_replayed: bool) {
         self.change(|state, shared| {

@@ -21,7 +21,7 @@ use tidelog_protocol::{LogId, LogPosition};
 
 use crate::content::{Content, Lost, StoredSnapshot};
 use crate::location::Location;
-use crate::wal::Op;
+use crate::wal::{Entries, Op};
 use crate::{Entry, HardState, Snapshot};
 
 /// A handle on a log. Once the log has been sealed or removed, changes through it go nowhere.
@@ -65,7 +65,8 @@ impl Log {
     ///
     /// # Panics
     /// If they would leave a gap or replace a committed entry.
-    pub fn append(&self, entries: Vec<Entry>) {
+    pub fn append(&self, entries: impl IntoIterator<Item = Entry>) {
+        let entries = Entries::from_iter(entries);
         let Some(first_index) = entries.first().map(|entry| entry.index) else { return };
         self.change(|state, shared| {
             let (log, committed) = (state.id, state.content.outline.committed);
@@ -73,18 +74,16 @@ impl Log {
                 panic!("entry {first_index} of {log:?} leaves a gap or replaces a committed entry");
             };
             if first_index <= state.content.tail.last_index() {
-                state.on_replacing(first_index, shared);
+                state.keep_tail(first_index - 1, shared);
             }
-            let last_large = entries.iter().rfind(|entry| shared.options.is_large(entry)).map(|it| it.index);
             for (index, entry) in (first_index..).zip(&entries) {
                 assert_eq!(entry.index, index, "entries of {log:?} are not consecutive");
                 state.content.append(entry.clone());
             }
             state.recorded_commit = committed;
-            let append = Op::Append { log, previous_term, committed, entries };
-            match last_large {
-                Some(index) => state.record_large(append, index, shared),
-                None => state.record(append, shared),
+            if !state.removed {
+                let pin = shared.wal.borrow_mut().push(Op::Append { log, previous_term, committed, entries });
+                state.content.tail.on_appended(first_index, pin);
             }
         });
     }

@@ -5,15 +5,14 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidelog_protocol::{LogId, LogPosition, PartitionId};
+use tidelog_protocol::{LogId, PartitionId, Version};
 
 use super::Cutter;
 use super::damage::Damage;
 use super::read_back::ReadBack;
 use crate::content::{Content, StoredSnapshot};
-use crate::region::Chunk;
 use crate::segment::{Closing, LastResort};
-use crate::wal::{Hold, Op, Queue};
+use crate::wal::{Entries, Op, Queue, Subject};
 use crate::{Disk, Fatal, FileName, Lane, Options, Snapshot, Unavailable};
 
 /// What one log, or all of them, take up.
@@ -86,16 +85,10 @@ pub struct State {
     pub cutter: Cutter,
     /// How many chunks are synced. The write-ahead log has the entries of the others.
     pub synced_chunks: usize,
-    /// Chunks that are synced after those, and whose entries are not all committed. Each has its last entry.
-    pub placed: VecDeque<(LogPosition, Chunk)>,
     /// The settled entries up to this one are counted against the cache.
     pub noted_settled: u64,
     /// Its owner has yet to replay the entries that are in memory, so they stay there.
     pub is_being_replayed: bool,
-    /// The index of its last large entry, or zero.
-    pub last_large: u64,
-    /// The writes that wait for this log's next job to place their large entries.
-    pub holds: Vec<Hold>,
     /// The segment may not be added to until this write is durable.
     file_after_write: u64,
     known_durable: u64,
@@ -135,11 +128,8 @@ impl State {
             recorded_commit: content.outline.committed,
             content,
             cutter: Cutter::default(),
-            placed: VecDeque::new(),
             noted_settled: 0,
             is_being_replayed: false,
-            last_large: 0,
-            holds: Vec::new(),
             file_after_write: 0,
             known_durable: 0,
             awaited: (0, 0),
@@ -180,31 +170,11 @@ impl State {
         if std::mem::replace(&mut self.recorded_commit, committed) < committed
             && let Some(previous_term) = self.content.term(committed)
         {
-            self.record(Op::Append { log: self.id, previous_term, committed, entries: Vec::new() }, shared);
+            self.record(
+                Op::Append { log: self.id, previous_term, committed, entries: Entries::new() },
+                shared,
+            );
         }
-    }
-
-    /// Records entries of which the one at `index` is large. Their write waits for them to be placed, unless
-    /// the write-ahead log is keeping up, or that would leave it waiting for [`Lane::Write`].
-    pub fn record_large(&mut self, append: Op, index: u64, shared: &Shared) {
-        if shared.wal.borrow().unsynced_bytes() < shared.options.placing_after_bytes {
-            return self.record(append, shared);
-        }
-        self.last_large = index;
-        if self.job == Some(Lane::Write) || !self.may_place(shared) {
-            return self.record(append, shared);
-        }
-        self.holds.push(shared.wal.borrow_mut().push_held(append));
-        self.ask_for_attention(shared);
-    }
-
-    /// The entries from `index` on are about to be replaced.
-    pub fn on_replacing(&mut self, index: u64, shared: &Shared) {
-        self.keep_tail(index - 1, shared);
-        if self.last_large >= index {
-            self.last_large = 0;
-        }
-        self.ask_for_attention(shared);
     }
 
     /// Has the records after `index` kept, unless they are known to be committed.
@@ -225,6 +195,29 @@ impl State {
         self.record(Op::Log(self.id, Box::new(self.content.image())), shared);
     }
 
+    /// Frees the log of all but about the last `kept_bytes` of the write-ahead log, as part of the next write. A partition's
+    /// entries are not written again if they are all in that.
+    pub fn checkpoint_lightly(&self, kept_bytes: u64, shared: &Shared) {
+        // Tests play older builds, and their files are told apart by how their writes fall.
+        if shared.options.versions.newest < Version::FOURTH {
+            return self.checkpoint(shared);
+        }
+        assert!(self.is_synced(), "only the write-ahead log vouches for chunks that are not synced");
+        let (log, Content { outline, tail }, mut wal) = (self.id, &self.content, shared.wal.borrow_mut());
+        // Entries that were appended before the log's pin were written again there.
+        let since = tail.appended_after(outline.settled()).zip(wal.pin_of(Subject::Log(log)));
+        let since = since.map(|(appended, pin)| appended.max(pin));
+        let since = since.filter(|it| self.partition().is_some() && wal.bytes_since(*it) < kept_bytes);
+        let op = match since {
+            Some(since) => {
+                let (outline, last_index) = (Box::new(outline.clone()), tail.last_index());
+                Op::Outline { log, outline, last_index, since: since.write }
+            }
+            None => Op::Log(log, Box::new(self.content.image())),
+        };
+        wal.push_rider(op, since);
+    }
+
     /// Frees the log of all that refers to bytes after its last chunk, before those are written over.
     pub fn checkpoint_before_writing_file(&mut self, shared: &Shared) {
         self.checkpoint(shared);
@@ -233,6 +226,7 @@ impl State {
 
     /// Starts no more work on the segment until all changes so far are durable.
     pub fn hold_file(&mut self, shared: &Shared) {
+        shared.wal.borrow_mut().take_on_riders();
         self.file_after_write = shared.wal.borrow().written();
     }
 

@@ -102,13 +102,12 @@ fn write_chunks(appending: &Appending, written: &mut Appended) -> Result<(), Wri
     Ok(())
 }
 
-/// Finishes the file that has `chunks` so far. The rename is the one step that turns a log into a sealed
+/// Finishes the file that has the chunks of `written` so far. The rename is the one step that turns a log into a sealed
 /// file, and until then nothing that the log relies on has changed.
-pub fn seal(appending: &Appending, chunks: Vec<Chunk>, closing: Closing) -> Result<Footer, WriteError> {
+pub fn seal(appending: &Appending, written: &mut Appended, closing: Closing) -> Result<Footer, WriteError> {
     let file = &appending.file;
-    let mut written = Appended { chunks, ..Appended::default() };
-    write_chunks(appending, &mut written)?;
-    let chunks = written.chunks;
+    write_chunks(appending, written)?;
+    let chunks = std::mem::take(&mut written.chunks);
     let Closing {
         partition: Partition { id, stream, range, parents, start, .. },
         ending,
@@ -116,7 +115,7 @@ pub fn seal(appending: &Appending, chunks: Vec<Chunk>, closing: Closing) -> Resu
         keys,
     } = closing;
     let mut at = chunks.last().map_or(0, |chunk| chunk.region.end());
-    let mut bytes = Vec::new();
+    let (tables_at, mut bytes) = (at, Vec::new());
     let mut add_piece = |body: &[u8]| -> Result<Region, WriteError> {
         if bytes.len() >= TABLE_BYTES_A_WRITE {
             file.disk.write(file.name, at, &bytes)?;
@@ -138,6 +137,7 @@ pub fn seal(appending: &Appending, chunks: Vec<Chunk>, closing: Closing) -> Resu
     footer.encode_into(file, &mut bytes);
 
     file.disk.write(file.name, at, &bytes)?;
+    written.disk_bytes += footer.at() - tables_at;
     file.disk.resize(file.name, at + bytes.len() as u64)?;
     file.disk.sync(file.name)?;
     file.disk.evict(file.name, 0..footer.chunks.last().map_or(0, |chunk| chunk.region.at));

@@ -135,17 +135,23 @@ impl Store {
         if self.writer.is_none() || self.room.wal_refused || self.written() == self.durable() {
             return;
         }
+        self.shared.wal.borrow_mut().take_on_riders();
         let span_bytes = (self.span_bytes() * 5 / 4).min(self.bytes_since_an_unreliable_write());
         let overdue: Vec<_> = self.shared.wal.borrow().overdue(span_bytes).take(1024).collect();
         let (before, mut syncs) = (self.unsynced_bytes(), 0);
         // A busy node's writes are large, and checkpointing must keep up with them.
         let budget = CHECKPOINTED_BYTES_A_WRITE.max(before / 2);
+        let kept_bytes = self.bytes_kept_by_a_checkpoint();
         for subject in overdue {
             match subject {
-                Subject::Basics => self.shared.wal.borrow_mut().push(Op::Basics(self.basics.clone())),
+                Subject::Basics => _ = self.shared.wal.borrow_mut().push(Op::Basics(self.basics.clone())),
                 Subject::Log(id) => self.logs[&id].change(|state, shared| {
-                    if state.is_synced() {
-                        return state.checkpoint(shared);
+                    // Entries that a job can put in chunks need not be carried.
+                    let awaits_job =
+                        state.has_chunk_ready() && state.sealing.is_none() && !self.room.is_exhausted();
+                    if state.is_synced() && !awaits_job {
+                        state.checkpoint_lightly(kept_bytes, shared);
+                        return shared.wal.borrow_mut().take_on_riders();
                     }
                     syncs += 1;
                     state.wants_sync = true;
@@ -160,7 +166,13 @@ impl Store {
 
     /// A log that has just completed a chunk has the least to checkpoint, so it does not wait to be overdue.
     pub(super) fn is_nearly_overdue(&self, log: LogId) -> bool {
-        self.shared.wal.borrow().bytes_held_by(Subject::Log(log)) > self.span_bytes() * 3 / 4
+        let wal = self.shared.wal.borrow();
+        wal.pin_of(Subject::Log(log)).is_some_and(|pin| wal.bytes_since(pin) > self.span_bytes() * 3 / 4)
+    }
+
+    /// A checkpoint leaves entries where they are if they are this recent. Older ones would soon call for another.
+    pub(super) fn bytes_kept_by_a_checkpoint(&self) -> u64 {
+        (self.span_bytes() / 2).min(self.bytes_since_an_unreliable_write())
     }
 
     /// About how much of the write-ahead log anything may hold on to.

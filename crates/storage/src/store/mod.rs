@@ -14,7 +14,6 @@ mod merging;
 mod missing;
 mod open;
 mod orphans;
-mod placing;
 mod preview;
 mod proof;
 mod reads;

@@ -1,4 +1,6 @@
-//! Making whole again the entries that replay found [out of line](super::placing).
+//! Making whole again the entries that an earlier build left *out of line*.
+//!
+//! It *placed* the chunk of a large entry in the segment before that was committed, and gave the write-ahead log only its place.
 
 use tidelog_protocol::marks;
 

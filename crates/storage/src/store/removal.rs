@@ -30,7 +30,6 @@ impl Store {
             let hold = shared.wal.borrow_mut().push_held(Op::Remove(id));
             self.held_removals.extend((state.job == Some(Lane::Chunks)).then_some((state.serial, hold)));
             state.removed = true;
-            state.holds.clear();
             shared.delete_once_durable(
                 state.snapshot_file().into_iter().chain(state.partition().map(FileName::Segment)),
             );

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use tidelog_protocol::{LogId, LogPosition, NodeId, marks};
 
 use crate::basics::Basics;
-use crate::content::{Content, Image};
+use crate::content::{Content, Image, Outline};
 use crate::region::Chunk;
-use crate::wal::{Op, Scan, Subject};
+use crate::wal::{Entries, Op, Pin, Scan, Subject, Written};
 use crate::{Entry, Fatal, Options};
 
 #[derive(Default)]
@@ -32,16 +32,28 @@ pub struct Replay {
     pub had_in_its_term: BTreeMap<LogId, LogPosition>,
     /// Logs whose list of chunks has a gap. To go on would mean reading every later chunk into memory.
     cut_off: BTreeSet<LogId>,
+    /// Entries that followed on from nothing that was known, by index. A later outline may take them up.
+    loose: BTreeMap<LogId, BTreeMap<u64, Entry>>,
+    /// Each write so far, and how far into the replay it was.
+    starts: Vec<(u64, u64)>,
 }
 
 impl Replay {
     pub fn run(scan: &Scan, options: &Options) -> Result<Self, Fatal> {
-        let mut replay = Self::default();
+        let (mut replay, mut located) = (Self::default(), Vec::new());
         for write in scan.needed().into_iter().flatten() {
             match scan.read(write)? {
-                Some((batch, bytes)) => {
-                    batch.ops.into_iter().for_each(|op| replay.apply(write, op, options));
-                    replay.travelled_bytes += bytes;
+                Some((batch, Written { disk_bytes, entries })) => {
+                    replay.starts.push((write, replay.travelled_bytes));
+                    located.extend(entries);
+                    for op in batch.ops {
+                        // A log that is made again may have other entries at the same positions.
+                        if let Op::Remove(removed) = op {
+                            located.retain(|(log, ..)| *log != removed);
+                        }
+                        replay.apply(write, op, options);
+                    }
+                    replay.travelled_bytes += disk_bytes;
                 }
                 None => {
                     marks::reached("storage: write lost from the middle of the log");
@@ -49,6 +61,10 @@ impl Replay {
                 }
             }
         }
+        for (log, position, location) in located {
+            replay.logs.entry(log).and_modify(|content| content.tail.locate(position, location));
+        }
+        (replay.loose, replay.starts) = Default::default();
         Ok(replay)
     }
 
@@ -82,6 +98,11 @@ impl Replay {
                 self.forget(log);
                 self.logs.insert(log, (*image).into());
             }
+            Op::Outline { log, outline, last_index, since } => {
+                let start = self.starts.get(self.starts.partition_point(|(write, _)| *write < since));
+                self.pins.insert(Subject::Log(log), (since, start.map_or(0, |(_, bytes)| *bytes)));
+                self.take_outline(log, *outline, last_index);
+            }
             Op::Remove(log) => {
                 self.pins.remove(&Subject::Log(log));
                 self.forget(log);
@@ -89,7 +110,7 @@ impl Replay {
             Op::Placed(log, chunks) => self.on_placed(log, chunks),
             Op::Settled { log, first, last_term, chunks } => self.settle(log, first, last_term, chunks),
             Op::Append { log, previous_term, committed, entries } => {
-                self.append(log, previous_term, committed, entries)
+                self.append(write, log, previous_term, committed, entries)
             }
             Op::HardState(log, hard_state) => {
                 self.had_in_its_term
@@ -108,13 +129,42 @@ impl Replay {
         }
     }
 
-    /// Entries that follow a gap are dropped, but the log remembers that it had them.
-    fn append(&mut self, log: LogId, previous_term: u64, committed: u64, entries: Vec<Entry>) {
-        let is_cut_off = self.cut_off.contains(&log);
+    /// Some of its entries are missing if a write is lost, or if a later checkpoint has made their writes needless.
+    fn take_outline(&mut self, log: LogId, outline: Outline, last_index: u64) {
+        let (earlier, mut loose) = (self.logs.remove(&log), self.loose.remove(&log).unwrap_or_default());
+        self.forget(log);
+        let mut loose = loose.split_off(&(outline.settled() + 1));
+        let is_current = |entry: &&Entry| outline.term(entry.index) == Some(entry.term);
+        for Content { tail, .. } in earlier.iter() {
+            let known = tail.between(tail.before(), tail.last_index()).filter(is_current);
+            loose.extend(known.filter(|it| it.index > outline.settled()).map(|it| (it.index, it.clone())));
+        }
+        let find = |index| loose.remove(&index).filter(|entry| is_current(&entry));
+        let entries = (outline.settled() + 1..=last_index).map_while(find).collect();
+        let last = LogPosition { term: outline.term(last_index).unwrap_or(0), index: last_index };
+        let mut content = Content::from(Image { outline, entries });
+        if content.tail.last_index() < last_index {
+            marks::reached("storage: a checkpoint's entries were missing");
+            content.outline.lost.note(last, content.outline.committed);
+            content.outline.demoted = true;
+            content.cut_short(content.tail.last_index());
+            self.loose.insert(log, loose);
+        } else {
+            marks::reached("storage: a checkpoint's entries were found in earlier writes");
+        }
+        self.logs.insert(log, content);
+    }
+
+    /// Entries that follow a gap are not added, but the log remembers that it had them.
+    fn append(&mut self, write: u64, log: LogId, previous_term: u64, committed: u64, mut entries: Entries) {
+        let (is_cut_off, here) =
+            (self.cut_off.contains(&log), Pin { write, travelled_bytes: self.travelled_bytes });
         self.change(log, |content| {
             let term_before = entries.first().and_then(|first| content.term_before(first.index));
             if !is_cut_off && term_before == Some(previous_term) {
-                entries.into_iter().for_each(|entry| content.append(entry));
+                let first_index = entries[0].index;
+                entries.drain(..).for_each(|entry| content.append(entry));
+                content.tail.on_appended(first_index, here);
                 content.commit_to(committed);
             } else if let Some(last) = entries.last() {
                 content.outline.lost.note(LogPosition { term: last.term, index: last.index }, committed);
@@ -122,6 +172,9 @@ impl Replay {
                 content.commit_to(committed);
             }
         });
+        if matches!(log, LogId::Partition(_)) && !entries.is_empty() {
+            self.loose.entry(log).or_default().extend(entries.into_iter().map(|entry| (entry.index, entry)));
+        }
     }
 
     fn settle(&mut self, log: LogId, first: usize, last_term: u64, chunks: Vec<Chunk>) {
@@ -151,6 +204,7 @@ impl Replay {
 
     fn forget(&mut self, log: LogId) {
         self.logs.remove(&log);
+        self.loose.remove(&log);
         self.placed.remove(&log);
         self.cut_off.remove(&log);
         self.had_in_its_term.remove(&log);

@@ -5,11 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidelog_protocol::{LogId, Partition, PartitionId, ProducerId, marks};
 
-use super::segments::end_of;
 use super::{Event, Store};
 use crate::content::{Content, Image};
 use crate::log::{Shared, State};
-use crate::segment::{self, Appending, Closing, Footer};
+use crate::segment::{self, Appended, Appending, Closing, Footer};
 use crate::{Lane, Unavailable};
 
 impl Store {
@@ -27,6 +26,9 @@ impl Store {
                 state.content.commit_to(ending.position.index);
                 let closing = Closing { partition: partition.clone(), ending, producers, keys };
                 state.sealing = Some(Box::new(closing));
+                if self.references(partition.id).is_some() {
+                    state.hold_file(shared);
+                }
                 state.ask_for_attention(shared);
             }
             state.sealing.is_some()
@@ -62,11 +64,18 @@ impl Store {
         let planned =
             outline.settled() + appending.chunks.iter().map(|entries| entries.len() as u64).sum::<u64>();
         appending.chunks.extend((planned < end).then(|| tail.between(planned, end).cloned().collect()));
-        let (chunks, written_bytes) = (outline.chunks.clone(), end_of(&outline.chunks));
-        let work = move |appending: &Appending| segment::seal(appending, chunks, closing);
-        self.spawn_append(Lane::Write, state, appending, work, move |store, log, result| {
+        let mut written = Appended { chunks: outline.chunks.clone(), ..Appended::default() };
+        // A sealed file vouches for its stubs without the write-ahead log, so their references must be durable first.
+        if self.plan_stubs(partition, state, &mut appending) {
+            state.hold_file(shared);
+            state.ask_for_attention(shared);
+            return false;
+        }
+        let work = move |appending: &Appending| (segment::seal(appending, &mut written, closing), written);
+        self.spawn_append(Lane::Write, state, appending, work, move |store, log, (result, written)| {
+            store.counters.file_bytes += written.disk_bytes;
             if let (Some(footer), Some(_)) = (store.unless_full(result)?, log) {
-                store.counters.file_bytes += footer.at() - written_bytes;
+                store.count_stubs(partition, written.shared_bytes);
                 store.on_sealed(Arc::new(footer));
             }
             Ok(())

@@ -1,5 +1,5 @@
 //! Each log's background work, one job at a time: choosing the next, moving chunks to its segment, and saving its
-//! snapshot. The other two kinds are [placing](super::placing) and [sealing](super::sealing).
+//! snapshot. The other kind is [sealing](super::sealing).
 
 use tidelog_protocol::PartitionId;
 
@@ -23,13 +23,9 @@ impl Store {
     }
 
     fn start_job(&mut self, state: &mut State, shared: &Shared) {
-        let (has_room, holds) = (!self.room.is_exhausted(), std::mem::take(&mut state.holds));
+        let has_room = !self.room.is_exhausted();
         if let Some(partition) = state.partition() {
-            state.settle_placed(shared);
             self.recent.note(state);
-            if has_room && self.start_placing(partition, state, holds) {
-                return;
-            }
             if has_room && state.sealing.is_some() && self.start_seal(partition, state, shared) {
                 return;
             }
@@ -54,9 +50,11 @@ impl Store {
     }
 
     fn start_append(&mut self, partition: PartitionId, state: &mut State, through: u64) {
-        let mut appending = self.plan_chunks(partition, state, through, MAX_CHUNKS_A_JOB);
-        self.plan_stubs(partition, state, &mut appending);
         let sync = state.wants_sync || self.is_nearly_overdue(state.id);
+        // The checkpoint after a sync might have to carry any chunks that were left.
+        let most = if sync { usize::MAX } else { MAX_CHUNKS_A_JOB };
+        let mut appending = self.plan_chunks(partition, state, through, most);
+        self.plan_stubs(partition, state, &mut appending);
         let work = move |appending: &Appending| {
             let mut written = Appended::default();
             (segment::append(appending, sync, &mut written), written)
@@ -70,21 +68,24 @@ impl Store {
                 store.unless_full(result)?;
                 store.counters.file_bytes += written.disk_bytes;
                 let Some(log) = log else { return Ok(()) };
-                store.change_references(partition, |references| references.bytes += written.shared_bytes);
+                store.count_stubs(partition, written.shared_bytes);
+                let kept_bytes = store.bytes_kept_by_a_checkpoint();
                 log.change(|state, shared| {
                     let chunks = &mut state.content.outline.chunks;
                     state.cutter.ends.drain(..written.chunks.len());
                     chunks.extend(written.chunks);
                     if sync {
-                        (state.synced_chunks, state.wants_sync) = (chunks.len(), false);
-                        state.checkpoint(shared);
+                        state.synced_chunks = chunks.len();
+                        state.checkpoint_lightly(kept_bytes, shared);
+                        if std::mem::take(&mut state.wants_sync) {
+                            shared.wal.borrow_mut().take_on_riders();
+                        }
                     }
                 });
                 Ok(())
             },
         );
-        // A log has one job at a time, and one with large entries may soon need it to place them.
-        let can_wait = state.job == Some(Lane::Chunks) && state.last_large <= state.content.outline.settled();
+        let can_wait = state.job == Some(Lane::Chunks);
         self.jobs.last_mut().into_iter().for_each(|job| job.can_wait = can_wait);
     }
 
@@ -131,7 +132,7 @@ impl Store {
     pub(super) fn appending_to(&self, partition: PartitionId, state: &State) -> Appending {
         Appending {
             file: SegmentFile::open(&self.shared.disk, partition),
-            previous: state.last_chunk().copied(),
+            previous: state.content.outline.chunks.last().copied(),
             chunks: Vec::new(),
             locations: Vec::new(),
             synced_bytes: end_of(&state.content.outline.chunks[..state.synced_chunks]),

@@ -116,13 +116,13 @@ impl Store {
         }
     }
 
-    /// Lets those of the planned chunks be stubs that are wholly in shared files.
+    /// Lets those of the planned chunks be stubs that are wholly in shared files. Says whether the references had to grow.
     pub(super) fn plan_stubs(
         &mut self,
         partition: PartitionId,
-        state: &mut State,
+        state: &State,
         appending: &mut Appending,
-    ) {
+    ) -> bool {
         let least_bytes = LEAST_ENTRIES_A_STUB * self.shared.options.shared_entry_bytes;
         let first = self.shared_files.first_unretired.max(self.shared_files.first_present);
         let usable = |entry: &Entry| state.content.tail.location(entry.index).filter(|it| it.file() >= first);
@@ -132,15 +132,26 @@ impl Store {
         };
         appending.locations = appending.chunks.iter().map(locate).collect();
         let files = || appending.locations.iter().flatten().flatten().map(|location| location.file());
-        let (Some(first), Some(last)) = (files().min(), files().max()) else { return };
+        let (Some(first), Some(last)) = (files().min(), files().max()) else { return false };
         let new = References { first, last, from: end_of(&state.content.outline.chunks), bytes: 0 };
+        self.add_references(partition, new)
+    }
+
+    /// Stubs have been written for chunks of this size.
+    pub(super) fn count_stubs(&mut self, partition: PartitionId, bytes: u64) {
+        self.references(partition).map(|old| self.add_references(partition, References { bytes, ..old }));
+    }
+
+    /// Nothing rests on these until a checkpoint or a seal vouches for the stubs, so they start no write.
+    fn add_references(&mut self, partition: PartitionId, more: References) -> bool {
         let old = self.references(partition);
-        let both = old.map_or(new, |old| old.and(new));
-        if old != Some(both) {
-            self.set_references(partition, Some(both));
-            // A seal would vouch for the stubs without the write-ahead log.
-            state.hold_file(&self.shared);
+        let both = Some(old.map_or(more, |old| old.and(more)));
+        if old != both {
+            self.basics.set_references(partition, both);
+            self.shared.wal.borrow_mut().push_rider(Op::References(partition, both), None);
+            self.shared_files.live_bytes += more.bytes;
         }
+        old != both
     }
 
     pub(super) fn references(&self, partition: PartitionId) -> Option<References> {

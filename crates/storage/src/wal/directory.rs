@@ -6,7 +6,7 @@ use std::ops::Range;
 use tidelog_block::Outline;
 use tidelog_protocol::{LogId, NodeId, Offset, PartitionId, codec};
 
-use super::{Batch, Op, writer};
+use super::{Batch, Op};
 use crate::disk::SECTOR_BYTES;
 use crate::location::Location;
 use crate::sectors::{self, Sector};
@@ -96,8 +96,9 @@ impl Directory {
     }
 
     fn add_write(&mut self, ours: LogId, name: FileName, at: u64, batch: &Batch) {
-        let places = writer::encode(batch, &mut Vec::new()).into_iter().filter(|(log, ..)| *log == ours);
-        let places = BTreeMap::from_iter(places.map(|(_, it, within)| ((it.index, it.term), within)));
+        let mut places = BTreeMap::new();
+        batch
+            .lay_out(|log, it, within| places.extend((log == ours).then_some(((it.index, it.term), within))));
         let owner = batch.ops.iter().rev().find_map(Op::owner);
         for op in &batch.ops {
             if let Op::Settled { log, last_term, chunks, .. } = op

@@ -1,16 +1,23 @@
 //! The changes that the write-ahead log records.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tidelog_protocol::{LogId, NodeId, PartitionId, Version, codec};
 
 use crate::basics::{Basics, References};
-use crate::content::{Image, StoredSnapshot};
+use crate::content::{Image, Outline, StoredSnapshot};
 use crate::region::Chunk;
+use crate::sectors::PREFIX_BYTES;
 use crate::{Entry, HardState};
 
 /// What stands for [`Op::Owner`] while the folder may go back to a build that cannot read that.
 const OWNER_NOTE: &str = "owner";
+
+/// Most appends are of one entry, which then needs no allocation.
+pub type Entries = SmallVec<[Entry; 1]>;
 
 /// One change.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,13 +35,13 @@ pub enum Op {
         log: LogId,
         previous_term: u64,
         committed: u64,
-        entries: Vec<Entry>,
+        entries: Entries,
     },
     HardState(LogId, HardState),
     Demoted(LogId, bool),
     Snapshot(LogId, StoredSnapshot),
     Remove(LogId),
-    /// This write's out-of-line entries are in these chunks, which are synced.
+    /// This write's out-of-line entries are in these chunks, which are synced. Only earlier builds wrote this op and the next.
     Placed(LogId, Vec<Chunk>),
     /// The segment has these chunks after its `first` ones. They are synced, and their entries committed.
     Settled {
@@ -45,6 +52,13 @@ pub enum Op {
     },
     /// Whose write this is. It ends each one, from [`Version::SAFEGUARDS`] on.
     Owner(NodeId),
+    /// Checkpoints a partition's log without the entries that are in no chunk. Those are in the writes from `since` on.
+    Outline {
+        log: LogId,
+        outline: Box<Outline>,
+        last_index: u64,
+        since: u64,
+    },
 }
 
 /// What one write holds.
@@ -56,6 +70,23 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// Its size with a write's prefix. `found` is told where in that each new entry of a partition lies.
+    pub fn lay_out(&self, mut found: impl FnMut(LogId, &Entry, Range<usize>)) -> usize {
+        let mut end = PREFIX_BYTES + codec::encoded_bytes(&(self.oldest_needed, self.ops.len()));
+        for op in &self.ops {
+            end += codec::encoded_bytes(op);
+            let Op::Append { log: log @ LogId::Partition(_), entries, .. } = op else { continue };
+            // They are the last thing in the op.
+            let mut at = end - entries.iter().map(codec::encoded_bytes).sum::<usize>();
+            for entry in entries {
+                let start = at;
+                at += codec::encoded_bytes(entry);
+                found(*log, entry, start..at);
+            }
+        }
+        end
+    }
+
     pub fn has_entries_of_a_group(&self) -> bool {
         let has = |op: &Op| matches!(op, Op::Append { log, entries, .. } if *log != LogId::Map && !entries.is_empty());
         self.ops.iter().any(has)
@@ -86,6 +117,7 @@ impl Op {
             Self::Basics(basics) => basics.bytes(),
             Self::Note(key, value) => key.len() + value.len(),
             Self::Log(_, image) => image.bytes(),
+            Self::Outline { outline, .. } => outline.bytes(),
             Self::Append { entries, .. } => entries.iter().map(Entry::bytes).sum(),
             Self::Snapshot(_, snapshot) => snapshot.inline_bytes(),
             Self::Placed(_, chunks) | Self::Settled { chunks, .. } => size_of_val(&chunks[..]),

@@ -47,7 +47,7 @@ impl OwnEntries {
             let batch = payload.and_then(|it| codec::decode::<Batch>(&it).ok());
             let ours = |op| match op {
                 Op::Append { log, entries, .. } if log == LogId::Partition(self.partition) => entries,
-                _ => Vec::new(),
+                _ => Default::default(),
             };
             let entries = batch.map(|it| it.ops.into_iter().flat_map(ours).collect());
             self.writes.retain(|other, _| number(*other) == number(name));

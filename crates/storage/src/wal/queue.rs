@@ -3,11 +3,10 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use tidelog_protocol::{FastMap, LogId, LogPosition};
+use tidelog_protocol::{FastMap, LogId};
 
 use super::{Batch, Op};
-use crate::region::Chunk;
-use crate::{Entry, Options};
+use crate::Options;
 
 /// What is checkpointed as a whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -16,11 +15,11 @@ pub enum Subject {
     Log(LogId),
 }
 
-/// Where a subject was last checkpointed. It needs every write from there on.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Pin {
-    write: u64,
-    travelled_bytes: u64,
+/// A place in the log. Each subject has one, and needs every write from there on.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Pin {
+    pub write: u64,
+    pub travelled_bytes: u64,
 }
 
 /// Keeps one write, and so all later ones, from starting for as long as it lives.
@@ -33,12 +32,12 @@ struct Waiting {
     batch: Batch,
     /// Its share of the unsynced bytes.
     bytes: usize,
-    hold: Hold,
+    hold: Option<Hold>,
 }
 
 impl Waiting {
     fn is_held(&self) -> bool {
-        Arc::strong_count(&self.hold.0) > 1
+        self.hold.as_ref().is_some_and(|hold| Arc::strong_count(&hold.0) > 1)
     }
 }
 
@@ -48,8 +47,8 @@ pub struct Queue {
     /// The number of the write that new ops join.
     next: u64,
     open: Waiting,
-    /// How large that write will be, if its large entries are placed.
-    open_bytes: usize,
+    /// Ops that wait for another to start a write.
+    riders: Vec<(Op, Option<Pin>)>,
     closed: VecDeque<Waiting>,
     unsynced_bytes: usize,
     max_batch_bytes: usize,
@@ -65,10 +64,10 @@ impl Queue {
             durable,
             next: durable + 1,
             open: Waiting::default(),
-            open_bytes: 0,
+            riders: Vec::new(),
             closed: VecDeque::new(),
             unsynced_bytes: 0,
-            max_batch_bytes: (options.wal_bytes / 32) as usize,
+            max_batch_bytes: options.most_write_bytes(),
             travelled_bytes,
             pins: FastMap::default(),
             oldest_first: BTreeSet::new(),
@@ -87,57 +86,64 @@ impl Queue {
         self.unsynced_bytes
     }
 
-    pub fn push(&mut self, op: Op) {
-        if self.open_bytes >= self.max_batch_bytes {
+    /// Adds an op, and says where it will be.
+    pub fn push(&mut self, op: Op) -> Pin {
+        self.take_on_riders();
+        self.make_room();
+        self.add(op, None)
+    }
+
+    /// Adds an op that nothing waits for, and that is not worth a sync of its own. It goes before any later one. An
+    /// [`Op::Outline`] comes with the place of its oldest entry.
+    pub fn push_rider(&mut self, op: Op, since: Option<Pin>) {
+        self.riders.push((op, since));
+        if !self.open.batch.ops.is_empty() {
+            self.take_on_riders();
+        }
+    }
+
+    /// Has [`written`](Self::written) cover those.
+    pub fn take_on_riders(&mut self) {
+        if !self.riders.is_empty() {
+            for (op, since) in std::mem::take(&mut self.riders) {
+                self.make_room();
+                self.add(op, since);
+            }
+        }
+    }
+
+    /// Adds an op and holds its write.
+    pub fn push_held(&mut self, op: Op) -> Hold {
+        self.push(op);
+        self.open.hold.get_or_insert_default().clone()
+    }
+
+    fn make_room(&mut self) {
+        if self.open.bytes >= self.max_batch_bytes {
             let write = self.close();
             self.closed.push_back(write);
         }
-        self.add(op);
     }
 
-    /// Adds an op and holds its write. Any entries in it are expected to be [moved out of line](Self::out_of_line)
-    /// meanwhile.
-    pub fn push_held(&mut self, op: Op) -> Hold {
-        let bytes = op.bytes();
-        self.push(op);
-        self.open_bytes -= bytes;
-        self.open.hold.clone()
-    }
-
-    /// Empties the waiting entries of `log` that are in `chunks`, and refers to those instead.
-    pub fn out_of_line(&mut self, log: LogId, is_placed: impl Fn(LogPosition) -> bool, chunks: &[Chunk]) {
-        for Waiting { batch, bytes, .. } in self.closed.iter_mut().chain([&mut self.open]) {
-            let entries = batch.ops.iter_mut().flat_map(|op| match op {
-                Op::Append { log: owner, entries, .. } if *owner == log => &mut entries[..],
-                _ => &mut [],
-            });
-            let before = *bytes;
-            let is_wanted = |it: &&mut Entry| it.bytes() > 0 && !it.is_out_of_line();
-            for entry in entries
-                .filter(is_wanted)
-                .filter(|it| is_placed(LogPosition { term: it.term, index: it.index }))
-            {
-                *bytes -= entry.bytes();
-                *entry = entry.out_of_line();
-            }
-            self.unsynced_bytes -= before - *bytes;
-            batch.ops.extend((*bytes < before).then(|| Op::Placed(log, chunks.to_vec())));
-        }
-    }
-
-    fn add(&mut self, op: Op) {
+    fn add(&mut self, mut op: Op, since: Option<Pin>) -> Pin {
         let here = Pin { write: self.next, travelled_bytes: self.travelled_bytes };
         match op {
             Op::Basics(_) => self.repin(Subject::Basics, Some(here)),
             Op::Log(log, _) => self.repin(Subject::Log(log), Some(here)),
+            Op::Outline { log, since: ref mut write, .. } => {
+                // An earlier rider may have moved the pin, which must never go back.
+                let pin = since.max(self.pin_of(Subject::Log(log))).expect("a log has a pin");
+                *write = pin.write;
+                self.repin(Subject::Log(log), Some(pin));
+            }
             Op::Remove(log) => self.repin(Subject::Log(log), None),
             _ => {}
         }
         let bytes = op.bytes();
-        self.open_bytes += bytes;
         self.unsynced_bytes += bytes;
         self.open.bytes += bytes;
         self.open.batch.ops.push(op);
+        here
     }
 
     /// Notes where replay found a subject checkpointed.
@@ -145,9 +151,14 @@ impl Queue {
         self.repin(subject, Some(Pin { write, travelled_bytes }));
     }
 
-    /// How much of the log has been written since the subject was checkpointed.
-    pub fn bytes_held_by(&self, subject: Subject) -> u64 {
-        self.pins.get(&subject).map_or(0, |pin| self.travelled_bytes - pin.travelled_bytes)
+    /// Where the writes begin that the subject needs.
+    pub fn pin_of(&self, subject: Subject) -> Option<Pin> {
+        self.pins.get(&subject).copied()
+    }
+
+    /// How much of the log has been written since then.
+    pub fn bytes_since(&self, pin: Pin) -> u64 {
+        self.travelled_bytes - pin.travelled_bytes
     }
 
     /// How much has been written since the start, or replayed at it.
@@ -174,14 +185,14 @@ impl Queue {
     /// Makes one write of `ops`, however large, when nothing else is waiting.
     pub fn take_all(&mut self, ops: Vec<Op>) -> (Batch, usize) {
         assert_eq!(self.written(), self.durable, "nothing else is waiting");
-        ops.into_iter().for_each(|op| self.add(op));
+        ops.into_iter().for_each(|op| _ = self.add(op, None));
         let Waiting { batch, bytes, .. } = self.close();
         (batch, bytes)
     }
 
     /// Takes back a write that found no room.
     pub fn put_back(&mut self, batch: Batch, bytes: usize) {
-        self.closed.push_front(Waiting { batch, bytes, hold: Hold::default() });
+        self.closed.push_front(Waiting { batch, bytes, hold: None });
     }
 
     pub fn on_durable(&mut self, bytes: usize, disk_bytes: u64) {
@@ -197,7 +208,7 @@ impl Queue {
         let mut write = std::mem::take(&mut self.open);
         write.batch.oldest_needed = oldest_needed;
         self.open.batch.ops.reserve(write.batch.ops.len());
-        (self.next, self.open_bytes) = (self.next + 1, 0);
+        self.next += 1;
         write
     }
 

@@ -1,20 +1,18 @@
 //! The disk's side of the write-ahead log. It travels with the one write that is in flight.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use tidelog_protocol::{FastMap, LogId, LogPosition, codec};
 
 use super::files::{Files, Head};
 use super::growth::{create, least_file_bytes};
-use super::{Batch, Manifest, Op, WalFile};
+use super::{Batch, Manifest, WalFile};
+use crate::disk::Pages;
 use crate::error::WriteError;
 use crate::location::Location;
-use crate::sectors;
+use crate::sectors::{self, Spreader};
 use crate::{Disk, FileName, Options};
 
-/// Buffers that one large write has grown beyond this are not kept.
-const KEPT_BUFFER_BYTES: usize = 8 << 20;
 const WRITES_OF_SLACK: u32 = 1000;
 /// The file's own, and that of each copy of the manifest.
 const SYNCS_TO_ADD_A_FILE: u32 = 3;
@@ -33,12 +31,11 @@ pub struct Writer {
     /// What it has written lately, and how much of that was entries worth leaving in a shared file.
     recent_bytes: u64,
     shareable_bytes: u64,
-    payload: Vec<u8>,
-    sectors: Vec<u8>,
+    buffer: Pages,
     slack: Slack,
 }
 
-/// How many writes in a row have left most of the buffers unused. They would otherwise keep the size of the largest burst
+/// How many writes in a row have left most of the buffer unused. It would otherwise keep the size of the largest burst
 /// that there has ever been.
 #[derive(Default)]
 struct Slack(u32);
@@ -52,8 +49,8 @@ impl Slack {
 
 impl Writer {
     pub(super) fn new(disk: Arc<dyn Disk>, options: &Options, files: Files) -> Self {
-        let (recent_bytes, shareable_bytes, payload, sectors, slack) = Default::default();
-        Self { disk, options: *options, files, recent_bytes, shareable_bytes, payload, sectors, slack }
+        let (recent_bytes, shareable_bytes, buffer, slack) = Default::default();
+        Self { disk, options: *options, files, recent_bytes, shareable_bytes, buffer, slack }
     }
 
     /// Starts a log whose first write checkpoints everything, in files that nothing refers to until that
@@ -90,28 +87,25 @@ impl Writer {
         batch: &Batch,
         may_use_shared_files: bool,
     ) -> Result<Written, WriteError> {
-        let entries = encode(batch, &mut self.payload);
-        let page_bytes = self.disk.page_bytes();
-        let bytes = sectors::disk_bytes(self.payload.len(), page_bytes);
-        self.count(bytes, entries.iter().map(|(.., within)| within.len()));
+        let (mut places, page_bytes) = (Vec::with_capacity(batch.ops.len()), self.disk.page_bytes());
+        let payload_bytes = batch.lay_out(|log, entry, within| places.push((log, entry.position(), within)));
+        let bytes = sectors::disk_bytes(payload_bytes, page_bytes);
+        self.count(bytes, places.iter().map(|(.., within)| within.len()));
         self.files.make_room(bytes as u64, may_use_shared_files && self.wants_shared())?;
 
-        if self.sectors.len() < bytes + page_bytes {
-            self.sectors = vec![0; bytes * 5 / 4 + page_bytes];
-        }
-        let misalignment = self.sectors.as_ptr().addr().wrapping_neg() % page_bytes;
-        let out = &mut self.sectors[misalignment..][..bytes];
-        sectors::spread(write, &mut self.payload, out);
+        let out = self.buffer.get(bytes, self.disk.may_use_huge_pages());
+        postcard::serialize_with_flavor(batch, Spreader::new(write, out)).expect("its size is known");
         let Head { file, at } = self.files.head;
         self.disk.write(file.name(), at, out)?;
         self.disk.sync(file.name())?;
 
         self.files.on_written(write, bytes as u64, batch.oldest_needed);
-        if bytes > KEPT_BUFFER_BYTES || self.slack.has_lasted(bytes, self.sectors.len()) {
-            (self.payload, self.sectors) = Default::default();
+        // Only a large snapshot or a start makes a write of this size.
+        if bytes > 2 * self.options.most_write_bytes() || self.slack.has_lasted(bytes, self.buffer.bytes()) {
+            self.buffer = Pages::default();
         }
         let locate = |(log, position, within)| Some((log, position, Location::new(file.number, at, within)?));
-        let entries = entries.into_iter().filter(|_| file.is_shared).filter_map(locate).collect();
+        let entries = places.into_iter().filter(|_| file.is_shared).filter_map(locate).collect();
         Ok(Written { disk_bytes: bytes as u64, entries })
     }
 
@@ -142,26 +136,6 @@ impl Writer {
 
 fn disk_bytes(batch: &Batch, disk: &dyn Disk) -> u64 {
     sectors::disk_bytes(sectors::PREFIX_BYTES + codec::encoded_bytes(batch), disk.page_bytes()) as u64
-}
-
-/// Encodes the batch after room for the prefix, and says where its partitions' new entries are.
-pub(super) fn encode(batch: &Batch, out: &mut Vec<u8>) -> Vec<(LogId, LogPosition, Range<usize>)> {
-    out.clear();
-    out.resize(sectors::PREFIX_BYTES, 0);
-    codec::encode_into(&(batch.oldest_needed, batch.ops.len()), out);
-    let mut found = Vec::new();
-    for op in &batch.ops {
-        codec::encode_into(op, out);
-        let Op::Append { log: log @ LogId::Partition(_), entries, .. } = op else { continue };
-        // They are the last thing in the op.
-        let mut end = out.len();
-        for entry in entries.iter().rev() {
-            let (position, start) = (entry.position(), end - codec::encoded_bytes(entry));
-            found.extend((!entry.is_out_of_line()).then_some((*log, position, start..end)));
-            end = start;
-        }
-    }
-    found
 }
 
 #[cfg(test)]

@@ -233,6 +233,11 @@ fn a_repair_that_runs_behind_a_seal_does_not_call_the_sealed_file_whole() {
     let (repair, mut jobs) = (store.plan_repair(ID, None).unwrap(), Vec::new());
     store.seal(&ended(ID, entries), Vec::new(), Bytes::new());
     store.take_jobs(&mut jobs).unwrap();
+    // The seal starts once the references of its stubs are durable.
+    while jobs.iter().all(|job| job.lane() != tidelog_storage::Lane::Write) {
+        jobs.drain(..).for_each(|job| store.finish(job.run()).unwrap());
+        store.take_jobs(&mut jobs).unwrap();
+    }
     store.advance(repair, None);
     jobs.into_iter().for_each(|job| store.finish(job.run()).unwrap());
     assert_eq!(advanced(&mut store).1, Progress::Failed);
@@ -276,9 +281,9 @@ fn a_segment_that_is_deleted_while_it_is_being_written_stops_no_node() {
 #[test]
 fn a_segment_that_is_written_after_it_has_been_lost_is_known_to_have_holes() {
     let plain = OPTIONS.without_shared_files();
-    let placing = Options { large_entry_bytes: 1 << 10, ..plain };
+    let large = Options { large_entry_bytes: 1 << 10, ..plain };
     for (options, is_sealed, is_cut) in
-        [(plain, false, false), (plain, true, false), (placing, false, false), (plain, false, true)]
+        [(plain, false, false), (plain, true, false), (large, false, false), (plain, false, true)]
     {
         let (folder, entries) = (tempfile::tempdir().unwrap(), &log_entries()[..80]);
         let disk = Arc::new(RealDisk::open(folder.path()).unwrap());

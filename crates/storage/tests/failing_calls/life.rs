@@ -98,7 +98,7 @@ impl Life {
         Ok(store)
     }
 
-    /// The last entry stays uncommitted, so that a start has to read it back from the segment.
+    /// The last entry stays uncommitted.
     fn write(&mut self, store: &mut Store, id: LogId, through: u64) -> Result<(), Fatal> {
         if id == LogId::Partition(SEALED) && store.has_sealed(SEALED) {
             return Ok(());

@@ -64,7 +64,7 @@ fn the_life_does_all_that_it_should() {
     let folder = tempfile::tempdir().unwrap();
     let (result, reached) = marks::watch(|| Life::new(folder.path()).run());
     result.unwrap();
-    for step in ["out-of-line entry refilled", "chunk left in shared files", "stub replaced by its chunk"] {
+    for step in ["chunk left in shared files", "stub replaced by its chunk"] {
         assert!(reached.contains_key(&*format!("storage: {step}")), "there was no {step}: {reached:?}");
     }
 }

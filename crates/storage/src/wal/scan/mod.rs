@@ -10,8 +10,9 @@ use tidelog_protocol::{FastMap, codec, marks};
 
 use super::files::{Files, Head};
 use super::manifest::WalFile;
-use super::{Batch, Manifest, Writer};
+use super::{Batch, Manifest, Writer, Written};
 use crate::disk::SECTOR_BYTES;
+use crate::location::Location;
 use crate::sectors::{self, Sector};
 use crate::{Disk, Fatal, FileName, Options};
 
@@ -128,9 +129,25 @@ impl Scan {
         self.last.map(|(last, _, oldest_needed)| oldest_needed..=last)
     }
 
-    /// A write and its size on disk, if it is whole.
-    pub fn read(&self, write: u64) -> Result<Option<(Batch, u64)>, Fatal> {
-        Ok(self.find(write)?.map(|(batch, extent)| (batch, extent.bytes() as u64)))
+    /// A write and where it lies, if it is whole. Its entries have locations only if they can be read without its parity.
+    pub fn read(&self, write: u64) -> Result<Option<(Batch, Written)>, Fatal> {
+        for extent in self.extents.get(&write).into_iter().flatten() {
+            let mut read = self.sectors(extent)?;
+            let intact = sectors::gather_intact(write, extent.sectors, &read);
+            let is_located = intact.is_some() && extent.file.is_shared;
+            let payload = intact.or_else(|| sectors::recover(write, extent.sectors, &mut read));
+            drop(read);
+            let Some(batch) = payload.and_then(|it| codec::decode::<Batch>(&it).ok()) else { continue };
+            let mut entries = Vec::new();
+            if is_located {
+                batch.lay_out(|log, entry, within| {
+                    let location = Location::new(extent.file.number, extent.at, within);
+                    entries.extend(location.map(|it| (log, entry.position(), it)));
+                });
+            }
+            return Ok(Some((batch, Written { disk_bytes: extent.bytes() as u64, entries })));
+        }
+        Ok(None)
     }
 
     /// A writer that carries on after the last whole write, if there is one.
