@@ -1,5 +1,6 @@
 //! The sizes that shape a store.
 
+use tidelog_block::is_packed;
 use tidelog_protocol::Versions;
 
 use crate::{Entry, Space};
@@ -14,9 +15,8 @@ pub struct Options {
     pub chunk_entries: usize,
     /// An entry of this size ends its chunk, if that is of flat blocks.
     pub large_entry_bytes: usize,
-    /// Entries of this size are worth leaving in the write-ahead log's files, instead of writing them again.
-    pub shared_entry_bytes: usize,
-    /// That is done while they make up this much of what the log writes. Above 100 it never is.
+    /// The write-ahead log's files are kept for the entries in them only if those make up this much of them. Otherwise
+    /// the entries are written out to their partitions' files. Above 100 they always are.
     pub least_shared_percent: u64,
     /// Roughly the most that the write-ahead log keeps, and so the most that a restart reads. Its files
     /// start at a small fraction of this and grow with the load.
@@ -42,7 +42,6 @@ impl Default for Options {
             chunk_bytes: 256 << 10,
             chunk_entries: 4096,
             large_entry_bytes: 64 << 10,
-            shared_entry_bytes: 4 << 10,
             least_shared_percent: 66,
             wal_bytes: 128 << 20,
             cache_bytes: 32 << 20,
@@ -61,7 +60,6 @@ impl Options {
         chunk_bytes: 512,
         chunk_entries: 8,
         large_entry_bytes: 160,
-        shared_entry_bytes: 16,
         least_shared_percent: 66,
         wal_bytes: 64 << 10,
         cache_bytes: 2 << 10,
@@ -85,16 +83,21 @@ impl Options {
 
     /// A write to the write-ahead log takes no more ops once it has this size. Slow syncs limit a node to so much for each.
     pub(crate) fn most_write_bytes(&self) -> usize {
-        (self.wal_bytes / 8).min(8 << 20) as usize
+        (self.wal_bytes / 8).min(4 << 20) as usize
     }
 
-    pub(crate) fn is_large(&self, entry: &Entry) -> bool {
-        entry.bytes() >= self.large_entry_bytes
+    /// A stub takes a page, which a smaller chunk would not repay.
+    pub(crate) fn least_stubbed_bytes(&self) -> usize {
+        self.chunk_bytes / 8
     }
 
-    /// What the end of a chunk is aligned to. By default a large one's is a page, so that a run of such
-    /// chunks can bypass the page cache.
-    pub(crate) fn alignment_for(&self, chunk_bytes: usize) -> u64 {
-        if chunk_bytes >= self.large_entry_bytes { self.large_entry_bytes.div_ceil(16) as u64 } else { 1 }
+    /// What the end of a chunk is aligned to. By default that is a page, if the next may be a stub.
+    pub(crate) fn alignment_for(&self, entries: &[Entry]) -> u64 {
+        let least_bytes = match entries.iter().any(|entry| is_packed(&entry.block)) {
+            true => self.least_stubbed_bytes(),
+            false => self.large_entry_bytes,
+        };
+        let is_aligned = entries.iter().map(Entry::bytes).sum::<usize>() >= least_bytes;
+        if is_aligned { self.large_entry_bytes.div_ceil(16) as u64 } else { 1 }
     }
 }

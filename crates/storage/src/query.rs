@@ -31,8 +31,6 @@ pub struct Query {
 pub struct Scanned {
     pub page: Found,
     pub bytes: u64,
-    /// Where a stub of flat blocks is whose whole chunk was rebuilt for a few of its records.
-    pub wasted_at: Option<u64>,
 }
 
 impl Query {
@@ -49,8 +47,6 @@ pub struct Reading {
     /// Only one of the two ever has records.
     pub parcel: PassingOn,
     pub next: Offset,
-    /// It has gone through flat blocks for a few of their records.
-    pub has_wasted: bool,
     partition: PartitionId,
     runs: SharedRuns,
     is_full: bool,
@@ -75,7 +71,6 @@ impl Reading {
             next: query.from,
             partition,
             runs,
-            has_wasted: false,
             is_full: false,
             walked_bytes: 0,
         }
@@ -204,7 +199,6 @@ impl Reading {
         }
         if wanted * NARROW_DIVISOR < all {
             self.runs.on_narrow_read(key, run_bytes);
-            self.has_wasted = !blocks.as_ref().iter().any(|it| tidelog_block::is_packed(it));
         }
         Ok(())
     }

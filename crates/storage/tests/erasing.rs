@@ -16,7 +16,6 @@ const SHARING: Options = Options {
     chunk_bytes: 64 << 10,
     chunk_entries: 4096,
     large_entry_bytes: 16 << 10,
-    shared_entry_bytes: 1 << 10,
     wal_bytes: 4 << 20,
     ..Options::TINY
 };

@@ -14,7 +14,6 @@ const SHARING: Options = Options {
     chunk_bytes: 64 << 10,
     chunk_entries: 10,
     large_entry_bytes: 16 << 10,
-    shared_entry_bytes: 1 << 10,
     least_shared_percent: 40,
     wal_bytes: 4 << 20,
     ..Options::TINY

@@ -152,7 +152,7 @@ impl World {
         Ok(())
     }
 
-    /// It makes the store write out stubs. The answer is not waited for.
+    /// The answer is not waited for.
     fn read_narrowly(&mut self) {
         let partition = PartitionId(self.random.random_range(0..=self.last_partition));
         let range = HashRange::ALL.slices(64).next().unwrap();

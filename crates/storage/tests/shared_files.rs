@@ -17,7 +17,6 @@ const OPTIONS: Options = Options {
     chunk_bytes: 64 << 10,
     chunk_entries: 4096,
     large_entry_bytes: 16 << 10,
-    shared_entry_bytes: 1 << 10,
     wal_bytes: 4 << 20,
     ..Options::TINY
 };
@@ -92,14 +91,33 @@ fn records_are_written_once_and_other_replicas_see_the_same_file() {
 }
 
 #[test]
-fn chunks_are_written_out_for_narrow_readers_and_not_for_wide_ones() {
-    common::use_flat_blocks();
+fn no_reader_has_a_chunk_written_out() {
     let mut node = Node::new(OPTIONS);
     let written = node.written_for_each_byte();
-    node.read(FIRST, HashRange::ALL);
+    HashRange::ALL.slices(32).chain([HashRange::ALL]).for_each(|range| _ = node.read(FIRST, range));
     assert_eq!(node.written_for_each_byte(), written);
-    let scanned: Vec<_> = HashRange::ALL.slices(32).map(|range| node.read(FIRST, range)).collect();
-    assert!(scanned[0] < 5.0 && scanned[1..].iter().all(|ratio| *ratio < 3.0), "{scanned:?}");
+}
+
+#[test]
+fn entries_of_a_sector_or_of_a_megabyte_are_written_once_with_one_sync_for_each_turn() {
+    for (records, turns, logs) in [(3, 1500, 16), (20, 1000, 8), (400, 100, 4), (4000, 30, 1)] {
+        let (disk, entries) = (Arc::new(MemoryDisk::new()), entries(turns, records, 200, &mut seeded(0)));
+        let mut store = open(&disk, Options { wal_bytes: 16 << 20, ..Options::default() }, &mut seeded(1));
+        for entry in &entries {
+            let logs = Vec::from_iter((1..=logs).map(|id| store.log(PartitionId(id).into())));
+            logs.iter().for_each(|log| log.append([entry.clone()]));
+            settle(&mut store);
+            logs.iter().for_each(|log| log.commit_to(entry.index));
+            settle(&mut store);
+        }
+        let bytes = logs as usize * entries.iter().map(Entry::bytes).sum::<usize>();
+        let written = disk.written_bytes() as f64 / bytes as f64;
+        assert!(
+            written < if records == 3 { 1.35 } else { 1.15 },
+            "{written} with {records} records an entry"
+        );
+        assert!(store.counters().wal_syncs as usize <= turns + turns / 20, "{:?}", store.counters());
+    }
 }
 
 #[test]

@@ -88,7 +88,6 @@ impl Setup {
             chunk_bytes: random.magnitude(128, 16 << 10) as usize,
             chunk_entries: random.magnitude(2, 64) as usize,
             large_entry_bytes: random.magnitude(32, 4 << 10) as usize,
-            shared_entry_bytes: random.magnitude(4, 64) as usize,
             least_shared_percent: random.one_of([0, 0, 1, 5, 101]),
             wal_bytes: random.magnitude(64 << 10, 512 << 10),
             cache_bytes: random.magnitude(256, 64 << 10) as usize,

@@ -266,7 +266,7 @@ fn a_partition_that_has_lost_saved_records_everywhere_takes_no_writes() {
 fn a_sole_replica_finds_the_chunks_whose_stubs_it_has_lost() {
     let scenario = Scenario::of(1, 1).bootstrapped_by(1).with_stream(|stream| stream.replicas = 1);
     let scenario = scenario.with_nodes(|node| {
-        (node.storage.shared_entry_bytes, node.storage.least_shared_percent) = (4, 0);
+        node.storage.least_shared_percent = 0;
         (node.storage.chunk_bytes, node.storage.large_entry_bytes) = (4 << 10, 2 << 10);
     });
     scenario.reaches("storage: a chunk was found without its stub").play(|s| {

@@ -505,7 +505,7 @@ fn a_kept_file_that_is_cut_short_leaves_nothing_set_aside_or_unchecked_once_it_i
 #[test]
 fn a_survivor_has_a_job_find_the_chunks_whose_stubs_it_has_lost() {
     let scenario = Scenario::of(7, 1).losing_records().with_nodes(|node| {
-        (node.storage.shared_entry_bytes, node.storage.least_shared_percent) = (4, 0);
+        node.storage.least_shared_percent = 0;
         (node.storage.chunk_bytes, node.storage.large_entry_bytes) = (8 << 10, 4 << 10);
     });
     scenario.reaches("storage: a job searched for a log's lost stubs").play(|s| {

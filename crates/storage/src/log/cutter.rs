@@ -3,17 +3,16 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidelog_block::Outline;
+use tidelog_block::{Outline, is_packed};
 use tidelog_protocol::{FlatBlock, Timestamp};
 use twox_hash::XxHash3_64;
 
+use crate::segment::MOST_ENTRIES_A_STUB;
 use crate::{Entry, Options};
 
 /// A chunk that has taken this long to fill, by its records' own times, ends early. Otherwise a node with
 /// thousands of slow partitions would hold half a chunk of each in memory.
 const MAX_AGE: Duration = Duration::from_secs(2);
-/// But not below the full size divided by this, or a trickle of records would make a chunk of each.
-const LEAST_SIZE_DIVISOR: usize = 8;
 
 #[derive(Default)]
 pub struct Cutter {
@@ -57,11 +56,20 @@ impl Cutter {
             block.saved_at - beginning.get_or_insert_with(|| Beginning::of(&entry.block, block.saved_at)).at
         });
         let percent = beginning.map_or(100, |beginning| beginning.percent);
-        let is_old = age.is_ok_and(|age| age >= MAX_AGE * percent / 100)
-            && *bytes >= options.chunk_bytes / LEAST_SIZE_DIVISOR;
+        // No smaller one ends early, or a trickle of records would make a chunk of each.
+        let is_worthwhile = *bytes >= options.least_stubbed_bytes();
+        let is_old = age.is_ok_and(|age| age >= MAX_AGE * percent / 100) && is_worthwhile;
         let is_full =
             *bytes >= options.chunk_bytes * percent as usize / 100 || *entries >= options.chunk_entries;
-        if is_old || is_full || options.is_large(entry) {
+        let ends_early = match is_packed(&entry.block) {
+            true => {
+                (MOST_ENTRIES_A_STUB * percent as usize / 100..=MOST_ENTRIES_A_STUB).contains(entries)
+                    && is_worthwhile
+            }
+            // An earlier build wrote such an entry's chunk before it was committed.
+            false => entry.bytes() >= options.large_entry_bytes,
+        };
+        if is_old || is_full || ends_early {
             self.ends.push_back(entry.index);
             self.filling = Filling::default();
         }

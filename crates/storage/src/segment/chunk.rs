@@ -112,7 +112,8 @@ impl Chunk {
     }
 }
 
-fn lay_out(table: &[u8], entries: &[Entry], region: Region, out: &mut Vec<u8>) {
+/// Replaces `out` by the chunk that has this table and these entries.
+pub(super) fn lay_out(table: &[u8], entries: &[Entry], region: Region, out: &mut Vec<u8>) {
     out.clear();
     out.reserve(region.bytes as usize);
     out.extend_from_slice(table);

@@ -43,5 +43,5 @@ pub use sorted::Index;
 pub use sorted::Lent;
 #[cfg(test)]
 pub(crate) use sorted::Row;
-pub use stub::{Effort, STUB_BYTES, Stub, fill_in};
+pub use stub::{Effort, MOST_ENTRIES_A_STUB, STUB_BYTES, Stub, fill_in};
 pub use write::{Appended, Appending, Closing, KEY_BYTES_A_PIECE, append, seal};

@@ -19,7 +19,7 @@ pub fn read_page(
     mut reading: Reading,
 ) -> Result<Scanned, ReadError> {
     let chunks = reading.query.remaining(chunks);
-    let (mut finished, mut bytes, mut wasted_at) = (0, 0, None);
+    let (mut finished, mut bytes) = (0, 0);
     for chunk in chunks.iter().take(MAX_CHUNKS_A_READ) {
         let before = reading.bytes();
         match add(file, chunk, &mut reading) {
@@ -31,17 +31,15 @@ pub fn read_page(
             break;
         }
         finished += 1;
-        wasted_at = reading.has_wasted.then_some(chunk.region.at);
         // A page that ended inside a chunk would have the next one scan that chunk again.
-        if reading.is_over() || reading.has_wasted || 2 * reading.bytes() - before >= reading.query.max_bytes
-        {
+        if reading.is_over() || 2 * reading.bytes() - before >= reading.query.max_bytes {
             break;
         }
     }
     if finished == chunks.len() {
         reading.next = reading.next.max(end);
     }
-    Ok(Scanned { page: reading.finish(), bytes, wasted_at })
+    Ok(Scanned { page: reading.finish(), bytes })
 }
 
 /// Says how many bytes it has read.

@@ -16,6 +16,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use tidelog_block::Header;
 use tidelog_protocol::{Offset, PartitionId, codec, marks};
 use twox_hash::XxHash3_64;
 
@@ -30,6 +31,8 @@ use crate::{Disk, Entry, Fatal, FileName, piece};
 
 /// A stub and its copies fill a page.
 pub const STUB_BYTES: u32 = 4096;
+/// This many fit in a sector, unless most lie megabytes apart.
+pub const MOST_ENTRIES_A_STUB: usize = 56;
 
 #[derive(Debug)]
 pub struct Stub {
@@ -46,8 +49,10 @@ struct Contents {
     checksums: Vec<[u8; 2]>,
 }
 
-fn checksum(entry: &Entry) -> [u8; 2] {
-    (XxHash3_64::oneshot(&entry.block) as u16).to_le_bytes()
+/// A packed block's header has the checksums of the rest.
+fn checksum(Entry { block, .. }: &Entry) -> [u8; 2] {
+    let header = Header::length(block).ok().and_then(|bytes| block.get(..bytes));
+    (XxHash3_64::oneshot(header.unwrap_or(block)) as u16).to_le_bytes()
 }
 
 /// A chunk's entries and its bytes, both checked, except for the entries' indexes: those are not in the bytes.

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use tidelog_protocol::{Ending, Partition, Version, codec, marks};
 
+use super::chunk::lay_out;
 use super::{Footer, Pieces, ProducerCounts, SegmentFile, Stub};
 use crate::error::WriteError;
 use crate::location::Location;
@@ -79,16 +80,18 @@ pub fn append(appending: &Appending, sync: bool, written: &mut Appended) -> Resu
 fn write_chunks(appending: &Appending, written: &mut Appended) -> Result<(), WriteError> {
     let (file, mut previous, mut bytes) = (&appending.file, appending.previous, Vec::new());
     for (at, entries) in appending.chunks.iter().enumerate() {
-        let entry_bytes: usize = entries.iter().map(Entry::bytes).sum();
-        // Allocators tend to put such sizes on a page boundary, which saves the disk a copy.
-        bytes.clear();
-        bytes.reserve_exact((entry_bytes * 9 / 8).next_power_of_two());
-        let alignment = appending.options.alignment_for(entry_bytes);
-        let chunk = Chunk::encode(file, previous.as_ref(), entries, alignment, &mut bytes);
+        let alignment = appending.options.alignment_for(entries);
+        let encode = |bytes: &mut _| Chunk::encode(file, previous.as_ref(), entries, alignment, bytes);
+        // Only a sorted chunk must be encoded for its stub.
+        let outline = Chunk::outline(file, previous.as_ref(), entries, alignment);
+        let chunk = outline.as_ref().map_or_else(|| encode(&mut bytes), |(chunk, _)| *chunk);
         let locations = appending.locations.get(at).cloned().flatten();
         let stub = locations.map(|locations| Stub::new(&chunk, previous.as_ref(), locations));
         let has_contents = appending.version >= Version::SAFEGUARDS;
         let stub = stub.and_then(|it| if has_contents { it.with_contents(entries) } else { it }.encode(file));
+        if let (None, Some((_, table))) = (&stub, &outline) {
+            lay_out(table, entries, chunk.region, &mut bytes);
+        }
         let out = stub.as_ref().unwrap_or(&bytes);
         file.disk.write(file.name, chunk.region.at, out)?;
         written.disk_bytes += out.len() as u64;

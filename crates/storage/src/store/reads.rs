@@ -192,15 +192,11 @@ impl Store {
     }
 
     fn on_read(&mut self, ticket: u64, partition: PartitionId, result: Result<Scanned, u64>) {
-        let result =
-            result.map_err(|at| self.on_damage(partition, at)).map(|Scanned { page, bytes, wasted_at }| {
-                if let Some(at) = wasted_at {
-                    self.rewrites.wanted.entry(partition).or_insert(at);
-                }
-                self.counters.scanned_bytes += bytes;
-                self.counters.delivered_bytes += page.bytes();
-                page
-            });
+        let result = result.map_err(|at| self.on_damage(partition, at)).map(|Scanned { page, bytes }| {
+            self.counters.scanned_bytes += bytes;
+            self.counters.delivered_bytes += page.bytes();
+            page
+        });
         self.answer_read(ticket, result);
     }
 

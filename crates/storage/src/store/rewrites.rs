@@ -1,12 +1,9 @@
-//! Writing out chunks that were left in shared files. It is done for three reasons, one small job at a time.
+//! Writing out chunks that were left in shared files. It is done for two reasons, one small job at a time.
 //!
-//! - A reader of a narrow range has had to rebuild whole chunks, and others like it are sure to follow.
 //! - The shared files are mostly dead, because partitions have been removed from among others that stay.
 //! - They may have a [deleted](super::erasing) stream's records.
 //!
 //! A chunk is written out at most once, so at worst its records have been written twice, as if it had never been a stub.
-
-use std::collections::BTreeMap;
 
 use tidelog_protocol::{LogId, PartitionId, marks};
 
@@ -17,24 +14,14 @@ use crate::error::{WriteError, if_intact};
 use crate::region::Chunk;
 use crate::segment::{self, MAX_CHUNKS_A_REWRITE, Rewritten};
 
-/// How far a rewrite runs ahead of the reader that asked for it.
-const CHUNKS_FOR_READERS: usize = 16;
-/// How many chunks a step for room writes out, by preference.
-const CHUNKS_FOR_ROOM: [usize; 2] = [4, 1];
+/// How many chunks a step writes out, by preference.
+const CHUNKS_A_STEP: [usize; 2] = [4, 1];
 
 #[derive(Default)]
 pub(super) struct Rewrites {
     is_running: bool,
     /// It has met a file without a footer, or a stub that it cannot rebuild, and waits for the next tick.
     pub is_stuck: bool,
-    /// Where readers have met stubs.
-    pub wanted: BTreeMap<PartitionId, u64>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Reason {
-    Readers,
-    Room,
 }
 
 impl Store {
@@ -49,9 +36,7 @@ impl Store {
             && (self.is_wasteful() || self.erasing.takes_step_for(first))
         {
             marks::reached("storage: shared files rewritten");
-            self.start_rewrite(partition, from, chunks, Reason::Room);
-        } else if let Some((partition, from)) = self.rewrites.wanted.pop_first().filter(|_| !self.is_full()) {
-            self.start_rewrite(partition, from, CHUNKS_FOR_READERS, Reason::Readers);
+            self.start_rewrite(partition, from, chunks);
         }
     }
 
@@ -79,11 +64,11 @@ impl Store {
         let holders = self.basics.references.values().filter(|it| it.first == file).count();
         let least_bytes = self.shared_files.live_bytes_in(file) + options.wal_bytes / 64;
         let cost = |chunks: usize| least_bytes + (holders * chunks * options.chunk_bytes) as u64;
-        CHUNKS_FOR_ROOM.into_iter().find(|chunks| cost(*chunks) <= self.last_bytes() / 2)
+        CHUNKS_A_STEP.into_iter().find(|chunks| cost(*chunks) <= self.last_bytes() / 2)
     }
 
     /// It runs in the same lane as seals and removals, so the file keeps its name meanwhile.
-    fn start_rewrite(&mut self, partition: PartitionId, from: u64, most: usize, reason: Reason) {
+    fn start_rewrite(&mut self, partition: PartitionId, from: u64, most: usize) {
         let log = self.logs.get(&LogId::Partition(partition)).filter(|_| !self.has_sealed(partition));
         let is_sealing = log.is_some_and(|log| log.state().sealing.is_some())
             || self.endings.shortening.contains(&partition);
@@ -94,7 +79,7 @@ impl Store {
             let (before, rest) = chunks.split_at(chunks.partition_point(|chunk| chunk.region.at < from));
             (before.last().copied(), rest[..rest.len().min(MAX_CHUNKS_A_REWRITE + 1)].to_vec())
         };
-        let first_shared = self.references(partition).filter(|_| reason == Reason::Room).map(|it| it.first);
+        let first_shared = self.references(partition).map(|it| it.first);
         let open_chunks = log.map(|log| next(&log.state().content.outline.chunks));
         let footer = self.shelf.footer_of(&file);
         let work = move || -> Result<_, WriteError> {
@@ -112,7 +97,7 @@ impl Store {
             // The log may have been removed and made again, with new stubs in the same places.
             let is_current = store.serial_of(partition).is_none_or(|now| Some(now) == serial);
             match store.unless_full(result)?.filter(|_| is_current) {
-                Some(Some(done)) => store.on_rewritten(partition, &done, reason),
+                Some(Some(done)) => store.on_rewritten(partition, &done),
                 Some(None) => {
                     store.rewrites.is_stuck = true;
                     store.on_damage(partition, 0);
@@ -123,15 +108,15 @@ impl Store {
         });
     }
 
-    fn on_rewritten(&mut self, partition: PartitionId, done: &Rewritten, reason: Reason) {
+    fn on_rewritten(&mut self, partition: PartitionId, done: &Rewritten) {
         self.counters.file_bytes += done.bytes;
         done.damaged_at.map(|at| self.on_damage(partition, at));
         // The shared files may have the only good copies of that chunk's other entries, so they wait for its repair, even on a full disk.
         let awaits_repair = done.damaged_at.is_some();
-        self.rewrites.is_stuck |= awaits_repair && reason == Reason::Room;
+        self.rewrites.is_stuck |= awaits_repair;
         self.change_references(partition, |references| {
             references.bytes = references.bytes.saturating_sub(done.bytes);
-            if reason == Reason::Room && !awaits_repair {
+            if !awaits_repair {
                 references.from = done.end;
                 references.first = references.first.max(done.next_file.unwrap_or(0));
             }

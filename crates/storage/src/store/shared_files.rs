@@ -17,9 +17,6 @@ use crate::segment::{Appending, LastResort, SegmentFile};
 use crate::wal::{Manifest, Op, WalFile};
 use crate::{Disk, Entry, Fatal, FileName, Lane};
 
-/// A stub takes a page, which a chunk of fewer shareable entries than this would not repay.
-const LEAST_ENTRIES_A_STUB: usize = 8;
-
 #[derive(Default)]
 pub(super) struct SharedFiles {
     /// The size of each shared file that the write-ahead log has finished with.
@@ -123,7 +120,7 @@ impl Store {
         state: &State,
         appending: &mut Appending,
     ) -> bool {
-        let least_bytes = LEAST_ENTRIES_A_STUB * self.shared.options.shared_entry_bytes;
+        let least_bytes = self.shared.options.least_stubbed_bytes();
         let first = self.shared_files.first_unretired.max(self.shared_files.first_present);
         let usable = |entry: &Entry| state.content.tail.location(entry.index).filter(|it| it.file() >= first);
         let locate = |entries: &Vec<Entry>| {

@@ -11,6 +11,7 @@ use crate::disk::Pages;
 use crate::error::WriteError;
 use crate::location::Location;
 use crate::sectors::{self, Spreader};
+use crate::segment::MOST_ENTRIES_A_STUB;
 use crate::{Disk, FileName, Options};
 
 const WRITES_OF_SLACK: u32 = 1000;
@@ -49,7 +50,10 @@ impl Slack {
 
 impl Writer {
     pub(super) fn new(disk: Arc<dyn Disk>, options: &Options, files: Files) -> Self {
-        let (recent_bytes, shareable_bytes, buffer, slack) = Default::default();
+        // A node that was busy when it stopped is likely to be so again.
+        let [recent_bytes, shareable_bytes] =
+            [if files.head.file.is_shared { burst_bytes(options) } else { 0 }; 2];
+        let (buffer, slack) = Default::default();
         Self { disk, options: *options, files, recent_bytes, shareable_bytes, buffer, slack }
     }
 
@@ -120,7 +124,7 @@ impl Writer {
 
     /// The rest of a shared file is wasted for as long as it is kept. A short burst is not worth one either.
     fn wants_shared(&self) -> bool {
-        self.shareable_bytes >= self.options.wal_bytes / 128
+        self.shareable_bytes >= burst_bytes(&self.options)
             && self.shareable_bytes * 100 >= self.recent_bytes * self.options.least_shared_percent
     }
 
@@ -129,9 +133,14 @@ impl Writer {
             (self.recent_bytes, self.shareable_bytes) = (self.recent_bytes / 2, self.shareable_bytes / 2);
         }
         self.recent_bytes += bytes as u64;
-        let shareable = entry_bytes.filter(|bytes| *bytes >= self.options.shared_entry_bytes);
+        let shareable =
+            entry_bytes.filter(|bytes| bytes * MOST_ENTRIES_A_STUB >= self.options.least_stubbed_bytes());
         self.shareable_bytes += shareable.sum::<usize>() as u64;
     }
+}
+
+fn burst_bytes(options: &Options) -> u64 {
+    options.wal_bytes / 128
 }
 
 fn disk_bytes(batch: &Batch, disk: &dyn Disk) -> u64 {

@@ -21,7 +21,6 @@ const OPTIONS: Options = Options {
     chunk_bytes: 64 << 10,
     chunk_entries: 4096,
     large_entry_bytes: 16 << 10,
-    shared_entry_bytes: 1 << 10,
     least_shared_percent: 40,
     wal_bytes: 4 << 20,
     ..Options::TINY

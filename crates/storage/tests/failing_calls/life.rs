@@ -18,13 +18,8 @@ const SEALED: PartitionId = PartitionId(2);
 const COPIED: PartitionId = PartitionId(3);
 const ENTRIES: usize = 18;
 /// The write-ahead log must grow, go round, and leave chunks in shared files.
-const OPTIONS: Options = Options {
-    least_shared_percent: 1,
-    chunk_bytes: 1024,
-    large_entry_bytes: 2000,
-    shared_entry_bytes: 8,
-    ..Options::TINY
-};
+const OPTIONS: Options =
+    Options { least_shared_percent: 1, chunk_bytes: 1024, large_entry_bytes: 2000, ..Options::TINY };
 
 pub struct Life {
     folder: PathBuf,

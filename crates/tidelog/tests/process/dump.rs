@@ -18,7 +18,6 @@ fn an_old_segment_is_given_the_shared_files_beside_it_only_on_the_operators_word
         chunk_bytes: 64 << 10,
         chunk_entries: 10,
         large_entry_bytes: 16 << 10,
-        shared_entry_bytes: 1 << 10,
         least_shared_percent: 40,
         wal_bytes: 4 << 20,
         versions: Versions::OF_THE_LAST_RELEASE,
