@@ -294,3 +294,40 @@ fn a_file_is_not_shortened_to_an_ending_of_other_records() {
     settle(&mut store);
     assert!(disk.read(FileName::Sealed(KEPT), 0, usize::MAX).unwrap() == before);
 }
+
+/// The deleted stream's partition has expired earlier, and its files have become part of the log again.
+#[test]
+fn a_deleted_streams_records_do_not_live_on_in_files_that_are_reused() {
+    let erase_after = |kept_entries: usize| {
+        let disk = Arc::new(MemoryDisk::new());
+        let mut store = open(&disk, SHARING, &mut seeded(2));
+        let write = |store: &mut Store, id: PartitionId, entry: Entry| {
+            let (log, index) = (store.log(id.into()), entry.index);
+            log.append([entry]);
+            log.commit_to(index);
+            settle(store);
+        };
+        for entry in entries(1000, 10, 200, &mut seeded(0)) {
+            write(&mut store, DELETED, Entry { command: vec![MARK; 10_000].into(), ..entry });
+        }
+        store.remove(DELETED.into());
+        let kept = entries(kept_entries + 8, 60, 200, &mut seeded(1));
+        kept[..kept_entries].iter().for_each(|entry| write(&mut store, KEPT, entry.clone()));
+        store.erase_deleted();
+        for entry in &kept[kept_entries..] {
+            store.tick();
+            write(&mut store, KEPT, entry.clone());
+        }
+        assert!(run(&mut store));
+        for file in disk.list().unwrap() {
+            let bytes = disk.read(file, 0, usize::MAX).unwrap();
+            assert!(
+                !bytes.chunks_exact(32).any(|it| it == [MARK; 32]),
+                "{file}, after {kept_entries} entries"
+            );
+        }
+        assert!(store.log(KEPT.into()).entries(1, u64::MAX, u64::MAX).unwrap() == kept);
+    };
+    let ((), reached) = tidelog_protocol::marks::watch(|| (0..200).step_by(40).for_each(erase_after));
+    assert!(reached.contains_key("storage: a dead shared file was reused"));
+}

@@ -77,6 +77,11 @@ pub trait Disk: Send + Sync {
     /// A number that changes if the file is replaced by a copy, or removed.
     fn fingerprint(&self, file: FileName) -> Result<u64, Fatal>;
 
+    /// Whether the file has a hard link elsewhere.
+    fn has_other_names(&self, _file: FileName) -> Result<bool, Fatal> {
+        Ok(false)
+    }
+
     /// Marks a file in a way that any change to it undoes. So may a crash, and it may not work at all.
     fn stamp(&self, file: FileName);
 

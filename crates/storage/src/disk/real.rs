@@ -265,6 +265,10 @@ impl Disk for RealDisk {
         Ok(XxHash3_64::oneshot(&codec::encode(&(metadata.ino(), birth))))
     }
 
+    fn has_other_names(&self, name: FileName) -> Result<bool, Fatal> {
+        Ok(self.attempt("examine", name, || self.metadata(name))?.is_some_and(|file| file.nlink() > 1))
+    }
+
     fn stamp(&self, name: FileName) {
         // Without its stamp a file is merely read again at the next start.
         let _ = self.file(name, false).and_then(|file| stamp::apply(&file));

@@ -31,7 +31,8 @@ enum Stage {
     #[default]
     Idle,
     AddingFiles,
-    LeavingTheHead,
+    /// Shared files below this number may have been made of dead ones.
+    LeavingTheHead(u64),
     /// The shared files below this number must go, and whatever holds on to the log up to that place.
     Emptying(u64, u64),
 }
@@ -82,7 +83,7 @@ impl Store {
             move |store, result| {
                 store.erasing.rest_ticks = TICKS_OF_REST;
                 match result {
-                    Ok(()) => store.erasing.stage = Stage::LeavingTheHead,
+                    Ok(first_clean) => store.erasing.stage = Stage::LeavingTheHead(first_clean),
                     Err(WriteError::Full) => {
                         (store.erasing.stage, store.erasing.wanted) =
                             (earlier, store.erasing.wanted.max(wanted))
@@ -95,8 +96,8 @@ impl Store {
     }
 
     pub(super) fn leave_head_to_erase(&mut self) {
-        if let Some(writer) = self.writer.as_mut().filter(|_| self.erasing.stage == Stage::LeavingTheHead) {
-            let below = writer.files.leave_head().max(self.shared_files.first_unretired);
+        if let (Some(writer), Stage::LeavingTheHead(first_clean)) = (&mut self.writer, self.erasing.stage) {
+            let below = writer.files.leave_head(first_clean).max(self.shared_files.first_unretired);
             self.erasing.stage = Stage::Emptying(below, self.shared.wal.borrow().travelled_bytes());
         }
     }

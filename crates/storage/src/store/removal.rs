@@ -47,8 +47,12 @@ impl Store {
     }
 
     pub(super) fn delete(&mut self, file: FileName) {
-        let disk = self.shared.disk.clone();
-        let work = move || disk.remove(file);
+        let (disk, growth, has_room) =
+            (self.shared.disk.clone(), self.watch.wal_files.clone(), !self.is_filling());
+        let work = move || match file {
+            FileName::Shared(number) if has_room => growth.reuse_or_remove(number),
+            _ => disk.remove(file),
+        };
         self.spawn(Lane::Write, work, |store, result| store.unless_full(result).map(drop));
     }
 }

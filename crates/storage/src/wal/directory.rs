@@ -79,11 +79,16 @@ impl Directory {
         while let Some(more) = Some(read(name, file.len() as u64, READ_BYTES)?).filter(|it| !it.is_empty()) {
             file.extend(more);
         }
-        let mut at = 0;
+        let (mut at, mut newest) = (0, 0);
         while let Some(sector) = file.get(at..).and_then(<[u8]>::first_chunk) {
             let here = at;
             at += SECTOR_BYTES;
             let Sector::Written(label) = sectors::classify(sector) else { continue };
+            // A file that was made of a dead one may end in that one's writes.
+            if label.write < newest {
+                continue;
+            }
+            newest = label.write;
             let Some(start) = here.checked_sub(label.place as usize * SECTOR_BYTES) else { continue };
             let end = file.len().min(start + label.sectors as usize * SECTOR_BYTES);
             let payload = sectors::recover(label.write, label.sectors, &mut file[start..end]);

@@ -118,8 +118,10 @@ impl Files {
         Ok(())
     }
 
-    /// Has the next write go to another file. Gives a number above every shared file that has been written to.
-    pub fn leave_head(&mut self) -> u64 {
+    /// Has the next write go to another file. It skips shared files below `first_clean`, and gives a number above all
+    /// that have been written to.
+    pub fn leave_head(&mut self, first_clean: u64) -> u64 {
+        self.next_shared = self.next_shared.max(first_clean);
         if self.head.file.is_shared {
             self.head.at = self.head.file.bytes;
         }

@@ -5,9 +5,10 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use tidelog_protocol::Version;
+use tidelog_protocol::{Version, marks};
 
 use super::Manifest;
+use super::dead_files::DeadFiles;
 use super::manifest::WalFile;
 use crate::error::WriteError;
 use crate::{Disk, FileName};
@@ -49,12 +50,20 @@ struct Listing {
     retiring: Vec<WalFile>,
     /// Recycled files that count as lost, and are to be deleted once no copy lists them.
     replaced: Vec<WalFile>,
+    dead: DeadFiles,
 }
 
 impl Growth {
     pub fn new(disk: Arc<dyn Disk>, wal_bytes: u64, manifest: Manifest) -> Self {
-        let listing =
-            Listing { manifest, added: 0, unsaved: Vec::new(), retiring: Vec::new(), replaced: Vec::new() };
+        let dead = DeadFiles::new(manifest.next_shared);
+        let listing = Listing {
+            manifest,
+            added: 0,
+            unsaved: Vec::new(),
+            retiring: Vec::new(),
+            replaced: Vec::new(),
+            dead,
+        };
         Self {
             disk,
             wal_bytes,
@@ -81,7 +90,8 @@ impl Growth {
     /// Looks at the listed files, and names those that are lost. It strikes off those that the log has finished with,
     /// and makes the manifest again if a copy is damaged or gone. It blocks.
     pub fn find_lost(&self) -> Result<Vec<FileName>, WriteError> {
-        let Listing { manifest, replaced, .. } = &mut *lock(&self.listing);
+        let Listing { manifest, replaced, dead, .. } = &mut *lock(&self.listing);
+        dead.tick(&*self.disk)?;
         for file in manifest.files.iter().filter(|file| !self.is_lost(file)) {
             let name = file.name();
             if self.disk.fingerprint(name)? != file.fingerprint || self.disk.size(name)? < file.bytes {
@@ -107,7 +117,14 @@ impl Growth {
     }
 
     /// Adds two recycled files, so that the log can go round in those, and has it leave all the others. It blocks.
-    pub fn replace_recycled(&self) -> Result<(), WriteError> {
+    ///
+    /// Gives a number from which on no shared file has anything that was written before this call.
+    pub fn replace_recycled(&self) -> Result<u64, WriteError> {
+        let first_clean = {
+            let Listing { manifest, dead, .. } = &mut *lock(&self.listing);
+            dead.refuse_below(manifest.next_shared, &*self.disk)?;
+            manifest.next_shared
+        };
         let old =
             Vec::from_iter(lock(&self.listing).manifest.files.iter().filter(|it| !it.is_shared).copied());
         for _ in 0..2 {
@@ -120,7 +137,14 @@ impl Growth {
             listing.replaced.push(file);
             lock(&self.lost).push((file, false));
         }
-        Ok(())
+        Ok(first_clean)
+    }
+
+    /// Removes a shared file that nothing needs, unless it is soon to be written over. It blocks.
+    pub fn reuse_or_remove(&self, number: u64) -> Result<(), WriteError> {
+        let name = FileName::Shared(number);
+        let is_kept = self.disk.size(name)? >= self.wal_bytes / 4 && lock(&self.listing).dead.keep(number);
+        if is_kept { Ok(()) } else { self.disk.remove(name) }
     }
 
     /// Makes the change, and gives the shared files that are now out of the log. It blocks, so only a job may call it.
@@ -130,7 +154,7 @@ impl Growth {
         let is_retired = |file: &mut WalFile| file.is_shared && file.number < change.retire_below;
         listing.retiring.extend(manifest.files.extract_if(.., is_retired));
         let wanted = change.add.filter(|_| listing.added == change.known);
-        let added = wanted.map(|wanted| self.make_file(manifest, wanted)).transpose()?;
+        let added = wanted.map(|wanted| self.make_file(manifest, &mut listing.dead, wanted)).transpose()?;
         // A file stays listed even if saving fails half way, since one copy may list it already.
         manifest.files.extend(added);
         listing.unsaved.extend(added);
@@ -152,7 +176,12 @@ impl Growth {
     }
 
     /// Files double in size with the load. Shared ones go further, because they pile up.
-    fn make_file(&self, manifest: &mut Manifest, wanted: NewFile) -> Result<WalFile, WriteError> {
+    fn make_file(
+        &self,
+        manifest: &mut Manifest,
+        dead: &mut DeadFiles,
+        wanted: NewFile,
+    ) -> Result<WalFile, WriteError> {
         let counts = |file: &&WalFile| wanted.is_shared || !file.is_shared;
         let capacity: u64 = manifest.files.iter().filter(counts).map(|file| file.bytes).sum();
         let (name, most) = match wanted.is_shared {
@@ -160,6 +189,13 @@ impl Growth {
             false => (FileName::Wal(manifest.next_recycled()), self.wal_bytes / 8),
         };
         let least = least_file_bytes(self.wal_bytes).max(wanted.least_bytes);
+        if wanted.is_shared
+            && least <= most
+            && let Some(old) = dead.take(&*self.disk)?
+        {
+            marks::reached("storage: a dead shared file was reused");
+            return rename(&*self.disk, old, name).inspect(|_| manifest.next_shared += 1);
+        }
         // The log frees only whole files, so it goes round in little room only if they are small.
         let most = most.min(self.disk.space()?.free_bytes / 16);
         let file = match create(&*self.disk, name, capacity.min(most).max(least)) {
@@ -196,12 +232,16 @@ pub fn create(disk: &dyn Disk, name: FileName, bytes: u64) -> Result<WalFile, Wr
 
 /// Makes a write-ahead file of the room that was set aside, which takes no more.
 fn take_spare(disk: &dyn Disk, name: FileName, least_bytes: u64) -> Result<WalFile, WriteError> {
-    let bytes = disk.size(FileName::Spare)?;
-    if bytes < least_bytes {
+    if disk.size(FileName::Spare)? < least_bytes {
         return Err(WriteError::Full);
     }
-    tidelog_protocol::marks::reached("storage: spare room used for the write-ahead log");
-    disk.rename(FileName::Spare, name)?;
+    marks::reached("storage: spare room used for the write-ahead log");
+    rename(disk, FileName::Spare, name)
+}
+
+fn rename(disk: &dyn Disk, old: FileName, name: FileName) -> Result<WalFile, WriteError> {
+    let bytes = disk.size(old)?;
+    disk.rename(old, name)?;
     disk.sync(name)?;
     disk.sync_folder()?;
     Ok(WalFile::new(name, bytes, disk.fingerprint(name)?).expect("it has a write-ahead file's name"))

@@ -8,6 +8,7 @@
 //! earlier ones, and each write names the oldest write that is still needed. Files older than that are
 //! written over, or retired and kept for the sake of the entries in them.
 
+mod dead_files;
 mod directory;
 mod files;
 mod growth;
