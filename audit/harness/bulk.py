@@ -10,7 +10,7 @@ from .record import within
 from .resharder import open_partitions
 
 STREAM, KEYS, VALUE_BYTES = "bulk", 20, 2000
-# Each producer offers 2 MB a second, in entries that are large enough for shared files and too small to bypass them.
+# Each producer offers 2 MB a second, in entries that are large enough for shared files.
 TICK_S = 0.02
 
 

@@ -58,7 +58,7 @@ def damaged_shared_files(s):
     _expect_everything(s, [_key(n, k) for n in (*early, *LATE) for k in range(KEYS_EACH)])
     s.cluster.start(spared)
     for key in _key(early[0], 0), _key(LATE[0], 0):
-        _expect_everything(s, [key], "--key", key)  # A narrow reader has stubs replaced by their chunks.
+        _expect_everything(s, [key], "--key", key)
     _roll_all(s)
     s.cluster.await_healthy()
     s.compare_files(STREAM)
@@ -151,7 +151,7 @@ def _pour(s, number, half_way):
         with producer.stdin:
             for n in range(RECORDS_PER_KEY):
                 producer.stdin.write("".join(f'{{"key": "{key}", "value": "{_value(key, n)}"}}\n' for key in keys))
-                time.sleep(0.01)  # With a backlog, large entries would bypass the shared files.
+                time.sleep(0.01)
 
     s.record.background(feed)
     for line in producer.stdout:

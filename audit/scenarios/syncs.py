@@ -16,8 +16,8 @@ from harness.topic import open_kafka_ports
 from .kafka import WITH_KAFKA
 
 DELAY_MS, TURN_S = 200, 4
-# By the kind of file in which each is first durable: a value's size, and the producers that keep the nodes busy.
-LOADS = {"wal": (SMALL, 0), "segment": (LARGE, 0), "shared": (SMALL, 3)}
+# The kind of file in which some writes are first durable, a value's size, and the producers that keep the nodes busy.
+LOADS = {"small": ("wal", SMALL, 0), "large": ("wal", LARGE, 0), "busy": ("shared", SMALL, 3)}
 
 
 def _prepare(s):
@@ -29,10 +29,10 @@ WATCHED = WITH_KAFKA | {"prepare": _prepare, "nodes": 3}
 
 
 @contextlib.contextmanager
-def _watched_writes(s, kind):
+def _watched_writes(s, load):
     """Afterwards each write has `synced`: its first time and kind of file on each node that has it, earliest first."""
     s.record.add("due", what="synced")
-    size, producers = LOADS[kind]
+    _, size, producers = LOADS[load]
     bulk = Bulk(s, "--partitions", 2)
     with EveryApi(s, with_changes=True) as apis:
         apis.size = size
@@ -88,8 +88,9 @@ def _is_in(write, kind):
     return any(file == kind for _, file in write["synced"])
 
 
-def delayed_syncs(s, kind):
-    with _watched_writes(s, kind) as apis:
+def delayed_syncs(s, load):
+    kind = LOADS[load][0]
+    with _watched_writes(s, load) as apis:
         _delay_majorities(s)
     delayed = [write for write in _saved(apis) if write["answered_at"] - write["sent_at"] > DELAY_MS / 2000]
     missing = _writers(apis.writes.values()) - _writers(delayed)
@@ -97,10 +98,10 @@ def delayed_syncs(s, kind):
     s.expect("harness", any(_is_in(write, kind) for write in delayed), f"some writes are first durable in {kind}-N")
 
 
-def faked_syncs(s, kind):
+def faked_syncs(s, load):
     """Syncs of one kind of file return before they are done, which is just what an early ack would look like."""
-    delay_ms = 2 * DELAY_MS if kind == "segment" else 0  # Only a backlog sends entries there.
-    with _watched_writes(s, kind) as apis, _disks(s, s.cluster.nodes, delay_ms=delay_ms, lies_about=kind):
+    kind = LOADS[load][0]
+    with _watched_writes(s, load) as apis, _disks(s, s.cluster.nodes, lies_about=kind):
         time.sleep(3 * TURN_S)
     early = [
         w for w in _saved(apis) if len(w["synced"]) > 1 and w["answered_at"] < w["synced"][1][0] and _is_in(w, kind)
@@ -113,7 +114,7 @@ def faked_syncs(s, kind):
 @scenario(**WATCHED)
 def failed_syncs(s):
     """With one node down, another's syncs fail. It must stop, and what it could not sync must not count."""
-    with _watched_writes(s, "wal"):
+    with _watched_writes(s, "small"):
         for _ in range(2):
             absent, failing = s.random.sample(s.cluster.nodes, 2)
             s.cluster.kill(absent)
@@ -128,8 +129,8 @@ def failed_syncs(s):
             time.sleep(2)
 
 
-for kind, name in (("wal", "small"), ("segment", "large"), ("shared", "busy")):
-    scenario(f"delayed-syncs-{name}", **WATCHED)(lambda s, kind=kind: delayed_syncs(s, kind))
+for name in LOADS:
+    scenario(f"delayed-syncs-{name}", **WATCHED)(lambda s, load=name: delayed_syncs(s, load))
     scenario(f"faked-syncs-{name}", **WATCHED, must_break="no_ack_precedes_its_syncs")(
-        lambda s, kind=kind: faked_syncs(s, kind)
+        lambda s, load=name: faked_syncs(s, load)
     )

@@ -6,7 +6,7 @@ pub enum Lane {
     /// Writes that acknowledgements wait for. There is never more than one.
     Wal,
     /// Chunks on their way to their segments. Any number may run at once, and the more do, the more of their
-    /// syncs the disk can share. Acknowledgements of large entries wait for these too.
+    /// syncs the disk can share.
     Chunks,
     /// All other changes to the disk. They must run one at a time, in the order given.
     Write,

@@ -1,10 +1,9 @@
 //! A node's logs on disk.
 //!
 //! Every change goes first to one write-ahead log (`wal`), so that one sync covers all of a node's Raft
-//! groups. Committed entries of a partition then move to its segment file (`segment`), in chunks of
-//! whole entries. A busy node leaves them in the write-ahead log's files instead, and writes only a stub for each
-//! chunk. Large entries go to the segment at once. Either way they are written only once. Sealing adds a footer and renames the
-//! file. `docs/storage-format.md` has the bytes.
+//! groups. A partition's committed entries make up the chunks of its segment file (`segment`). A busy node leaves them in
+//! the write-ahead log's files, and writes only a stub for each chunk. Sealing adds a footer and renames the file.
+//! `docs/storage-format.md` has the bytes.
 //!
 //! The [`Store`] lives on the node's loop and hands out anything slow as a [`Job`]. It knows nothing of
 //! Raft's roles, the network or the time.

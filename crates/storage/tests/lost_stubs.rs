@@ -25,13 +25,15 @@ struct Node {
     options: Options,
     file: FileName,
     entries: Vec<Entry>,
+    /// Those that it had for a while, and never committed.
+    replaced: Vec<Entry>,
 }
 
 impl Node {
     /// Two other partitions have entries at the same indexes. Every seventh of its own replaces a tail that was not saved.
     fn new(options: Options, is_sealed: bool, seed: u64) -> Self {
         let (disk, random) = (Arc::new(MemoryDisk::new()), &mut seeded(seed));
-        let (mut store, mut all) = (open(&disk, options, random), Vec::new());
+        let (mut store, mut all, mut replaced) = (open(&disk, options, random), Vec::new(), Vec::new());
         store.raise_version(options.versions.newest);
         let log = store.log(LogId::Partition(ID));
         for other in entries(100, 20, 200, random) {
@@ -39,6 +41,7 @@ impl Node {
             if other.index % 7 == 0 {
                 let mut tail = all.clone();
                 (0..3).for_each(|_| tail.push(entry_after(&tail, term - 1, 20, 200, random)));
+                replaced.extend_from_slice(&tail[all.len()..]);
                 log.append(tail.split_off(all.len()));
                 settle(&mut store);
             }
@@ -56,7 +59,7 @@ impl Node {
         store.save_commits();
         settle(&mut store);
         let file = if is_sealed { FileName::Sealed(ID) } else { FileName::Segment(ID) };
-        Self { disk, options, file, entries: all }
+        Self { disk, options, file, entries: all, replaced }
     }
 
     /// A copy of the node for each of its stubs, with that one lost.
@@ -72,7 +75,7 @@ impl Node {
         stubs.into_iter().map(|at| {
             let disk = Arc::new((*self.disk).clone());
             disk.tamper(self.file, |file| file[at..at + 4096].fill(at as u8 % 2));
-            Self { disk, entries: self.entries.clone(), ..*self }
+            Self { disk, entries: self.entries.clone(), replaced: self.replaced.clone(), ..*self }
         })
     }
 
@@ -239,7 +242,10 @@ fn one_shared_file_of_another_cluster_does_not_fill_the_gap() {
             store.try_everything(ID);
             let log = store.log(LogId::Partition(ID));
             let mut read = (1..=100).flat_map(|index| log.entries(index, index + 1, 0)).flatten();
-            assert!(read.all(|entry| whole.entries.contains(&entry)));
+            // A log that has lost that file may end between a tail and what replaced it.
+            let is_own_tail =
+                |it: &Entry| log.is_demoted() && it.index > log.committed() && whole.replaced.contains(it);
+            assert!(read.all(|entry| whole.entries.contains(&entry) || is_own_tail(&entry)));
         }
     }
 }
@@ -257,7 +263,7 @@ fn with_an_unsaved_tail() -> (Node, Store) {
         settle(&mut store);
     }
     all.truncate(100);
-    (Node { disk, options: SHARING, file: FileName::Segment(ID), entries: all }, store)
+    (Node { disk, replaced: Vec::new(), options: SHARING, file: FileName::Segment(ID), entries: all }, store)
 }
 
 /// Large entries go straight to the segment, so the shared files have only those that they replaced.

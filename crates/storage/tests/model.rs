@@ -141,6 +141,8 @@ impl World {
                 self.disk.set_capacity(room.map(|room| self.disk.used_bytes() + room));
             }
             95..98 => self.read_narrowly(),
+            // It makes the store write out stubs.
+            94 if self.random.random_ratio(1, 4) => self.store.erase_deleted(),
             _ => self.store.tick(),
         }
         let store = &self.store;

@@ -131,6 +131,11 @@ fn shared_files_go_when_their_partitions_do_and_are_rewritten_when_most_have() {
 
     partitions().skip(1).for_each(|id| node.store.remove(LogId::Partition(id)));
     settle(&mut node.store);
+    // A busy log might yet have written over them.
+    for _ in 0..5 {
+        node.store.tick();
+        settle(&mut node.store);
+    }
     assert!(node.shared_bytes() < full / 2);
     node.restart();
     node.read(FIRST, HashRange::ALL);

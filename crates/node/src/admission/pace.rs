@@ -5,7 +5,7 @@
 //! queued at its start is durable. The *allowance* is what it gets through in a short round.
 //!
 //! - A slow sync is no queue, and to take less would not shorten it. So a round may always take a little over twice as long as
-//!   one with next to nothing in it, since a large entry takes two syncs.
+//!   one with next to nothing in it, since a few megabytes take two syncs.
 //! - Most of a disk's queue comes from other leaders. So while a node's own disk is behind, its round also lasts until its
 //!   followers have stored the round before. Otherwise one slow follower holds nobody back.
 //! - During an election, and once a round is overdue, leaders get less than the allowance, which is kept for afterwards.
@@ -388,7 +388,7 @@ mod tests {
         assert_eq!(losses.map(gives_way), [true, false, false, false, true, true]);
     }
 
-    /// Storage places large entries, in a sync of their own, once a few megabytes are queued.
+    /// Storage makes a second write, with a sync of its own, once a few megabytes are queued.
     #[test]
     fn a_large_entrys_second_sync_is_not_taken_for_a_queue() {
         let mut pace = pace();

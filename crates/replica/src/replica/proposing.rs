@@ -8,7 +8,7 @@ use tidelog_storage::SLOW_SYNC;
 use super::{Lead, Replica};
 use crate::{Effect, Outlook, PartitionRequest, Phase, Task};
 
-/// A large entry takes two syncs, and each may queue behind another. A queue that stands still for no longer
+/// A backlog of entries takes two syncs, and each may queue behind another. A queue that stands still for no longer
 /// than that shows a slow disk, and no overload.
 const SYNCS_A_COMMIT: u32 = 4;
 /// An entry takes no more batches once it is this large.

@@ -470,8 +470,8 @@ fn a_flood_that_is_over_makes_no_node_safe_to_stop_beside_a_slow_disk() {
     });
 }
 
-/// Syncs take 400 ms for 35 s, and each byte that a node receives takes so much of its time throughout.
-fn a_backlog_is_saved_once_syncs_are_quick(per_byte: Duration) {
+/// Syncs are slow for 35 s, and each byte that a node receives takes so much of its time throughout.
+fn a_backlog_is_saved_once_syncs_are_quick(slow_sync: Duration, per_byte: Duration) {
     at_full_size(3, 4).play(|s| {
         let mut flood = Flood::start(s, 4, 4);
         s.nodes().for_each(|node| s.starve(node, per_byte));
@@ -485,7 +485,7 @@ fn a_backlog_is_saved_once_syncs_are_quick(per_byte: Duration) {
         };
         let keeps_up = is_cleared_in(s, (ms(1), secs(10)), ms(500));
         s.expect(Promise::Overload, keeps_up, "it does not keep up even on quick syncs");
-        let has_caught_up = is_cleared_in(s, (ms(400), secs(35)), secs(5));
+        let has_caught_up = is_cleared_in(s, (slow_sync, secs(35)), secs(5));
         s.expect(Promise::Majority, has_caught_up, "the backlog takes over 5 s");
         s.nodes().for_each(|node| s.starve(node, Duration::ZERO));
     });
@@ -493,14 +493,14 @@ fn a_backlog_is_saved_once_syncs_are_quick(per_byte: Duration) {
 
 #[test]
 fn a_backlog_from_slow_syncs_is_soon_saved_by_nodes_with_time_to_spare() {
-    a_backlog_is_saved_once_syncs_are_quick(Duration::ZERO);
+    a_backlog_is_saved_once_syncs_are_quick(ms(400), Duration::ZERO);
 }
 
 /// The load takes over half of their time, and the backlog is more than they can take in within 5 s.
 #[test]
 #[should_panic(expected = "the backlog takes over 5 s")]
 fn known_issue_a_backlog_from_slow_syncs_waits_for_busy_processors() {
-    a_backlog_is_saved_once_syncs_are_quick(Duration::from_nanos(100));
+    a_backlog_is_saved_once_syncs_are_quick(ms(800), Duration::from_nanos(100));
 }
 
 /// With so many clients, an entry node joins their batches into one request.

@@ -115,7 +115,7 @@ fn such_a_merge_ends_within_ten_seconds_on_slower_disks_too() {
 fn known_issue_a_producer_that_outruns_a_merges_pieces_waits_for_over_five_seconds() {
     Scenario::of(3, 2).with_nodes(|node| node.tuning.piece_bytes = 4096).on_seeds(10).play(|s| {
         save_keys(s, 1000, 0);
-        s.slow_all_disks(ms(50));
+        s.slow_all_disks(ms(100));
         let merge = s.merge(P1, P2);
         let writes = outrun_the_pieces(s, |world| merge.has_reached(Step::Published, world));
         hands_every_row_on(s, &merge, writes.clone());

@@ -14,7 +14,7 @@ const SPAN_FOR_EACH_BYTE_CARRIED: u64 = 8;
 const CHECKPOINTED_BYTES_A_WRITE: usize = 256 << 10;
 const SEGMENT_SYNCS_AT_ONCE: usize = 8;
 
-/// A held write may wait for a chunk that is being synced, and then for its own.
+/// A log's removal is held for its last job, which may sync its segment and the folder.
 const SYNCS_WHILE_HELD: u32 = 2;
 
 /// What the oldest write that is not durable is waiting for. Without this, a disk that is given several syncs

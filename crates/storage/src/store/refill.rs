@@ -14,6 +14,10 @@ use crate::segment::SegmentFile;
 /// intact, the log is cut short before it. Says whether the log is whole.
 pub fn refill(content: &mut Content, placed: &[Chunk], file: &SegmentFile) -> Result<bool, Fatal> {
     let mut image = content.image();
+    // An image does not say where its entries are in the write-ahead log.
+    if !image.entries.iter().any(|entry| entry.is_out_of_line()) {
+        return Ok(true);
+    }
     let first = image.outline.settled() + 1;
     let mut found = Vec::new();
     for chunk in placed {

@@ -75,9 +75,10 @@ impl Store {
                     state.cutter.ends.drain(..written.chunks.len());
                     chunks.extend(written.chunks);
                     if sync {
-                        state.synced_chunks = chunks.len();
+                        (state.synced_chunks, state.wants_sync) = (chunks.len(), false);
                         state.checkpoint_lightly(kept_bytes, shared);
-                        if std::mem::take(&mut state.wants_sync) {
+                        // A full disk has no room for the log to go on without it.
+                        if store.is_full() {
                             shared.wal.borrow_mut().take_on_riders();
                         }
                     }

@@ -160,6 +160,7 @@ fn first_change(before: &MemoryDisk, after: &MemoryDisk) -> (FileName, Range<usi
 #[test]
 #[should_panic(expected = "passes for ours")]
 fn known_issue_an_old_builds_write_ahead_file_passes_for_ours_if_its_numbers_fit() {
+    common::use_flat_blocks();
     plant_each_write_ahead_file(OLD_BUILD, OLD_BUILD, [493]);
 }
 

@@ -50,7 +50,7 @@ impl Life {
     pub fn run(&mut self) -> Result<(), String> {
         let mut run = || -> Result<(), Box<dyn Error>> {
             for through in [ENTRIES * 2 / 3, ENTRIES] {
-                let store = &mut self.start()?;
+                let store = &mut self.start(OPTIONS)?;
                 for id in [LogId::Metadata, LogId::Partition(OPEN), LogId::Partition(SEALED)] {
                     self.write(store, id, through as u64)?;
                 }
@@ -59,13 +59,14 @@ impl Life {
                     self.copy(store)?;
                 }
             }
-            self.start().map(drop)
+            // It then finds the shared files too empty to keep.
+            self.start(OPTIONS.without_shared_files()).map(drop)
         };
         run().map_err(|error| error.to_string())
     }
 
-    fn start(&mut self) -> Result<Store, Box<dyn Error>> {
-        let mut store = Store::open(Arc::new(RealDisk::open(&self.folder)?), OPTIONS, &mut self.random)?;
+    fn start(&mut self, options: Options) -> Result<Store, Box<dyn Error>> {
+        let mut store = Store::open(Arc::new(RealDisk::open(&self.folder)?), options, &mut self.random)?;
         // Until its first start has ended, a folder has nothing to lose.
         assert!(!store.was_damaged() || self.acknowledged.is_empty(), "a failure was taken for damage");
         assert_eq!(*self.node.get_or_insert(store.node()), store.node());

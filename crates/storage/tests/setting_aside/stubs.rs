@@ -162,7 +162,7 @@ fn a_stub_that_has_lost_its_whole_page_is_set_aside_from_a_file_without_its_foot
 
 #[test]
 fn a_damaged_stub_is_found_less_than_a_page_after_another() {
-    let options = Options { least_shared_percent: 1, ..SHARING };
+    let options = Options { chunk_bytes: 4 << 10, least_shared_percent: 1, ..SHARING };
     expect_all_set_aside(&entries(200, 2, 100, &mut seeded(0)), options, 8, 400);
 }
 
