@@ -290,3 +290,44 @@ fn a_sole_replica_finds_the_chunks_whose_stubs_it_has_lost() {
         s.expect(Promise::Saved, is_whole, "its chunks are lost");
     });
 }
+
+/// A node has each block in the sealed file or in a shared one, and loses more of it than parity makes up for.
+#[test]
+fn each_replica_loses_another_compressed_block_of_one_chunk_and_then_its_power() {
+    const ZSTD_MAGIC: &[u8] = b"\x28\xb5\x2f\xfd";
+    let scenario = Scenario::of(3, 1).with_nodes(|node| {
+        (node.storage.shared_entry_bytes, node.storage.least_shared_percent) = (4, 0);
+        (node.storage.chunk_bytes, node.storage.large_entry_bytes) = (64 << 10, 32 << 10);
+    });
+    scenario.reaches("storage: stub repaired with another replica's entries").play(|s| {
+        (0..40).for_each(|_| _ = s.save(Reading { padding_bytes: 12_001, ..Van(1).into() }));
+        s.rolled(P1);
+        s.finalized(P1);
+        s.nodes().for_each(|node| s.stop(node));
+        let sealed = |s: &Stage, node| std::sync::Arc::new(s.back_up(node)).sealed_file(P1).unwrap();
+        let whole = sealed(s, 0);
+        let frames = Vec::from_iter((0..whole.len()).filter(|at| whole[*at..].starts_with(ZSTD_MAGIC)));
+        s.expect(Promise::Scenario, frames.len() == 40, "the blocks are not compressed");
+        for node in s.nodes() {
+            let (disk, frame) = (s.back_up(node), &whole[frames[10 + node]..]);
+            for file in disk.list().unwrap().into_iter().filter(|it| !matches!(it, FileName::Wal(_))) {
+                let bytes = disk.read(file, 0, usize::MAX).unwrap();
+                // The edge of a sector may cut one of the two.
+                let find = |skip: usize| bytes.windows(32).position(|it| *it == frame[skip..][..32]);
+                if let Some(at) = find(100).or_else(|| find(200)) {
+                    disk.tamper(file, |bytes| bytes[at..][..600].fill(0x55));
+                }
+            }
+            s.restore(node, &disk, Restoration::InPlace);
+            s.expect(Promise::Scenario, sealed(s, node) != whole, "a copy is intact");
+        }
+        s.nodes().for_each(|node| s.start(node));
+        for round in 0..12 {
+            s.wait(ms(20 * round));
+            s.cut_power(round as usize % 3);
+            s.start(round as usize % 3);
+        }
+        expect_whole_once_healthy(s);
+        s.expect(Promise::Saved, sealed(s, 0) == whole, "the file is not as it was");
+    });
+}
