@@ -97,7 +97,7 @@ def _outgrow_the_logs(s):
         tags = {f"{tag:0128}": f"{n:0256}" for tag in range(50)}
         answer = ask(s.cluster.nodes[0], "AddTagsToStream", StreamName="ballast", Tags=tags)
         assert "__type" not in answer, answer
-    lines = f"key {'x' * 100_000}\n".encode() * 800
+    lines = b"".join(b"key %s\n" % s.random.randbytes(100_000).hex().encode() for _ in range(800))
     subprocess.run(s.cli.argv("produce", "ballast"), env=s.cli.environment(), input=lines, capture_output=True)
     assert all(any(node.dir.glob("snapshot-*")) for node in s.cluster.nodes), "a node has no snapshot"
 
