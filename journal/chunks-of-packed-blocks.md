@@ -21,6 +21,7 @@ Only the last was built. The others were ruled out by reasoning.
   could not have said where the later ones go. Now it lends its chunk with zeros in the gaps, and repair is one loop over the pieces: under 100 lines, where a sorted chunk's search for records takes 600 and can still miss.
 - **The table is there twice.** Compression puts four times as many readings in a chunk, and without its table `dump` would lose them all. Searching for blocks by their mark would save the 18 bytes an entry,
   but a block's checksum is not tied to its place, so a value that held a block would be dumped as records.
+- **A damaged entry in a shared file gives its intact frames.** It used to give nothing, which mattered little while large entries were always written out. Now one bad page would have cost a block of megabytes.
 - **The sorting encoder stays.** It looked possible to write an old log's last entries in the new form. But one replica may have written a chunk before the migration that another writes after it, and the two must repair each other.
 
 ## What it gains by itself

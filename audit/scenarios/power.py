@@ -74,7 +74,7 @@ def kafka_power_losses(s):
 
 @scenario(nodes=3, **WITH_KAFKA | {"prepare": _fit_with_kafka})
 def every_api_power_losses(s):
-    """Half of the time, values are large enough to bypass the write-ahead log."""
+    """Half of the time, values are large."""
     with EveryApi(s) as apis:
         for apis.size in (LARGE, SMALL):
             _lose_power(s, 3)

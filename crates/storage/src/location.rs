@@ -65,8 +65,13 @@ impl Location {
 
     /// The bytes of the entry that are in intact sectors.
     pub fn scraps(self, disk: &dyn Disk) -> Result<Scraps, Fatal> {
-        let (name, span) = self.span();
-        let mut read = disk.read(name, span.start, (span.end - span.start) as usize)?;
+        self.scraps_from(|at, bytes| disk.read(self.span().0, at, bytes))
+    }
+
+    /// The same, from a file of any name.
+    pub fn scraps_from<E>(self, read: impl Fn(u64, usize) -> Result<Vec<u8>, E>) -> Result<Scraps, E> {
+        let (_, span) = self.span();
+        let mut read = read(span.start, (span.end - span.start) as usize)?;
         read.resize((span.end - span.start) as usize, 0);
         let body = |sector| match sectors::bodies(sector) {
             Some(body) => body.into_iter().map(Some).collect(),

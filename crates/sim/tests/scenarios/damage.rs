@@ -296,7 +296,7 @@ fn a_sole_replica_finds_the_chunks_whose_stubs_it_has_lost() {
 fn each_replica_loses_another_compressed_block_of_one_chunk_and_then_its_power() {
     const ZSTD_MAGIC: &[u8] = b"\x28\xb5\x2f\xfd";
     let scenario = Scenario::of(3, 1).with_nodes(|node| {
-        (node.storage.shared_entry_bytes, node.storage.least_shared_percent) = (4, 0);
+        node.storage.least_shared_percent = 0;
         (node.storage.chunk_bytes, node.storage.large_entry_bytes) = (64 << 10, 32 << 10);
     });
     scenario.reaches("storage: stub repaired with another replica's entries").play(|s| {

@@ -104,9 +104,18 @@ pub(crate) fn dump_records<E>(
                     choices.iter_mut().for_each(Vec::clear);
                     gaps.give_up();
                 }
-                let entries = choose(partition, stub, region, &choices);
-                dumped.missing_entries += entries.iter().filter(|it| it.is_none()).count() as u64;
-                entries.into_iter().flatten().map(|it| it.block).collect()
+                let mut blocks = Vec::new();
+                for (place, entry) in
+                    choose(partition, stub.clone(), region, &choices).into_iter().enumerate()
+                {
+                    let block = match choices[place].is_empty() {
+                        true => stub.block_left(place, |it| names(it, &read), read_shared)?,
+                        false => entry.map(|it| it.block),
+                    };
+                    dumped.missing_entries += u64::from(block.is_none());
+                    blocks.extend(block);
+                }
+                blocks
             }
         };
         gaps.fill(end..place.start, &blocks, read_shared, |it| give(&mut dumped, it))?;

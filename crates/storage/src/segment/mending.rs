@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tidelog_block::{Block, Draft, Packer, Sampling};
-use tidelog_protocol::{Record, SavedRecord, Timestamp, codec, marks};
+use tidelog_protocol::{Offset, Record, SavedRecord, Timestamp, codec, marks};
 
 use super::splice::splice;
 use super::{Pieces, SegmentFile, Stub};
@@ -104,19 +104,25 @@ fn filled(bytes: &[u8], other: &[u8]) -> Vec<u8> {
 }
 
 /// A block for each entry of the `chunk` that had records, which may be damaged or cut short. Where one is not intact, a
-/// new one stands for it, with the same offsets and the records of its intact frames.
+/// new one [stands in](stand_in).
 pub fn blocks_left(table: &Table, chunk: &Bytes) -> Vec<Bytes> {
     let left = |row: &Row| {
         let Range { start, end } = row.block();
         let block = chunk.slice(start.min(chunk.len())..end.min(chunk.len()));
-        if row.has_block(&block) { block } else { stand_in(row, &block) }
+        match row.has_block(&block) {
+            true => block,
+            false => {
+                stand_in(row.offsets.clone(), if row.parse_header(&block).is_ok() { &block } else { &[] })
+            }
+        }
     };
     table.rows.iter().filter(|row| !row.offsets.is_empty()).map(left).collect()
 }
 
-fn stand_in(row: &Row, damaged: &[u8]) -> Bytes {
+/// A block with these offsets, and the records of any intact frames of the `damaged` one.
+pub fn stand_in(offsets: Range<Offset>, damaged: &[u8]) -> Bytes {
     marks::reached("storage: a damaged block gave its intact frames");
-    let block = Block::parse(damaged).ok().filter(|_| row.parse_header(damaged).is_ok());
+    let block = Block::parse(damaged).ok();
     let mut records = Vec::new();
     if let Some((block, header)) = block.as_ref().and_then(|it| Some((it, it.header()?))) {
         for (index, frame) in header.frames.iter().enumerate() {
@@ -126,11 +132,11 @@ fn stand_in(row: &Row, damaged: &[u8]) -> Bytes {
     }
     records.sort_unstable_by_key(|saved| saved.offset);
     let saved_at = block.as_ref().map_or(Timestamp(0), |it| it.saved().0);
-    let mut draft = Draft::new(row.offsets.start, saved_at, None);
+    let mut draft = Draft::new(offsets.start, saved_at, None);
     for saved in records {
         // Without its batches a topic's record has no slot offset. Only a forged block's records can be refused.
         _ = draft.push(&SavedRecord { record: Record { slot_offset: None, ..saved.record }, ..saved });
     }
-    draft.skip_to(row.offsets.end);
+    draft.skip_to(offsets.end);
     Packer::default().block(draft, &mut Sampling::default()).bytes().clone()
 }

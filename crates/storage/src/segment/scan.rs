@@ -166,7 +166,16 @@ fn entries_between(file: &SegmentFile, at: u64, end: u64) -> Result<Option<Vec<E
 }
 
 fn blocks_of(stub: &Stub, file: &SegmentFile) -> Result<Vec<Bytes>, Fatal> {
-    Ok(choices_of(stub, file)?.into_iter().flatten().map(|it| it.block).collect())
+    let (names, read) =
+        (|it| Ok(vec![FileName::Shared(it)]), |name, at, bytes| file.disk.read(name, at, bytes));
+    let mut blocks = Vec::new();
+    for (place, choices) in choices_of(stub, file)?.into_iter().enumerate() {
+        if choices.is_empty() {
+            blocks.extend(stub.block_left(place, names, read)?);
+        }
+        blocks.extend(choices.into_iter().map(|it| it.block));
+    }
+    Ok(blocks)
 }
 
 fn choices_of(stub: &Stub, file: &SegmentFile) -> Result<Vec<Vec<Entry>>, Fatal> {

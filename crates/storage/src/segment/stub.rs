@@ -15,11 +15,13 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_block::Header;
+use tidelog_block::{Header, MAX_BLOCK_BYTES};
 use tidelog_protocol::{Offset, PartitionId, codec, marks};
 use twox_hash::XxHash3_64;
 
+use super::mending::stand_in;
 use super::sorted::Remaining;
 use super::{Pieces, SegmentFile};
 use crate::disk::SECTOR_BYTES;
@@ -34,7 +36,7 @@ pub const STUB_BYTES: u32 = 4096;
 /// This many fit in a sector, unless most lie megabytes apart.
 pub const MOST_ENTRIES_A_STUB: usize = 56;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Stub {
     region: Region,
     end_offset_before: Offset,
@@ -43,7 +45,7 @@ pub struct Stub {
 }
 
 /// A stub must fit in a sector, so the checksums are short. One that fails speaks against its whole file.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Contents {
     chunk_bytes: u32,
     checksums: Vec<[u8; 2]>,
@@ -180,6 +182,30 @@ impl Stub {
             }
         }
         Ok(choices)
+    }
+
+    /// What [stands in](stand_in) for the block of a damaged entry, if its header is intact and is known to be the right one.
+    pub fn block_left<E>(
+        &self,
+        place: usize,
+        names: impl Fn(u64) -> Result<Vec<FileName>, E>,
+        read: impl Fn(FileName, u64, usize) -> Result<Vec<u8>, E>,
+    ) -> Result<Option<Bytes>, E> {
+        let location = self.entries[place];
+        let contents = self.contents.as_ref().filter(|_| location.bytes as usize <= MAX_BLOCK_BYTES);
+        let Some(expected) = contents.and_then(|it| it.checksums.get(place)) else { return Ok(None) };
+        for name in names(location.file())? {
+            let scraps = location.scraps_from(|at, bytes| read(name, at, bytes))?;
+            // One that is intact has been refused already, as another partition's or another cluster's.
+            if scraps.contains(&None)
+                && let Ok(entry) = codec::decode(&Vec::from_iter(scraps.iter().map(|byte| byte.unwrap_or(0))))
+                && checksum(&entry) == *expected
+                && let Ok(header) = Header::parse(&entry.block)
+            {
+                return Ok(Some(stand_in(header.offsets, &entry.block)));
+            }
+        }
+        Ok(None)
     }
 
     /// The oldest shared file that it refers to.

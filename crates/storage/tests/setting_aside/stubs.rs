@@ -203,3 +203,21 @@ fn a_segment_with_stubs_from_before_and_after_the_upgrade_gives_all_its_records(
     assert_eq!(offsets(&disk, FileName::Unchecked(ID)), []);
     assert_eq!(set_aside(&disk, &mut store), 1960);
 }
+
+/// Each frame has five records, and two sectors touch two frames at most.
+#[test]
+fn an_entry_that_has_lost_two_sectors_gives_its_other_frames() {
+    let (disk, mut store) = store_with(&log_entries(), SHARING);
+    let (all, block) = (dump(&disk, FileName::Segment(ID)).0, log_entries().swap_remove(55).block);
+    for shared in disk.list().unwrap().into_iter().filter(|it| matches!(it, FileName::Shared(_))) {
+        disk.tamper(shared, |file| {
+            let find = |skip: usize| file.windows(16).position(|it| *it == block[skip..][..16]);
+            find(2500).or(find(2600)).into_iter().for_each(|at| file[at / 512 * 512..][..1024].fill(1));
+        });
+    }
+    let (left, most_lost) =
+        (dump(&disk, FileName::Segment(ID)).0, if common::has_flat_blocks() { 20 } else { 10 });
+    let lost = all.len() - left.len();
+    assert!(left.is_subset(&all) && (5..=most_lost).contains(&lost), "{lost} are lost");
+    assert_eq!(set_aside(&disk, &mut store), 2000 - lost);
+}
