@@ -19,6 +19,10 @@ pub struct Counters {
     pub bytes_saved: u64,
     /// The size of their blocks, after compression.
     pub packed_bytes_saved: u64,
+    /// The size of the writes that it has passed to other nodes in bundles.
+    pub relayed_plain_bytes: u64,
+    /// The size of those bundles.
+    pub relayed_packed_bytes: u64,
     /// Writes that it refused because their partition had ended.
     pub redirects: u64,
     /// Writes that it refused because a queue or the disk was full.

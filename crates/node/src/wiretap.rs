@@ -6,6 +6,7 @@ use tidelog_protocol::{LogId, PartitionId};
 use tidelog_replica::Signal;
 
 use crate::message::{ControllerRequest, Envelope, Hello, PeerMessage};
+use crate::transport::bundle;
 
 /// What a message between two nodes is about.
 #[derive(Clone, Debug)]
@@ -38,8 +39,8 @@ pub enum Gist {
 pub struct PeerFrame<'a> {
     /// The encoded envelope.
     pub envelope: &'a [u8],
-    /// The encoded messages.
-    pub messages: Vec<(Gist, &'a [u8])>,
+    /// The encoded messages. Those of a bundle are each given alone.
+    pub messages: Vec<(Gist, Vec<u8>)>,
 }
 
 impl<'a> PeerFrame<'a> {
@@ -49,17 +50,12 @@ impl<'a> PeerFrame<'a> {
         codec::take::<Envelope>(&mut body)?;
         let envelope = &frame[..frame.len() - body.len()];
         let mut messages = Vec::new();
-        while !body.is_empty() {
-            let (message, encoded) = take(&mut body)?;
+        bundle::for_each_message(body, |message| {
+            let encoded = codec::encode(&message);
             messages.push((gist(message), encoded));
-        }
+        })?;
         Ok(Self { envelope, messages })
     }
-}
-
-fn take<'a, T: serde::Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
-    let start = *bytes;
-    Ok((codec::take(bytes)?, &start[..start.len() - bytes.len()]))
 }
 
 fn gist(message: PeerMessage) -> Gist {
@@ -90,6 +86,7 @@ pub fn describe_peer_frame(mut body: &[u8]) -> String {
         return format!("{hello:?}");
     }
     let Ok(envelope) = codec::take::<Envelope>(&mut body) else { return "(not a peer frame)".into() };
-    let messages: Vec<PeerMessage> = std::iter::from_fn(|| codec::take(&mut body).ok()).collect();
+    let mut messages = Vec::new();
+    _ = bundle::for_each_message(body, |message| messages.push(message));
     format!("{envelope:?} {messages:?}")
 }

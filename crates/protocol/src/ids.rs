@@ -85,6 +85,17 @@ random_id! {
     /// One producer, until it restarts or gives up on all its records.
     ProducerId(u128)
 }
+
+impl ProducerId {
+    /// A pool draws an id for so many of its producers, and varies its low bits. A relay then spells it out only once.
+    pub const FAMILY_SIZE: u128 = 1 << 16;
+
+    /// The lowest id of its family.
+    #[must_use]
+    pub fn family(self) -> Self {
+        Self(self.0 & !(Self::FAMILY_SIZE - 1))
+    }
+}
 random_id! {
     /// One member of a consumer group. One that has been replaced comes back under a new id.
     MemberId(u64)

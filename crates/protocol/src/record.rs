@@ -138,8 +138,16 @@ impl<'a> Record<'a> {
     #[inline(always)]
     pub fn take(bytes: &mut &'a [u8]) -> Result<(Self, &'a [u8]), Malformed> {
         let start = *bytes;
-        let (hash, rest) = start.split_first_chunk().ok_or(Malformed)?;
-        let (&flags, mut rest) = rest.split_first().ok_or(Malformed)?;
+        let (hash, mut rest) = start.split_first_chunk().ok_or(Malformed)?;
+        let record = Self::take_after(KeyHash(u64::from_le_bytes(*hash)), &mut rest)?;
+        *bytes = rest;
+        Ok((record, &start[..start.len() - rest.len()]))
+    }
+
+    /// The same for what follows a record's `hash`.
+    #[inline(always)]
+    pub fn take_after(hash: KeyHash, bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
+        let (&flags, mut rest) = bytes.split_first().ok_or(Malformed)?;
         let key_seq = if flags & HAS_KEY_SEQ == 0 { None } else { Some(codec::take(&mut rest)?) };
         let (key, value) = (take_field(&mut rest)?, take_field(&mut rest)?);
         if key.len() > MAX_KEY_BYTES || value.len() > MAX_VALUE_BYTES {
@@ -152,14 +160,14 @@ impl<'a> Record<'a> {
             may_be_stored: flags & MAY_BE_STORED != 0,
             null_key: flags & NULL_KEY != 0,
             null_value: flags & NULL_VALUE != 0,
-            ..Self::new(KeyHash(u64::from_le_bytes(*hash)), key, value)
+            ..Self::new(hash, key, value)
         };
         if flags & (HAS_TIME_OR_HEADERS | HAS_SLOT_OFFSET) != 0 {
             (record.created_at, record.headers, record.slot_offset, rest) =
                 take_rest(flags, value.len(), rest)?;
         }
         *bytes = rest;
-        Ok((record, &start[..start.len() - rest.len()]))
+        Ok(record)
     }
 
     /// The most headers that [`take`](Self::take) goes through, if it is given these bytes. All else takes it a fixed time.

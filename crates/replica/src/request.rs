@@ -78,6 +78,13 @@ impl PartitionRequest {
         size_of::<Self>() + if let Task::Write(writes) = &self.task { writes.encoded.len() } else { 0 }
     }
 
+    /// See [`Writes::unshare`].
+    pub fn unshare(&mut self) {
+        if let Task::Write(writes) = &mut self.task {
+            writes.unshare();
+        }
+    }
+
     /// The answer that says that no leader was found.
     pub fn unavailable(&self) -> Answer {
         self.turned_away(AckStatus::Unavailable, "has no leader just now")

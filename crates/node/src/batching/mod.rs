@@ -31,6 +31,8 @@ use self::owed::Owed;
 
 /// So many heartbeats gain nothing by waiting for more.
 const FULL_CALLS_BYTES: usize = 64 << 10;
+/// The same for requests to the replicas here.
+const FULL_PROPOSALS_BYTES: usize = 4 << 20;
 
 /// The policy that says how long each kind of traffic waits.
 pub(crate) trait Schedule {
@@ -139,6 +141,7 @@ pub(crate) struct Batcher {
     /// With their size.
     group_calls: Batch<(Vec<GroupCall>, usize)>,
     proposals: Batch<Vec<PartitionRequest>>,
+    proposal_bytes: usize,
     /// For each leg, the peers whose messages wait in the transport.
     links: [Batch<FastSet<NodeId>>; 2],
     /// The peers of this cell that have been given acks for their own clients.
@@ -161,6 +164,7 @@ impl Batcher {
             owed: Owed::default(),
             group_calls,
             proposals,
+            proposal_bytes: 0,
             links,
             acked_peers,
             answers,
@@ -262,8 +266,18 @@ impl Batcher {
         let Some(held) = self.proposals.hold(self.now, deadline) else {
             return Some(request);
         };
+        self.proposal_bytes = request.bytes() + if held.is_empty() { 0 } else { self.proposal_bytes };
         held.push(request);
         None
+    }
+
+    /// Gives the proposals if they are too many to wait. No limit counts them here, and a turn's reading may unpack to much.
+    pub fn take_proposals_if_full(&mut self) -> Vec<PartitionRequest> {
+        if self.proposal_bytes < FULL_PROPOSALS_BYTES {
+            return Vec::new();
+        }
+        self.proposal_bytes = 0;
+        std::mem::take(&mut self.proposals).items
     }
 
     pub fn take_proposals(&mut self) -> Vec<PartitionRequest> {

@@ -99,9 +99,20 @@ pub(crate) enum PeerMessage {
     Disputed(u64),
     /// From the controller: "what have you of the sealed partition that has this ending?" Since [`Version::SAFEGUARDS`].
     WantHolding(PartitionId, Ending),
+    /// A [bundle](crate::transport::bundle) of writes follows this in its envelope.
+    Bundle,
 }
 
 impl PeerMessage {
+    /// See [`Writes::unshare`].
+    pub fn unshare(&mut self) {
+        match self {
+            Self::PartitionRequest(request) => request.unshare(),
+            Self::DirectWrites(writes) => writes.unshare(),
+            _ => {}
+        }
+    }
+
     /// The runs of records inside it, in order.
     pub fn records(&self) -> impl Iterator<Item = &Bytes> {
         let (blocks, writes) = match self {

@@ -153,8 +153,9 @@ impl Node {
     pub fn metrics(&self) -> Metrics {
         let (cx, map, tables) = (&self.cx, self.map(), self.partitions.tables());
         let count = |test: fn(&Group) -> bool| self.groups().filter(|group| test(group)).count();
+        let (relayed_plain_bytes, relayed_packed_bytes) = cx.peers.transport().bundled_bytes;
         Metrics {
-            counters: cx.counters,
+            counters: crate::Counters { relayed_plain_bytes, relayed_packed_bytes, ..cx.counters },
             disk: cx.store.counters(),
             is_ready: self.is_ready(),
             is_disk_full: cx.store.is_full(),

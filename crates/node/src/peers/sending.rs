@@ -60,7 +60,7 @@ impl Peers {
             if let Some(has_mail) = has_mail {
                 let disk = self.disk.times(self.now, self.detector.is_slow(self.me));
                 if let Some(heartbeat) = self.detector.heartbeat(node, has_mail, disk) {
-                    self.transport.send(node, heartbeat, net);
+                    self.transport.send(node, self.detector.zones().is_near(node), heartbeat, net);
                 }
             } else if self.detector.is_wanted(node) {
                 let address = map.member(node).map(|member| &member.address);

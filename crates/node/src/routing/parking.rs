@@ -19,11 +19,12 @@ impl Parking {
     }
 
     /// Gives the request back if there is no room.
-    pub fn park(&mut self, now: Instant, request: PartitionRequest) -> Option<PartitionRequest> {
+    pub fn park(&mut self, now: Instant, mut request: PartitionRequest) -> Option<PartitionRequest> {
         marks::reached("request was ahead of the map");
         if self.bytes >= MAX_PARKED_BYTES {
             return Some(request);
         }
+        request.unshare();
         self.bytes += request.bytes();
         self.requests.push((now + BACKOFF, request));
         None

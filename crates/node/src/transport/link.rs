@@ -8,6 +8,7 @@ use tidelog_protocol::timing::{CONNECT_TIMEOUT, REQUEST_TIMEOUT, RETRY};
 use tidelog_protocol::{Address, BootId, Instant, LogId, codec, marks};
 use tidelog_storage::Watermark;
 
+use super::bundle::Bundler;
 use super::lanes::{Lane, Lanes, Pace, appending};
 use super::outbox::Outbox;
 use super::thin::Thinness;
@@ -35,6 +36,10 @@ pub(super) struct Link {
     pub is_ready: bool,
     /// Encoded messages for the next envelope.
     pub outbox: Outbox,
+    /// The writes that will follow those. They count as posted once they are sealed, and by their size then.
+    pub bundler: Bundler,
+    /// The size of the writes that have been sealed since the last envelope, and of their bundles.
+    pub bundled_bytes: (u64, u64),
     lanes: Lanes,
     pace: Pace,
     pub thinness: Thinness,
@@ -55,7 +60,11 @@ pub(super) struct Link {
 
 impl Link {
     pub fn waiting_bytes(&self) -> usize {
-        self.lanes.bytes() + self.outbox.len() + self.backlog
+        self.lanes.bytes() + self.bundler.bytes() + self.outbox.len() + self.backlog
+    }
+
+    pub fn has_mail(&self) -> bool {
+        self.owes_envelope || !self.outbox.is_empty() || !self.bundler.is_empty()
     }
 
     /// How much of what was posted the network has taken.
@@ -65,7 +74,7 @@ impl Link {
 
     fn has_room_for_records(&self) -> bool {
         let taken_bytes = self.taken_bytes();
-        self.records_end_at.saturating_sub(taken_bytes)
+        self.records_end_at.saturating_sub(taken_bytes) + self.bundler.bytes()
             < self.pace.allowance_bytes(taken_bytes, self.holds_records())
     }
 
@@ -83,7 +92,7 @@ impl Link {
     }
 
     /// Puts `message` in the outbox, or in its lane.
-    pub fn add(&mut self, now: Instant, message: PeerMessage) {
+    pub fn add(&mut self, now: Instant, mut message: PeerMessage) {
         let Some(lane) = Lane::of(&message) else { return self.post(now, &message) };
         if let Some((log, new)) = appending(&message)
             && self.appends.iter().any(|(_, group, old)| *group == log && new.repeats(*old))
@@ -101,6 +110,7 @@ impl Link {
         let is_urgent = matches!(&message, PeerMessage::Raft(_, it) if it.precedes_commits());
         if is_full && (has_records(&message) && !is_urgent || self.waiting_since(lane).is_some()) {
             marks::reached("records waited for a full link");
+            message.unshare();
             self.lanes.push(now, lane, codec::encoded_bytes(&message), message);
         } else {
             self.post(now, &message);
@@ -108,6 +118,14 @@ impl Link {
     }
 
     fn post(&mut self, now: Instant, message: &PeerMessage) {
+        let is_bundled = self.bundler.add(message);
+        // A partition's requests keep their order.
+        if self.bundler.is_full() || !is_bundled && matches!(Lane::of(message), Some(Lane::Requests(_))) {
+            self.seal_bundle(now);
+        }
+        if is_bundled {
+            return;
+        }
         let before = self.outbox.len();
         self.outbox.add(message);
         let bytes = self.outbox.len() - before;
@@ -121,6 +139,21 @@ impl Link {
         }
     }
 
+    /// Moves the writes that have been gathered to the outbox.
+    pub fn seal_bundle(&mut self, now: Instant) {
+        if self.bundler.is_empty() {
+            return;
+        }
+        let before = self.outbox.len();
+        self.bundled_bytes.0 += self.bundler.bytes() as u64;
+        self.bundler.seal(|bundle| self.outbox.add_bundle(bundle));
+        let bytes = self.outbox.len() - before;
+        self.bundled_bytes.1 += bytes as u64;
+        self.posted_bytes += bytes;
+        self.records_end_at = self.posted_bytes;
+        self.thinness.on_records_posted(now, bytes);
+    }
+
     /// Looks at what the network has taken.
     pub fn observe(&mut self, now: Instant, net: &dyn Network) {
         self.backlog = self.conns.last().map_or(0, |conn| net.backlog(*conn));
@@ -132,14 +165,14 @@ impl Link {
 
     /// Moves as much from the lanes to the outbox as there is room for. Returns whether that was anything.
     pub fn release(&mut self, now: Instant) -> bool {
-        let before = self.posted_bytes;
+        let before = self.lanes.bytes();
         while self.has_room_for_records()
             && (!self.thinness.awaits_echo() || self.lanes.next_bytes() < LARGE_APPEND_BYTES)
             && let Some(message) = self.lanes.pop()
         {
             self.post(now, &message);
         }
-        self.posted_bytes > before
+        self.lanes.bytes() < before
     }
 
     /// Drops what has not been given to a connection.
@@ -149,7 +182,7 @@ impl Link {
             (self.records_end_at.min(self.posted_bytes), self.bulk_ends_at.min(self.posted_bytes));
         self.appends.retain(|(ends_at, ..)| *ends_at <= self.posted_bytes);
         self.outbox.clear();
-        (self.lanes, self.thinness) = Default::default();
+        (self.bundler, self.lanes, self.thinness) = Default::default();
     }
 
     /// Lets a bulky message be posted next, unless the last one is still waiting.

@@ -3,6 +3,7 @@
 //! A link is made when there is something to say, so there is no all-to-all. The transport has no opinion of any
 //! peer, and no timetable: it is told whom to dial, when to send and whom to drop.
 
+pub(crate) mod bundle;
 mod direct;
 mod fragments;
 mod handshake;
@@ -64,6 +65,8 @@ pub(crate) struct Transport {
     pub stamp: u32,
     /// The cluster version that it writes at.
     pub version: Version,
+    /// The size of all the writes that have left in bundles, and of those bundles.
+    pub bundled_bytes: (u64, u64),
     links: FastMap<NodeId, Link>,
     conns: FastMap<ConnId, Conn>,
     seed_dial: Option<ConnId>,
@@ -91,6 +94,7 @@ impl Transport {
             map_index: 0,
             stamp: 0,
             version: Version::NONE,
+            bundled_bytes: (0, 0),
             links,
             conns,
             seed_dial,
@@ -190,15 +194,19 @@ impl Transport {
         let node = self.ready.pop()?;
         let link = self.links.get_mut(&node).expect("a link is unlisted when it is forgotten");
         link.is_ready = false;
-        Some((node, (!link.conns.is_empty()).then(|| link.owes_envelope || !link.outbox.is_empty())))
+        Some((node, (!link.conns.is_empty()).then(|| link.has_mail())))
     }
 
-    /// Sends a connected peer all that waits for it.
-    pub fn send(&mut self, node: NodeId, heartbeat: Heartbeat, net: &mut dyn Network) {
+    /// Sends a connected peer all that waits for it. Writes are compressed unless it `is_near`, in this zone.
+    pub fn send(&mut self, node: NodeId, is_near: bool, heartbeat: Heartbeat, net: &mut dyn Network) {
         let Some(link) = self.links.get_mut(&node) else { return };
         let (Some(&conn), Some(to)) = (link.conns.last(), link.boot) else { return };
         self.waiting_bytes -= link.waiting_bytes();
         let Self { version, watermark, map_index, stamp, .. } = *self;
+        link.bundler.crosses_zones = !is_near;
+        link.seal_bundle(self.now);
+        let (plain_bytes, sent_bytes) = std::mem::take(&mut link.bundled_bytes);
+        self.bundled_bytes = (self.bundled_bytes.0 + plain_bytes, self.bundled_bytes.1 + sent_bytes);
         link.outbox.send(Envelope { version, watermark, to, map_index, heartbeat, stamp }, conn, net);
         (link.backlog, link.told) = (net.backlog(conn), Some((self.watermark, self.now)));
         link.owes_envelope = false;

@@ -6,6 +6,7 @@
 use tidelog_protocol::frame_buffer::FrameBuffer;
 use tidelog_protocol::net::{ConnId, Network};
 
+use super::bundle::Bundle;
 use crate::message::{Envelope, PeerMessage};
 
 /// A frame buffer of this size takes no more messages.
@@ -33,12 +34,20 @@ impl Outbox {
     }
 
     pub fn add(&mut self, message: &PeerMessage) {
+        self.with_room().add(message, message.records());
+    }
+
+    pub fn add_bundle(&mut self, bundle: &Bundle<'_>) {
+        self.with_room().add(&(PeerMessage::Bundle, bundle), std::iter::empty());
+    }
+
+    fn with_room(&mut self) -> &mut FrameBuffer {
         if self.open.bytes() >= FULL_BYTES {
             let sequel = self.open.sequel();
             self.full_bytes += self.open.bytes();
             self.full.push(std::mem::replace(&mut self.open, sequel));
         }
-        self.open.add(message, message.records());
+        &mut self.open
     }
 
     /// Sends them all, each under `envelope`. If there are none, the envelope goes by itself.

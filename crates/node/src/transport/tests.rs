@@ -67,7 +67,7 @@ fn messages_wait_until_they_are_sent_and_then_share_a_frame() {
     net.take_frames(conn);
     (0..3).for_each(|index| transport.enqueue(PEER, PeerMessage::WantMap(index), usize::MAX));
     assert!(transport.next_ready().is_none() && transport.waiting_bytes() > 0);
-    transport.send(PEER, QUIET, &mut net);
+    transport.send(PEER, true, QUIET, &mut net);
     assert_eq!((net.take_frames(conn).len(), transport.waiting_bytes()), (1, 0));
 }
 

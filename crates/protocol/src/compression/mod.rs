@@ -3,6 +3,8 @@
 //! The packed form is one zstd frame, whose header states the unpacked size. Each thread reuses one context for each
 //! direction. No state passes from one frame to the next, so the result depends only on the input.
 
+pub mod padded;
+
 mod sampling;
 
 use std::cell::RefCell;

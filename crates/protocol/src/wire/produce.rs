@@ -59,6 +59,13 @@ impl<'a> Batch<'a> {
     /// Appends the batch to `out`.
     #[inline]
     pub fn encode_into(&self, out: &mut Vec<u8>) {
+        self.encode_head_into(self.records.len(), out);
+        out.extend_from_slice(self.records);
+    }
+
+    /// Appends all that comes before its records, for a caller that has so many bytes of them to append itself.
+    #[inline]
+    pub fn encode_head_into(&self, record_bytes: usize, out: &mut Vec<u8>) {
         let Self {
             tag,
             producer,
@@ -71,7 +78,7 @@ impl<'a> Batch<'a> {
             follows_holes,
             wants_refused_keys,
             slot,
-            records,
+            records: _,
         } = *self;
         out.extend_from_slice(&producer.0.to_le_bytes());
         for number in [tag.0.into(), tag.1.into(), stream.0, partition.0, epoch, first_seq, unsettled.into()]
@@ -83,8 +90,7 @@ impl<'a> Batch<'a> {
         if let Some(header) = &slot {
             codec::encode_into(header, out);
         }
-        put_varint(records.len() as u64, out);
-        out.extend_from_slice(records);
+        put_varint(record_bytes as u64, out);
     }
 
     /// Decodes the batch at the front of `bytes`, and steps past it.
@@ -164,6 +170,17 @@ pub struct Writes {
 }
 
 impl Writes {
+    /// Writes of less than this may be a small part of the buffer that they lie in.
+    pub const SHARING_BELOW_BYTES: usize = 32 << 10;
+
+    /// Moves it to memory of its own. Call this before it waits in a queue: the queue's limit counts only its bytes, while
+    /// it would keep a whole buffer of other partitions' writes.
+    pub fn unshare(&mut self) {
+        if self.encoded.len() < Self::SHARING_BELOW_BYTES {
+            self.encoded = Bytes::copy_from_slice(&self.encoded);
+        }
+    }
+
     /// Just this batch.
     pub fn one(conn: ConnId, batch: &Batch<'_>) -> Self {
         let mut encoded = Vec::new();

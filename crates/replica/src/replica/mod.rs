@@ -54,6 +54,8 @@ pub struct Replica {
     /// Requests, and since when each has waited.
     waiting: VecDeque<(Instant, PartitionRequest)>,
     waiting_bytes: usize,
+    /// Some were still waiting after they were last served.
+    has_leftovers: bool,
     /// How long they may.
     hold_time: Duration,
     /// When they go into the log, if that does not wait for a commit.
@@ -87,6 +89,7 @@ impl Replica {
             lead: None,
             waiting: VecDeque::new(),
             waiting_bytes: 0,
+            has_leftovers: false,
             hold_time: REQUEST_TIMEOUT,
             propose_at: Instant::NEVER,
             is_held_back: false,

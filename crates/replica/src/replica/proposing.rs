@@ -98,6 +98,7 @@ impl Replica {
             self.hold_time = REQUEST_TIMEOUT.max(around.peers.sync_time(me).saturating_mul(SYNCS_A_COMMIT));
         }
         self.refuse_overdue(now, outlook, effects);
+        self.unshare_leftovers();
         assert_eq!(self.waiting.is_empty(), self.waiting_bytes == 0, "what waits is counted once");
         self.propose_at = self.gathering_ends(around).filter(|at| *at > now).unwrap_or(Instant::NEVER);
     }

@@ -13,15 +13,25 @@ const SMALL_REQUEST_BYTES: usize = 4 << 10;
 
 impl Replica {
     /// Queues a request for the next [`advance`](Self::advance), or gives it back if too much is waiting.
-    pub fn submit(&mut self, now: Instant, request: PartitionRequest) -> Option<PartitionRequest> {
+    pub fn submit(&mut self, now: Instant, mut request: PartitionRequest) -> Option<PartitionRequest> {
         let slack_bytes = if request.bytes() <= SMALL_REQUEST_BYTES { MAX_WAITING_BYTES / 8 } else { 0 };
         if self.waiting_bytes >= MAX_WAITING_BYTES + slack_bytes {
             marks::reached("partition's queue is full");
             return Some(request);
         }
+        if self.has_leftovers {
+            request.unshare();
+        }
         self.waiting_bytes += request.bytes();
         self.waiting.push_back((now, request));
         None
+    }
+
+    /// No request shares its memory once it has missed a chance to be proposed, or has joined one that did.
+    pub(super) fn unshare_leftovers(&mut self) {
+        if !std::mem::replace(&mut self.has_leftovers, !self.waiting.is_empty()) {
+            self.waiting.iter_mut().for_each(|(_, request)| request.unshare());
+        }
     }
 
     pub(super) fn bring_light_forward(&mut self, most_bytes: usize) -> usize {

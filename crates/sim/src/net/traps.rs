@@ -81,11 +81,11 @@ impl Net {
             let (letter, mut is_kept) = (Letter { from, to, gist }, false);
             for snare in self.snares.iter_mut().filter(|snare| snare.is_set && (snare.picks)(&letter)) {
                 tracing::trace!("caught {letter:?}");
-                snare.caught.push((pipe, framed(parts.envelope, message)));
+                snare.caught.push((pipe, framed(parts.envelope, &message)));
                 is_kept |= snare.catch == Catch::Originals;
             }
             if !is_kept {
-                passed.extend_from_slice(message);
+                passed.extend(message);
             }
         }
         framed(parts.envelope, &passed)

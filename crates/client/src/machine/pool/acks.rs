@@ -136,10 +136,11 @@ impl<T> Pool<T> {
             }
             AckStatus::StreamDeleted => {
                 self.place_incoming();
+                let id = self.producers.ids.next(self.endpoints.random());
                 let producer = &mut self.producers[owner];
                 producer.stream.deleted = producer.target().map(|target| target.stream);
                 let gone = Refusal::UnknownStream(producer.stream.name.clone());
-                if producer.hold_for_the_next_stream(&mut self.queues, self.endpoints.random()) {
+                if producer.hold_for_the_next_stream(&mut self.queues, id) {
                     marks::reached("producer had saved nothing in a deleted stream, and looked for the next");
                     self.producers.look_up(owner, &mut self.endpoints);
                 } else {
@@ -201,8 +202,9 @@ impl<T> Pool<T> {
     /// Fails all of a producer's records. Its next one starts from the stream's name.
     pub(super) fn abandon(&mut self, owner: ProducerHandle, reason: &Reason, refusal: Refusal) {
         self.place_incoming();
+        let id = self.producers.ids.next(self.endpoints.random());
         let producer = &mut self.producers[owner];
-        producer.abandon(reason, &mut self.queues, &mut self.buffer, self.endpoints.random());
+        producer.abandon(reason, &mut self.queues, &mut self.buffer, id);
         producer.lookup = StreamLookup::Unresolved(Box::new(refusal));
     }
 }

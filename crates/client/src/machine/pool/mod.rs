@@ -225,12 +225,8 @@ impl<T> Pool<T> {
     /// [`Reason::Stopped`], and those in doubt are in no order with its later ones.
     pub fn reset(&mut self, producer: ProducerHandle) {
         self.place_incoming();
-        self.producers[producer].abandon(
-            &Reason::Stopped,
-            &mut self.queues,
-            &mut self.buffer,
-            self.endpoints.random(),
-        );
+        let id = self.producers.ids.next(self.endpoints.random());
+        self.producers[producer].abandon(&Reason::Stopped, &mut self.queues, &mut self.buffer, id);
         self.buffer.holes.forget(producer);
         if self.resolution(producer).is_some() {
             self.producers.look_up(producer, &mut self.endpoints);

@@ -4,7 +4,7 @@
 //! others are held here until that queue has settled them.
 
 use tidelog_protocol::wire::{Refusal, Routes};
-use tidelog_protocol::{FastMap, FastSet, Instant, KeyHash, Random, StreamId, marks};
+use tidelog_protocol::{FastMap, FastSet, Instant, KeyHash, ProducerId, StreamId, marks};
 
 use super::ProducerHandle;
 use super::pending::{Buffer, Pending};
@@ -55,12 +55,12 @@ pub(super) enum StreamLookup {
 }
 
 impl<T> Producer<T> {
-    pub fn new(handle: ProducerHandle, name: String, random: &mut Random) -> Self {
+    pub fn new(handle: ProducerHandle, name: String, id: ProducerId) -> Self {
         Self {
             handle,
             stream: Box::new(StreamName { name, deleted: None }),
             lookup: StreamLookup::Resolving,
-            sessions: Sessions::new(random),
+            sessions: Sessions::new(id),
             waiting: None,
             needs_reroute: false,
             closed: false,
@@ -186,13 +186,13 @@ impl<T> Producer<T> {
     }
 
     /// Holds its records for the next stream of its name, unless any was meant for this one alone. It says whether it has.
-    pub fn hold_for_the_next_stream(&mut self, queues: &mut Queues<T>, random: &mut Random) -> bool {
+    pub fn hold_for_the_next_stream(&mut self, queues: &mut Queues<T>, id: ProducerId) -> bool {
         let mut records = self.sessions.slots().flat_map(|slot| queues[slot].records()).chain(self.held());
         if self.is_bound || records.any(Pending::is_for_one_stream) {
             return false;
         }
         drop(records);
-        let sessions = std::mem::replace(&mut self.sessions, Sessions::new(random));
+        let sessions = std::mem::replace(&mut self.sessions, Sessions::new(id));
         let mut held = self.take_held();
         for (mut record, was_sent) in sessions.slots().flat_map(|slot| queues.remove(slot).into_records()) {
             record.was_in_a_deleted_stream |= was_sent;
@@ -208,10 +208,10 @@ impl<T> Producer<T> {
         reason: &Reason,
         queues: &mut Queues<T>,
         buffer: &mut Buffer<T>,
-        random: &mut Random,
+        id: ProducerId,
     ) {
         // Under the old id, records that are still on their way could be taken for later ones.
-        let sessions = std::mem::replace(&mut self.sessions, Sessions::new(random));
+        let sessions = std::mem::replace(&mut self.sessions, Sessions::new(id));
         let in_queues = sessions.slots().flat_map(|slot| queues.remove(slot).into_records());
         for (mut record, was_sent) in
             in_queues.chain(self.take_held().into_iter().map(|record| (record, false)))

@@ -6,6 +6,7 @@ use tidelog_protocol::prefetch;
 use tidelog_protocol::wire::{CallId, Request};
 
 use super::producer::{Producer, StreamLookup};
+use super::sessions::Ids;
 use crate::machine::Endpoints;
 
 /// Names one producer of one pool, until it is closed.
@@ -18,6 +19,7 @@ pub(super) struct Producers<T> {
     free: Vec<ProducerHandle>,
     to_reroute: Vec<ProducerHandle>,
     lookups: Vec<Lookup>,
+    pub ids: Ids,
 }
 
 /// Producers that start on a stream together share one question.
@@ -30,7 +32,8 @@ struct Lookup {
 
 impl<T> Producers<T> {
     pub fn new() -> Self {
-        Self { slots: Vec::new(), free: Vec::new(), to_reroute: Vec::new(), lookups: Vec::new() }
+        let (slots, free, to_reroute, lookups, ids) = Default::default();
+        Self { slots, free, to_reroute, lookups, ids }
     }
 
     pub fn open(&mut self, name: &str, endpoints: &mut Endpoints) -> ProducerHandle {
@@ -38,7 +41,8 @@ impl<T> Producers<T> {
             self.slots.push(None);
             ProducerHandle(self.slots.len() as u32 - 1)
         });
-        self.slots[handle.0 as usize] = Some(Producer::new(handle, name.into(), endpoints.random()));
+        let id = self.ids.next(endpoints.random());
+        self.slots[handle.0 as usize] = Some(Producer::new(handle, name.into(), id));
         self.look_up(handle, endpoints);
         handle
     }

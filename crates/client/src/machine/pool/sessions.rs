@@ -9,6 +9,25 @@ use tidelog_protocol::{PartitionId, ProducerId, Random};
 
 use super::queue::Slot;
 
+/// Gives a pool's producers ids of one [family](ProducerId::family), and none twice.
+#[derive(Debug, Default)]
+pub(super) struct Ids {
+    drawn: u128,
+    given: u128,
+}
+
+impl Ids {
+    /// The low bits stay evenly spread over all pools, since leaders look for a producer's row by them.
+    pub fn next(&mut self, random: &mut Random) -> ProducerId {
+        if self.given == 0 {
+            self.drawn = ProducerId::random(random).0;
+        }
+        let id = ProducerId(self.drawn ^ self.given);
+        self.given = (self.given + 1) % ProducerId::FAMILY_SIZE;
+        id
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Sessions {
     id: ProducerId,
@@ -19,8 +38,8 @@ pub(super) struct Sessions {
 }
 
 impl Sessions {
-    pub fn new(random: &mut Random) -> Self {
-        Self { id: ProducerId::random(random), next_seq: 0, open: SmallVec::new() }
+    pub fn new(id: ProducerId) -> Self {
+        Self { id, next_seq: 0, open: SmallVec::new() }
     }
 
     pub fn slots(&self) -> impl Iterator<Item = Slot> {
@@ -58,5 +77,22 @@ impl Sessions {
 
     fn find(&self, partition: PartitionId) -> Result<usize, usize> {
         self.open.binary_search_by_key(&partition, |(partition, _)| *partition)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn a_pool_that_has_used_up_a_family_draws_another() {
+        let (mut ids, mut random) = (Ids::default(), Random::seed_from_u64(1));
+        let given = BTreeSet::from_iter((0..70_000).map(|_| ids.next(&mut random)));
+        let families = BTreeSet::from_iter(given.iter().map(|id| id.family()));
+        assert_eq!((given.len(), families.len()), (70_000, 2));
     }
 }

@@ -6,6 +6,7 @@ use tidelog_protocol::{NodeId, codec};
 use crate::bootstrap;
 use crate::message::{ANY_SEED, Envelope, Hello};
 use crate::node::Node;
+use crate::transport::bundle;
 
 impl Node {
     pub(in crate::node) fn on_peer_frame(&mut self, conn: ConnId, body: &[u8], net: &mut dyn Network) {
@@ -54,10 +55,10 @@ impl Node {
         let envelope = codec::take::<Envelope>(&mut body)?;
         if self.cx.peers.on_envelope(from, &envelope) {
             let kinship = self.judge_envelope(from, &envelope);
-            while !body.is_empty() {
-                let message = self.cx.peers.transport().expand(from, &envelope, codec::take(&mut body)?);
+            bundle::for_each_message(body, |message| {
+                let message = self.cx.peers.transport().expand(from, &envelope, message);
                 self.on_message_of(from, kinship, message);
-            }
+            })?;
             self.map.on_peer_index(self.cx.now.instant, from, envelope.map_index);
             if envelope.map_index <= self.map.map().index() {
                 self.map_compared_at = self.cx.now.instant;

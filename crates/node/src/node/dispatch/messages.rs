@@ -97,7 +97,7 @@ impl Node {
             PeerMessage::Padding(_) => self.cx.peers.post(from, PeerMessage::PaddingArrived),
             PeerMessage::PaddingArrived => self.cx.peers.on_padding_answered(from),
             // The transport has expanded those that came in an envelope, and they mean nothing elsewhere.
-            PeerMessage::DirectWrites(_) | PeerMessage::DirectAcks(_) => {}
+            PeerMessage::DirectWrites(_) | PeerMessage::DirectAcks(_) | PeerMessage::Bundle => {}
         }
     }
 

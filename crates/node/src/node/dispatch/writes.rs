@@ -98,7 +98,13 @@ impl Node {
         let to = match hop {
             Hop::Nowhere => return self.cx.answer(request.caller, request.unavailable()),
             Hop::Here => {
-                return self.batcher.hold_proposal(request).into_iter().for_each(|it| self.propose(it));
+                let unheld = self.batcher.hold_proposal(request);
+                return self
+                    .batcher
+                    .take_proposals_if_full()
+                    .into_iter()
+                    .chain(unheld)
+                    .for_each(|it| self.propose(it));
             }
             Hop::Forward(to) => {
                 request.hops += 1;

@@ -1,0 +1,140 @@
+//! Turning a bundle back into writes. They are slices of one buffer.
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use tidelog_protocol::codec::{self, Malformed, put_varint, take_varint};
+use tidelog_protocol::compression::padded;
+use tidelog_protocol::net::ConnId;
+use tidelog_protocol::wire::{Batch, Tag, Writes};
+use tidelog_protocol::{HashFunction, KeyHash, ProducerId, Record, frame};
+
+use super::{
+    Bundle, FOLLOWS_HOLES, FRESH, HAS_ONE_RECORD, HAS_SLOT, HAS_UNSETTLED, LACKS_HASHES, Sender, Source,
+    WANTS_REFUSED_KEYS, message_of,
+};
+use crate::message::PeerMessage;
+
+/// A nearly full bundle, and then writes that end with a client's largest frame, fit with room to spare.
+const MOST_BYTES: usize = 2 * frame::MAX_REQUEST_BYTES;
+
+/// Gives each message in the rest of an envelope to `take`, those in its bundles included.
+pub(crate) fn for_each_message(mut rest: &[u8], mut take: impl FnMut(PeerMessage)) -> Result<(), Malformed> {
+    while !rest.is_empty() {
+        match codec::take(&mut rest)? {
+            PeerMessage::Bundle => codec::take::<Bundle<'_>>(&mut rest)?.open(&mut take)?,
+            message => take(message),
+        }
+    }
+    Ok(())
+}
+
+impl Bundle<'_> {
+    /// Gives nothing unless all of it is sound.
+    pub(super) fn open(&self, mut take: impl FnMut(PeerMessage)) -> Result<(), Malformed> {
+        let (limit, mut unpacked) = (self.writes_bytes.min(MOST_BYTES), Vec::new());
+        if self.is_compressed {
+            padded::decompress(self.bodies, limit, &mut unpacked)?;
+        }
+        let bodies = if self.is_compressed { &unpacked } else { self.bodies };
+        let mut columns = Columns { heads: self.heads, bodies, sources: SmallVec::new() };
+        let (mut all, mut parts, mut sender) = (Vec::with_capacity(limit), SmallVec::<[_; 32]>::new(), None);
+        while !columns.heads.is_empty() {
+            let (start, (other, partition)) =
+                (all.len(), codec::take::<(Option<Sender>, _)>(&mut columns.heads)?);
+            sender = other.unwrap_or(sender);
+            while let Some(source) = columns.take_source()? {
+                columns.take_batch(source, partition, &mut all)?;
+                if all.len() > limit {
+                    return Err(Malformed);
+                }
+            }
+            parts.push((sender, partition, start..all.len()));
+        }
+        if !columns.bodies.is_empty() {
+            return Err(Malformed);
+        }
+        let all = Bytes::from(all);
+        for (sender, partition, place) in parts.drain(..) {
+            take(message_of(sender, Writes { partition, encoded: all.slice(place) }));
+        }
+        Ok(())
+    }
+}
+
+/// What has yet to be read.
+struct Columns<'a> {
+    heads: &'a [u8],
+    bodies: &'a [u8],
+    sources: SmallVec<[Source; 64]>,
+}
+
+impl Columns<'_> {
+    /// The next batch's, with its own producer. There is none at the end of a partition's writes.
+    #[inline]
+    fn take_source(&mut self) -> Result<Option<Source>, Malformed> {
+        let heads = &mut self.heads;
+        let Some(at) = take_varint(heads)?.checked_sub(1) else { return Ok(None) };
+        if at == self.sources.len() as u64 {
+            let (conn, producer);
+            conn = ConnId(take_varint(heads)?);
+            (producer, *heads) = heads.split_first_chunk().ok_or(Malformed)?;
+            let last = self.sources.last().map(|last| (last.stream, last.epoch));
+            let (stream, epoch) = codec::take::<Option<_>>(heads)?.or(last).ok_or(Malformed)?;
+            self.sources.push(Source {
+                conn,
+                producer: ProducerId(u128::from_le_bytes(*producer)),
+                stream,
+                epoch,
+            });
+        }
+        let first = *self.sources.get(at as usize).ok_or(Malformed)?;
+        Ok(Some(Source { producer: ProducerId(first.producer.0 ^ u128::from(take_varint(heads)?)), ..first }))
+    }
+
+    /// Appends the batch as [`Writes::encoded`] has it.
+    #[inline]
+    fn take_batch(
+        &mut self,
+        Source { conn, producer, stream, epoch }: Source,
+        partition: tidelog_protocol::PartitionId,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Malformed> {
+        let heads = &mut self.heads;
+        let narrow = |number| u32::try_from(number).map_err(|_| Malformed);
+        let flags;
+        let batch = Batch {
+            producer,
+            stream,
+            partition,
+            epoch,
+            tag: Tag(narrow(take_varint(heads)?)?, narrow(take_varint(heads)?)?),
+            first_seq: take_varint(heads)?,
+            fresh: {
+                flags = *heads.split_off_first().ok_or(Malformed)?;
+                flags & FRESH != 0
+            },
+            follows_holes: flags & FOLLOWS_HOLES != 0,
+            wants_refused_keys: flags & WANTS_REFUSED_KEYS != 0,
+            unsettled: if flags & HAS_UNSETTLED != 0 { narrow(take_varint(heads)?)? } else { 0 },
+            slot: if flags & HAS_SLOT != 0 { Some(codec::take(heads)?) } else { None },
+            records: &[],
+        };
+        let count = if flags & HAS_ONE_RECORD != 0 { 1 } else { narrow(take_varint(heads)?)? as usize };
+        put_varint(conn.0, out);
+        if flags & LACKS_HASHES == 0 {
+            let records = self.bodies.split_off(..count).ok_or(Malformed)?;
+            Batch { records, ..batch }.encode_into(out);
+            return Ok(());
+        }
+        let mut rest = self.bodies;
+        (0..count).try_for_each(|_| Record::take_after(KeyHash(0), &mut rest).map(drop))?;
+        batch.encode_head_into(self.bodies.len() - rest.len() + count * size_of::<KeyHash>(), out);
+        for _ in 0..count {
+            let start = self.bodies;
+            let key = Record::take_after(KeyHash(0), &mut self.bodies)?.key;
+            out.extend_from_slice(&HashFunction::Xxh3.hash(key).0.to_le_bytes());
+            out.extend_from_slice(&start[..start.len() - self.bodies.len()]);
+        }
+        Ok(())
+    }
+}
