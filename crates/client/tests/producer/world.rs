@@ -180,6 +180,9 @@ impl World {
                 let is_cut_off = self.cut_off.contains(node);
                 return each(&batches).filter(|_| !is_cut_off).for_each(|batch| self.relay(conn, batch));
             }
+            ClientFrame::ProducePacked(packed) => {
+                return self.serve(conn, node, ClientFrame::Produce(packed.unpack().unwrap()));
+            }
             ClientFrame::Gather(_) | ClientFrame::Zone(_) => return,
             ClientFrame::Ping => NodeFrame::Pong,
             ClientFrame::Call(id, request) => NodeFrame::Reply(

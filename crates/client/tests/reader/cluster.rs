@@ -180,7 +180,10 @@ impl Cluster {
             }
             ClientFrame::Unsubscribe(id) => drop(self.served.remove(&(conn, id))),
             ClientFrame::Zone(_) => {}
-            ClientFrame::Produce(_) | ClientFrame::Gather(_) | ClientFrame::Forwarded(_) => {
+            ClientFrame::Produce(_)
+            | ClientFrame::ProducePacked(_)
+            | ClientFrame::Gather(_)
+            | ClientFrame::Forwarded(_) => {
                 panic!("a reader has no business writing")
             }
         }

@@ -8,7 +8,7 @@ use indexmap::IndexMap;
 use smallvec::SmallVec;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{HEARTBEAT, REQUEST_TIMEOUT};
-use tidelog_protocol::wire::{Acks, NodeFrame, Response, WriteAcks};
+use tidelog_protocol::wire::{Ack, Acks, NodeFrame, Response, WriteAcks};
 use tidelog_protocol::{Instant, KeyedHasher};
 
 /// A client that lets this much pile up is not reading, and is cut off.
@@ -70,7 +70,7 @@ impl Answers {
             if !are_saved {
                 held.gathering.until = Instant(0);
             }
-            held.add_ack(ack, acks.is_overloaded);
+            held.add_ack(&ack, acks.is_overloaded);
         }
     }
 
@@ -123,14 +123,14 @@ impl Answers {
 
 impl Held {
     #[inline]
-    fn add_ack(&mut self, encoded: &[u8], is_overloaded: bool) {
+    fn add_ack(&mut self, ack: &Ack, is_overloaded: bool) {
         self.ack_count += 1;
         if let Some(acks) = self.acks.last_mut().filter(|acks| acks.encoded.len() < FULL_FRAME_BYTES) {
-            acks.encoded.extend_from_slice(encoded);
+            ack.encode_into(&mut acks.encoded);
             acks.is_overloaded |= is_overloaded;
         } else {
             let mut acks = Acks { encoded: Vec::with_capacity(USUAL_FRAME_BYTES), is_overloaded };
-            acks.encoded.extend_from_slice(encoded);
+            ack.encode_into(&mut acks.encoded);
             self.acks.push(acks);
         }
     }

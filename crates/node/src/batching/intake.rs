@@ -4,10 +4,13 @@
 //! own until the leader reads it: the buffer is routed, relayed and answered as one request. A partition's probes follow as
 //! one more, since they may take another way, and need no room.
 
+use bytes::BytesMut;
 use indexmap::IndexMap;
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{Batch, Writes};
 use tidelog_protocol::{KeyedHasher, PartitionId};
+
+use super::slab::Slab;
 
 /// This much for one partition fills a log entry, and gains nothing by waiting for more.
 const FULL_WRITES_BYTES: usize = 256 << 10;
@@ -20,6 +23,7 @@ const MOST_USUAL_BYTES: usize = 4 << 10;
 pub(super) struct Intake {
     buffers: IndexMap<PartitionId, Buffer, KeyedHasher>,
     bytes: usize,
+    slab: Slab,
     /// What a buffer starts with. Growing one would copy it several times in each interval.
     usual_bytes: usize,
     has_urgent: bool,
@@ -28,8 +32,8 @@ pub(super) struct Intake {
 }
 
 struct Buffer {
-    encoded: Vec<u8>,
-    probes: Vec<u8>,
+    encoded: BytesMut,
+    probes: BytesMut,
     may_wait: bool,
 }
 
@@ -40,7 +44,7 @@ impl Buffer {
 
     fn into_writes(self, partition: PartitionId) -> impl Iterator<Item = Writes> {
         let parts = [self.encoded, self.probes].into_iter().filter(|part| !part.is_empty());
-        parts.map(move |part| Writes { partition, encoded: part.into() })
+        parts.map(move |part| Writes { partition, encoded: part.freeze() })
     }
 }
 
@@ -58,13 +62,20 @@ impl Intake {
             self.close(batch.partition);
             return self.closed.push(Writes::one(conn, &batch));
         }
+        if self.buffers.is_empty() {
+            self.slab.rewind();
+        }
         let buffer = self.buffers.entry(batch.partition).or_insert_with(|| Buffer {
-            encoded: Vec::with_capacity(self.usual_bytes),
-            probes: Vec::new(),
+            encoded: BytesMut::new(),
+            probes: BytesMut::new(),
             may_wait: may_wait(),
         });
         let part = if batch.is_probe() { &mut buffer.probes } else { &mut buffer.encoded };
-        let before = part.len();
+        let (before, most_bytes) = (part.len(), Writes::MOST_CONN_BYTES + encoded.len());
+        if part.capacity() - before < most_bytes {
+            self.slab
+                .grow(part, if batch.is_probe() { most_bytes } else { most_bytes.max(self.usual_bytes) });
+        }
         Writes::append(conn, encoded, part);
         self.bytes += part.len() - before;
         self.has_urgent |= !buffer.may_wait;
@@ -104,6 +115,7 @@ impl Intake {
         }
         let mut taken = std::mem::take(&mut self.closed);
         if std::mem::take(&mut self.has_urgent) || takes_all {
+            taken.reserve(if takes_all { self.buffers.len() } else { 0 });
             for (partition, buffer) in self.buffers.extract_if(.., |_, it| takes_all || !it.may_wait) {
                 self.bytes -= buffer.bytes();
                 taken.extend(buffer.into_writes(partition));

@@ -10,6 +10,7 @@ mod demand;
 mod intake;
 mod owed;
 mod senders;
+mod slab;
 #[cfg(test)]
 mod tests;
 
@@ -142,6 +143,8 @@ pub(crate) struct Batcher {
     group_calls: Batch<(Vec<GroupCall>, usize)>,
     proposals: Batch<Vec<PartitionRequest>>,
     proposal_bytes: usize,
+    /// How many went together last time.
+    usual_proposals: usize,
     /// For each leg, the peers whose messages wait in the transport.
     links: [Batch<FastSet<NodeId>>; 2],
     /// The peers of this cell that have been given acks for their own clients.
@@ -165,6 +168,7 @@ impl Batcher {
             group_calls,
             proposals,
             proposal_bytes: 0,
+            usual_proposals: 0,
             links,
             acked_peers,
             answers,
@@ -196,12 +200,12 @@ impl Batcher {
         self.schedule.interval()
     }
 
-    /// Takes a client's batches, and says how many there were. Those for a partition that `may_wait` go with the next
+    /// Takes a client's encoded batches, and says how many there were. Those for a partition that `may_wait` go with the next
     /// interval, and the rest in this turn. One whose stream `is_foreign` is dropped and falls overdue, so its client goes to another node.
     pub fn hold_writes(
         &mut self,
         conn: ConnId,
-        batches: &Batches,
+        batches: &[u8],
         may_wait: impl Fn(PartitionId) -> bool,
         is_foreign: impl Fn(StreamId) -> bool,
     ) -> Result<u64, Malformed> {
@@ -214,7 +218,7 @@ impl Batcher {
             }
             waits
         };
-        batches.iter().try_fold(0, |count, batch| {
+        Batches::walk(batches).try_fold(0, |count, batch| {
             let (batch, encoded) = batch?;
             if is_foreign(batch.stream) {
                 marks::reached("batch of another cluster's stream was dropped");
@@ -267,6 +271,7 @@ impl Batcher {
             return Some(request);
         };
         self.proposal_bytes = request.bytes() + if held.is_empty() { 0 } else { self.proposal_bytes };
+        held.reserve(self.usual_proposals.saturating_sub(held.len()));
         held.push(request);
         None
     }
@@ -281,7 +286,11 @@ impl Batcher {
     }
 
     pub fn take_proposals(&mut self) -> Vec<PartitionRequest> {
-        if self.now >= self.proposals_due() { self.proposals.take_if_due(self.now) } else { Vec::new() }
+        if self.now < self.proposals_due() {
+            return Vec::new();
+        }
+        self.usual_proposals = self.proposals.items.len();
+        self.proposals.take_if_due(self.now)
     }
 
     fn proposals_due(&self) -> Instant {

@@ -76,7 +76,7 @@ impl Owed {
             return;
         };
         let (before, mut sent_at, mut out_of_turn) = (account.batches.len(), None, Vec::new());
-        for (conn, ack) in acks.decoded() {
+        for (conn, ack) in acks.iter() {
             let AckStatus::Committed { next_seq, .. } = ack.status else {
                 out_of_turn.push(((conn, ack.tag), u64::MAX));
                 continue;
@@ -146,9 +146,9 @@ impl Owed {
             {
                 marks::reached("entry node found an ack overdue");
                 acks.push(batch.conn, batch.tag, status.clone());
+                self.count -= 1;
                 account.straggler.get_or_insert(batch);
             }
-            self.count -= acks.len();
             overdue.extend((!acks.is_empty()).then_some(acks));
             account.straggler.take_if(|it| now - it.sent_at >= RECENT);
             !account.is_empty()

@@ -41,7 +41,7 @@ fn saved() -> AckStatus {
 }
 
 fn hold(batcher: &mut Batcher, conn: u64, batches: impl IntoIterator<Item = ClientBatch<'static>>) {
-    batcher.hold_writes(ConnId(conn), &batches.into_iter().collect(), |_| true, |_| false).unwrap();
+    batcher.hold_writes(ConnId(conn), &Batches::from_iter(batches).0, |_| true, |_| false).unwrap();
 }
 
 #[test]

@@ -65,13 +65,15 @@ impl Partitions {
                 return cx.answer(request.caller, NodeFrame::Reply(*call, end));
             }
         };
-        let mut acks = WriteAcks::with_capacity(id, 0);
+        let (mut acks, mut count) = (WriteAcks::with_capacity(id, 0), 0usize);
         for (conn, batch) in writes.iter() {
-            match self.status_of(&batch, request.is_at_entry_node(), map) {
-                Some(status) => acks.push(conn, batch.tag, status),
-                None => self.settle(&request, conn, batch.probe(), map, cx),
-            }
-            if acks.len() == MAX_REDIRECTS_IN_ANSWER {
+            let Some(status) = self.status_of(&batch, request.is_at_entry_node(), map) else {
+                self.settle(&request, conn, batch.probe(), map, cx);
+                continue;
+            };
+            acks.push(conn, batch.tag, status);
+            count += 1;
+            if count.is_multiple_of(MAX_REDIRECTS_IN_ANSWER) {
                 send_redirects(
                     request.caller,
                     std::mem::replace(&mut acks, WriteAcks::with_capacity(id, 0)),
@@ -187,7 +189,7 @@ fn is_out_of_reach(id: PartitionId, map: &Map, cx: &Context) -> bool {
 
 fn send_redirects(caller: Caller, acks: WriteAcks, cx: &mut Context) {
     if !acks.is_empty() {
-        cx.counters.redirects += acks.len() as u64;
+        cx.counters.redirects += acks.iter().count() as u64;
         cx.answer(caller, acks);
     }
 }

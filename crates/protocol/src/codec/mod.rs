@@ -46,12 +46,18 @@ pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, Malformed
 
 /// Appends what [`encode_into`] would for an integer. This and [`take_varint`] are for what is done for every record.
 #[inline]
-pub fn put_varint(mut number: u64, out: &mut Vec<u8>) {
+pub fn put_varint(number: u64, out: &mut Vec<u8>) {
+    for_varint(number, |byte| out.push(byte));
+}
+
+/// Gives each of those bytes to `put`.
+#[inline]
+pub(crate) fn for_varint(mut number: u64, mut put: impl FnMut(u8)) {
     while number >= 0x80 {
-        out.push(number as u8 | 0x80);
+        put(number as u8 | 0x80);
         number >>= 7;
     }
-    out.push(number as u8);
+    put(number as u8);
 }
 
 /// The same as [`take`], for an integer.
@@ -85,7 +91,7 @@ pub fn take_field<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
     Ok(field)
 }
 
-/// For `#[serde(with)]`: a `Vec<u8>` as one byte string, and not byte by byte.
+/// For `#[serde(with)]`: a vector of bytes as one byte string, and not byte by byte.
 pub(crate) mod byte_string {
     use serde::{Deserialize, Deserializer, Serializer};
 
@@ -93,8 +99,10 @@ pub(crate) mod byte_string {
         serializer.serialize_bytes(bytes)
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
-        <&[u8]>::deserialize(deserializer).map(<[u8]>::to_vec)
+    pub fn deserialize<'de, D: Deserializer<'de>, T: From<&'de [u8]>>(
+        deserializer: D,
+    ) -> Result<T, D::Error> {
+        <&[u8]>::deserialize(deserializer).map(T::from)
     }
 }
 

@@ -23,7 +23,7 @@ pub struct Ack {
 impl Ack {
     /// Appends the ack to `out`.
     #[inline]
-    pub(super) fn encode_into(&self, out: &mut Vec<u8>) {
+    pub fn encode_into(&self, out: &mut Vec<u8>) {
         put_varint(self.tag.0.into(), out);
         put_varint(self.tag.1.into(), out);
         if let AckStatus::Committed { first_seq, next_seq, first_offset, skipped } = &self.status

@@ -1,14 +1,15 @@
-//! Acks in bulk. There is one for nearly every record, so only the leader encodes them, and only the client decodes them.
+//! Acks in bulk. There is one for nearly every record, so they stay encoded, and a few take no allocation.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::{Ack, AckStatus, Tag, Writes};
-use crate::PartitionId;
-use crate::codec::{byte_string, put_varint, take_field, take_varint};
+use crate::codec::{self, Malformed, byte_string, for_varint, take_varint};
 use crate::net::ConnId;
+use crate::{Offset, PartitionId};
 
 /// What an ack for a few saved records takes in [`WriteAcks`].
-const USUAL_ACK_BYTES: usize = 20;
+const USUAL_ACK_BYTES: usize = 12;
 
 /// Acks for one client, of any partitions, in the order in which the entry node got them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,14 +39,23 @@ impl FromIterator<Ack> for Acks {
 }
 
 /// The acks for some or all of one [`Writes`], on their way back to its entry node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+///
+/// ```text
+/// connection | tag: two varints | how many numbers it has appended, times two, plus two | first_seq
+/// connection | tag: two varints | the same, plus one more | first_seq | first_offset
+/// connection | tag: two varints | 0 | any other status: postcard
+/// ```
+///
+/// The first form is the usual one. Its records follow those of the ack before.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WriteAcks {
     /// The partition.
     pub partition: PartitionId,
-    count: usize,
-    /// For each: its client's connection, its length, and the ack.
     #[serde(with = "byte_string")]
-    encoded: Vec<u8>,
+    encoded: SmallVec<[u8; 64]>,
+    /// Where the records of the last ack end, if that was pushed here.
+    #[serde(skip)]
+    next_offset: Option<Offset>,
     /// See [`Acks::is_overloaded`].
     pub is_overloaded: bool,
 }
@@ -53,12 +63,8 @@ pub struct WriteAcks {
 impl WriteAcks {
     /// None yet, and room for so many.
     pub fn with_capacity(partition: PartitionId, count: usize) -> Self {
-        Self {
-            partition,
-            count: 0,
-            encoded: Vec::with_capacity(count * USUAL_ACK_BYTES),
-            is_overloaded: false,
-        }
+        let encoded = SmallVec::with_capacity(count * USUAL_ACK_BYTES);
+        Self { partition, encoded, next_offset: None, is_overloaded: false }
     }
 
     /// The same status for all of `writes`.
@@ -71,57 +77,72 @@ impl WriteAcks {
     /// Acks for the same batches, that all have `status`.
     #[must_use]
     pub fn with_status(&self, status: &AckStatus) -> Self {
-        let mut acks = Self::with_capacity(self.partition, self.count);
-        self.decoded().for_each(|(conn, ack)| acks.push(conn, ack.tag, status.clone()));
+        let mut acks = Self::with_capacity(self.partition, 0);
+        self.iter().for_each(|(conn, ack)| acks.push(conn, ack.tag, status.clone()));
         acks
     }
 
     /// Adds one.
     #[inline]
     pub fn push(&mut self, conn: ConnId, tag: Tag, status: AckStatus) {
-        put_varint(conn.0, &mut self.encoded);
-        let length_at = self.encoded.len();
-        self.encoded.push(0);
-        Ack { tag, status }.encode_into(&mut self.encoded);
-        match self.encoded.len() - length_at - 1 {
-            length @ ..0x80 => self.encoded[length_at] = length as u8,
-            length => _ = self.encoded.splice(length_at..=length_at, crate::codec::encode(&length)),
+        let mut put = |number| for_varint(number, |byte| self.encoded.push(byte));
+        [conn.0, tag.0.into(), tag.1.into()].into_iter().for_each(&mut put);
+        if let AckStatus::Committed { first_seq, next_seq, first_offset, ref skipped } = status
+            && skipped.is_empty()
+            && let Some(count) = next_seq.checked_sub(first_seq).filter(|count| *count <= u32::MAX.into())
+        {
+            let follows = self.next_offset.replace(first_offset.wrapping_add(count)) == Some(first_offset);
+            put(2 * count + 2 + u64::from(!follows));
+            put(first_seq);
+            if !follows {
+                put(first_offset);
+            }
+        } else {
+            self.encoded.extend_from_slice(&codec::encode(&(0u8, status)));
         }
-        self.count += 1;
-    }
-
-    /// How many there are.
-    pub fn len(&self) -> usize {
-        self.count
     }
 
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
-        self.count == 0
+        self.encoded.is_empty()
     }
 
-    /// Each ack as it goes into [`Acks::encoded`], with its client's connection.
+    /// Each ack, with its client's connection. Any from a malformed one on count as lost.
     #[inline]
-    pub fn iter(&self) -> impl Iterator<Item = (ConnId, &[u8])> {
-        let mut rest = &self.encoded[..];
-        std::iter::from_fn(move || Some((ConnId(take_varint(&mut rest).ok()?), take_field(&mut rest).ok()?)))
-    }
-
-    /// The same, decoded.
-    #[inline]
-    pub fn decoded(&self) -> impl Iterator<Item = (ConnId, Ack)> {
-        self.iter().filter_map(|(conn, mut encoded)| Some((conn, Ack::take(&mut encoded).ok()?)))
+    pub fn iter(&self) -> impl Iterator<Item = (ConnId, Ack)> {
+        let (mut rest, mut next_offset) = (&self.encoded[..], 0);
+        std::iter::from_fn(move || {
+            (!rest.is_empty())
+                .then(|| take_relayed(&mut rest, &mut next_offset).inspect_err(|_| rest = &[]))?
+                .ok()
+        })
     }
 
     /// The status of the first. What is committed, what is refused and what is redirected never travel together.
     pub fn kind(&self) -> Option<AckStatus> {
-        Some(Ack::take(&mut self.iter().next()?.1).ok()?.status)
+        Some(self.iter().next()?.1.status)
     }
 
     /// Whether they say that records are saved.
     pub fn are_saved(&self) -> bool {
         matches!(self.kind(), Some(AckStatus::Committed { .. }))
     }
+}
+
+#[inline]
+fn take_relayed(bytes: &mut &[u8], next_offset: &mut Offset) -> Result<(ConnId, Ack), Malformed> {
+    let narrow = |number| u32::try_from(number).map_err(|_| Malformed);
+    let conn = ConnId(take_varint(bytes)?);
+    let tag = Tag(narrow(take_varint(bytes)?)?, narrow(take_varint(bytes)?)?);
+    let Some(form) = take_varint(bytes)?.checked_sub(2) else {
+        return Ok((conn, Ack { tag, status: codec::take(bytes)? }));
+    };
+    let (count, first_seq) = (form / 2, take_varint(bytes)?);
+    let first_offset = if form % 2 == 0 { *next_offset } else { take_varint(bytes)? };
+    let next_seq = first_seq.checked_add(count).ok_or(Malformed)?;
+    *next_offset = first_offset.wrapping_add(count);
+    let status = AckStatus::Committed { first_seq, next_seq, first_offset, skipped: Vec::new() };
+    Ok((conn, Ack { tag, status }))
 }
 
 #[cfg(test)]
@@ -146,7 +167,14 @@ mod tests {
                 skipped,
             },
         );
-        prop_oneof![4 => committed, 1 => Just(AckStatus::Busy), 1 => "[a-z]{0,300}".prop_map(AckStatus::Invalid)]
+        // These often follow each other.
+        let usual = (0..3u64, 0..3u64).prop_map(|(count, first_offset)| AckStatus::Committed {
+            first_seq: 9,
+            next_seq: 9 + count,
+            first_offset,
+            skipped: Vec::new(),
+        });
+        prop_oneof![8 => usual, 4 => committed, 1 => Just(AckStatus::Busy), 1 => "[a-z]{0,300}".prop_map(AckStatus::Invalid)]
     }
 
     proptest! {
@@ -154,7 +182,7 @@ mod tests {
         fn a_client_gets_the_acks_that_the_leader_made(made in vec((number(), any::<u32>(), status()), 0..9)) {
             let (mut relayed, mut acks) = (WriteAcks::with_capacity(PartitionId(1), 0), Acks::default());
             made.iter().for_each(|(conn, tag, status)| relayed.push(ConnId(*conn), Tag(*tag, 7), status.clone()));
-            relayed.iter().for_each(|(_, ack)| acks.encoded.extend(ack));
+            relayed.iter().for_each(|(_, ack)| ack.encode_into(&mut acks.encoded));
             let got = relayed.iter().zip(acks.iter()).map(|((conn, _), ack)| (conn.0, ack.tag.0, ack.status));
             prop_assert_eq!(got.collect::<Vec<_>>(), made);
         }

@@ -17,6 +17,7 @@ mod greeting;
 mod group;
 mod kin;
 mod lease;
+mod packed;
 mod parts;
 mod produce;
 mod read;
@@ -41,6 +42,7 @@ pub use greeting::*;
 pub use group::*;
 pub use kin::*;
 pub use lease::LeaderTime;
+pub use packed::PackedBatches;
 pub use parts::Undecoded;
 pub use produce::*;
 pub use read::*;
@@ -69,6 +71,8 @@ pub enum ClientFrame {
     Forwarded(Bytes),
     /// Where the client is. It is not answered.
     Zone(ClientZone),
+    /// A [`Produce`](Self::Produce), compressed.
+    ProducePacked(PackedBatches),
 }
 
 /// From a node to a client.

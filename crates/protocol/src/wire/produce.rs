@@ -4,7 +4,7 @@
 //! sends [`Batches`] for any partitions. Its entry node sorts those of all its clients into [`Writes`] for each
 //! partition, and a leader takes each of those whole.
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
 use super::SlotHeader;
@@ -143,7 +143,12 @@ pub struct Batches(pub Bytes);
 impl Batches {
     /// Each batch with its encoding. It ends after the first error.
     pub fn iter(&self) -> impl Iterator<Item = Result<(Batch<'_>, &[u8]), Malformed>> {
-        let mut rest = &self.0[..];
+        Self::walk(&self.0)
+    }
+
+    /// The same for batches that lie anywhere.
+    #[inline]
+    pub fn walk(mut rest: &[u8]) -> impl Iterator<Item = Result<(Batch<'_>, &[u8]), Malformed>> {
         std::iter::from_fn(move || {
             let start = rest;
             let batch = (!rest.is_empty()).then(|| Batch::take(&mut rest).inspect_err(|_| rest = &[]))?;
@@ -173,6 +178,9 @@ impl Writes {
     /// Writes of less than this may be a small part of the buffer that they lie in.
     pub const SHARING_BELOW_BYTES: usize = 32 << 10;
 
+    /// The most that a batch's connection takes.
+    pub const MOST_CONN_BYTES: usize = 10;
+
     /// Moves it to memory of its own. Call this before it waits in a queue: the queue's limit counts only its bytes, while
     /// it would keep a whole buffer of other partitions' writes.
     pub fn unshare(&mut self) {
@@ -191,8 +199,8 @@ impl Writes {
 
     /// Adds a batch, still encoded, to what will be [`encoded`](Self::encoded).
     #[inline]
-    pub fn append(conn: ConnId, batch: &[u8], encoded: &mut Vec<u8>) {
-        put_varint(conn.0, encoded);
+    pub fn append(conn: ConnId, batch: &[u8], encoded: &mut BytesMut) {
+        codec::for_varint(conn.0, |byte| encoded.put_u8(byte));
         encoded.extend_from_slice(batch);
         // An entry node fills hundreds of these by turns, which is more than the processor can follow.
         prefetch_room(encoded.as_ptr_range().end, batch.len());

@@ -95,7 +95,7 @@ mod tests {
     /// A replica counts what waits, and stops if it takes out less than it put in.
     #[test]
     fn a_request_that_is_divided_keeps_its_bytes_and_each_callers_order() {
-        let mut encoded = Vec::new();
+        let mut encoded = bytes::BytesMut::new();
         for (conn, record_bytes) in [(1, 100), (2, 5), (1, 3), (2, 4)] {
             Writes::append(ConnId(conn), &padded_batch(record_bytes), &mut encoded);
         }

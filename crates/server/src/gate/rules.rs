@@ -34,6 +34,13 @@ impl<'a> Bearer<'a> {
     /// Gives what is allowed of `frame`, and adds the answers to the rest to `refusals`.
     pub fn screen(&mut self, mut frame: ClientFrame, refusals: &mut Vec<NodeFrame>) -> Option<ClientFrame> {
         let refusal = match &mut frame {
+            ClientFrame::ProducePacked(packed) => {
+                // The node will fail to unpack it too, and close the connection.
+                let Ok(mut batches) = packed.unpack() else { return Some(frame) };
+                refusals.extend(self.screen_batches(&mut batches));
+                self.has_changed_batches = true;
+                return Some(ClientFrame::Produce(batches));
+            }
             ClientFrame::Produce(batches) => {
                 refusals.extend(self.screen_batches(batches));
                 None

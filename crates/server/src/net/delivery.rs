@@ -2,7 +2,7 @@
 
 use tidelog_protocol::inbox::Frames;
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::wire::{Greeting, NO_ROOM, NodeFrame, Role};
+use tidelog_protocol::wire::{ClientFrame, Greeting, NO_ROOM, NodeFrame, Role};
 use tidelog_protocol::{Headroom, Now, codec, frame};
 use tidelog_security::Proof;
 
@@ -21,6 +21,8 @@ pub(super) struct Delivery<'a, S> {
     pub party: Party,
     /// Whether any frame has been completed.
     pub has_delivered: bool,
+    /// What a client's frames have gained by being unpacked.
+    pub growth_bytes: usize,
 }
 
 impl<S: Service> Frames for Delivery<'_, S> {
@@ -33,6 +35,9 @@ impl<S: Service> Frames for Delivery<'_, S> {
 
     fn take(&mut self, body: &[u8]) {
         self.has_delivered = true;
+        if self.party == Party::Client {
+            self.growth_bytes += ClientFrame::growth_bytes(body);
+        }
         let outcome = match self.party {
             Party::Stranger(Trust::None) => self.check_proof(body),
             Party::Stranger(trust) => self.greet(trust, body),

@@ -114,7 +114,7 @@ impl Sockets {
         }
     }
 
-    /// Reads once and hands on the frames. Says how many bytes there were.
+    /// Reads once and hands on the frames. Says how many bytes there were, counting a client's frames as they are once unpacked.
     fn hear(&mut self, now: Now, conn: ConnId, slice_bytes: usize, service: &mut impl Service) -> usize {
         let Some(connection) = self.table.open.get_mut(&conn) else { return 0 };
         let (handshaking, held_bytes) = (connection.is_handshaking(), connection.inbox.held_bytes());
@@ -134,10 +134,11 @@ impl Sockets {
         self.table.traffic.received_bytes += count as u64;
 
         let (table, limits) = (&mut self.table, &self.door.limits);
-        let mut delivery = Delivery { now, conn, service, table, limits, party, has_delivered: false };
+        let mut delivery =
+            Delivery { now, conn, service, table, limits, party, has_delivered: false, growth_bytes: 0 };
         let fed =
             if bytes.is_empty() { inbox.hand_on(&mut delivery) } else { inbox.feed(bytes, &mut delivery) };
-        let Delivery { party, has_delivered, .. } = delivery;
+        let Delivery { party, has_delivered, growth_bytes, .. } = delivery;
         if party == Party::Node && inbox.held_bytes() > 0 {
             service.on_bytes(now, conn);
         }
@@ -172,6 +173,6 @@ impl Sockets {
         if handshaking {
             self.table.queue_write(conn);
         }
-        count
+        count + growth_bytes
     }
 }

@@ -5,9 +5,11 @@ use std::path::PathBuf;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::Serialize;
+use tidelog_protocol::compression::padded;
 use tidelog_protocol::wire::{
-    AckStatus, AdminRequest, Batch, CallId, ClaimStep, ClientFrame, Greeting, GroupChange, GroupKey,
-    GroupRequest, NodeFrame, Refusal, Request, Role, SlotCall, SlotHeader, Subscription, SubscriptionId, Tag,
+    AckStatus, AdminRequest, Batch, Batches, CallId, ClaimStep, ClientFrame, Greeting, GroupChange, GroupKey,
+    GroupRequest, NodeFrame, PackedBatches, Refusal, Request, Role, SlotCall, SlotHeader, Subscription,
+    SubscriptionId, Tag,
 };
 use tidelog_protocol::{
     HashFunction, HashRange, Hidden, PartitionId, ProducerId, RangeMap, Record, StreamId, frame,
@@ -118,6 +120,16 @@ fn a_client_cannot_reach_another_stream_by_naming_its_partition() {
     let Ok(NodeFrame::Acks(acks)) = connection.receive() else { panic!("no acks came") };
     assert!(format!("{:?}", acks.iter().next()).contains("lacks the right produce:s"));
     assert!(format!("{:?}", connection.receive().unwrap()).contains("Elsewhere"));
+
+    let mut packed = Vec::new();
+    assert!(padded::compress_sampled(
+        &Batches::from_iter([batch; 9]).0,
+        &mut Default::default(),
+        &mut packed
+    ));
+    connection.send(&ClientFrame::ProducePacked(PackedBatches(packed.into()))).unwrap();
+    let Ok(NodeFrame::Acks(acks)) = connection.receive() else { panic!("no acks came") };
+    assert_eq!(acks.iter().filter(|ack| matches!(ack.status, AckStatus::Denied(_))).count(), 9);
     assert_eq!(cluster.tidelog("consume s --until-end").succeeds(), "van\tprivate");
 }
 

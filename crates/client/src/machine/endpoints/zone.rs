@@ -69,6 +69,11 @@ impl Endpoints {
         self.zone() == Some(zone)
     }
 
+    /// Whether the entry node is known to be in another zone.
+    pub(crate) fn is_entry_far(&self) -> bool {
+        self.whereabouts.entry_zone.as_ref().is_some_and(|zone| !self.is_near(zone))
+    }
+
     /// The entry node has said which zone it is in.
     pub(super) fn on_entry_zone(&mut self, name: String, net: &mut dyn Network) {
         if self.links.zone.is_none() && !name.is_empty() {

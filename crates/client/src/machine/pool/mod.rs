@@ -24,6 +24,7 @@ mod sessions;
 
 use std::time::Duration;
 
+use tidelog_protocol::compression::Sampling;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::POLL;
 use tidelog_protocol::wire::{NodeFrame, Refusal, Response};
@@ -92,6 +93,7 @@ pub struct Pool<T = u64> {
     queues: Queues<T>,
     buffer: Buffer<T>,
     flow: Flow,
+    sampling: Sampling,
     latest_routes: RouteMap,
     refreshes: Vec<Refresh>,
     /// Of the streams that have one, as last heard of. There is none while it is being asked for again.
@@ -121,6 +123,7 @@ impl<T> Pool<T> {
             queues: Queues::new(),
             buffer: Buffer::new(options.buffer_bytes),
             flow: Flow::new(options.buffer_bytes),
+            sampling: Sampling::default(),
             latest_routes: RouteMap::default(),
             refreshes: Vec::new(),
             key_expiries: FastMap::default(),

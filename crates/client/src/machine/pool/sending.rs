@@ -1,9 +1,10 @@
 //! Putting what is waiting on the wire: one frame for all the producers of a pool.
 
+use smallvec::SmallVec;
 use tidelog_protocol::Instant;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{POLL, RETRY};
-use tidelog_protocol::wire::{Batch, Batches, ClientFrame};
+use tidelog_protocol::wire::{Batch, ClientFrame};
 
 use super::Pool;
 use super::queue::{Numbering, Slot};
@@ -15,16 +16,7 @@ const MAX_BACKLOG_BYTES: usize = 1 << 20;
 /// The batches for one connection.
 struct Frame {
     conn: ConnId,
-    count: usize,
     encoded: Vec<u8>,
-}
-
-impl Frame {
-    fn send(&mut self, net: &mut dyn Network) {
-        if std::mem::take(&mut self.count) > 0 {
-            net.send(self.conn, &ClientFrame::Produce(Batches(std::mem::take(&mut self.encoded).into())));
-        }
-    }
 }
 
 impl<T> Pool<T> {
@@ -58,20 +50,19 @@ impl<T> Pool<T> {
 
     /// Says whether the connections had room for all that could be sent.
     fn send_ready(&mut self, now: Instant, entry: ConnId, net: &mut dyn Network) -> bool {
-        let (mut frames, mut records) = (Vec::<Frame>::new(), Vec::new());
+        let (mut frames, mut records) = (SmallVec::<[Frame; 1]>::new(), Vec::new());
         let mut has_room = net.backlog(entry) < MAX_BACKLOG_BYTES;
         while has_room && let Some(slot) = self.queues.next_ready(&self.flow) {
             let batch = self.next_batch(now, slot, &mut records);
             let conn = self.endpoints.detour(batch.partition).unwrap_or(entry);
             let at = frames.iter().position(|frame| frame.conn == conn).unwrap_or_else(|| {
-                frames.push(Frame { conn, count: 0, encoded: Vec::with_capacity(USUAL_FRAME_BYTES) });
+                frames.push(Frame { conn, encoded: Vec::with_capacity(USUAL_FRAME_BYTES) });
                 frames.len() - 1
             });
             let frame = &mut frames[at];
             batch.encode_into(&mut frame.encoded);
-            frame.count += 1;
             if frame.encoded.len() >= self.flow.frame_bytes() {
-                frame.send(net);
+                self.send_frame(frame, net);
                 has_room = net.backlog(conn) < MAX_BACKLOG_BYTES;
             }
         }
@@ -83,9 +74,23 @@ impl<T> Pool<T> {
             {
                 net.send(frame.conn, &ClientFrame::Gather(count));
             }
-            frame.send(net);
+            self.send_frame(frame, net);
         }
         has_room
+    }
+
+    /// Within a zone bytes are free, and the entry node would only have to unpack them to sort them.
+    fn send_frame(&mut self, Frame { conn, encoded }: &mut Frame, net: &mut dyn Network) {
+        if !encoded.is_empty()
+            && let Some(outbox) = net.outbox(*conn)
+        {
+            ClientFrame::write_batches(
+                encoded,
+                self.endpoints.is_entry_far().then_some(&mut self.sampling),
+                outbox,
+            );
+        }
+        encoded.clear();
     }
 
     fn next_batch<'a>(&mut self, now: Instant, slot: Slot, records: &'a mut Vec<u8>) -> Batch<'a> {

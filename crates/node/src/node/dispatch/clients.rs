@@ -30,8 +30,18 @@ impl Node {
     ) {
         let (now, caller) = (self.cx.now.instant, clients::caller_on(conn, &self.cx));
         let is_migrating = self.is_migrating();
-        let (is_held, feeds) = (!self.may_serve(), self.partitions.feeds_mut());
+        let is_held = !self.may_serve();
         self.batcher.on_client_frame(conn);
+        if !is_migrating
+            && !is_held
+            && let Some(batches) = ClientFrame::batches_in(body)
+        {
+            if batches.and_then(|batches| self.on_batches(conn, &batches)).is_err() {
+                self.dismiss(conn, "that frame holds a malformed batch", net);
+            }
+            return;
+        }
+        let feeds = self.partitions.feeds_mut();
         match ClientFrame::decode(body) {
             Ok(frame) if is_migrating && !recovery::is_for_an_operator(&frame) => {
                 self.dismiss(conn, crate::node::migration::MIGRATING, net)
@@ -39,10 +49,9 @@ impl Node {
             Ok(frame) if is_held && !recovery::is_for_an_operator(&frame) => {
                 self.dismiss(conn, recovery::HELD, net)
             }
-            Ok(ClientFrame::Produce(batches)) => {
-                if self.on_batches(conn, &batches).is_err() {
-                    self.dismiss(conn, "that frame holds a malformed batch", net)
-                }
+            // Its variant is spelt at more length than any client would.
+            Ok(ClientFrame::Produce(_) | ClientFrame::ProducePacked(_)) => {
+                self.dismiss(conn, "that frame holds a malformed batch", net)
             }
             Ok(ClientFrame::Call(..)) if net.backlog(conn) > MAX_BACKLOG_BYTES => {
                 self.dismiss(conn, "read your answers", net)

@@ -2,7 +2,7 @@
 
 use tidelog_control::Standing;
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::wire::{AckStatus, Batches, Caller, WriteAcks, Writes};
+use tidelog_protocol::wire::{AckStatus, Caller, WriteAcks, Writes};
 use tidelog_protocol::{LogId, NodeId, Timestamp, codec, marks};
 use tidelog_replica::{Answer, PartitionRequest, Task};
 
@@ -19,7 +19,7 @@ const INTERVALS_OF_YOUTH: u32 = 4;
 impl Node {
     /// A record must not wait for two intervals. So one for a partition that has ended is sent back at once, and
     /// nothing waits in a range that is being resharded, where it might be sent back after its wait.
-    pub(super) fn on_batches(&mut self, conn: ConnId, batches: &Batches) -> Result<(), codec::Malformed> {
+    pub(super) fn on_batches(&mut self, conn: ConnId, batches: &[u8]) -> Result<(), codec::Malformed> {
         let (map, youth) = (self.map.map(), self.batcher.interval() * INTERVALS_OF_YOUTH);
         let is_grown = |opened_at: Timestamp| self.cx.now.wall - opened_at >= youth;
         let may_wait = |partition| map.settled_since(partition).is_some_and(is_grown);
