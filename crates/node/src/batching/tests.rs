@@ -2,6 +2,7 @@ use tidelog_protocol::wire::{
     AckStatus, Batch as ClientBatch, CallId, GroupKey, Heartbeat, Routes, SlotCall, SlotHeader, Tenure,
 };
 use tidelog_protocol::{MemberId, StreamId, Timestamp};
+use tidelog_replica::Task;
 
 use super::*;
 use crate::testing::{Recorder, at, batch, caller, ms, write};
@@ -251,4 +252,26 @@ fn a_heartbeat_leaves_with_the_writes_or_ahead_of_a_later_call() {
         assert!(calls.iter().all(|call| batcher.hold_group_call(call.clone()).is_none()));
         assert_eq!(release_time(&mut batcher, |it| it.take_group_calls() == calls), sent_at);
     }
+}
+
+#[test]
+fn proposals_do_not_pile_up_where_no_limit_counts_them() {
+    let (mut batcher, records) = (busy(1), &vec![0; 1 << 20]);
+    let task = Task::Write(Writes::one(ConnId(1), &ClientBatch { records, ..batch(1) }));
+    let given_up = [(); 8].map(|()| {
+        assert!(batcher.hold_proposal(PartitionRequest { task: task.clone(), ..write(PEER) }).is_none());
+        batcher.take_proposals_if_full().len()
+    });
+    assert_eq!(given_up, [0, 0, 0, 4, 0, 0, 0, 4]);
+}
+
+#[test]
+fn writes_that_wait_do_not_keep_their_slab() {
+    let (mut batcher, mut parking) = (busy(1), crate::routing::Parking::default());
+    hold(&mut batcher, 1, [batch(1), batch(2)]);
+    let [first, second] = <[_; 2]>::try_from(batcher.take_writes()).unwrap();
+    drop(batcher);
+    assert!(!first.encoded.is_unique());
+    parking.park(at(0), PartitionRequest { task: Task::Write(second), ..write(ME) });
+    assert!(first.encoded.is_unique() && !parking.is_empty());
 }

@@ -126,3 +126,32 @@ fn a_write_to_a_range_that_is_being_resharded_waits_for_no_interval() {
         s.expect(Promise::Sanity, s.now() - began < INTERVAL * 3 / 2, "a redirected write waited");
     });
 }
+
+/// With 24 nodes, a relay opens each bundle and makes others.
+#[test]
+fn writes_that_cross_zones_are_compressed_and_outlive_their_leader() {
+    for nodes in [6, 24] {
+        let scenario = Scenario::of(nodes, 8).in_zones(3).variant(format!("{nodes} nodes"));
+        let scenario = scenario.reaches("a pool's frame was compressed").reaches("a bundle was compressed");
+        scenario.with_batch_interval(ms(16)).play(|s| {
+            let leader = s.leader(P1);
+            s.start_clients_beside(leader);
+            let producers = s.add_gateway(&[STREAM; 4], Default::default(), Some((leader + 1) % nodes));
+            let mut writes = Vec::new();
+            for round in 0..20 {
+                for (van, producer) in (0..40).zip(producers.iter().cycle()) {
+                    writes.extend(s.write(
+                        *producer,
+                        Reading { padding_bytes: 201, ..Van(van).into() },
+                        None,
+                    ));
+                }
+                s.wait(ms(7));
+                if round == 10 {
+                    s.kill(leader);
+                }
+            }
+            writes.into_iter().for_each(|write| _ = s.saved(write));
+        });
+    }
+}

@@ -62,17 +62,19 @@ fn message() -> impl Strategy<Value = PeerMessage> {
     })
 }
 
-proptest! {
-    #[test]
-    fn a_peer_gets_the_writes_that_were_put_in(bundles in vec(vec(message(), 1..5), 1..4), crosses_zones: bool) {
+#[test]
+fn a_peer_gets_the_writes_that_were_put_in() {
+    proptest!(|(bundles in vec(vec(message(), 1..5), 1..4), crosses_zones: bool)| {
         let mut bundler = bundler(crosses_zones);
         for messages in bundles {
             let mut got = Vec::new();
             for_each_message(&sealed(&mut bundler, &messages), |message| got.push(message)).unwrap();
             prop_assert_eq!(codec::encode(&got), codec::encode(&messages));
         }
-    }
+    });
+}
 
+proptest! {
     #[test]
     fn a_garbled_bundle_gives_whole_batches_or_nothing(sent in vec(message(), 1..5), at: prop::sample::Index, byte: u8) {
         let (mut bytes, mut got) = (sealed(&mut bundler(true), &sent), Vec::new());
