@@ -69,3 +69,19 @@ One consumer read 200,000 JSON readings (39 MB) from three nodes, twice each, al
 
 So gzip spends about 9 CPU-seconds, or $0.0001, to keep a GB from crossing, which would cost $0.02. That pays even if there is only a small
 chance that the consumer is elsewhere. So a fetch is left uncompressed only if the consumer has named this node's zone, or the node has none.
+
+## Beside Kafka
+
+Three zones were network namespaces, each with one node and one Kafka 4.4 broker. A Java producer with zstd wrote 400,000 JSON readings (78 MB),
+and a Java consumer with `client.rack` read them in each zone. These are the MB that passed the switch, in one run of each build.
+
+| | writing | three readers |
+|---|---|---|
+| cec5bfce | 245 | 323 |
+| clients in their zones | 233 | 185 |
+| and compressed blocks, and gateways that read from their zone's replica | 92.5 | 0.6 |
+| and compressed relays from the entry node | **49.0** | **0.6** |
+| Kafka | 52.7 | 0.1 |
+
+A native client that is given all three zones' addresses and no zone guesses wrong two times in three. In the last run, such a producer's
+writes took 129 MB. A list of several zones' nodes says nothing of where a client is, so it needs `TIDELOG_ZONE`.

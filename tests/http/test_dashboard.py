@@ -110,6 +110,7 @@ def test_it_shows_load_lag_and_a_lost_node(browser, tmp_path):
                     expect(page.locator("#p99")).to_have_text(re.compile(r"[\d.]+ m?s"))
                     expect(page.locator("#waits .values")).to_contain_text(re.compile(r"\d m?s"))
                     expect(page.locator("#throughput .times")).to_contain_text("s ago")
+                    expect(page.locator("#ratio")).to_have_text(re.compile(r"^[1-9][\d.]+"))
                 finally:
                     producer.kill(), lines.kill()
 
