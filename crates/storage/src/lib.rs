@@ -39,6 +39,7 @@ mod run;
 mod sectors;
 mod segment;
 mod shared_runs;
+mod sorted_copies;
 mod store;
 mod table;
 mod wal;

@@ -6,17 +6,25 @@ use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::{HashRange, Offset, PageWriter, PartitionId, Timestamp, marks};
 use twox_hash::XxHash3_64;
 
+use crate::Disk;
+use crate::error::ReadError;
 use crate::passing_on::{Found, PassingOn};
 use crate::region::Chunk;
 use crate::run::{Place, Run};
 use crate::segment::Stored;
-use crate::shared_runs::{SharedRuns, Visit};
+use crate::shared_runs::{Key, SharedRuns};
 
 /// A read ends once it has gone through so many bytes of records. That bounds the time for which a reader that finds
 /// little holds a thread, and keeps the first of a crowd from getting far ahead of the others.
 const MOST_BYTES_A_READ: usize = 2 << 20;
-/// A reader of fewer than the records divided by this is narrow, and is worth sorting them for.
-const NARROW_DIVISOR: usize = 4;
+/// A read that goes through this many times the bytes that it delivers is wasteful, and they are worth sorting.
+const WASTE_FACTOR: usize = 3;
+/// A reader that asks for less is probing, and seldom comes back for the next page.
+const LEAST_PAGE_BYTES: usize = 32 << 10;
+/// Such a run costs little beside reading its chunk, so it is made for the first of a crowd.
+const SMALL_RUN_BYTES: usize = 256 << 10;
+/// Reading and checking a byte costs about as much as unpacking one, divided by this.
+const CHECKING_DIVISOR: usize = 4;
 
 /// What a reader wants.
 #[derive(Clone, Copy, Debug)]
@@ -52,6 +60,9 @@ pub struct Reading {
     is_full: bool,
     /// The size of the records that it has gone through, wanted or not.
     walked_bytes: usize,
+    /// It has been given records that were sorted already.
+    has_followed: bool,
+    is_one_of_many: bool,
 }
 
 /// Whether a read may wait for another thread. The node's loop never does.
@@ -73,7 +84,15 @@ impl Reading {
             runs,
             is_full: false,
             walked_bytes: 0,
+            has_followed: false,
+            is_one_of_many: false,
         }
+    }
+
+    /// A reader of a thin slice of its partition's `hashes`, unlike a reader of one key, seldom comes alone.
+    pub fn among(self, hashes: HashRange) -> Self {
+        let width = self.query.range.intersection(hashes).map_or(0, HashRange::width);
+        Self { is_one_of_many: (2..hashes.width() / WASTE_FACTOR as u128).contains(&width), ..self }
     }
 
     pub fn is_over(&self) -> bool {
@@ -138,57 +157,109 @@ impl Reading {
     }
 
     fn add_from_memory(&mut self, block: &Bytes, thread: Thread) -> Result<(), Malformed> {
-        let (checksum, end) = (XxHash3_64::oneshot(block), Outline::of(block)?.offsets.end);
-        self.add_blocks((checksum, end), thread, || Ok([block.clone()]))
-    }
-
-    /// Adds a chunk, whose blocks `read` gives if they are needed.
-    pub fn add_chunk<E: From<Malformed>>(
-        &mut self,
-        chunk: &Chunk,
-        read: impl FnMut() -> Result<Vec<Bytes>, E>,
-    ) -> Result<(), E> {
-        self.add_blocks((chunk.region.checksum, chunk.end_offset), Thread::Job, read)
-    }
-
-    fn add_blocks<B: AsRef<[Bytes]>, E: From<Malformed>>(
-        &mut self,
-        (checksum, end): (u64, Offset),
-        thread: Thread,
-        mut read: impl FnMut() -> Result<B, E>,
-    ) -> Result<(), E> {
-        let key = (self.partition, checksum);
-        let make = || {
-            let run = sorted_run(read().ok()?.as_ref()).ok()?;
-            self.walked_bytes += run.bytes.len();
-            Some(run)
-        };
-        let visit = self.runs.visit(key);
-        let run = match &visit {
-            Visit::Alone => None,
-            Visit::Later(run) if thread == Thread::Loop => run.get(),
-            Visit::Second(run) | Visit::Later(run) => Some(run.get_or_init(make)),
-        };
-        if let Some(Some(run)) = run {
-            marks::reached("storage: narrow readers shared a run");
-            self.add_records(&run.records(self.query.range), end);
+        let (key, end) = ((self.partition, XxHash3_64::oneshot(block)), Outline::of(block)?.offsets.end);
+        if self.add_shared((key, end), thread) {
             return Ok(());
         }
-        let (mut all, mut wanted, mut run_bytes, mut encoded) = (0, 0, 0, Vec::new());
-        let blocks = read()?;
-        for bytes in blocks.as_ref() {
-            let block = Block::parse(&bytes[..])?;
-            run_bytes += bytes_in_a_run(&block) + block.count() * size_of::<Place>();
-            if self.is_over() || block.end_offset() <= self.next {
+        self.add_blocks((key, end), || Ok([block.clone()])).map(drop)
+    }
+
+    /// Adds a chunk, whose blocks `read` gives if they are needed. Says how many bytes it has read elsewhere.
+    pub fn add_chunk(
+        &mut self,
+        disk: &dyn Disk,
+        chunk: &Chunk,
+        mut read: impl FnMut() -> Result<Vec<Bytes>, ReadError>,
+    ) -> Result<u64, ReadError> {
+        let (key, end) = ((self.partition, chunk.region.checksum), chunk.end_offset);
+        if self.add_shared((key, end), Thread::Job) {
+            return Ok(0);
+        }
+        if let Some((run, bytes)) = self.runs.copies.read(disk, key, self.query.range)? {
+            (self.walked_bytes, self.has_followed) = (self.walked_bytes + run.bytes.len(), true);
+            self.add_records(&run.records(self.query.range), end);
+            return Ok(bytes);
+        }
+        // It has caught up with a crowd. If each of them went on from here, they would draw apart at every turn.
+        if self.has_followed {
+            return Ok(0);
+        }
+        let wasted = self.add_blocks((key, end), &mut read)?;
+        if wasted.is_some_and(|bytes| self.runs.may_copy(bytes))
+            && !self.is_full
+            && self.runs.copies.on_narrow_read(key)
+        {
+            self.runs.copies.make(disk, key, run_of(&read()?)?)?;
+        }
+        Ok(0)
+    }
+
+    /// Adds the first of these chunks, as far as their runs are at hand. Says whether it has got anywhere.
+    pub fn add_shared_chunks(&mut self, chunks: &[Chunk]) -> bool {
+        for chunk in chunks {
+            let key = (self.partition, chunk.region.checksum);
+            if self.is_full || !self.add_shared((key, chunk.end_offset), Thread::Loop) {
+                break;
+            }
+        }
+        self.next > self.query.from
+    }
+
+    /// Says whether another reader has made the run.
+    fn add_shared(&mut self, (key, end): (Key, Offset), thread: Thread) -> bool {
+        let Some(shared) = self.runs.find(key) else { return false };
+        let Some(Some(run)) = (if thread == Thread::Job { Some(shared.wait()) } else { shared.get() }) else {
+            return false;
+        };
+        marks::reached("storage: narrow readers shared a run");
+        self.add_records(&run.records(self.query.range), end);
+        self.has_followed = true;
+        true
+    }
+
+    /// If it has gone through them for a few of their records, it gives the size of their run.
+    fn add_blocks<B: AsRef<[Bytes]>, E: From<Malformed>>(
+        &mut self,
+        (key, end): (Key, Offset),
+        mut read: impl FnMut() -> Result<B, E>,
+    ) -> Result<Option<usize>, E> {
+        let (blocks, range) = (read()?, self.query.range);
+        let parsed = parse(blocks.as_ref())?;
+        let run_bytes = parsed.iter().map(|it| bytes_in_a_run(it) + it.count() * size_of::<Place>()).sum();
+        // Each page of such a block would unpack all of it.
+        if parsed.iter().any(|it| {
+            it.end_offset() > self.next
+                && bytes_to_walk(it, range) / 2 > self.query.max_bytes.max(LEAST_PAGE_BYTES)
+        }) {
+            self.runs.on_wasteful_read(key, run_bytes);
+        }
+        if self.is_one_of_many && run_bytes <= SMALL_RUN_BYTES {
+            self.runs.on_wasteful_read(key, run_bytes);
+        }
+        if let Some(shared) = self.runs.begin(key) {
+            let mut run = run_of(blocks.as_ref()).ok();
+            run.iter_mut().for_each(Run::sort_by_hash);
+            let run = shared.get_or_init(|| run).as_ref().ok_or(Malformed)?;
+            self.walked_bytes += parsed.iter().map(Block::record_bytes).sum::<usize>();
+            self.add_records(&run.records(range), end);
+            return Ok(Some(run_bytes));
+        }
+        let (before, mut encoded) = (self.bytes(), Vec::new());
+        let mut cost = blocks.as_ref().iter().map(Bytes::len).sum::<usize>() / CHECKING_DIVISOR;
+        let walked_before = self.walked_bytes;
+        for block in parsed {
+            if self.is_full
+                || self.walked_bytes - walked_before >= MOST_BYTES_A_READ
+                || block.end_offset() <= self.next
+            {
                 continue;
             }
             if self.pass_on(&block) || self.is_over() {
                 continue;
             }
-            let records = block.read(self.query.range, 0)?;
-            (all, wanted) = (all + block.count(), wanted + records.len());
+            cost += bytes_to_walk(&block, range);
             self.walked_bytes += block.record_bytes();
-            let has_all = records.iter().all(|saved| {
+            let has_all = block.read(range, self.next)?.iter().all(|saved| {
                 encoded.clear();
                 saved.record.encode_into(&mut encoded);
                 self.push(saved.offset, saved.saved_at, &encoded)
@@ -197,10 +268,8 @@ impl Reading {
                 self.next = block.end_offset();
             }
         }
-        if wanted * NARROW_DIVISOR < all {
-            self.runs.on_narrow_read(key, run_bytes);
-        }
-        Ok(())
+        let is_wasteful = cost > WASTE_FACTOR * (self.bytes() - before);
+        Ok(is_wasteful.then_some(run_bytes).inspect(|bytes| self.runs.on_wasteful_read(key, *bytes)))
     }
 
     /// Adds all the records of the range below `end`, which are in the order of their offsets.
@@ -222,14 +291,24 @@ impl Reading {
     }
 }
 
-fn sorted_run(blocks: &[Bytes]) -> Result<Run, Malformed> {
-    let blocks = blocks.iter().map(|it| Block::parse(&it[..])).collect::<Result<Vec<_>, _>>()?;
+fn parse(blocks: &[Bytes]) -> Result<Vec<Block<&[u8]>>, Malformed> {
+    blocks.iter().map(|it| Block::parse(&it[..])).collect()
+}
+
+/// How much of a block's records a reader of `range` goes through.
+fn bytes_to_walk(block: &Block<&[u8]>, range: HashRange) -> usize {
+    block
+        .header()
+        .map_or(block.record_bytes(), |header| header.frames_of(range).map(|it| it.plain_bytes).sum())
+}
+
+fn run_of(blocks: &[Bytes]) -> Result<Run, Malformed> {
+    let blocks = parse(blocks)?;
     let mut run = Run {
         bytes: Vec::with_capacity(blocks.iter().map(bytes_in_a_run).sum()),
         places: Vec::with_capacity(blocks.iter().map(Block::count).sum()),
     };
     blocks.into_iter().try_for_each(|block| run.add(&block))?;
-    run.sort_by_hash();
     Ok(run)
 }
 

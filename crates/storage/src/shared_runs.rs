@@ -9,7 +9,10 @@ use tidelog_protocol::PartitionId;
 
 use crate::Cache;
 use crate::run::Run;
+use crate::sorted_copies::SortedCopies;
 
+/// A chunk is worth a copy on disk only if its run is over the budget divided by this: 32 KiB.
+const SMALL_DIVISOR: usize = 1024;
 /// No run takes more than the budget divided by this, or it would push out most of the others.
 const LEAST_RUNS: usize = 4;
 /// About what a run takes beside its records.
@@ -20,18 +23,11 @@ pub type Key = (PartitionId, u64);
 /// Whoever comes while it is being made can wait for it. It stays `None` if its blocks could not be read.
 pub type SharedRun = Arc<OnceLock<Option<Run>>>;
 
-pub enum Visit {
-    /// The reader goes through the blocks by itself.
-    Alone,
-    /// It is to make the run.
-    Second(SharedRun),
-    Later(SharedRun),
-}
-
 #[derive(Clone)]
 pub struct SharedRuns {
     caches: Arc<Mutex<Caches>>,
     budget_bytes: usize,
+    pub copies: Arc<SortedCopies>,
 }
 
 struct Caches {
@@ -43,23 +39,30 @@ struct Caches {
 impl SharedRuns {
     pub fn new(budget_bytes: usize) -> Self {
         let caches = Caches { runs: Cache::new(budget_bytes), visited: Cache::new(budget_bytes) };
-        Self { caches: Arc::new(caches.into()), budget_bytes }
+        Self { caches: Arc::new(caches.into()), budget_bytes, copies: Arc::default() }
     }
 
-    pub fn visit(&self, key: Key) -> Visit {
+    /// The run, if it is made or being made.
+    pub fn find(&self, key: Key) -> Option<SharedRun> {
+        self.lock().runs.get(key).filter(|run| !matches!(run.get(), Some(None)))
+    }
+
+    /// The place for a run that is now to be made, if one is.
+    pub fn begin(&self, key: Key) -> Option<SharedRun> {
         let Caches { runs, visited } = &mut *self.lock();
-        if let Some(run) = runs.get(key).filter(|run| !matches!(run.get(), Some(None))) {
-            return Visit::Later(run);
-        }
-        let Some(bytes) = visited.get(key) else { return Visit::Alone };
-        let run = SharedRun::default();
+        let (bytes, run) = (visited.get(key)?, SharedRun::default());
         visited.remove(&key);
         runs.insert(key, run.clone(), bytes);
-        Visit::Second(run)
+        Some(run)
+    }
+
+    /// Whether a run of this size is worth copying to the disk, and can be held meanwhile.
+    pub fn may_copy(&self, bytes: usize) -> bool {
+        (self.budget_bytes / SMALL_DIVISOR..self.budget_bytes / 2).contains(&bytes)
     }
 
     /// Notes that a reader has wanted little of some blocks, whose run would take `bytes`.
-    pub fn on_narrow_read(&self, key: Key, bytes: usize) {
+    pub fn on_wasteful_read(&self, key: Key, bytes: usize) {
         let bytes = bytes + OVERHEAD_BYTES;
         if bytes <= self.budget_bytes / LEAST_RUNS {
             self.lock().visited.insert(key, bytes, bytes);

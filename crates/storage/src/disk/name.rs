@@ -35,6 +35,8 @@ pub enum FileName {
     UncheckedDraft(PartitionId),
     /// Such lines of the records that logs have lately dropped, and did not know to be committed. The first is the newer.
     Dropped(u8),
+    /// Copies of chunks, sorted for narrow readers. It is only a cache.
+    Sorted(u64),
     /// Holds room for a start on a full disk, and nothing else.
     Spare,
     /// Empty. It says that the object store may have a list of what the folder held.
@@ -75,6 +77,7 @@ impl FileName {
             "orphan-shared" => Self::Orphan(Orphaned::Shared, number, earlier),
             "orphan-segment" => Self::Orphan(Orphaned::Segment, number, earlier),
             "orphan-wal" => Self::Orphan(Orphaned::Wal, number, earlier),
+            "sorted" => Self::Sorted(number),
             "snapshot" => Self::Snapshot(number),
             "segment" => Self::Segment(PartitionId(number)),
             "sealed" => Self::Sealed(PartitionId(number)),
@@ -113,6 +116,7 @@ impl fmt::Display for FileName {
             Self::Unchecked(partition) => write!(f, "unchecked-{partition}"),
             Self::UncheckedDraft(partition) => write!(f, "unchecked-draft-{partition}"),
             Self::Dropped(age) => write!(f, "dropped-{age}"),
+            Self::Sorted(number) => write!(f, "sorted-{number}"),
             Self::Spare => write!(f, "spare"),
             Self::Salvaged => write!(f, "salvaged"),
             Self::TailsOfSalvage => write!(f, "tails-of-salvage"),

@@ -19,6 +19,6 @@ mod ties;
 pub use export::Export;
 pub use layout::{Layout, Selection};
 pub use old::OldForm;
-pub use packed::{PackedIndex, unpack};
+pub use packed::{PackedIndex, pack, unpack};
 #[cfg(test)]
 pub use {packed::TopicTable, summary::Summary};

@@ -44,16 +44,18 @@ pub fn read_page(
 
 /// Says how many bytes it has read.
 fn add(file: &SegmentFile, chunk: &Chunk, reading: &mut Reading) -> Result<u64, ReadError> {
-    if let Some(index) = if_intact(chunk.read_index(file))? {
+    if chunk.is_sorted()
+        && let Some(index) = if_intact(chunk.read_index(file))?
+    {
         return add_buckets(file, chunk, &index, reading);
     }
     let mut bytes = 0;
-    reading.add_chunk(chunk, || {
+    let elsewhere = reading.add_chunk(&*file.disk, chunk, || {
         bytes += u64::from(chunk.region.bytes);
         let blocks = chunk.read_entries(file)?.into_iter().map(|entry| entry.block);
         Ok::<_, ReadError>(blocks.filter(|block| Outline::of(block).is_ok()).collect())
     })?;
-    Ok(bytes)
+    Ok(bytes + elsewhere)
 }
 
 /// An older release's chunk is sorted already, unless it is a stub.

@@ -172,6 +172,7 @@ impl Store {
                 FileName::Segment(partition) => self.has_log(LogId::Partition(partition)),
                 FileName::Dropped(_)
                 | FileName::Incoming(_)
+                | FileName::Sorted(_)
                 | FileName::SettingAside(_)
                 | FileName::UncheckedDraft(_) => false,
             };

@@ -171,13 +171,30 @@ impl Store {
         });
     }
 
-    fn read_sealed(&mut self, ticket: u64, partition: PartitionId, reading: Reading) {
+    fn read_sealed(&mut self, ticket: u64, partition: PartitionId, mut reading: Reading) {
         let query = reading.query;
+        // A few records of a run take less to copy than a job takes to hand over.
+        if let Some(footer) = self.shelf.footers.get(partition).filter(|footer| self.is_ours(footer))
+            && let chunks = query.remaining(&footer.chunks)
+            && reading.add_shared_chunks(&chunks[..chunks.len().min(MAX_CHUNKS_A_READ)])
+        {
+            let page = reading.finish();
+            self.counters.delivered_bytes += page.bytes();
+            return self.answer_read(ticket, Ok(page));
+        }
         let file = SegmentFile::sealed(&self.shared.disk, partition);
         let footer = self.shelf.footer_of(&file);
         let work = move || {
             let footer = footer()?;
-            Ok((if_intact(segment::read_page(&file, &footer.chunks, footer.ending.offset, reading))?, footer))
+            Ok((
+                if_intact(segment::read_page(
+                    &file,
+                    &footer.chunks,
+                    footer.ending.offset,
+                    reading.among(footer.range),
+                ))?,
+                footer,
+            ))
         };
         self.spawn(Lane::Read, work, move |store, result| {
             let ours = if_intact(result)?.filter(|(_, footer)| store.is_ours(footer));
@@ -198,6 +215,12 @@ impl Store {
             page
         });
         self.answer_read(ticket, result);
+    }
+
+    pub(super) fn tend_sorted_copies(&mut self) {
+        let spare_bytes = if self.is_filling() { 0 } else { self.free_bytes() };
+        let is_kept = |id| self.has_sealed(id) || self.has_log(LogId::Partition(id));
+        self.shelf.runs.copies.tend(spare_bytes, is_kept).into_iter().for_each(|file| self.delete(file));
     }
 
     /// Reports a failed read, unless the file was simply removed in the meantime.
