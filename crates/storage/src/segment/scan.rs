@@ -57,9 +57,12 @@ pub fn scan<E>(
             take(region.at..region.end(), Found::Blocks(blocks_left(&table, &chunk)))?;
             (at, taken) = (region.end(), region.end());
         } else if let Some((index, index_bytes)) = PackedIndex::at(head, partition.seed(at)) {
-            let runs = index.unpack_intact(&read(at + index_bytes as u64, index.bytes_after() as usize)?);
+            let rest = read(at + index_bytes as u64, index.bytes_after() as usize)?;
+            let runs = index.unpack_intact(&rest);
             let records = runs.iter().flat_map(|run| run.records(HashRange::ALL)).collect();
-            taken = at + index_bytes as u64 + index.bytes_after();
+            // If it is cut short, the file must be seen to end in bytes that are of no whole chunk.
+            let is_whole = rest.len() as u64 == index.bytes_after();
+            taken = at + (index_bytes + if is_whole { rest.len() } else { 0 }) as u64;
             take(std::mem::replace(&mut at, taken)..taken, Found::Records(by_offset(records)))?;
         } else if let Some((index, index_bytes)) = index_at(head, partition.seed(at)) {
             let start = at;
