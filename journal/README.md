@@ -169,6 +169,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 
 - [Pages: a map that does not grow with history](object-store/pages.md)
 - [Reading objects](object-store/reading.md)
+- [History that is compressed: objects, narrow readers and trips](packed-history.md)
 - [Archiving without holding up writes](object-store/sharing-the-disk.md)
 - [A restore is a forced seal of all that the store lacks](object-store/restore.md)
 - Bugs:

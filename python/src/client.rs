@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use tidelog_client::protocol::{HashRange, KeyHash};
-use tidelog_client::{ClientOptions, Credentials, Error, GroupOptions, PoolOptions, ReaderOptions};
+use tidelog_client::protocol::{HashRange, KeyHash, Timestamp};
+use tidelog_client::{ClientOptions, Credentials, Error, Filter, GroupOptions, PoolOptions, ReaderOptions};
 
 use crate::admin::Admin;
 use crate::call::Call;
@@ -50,13 +50,28 @@ impl Client {
         Call::new(async move { client.producer(&stream).await.map(Producer::new).map_err(raise) })
     }
 
-    fn reader(&self, stream: String, start: Place, hashes: (u64, u64), until_end: bool) -> PyResult<Call> {
+    fn reader(
+        &self,
+        stream: String,
+        start: Place,
+        hashes: (u64, u64),
+        until_end: bool,
+        wanted: (Option<Vec<u8>>, Option<u64>, Option<u64>, bool),
+    ) -> PyResult<Call> {
         let range = HashRange::try_from((KeyHash(hashes.0), KeyHash(hashes.1)));
         let (range, client) = (range.map_err(|bad| PyValueError::new_err(bad.to_string()))?, self.0.clone());
+        let (key, since, until, by_record_time) = wanted;
+        let filter = Filter {
+            key,
+            from: since.map(Timestamp).or(start.time()),
+            until: until.map(Timestamp),
+            by_record_time,
+        };
+        let start = start.start_with(&filter)?;
         Ok(Call::new(async move {
-            let start = start.find(&client, &stream, range).await?;
             let options = ReaderOptions { range, start, until_end, ..Default::default() };
-            in_time(&client, client.reader(&stream, options)).await.map(Reader::new)
+            let reader = in_time(&client, client.filtered_reader(&stream, options, &filter)).await?;
+            Ok(Reader::new(reader, filter))
         }))
     }
 

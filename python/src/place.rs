@@ -1,8 +1,8 @@
 //! Where a reader or a group starts, as Python says it.
 
 use pyo3::prelude::*;
-use tidelog_client::Start;
 use tidelog_client::protocol::{HashRange, Timestamp};
+use tidelog_client::{Filter, Start};
 
 use crate::errors::{self, raise};
 
@@ -34,17 +34,30 @@ impl Place {
         stream: &str,
         range: HashRange,
     ) -> PyResult<Start> {
-        match self {
-            Self::Time(time) => client.admin().start_at(stream, range, Timestamp(time)).await.map_err(raise),
-            Self::Named(name) => match &*name {
-                "earliest" | "start" => Ok(Start::Earliest),
-                "latest" | "end" => Ok(Start::Latest),
-                token => token.parse().map(Start::Checkpoint).map_err(|_| {
-                    errors::BadCheckpoint::new_err(
-                        r#"`start` is "earliest", "latest", a datetime or a whole checkpoint"#,
-                    )
-                }),
-            },
+        match self.time() {
+            Some(time) => client.admin().start_at(stream, range, time).await.map_err(raise),
+            None => self.start_with(&Filter::default()),
+        }
+    }
+
+    pub fn time(&self) -> Option<Timestamp> {
+        if let Self::Time(time) = self { Some(Timestamp(*time)) } else { None }
+    }
+
+    /// For a reader whose filter has the [time](Self::time), if there is one.
+    pub fn start_with(&self, filter: &Filter) -> PyResult<Start> {
+        let Self::Named(name) = self else { return Ok(Start::Earliest) };
+        match filter.bare(name) {
+            None => Err(errors::BadCheckpoint::new_err(
+                "the checkpoint covers only one key's records, or some times: resume with the same ones",
+            )),
+            Some("earliest" | "start") => Ok(Start::Earliest),
+            Some("latest" | "end") => Ok(Start::Latest),
+            Some(token) => token.parse().map(Start::Checkpoint).map_err(|_| {
+                errors::BadCheckpoint::new_err(
+                    r#"`start` is "earliest", "latest", a datetime or a whole checkpoint"#,
+                )
+            }),
         }
     }
 }

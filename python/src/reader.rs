@@ -14,7 +14,7 @@ use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 use tidelog_client::protocol::{Checkpoint, DamagedCheckpoint, HashRange};
-use tidelog_client::{Error, GroupEvent, GroupMember, Records};
+use tidelog_client::{Error, Filter, GroupEvent, GroupMember, Records};
 use tokio::sync::{Mutex, OwnedMappedMutexGuard, OwnedMutexGuard};
 
 use crate::call::{Call, Unforked, runtime, suspend_interrupted};
@@ -138,7 +138,7 @@ fn in_use() -> PyErr {
 }
 
 #[pyclass(frozen)]
-pub struct Reader(Exclusive<Offering>);
+pub struct Reader(Exclusive<Offering>, Filter);
 
 struct Offering {
     reader: tidelog_client::Reader,
@@ -147,8 +147,8 @@ struct Offering {
 }
 
 impl Reader {
-    pub fn new(reader: tidelog_client::Reader) -> Self {
-        Self(Exclusive::new(Offering { reader, offered: None }))
+    pub fn new(reader: tidelog_client::Reader, filter: Filter) -> Self {
+        Self(Exclusive::new(Offering { reader, offered: None }), filter)
     }
 }
 
@@ -177,7 +177,7 @@ impl Reader {
 
     fn checkpoint(&self) -> PyResult<String> {
         let Offering { reader, offered } = &*self.0.get()?.inner;
-        Ok(offered.as_ref().map_or_else(|| reader.checkpoint(), |(before, _)| before.clone()).to_string())
+        Ok(self.1.token(&offered.as_ref().map_or_else(|| reader.checkpoint(), |(before, _)| before.clone())))
     }
 
     fn close(&self) -> PyResult<()> {

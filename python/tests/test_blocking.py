@@ -105,6 +105,22 @@ def test_a_read_that_times_out_loses_nothing(client, stream):
         assert [record.value for record in reader.read()] == [b"2"]
 
 
+def test_one_key_is_read_over_a_span_of_time(client, stream):
+    times = []
+    for numbers in (range(20), range(20, 40), range(40, 60)):
+        send_all(client, stream, numbers)
+        time.sleep(0.01)
+        times.append(datetime.now())
+        time.sleep(0.01)
+    with client.reader(stream, key="van-3", since=times[0], until=times[1]) as reader:
+        assert numbers_by_van(reader) == {b"van-3": [23, 33]}
+        checkpoint = reader.checkpoint()
+    with client.reader(stream, key="van-3", start=checkpoint, until=times[1]) as reader:
+        assert list(reader) == []
+    with pytest.raises(tidelog.BadCheckpoint):
+        client.reader(stream, key="van-3", start=checkpoint)
+
+
 def test_a_key_seq_is_stored_once_whoever_sends_it(client, stream):
     for _ in range(2):
         with client.producer(stream) as producer:

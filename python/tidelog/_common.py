@@ -11,6 +11,7 @@ from typing import Any, TypeAlias
 from . import _native
 from .errors import OutcomeUnknown, RecordRefused
 from .values import (
+    ALL_HASHES,
     Event,
     Expelled,
     Gained,
@@ -133,10 +134,27 @@ def as_headers(headers: Headers | None) -> list[tuple[str, bytes | None]]:
     return [(name, None if value is None else as_bytes(value)) for name, value in pairs]
 
 
+def _as_ms(time: datetime) -> int:
+    # Records are dated by the millisecond that they fall in. A float may be just under its microsecond.
+    return max(0, round(time.timestamp() * 1_000_000) // 1000)
+
+
+def as_filter(
+    key: bytes | str | None,
+    hashes: HashRange,
+    since: datetime | None,
+    until: datetime | None,
+    by_record_time: bool,
+) -> tuple[bytes | None, int | None, int | None, bool]:
+    if key is not None and hashes != ALL_HASHES:
+        raise ValueError("give `key` or `hashes`, not both")
+    first, end = (None if time is None else _as_ms(time) for time in (since, until))
+    return None if key is None else as_bytes(key), first, end, by_record_time
+
+
 def as_place(start: str | datetime) -> str | int:
     if isinstance(start, datetime):
-        # Records are dated by the millisecond that they fall in. A float may be just under its microsecond.
-        return max(0, round(start.timestamp() * 1_000_000) // 1000)
+        return _as_ms(start)
     if not isinstance(start, str):
         raise TypeError(f"`start` is a str or a datetime, not {type(start).__name__}")
     return start

@@ -26,7 +26,12 @@ class Client:
     def admin(self) -> Admin: ...
     def producer(self, stream: str) -> Call[Producer]: ...
     def reader(
-        self, stream: str, start: str | int, hashes: tuple[int, int], until_end: bool
+        self,
+        stream: str,
+        start: str | int,
+        hashes: tuple[int, int],
+        until_end: bool,
+        wanted: tuple[bytes | None, int | None, int | None, bool],
     ) -> Call[Reader]: ...
     def join(
         self, stream: str, group: str, start: str | int, until_end: bool, auto_commit: bool

@@ -22,6 +22,7 @@ from ._common import (
     ReaderBase,
     as_bytes,
     as_event,
+    as_filter,
     as_group,
     as_headers,
     as_place,
@@ -104,9 +105,14 @@ class Client(ClientBase):
         start: str | datetime = "earliest",
         hashes: HashRange = ALL_HASHES,
         until_end: bool = False,
+        key: bytes | str | None = None,
+        since: datetime | None = None,
+        until: datetime | None = None,
+        by_record_time: bool = False,
     ) -> Reader:
         """Start reading the keys in `hashes`, at "earliest", "latest", a time or a checkpoint of those."""
-        return Reader(await finish(self._native.reader(stream, as_place(start), hashes, until_end)))
+        wanted = as_filter(key, hashes, since, until, by_record_time)
+        return Reader(await finish(self._native.reader(stream, as_place(start), hashes, until_end, wanted)))
 
     async def join(
         self,

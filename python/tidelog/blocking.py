@@ -19,6 +19,7 @@ from ._common import (
     ReaderBase,
     as_bytes,
     as_event,
+    as_filter,
     as_group,
     as_headers,
     as_place,
@@ -100,12 +101,19 @@ class Client(ClientBase):
         start: str | datetime = "earliest",
         hashes: HashRange = ALL_HASHES,
         until_end: bool = False,
+        key: bytes | str | None = None,
+        since: datetime | None = None,
+        until: datetime | None = None,
+        by_record_time: bool = False,
     ) -> Reader:
         """Start reading the keys in `hashes`, at "earliest", "latest", a time or a checkpoint of those.
 
         With `until_end`, the reader stops once it has handed out all that was saved before this call.
+        With `key` it hands out only that key's records, and with `since` or `until` only those of that span of
+        time. These are saved times, or with `by_record_time` the timestamps that Kafka's producers gave.
         """
-        return Reader(self._native.reader(stream, as_place(start), hashes, until_end).wait())
+        wanted = as_filter(key, hashes, since, until, by_record_time)
+        return Reader(self._native.reader(stream, as_place(start), hashes, until_end, wanted).wait())
 
     def join(
         self,

@@ -16,6 +16,7 @@ mod deputy;
 mod dispatcher;
 mod driver;
 mod error;
+mod filtered;
 mod give_up;
 mod groups;
 mod init;
@@ -43,9 +44,9 @@ pub use driver::Driver;
 pub use error::Error;
 pub use groups::{GroupDescription, GroupSummary};
 pub use machine::{
-    AppendError, BatchSender, EndsTicket, Fetch, FetchError, Fetched, Found, Full, GroupEvent, GroupOptions,
-    Mark, PoolOptions, PoolStats, ProducerHandle, ReaderOptions, Records, SlotBatch, Start, TooLarge,
-    Waiting,
+    AppendError, BatchSender, EndsTicket, Fetch, FetchError, Fetched, Filter, Found, Full, GroupEvent,
+    GroupOptions, Mark, PoolOptions, PoolStats, ProducerHandle, ReaderOptions, Records, SlotBatch, Start,
+    TooLarge, Waiting,
 };
 pub use member::GroupMember;
 pub use pool::ProducerPool;

@@ -2,7 +2,8 @@
 
 use tidelog_protocol::{Checkpoint, Stream};
 
-use crate::machine::{self, Gap, ReaderOptions, Records, Waiting};
+use crate::filtered::{Ending, unless_found};
+use crate::machine::{self, Filter, Gap, ReaderOptions, Records, Waiting};
 use crate::{Client, Driver, Error};
 
 /// Reads a hash range of a stream, each key's records once and in order, through any resharding.
@@ -33,15 +34,28 @@ use crate::{Client, Driver, Error};
 pub struct Reader {
     driver: Driver<machine::Reader>,
     stream: Stream,
+    pub(crate) ending: Ending,
 }
 
 impl Client {
     /// A reader with connections of its own. Once this returns, its start and end are fixed: one that
     /// starts at [`Start::Latest`](crate::Start::Latest) gets every record that is written from then on.
     pub async fn reader(&self, stream: &str, options: ReaderOptions) -> Result<Reader, Error> {
-        let driver = Driver::spawn(self, machine::Reader::new(self.endpoints(), stream, options));
+        self.open_reader(stream, options, &Filter::default()).await
+    }
+
+    pub(crate) async fn open_reader(
+        &self,
+        stream: &str,
+        options: ReaderOptions,
+        filter: &Filter,
+    ) -> Result<Reader, Error> {
+        let driver = Driver::spawn(
+            self,
+            machine::Reader::new(self.endpoints(), stream, options).filtering(filter.clone()),
+        );
         let stream = driver.poll(|reader, _| reader.opened().map_ok(Stream::clone), |_, _| false).await?;
-        Ok(Reader { driver, stream })
+        Ok(Reader { driver, stream, ending: Ending::new() })
     }
 }
 
@@ -53,12 +67,27 @@ impl Reader {
     /// # Errors
     /// Chiefly [`Error::Expired`] and [`Error::StreamDeleted`]. Any error is final.
     pub async fn next(&mut self) -> Result<Option<Records>, Error> {
-        let poll = |reader: &mut machine::Reader, _| {
-            let polled = reader.poll();
-            warn_of(&self.stream, reader.take_gaps());
-            polled
-        };
-        self.driver.poll(poll, |reader, _| reader.wants_turn()).await
+        loop {
+            let poll = |reader: &mut machine::Reader, _| {
+                let polled = reader.poll();
+                warn_of(&self.stream, reader.take_gaps());
+                polled
+            };
+            match unless_found(&mut self.ending, self.driver.poll(poll, |reader, _| reader.wants_turn()))
+                .await
+            {
+                Ok(records) => return records,
+                Err(end) => self.end_at(end?)?,
+            }
+        }
+    }
+
+    pub(crate) fn end_at(&mut self, end: Checkpoint) -> Result<(), Error> {
+        if !end.is_of(&self.stream) {
+            return Err(Error::StreamDeleted(self.stream.name.clone()));
+        }
+        self.driver.with(|reader, _| reader.end_at(end.next));
+        Ok(())
     }
 
     /// Waits until its start is known to be no place in another history.

@@ -4,11 +4,11 @@ use std::time::{Duration, SystemTime};
 
 use tidelog_protocol::wire::{End, Request, Response};
 use tidelog_protocol::{
-    Checkpoint, HashRange, Offset, Partition, PartitionId, RangeMap, Stream, Timestamp, timing,
+    Checkpoint, HashRange, Offset, Partition, PartitionId, RangeMap, Sieve, Stream, Timestamp, timing,
 };
 
 use crate::machine::{Search, Seeker};
-use crate::{Admin, Driver, Error, Start};
+use crate::{Admin, Driver, Error, Filter, Start};
 
 /// Another machine's "now" may be this far ahead.
 const MOST_WAIT_MS: u64 = 3000;
@@ -30,18 +30,29 @@ impl Admin {
         range: HashRange,
         time: Timestamp,
     ) -> Result<Checkpoint, Error> {
-        Ok(self.seek(stream, range, time).await?.0)
+        Ok(self.seek(&Filter::default(), stream, range, time).await?.0)
     }
 
     /// The same, as a reader's start. A time before all that is kept is the earliest, which retention cannot overtake as it begins.
     pub async fn start_at(&self, stream: &str, range: HashRange, time: Timestamp) -> Result<Start, Error> {
-        let (place, is_past_some) = self.seek(stream, range, time).await?;
+        self.start_for(&Filter::default(), stream, range, time).await
+    }
+
+    pub(crate) async fn start_for(
+        &self,
+        filter: &Filter,
+        stream: &str,
+        range: HashRange,
+        time: Timestamp,
+    ) -> Result<Start, Error> {
+        let (place, is_past_some) = self.seek(filter, stream, range, time).await?;
         Ok(if is_past_some { Start::Checkpoint(place) } else { Start::Earliest })
     }
 
-    /// The place, and whether any record that is kept may be before it.
-    async fn seek(
+    /// The place, and whether any record that is kept may be before it. It is right only for records that pass `filter`.
+    pub(crate) async fn seek(
         &self,
+        filter: &Filter,
         stream: &str,
         range: HashRange,
         time: Timestamp,
@@ -54,7 +65,7 @@ impl Admin {
         let stream = self.current_stream(stream).await?;
         let began = tokio::time::Instant::now();
         loop {
-            match self.seek_once(&stream, range, time).await {
+            match self.seek_once((&stream, filter.sieve(&stream)), range, time).await {
                 Err(Error::Expired { .. }) if began.elapsed() < self.client.options().call_timeout => {
                     tokio::time::sleep(timing::RETRY).await
                 }
@@ -66,7 +77,7 @@ impl Admin {
     /// It fails if retention takes a partition that it is searching.
     async fn seek_once(
         &self,
-        stream: &Stream,
+        (stream, sieve): (&Stream, Sieve),
         range: HashRange,
         time: Timestamp,
     ) -> Result<(Checkpoint, bool), Error> {
@@ -93,7 +104,7 @@ impl Admin {
                 };
                 searches.push(Search { range: *range, offsets: partition.start..end });
             }
-            let found = self.search(stream, time, searches).await?;
+            let found = self.search((stream, sieve), time, searches).await?;
             for (range, partition) in std::mem::replace(&mut legs, onward) {
                 // Only a record that is too early shows that all its parents' are.
                 let past_some = found.within(range).filter(|(_, at)| **at > partition.start);
@@ -134,12 +145,14 @@ impl Admin {
 
     async fn search(
         &self,
-        stream: &Stream,
+        (stream, sieve): (&Stream, Sieve),
         time: Timestamp,
         searches: Vec<Search>,
     ) -> Result<RangeMap<Offset>, Error> {
-        let driver =
-            Driver::spawn(&self.client, Seeker::new(self.client.endpoints(), stream, time, searches));
+        let driver = Driver::spawn(
+            &self.client,
+            Seeker::new(self.client.endpoints(), stream, time, searches).sifting(sieve),
+        );
         let waited = self.client.options().call_timeout;
         let timed_out = |_| Error::TimedOut { waited, trouble: "a partition is not being served".into() };
         let found = tokio::time::timeout(waited, driver.poll(|seeker, _| seeker.found(), |_, _| false));

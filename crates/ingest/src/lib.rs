@@ -9,6 +9,3 @@ mod post;
 pub use answer::{Answer, Numbered};
 pub use input::{Form, Line, Record, Run, read_stdin};
 pub use post::routes;
-
-/// In a checkpoint that `consume --key` prints, this parts the token from the key's hash.
-pub const KEY_MARK: &str = ".key-";

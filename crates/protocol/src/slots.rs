@@ -19,6 +19,11 @@ pub enum Partitioner {
     Crc32,
 }
 
+impl Partitioner {
+    /// In the order of their numbers.
+    pub const ALL: [Self; 2] = [Self::Murmur2, Self::Crc32];
+}
+
 /// A topic's slots. They are fixed when it is made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "(u32, Partitioner)", into = "(u32, Partitioner)")]
@@ -70,6 +75,12 @@ impl Slots {
     /// How keys choose among them.
     pub fn partitioner(self) -> Partitioner {
         self.partitioner
+    }
+
+    /// The same slots, as a producer with another partitioner sees them.
+    #[must_use]
+    pub fn with(self, partitioner: Partitioner) -> Self {
+        Self { partitioner, ..self }
     }
 
     /// The slot that the partitioner gives `key`.

@@ -390,3 +390,15 @@ fn tables_that_take_several_writes_are_sealed_whole() {
     let is_right = |it: &Event| matches!(it, Event::Counted { ticket, result } if *result == Ok(*ticket));
     assert_eq!(events(&mut store).into_iter().filter(is_right).count(), 31);
 }
+
+#[test]
+fn a_file_whose_blocks_lack_its_digest_makes_no_object() {
+    let (id, entries) = (PartitionId(1), common::entries(5, 3, 20, &mut seeded(1)));
+    let mut store = open(&Arc::new(MemoryDisk::new()), Options::TINY, &mut seeded(0));
+    store.log(LogId::Partition(id)).append(entries.clone());
+    let (ours, theirs) = (ended(id, &entries), ended(id, &common::entries(5, 3, 20, &mut seeded(2))));
+    for (partition, is_made) in [(ours, true), (theirs, false)] {
+        let mut export = store.export_log(&partition, partition.ending.unwrap(), 100).unwrap();
+        assert_eq!(export.all(|part| part.is_ok()), is_made);
+    }
+}

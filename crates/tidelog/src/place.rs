@@ -3,9 +3,8 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
-use tidelog_client::{Client, Start};
-use tidelog_ingest::KEY_MARK;
-use tidelog_protocol::{HashFunction, HashRange, Timestamp};
+use tidelog_client::{Client, Filter, Start};
+use tidelog_protocol::{HashRange, Timestamp};
 
 #[derive(Debug, clap::Args)]
 pub struct Place {
@@ -55,15 +54,17 @@ fn time(text: &str) -> Option<SystemTime> {
     if sign == "+" { local.checked_sub(offset) } else { local.checked_add(offset) }
 }
 
-/// What ends the token of a reader that has looked at every hash, and printed only this key. No other reader takes that.
-pub fn suffix_for_key(key: &str) -> String {
-    format!("{KEY_MARK}{:016x}", HashFunction::Xxh3.hash(key.as_bytes()).0)
+/// A time such as `--from` takes.
+pub fn moment(text: &str) -> Result<Timestamp, &'static str> {
+    match origin(text) {
+        Ok(Origin::Time(time)) => Ok(time),
+        _ => Err("give a time such as 2027-01-31T09:00:00Z, or a time ago such as 15m"),
+    }
 }
 
 impl Place {
-    pub fn accept_tokens_of(&mut self, key: &str) {
-        let bare = self.checkpoint.as_ref().and_then(|token| token.strip_suffix(&suffix_for_key(key)));
-        self.checkpoint = bare.map(String::from).or(self.checkpoint.take());
+    pub fn time(&self) -> Option<Timestamp> {
+        if let Origin::Time(time) = self.from { Some(time) } else { None }
     }
 
     pub async fn start_of_group(&self, client: &Client, stream: &str, group: &str) -> Result<Start> {
@@ -74,14 +75,21 @@ impl Place {
     }
 
     pub async fn start(&self, client: &Client, stream: &str, range: HashRange) -> Result<Start> {
-        Ok(match (&self.checkpoint, self.from) {
-            (Some(token), _) if token.contains(KEY_MARK) => {
-                bail!("the checkpoint covers only one key's records: resume with the same --key")
-            }
-            (Some(token), _) => Start::Checkpoint(token.parse()?),
-            (None, Origin::Earliest) => Start::Earliest,
+        match (&self.checkpoint, self.from) {
+            (None, Origin::Time(time)) => Ok(client.admin().start_at(stream, range, time).await?),
+            _ => self.start_with(&Filter::default()),
+        }
+    }
+
+    /// For a reader whose filter has the [time](Self::time), if there is one.
+    pub fn start_with(&self, filter: &Filter) -> Result<Start> {
+        Ok(match (self.checkpoint.as_ref().map(|token| filter.bare(token)), self.from) {
+            (Some(None), _) => bail!(
+                "the checkpoint covers only one key's records, or some times: resume with the same --key, --from, --until and --by-record-time"
+            ),
+            (Some(Some(token)), _) => Start::Checkpoint(token.parse()?),
             (None, Origin::Latest) => Start::Latest,
-            (None, Origin::Time(time)) => client.admin().start_at(stream, range, time).await?,
+            (None, _) => Start::Earliest,
         })
     }
 }

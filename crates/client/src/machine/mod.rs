@@ -17,7 +17,7 @@ pub use endpoints::{Answer, Endpoints, Score};
 pub(crate) use endpoints::{OnWarning, SharedHome};
 pub use member::{GroupEvent, GroupOptions, Member};
 pub use pool::{Full, Pool, PoolOptions, PoolStats, ProducerHandle};
-pub use read::{Gap, Reader, ReaderOptions, Records, Start, Waiting};
+pub use read::{Filter, Gap, Reader, ReaderOptions, Records, Start, Waiting};
 pub(crate) use read::{Resolver, Search, Seeker};
 pub use slots::{
     AppendError, BatchSender, EndsTicket, Fetch, FetchError, Fetched, Found, Mark, SearchId, SlotBatch,

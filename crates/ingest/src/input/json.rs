@@ -54,7 +54,7 @@ pub fn is_checkpoint(line: &[u8]) -> bool {
     let token =
         line.trim_ascii().strip_prefix(br#"{"checkpoint":""#).and_then(|rest| rest.strip_suffix(br#""}"#));
     let Some(token) = token.map(String::from_utf8_lossy) else { return false };
-    token.split(crate::KEY_MARK).next().is_some_and(|it| it.parse::<Checkpoint>().is_ok())
+    token.split(tidelog_client::Filter::MARK).next().is_some_and(|it| it.parse::<Checkpoint>().is_ok())
 }
 
 pub fn parse(line: &[u8]) -> Line {

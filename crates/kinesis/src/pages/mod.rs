@@ -106,6 +106,7 @@ impl Pages {
             from: offsets.start,
             credit,
             anchor: Default::default(),
+            sieve: None,
         };
         let (id, pages) = self.0.with(|fetcher, now| fetcher.begin(now.instant, holder, wanted, terms));
         let _forget = Forget(&self.0, id);

@@ -39,6 +39,7 @@ fn fetching(is_released: bool) -> (Fetcher, SubscriptionId) {
         from: 0,
         credit: 1,
         anchor: Default::default(),
+        sieve: None,
     };
     let (id, _) =
         fetcher.begin(Instant(0), &holder, wanted, Terms { until: 1, purpose: Purpose::Read, is_released });

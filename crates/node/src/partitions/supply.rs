@@ -114,6 +114,7 @@ impl Source for Records<'_> {
         range: HashRange,
         from: Offset,
         (max_bytes, most_credit): (usize, usize),
+        sieve: Option<tidelog_protocol::Sieve>,
     ) -> u64 {
         *self.last_ticket += 1;
         let needs_object = self.needs_object(id);
@@ -124,6 +125,9 @@ impl Source for Records<'_> {
         let most_credit = if is_whole { most_credit } else { 0 };
         let (Context { store, tiering, .. }, ticket) = (&mut *self.cx, *self.last_ticket);
         match needs_object.then(|| released::object(id, self.map, tiering)).flatten() {
+            Some(object) if let Some(sieve) = sieve => {
+                tiering.ask(ticket, object, Ask::Sifted(range, from, max_bytes, sieve))
+            }
             Some(object) => tiering.ask(ticket, object, Ask::Records(range, from, max_bytes)),
             None => store.read_or_pass_on(ticket, id, (range, from), (max_bytes, most_credit)),
         }

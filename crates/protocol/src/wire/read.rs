@@ -55,6 +55,8 @@ pub struct Subscription {
     pub credit: u32,
     /// If it lies in the partition, no record is sent until the holder has compared it with its own log.
     pub anchor: Anchor,
+    /// The records of the range that may be left out.
+    pub sieve: Option<Box<crate::Sieve>>,
 }
 
 /// News of a subscription. Anything but records or a hint ends it.

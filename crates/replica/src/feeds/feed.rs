@@ -257,7 +257,15 @@ mod tests {
         feed.add(Subscriber::new(
             now,
             ConnId(1),
-            &Subscription { id, partition, range, from: 0, credit: 1, anchor: Default::default() },
+            &Subscription {
+                id,
+                partition,
+                range,
+                from: 0,
+                credit: 1,
+                anchor: Default::default(),
+                sieve: None,
+            },
         ));
         supplies.iter().for_each(|supply| {
             _ = feed.serve(now, supply, (&mut reads, &mut Scratch::default()), &mut Deaf::default())
@@ -279,8 +287,15 @@ mod tests {
         for n in 0..20_000 {
             let range = HashRange::new(KeyHash(n), KeyHash(u64::MAX - n)).unwrap();
             let (id, partition) = (SubscriptionId(n), PartitionId(1));
-            let wanted =
-                Subscription { id, partition, range, from: 0, credit: u32::MAX, anchor: Default::default() };
+            let wanted = Subscription {
+                id,
+                partition,
+                range,
+                from: 0,
+                credit: u32::MAX,
+                anchor: Default::default(),
+                sieve: None,
+            };
             feed.add(Subscriber::new(now, ConnId(n % connections), &wanted));
         }
         feed.on_committed(block_of(0, [Record::new(KeyHash(1 << 63), b"", &noise(1 << 20))]));
@@ -311,6 +326,7 @@ mod tests {
                 from: 0,
                 credit: 1,
                 anchor: Default::default(),
+                sieve: None,
             };
             feed.add(Subscriber::new(now, ConnId(1), &wanted));
         }

@@ -77,8 +77,14 @@ pub trait Source {
 
     /// Starts reading the records of `range` from an offset on, within the `limits` of a page and of a parcel. It gives the
     /// ticket for [`Feeds::on_read`] or [`Feeds::on_passed_on`].
-    fn read(&mut self, partition: PartitionId, range: HashRange, from: Offset, limits: (usize, usize))
-    -> u64;
+    fn read(
+        &mut self,
+        partition: PartitionId,
+        range: HashRange,
+        from: Offset,
+        limits: (usize, usize),
+        sieve: Option<tidelog_protocol::Sieve>,
+    ) -> u64;
 
     /// Nobody wants the answers to these reads of the object store any more.
     fn cancel(&mut self, tickets: &BTreeSet<u64>);
@@ -275,7 +281,7 @@ impl Feeds {
                 return None;
             }
             let (range, from, limits) = subscriber.wanted(net.pressure());
-            Some(source.read(partition, range, from, limits))
+            Some(source.read(partition, range, from, limits, subscriber.sieve()))
         });
         clogged.into_iter().for_each(|partition| self.look_at(partition, now));
         self.wake_at()

@@ -27,6 +27,7 @@ pub(super) type Key = (ConnId, SubscriptionId);
 pub(super) struct Subscriber {
     pub key: Key,
     pub range: HashRange,
+    sieve: Option<Box<tidelog_protocol::Sieve>>,
     /// Every record of its range below this has been sent.
     pub next: Offset,
     /// Where the last page ended. It trails `next` while there has been nothing to send.
@@ -68,6 +69,7 @@ impl Subscriber {
         Self {
             key: (conn, request.id),
             range: request.range,
+            sieve: request.sieve.clone(),
             next: request.from,
             told: request.from,
             told_at: None,
@@ -133,6 +135,11 @@ impl Subscriber {
             Some((range, offset)) => (range, offset, (1, 0)),
             None => (self.range, self.next, (self.allowance(pressure), self.parcel_allowance(pressure))),
         }
+    }
+
+    /// What its next read may leave out. The check of an anchor needs one record, whichever that is.
+    pub fn sieve(&self) -> Option<tidelog_protocol::Sieve> {
+        self.sieve.as_deref().copied().filter(|_| !self.check.is_pending())
     }
 
     /// The first offset that the log must have before there is anything to do for it.

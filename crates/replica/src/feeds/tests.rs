@@ -59,7 +59,14 @@ impl Source for Partition {
         false
     }
 
-    fn read(&mut self, _: PartitionId, _: HashRange, from: Offset, _: (usize, usize)) -> u64 {
+    fn read(
+        &mut self,
+        _: PartitionId,
+        _: HashRange,
+        from: Offset,
+        _: (usize, usize),
+        _: Option<tidelog_protocol::Sieve>,
+    ) -> u64 {
         self.1.push(from);
         self.1.len() as u64 - 1
     }
@@ -89,6 +96,7 @@ fn subscribe(feeds: &mut Feeds, (conn, id): (u64, u64), stream: u64, net: &mut N
         from: 0,
         credit: u32::MAX,
         anchor: Default::default(),
+        sieve: None,
     };
     feeds.subscribe(NOW, (ConnId(conn), false), (&wanted, Some(StreamId(stream))), net);
 }
@@ -141,7 +149,8 @@ fn one_streams_readers_leave_subscriptions_for_anothers() {
 fn sent_for(value: impl Fn(usize) -> Vec<u8>, is_far: bool, is_fresh: bool) -> (usize, usize) {
     let (mut feeds, mut net, partition) = (Feeds::default(), Narrow::default(), PartitionId(1));
     let (id, range) = (SubscriptionId(1), HashRange::new(KeyHash(0), KeyHash((100 << 50) - 1)).unwrap());
-    let wanted = Subscription { id, partition, range, from: 0, credit: 1 << 20, anchor: Anchor::NONE };
+    let wanted =
+        Subscription { id, partition, range, from: 0, credit: 1 << 20, anchor: Anchor::NONE, sieve: None };
     feeds.subscribe(NOW, (ConnId(1), is_far), (&wanted, None), &mut net);
     let values: Vec<_> = (0..400).map(value).collect();
     let block = block_of(0, (0..).zip(&values).map(|(n, value)| Record::new(KeyHash(n << 50), b"", value)));

@@ -164,9 +164,9 @@ impl Export {
             end_offset = Some(block.end_offset());
         }
         let Some(end_offset) = end_offset else { return Ok(None) };
-        let (at, contents) = (self.footer.at(), Contents::of(&run));
+        let (at, contents, partitioner) = (self.footer.at(), Contents::of(&run), topic.partitioner_of(&run));
         let (out, index_bytes) = packed::pack(&mut run, &topic, self.footer.id.seed(at), &mut self.packer);
-        self.summaries.push(Summary::new(&out[..index_bytes as usize], contents));
+        self.summaries.push(Summary::new(&out[..index_bytes as usize], contents, partitioner));
         self.footer.chunks.push(Chunk {
             region: Region::of(at, &out),
             head: Head::Index(index_bytes),

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tidelog_protocol::codec::{self, Malformed};
 use tidelog_protocol::{
-    Digest, Ending, HashRange, Offset, Page, PageWriter, PartitionId, ProducerId, prefetch,
+    Digest, Ending, HashRange, Offset, Page, PageWriter, PartitionId, ProducerId, Sieve, prefetch,
 };
 
 use super::packed::{self, PackedIndex};
@@ -79,6 +79,25 @@ impl Layout {
         self.footer.chunks.partition_point(|chunk| chunk.end_offset <= from)..self.footer.chunks.len()
     }
 
+    /// The same, but only those that may have records of `range` which pass the sieve, each with the hashes to read in it.
+    pub fn sift(
+        &self,
+        from: Offset,
+        range: HashRange,
+        sieve: Sieve,
+    ) -> impl Iterator<Item = (usize, HashRange)> {
+        self.chunks_from(from).filter_map(move |chunk| {
+            let range = range.intersection(self.range())?;
+            Some((chunk, self.summaries.get(chunk).map_or(Some(range), |it| it.sift(range, sieve))?))
+        })
+    }
+
+    /// The offsets that a chunk covers.
+    pub fn offsets(&self, chunk: usize) -> Range<Offset> {
+        let Footer { start, chunks, .. } = &self.footer;
+        chunks[..chunk].last().map_or(*start, |it| it.end_offset)..chunks[chunk].end_offset
+    }
+
     /// Where a chunk is.
     pub fn chunk_span(&self, chunk: usize) -> Range<u64> {
         span(self.footer.chunks[chunk].region)
@@ -103,7 +122,7 @@ impl Layout {
 
     /// Looks `range` up in the bytes of a chunk's index. In an old object, only ties or the whole chunk show whose those are.
     pub fn select(&self, chunk: usize, index: &[u8], range: HashRange) -> Result<Selection, Malformed> {
-        let (Footer { id, start, chunks, .. }, index_span) = (&self.footer, self.index_span(chunk));
+        let (Footer { id, .. }, index_span) = (&self.footer, self.index_span(chunk));
         let seed = id.seed(index_span.start);
         let (skipped, bytes, plain_bytes, numbers, index) = match self.summaries.get(chunk) {
             Some(summary) if !summary.has_index(index) => return Err(Malformed),
@@ -121,7 +140,7 @@ impl Layout {
             }
         };
         let span = index_span.end + skipped..index_span.end + skipped + bytes;
-        let offsets = chunks[..chunk].last().map_or(*start, |it| it.end_offset)..chunks[chunk].end_offset;
+        let offsets = self.offsets(chunk);
         Ok(Selection { partition: *id, index, numbers, range, offsets, span, plain_bytes })
     }
 

@@ -12,7 +12,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tidelog_block::{BatchKind, Header, MAX_BLOCK_BYTES, Producer};
 use tidelog_protocol::codec::{self, Malformed};
-use tidelog_protocol::{HashRange, KeyHash, Offset, PartitionId, Slots};
+use tidelog_protocol::{HashFunction, HashRange, KeyHash, Offset, PartitionId, Partitioner, Record, Slots};
 
 use super::frame::{Base, Frame, Packer};
 use crate::piece::{self, CHECKSUM_BYTES};
@@ -77,6 +77,16 @@ impl TopicTable {
                 });
             }
         }
+    }
+
+    /// A partitioner that gives each key of `run` the hash that it has.
+    pub fn partitioner_of(&self, run: &Run) -> Option<Partitioner> {
+        let slots = self.slots?;
+        Partitioner::ALL.into_iter().find(|partitioner| {
+            let function = HashFunction::Slots(slots.with(*partitioner));
+            let is_at_home = |(it, _): (Record, _)| it.key.is_empty() || it.hash == function.hash(it.key);
+            run.places.iter().all(|place| Record::take(&mut run.encoded(place)).is_ok_and(is_at_home))
+        })
     }
 
     pub fn batches(&self) -> usize {

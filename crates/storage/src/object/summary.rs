@@ -8,7 +8,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::codec::{self, Malformed};
-use tidelog_protocol::{Record, Timestamp};
+use tidelog_protocol::{HashRange, Partitioner, Record, Sieve, Timestamp};
 use twox_hash::XxHash3_64;
 
 use crate::piece;
@@ -22,6 +22,8 @@ pub struct Summary {
     #[serde(with = "postcard::fixint::le")]
     index_checksum: u64,
     pub contents: Contents,
+    /// In a topic, one that has put every key of the chunk where it is.
+    partitioner: Option<Partitioner>,
 }
 
 /// What some records come to, whatever their order and however they are packed.
@@ -57,8 +59,18 @@ impl Contents {
 }
 
 impl Summary {
-    pub fn new(index: &[u8], contents: Contents) -> Self {
-        Self { index_checksum: XxHash3_64::oneshot(index), contents }
+    pub fn new(index: &[u8], contents: Contents, partitioner: Option<Partitioner>) -> Self {
+        Self { index_checksum: XxHash3_64::oneshot(index), contents, partitioner }
+    }
+
+    /// The part of `range` in which the chunk may have records that pass the sieve.
+    pub fn sift(&self, range: HashRange, sieve: Sieve) -> Option<HashRange> {
+        let (earliest, latest) = self.contents.created;
+        match sieve.key.zip(self.partitioner) {
+            _ if sieve.created.is_some_and(|(from, until)| latest < from || until <= earliest) => None,
+            Some((key, partitioner)) => range.intersection(HashRange::only(key.under(partitioner))),
+            None => Some(range),
+        }
     }
 
     pub fn has_index(&self, index: &[u8]) -> bool {

@@ -40,4 +40,5 @@ mod stale_entry;
 mod strangers;
 mod streams;
 mod support;
+mod trips;
 mod zones;

@@ -44,7 +44,7 @@ impl TestCluster {
         self.until_every_sealed_partition("all are archived", |it| it["archived"] == true);
     }
 
-    fn until_released(&self) {
+    pub fn until_released(&self) {
         self.until_every_sealed_partition("all are released", |it| it["replicas"] == json!([]));
     }
 

@@ -113,6 +113,7 @@ fn a_client_cannot_reach_another_stream_by_naming_its_partition() {
         from: 0,
         credit: 9999,
         anchor: Default::default(),
+        sieve: None,
     };
     let mut connection = Connection::open(&cluster.nodes()[0].listen, &ours).unwrap();
     connection.send(&ClientFrame::Produce([batch].into_iter().collect())).unwrap();

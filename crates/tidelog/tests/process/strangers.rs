@@ -45,6 +45,7 @@ fn a_partition_refuses_a_write_and_a_read_that_name_another_stream() {
             from: 0,
             credit: 1 << 20,
             anchor: Default::default(),
+            sieve: None,
         };
         let mut bytes = Vec::new();
         frame::write(&Greeting::from(Role::Client), &mut bytes);

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidelog_control::Attempt;
 use tidelog_protocol::{
-    HashRange, Headroom, Instant, Offset, Page, PageWriter, PartitionId, ProducerId, marks,
+    HashRange, Headroom, Instant, Offset, Page, PageWriter, PartitionId, ProducerId, Sieve, marks,
 };
 use tidelog_storage::Cache;
 
@@ -38,6 +38,8 @@ pub enum Ask {
     /// For the next records of a hash range from an offset on, up to the one that reaches so many bytes.
     /// [`Event::Read`] answers.
     Records(HashRange, Offset, usize),
+    /// The same, for a reader that needs only those which pass the sieve.
+    Sifted(HashRange, Offset, usize, Sieve),
     /// For how many of a producer's numbers it decided. [`Event::Counted`] answers.
     Count(ProducerId),
 }
@@ -78,6 +80,8 @@ pub(crate) struct Reads {
     sources: Cache<Upload, Arc<Source>>,
     producers: Cache<Key, Bytes>,
     runs: Runs,
+    /// Runs of one hash that were read from the middle. A seek by time bisects each a dozen times.
+    probed: Cache<Key, Vec<Page>>,
     /// The sizes of some runs that are far more than their share of the hashes.
     large_runs: Cache<Key, usize>,
     /// What is being fetched, and who is waiting for it.
@@ -104,6 +108,7 @@ impl Reads {
             sources: Cache::new(options.cache_bytes / 4),
             producers: Cache::new(options.cache_bytes / 32),
             runs: Runs::new(options.cache_bytes / 4 * 3),
+            probed: Cache::new(options.cache_bytes / 128),
             large_runs: Cache::new(LARGE_RUNS),
             fetches: BTreeMap::new(),
             max_fetches: MAX_FETCHES,
@@ -228,7 +233,12 @@ impl Reads {
         question.source = Some(source.clone());
         match question.ask {
             Ask::Records(range, from, max_bytes) => {
-                let page = self.read(now, (upload, &source), (range, from, max_bytes), jobs)?;
+                let page =
+                    self.read(now, (upload, &source), (range, from, max_bytes), Sieve::default(), jobs)?;
+                Ok(Event::Read(ticket, Ok(page)))
+            }
+            Ask::Sifted(range, from, max_bytes, sieve) => {
+                let page = self.read(now, (upload, &source), (range, from, max_bytes), sieve, jobs)?;
                 Ok(Event::Read(ticket, Ok(page)))
             }
             Ask::Count(producer) => {
@@ -252,19 +262,26 @@ impl Reads {
         now: Instant,
         (upload, source): (Upload, &Arc<Source>),
         (range, from, max_bytes): (HashRange, Offset, usize),
+        sieve: Sieve,
         jobs: &mut Jobs<Fetched>,
     ) -> Result<Page, Wait> {
-        let (mut chunks, layout) = (source.layout.chunks_from(from), &source.layout);
-        let Some((chunk, range)) = chunks.next().zip(range.intersection(layout.range())) else {
+        let (mut chunks, layout) = (source.layout.sift(from, range, sieve), &source.layout);
+        let Some((chunk, range)) = chunks.next() else {
             return Ok(PageWriter::new(from, 0).finish(from.max(layout.ending().offset)));
         };
+        if chunk > layout.chunks_from(from).start {
+            return Ok(PageWriter::new(from, 0).finish(layout.offsets(chunk).start));
+        }
         let key = Key::Run(upload, chunk, range);
         if !self.runs.has(&key) {
-            self.fetch_run(now, (upload, source), (chunk, range), Need::Now, jobs)?;
+            match self.probed.get(key) {
+                Some(pages) => self.runs.fill(now, key, pages),
+                None => self.fetch_run(now, (upload, source), (chunk, range), Need::Now, jobs)?,
+            }
         }
         // This comes first, because making room for the next chunks may push this one out.
         let read = self.runs.read(now, &key, from, max_bytes);
-        for (chunk, need) in chunks.zip(CHUNKS_AHEAD) {
+        for ((chunk, range), need) in chunks.zip(CHUNKS_AHEAD) {
             let ahead = Key::Run(upload, chunk, range);
             if self.runs.has(&ahead) {
                 self.runs.keep(now, &ahead, &key);
@@ -277,7 +294,11 @@ impl Reads {
         let (page, is_last) = read.ok_or(Wait::For(key))?;
         // Another reader is likely to want the same run only if it has all of the chunk.
         if is_last && (range != layout.range() || source.is_in_memory()) {
-            self.runs.remove(&key);
+            let (pages, bytes) = self.runs.remove(&key);
+            let is_probe = range.width() == 1 && from > layout.offsets(chunk).start;
+            if is_probe && bytes <= self.options.cache_bytes / 1024 {
+                self.probed.insert(key, pages, bytes);
+            }
         }
         Ok(page)
     }
@@ -349,7 +370,7 @@ impl Question {
 
     fn fail(&self, error: Error) -> Event {
         match self.ask {
-            Ask::Records(..) => Event::Read(self.ticket, Err(error)),
+            Ask::Records(..) | Ask::Sifted(..) => Event::Read(self.ticket, Err(error)),
             Ask::Count(_) => Event::Counted(self.ticket, Err(error)),
         }
     }

@@ -134,8 +134,11 @@ impl Runs {
         });
     }
 
-    pub fn remove(&mut self, key: &Key) {
-        self.bytes -= self.runs.remove(key).map_or(0, |run| run.bytes);
+    /// Gives its pages, and their size.
+    pub fn remove(&mut self, key: &Key) -> (Vec<Page>, usize) {
+        let (pages, bytes) = self.runs.remove(key).map(|run| (run.pages, run.bytes)).unwrap_or_default();
+        self.bytes -= bytes;
+        (pages, bytes)
     }
 
     /// The records from `from` on, up to the one that reaches `max_bytes`, and whether they are the run's last.

@@ -11,6 +11,7 @@
 
 mod endings;
 mod feed;
+mod filter;
 mod gaps;
 mod homing;
 mod lookups;
@@ -29,8 +30,9 @@ mod walk;
 use std::task::Poll;
 
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::{Checkpoint, Instant, Now, Stream};
+use tidelog_protocol::{Checkpoint, Instant, Now, Offset, RangeMap, Stream};
 
+pub use filter::Filter;
 pub use gaps::Gap;
 pub(crate) use opening::{Bounds, Opening};
 pub use options::{ReaderOptions, Start, Waiting};
@@ -47,6 +49,9 @@ use crate::Error;
 pub struct Reader {
     endpoints: Endpoints,
     options: ReaderOptions,
+    filter: Filter,
+    /// It ends once it has got this far.
+    end: Option<RangeMap<Offset>>,
     opening: Opening,
     open: Option<(Bounds, Walk)>,
     failure: Option<Error>,
@@ -56,7 +61,25 @@ impl Reader {
     /// A reader of the stream named `stream`.
     pub fn new(endpoints: Endpoints, stream: &str, options: ReaderOptions) -> Self {
         let opening = Opening::new(stream, options.range, Some(options.start.clone()), options.until_end);
-        Self { endpoints: endpoints.hasty(), options, opening, open: None, failure: None }
+        Self {
+            endpoints: endpoints.hasty(),
+            options,
+            filter: Filter::default(),
+            end: None,
+            opening,
+            open: None,
+            failure: None,
+        }
+    }
+
+    /// The same, handing out only the records that pass `filter`. Its checkpoints go past the others.
+    #[must_use]
+    pub fn filtering(self, filter: Filter) -> Self {
+        Self { filter, ..self }
+    }
+
+    pub(crate) fn end_at(&mut self, end: RangeMap<Offset>) {
+        self.end = Some(end);
     }
 
     /// The stream, once the place to start from is fixed.
@@ -82,8 +105,13 @@ impl Reader {
             return Poll::Ready(Err(failure.clone()));
         }
         let Some((bounds, walk)) = &mut self.open else { return Poll::Pending };
-        let is_over = |walk: &Walk| self.options.until_end && walk.has_reached(&bounds.end);
-        let records = if is_over(walk) { None } else { walk.poll() };
+        let ends = [Some(&bounds.end).filter(|_| self.options.until_end), self.end.as_ref()];
+        let is_over = |walk: &Walk| ends.iter().flatten().any(|end| walk.has_reached(end));
+        let filtered = |records: Records| {
+            if self.filter.passes_all() { records } else { records.only(|it| self.filter.passes(it)) }
+        };
+        let polled = std::iter::from_fn(|| if is_over(walk) { None } else { walk.poll() });
+        let records = polled.map(filtered).find(|records| !records.is_empty());
         if records.is_some() || is_over(walk) { Poll::Ready(Ok(records)) } else { Poll::Pending }
     }
 
@@ -129,6 +157,7 @@ impl Reader {
             && let Some(bounds) = self.opening.advance(now, &mut self.endpoints)?
         {
             let mut walk = Walk::new(&bounds.stream, self.options.eager, self.options.buffer_bytes)
+                .sifting(self.filter.sieve(&bounds.stream))
                 .checking_ends()
                 .noting_gaps();
             walk.adopt(self.options.range, &bounds.start, &mut self.endpoints);

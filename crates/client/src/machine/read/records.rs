@@ -127,8 +127,12 @@ impl Records {
 
     /// Leaves out each record that is below its own hash's offset in `next`.
     pub(super) fn unread(self, next: &RangeMap<Offset>) -> Self {
+        self.only(|saved| saved.offset >= *next.get(saved.record.hash))
+    }
+
+    pub(super) fn only(self, is_wanted: impl Fn(&SavedRecord<'_>) -> bool) -> Self {
         let (mut page, mut encoded, mut len) = (PageWriter::new(self.page.from, 0), Vec::new(), 0);
-        for saved in self.iter().filter(|saved| saved.offset >= *next.get(saved.record.hash)) {
+        for saved in self.iter().filter(is_wanted) {
             encoded.clear();
             saved.record.encode_into(&mut encoded);
             page.push(saved.offset, saved.saved_at, &encoded);

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::task::Poll;
 
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::{HashRange, Instant, Now, Offset, RangeMap, Stream, Timestamp};
+use tidelog_protocol::{HashRange, Instant, Now, Offset, RangeMap, Sieve, Stream, Timestamp};
 
 use super::Walk;
 use crate::Error;
@@ -40,6 +40,11 @@ impl Seeker {
     pub fn new(endpoints: Endpoints, stream: &Stream, time: Timestamp, searches: Vec<Search>) -> Self {
         let walk = Walk::new(stream, true, BUFFER_BYTES);
         Self { endpoints, walk, time, narrowed: searches, reading: Vec::new(), failure: None }
+    }
+
+    /// What it finds is then right only for the records that pass the sieve.
+    pub fn sifting(self, sieve: Sieve) -> Self {
+        Self { walk: self.walk.sifting(sieve), ..self }
     }
 
     /// For each hash, the offset below which its records were saved before the time.

@@ -2,7 +2,7 @@
 
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{ClientFrame, Subscription, SubscriptionId};
-use tidelog_protocol::{Anchor, FastMap, Instant, Offset, StreamId};
+use tidelog_protocol::{Anchor, FastMap, Instant, Offset, Sieve, StreamId};
 
 use super::position::Leg;
 use crate::machine::Endpoints;
@@ -11,6 +11,7 @@ use crate::machine::Endpoints;
 pub(super) struct Subscriptions {
     open: FastMap<SubscriptionId, (Leg, ConnId)>,
     last_id: u64,
+    pub sieve: Option<Box<Sieve>>,
     /// Those that have ended since the last turn, with their ids if the node has yet to be told.
     ended: Vec<(ConnId, Option<SubscriptionId>)>,
 }
@@ -31,8 +32,11 @@ impl Subscriptions {
     ) -> SubscriptionId {
         self.last_id += 1;
         let id = SubscriptionId(self.last_id).naming(stream).warning_of_repeats();
-        let Leg { partition, range } = leg;
-        net.send(conn, &ClientFrame::Subscribe(Subscription { id, partition, range, from, credit, anchor }));
+        let (Leg { partition, range }, sieve) = (leg, self.sieve.clone());
+        net.send(
+            conn,
+            &ClientFrame::Subscribe(Subscription { id, partition, range, from, credit, anchor, sieve }),
+        );
         self.open.insert(id, (leg, conn));
         id
     }

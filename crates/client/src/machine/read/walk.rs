@@ -92,6 +92,12 @@ impl Walk {
         Self { subscriptions: Subscriptions::above(id), max_ahead_feeds: 0, ..self }
     }
 
+    /// Lets nodes leave out the records that do not pass the sieve.
+    pub fn sifting(mut self, sieve: tidelog_protocol::Sieve) -> Self {
+        self.subscriptions.sieve = (sieve != Default::default()).then(|| sieve.into());
+        self
+    }
+
     /// Changes how far it reads ahead, from its next credit on.
     pub fn set_buffer_bytes(&mut self, bytes: usize) {
         self.buffer_bytes = bytes;

@@ -168,6 +168,8 @@ struct RecordLine<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     slot_offset: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    created_at_ms: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     key_base64: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     value_base64: Option<String>,
@@ -201,6 +203,7 @@ impl<'a> RecordLine<'a> {
             key_seq: record.key_seq,
             key_seq_may_repeat: may_repeat && record.key_seq.is_some(),
             slot_offset: record.slot_offset,
+            created_at_ms: record.created_at.map(|time| time.0),
             key_base64,
             value_base64,
             headers: record.headers.iter().map(HeaderFields::from).collect(),

@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tidelog_client::{Client, Error};
-use tidelog_protocol::HashRange;
+use tidelog_protocol::{HashRange, Timestamp};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
 use crate::interrupt::Interrupt;
 use crate::output;
-use crate::place::Place;
+use crate::place::{Place, moment};
 use crate::session::Session;
 use lines::Lines;
 
@@ -33,11 +33,17 @@ pub struct Args {
     /// Read only this key's records
     #[arg(long, conflicts_with = "range")]
     key: Option<String>,
+    /// Print only records from before this time, and then exit. It is a time as for --from
+    #[arg(long, value_name = "TIME", value_parser = moment)]
+    until: Option<Timestamp>,
+    /// Have --from and --until go by the timestamps that Kafka's producers gave the records, and not by when they were saved
+    #[arg(long)]
+    by_record_time: bool,
     /// Exit after printing this many records
     #[arg(short = 'n', long, value_name = "N")]
     max_records: Option<u64>,
     /// Share the stream with this group's other members, and commit what is printed
-    #[arg(long, conflicts_with_all = ["range", "key", "checkpoint", "max_records"])]
+    #[arg(long, conflicts_with_all = ["range", "key", "checkpoint", "max_records", "until", "by_record_time"])]
     group: Option<String>,
     /// Exit once all that was saved before this command began has been printed
     #[arg(long)]
@@ -57,8 +63,7 @@ fn parse_range(text: &str) -> Result<HashRange> {
     Ok(range)
 }
 
-pub async fn run(mut args: Args) -> Result<()> {
-    args.key.iter().for_each(|key| args.place.accept_tokens_of(key));
+pub async fn run(args: Args) -> Result<()> {
     let (client, interrupt) = (args.session.client()?, Interrupt::listen()?);
     let lines = Lines::new(args.session.json)?;
     let outcome = match &args.group {
@@ -67,7 +72,8 @@ pub async fn run(mut args: Args) -> Result<()> {
     };
     outcome.or_else(|error| if output::is_closed(&error) { Ok(()) } else { Err(error) })?;
     // Success is a script's only sign that it has had everything.
-    ensure!(!(args.until_end && interrupt.is_raised()), "interrupted before the end");
+    let has_end = args.until_end || args.until.is_some();
+    ensure!(!(has_end && interrupt.is_raised()), "interrupted before the end");
     Ok(())
 }
 

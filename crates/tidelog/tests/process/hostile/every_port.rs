@@ -67,8 +67,15 @@ async fn a_node_that_is_flooded_through_every_port_at_once_stays_within_its_memo
         unfinished.pop();
         for id in (0..2000).map(SubscriptionId) {
             let (partition, range) = (PartitionId(partition), HashRange::ALL);
-            let wanted =
-                Subscription { id, partition, range, from: 0, credit: 1 << 30, anchor: Default::default() };
+            let wanted = Subscription {
+                id,
+                partition,
+                range,
+                from: 0,
+                credit: 1 << 30,
+                anchor: Default::default(),
+                sieve: None,
+            };
             frame::write(&ClientFrame::Subscribe(wanted), &mut subscriptions);
         }
 

@@ -171,6 +171,7 @@ fn subscriptions_that_share_a_connection_and_never_read_take_little_memory() {
             from: 0,
             credit: 1 << 20,
             anchor: Default::default(),
+            sieve: None,
         };
         deaf.send(&ClientFrame::Subscribe(wanted)).unwrap();
     }
