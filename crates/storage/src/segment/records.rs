@@ -3,10 +3,12 @@
 use tidelog_block::Outline;
 use tidelog_protocol::Offset;
 
-use super::{Index, SegmentFile, by_offset};
+use super::{Effort, Index, Pieces, SegmentFile, Stub, by_offset};
+use crate::Entry;
 use crate::error::{ReadError, if_intact};
 use crate::query::{Reading, Scanned};
 use crate::region::Chunk;
+use crate::table::Table;
 
 /// Bounds the time for which a reader that finds little holds a thread.
 pub const MAX_CHUNKS_A_READ: usize = 64;
@@ -52,10 +54,27 @@ fn add(file: &SegmentFile, chunk: &Chunk, reading: &mut Reading) -> Result<u64, 
     let mut bytes = 0;
     let elsewhere = reading.add_chunk(&*file.disk, chunk, || {
         bytes += u64::from(chunk.region.bytes);
-        let blocks = chunk.read_entries(file)?.into_iter().map(|entry| entry.block);
+        let blocks = entries(file, chunk)?.into_iter().map(|entry| entry.block);
         Ok::<_, ReadError>(blocks.filter(|block| Outline::of(block).is_ok()).collect())
     })?;
     Ok(bytes + elsewhere)
+}
+
+/// As [`Chunk::read_entries`], but a stub's are not laid out as their chunk, and stay in the page cache for other readers.
+fn entries(file: &SegmentFile, chunk: &Chunk) -> Result<Vec<Entry>, ReadError> {
+    let region = chunk.region;
+    let Some(stub) = Stub::read(file, region, Effort::Read)? else { return chunk.read_entries(file) };
+    let checked = if_intact(stub.read_entries(&*file.disk, Effort::Read))?.and_then(|entries| {
+        if chunk.is_sorted() {
+            return stub.assemble(file, entries).map(|rebuilt| rebuilt.entries);
+        }
+        let (table, _) =
+            Table::encode(&entries, region.at, file.seed(region.at), |end| end.max(region.end()));
+        let rows = Table::parse(&table, region).ok()?.rows;
+        rows.iter().zip(&entries).all(|(row, entry)| row.has_block(&entry.block)).then_some(entries)
+    });
+    // It may have just been written out.
+    checked.map_or_else(|| chunk.read_entries(file), Ok)
 }
 
 /// An older release's chunk is sorted already, unless it is a stub.

@@ -228,12 +228,15 @@ impl Stub {
     }
 
     pub fn rebuild(&self, file: &SegmentFile, effort: Effort) -> Result<Rebuilt, ReadError> {
-        let disk = &*file.disk;
+        self.assemble(file, self.read_entries(&*file.disk, effort)?).ok_or(ReadError::Damaged)
+    }
+
+    /// What lies where it says its entries are. The caller must check them against the chunk's checksum.
+    pub fn read_entries(&self, disk: &dyn Disk, effort: Effort) -> Result<Vec<Entry>, ReadError> {
         self.prefetch(disk);
         let read =
             |entry: &Location| if effort == Effort::Read { entry.read(disk) } else { entry.recover(disk) };
-        let entries = self.entries.iter().map(read).collect::<Result<Vec<_>, _>>()?;
-        self.assemble(file, entries).ok_or(ReadError::Damaged)
+        self.entries.iter().map(read).collect()
     }
 
     /// Each of its entries that can be read or put right, and what is left of the others.
