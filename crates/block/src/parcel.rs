@@ -14,7 +14,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use tidelog_protocol::codec::{self, Malformed, put_varint, take_field};
 use tidelog_protocol::wire::{Contents, Parcel};
-use tidelog_protocol::{HashRange, KeyHash, Offset, Page, PageWriter, compression};
+use tidelog_protocol::{HashRange, KeyHash, Offset, Page, PageWriter, SavedRecord, compression};
 
 use crate::record::Base;
 use crate::unpack::decompress;
@@ -22,6 +22,10 @@ use crate::{Block, Codec, Frame, Header};
 
 /// About what a page has for each record and a frame does not: its hash, and a step in time.
 const PAGE_BYTES_A_RECORD: usize = 9;
+/// For one of many readers, in one batch interval.
+const USUAL_RECORDS: usize = 16;
+/// Records that have at least one offset in so many are put in order by a table, and others by sorting.
+const DENSE_SHARE: u64 = 8;
 
 /// Cuts a packed block up for its readers. A frame is unpacked and walked at most once, and only if a reader needs a slice of it.
 pub struct Slicer<'a> {
@@ -205,9 +209,7 @@ fn add_parts(
         decompress(part.bytes, part.unpacked_bytes, &mut unpacked)?;
     }
 
-    let mut found =
-        SmallVec::<[(&Base, &[u8]); 32]>::with_capacity(runs.iter().map(|(_, count)| count).sum());
-    let mut order = SmallVec::<[(Offset, usize); 32]>::with_capacity(found.capacity());
+    let mut found = SmallVec::<[_; USUAL_RECORDS]>::with_capacity(runs.iter().map(|(_, count)| count).sum());
     let (mut unpacked, mut runs) = (&unpacked[..], runs.iter());
     for part in &parts {
         let mut plain = match part.unpacked_bytes {
@@ -216,10 +218,9 @@ fn add_parts(
         };
         for (base, count) in runs.by_ref().take(part.runs) {
             for _ in 0..*count {
-                let (record, saved) = (plain, base.take(&mut plain)?);
+                let saved = base.take(&mut plain)?;
                 if offsets.contains(&saved.offset) && hashes.contains(saved.record.hash) {
-                    order.push((saved.offset, found.len()));
-                    found.push((base, record));
+                    found.push(saved);
                 }
             }
         }
@@ -228,13 +229,24 @@ fn add_parts(
         }
     }
 
-    order.sort_unstable_by_key(|(offset, _)| *offset);
-    if !order.is_sorted_by(|a, b| a.0 < b.0) {
-        return Err(Malformed);
+    add_in_order(&found, page)
+}
+
+/// It fails if two have the same offset.
+fn add_in_order(records: &[SavedRecord<'_>], page: &mut PageWriter) -> Result<(), Malformed> {
+    const NONE: u32 = u32::MAX;
+    let offsets = || records.iter().map(|saved| saved.offset);
+    let (Some(first), Some(last)) = (offsets().min(), offsets().max()) else { return Ok(()) };
+    let mut places = SmallVec::<[u32; 128]>::new();
+    if last - first < DENSE_SHARE * records.len() as u64 {
+        places.resize((last - first) as usize + 1, NONE);
+        (0..).zip(offsets()).for_each(|(place, offset)| places[(offset - first) as usize] = place);
+        places.retain(|place| *place != NONE);
+    } else {
+        places.extend(0..records.len() as u32);
+        places.sort_unstable_by_key(|place| records[*place as usize].offset);
+        places.dedup_by_key(|place| records[*place as usize].offset);
     }
-    for &(_, place) in &order {
-        let (base, mut record) = found[place];
-        page.push_saved(&base.take(&mut record)?);
-    }
-    Ok(())
+    places.iter().for_each(|place| page.push_saved(&records[*place as usize]));
+    if places.len() == records.len() { Ok(()) } else { Err(Malformed) }
 }

@@ -79,7 +79,7 @@ impl Base {
     }
 
     /// Decodes the record at the front of `bytes`, and steps past it.
-    #[inline]
+    #[inline(always)]
     pub fn take<'a>(&self, bytes: &mut &'a [u8]) -> Result<SavedRecord<'a>, Malformed> {
         let flags = *bytes.split_off_first().ok_or(Malformed)?;
         let has = |bit| flags & bit != 0;

@@ -77,3 +77,18 @@ fn a_parcel_unpacks_to_no_more_than_its_credit() {
         assert_eq!(open(&Parcel { credit, ..parcel.clone() }, HashRange::ALL), Err(Malformed));
     }
 }
+
+#[test]
+fn a_parcel_that_has_a_record_twice_is_refused() {
+    let once = parcel_of(&hundred(), HashRange::ALL, 0);
+    let twice = Parcel { credit: 2 * once.credit, bytes: once.bytes.repeat(2).into(), ..once };
+    assert_eq!(open(&twice, HashRange::ALL), Err(Malformed));
+}
+
+#[test]
+fn records_that_lie_far_apart_are_put_in_order_too() {
+    let records = (0..100).map(|n| Record::new(KeyHash(((n % 50) << 56) + 100 - n), b"van", b""));
+    let block = Block::parse(pack_records(0, Timestamp(1), None, records)).unwrap();
+    let page = open(&parcel_of(&block, first(1), 0), first(1)).unwrap();
+    assert_eq!(Vec::from_iter(page.iter().flatten().map(|it| it.offset)), [0, 50]);
+}
