@@ -145,7 +145,7 @@ impl Feeds {
         self.count_by_stream.insert(stream, count + 1);
         self.partition_of.insert((conn, request.id), request.partition);
         let mut subscriber = Subscriber::new(now, conn, request);
-        subscriber.is_far = is_far;
+        (subscriber.is_far, subscriber.stream) = (is_far, stream);
         self.feeds.entry(request.partition).or_insert_with(|| Feed::new(stream)).add(subscriber);
         self.look_at(request.partition, now);
     }
@@ -167,7 +167,10 @@ impl Feeds {
         self.left.extend(feed.unfinished_object_read((conn, id)).map(|range| (partition, range)));
         match self.count_by_stream.get_mut(&feed.stream) {
             Some(count @ 2..) => *count -= 1,
-            _ => _ = self.count_by_stream.remove(&feed.stream),
+            _ => {
+                self.count_by_stream.remove(&feed.stream);
+                self.scratch.packing.forget(feed.stream);
+            }
         }
         if feed.remove((conn, id)) {
             self.feeds.remove(&partition);

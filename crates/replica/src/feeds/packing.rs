@@ -4,6 +4,7 @@
 //! link that is full, and only so much in each turn. Frames that are stored compressed go as they are to any reader.
 
 use tidelog_protocol::compression::{self, Sampling};
+use tidelog_protocol::{FastMap, StreamId};
 
 /// About 5 ms of a turn, for which writes wait. The rest is sent plain.
 const MOST_BYTES_A_TURN: usize = 1 << 20;
@@ -13,6 +14,8 @@ const MOST_BYTES_A_TURN: usize = 1 << 20;
 pub(super) struct Packing {
     bytes_this_turn: usize,
     packed: Vec<u8>,
+    /// A subscription to history may get only one page, which is too few to learn from.
+    samplings: FastMap<Option<StreamId>, Sampling>,
 }
 
 impl Packing {
@@ -20,8 +23,14 @@ impl Packing {
         self.bytes_this_turn = 0;
     }
 
+    /// The stream has no readers left.
+    pub fn forget(&mut self, stream: Option<StreamId>) {
+        self.samplings.remove(&stream);
+    }
+
     /// `plain` compressed, if there is time and it shrinks.
-    pub fn pack(&mut self, plain: &[u8], sampling: &mut Sampling) -> Option<&[u8]> {
+    pub fn pack(&mut self, plain: &[u8], stream: Option<StreamId>) -> Option<&[u8]> {
+        let sampling = self.samplings.entry(stream).or_default();
         if self.bytes_this_turn >= MOST_BYTES_A_TURN || !sampling.should_try(plain.len()) {
             return None;
         }

@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use tidelog_protocol::compression::Sampling;
 use tidelog_protocol::frame_buffer::{FrameBuffer, SHARED_FROM_BYTES};
 use tidelog_protocol::net::{ConnId, Network, Pressure};
 use tidelog_protocol::timing::{BACKOFF, RETRY};
 use tidelog_protocol::wire::{Contents, NodeFrame, Parcel, Push, Subscription, SubscriptionId};
-use tidelog_protocol::{Anchor, HashRange, Instant, NodeId, Offset, Page, PageWriter, Timestamp};
+use tidelog_protocol::{Anchor, HashRange, Instant, NodeId, Offset, Page, PageWriter, StreamId, Timestamp};
 
 use super::Scratch;
 use super::anchor_check::AnchorCheck;
@@ -39,7 +38,8 @@ pub(super) struct Subscriber {
     demand: Demand,
     /// It is in another zone.
     pub is_far: bool,
-    sampling: Sampling,
+    /// Its feed's.
+    pub stream: Option<StreamId>,
     /// It is queued for a read, or one is in flight.
     pub reading: bool,
     leader_hinted: Option<NodeId>,
@@ -77,7 +77,7 @@ impl Subscriber {
             credit: request.credit.into(),
             demand: Demand::OnFirstCredit,
             is_far: false,
-            sampling: Sampling::default(),
+            stream: None,
             reading: false,
             leader_hinted: None,
             warned_until: now,
@@ -218,7 +218,7 @@ impl Subscriber {
     fn pack<'a>(&mut self, plain: &[u8], packing: &'a mut Packing, net: &dyn Network) -> Option<&'a [u8]> {
         let is_link_full = || net.pressure() > Pressure::Low && net.backlog(self.key.0) > 0;
         let pays = (self.is_far || is_link_full()) && plain.len() <= Parcel::MAX_CREDIT;
-        pays.then(|| packing.pack(plain, &mut self.sampling))?
+        pays.then(|| packing.pack(plain, self.stream))?
     }
 
     pub fn begin_page(&self) -> PageWriter {
