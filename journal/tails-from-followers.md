@@ -1,5 +1,7 @@
 # Tails come from leaders
 
+This still holds within a zone. Across zones, [readers now use their own zone's replica](readers-in-their-zone.md).
+
 ## The problem
 
 Sends to readers are the day's largest cost. A reader gets one from each node that it reads from, in each beat. If followers served tails, a reader
