@@ -17,8 +17,9 @@ use tidelog_protocol::{
 };
 
 use crate::Outlook;
-use crate::keys::Span;
-use crate::producers::{Advances, Row, RowCache, USUAL_BATCHES};
+use crate::keys::{KeysAhead, Span};
+use crate::places::LOOKUPS_AT_ONCE;
+use crate::producers::Advances;
 use crate::receipts;
 use crate::slots::{Drafting, Stamper};
 use crate::state::{Command, Phase, State};
@@ -27,20 +28,18 @@ use crate::{Effect, Load, Spec, Tuning};
 /// A producer chooses where its numbers start, and they must not wrap.
 const MAX_SEQ: u64 = u64::MAX / 2;
 
-/// Of keys, receipts or producers with records in flight.
+/// Of receipts or producers with records in flight.
 const USUAL_ROWS_AHEAD: usize = 1024;
 
-/// A draft's room for records is reckoned by this.
-const USUAL_RECORD_BYTES: usize = 128;
+/// A draft's room for records is reckoned by these.
+const USUAL_RECORD_BYTES: usize = 192;
+const MAX_LIKELY_RECORDS: usize = 2048;
 /// The most that an entry takes of records as they are sent. That form is at least 11 bytes, and more than half as long as a
 /// block's, so these always fit a block, even in one batch.
 const MAX_SENT_BYTES: usize = tidelog_block::MAX_BATCH_BYTES / 2;
 const _: () = assert!(MAX_SENT_BYTES / 11 < tidelog_block::MAX_RECORDS);
 const _: () = assert!(MAX_SENT_BYTES > tidelog_protocol::frame::MAX_REQUEST_BYTES);
 const FITS: &str = "an entry's records are in order, and fit a block";
-
-/// One as long as a UUID takes no allocation.
-type Key = SmallVec<[u8; 36]>;
 
 /// Lives for one term of leadership.
 #[derive(Default)]
@@ -49,11 +48,9 @@ pub(crate) struct Appender {
     term_start: LeaderTime,
     /// The next number of each producer that has entries in flight, and the last draft that it is in.
     ahead: FastMap<ProducerId, (u64, u64)>,
-    pub row_cache: RowCache,
     /// How many drafts have been proposed.
     drafts: u64,
-    /// What each key with records in flight has had, and the offset of its last.
-    keys_ahead: FastMap<Key, (Span, Offset)>,
+    keys_ahead: KeysAhead,
     /// The rows of the records in flight that came with a receipt.
     receipts_ahead: FastMap<u64, receipts::Row>,
     /// The calls that a retry in flight is the first to store, and the offset of its first record.
@@ -86,6 +83,7 @@ pub(crate) struct Draft<'a> {
     term_start: LeaderTime,
     block: tidelog_block::Draft<'a>,
     sent_bytes: usize,
+    likely_records: usize,
     advances: Advances,
     refuses_new_keys: bool,
     room_for_producers: usize,
@@ -157,12 +155,14 @@ impl Appender {
             assert!(self.ahead.is_empty() && self.keys_ahead.is_empty(), "only entries in flight are ahead");
         }
         let mut block = tidelog_block::Draft::new(self.next_offset, saved_at, spec.hash.slots());
-        block.reserve(bytes / USUAL_RECORD_BYTES);
+        let likely_records = (bytes / USUAL_RECORD_BYTES).min(MAX_LIKELY_RECORDS);
+        block.reserve(likely_records);
         Draft {
             term_start: self.term_start,
             block,
             sent_bytes: 0,
-            advances: Advances::with_capacity((bytes / USUAL_RECORD_BYTES).min(state.producers.len())),
+            likely_records,
+            advances: Advances::with_capacity(likely_records.min(state.producers.len())),
             refuses_new_keys: outlook.refuses_new_keys,
             room_for_producers: outlook.room_for_producers.unwrap_or(usize::MAX),
             // The map may be older than the table.
@@ -187,14 +187,14 @@ impl Appender {
         (spec, state): (&Spec, &State),
         around: &mut Surroundings<'_>,
     ) -> Option<WriteAcks> {
-        let batches = SmallVec::<[_; USUAL_BATCHES]>::from_iter(writes.iter());
-        let rows = self.row_cache.rows(&state.producers, batches.iter().map(|(_, batch)| batch.producer));
+        let batches = SmallVec::<[_; LOOKUPS_AT_ONCE]>::from_iter(writes.iter());
+        state.producers.warm(batches.iter().map(|(_, batch)| batch.producer));
         let records = batches.iter().flat_map(|(_, batch)| Records(batch.records).flatten());
         state.keys.warm(records.filter_map(|(record, _)| record.key_seq.and(Some(record.key))));
         let mut acks = WriteAcks::with_capacity(spec.id, batches.len());
         let mut refusals = WriteAcks::with_capacity(spec.id, 0);
-        for ((conn, batch), row) in batches.iter().zip(rows) {
-            match self.add_batch(draft, (batch, row), (spec, state), around) {
+        for (conn, batch) in &batches {
+            match self.add_batch(draft, batch, (spec, state), around) {
                 Ok(status) => acks.push(*conn, batch.tag, status),
                 Err(status) => refusals.push(*conn, batch.tag, status),
             }
@@ -207,7 +207,7 @@ impl Appender {
     fn add_batch<'a>(
         &mut self,
         draft: &mut Draft<'a>,
-        (batch, row): (&Batch<'a>, Option<Row>),
+        batch: &Batch<'a>,
         (spec, state): (&Spec, &State),
         around: &mut Surroundings<'_>,
     ) -> Result<AckStatus, AckStatus> {
@@ -225,7 +225,7 @@ impl Appender {
         if batch.slot.is_some() {
             return self.add_slot_batch(draft, batch, (spec, state), around);
         }
-        let producer = batch.producer;
+        let (producer, row) = (batch.producer, state.producers.get(batch.producer));
         let known = self.ahead.get(&producer).map(|(next_seq, _)| *next_seq).or(row.map(|row| row.next_seq));
         let expected_seq = batch.expected_seq(known.unwrap_or(0));
         if batch.first_seq > expected_seq {
@@ -241,7 +241,7 @@ impl Appender {
             return Err(AckStatus::Busy);
         }
         if let Some(slots) = spec.hash.slots() {
-            let has_key = |key: &[u8]| self.keys_ahead.contains_key(key) || state.keys.get(key).is_some();
+            let has_key = |key: &[u8]| self.keys_ahead.get(key, &state.keys).is_some();
             let drafting = draft.drafting(self.drafts, &has_key, around);
             self.stamper.claims.admit_native(batch, (slots, &state.slots), drafting)?;
         }
@@ -253,9 +253,7 @@ impl Appender {
         }
         let is_unheard = |refused: &u64| *refused >= batch.expected_seq(0);
         let is_of_new_key = |(record, _): (Record<'_>, _)| {
-            record.key_seq.is_some()
-                && !self.keys_ahead.contains_key(record.key)
-                && state.keys.get(record.key).is_none()
+            record.key_seq.is_some() && self.keys_ahead.get(record.key, &state.keys).is_none()
         };
         if !draft.refuses_new_keys
             && self.last_refusals.get(&producer).is_some_and(is_unheard)
@@ -307,7 +305,7 @@ impl Appender {
         around: &mut Surroundings<'_>,
     ) -> Result<AckStatus, AckStatus> {
         check(batch, spec).map_err(|why| AckStatus::Invalid(why.into()))?;
-        let has_key = |key: &[u8]| self.keys_ahead.contains_key(key) || state.keys.get(key).is_some();
+        let has_key = |key: &[u8]| self.keys_ahead.get(key, &state.keys).is_some();
         let drafting = draft.drafting(self.drafts, &has_key, around);
         let placement = self.stamper.place(batch, (spec, &state.slots), drafting)?;
         if placement.is_new && placement.batch.span > 0 {
@@ -389,7 +387,7 @@ impl Appender {
         draft: &mut Draft<'_>,
         state: &State,
     ) -> Result<(), Skip> {
-        let known = self.keys_ahead.get(key).map(|(span, _)| *span).or_else(|| state.keys.get(key));
+        let known = self.keys_ahead.get(key, &state.keys);
         let status = Span::admit(known, key_seq);
         // However long ago it was first sent, it must not be stored twice, nor called refused.
         if may_be_stored && draft.may_forget_keys && status != Err(Skip::AlreadySaved) {
@@ -409,7 +407,7 @@ impl Appender {
             marks::reached("record was kept from being its key's first");
             return Err(Skip::NoRoomForKey);
         }
-        self.keys_ahead.insert(Key::from_slice(key), (status?, draft.block.next_offset()));
+        self.keys_ahead.set((self.drafts, draft.likely_records), key, status?);
         Ok(())
     }
 
@@ -467,15 +465,18 @@ impl Appender {
     /// Sends the acks of the entries up to `applied`.
     pub fn acknowledge(&mut self, now: Instant, applied: u64, state: &State, effects: &mut Vec<Effect>) {
         while let Some(entry) = self.in_flight.pop_front_if(|entry| entry.index <= applied) {
-            self.keys_ahead.retain(|_, (_, offset)| *offset >= state.next_offset);
+            self.keys_ahead.on_applied(entry.draft);
             self.receipts_ahead.retain(|_, row| row.offset >= state.next_offset);
             self.retried_ahead.retain(|_, offset| *offset >= state.next_offset);
             effects.extend((!entry.acks.is_empty()).then(|| Effect::Waited(now - entry.since)));
-            self.ahead.retain(|_, (_, draft)| *draft > entry.draft);
+            match self.in_flight.is_empty() {
+                // This reads none of its rows, which have left the cache by now.
+                true => self.ahead.clear(),
+                false => self.ahead.retain(|_, (_, draft)| *draft > entry.draft),
+            }
             self.stamper.on_applied(entry.draft);
             effects.extend(entry.acks.into_iter().map(|(caller, acks)| Effect::Answer(caller, acks.into())));
             // Nothing weighs these, so they must not stay as large as the largest batch has made them.
-            self.keys_ahead.shrink_to(USUAL_ROWS_AHEAD.max(4 * self.keys_ahead.len()));
             self.receipts_ahead.shrink_to(USUAL_ROWS_AHEAD.max(4 * self.receipts_ahead.len()));
             self.ahead.shrink_to(USUAL_ROWS_AHEAD.max(4 * self.ahead.len()));
         }

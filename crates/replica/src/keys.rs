@@ -1,7 +1,7 @@
 //! The first and last `key_seq` saved for each key, by which a resent record is recognised.
 //!
 //! A fleet has millions of keys and every replica holds its share, so the rows lie end to end in one
-//! buffer and the index holds only their places. A key costs its own length and about 35 bytes.
+//! buffer and the index holds only their places. A key costs its own length and about 36 bytes.
 //!
 //! ```text
 //! first: 8 bytes | last: 8 bytes | second: 4 bytes | undated: 1 bit | may jump: 1 bit | has jumped: 1 bit | length: 13 bits | key
@@ -10,24 +10,21 @@
 //! A row was last saved no later than its second. But it is saved *undated*, since its leader's clock may be wrong, and
 //! stays so until the next sweep. Meanwhile it cannot expire, and its second only ranks it among copies of itself.
 
-use std::hash::BuildHasher;
+use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
 
 use bytes::{Buf, BufMut, Bytes};
-use hashbrown::HashTable;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use tidelog_block::Block;
 use tidelog_protocol::wire::Skip;
-use tidelog_protocol::{KeyedHasher, SavedRecord, Timestamp, prefetch};
+use tidelog_protocol::{SavedRecord, Timestamp, prefetch};
+
+use crate::places::{LOOKUPS_AT_ONCE, Places};
 
 const HEADER_BYTES: usize = 22;
-/// An index is made smaller once it has room for so many times its keys.
-const SPARSE_INDEX: usize = 5;
-/// So many lookups are begun before the first is needed, so that their cache misses overlap.
-const WARMED_KEYS: usize = 32;
-/// Enough of a row for its numbers and a usual key.
-const WARMED_ROW_BYTES: usize = 48;
+/// Enough for a row's numbers and a usual key.
+const USUAL_ROW_BYTES: usize = 48;
 const UNDATED: u16 = 1 << 15;
 /// These two are set only since [`Version::SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS).
 const MAY_JUMP: u16 = 1 << 14;
@@ -136,8 +133,7 @@ fn rows(mut bytes: &[u8]) -> impl Iterator<Item = Row<'_>> {
 #[derive(Debug, Default)]
 pub(crate) struct KeyTable {
     rows: Vec<u8>,
-    index: HashTable<u32>,
-    hasher: KeyedHasher,
+    index: Places,
     /// The latest second in any row. It never goes back, so a key that expired and began again outranks its old self.
     clock: u32,
     /// While a leader is copying the table to children, the place of each row that has changed since.
@@ -151,17 +147,16 @@ impl KeyTable {
         Some(row_at(&self.rows, self.place_of(key)?).span)
     }
 
-    /// Starts loading the rows of keys that are about to be looked up. A lookup is three cache misses, each waiting for the last.
+    /// Starts loading the rows of keys that are about to be looked up.
     pub fn warm<'a>(&self, mut keys: impl Iterator<Item = &'a [u8]>) {
         while !self.rows.is_empty() {
-            let hashes = keys.by_ref().take(WARMED_KEYS).map(|key| self.hasher.hash_one(key));
-            let hashes = SmallVec::<[u64; WARMED_KEYS]>::from_iter(hashes);
-            // The first candidate is nearly always the row, and to compare its key would be to wait for it.
-            for place in hashes.iter().filter_map(|hash| self.index.find(*hash, |_| true)) {
-                let row = &self.rows[*place as usize..];
-                prefetch(&row[..row.len().min(WARMED_ROW_BYTES)]);
-            }
-            if hashes.len() < WARMED_KEYS {
+            let hashes = keys.by_ref().take(LOOKUPS_AT_ONCE).map(|key| self.index.hash(key));
+            let hashes = SmallVec::<[_; LOOKUPS_AT_ONCE]>::from_iter(hashes);
+            self.index.warm(&hashes, |place| {
+                let row = &self.rows[place as usize..];
+                prefetch(&row[..row.len().min(USUAL_ROW_BYTES)]);
+            });
+            if hashes.len() < LOOKUPS_AT_ONCE {
                 return;
             }
         }
@@ -182,7 +177,7 @@ impl KeyTable {
             },
         );
         walked.expect("a committed block is damaged");
-        for numbered in numbered.chunks(WARMED_KEYS) {
+        for numbered in numbered.chunks(LOOKUPS_AT_ONCE) {
             self.warm(numbered.iter().map(|(key, _)| *key));
             numbered.iter().for_each(|&(key, key_seq)| self.save(key, key_seq));
         }
@@ -238,13 +233,12 @@ impl KeyTable {
             self.rows.reserve_exact(self.rows.len() / 8 + 16 * row.bytes());
         }
         row.write(&mut self.rows);
-        let hash = |place: &u32| self.hasher.hash_one(row_at(&self.rows, *place).key);
-        self.index.insert_unique(hash(&place), place, hash);
+        self.index.insert(self.index.hash(row.key), place);
         place
     }
 
     fn place_of(&self, key: &[u8]) -> Option<u32> {
-        self.index.find(self.hasher.hash_one(key), |place| row_at(&self.rows, *place).key == key).copied()
+        self.index.find(self.index.hash(key), |place| row_at(&self.rows, place).key == key)
     }
 
     /// Dates the undated rows `now`, and forgets the keys that have been `silent_since` before then.
@@ -255,7 +249,7 @@ impl KeyTable {
     }
 
     /// Moves the rows that stay down over the others, and their places with them. Every replica does this at once, on
-    /// its node's one loop, so it neither copies the table nor hashes a key.
+    /// its node's one loop, so it neither copies the rows nor hashes a key.
     fn forget(&mut self, silent_since: Timestamp) {
         let (mut holes, mut place, mut kept_bytes) = (Holes::default(), 0, 0);
         while let Some(row) = Row::parse(&self.rows[place..]) {
@@ -275,11 +269,7 @@ impl KeyTable {
         }
         self.rows.truncate(kept_bytes);
         self.rows.shrink_to_fit();
-        self.index.retain(|place| holes.new_place(*place).inspect(|new| *place = *new).is_some());
-        // Only this hashes keys, and it has shed far more than it keeps.
-        if self.index.len() * size_of::<u32>() * SPARSE_INDEX < self.index.allocation_size() {
-            self.index.shrink_to_fit(|place| self.hasher.hash_one(row_at(&self.rows, *place).key));
-        }
+        self.index.rearrange(|place| holes.new_place(place));
         self.changes = None;
     }
 
@@ -352,7 +342,38 @@ impl KeyTable {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.rows.capacity() + self.index.allocation_size() + size_of_val(self.changes())
+        self.rows.capacity() + self.index.memory_bytes() + size_of_val(self.changes())
+    }
+}
+
+/// What the keys of a leader's entries in flight have had. Each draft that has any has a small table, which goes once it is applied.
+#[derive(Default)]
+pub(crate) struct KeysAhead(VecDeque<(u64, KeyTable)>);
+
+impl KeysAhead {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// What a key will have had once the `committed` table has those entries too.
+    pub fn get(&self, key: &[u8], committed: &KeyTable) -> Option<Span> {
+        self.0.iter().rev().find_map(|(_, table)| table.get(key)).or_else(|| committed.get(key))
+    }
+
+    /// Notes a key's numbers in the latest `draft`, which may have about so many records.
+    pub fn set(&mut self, (draft, records): (u64, usize), key: &[u8], span: Span) {
+        if self.0.back().is_none_or(|(last, _)| *last < draft) {
+            let mut table =
+                KeyTable { rows: Vec::with_capacity(records * USUAL_ROW_BYTES), ..KeyTable::default() };
+            table.index.reserve(records);
+            self.0.push_back((draft, table));
+        }
+        self.0.back_mut().expect("the draft has a table").1.replace(key, span, 0);
+    }
+
+    /// The committed table has all the drafts up to this one.
+    pub fn on_applied(&mut self, applied: u64) {
+        while self.0.pop_front_if(|(draft, _)| *draft <= applied).is_some() {}
     }
 }
 
@@ -488,9 +509,9 @@ mod tests {
             (0..5000).for_each(|n| save(&mut table, 0, &key(n), n));
             table.sweep(Timestamp(10_000), Timestamp(0));
             (0..5000).filter(|n| stays(*n)).for_each(|n| save(&mut table, 0, &key(n), n + 1));
-            let hash = table.hasher.hash_one(7);
+            let hash = table.index.hash(7);
             table.sweep(Timestamp(20_000), Timestamp(15_000));
-            assert_eq!(table.hasher.hash_one(7), hash, "the table was built again");
+            assert_eq!(table.index.hash(7), hash, "the table was built again");
             for n in 0..5000 {
                 assert_eq!(table.get(key(n).as_bytes()), stays(n).then(|| Span::from(n..=n + 1)));
             }

@@ -16,6 +16,7 @@ mod inheritance;
 mod keys;
 mod load;
 mod piece;
+mod places;
 mod posing;
 mod producers;
 mod rebuilt;

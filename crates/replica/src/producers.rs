@@ -4,20 +4,23 @@
 //! in the cache. Only the leader looks producers up. The log names them by their rows, which is shorter than their
 //! ids, and lets the followers go straight there.
 
-use indexmap::IndexMap;
-use serde::{Deserialize, Serialize};
+use serde::de::{MapAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
-use tidelog_protocol::{KeyedHasher, ProducerId, prefetch};
+use tidelog_protocol::{ProducerId, prefetch};
+
+use crate::places::{LOOKUPS_AT_ONCE, Places};
 
 /// A table of this size may always grow, so a quiet partition and a new one never keep a producer waiting.
 const SMALL_BYTES: usize = 16 << 10;
 
-/// From one entry node, for one partition, in one batch interval.
-pub(crate) const USUAL_BATCHES: usize = 32;
-
 /// Nothing is ever removed, so a row keeps its place: the partition rolls instead.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ProducerTable(IndexMap<ProducerId, u64, KeyedHasher>);
+#[derive(Debug, Default)]
+pub(crate) struct ProducerTable {
+    /// An id is kept as bytes, since its alignment would make a row a third larger.
+    rows: Vec<([u8; 16], u64)>,
+    index: Places,
+}
 
 /// What the table holds for one producer.
 #[derive(Clone, Copy, Debug)]
@@ -25,13 +28,6 @@ pub(crate) struct Row {
     pub place: u32,
     pub next_seq: u64,
 }
-
-/// A leader's guesses at where producers' rows are, by the low bits of their ids.
-///
-/// A lookup in the table is three cache misses, each waiting for the last. This makes it two that can be prefetched. A
-/// wrong guess costs only the lookup, so ids that are chosen to collide gain nothing.
-#[derive(Default)]
-pub(crate) struct RowCache(Vec<u32>);
 
 /// The next numbers that one entry brings producers up to.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -44,65 +40,93 @@ pub(crate) struct Advances {
 impl ProducerTable {
     #[inline]
     pub fn get(&self, producer: ProducerId) -> Option<Row> {
-        self.0
-            .get_full(&producer)
-            .map(|(place, _, next_seq)| Row { place: place as u32, next_seq: *next_seq })
+        let is_its_row = |place| self.rows[place as usize].0 == producer.0.to_le_bytes();
+        let place = self.index.find(self.index.hash(producer), is_its_row)?;
+        Some(Row { place, next_seq: self.rows[place as usize].1 })
+    }
+
+    /// Starts loading the rows of a few producers that are about to be looked up.
+    #[inline]
+    pub fn warm(&self, producers: impl Iterator<Item = ProducerId>) {
+        let hashes = SmallVec::<[_; LOOKUPS_AT_ONCE]>::from_iter(producers.map(|it| self.index.hash(it)));
+        self.index.warm(&hashes, |place| prefetch(&self.rows[place as usize]));
     }
 
     pub fn apply(&mut self, Advances { known, new }: Advances) {
-        let raise = |old: &mut u64, next_seq| {
-            assert!(*old < next_seq, "a producer's numbers only rise");
-            *old = next_seq;
-        };
-        known.into_iter().for_each(|(place, next_seq)| raise(&mut self.0[place as usize], next_seq));
-        new.into_iter().for_each(|(producer, next_seq)| raise(self.0.entry(producer).or_default(), next_seq));
+        known.iter().for_each(|(place, _)| prefetch(&self.rows[*place as usize].1));
+        known.into_iter().for_each(|(place, next_seq)| self.raise(place, next_seq));
+        for new in new.chunks(LOOKUPS_AT_ONCE) {
+            self.warm(new.iter().map(|(producer, _)| *producer));
+            for &(producer, next_seq) in new {
+                let place = self.get(producer).map_or_else(|| self.insert(producer, 0), |row| row.place);
+                self.raise(place, next_seq);
+            }
+        }
+    }
+
+    fn raise(&mut self, place: u32, next_seq: u64) {
+        let old = std::mem::replace(&mut self.rows[place as usize].1, next_seq);
+        assert!(old < next_seq, "a producer's numbers only rise");
+    }
+
+    fn insert(&mut self, producer: ProducerId, next_seq: u64) -> u32 {
+        let place = self.rows.len() as u32;
+        if self.rows.len() == self.rows.capacity() {
+            self.rows.reserve(1);
+            self.index.reserve(self.rows.capacity());
+        }
+        self.rows.push((producer.0.to_le_bytes(), next_seq));
+        self.index.insert(self.index.hash(producer), place);
+        place
     }
 
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.rows.len()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (ProducerId, u64)> {
-        self.0.iter().map(|(producer, next_seq)| (*producer, *next_seq))
+        self.rows.iter().map(|(id, next_seq)| (ProducerId(u128::from_le_bytes(*id)), *next_seq))
     }
 
     /// Whether a newcomer, after so many others, would make it grow by more than `room_bytes`. It grows by doubling.
     pub fn would_outgrow(&self, others: usize, room_bytes: usize) -> bool {
-        self.0.len() + others >= self.0.capacity() && self.memory_bytes() > room_bytes.max(SMALL_BYTES)
+        self.len() + others >= self.rows.capacity() && self.memory_bytes() > room_bytes.max(SMALL_BYTES)
     }
 
-    /// Each row holds its hash too. The index has a byte beside each place, and keeps an eighth of them free.
     pub fn memory_bytes(&self) -> usize {
-        self.0.capacity() * (size_of::<(u64, ProducerId, u64)>() + (size_of::<usize>() + 1) * 8 / 7)
+        self.rows.capacity() * size_of::<([u8; 16], u64)>() + self.index.memory_bytes()
     }
 }
 
-impl RowCache {
-    pub fn memory_bytes(&self) -> usize {
-        size_of_val(&self.0[..])
+/// As a map from ids to next numbers, in the order of the rows.
+impl Serialize for ProducerTable {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.iter())
+    }
+}
+
+impl<'de> Deserialize<'de> for ProducerTable {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_newtype_struct("ProducerTable", Self::default())
+    }
+}
+
+impl<'de> Visitor<'de> for ProducerTable {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("producers and their next numbers")
     }
 
-    /// The rows of so many producers, looked up together.
-    pub fn rows(
-        &mut self,
-        table: &ProducerTable,
-        producers: impl Iterator<Item = ProducerId> + Clone,
-    ) -> SmallVec<[Option<Row>; USUAL_BATCHES]> {
-        let places = (table.len() * 4).next_power_of_two();
-        if self.0.len() != places {
-            self.0 = vec![0; places];
+    fn visit_newtype_struct<D: Deserializer<'de>>(self, deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(self)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut rows: A) -> Result<Self, A::Error> {
+        while let Some((producer, next_seq)) = rows.next_entry()? {
+            self.insert(producer, next_seq);
         }
-        let at = |producer: ProducerId| producer.0 as usize & (places - 1);
-        let guess = |cache: &Self, producer| table.0.get_index(cache.0[at(producer)] as usize);
-        producers.clone().for_each(|producer| prefetch(&self.0[at(producer)]));
-        producers.clone().filter_map(|producer| guess(self, producer)).for_each(|(id, _)| prefetch(id));
-        let row = |producer| match guess(self, producer) {
-            Some((id, next_seq)) if *id == producer => {
-                Some(Row { place: self.0[at(producer)], next_seq: *next_seq })
-            }
-            _ => table.get(producer).inspect(|row| self.0[at(producer)] = row.place),
-        };
-        producers.map(row).collect()
+        Ok(self)
     }
 }
 

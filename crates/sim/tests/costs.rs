@@ -19,7 +19,7 @@ const MEASURED_INTERVALS: u32 = 125;
 const PADDING_BYTES: usize = 180;
 
 /// Each node's gateway has records for every partition, in nearly every interval.
-const USUAL: Load = Load { nodes: 3, partitions: 6, records: 240 };
+const USUAL: Load = Load { nodes: 3, partitions: 6, records: 240, is_numbered: false };
 
 #[derive(Clone, Copy)]
 struct Load {
@@ -27,6 +27,8 @@ struct Load {
     partitions: u32,
     /// In each interval.
     records: u32,
+    /// Each has a `key_seq` and compresses, so followers must unpack it.
+    is_numbered: bool,
 }
 
 /// The figures for one interval.
@@ -59,11 +61,11 @@ impl Load {
             .collect();
         world.add_consumer(STREAM, Default::default(), Duration::ZERO, None);
         world.run_for(secs(2))?;
-        self.write(WARM_INTERVALS, &producers, &mut world)?;
+        self.write(0..WARM_INTERVALS, &producers, &mut world)?;
 
         let (entries, packets) = (entries_in(&world), world.packets().between_nodes);
         world.meter_nodes(count_allocations);
-        self.write(MEASURED_INTERVALS, &producers, &mut world)?;
+        self.write(WARM_INTERVALS..WARM_INTERVALS + MEASURED_INTERVALS, &producers, &mut world)?;
         assert!(world.unanswered().count() < 4 * self.records as usize, "the cluster has fallen behind");
         let (allocations, bytes) = ALLOCATED.take();
         let [allocations, bytes, entries, packets] =
@@ -72,10 +74,15 @@ impl Load {
         Ok(Cost { allocations, bytes, entries, packets })
     }
 
-    fn write(self, intervals: u32, producers: &[Producer], world: &mut World) -> Checked {
-        for _ in 0..intervals {
+    fn write(self, intervals: std::ops::Range<u32>, producers: &[Producer], world: &mut World) -> Checked {
+        for interval in intervals {
             for (van, producer) in (0..self.records).zip(producers.iter().cycle()) {
-                let reading = Reading { padding_bytes: PADDING_BYTES, ..Van(van).into() };
+                let key_seq = self.is_numbered.then_some(interval.into());
+                let reading = Reading {
+                    van: Van(van),
+                    key_seq,
+                    padding_bytes: PADDING_BYTES + usize::from(self.is_numbered),
+                };
                 world.write(*producer, reading, None).expect("the gateway has room");
             }
             world.run_for(INTERVAL)?;
@@ -104,6 +111,14 @@ fn expect_each(what: &str, count: f64, [usual, heavier]: [Cost; 2], limits: (f64
 fn one_more_record() -> Checked {
     let costs = [USUAL.cost()?, Load { records: 2 * USUAL.records, ..USUAL }.cost()?];
     expect_each("a record of 200 bytes", USUAL.records.into(), costs, (0.8, 3300.0));
+    Ok(())
+}
+
+#[test]
+fn one_more_compressed_record_with_a_key_seq() -> Checked {
+    let usual = Load { is_numbered: true, ..USUAL };
+    let costs = [usual.cost()?, Load { records: 2 * usual.records, ..usual }.cost()?];
+    expect_each("a compressed record with a key_seq", usual.records.into(), costs, (0.25, 2500.0));
     Ok(())
 }
 

@@ -303,7 +303,6 @@ impl Replica {
     /// The memory that its table of sessions holds.
     pub fn producer_table_bytes(&self) -> usize {
         self.state.producers.memory_bytes()
-            + self.lead.as_ref().map_or(0, |lead| lead.appender.row_cache.memory_bytes())
     }
 
     /// The memory that its table of keys holds, and that of its slots, which a roll does not empty either.
