@@ -59,6 +59,7 @@ a frame into its own records, so everything after that is one path. A batch that
   would have to outlive every block that used it. There is room for another codec.
 - **Columns** gained 0.1 to 0.3 on a ratio of 4 in an earlier model, and would end slices.
 - **Telling an old block from a new one by its bytes.** An old one begins with its offset, and has no mark. A partition must have one format, so the upgrade that begins to write these has to roll every open partition.
+  [Later the new ones got a mark](the-leader-packs-the-block.md#telling-the-two-kinds-apart).
 
 ## Tests
 

@@ -39,7 +39,7 @@ fn measure(records: &[Record<'_>], per_block: usize, mut packer: Packer) {
         };
         (0..9).map(once).min().unwrap_or(0)
     };
-    let (mut blocks, mut frames) = (vec![Vec::new(); records.len().div_ceil(per_block)], Vec::new());
+    let mut blocks = vec![bytes::Bytes::new(); records.len().div_ceil(per_block)];
     let mut sampling = Sampling::default();
     let pack = least_ns(&mut || {
         for (records, block) in records.chunks(per_block).zip(&mut blocks) {
@@ -47,9 +47,7 @@ fn measure(records: &[Record<'_>], per_block: usize, mut packer: Packer) {
             for (offset, &record) in (FIRST_OFFSET..).zip(records) {
                 draft.push(&SavedRecord { offset, saved_at: NOW, record }).expect("the lines are short");
             }
-            block.clear();
-            packer.pack(draft, &mut sampling, block, &mut frames);
-            block.append(&mut frames);
+            *block = packer.block(draft, &mut sampling).bytes().clone();
         }
     });
     let verify = least_ns(&mut || blocks.iter().for_each(|block| assert!(Header::verify(block).is_ok())));
@@ -69,6 +67,6 @@ fn measure(records: &[Record<'_>], per_block: usize, mut packer: Packer) {
             .for_each(|(header, block)| assert!(unpacker.read(&header, block, HashRange::ALL, 0).is_ok()));
     });
     let saved: usize = records.iter().map(|it| it.key.len() + it.value.len()).sum();
-    let ratio = blocks.iter().map(Vec::len).sum::<usize>() as f64 / saved as f64;
+    let ratio = blocks.iter().map(bytes::Bytes::len).sum::<usize>() as f64 / saved as f64;
     println!("{ratio:20.3} {pack:18} {verify:7} {walk:5} {read:14}");
 }

@@ -62,19 +62,7 @@ impl Packer {
         Self { frame_bytes }
     }
 
-    /// Appends the block's two parts to `header` and `frames`. The block is the first followed by the second, and
-    /// they are apart so that the frames need not be moved once the header's size is known.
-    pub fn pack(
-        &mut self,
-        draft: Draft<'_>,
-        sampling: &mut Sampling,
-        header: &mut Vec<u8>,
-        frames: &mut Vec<u8>,
-    ) {
-        self.pack_frames(draft, sampling, frames).0.put(header);
-    }
-
-    /// The block in one piece. It keeps its frames as they were before compression, so reading it unpacks nothing.
+    /// Makes the block. That keeps its frames as they were before compression, so reading it unpacks nothing.
     pub fn block(&mut self, draft: Draft<'_>, sampling: &mut Sampling) -> Block {
         // The header is written last, just before the frames, so that those need not be moved.
         let verbatim = draft.batches.iter().filter(|it| it.verbatim.is_some()).count();

@@ -73,7 +73,7 @@ proptest! {
     fn frames_records_blocks_and_pages_survive_any_bytes(bytes in noise(), from: u64, next: u64) {
         let _ = frame::take(&mut &bytes[..], frame::MAX_BYTES);
         prop_assert!(Records(&bytes).skip_while(Result::is_ok).count() <= 1);
-        if let Ok(block) = Block::parse(&bytes) {
+        if let Ok(block) = FlatBlock::parse(&bytes) {
             prop_assert!(block.iter().all(|(offset, ..)| offset < block.end_offset()));
         }
         let page = Page { from, next, bytes: bytes.into(), ..Page::default() };
@@ -131,7 +131,7 @@ proptest! {
         let mut writer = BlockWriter::new(first, 0);
         records.iter().for_each(|parts| writer.push(&encoded(parts)));
         let bytes = writer.finish(Timestamp(time));
-        let block = Block::parse(&bytes)?;
+        let block = FlatBlock::parse(&bytes)?;
         prop_assert_eq!(block.saved_at, Timestamp(time));
         prop_assert!(block.iter().map(|(at, it, _)| (at, it)).eq((first..).zip(records.iter().map(record))));
     }
@@ -172,7 +172,7 @@ proptest! {
         sent.encode_into(&mut bytes);
         block.push_stamped(&bytes, slot_offset);
         let block = block.finish(Timestamp(0));
-        let (_, read, _) = Block::parse(&block).unwrap().iter().next().unwrap();
+        let (_, read, _) = FlatBlock::parse(&block).unwrap().iter().next().unwrap();
         prop_assert_eq!(read, Record { slot_offset: Some(slot_offset), ..sent });
         let owned = read.headers.iter().map(|it| (it.name.to_vec(), it.value.map(<[u8]>::to_vec)));
         prop_assert_eq!(owned.collect::<Vec<_>>(), headers);

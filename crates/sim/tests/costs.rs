@@ -118,7 +118,7 @@ fn one_more_record() -> Checked {
 fn one_more_compressed_record_with_a_key_seq() -> Checked {
     let usual = Load { is_numbered: true, ..USUAL };
     let costs = [usual.cost()?, Load { records: 2 * usual.records, ..usual }.cost()?];
-    expect_each("a compressed record with a key_seq", usual.records.into(), costs, (0.25, 2500.0));
+    expect_each("a compressed record with a key_seq", usual.records.into(), costs, (0.1, 2100.0));
     Ok(())
 }
 

@@ -16,7 +16,7 @@ pub struct Entry {
     pub term: u64,
     /// Means nothing to storage.
     pub command: Bytes,
-    /// Empty, or a [`Block`](tidelog_protocol::Block).
+    /// Empty, or a [`Block`](tidelog_block::Block).
     pub block: Bytes,
 }
 

@@ -15,15 +15,9 @@ pub fn decode_verbatim(bytes: &[u8], take: &mut dyn FnMut(Record<'_>)) -> Result
 }
 
 pub fn pack(draft: Draft<'_>, frame_bytes: usize) -> Vec<u8> {
-    if frame_bytes.is_multiple_of(2) {
-        let block = Packer::new(frame_bytes).block(draft, &mut Sampling::default());
-        assert_eq!(block.header(), Header::verify(block.bytes()).ok().as_ref());
-        return block.bytes().to_vec();
-    }
-    // Both buffers have something already, as when one envelope takes many blocks.
-    let (mut header, mut frames) = (vec![1], vec![2, 3]);
-    Packer::new(frame_bytes).pack(draft, &mut Sampling::default(), &mut header, &mut frames);
-    [&header[1..], &frames[2..]].concat()
+    let block = Packer::new(frame_bytes).block(draft, &mut Sampling::default());
+    assert_eq!(block.header(), Header::verify(block.bytes()).ok().as_ref());
+    block.bytes().to_vec()
 }
 
 #[derive(Clone, Debug)]

@@ -11,6 +11,8 @@ use crate::state::{Command, State, UNREADABLE, committed_block};
 /// Replaying a record with a `key_seq` takes a look into a large table, however small the record. Counted as at least
 /// this much, about two records of each key bring a snapshot.
 const KEYED_RECORD_WEIGHT_BYTES: u64 = 128;
+/// Its block must be unpacked too. So it counts as at least its unpacked size over this, however well it has compressed.
+const UNPACKING_DIVISOR: u64 = 4;
 /// The log limits a turn's entries by their stored size. Beyond this, their unpacked frames are not kept for readers.
 const MAX_UNPACKED_BYTES: usize = 4 << 20;
 
@@ -45,8 +47,12 @@ impl<'a> Applying<'a> {
         let keys_before = self.state.keys.saved_count();
         self.state.apply(position, command, block.as_deref());
         let keyed_records = self.state.keys.saved_count().saturating_sub(keys_before);
-        self.key_work += (keyed_records * KEYED_RECORD_WEIGHT_BYTES).saturating_sub(stored.len() as u64);
         if let Some(mut block) = block {
+            if keyed_records > 0 {
+                let work = (keyed_records * KEYED_RECORD_WEIGHT_BYTES)
+                    .max(block.counted_bytes() / UNPACKING_DIVISOR);
+                self.key_work += work.saturating_sub(stored.len() as u64);
+            }
             debug_assert!(block.bytes() == stored, "a position names one entry");
             self.unpacked_bytes += block.unpacked_bytes();
             if self.unpacked_bytes > MAX_UNPACKED_BYTES {

@@ -399,6 +399,24 @@ mod tests {
     }
 
     #[test]
+    fn a_blocks_header_names_a_batchs_producer_only_if_the_cluster_issued_its_id() {
+        let records = [record_in(0, "van"), record_in(0, "van")].concat();
+        let batches = partition(true).entry(|stamper, table, drafting| {
+            [(7, 0), (7, 2), (7 | Sequence::SELF_CHOSEN, 0)].map(|(id, first_seq)| {
+                let batch = Batch {
+                    producer: ProducerId(id.into()),
+                    first_seq,
+                    ..cautious(&records, Caution::default())
+                };
+                let placed = stamper.place(&batch, (&spec(), table), drafting).unwrap().batch;
+                (0..placed.span).for_each(|_| _ = stamper.stamp(0, table));
+                (placed.slot_offset, placed.span, placed.producer.map(|it| (it.id, it.epoch, it.sequence)))
+            })
+        });
+        assert_eq!(batches, [(0, 2, Some((7, 0, 0))), (2, 2, Some((7, 0, 2))), (4, 2, None)]);
+    }
+
+    #[test]
     fn a_row_displaces_no_more_batches_than_it_can_remember_until_their_retries() {
         let (mut partition, vans) = (partition(true), vans(80));
         let mut is_stored = |van: &str, second: u64| {

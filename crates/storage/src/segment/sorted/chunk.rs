@@ -12,7 +12,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::codec::{self, Malformed};
-use tidelog_protocol::{Block, BlockWriter, HashRange, KeyHash, Offset, Record, Records, Timestamp, warm};
+use tidelog_protocol::{
+    BlockWriter, FlatBlock, HashRange, KeyHash, Offset, Record, Records, Timestamp, warm,
+};
 
 use crate::error::ReadError;
 use crate::region::{Chunk, Head, Region};
@@ -65,7 +67,7 @@ impl Chunk {
         out: &mut Vec<u8>,
     ) -> Self {
         let (at, mut end_offset) = previous.map_or((0, 0), |chunk| (chunk.region.end(), chunk.end_offset));
-        let first_block = entries.iter().find_map(|entry| Block::parse(&entry.block).ok());
+        let first_block = entries.iter().find_map(|entry| FlatBlock::parse(&entry.block).ok());
         let base = first_block.map(|block| (block.first_offset, block.saved_at)).unwrap_or_default();
         let mut index = Index { base, buckets: Vec::new() };
         let mut records = Vec::with_capacity(fetch(entries));
@@ -143,8 +145,8 @@ impl Chunk {
 
 /// Warms the entries' blocks, which have gone cold since they were appended, and says about how many records they have.
 fn fetch(entries: &[Entry]) -> usize {
-    let blocks = entries.iter().filter_map(|entry| Block::parse(&entry.block).ok());
-    let count = |block: Block| {
+    let blocks = entries.iter().filter_map(|entry| FlatBlock::parse(&entry.block).ok());
+    let count = |block: FlatBlock| {
         warm(block.records);
         block.records.len().min(block.count as usize)
     };
@@ -202,7 +204,8 @@ impl Index {
         records: &mut Vec<Stored<'a>>,
     ) -> Row<'a> {
         let row = |block| Row { term: entry.term, command: &entry.command, block };
-        let Some(block) = Block::parse(&entry.block).ok().filter(|block| block.first_offset >= *end_offset)
+        let Some(block) =
+            FlatBlock::parse(&entry.block).ok().filter(|block| block.first_offset >= *end_offset)
         else {
             return row(Shape::Verbatim(&entry.block));
         };

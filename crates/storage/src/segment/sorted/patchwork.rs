@@ -110,7 +110,7 @@ mod tests {
     use std::sync::Arc;
 
     use rand::{Rng, SeedableRng};
-    use tidelog_protocol::{Block, BlockWriter, KeyHash, PartitionId, Random, Record, Timestamp};
+    use tidelog_protocol::{BlockWriter, FlatBlock, KeyHash, PartitionId, Random, Record, Timestamp};
 
     use super::*;
     use crate::{Disk, MemoryDisk};
@@ -150,7 +150,7 @@ mod tests {
     ) -> bool {
         let (entry, meets) =
             (&entries[place], |at: Range<usize>| at.start < damage.end && damage.start < at.end);
-        let block = Block::parse(&entry.block).unwrap();
+        let block = FlatBlock::parse(&entry.block).unwrap();
         let mut at = codec::encoded_bytes(entry) - block.records.len();
         let command_at = find(chunk, &entry.command);
         let mut is_lost = blank.start < at && meets(command_at - 2..command_at + 11);
@@ -213,7 +213,7 @@ mod tests {
         let (file, mut damaged) = (SegmentFile::open(&disk, PartitionId(1)), Vec::new());
         let entries = entries(&mut Random::seed_from_u64(0));
         let chunk = Chunk::encode(&file, None, &entries, 1, &mut damaged);
-        let records = Block::parse(&entries[3].block).unwrap().iter();
+        let records = FlatBlock::parse(&entries[3].block).unwrap().iter();
         let record = records.map(|(.., it)| it).max_by_key(|it| it.len()).unwrap();
         let [ours, theirs] = [&codec::encode(&entries[3]), &damaged].map(|it| find(it, record));
         damaged[theirs - 20..][..40].fill(0);

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidelog_protocol::{Block, BlockWriter, Offset, Record, Timestamp, codec};
+use tidelog_protocol::{BlockWriter, FlatBlock, Offset, Record, Timestamp, codec};
 
 use super::blanks::{Budget, WithBlanks};
 use super::chunk::{Index, Row, Shape};
@@ -60,11 +60,12 @@ impl<'a> Remnants<'a> {
     ) -> Option<Self> {
         let (index, bytes) = bytes.split_at_checked(chunk.head.bytes() as usize)?;
         let index = piece::open(index, file.seed(chunk.region.at)).and_then(codec::decode::<Index>).ok();
-        let blocks = Vec::from_iter(known.iter().flatten().filter_map(|it| Block::parse(&it.block).ok()));
+        let blocks = Vec::from_iter(known.iter().flatten().filter_map(|it| FlatBlock::parse(&it.block).ok()));
         let buckets_end = index.as_ref().map(|it| it.bytes(0..it.buckets.len()) as usize);
         let index = index.or_else(|| {
-            let own =
-                || Block::parse(&overlay(first, &[])?.block).ok().map(|it| (it.first_offset, it.saved_at));
+            let own = || {
+                FlatBlock::parse(&overlay(first, &[])?.block).ok().map(|it| (it.first_offset, it.saved_at))
+            };
             Some(Index { base: elect_base(bytes, &blocks).or_else(own)?, buckets: Vec::new() })
         })?;
 
@@ -108,7 +109,7 @@ impl<'a> Remnants<'a> {
         let is_verbatim = matches!(row, Some(Row { block: Shape::Verbatim(_), .. }));
         let outline = row.and_then(|row| self.outline(row, index, scraps.len())).unwrap_or_default();
         let Some(entry) = overlay(scraps, &outline) else { return Vec::new() };
-        let Ok(block) = Block::parse(&entry.block) else { return vec![entry] };
+        let Ok(block) = FlatBlock::parse(&entry.block) else { return vec![entry] };
         let Some(at) = scraps.len().checked_sub(block.records.len()) else { return Vec::new() };
         let header = &entry.block[..entry.block.len() - block.records.len()];
         let whole = |records: Vec<u8>| Entry { block: [header, &records].concat().into(), ..entry.clone() };
@@ -138,7 +139,13 @@ impl<'a> Remnants<'a> {
     }
 
     /// Ways to fill the blanks in a block's records, given those before the offset `from`.
-    fn complete(&self, block: &Block, ours: &mut WithBlanks, so_far: Vec<u8>, from: Offset) -> Vec<Vec<u8>> {
+    fn complete(
+        &self,
+        block: &FlatBlock,
+        ours: &mut WithBlanks,
+        so_far: Vec<u8>,
+        from: Offset,
+    ) -> Vec<Vec<u8>> {
         let mut guesses = vec![so_far];
         for offset in from..block.end_offset() {
             guesses = self.extend(guesses, (block.saved_at, offset), ours);
@@ -164,7 +171,7 @@ impl<'a> Remnants<'a> {
     }
 
     /// The ways in which one record is from anywhere in the damaged buckets, and the others are where they seem to be.
-    fn guess_widely(&self, block: &Block, ours: &mut WithBlanks, scraps: &[Option<u8>]) -> Vec<Vec<u8>> {
+    fn guess_widely(&self, block: &FlatBlock, ours: &mut WithBlanks, scraps: &[Option<u8>]) -> Vec<Vec<u8>> {
         let (mut before, mut found) = (vec![Vec::new()], BTreeSet::new());
         for offset in block.first_offset..block.end_offset() {
             for so_far in &before {
@@ -253,9 +260,9 @@ pub fn overlay(scraps: &Scraps, theirs: &[u8]) -> Option<Entry> {
 
 /// Where in `buckets` records seem to be, in order. A record may begin anywhere
 /// after damage, so it counts if it is one of those in the `known` blocks, or else if it lies next to another.
-fn find_records(buckets: &[u8], index: &Index, chunk: &Chunk, known: &[Block]) -> Vec<Range<usize>> {
+fn find_records(buckets: &[u8], index: &Index, chunk: &Chunk, known: &[FlatBlock]) -> Vec<Range<usize>> {
     let known: BTreeMap<_, _> =
-        known.iter().flat_map(Block::iter).map(|(offset, _, it)| (offset, it)).collect();
+        known.iter().flat_map(FlatBlock::iter).map(|(offset, _, it)| (offset, it)).collect();
     let (mut found, mut at, budget) = (Vec::new(), 0, Budget::new());
     while may_try(&buckets[at..], &budget) {
         let (mut rest, start) = (&buckets[at..], at);
@@ -313,8 +320,8 @@ fn find_table(file: &impl Pieces, chunk: &Chunk, bytes: &[u8], rows: usize) -> O
 }
 
 /// What the offsets and times in `bytes` are relative to, by the most of the `known` records.
-fn elect_base(bytes: &[u8], known: &[Block]) -> Option<(Offset, Timestamp)> {
-    let places = |block: &Block<'_>| {
+fn elect_base(bytes: &[u8], known: &[FlatBlock]) -> Option<(Offset, Timestamp)> {
+    let places = |block: &FlatBlock<'_>| {
         Vec::from_iter(block.iter().map(|(offset, _, it)| (it.to_vec(), (offset, block.saved_at))))
     };
     let known: BTreeMap<_, _> = known.iter().flat_map(places).collect();
