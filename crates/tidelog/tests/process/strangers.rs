@@ -58,7 +58,7 @@ fn a_partition_refuses_a_write_and_a_read_that_name_another_stream() {
             codec::decode::<NodeFrame>(frame::take(&mut &received[..], usize::MAX).unwrap()?).ok()
         })
     };
-    assert!(matches!(first_answer(own), Some(NodeFrame::Push(_, Push::Page(_)))));
+    assert!(matches!(first_answer(own), Some(NodeFrame::Push(_, Push::Page(_) | Push::Parcel(_)))));
     assert!(matches!(first_answer(other), Some(NodeFrame::Push(_, Push::Elsewhere))));
 }
 
