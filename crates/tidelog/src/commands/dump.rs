@@ -73,7 +73,7 @@ fn doubts(dumped: &Dumped, is_segment: bool) -> Vec<String> {
     }
     if dumped.missing_records + dumped.missing_entries > 0 {
         doubts.push(format!(
-            "It lacks {} between its first and its last, and {} that it had left in shared files.",
+            "It lacks at least {}, and {} that it had left in shared files.",
             output::count(dumped.missing_records, "record"),
             output::count(dumped.missing_entries, "block"),
         ));
