@@ -15,7 +15,7 @@ const SLOW_AFTER: Duration = Duration::from_secs(10);
 pub(super) struct Backlogs {
     pub limit_bytes: usize,
     bytes: usize,
-    /// Only those that are not empty.
+    /// Only those whose last write left something.
     by_conn: FastMap<ConnId, Backlog>,
     pub now: Instant,
 }
@@ -31,28 +31,32 @@ impl Backlogs {
         Self { limit_bytes, bytes: 0, by_conn: FastMap::default(), now: Instant(0) }
     }
 
-    pub fn set(&mut self, conn: ConnId, bytes: usize) {
-        let before = if bytes == 0 {
-            self.by_conn.remove(&conn).map_or(0, |it| it.bytes)
-        } else {
-            let backlog = self.by_conn.entry(conn).or_insert(Backlog {
-                bytes: 0,
-                since: self.now,
-                shrank_at: self.now,
-            });
-            if bytes < backlog.bytes {
-                backlog.shrank_at = self.now;
-            }
-            std::mem::replace(&mut backlog.bytes, bytes)
-        };
+    /// Some client's backlog has changed.
+    pub fn replace(&mut self, before: usize, bytes: usize) {
         self.bytes = self.bytes + bytes - before;
     }
 
-    /// `latest` is a connection whose backlog may have changed since it was set, and what that is now.
-    pub fn pressure(&self, latest: Option<(ConnId, usize)>) -> Pressure {
-        let (before, bytes) =
-            latest.map_or((0, 0), |(conn, bytes)| (self.by_conn.get(&conn).map_or(0, |it| it.bytes), bytes));
-        Pressure::of(self.bytes + bytes - before, self.limit_bytes)
+    /// A client's socket has taken `sent_bytes`, and has left the rest.
+    pub fn on_sent(&mut self, conn: ConnId, sent_bytes: usize, bytes: usize) {
+        if bytes == 0 {
+            return self.forget(conn);
+        }
+        let backlog =
+            self.by_conn.entry(conn).or_insert(Backlog { bytes, since: self.now, shrank_at: self.now });
+        backlog.bytes = bytes;
+        if sent_bytes > 0 {
+            backlog.shrank_at = self.now;
+        }
+    }
+
+    /// A client has taken all that it was offered, or has gone.
+    pub fn forget(&mut self, conn: ConnId) {
+        self.by_conn.remove(&conn);
+    }
+
+    /// One backlog may have grown by `uncounted_bytes` since it was counted.
+    pub fn pressure(&self, uncounted_bytes: usize) -> Pressure {
+        Pressure::of(self.bytes + uncounted_bytes, self.limit_bytes)
     }
 
     /// Whom to close when they are full. Those that take nothing may keep a quarter of the memory, and with those that
@@ -60,7 +64,7 @@ impl Backlogs {
     ///
     /// Before that they only make others' pages small, so they are given much longer.
     pub fn to_shed(&self) -> Vec<ConnId> {
-        let (stalled_after, slow_after) = match self.pressure(None) {
+        let (stalled_after, slow_after) = match self.pressure(0) {
             Pressure::Low => return Vec::new(),
             Pressure::High => (IDLE_TIMEOUT, Duration::MAX),
             Pressure::Full | Pressure::Overfull => (RECENT, SLOW_AFTER),
@@ -91,19 +95,22 @@ mod tests {
     /// Ten connections have a tenth of the memory each. The first `taking` take a byte each second.
     fn shed_after(seconds: usize, taking: u64) -> Vec<u64> {
         let mut backlogs = Backlogs::new(10_000);
-        (0..10).for_each(|conn| backlogs.set(ConnId(conn), 1020));
+        backlogs.replace(0, 10 * 1020);
+        (0..10).for_each(|conn| backlogs.on_sent(ConnId(conn), 0, 1020));
         for second in 1..=seconds {
             backlogs.now = backlogs.now + Duration::from_secs(1);
-            (0..taking).for_each(|conn| backlogs.set(ConnId(conn), 1020 - second));
+            backlogs.replace(taking as usize, 0);
+            (0..taking).for_each(|conn| backlogs.on_sent(ConnId(conn), 1, 1020 - second));
         }
-        assert_eq!(backlogs.pressure(None), Pressure::Full);
+        assert_eq!(backlogs.pressure(0), Pressure::Full);
         backlogs.to_shed().into_iter().map(|conn| conn.0).collect()
     }
 
     #[test]
     fn readers_that_are_gone_do_not_keep_pages_small_for_ever() {
         let mut backlogs = Backlogs::new(10_000);
-        (0..6).for_each(|conn| backlogs.set(ConnId(conn), 1000));
+        backlogs.replace(0, 6 * 1000);
+        (0..6).for_each(|conn| backlogs.on_sent(ConnId(conn), 0, 1000));
         let shed = [SLOW_AFTER, IDLE_TIMEOUT].map(|time| {
             backlogs.now = Instant(0) + time;
             backlogs.to_shed().len()

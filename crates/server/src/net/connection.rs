@@ -62,6 +62,10 @@ pub(super) struct Connection {
     pub in_write_queue: bool,
     /// What a writer thread is sending for it. Nothing else may be written until that is back.
     pub lent_bytes: usize,
+    /// What has been encrypted ahead for a client. Thousands of them may leave that unread.
+    encrypted_bytes: usize,
+    /// Its part in the total of the clients' [backlogs](super::backlogs).
+    pub counted_bytes: usize,
     /// Shared by its credential's connections, to count them.
     pub token: Option<std::sync::Arc<()>>,
 }
@@ -84,14 +88,14 @@ impl Connection {
             in_read_queue: false,
             in_write_queue: false,
             lent_bytes: 0,
+            encrypted_bytes: 0,
+            counted_bytes: 0,
             token: None,
         }
     }
 
-    /// A client's includes what has been encrypted ahead, since thousands of them may leave that unread.
     pub fn backlog(&self) -> usize {
-        let ahead = self.transport.as_ref().filter(|_| self.party == Party::Client);
-        self.outbox.len() + ahead.map_or(0, Transport::unsent_bytes)
+        self.outbox.len() + self.lent_bytes + self.encrypted_bytes
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -137,41 +141,34 @@ impl Connection {
         Ok(received.bytes)
     }
 
-    /// Packs all that it has to send for a writer thread, if one could send it.
-    pub fn lend(&mut self, conn: ConnId) -> io::Result<Option<WriteJob>> {
-        let is_free = self.writable && self.lent_bytes == 0 && !self.hung_up;
-        let Some(transport) = self.transport.as_mut().filter(|it| is_free && it.is_flushed()) else {
-            return Ok(None);
-        };
-        let Some(bytes) = self.outbox.take() else { return Ok(None) };
-        let (socket, bytes) = transport.pack(bytes)?;
-        self.lent_bytes = bytes.len();
-        Ok(Some(WriteJob { conn, socket, bytes }))
+    /// Gives all that it has to send to a writer thread, if one could send it.
+    pub fn lend(&mut self, conn: ConnId) -> Option<WriteJob> {
+        let is_free = self.writable && self.lent_bytes == 0 && !self.hung_up && self.outbox.len() > 0;
+        let transport = self.transport.as_ref().filter(|_| is_free)?.clone();
+        self.lent_bytes = self.outbox.len();
+        Some(WriteJob { conn, transport, outbox: self.outbox.take() })
     }
 
-    /// Its write job has come back, holding `unsent`. Says how large it was.
-    pub fn take_back(&mut self, unsent: Vec<u8>) -> usize {
-        if let Some(transport) = self.transport.as_mut().filter(|_| !unsent.is_empty()) {
-            transport.take_back(unsent);
+    /// Its write job has come back, with what it left `unsent` if it did not finish. Says how much it sent.
+    pub fn take_back(&mut self, unsent: Option<Box<Outbox>>) -> usize {
+        let sent_bytes = std::mem::take(&mut self.lent_bytes) - unsent.as_ref().map_or(0, |it| it.len());
+        match unsent {
+            Some(unsent) => self.outbox.put_back(*unsent),
+            None => self.encrypted_bytes = 0,
         }
-        std::mem::take(&mut self.lent_bytes)
+        sent_bytes
     }
 
     /// Writes until the socket is full, and says how much it took.
     pub fn write(&mut self) -> io::Result<usize> {
-        let Some(transport) = self.transport.as_mut().filter(|_| self.writable && self.lent_bytes == 0)
+        let Some(transport) = self.transport.as_ref().filter(|_| self.writable && self.lent_bytes == 0)
         else {
             return Ok(0);
         };
-        let before = self.outbox.len();
-        loop {
-            let sent = transport.write(self.outbox.pieces())?;
-            self.outbox.advance(sent.bytes);
-            self.writable = !sent.blocked;
-            if sent.blocked || sent.bytes == 0 || self.outbox.len() == 0 {
-                return Ok(before - self.outbox.len());
-            }
-        }
+        let sent = transport.drain(&mut self.outbox)?;
+        self.writable = !sent.blocked;
+        self.encrypted_bytes = if self.party == Party::Client { transport.unsent_bytes() } else { 0 };
+        Ok(sent.bytes)
     }
 }
 

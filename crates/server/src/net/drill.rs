@@ -42,7 +42,7 @@ struct Line {
 }
 
 /// A connection's socket, whose writes a drill can hold back.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Socket(Arc<Line>);
 
 /// From now on, the network is as `file` says.

@@ -62,10 +62,16 @@ impl Outbox {
         self.closed.front_mut().into_iter().for_each(|bytes| bytes.advance(count));
     }
 
-    /// Gives up everything for someone else to send, if it is all in one buffer.
-    pub fn take(&mut self) -> Option<Vec<u8>> {
-        let is_simple = self.closed.is_empty() && !self.open.is_empty();
-        is_simple.then(|| std::mem::take(&mut self.open)).inspect(|bytes| self.last_bytes = bytes.len())
+    /// Gives up everything, for someone else to send.
+    pub fn take(&mut self) -> Self {
+        std::mem::replace(self, Self { last_bytes: self.open.len(), ..Self::default() })
+    }
+
+    /// Puts back what is left of that, ahead of all that has been added since.
+    pub fn put_back(&mut self, mut earlier: Self) {
+        earlier.close();
+        self.closed_bytes += earlier.closed_bytes;
+        earlier.closed.into_iter().rev().for_each(|bytes| self.closed.push_front(bytes));
     }
 
     fn close(&mut self) {

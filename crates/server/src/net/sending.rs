@@ -6,83 +6,81 @@ use tidelog_protocol::net::ConnId;
 
 use super::Sockets;
 use super::connection::Party;
-use super::writer_threads::MIN_WRITE_JOBS;
+use super::writer_threads::work;
 
 /// After a write of this size the endpoint gets another turn, as it may have been holding back.
 const LARGE_WRITE_BYTES: usize = 64 << 10;
 
 impl Sockets {
-    /// Writes at most once to each connection.
+    /// Writes at most once to each connection. Nodes come first, and never wait for a writer thread.
     pub fn flush(&mut self) -> io::Result<()> {
         self.relieved = false;
         self.take_back_write_jobs();
-        let (mut to_write, mut clients) = (std::mem::take(&mut self.table.to_write), Vec::new());
-        let mut is_held_up = false;
-        for conn in to_write.drain(..) {
-            let Some(connection) = self.table.open.get_mut(&conn) else { continue };
+        let (mut to_write, mut clients_work, mut is_awaited) =
+            (std::mem::take(&mut self.table.to_write), 0, false);
+        to_write.retain(|conn| {
+            let Some(connection) = self.table.open.get_mut(conn) else { return false };
             connection.in_write_queue = false;
             if connection.lent_bytes > 0 {
-                is_held_up = true;
-            } else if connection.party != Party::Client || connection.backlog() >= LARGE_WRITE_BYTES {
-                self.write(conn);
+                is_awaited = true;
+            } else if connection.party != Party::Client {
+                self.write(*conn);
             } else {
-                clients.push(conn);
+                clients_work += work(connection.outbox.len(), self.table.keys.is_some());
+                return true;
             }
+            false
+        });
+        if self.writer_threads.are_worth_waking(clients_work) {
+            let mut write_jobs = Vec::with_capacity(to_write.len());
+            for conn in to_write.drain(..) {
+                match self.table.open.get_mut(&conn).and_then(|connection| connection.lend(conn)) {
+                    Some(write_job) => write_jobs.push(write_job),
+                    None => self.write(conn),
+                }
+            }
+            is_awaited |= write_jobs.iter().any(|it| it.outbox.len() >= LARGE_WRITE_BYTES);
+            self.writer_threads.dispatch(write_jobs)?;
         }
+        to_write.drain(..).for_each(|conn| self.write(conn));
         self.table.to_write = to_write;
-        if is_held_up {
+        if is_awaited {
             self.writer_threads.await_returns();
         }
-        self.write_to_clients(clients)
+        Ok(())
     }
 
     fn write(&mut self, conn: ConnId) {
-        self.table.recount(conn);
         let Some(connection) = self.table.open.get_mut(&conn) else { return };
         match connection.write() {
-            Ok(bytes) => {
-                self.table.traffic.on_sent(bytes, connection);
-                self.relieved |= bytes >= LARGE_WRITE_BYTES;
-                if connection.readable {
-                    self.table.queue_read(conn);
-                }
-                self.table.recount(conn);
-            }
+            Ok(bytes) => self.on_sent(conn, bytes),
             Err(error) => self.table.fail(conn, &error),
         }
     }
 
-    fn write_to_clients(&mut self, clients: Vec<ConnId>) -> io::Result<()> {
-        let use_writer_threads = clients.len() >= MIN_WRITE_JOBS && self.writer_threads.are_available();
-        let mut write_jobs = Vec::new();
-        for conn in clients {
-            let Some(connection) = self.table.open.get_mut(&conn) else { continue };
-
-            match if use_writer_threads { connection.lend(conn) } else { Ok(None) } {
-                Ok(Some(write_job)) => {
-                    self.table.recount(conn);
-                    write_jobs.push(write_job)
-                }
-                Ok(None) => self.write(conn),
-                Err(error) => self.table.fail(conn, &error),
-            }
-        }
-        self.writer_threads.dispatch(write_jobs)
+    fn on_sent(&mut self, conn: ConnId, bytes: usize) {
+        let Some(connection) = self.table.open.get(&conn) else { return };
+        self.table.traffic.on_sent(bytes, connection);
+        self.relieved |= bytes >= LARGE_WRITE_BYTES;
+        self.table.queue_read(conn);
+        let left_bytes = self.table.recount(conn);
+        self.table.backlogs.on_sent(conn, bytes, left_bytes);
     }
 
     pub(super) fn take_back_write_jobs(&mut self) {
-        for (conn, bytes) in self.writer_threads.take_returns() {
+        for (conn, unsent) in self.writer_threads.take_returns() {
             let Some(connection) = self.table.open.get_mut(&conn) else { continue };
-            let was_all_sent = bytes.is_empty();
-            self.table.traffic.on_sent(connection.take_back(bytes), connection);
+            let (was_all_sent, has_more) = (unsent.is_none(), connection.outbox.len() > 0);
+            let bytes = connection.take_back(unsent);
+            self.on_sent(conn, bytes);
             if !was_all_sent {
                 // Only the loop's own write may decide that the socket is full. The event that says it has
                 // room again could have come and gone while the write job was on its way back.
                 self.write(conn);
-            } else if connection.backlog() > 0 {
+            } else if has_more {
+                self.table.backlogs.forget(conn);
                 self.table.queue_write(conn);
             }
-            self.table.queue_read(conn);
         }
     }
 }

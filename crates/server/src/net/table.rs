@@ -182,13 +182,21 @@ impl Table {
         Some(connection)
     }
 
-    /// Call this when a connection's outbox may have changed, or has gone.
-    pub fn recount(&mut self, conn: ConnId) {
-        self.backlogs.set(conn, self.client_backlog(conn));
+    /// Call this when a connection's outbox may have changed. Gives its backlog, if it is a client's.
+    pub fn recount(&mut self, conn: ConnId) -> usize {
+        let Some(connection) = self.open.get_mut(&conn).filter(|it| it.party == Party::Client) else {
+            return 0;
+        };
+        let bytes = connection.backlog();
+        self.backlogs.replace(std::mem::replace(&mut connection.counted_bytes, bytes), bytes);
+        bytes
     }
 
-    fn client_backlog(&self, conn: ConnId) -> usize {
-        self.open.get(&conn).filter(|it| it.party == Party::Client).map_or(0, Connection::backlog)
+    fn remove(&mut self, conn: ConnId) -> Option<Connection> {
+        let connection = self.open.remove(&conn)?;
+        self.backlogs.replace(connection.counted_bytes, 0);
+        self.backlogs.forget(conn);
+        Some(connection)
     }
 
     fn outbox_to_fill(&mut self, conn: ConnId) -> Option<&mut Outbox> {
@@ -213,10 +221,9 @@ impl Table {
     }
 
     pub fn fail(&mut self, conn: ConnId, error: &io::Error) {
-        if self.open.remove(&conn).is_some() {
+        if self.remove(conn).is_some() {
             tracing::debug!(conn = conn.0, %error, "a connection has ended");
             self.failed.insert(conn);
-            self.recount(conn);
         }
     }
 
@@ -267,7 +274,8 @@ impl Network for Table {
     }
 
     fn pressure(&self) -> Pressure {
-        self.backlogs.pressure(self.latest.map(|conn| (conn, self.client_backlog(conn))))
+        let latest = self.latest.and_then(|conn| self.open.get(&conn)).filter(|it| it.party == Party::Client);
+        self.backlogs.pressure(latest.map_or(0, |it| it.backlog().saturating_sub(it.counted_bytes)))
     }
 
     fn bytes_across_zones(&self) -> u64 {
@@ -276,9 +284,8 @@ impl Network for Table {
 
     fn close(&mut self, conn: ConnId) {
         self.failed.remove(&conn);
-        if let Some(mut connection) = self.open.remove(&conn) {
+        if let Some(mut connection) = self.remove(conn) {
             self.traffic.on_sent(connection.write().unwrap_or(0), &connection);
-            self.recount(conn);
         }
     }
 }

@@ -124,8 +124,18 @@ fn greet(address: SocketAddr, role: Role) -> (TcpStream, Vec<u8>) {
 
 #[test]
 fn a_firehose_is_echoed_whole_and_a_trickle_is_served_beside_it() {
+    echo_a_firehose_from(Role::Client);
+}
+
+/// Its large frames are read straight into their own buffers.
+#[test]
+fn a_nodes_firehose_is_echoed_whole_too() {
+    echo_a_firehose_from(Role::Node);
+}
+
+fn echo_a_firehose_from(role: Role) {
     let (address, _) = serve(ROOMY);
-    let (mut firehose, mut trickle) = (greet(address, Role::Client).0, greet(address, Role::Client).0);
+    let (mut firehose, mut trickle) = (greet(address, role).0, greet(address, Role::Client).0);
     let body = |n: usize| vec![n as u8; n * 10_007];
     let mut writer = firehose.try_clone().unwrap();
     std::thread::spawn(move || (0..120).for_each(|n| writer.write_all(&framed(&body(n))).unwrap()));
@@ -189,18 +199,30 @@ fn a_crowd_gets_every_byte_in_order_while_some_stop_reading_and_some_leave() {
     assert!(closures.try_recv().is_err(), "one of the crowd was closed");
 }
 
+/// More than a socket takes unread.
+fn long_message() -> Vec<u8> {
+    (0..1_000_000).map(|at| (at % 251) as u8).collect()
+}
+
 /// A crowd seldom catches a write job on its way, so this plays the writer thread.
-fn half_send_a_write_job(connection: &mut Connection) {
-    connection.outbox.buffer().extend(b"first ");
-    let mut write_job = connection.lend(ConnId(1)).unwrap().unwrap();
-    connection.outbox.buffer().extend(b"second");
-    assert!(connection.lend(ConnId(1)).unwrap().is_none());
-    assert_eq!(connection.write().unwrap(), 0);
-    let unsent = write_job.bytes.split_off(3);
-    (&*write_job.socket).write_all(&write_job.bytes).unwrap();
-    connection.take_back(unsent);
-    assert!(connection.lend(ConnId(1)).unwrap().is_none());
-    connection.write().unwrap();
+fn half_send_a_write_job(connection: &mut Connection, mut client: impl Read + Send + 'static) {
+    let message = long_message();
+    let (first, second) = message.split_at(900_000);
+    connection.outbox.buffer().extend(first);
+    let write_job = connection.lend(ConnId(1)).unwrap();
+    connection.outbox.buffer().extend(second);
+    assert!(connection.lend(ConnId(1)).is_none());
+    assert_eq!((connection.write().unwrap(), connection.backlog()), (0, message.len()));
+    assert!((1..first.len()).contains(&connection.take_back(write_job.run().1)));
+    let client = std::thread::spawn(move || {
+        let mut bytes = vec![0; long_message().len()];
+        client.read_exact(&mut bytes).map(|()| bytes)
+    });
+    while !client.is_finished() {
+        connection.writable = true;
+        connection.write().unwrap();
+    }
+    assert!(client.join().unwrap().unwrap() == message);
 }
 
 /// A client's socket, and the node's end of it.
@@ -208,21 +230,16 @@ fn connected(session: Option<tls::Session>) -> (TcpStream, Connection) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
     let (socket, poll) = (mio::net::TcpStream::from_std(listener.accept().unwrap().0), Poll::new().unwrap());
+    socket2::SockRef::from(&socket).set_nonblocking(true).unwrap();
+    socket2::SockRef::from(&socket).set_send_buffer_size(64 << 10).unwrap();
     let transport = Transport::new(socket, session, poll.registry(), mio::Token(1)).unwrap();
     (client, Connection::new(Some(transport), Party::Client, Instant(0)))
-}
-
-fn read_twelve_bytes(mut stream: impl Read) -> [u8; 12] {
-    let mut bytes = [0; 12];
-    stream.read_exact(&mut bytes).unwrap();
-    bytes
 }
 
 #[test]
 fn nothing_overtakes_a_write_job_that_is_out_or_has_come_back_half_sent() {
     let (client, mut connection) = connected(None);
-    half_send_a_write_job(&mut connection);
-    assert_eq!(&read_twelve_bytes(client), b"first second");
+    half_send_a_write_job(&mut connection, client);
 }
 
 #[test]
@@ -231,14 +248,14 @@ fn a_write_job_that_has_come_back_half_sent_is_not_encrypted_twice() {
     let keys = Keys(authority.issue("127.0.0.1", None).unwrap());
     let (socket, mut connection) = connected(Some(keys.accept().unwrap()));
     let tls = rustls::ClientConnection::new(authority.first_credentials().unwrap().tls(), node_name());
-    let client = std::thread::spawn(|| read_twelve_bytes(rustls::StreamOwned::new(tls.unwrap(), socket)));
+    let mut client = rustls::StreamOwned::new(tls.unwrap(), socket);
+    let client = std::thread::spawn(move || client.flush().map(|()| client));
     let mut buffers = ReadBuffers { wire: vec![0; 4096], decrypted: Vec::new() };
     while connection.is_handshaking() {
         connection.read(Instant(0), &mut buffers, 4096).unwrap();
         connection.write().unwrap();
     }
-    half_send_a_write_job(&mut connection);
-    assert_eq!(&client.join().unwrap(), b"first second");
+    half_send_a_write_job(&mut connection, client.join().unwrap().unwrap());
 }
 
 #[test]

@@ -57,11 +57,6 @@ impl Session {
         self.is_handshaking() && self.tls.negotiated_key_exchange_group().is_none()
     }
 
-    /// Whether nothing is waiting in it, to be encrypted or to be sent.
-    pub fn is_flushed(&self) -> bool {
-        !self.is_handshaking() && !self.tls.wants_write()
-    }
-
     /// Whether the other side has shown a certificate from our authority, which signs only nodes'.
     pub fn is_with_node(&self) -> bool {
         !self.is_handshaking() && self.tls.peer_certificates().is_some()

@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::os::fd::AsRawFd;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use mio::net::TcpStream;
 use mio::unix::SourceFd;
@@ -11,19 +11,17 @@ use mio::{Interest, Registry, Token};
 use super::congestion::keep_queue_short;
 use super::drill::Socket;
 use super::nonblocking::{Sent, zero_if_blocked};
+use super::outbox::Outbox;
 use super::tls::Session;
 
 /// Well under what any system allows, since a short write is taken for a full socket.
 const MAX_PIECES_A_WRITE: usize = 256;
-/// Enough for a message that fits one record.
-const TLS_OVERHEAD_BYTES: usize = 32;
 
-#[derive(Debug)]
+/// A clone is the same connection, for a writer thread to send on while the loop goes on reading.
+#[derive(Clone, Debug)]
 pub(super) struct Transport {
-    socket: Arc<Socket>,
-    session: Option<Box<Session>>,
-    /// What a writer thread brought back. It is ready for the wire, and nothing may overtake it.
-    returned: Vec<u8>,
+    socket: Socket,
+    session: Option<Arc<Mutex<Session>>>,
 }
 
 /// Where every connection's reads land.
@@ -49,11 +47,11 @@ impl Transport {
     ) -> io::Result<Self> {
         socket.set_nodelay(true)?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
-        Ok(Self {
-            socket: Arc::new(Socket::new(socket)),
-            session: session.map(Box::new),
-            returned: Vec::new(),
-        })
+        Ok(Self { socket: Socket::new(socket), session: session.map(|it| Arc::new(Mutex::new(it))) })
+    }
+
+    fn session(&self) -> Option<MutexGuard<'_, Session>> {
+        self.session.as_ref().map(|session| session.lock().expect("nothing panics under this lock"))
     }
 
     /// The other side has turned out to be a node.
@@ -72,14 +70,14 @@ impl Transport {
     /// One system call. A read of less than `limit` has emptied the socket, which saves the second call
     /// that would only say so. The end of the stream is an error.
     pub fn read<'a>(&mut self, buffers: &'a mut ReadBuffers, limit: usize) -> io::Result<Received<'a>> {
-        let count = match (&*self.socket).read(&mut buffers.wire[..limit]) {
+        let count = match (&self.socket).read(&mut buffers.wire[..limit]) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             result => zero_if_blocked(result)?,
         };
-        let bytes = match &mut self.session {
+        let bytes = match self.session() {
             None => &buffers.wire[..count],
-            Some(session) => {
-                session.decrypt(&buffers.wire[..count], &mut buffers.decrypted, &mut &*self.socket)?
+            Some(mut session) => {
+                session.decrypt(&buffers.wire[..count], &mut buffers.decrypted, &mut &self.socket)?
             }
         };
         Ok(Received { bytes, more: count == limit })
@@ -97,17 +95,23 @@ impl Transport {
         self.session.is_some()
     }
 
-    /// Sends from the front of `pieces`, in one system call, or with TLS a few.
-    pub fn write<'a>(&mut self, mut pieces: impl Iterator<Item = &'a [u8]>) -> io::Result<Sent> {
-        let (first, mut socket) = (pieces.next().unwrap_or_default(), &*self.socket);
-        if !self.returned.is_empty() {
-            self.returned = self.returned.split_off(zero_if_blocked(socket.write(&self.returned))?);
-            if !self.returned.is_empty() {
-                return Ok(Sent { bytes: 0, blocked: true });
+    /// Sends from `outbox` until that is empty, the socket is full, or the handshake has to wait.
+    pub fn drain(&self, outbox: &mut Outbox) -> io::Result<Sent> {
+        let before = outbox.len();
+        loop {
+            let sent = self.write(outbox.pieces())?;
+            outbox.advance(sent.bytes);
+            if sent.blocked || sent.bytes == 0 || outbox.len() == 0 {
+                return Ok(Sent { bytes: before - outbox.len(), ..sent });
             }
         }
+    }
+
+    /// Sends from the front of `pieces`, in one system call, or with TLS a few.
+    fn write<'a>(&self, mut pieces: impl Iterator<Item = &'a [u8]>) -> io::Result<Sent> {
+        let (first, mut socket) = (pieces.next().unwrap_or_default(), &self.socket);
         let mut send = |slices: &mut [IoSlice<'_>]| {
-            if let Some(session) = &mut self.session {
+            if let Some(mut session) = self.session() {
                 return session.send(slices, &mut socket);
             }
             let result = match &*slices {
@@ -123,41 +127,23 @@ impl Transport {
         send(&mut Vec::from_iter(pieces.map(IoSlice::new)))
     }
 
-    /// Whether all that it has been given has gone to the socket.
-    pub fn is_flushed(&self) -> bool {
-        self.returned.is_empty() && self.session.as_ref().is_none_or(|session| session.is_flushed())
-    }
-
-    /// About how much it has been given that has yet to go to the socket.
+    /// About how much it has encrypted that has yet to go to the socket.
     pub fn unsent_bytes(&self) -> usize {
-        self.returned.len() + self.session.as_ref().map_or(0, |session| session.unsent_bytes)
-    }
-
-    /// Makes `bytes` ready for the wire, for someone else to write to the socket. It must be flushed.
-    pub fn pack(&mut self, bytes: Vec<u8>) -> io::Result<(Arc<Socket>, Vec<u8>)> {
-        let Some(session) = &mut self.session else { return Ok((self.socket.clone(), bytes)) };
-        let mut encrypted = Vec::with_capacity(bytes.len() + TLS_OVERHEAD_BYTES);
-        session.send(&mut [IoSlice::new(&bytes)], &mut encrypted)?;
-        Ok((self.socket.clone(), encrypted))
-    }
-
-    /// Takes back what that someone could not send.
-    pub fn take_back(&mut self, unsent: Vec<u8>) {
-        self.returned = unsent;
+        self.session().map_or(0, |session| session.unsent_bytes)
     }
 
     /// Whether the other side has shown a node's certificate.
     pub fn is_with_node(&self) -> bool {
-        self.session.as_ref().is_some_and(|session| session.is_with_node())
+        self.session().is_some_and(|session| session.is_with_node())
     }
 
     /// Whether a read may cost a key exchange and a signature.
     pub fn awaits_hello(&self) -> bool {
-        self.session.as_ref().is_some_and(|session| session.awaits_hello())
+        self.session().is_some_and(|session| session.awaits_hello())
     }
 
     /// Whether a read may leave it with something to write.
     pub fn is_handshaking(&self) -> bool {
-        self.session.as_ref().is_some_and(|session| session.is_handshaking())
+        self.session().is_some_and(|session| session.is_handshaking())
     }
 }

@@ -1,32 +1,51 @@
-//! Threads that make the writes to a crowd of clients, so that the loop can get on with the next records.
+//! Threads that encrypt and send what goes to clients, so that the loop can get on with the next records.
 //!
 //! A send costs about as much as all the other work on a record, and a batch interval has one for every active client.
-//! Writer threads are lent a socket and some bytes for one system call. All else stays with the loop. They
+//! Writer threads are lent a connection's outbox until its socket is full. All else stays with the loop. They
 //! wake it only if it is waiting for them, since waking a thread costs as much as several sends.
 
-use std::io::{self, Write};
+use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 
 use mio::Waker;
 use tidelog_protocol::net::ConnId;
 
-use super::drill::Socket;
+use super::outbox::Outbox;
+use super::transport::Transport;
 use crate::mailbox::{Mailbox, wake};
 
 /// More would mostly wait for the loop, which makes what they send.
 const MAX_WRITER_THREADS: usize = 4;
-/// Fewer write jobs than this are not worth waking a thread for.
-pub(super) const MIN_WRITE_JOBS: usize = 32;
+/// A send costs as much as this many more bytes in it.
+const SEND_BYTES: usize = 16 << 10;
+/// Less [`work`] than this is not worth waking a thread for.
+const LEAST_WORK: usize = 32 * SEND_BYTES;
 
-/// A socket and the bytes for it, while a writer thread has them.
+/// A connection and the bytes for it, while a writer thread has them.
 pub(super) struct WriteJob {
     pub conn: ConnId,
-    pub socket: Arc<Socket>,
-    pub bytes: Vec<u8>,
+    pub transport: Transport,
+    pub outbox: Outbox,
 }
 
-/// A write job's connection, and what the socket did not take. If that was for an error, the loop will meet it too.
-type Return = (ConnId, Vec<u8>);
+/// What it takes to send `bytes` to one client, counted in bytes.
+pub(super) fn work(bytes: usize, has_tls: bool) -> usize {
+    SEND_BYTES + if has_tls { 2 * bytes } else { bytes }
+}
+
+impl WriteJob {
+    fn work(&self) -> usize {
+        work(self.outbox.len(), self.transport.has_tls())
+    }
+
+    pub fn run(mut self) -> Return {
+        let is_sent = self.transport.drain(&mut self.outbox).is_ok_and(|sent| !sent.blocked);
+        (self.conn, (!is_sent || self.outbox.len() > 0).then(|| Box::new(self.outbox)))
+    }
+}
+
+/// A write job's connection, and what is left if it did not finish. If that was for an error, the loop will meet it too.
+type Return = (ConnId, Option<Box<Outbox>>);
 
 #[derive(Default)]
 struct Returns {
@@ -57,20 +76,31 @@ impl WriterThreads {
         }
     }
 
-    pub(super) fn are_available(&self) -> bool {
-        self.limit > 0
+    pub(super) fn are_worth_waking(&self, work: usize) -> bool {
+        self.limit > 0 && work >= LEAST_WORK
     }
 
+    /// Shares the jobs out evenly, by their work.
     pub(super) fn dispatch(&mut self, mut write_jobs: Vec<WriteJob>) -> io::Result<()> {
-        let writer_threads = write_jobs.len().div_ceil(MIN_WRITE_JOBS * 2).min(self.limit);
+        let mut work_left: usize = write_jobs.iter().map(WriteJob::work).sum();
+        let writer_threads = work_left.div_ceil(2 * LEAST_WORK).min(self.limit);
         while self.queues.len() < writer_threads {
             self.queues.push(start(self.returns.clone(), self.waker.clone())?);
         }
         lock(&self.returns).out += write_jobs.len();
         for (left, writer_thread) in self.queues[..writer_threads].iter().enumerate().rev() {
-            let share = write_jobs.split_off(write_jobs.len() * left / (left + 1));
-            writer_thread.send(share).expect("a writer thread runs for as long as it can be sent to");
+            let (for_the_others, mut first) = (work_left * left / (left + 1), write_jobs.len());
+            while work_left > for_the_others {
+                first -= 1;
+                work_left -= write_jobs[first].work();
+            }
+            if first < write_jobs.len() {
+                let share = write_jobs.split_off(first);
+                writer_thread.send(share).expect("a writer thread runs for as long as it can be sent to");
+            }
         }
+        // These may still be busy when the next jobs come.
+        self.queues.rotate_left(writer_threads);
         Ok(())
     }
 
@@ -92,8 +122,8 @@ fn start(returns: Arc<Mutex<Returns>>, waker: Arc<Waker>) -> io::Result<mpsc::Se
     let (sender, queue) = mpsc::channel::<Vec<WriteJob>>();
     std::thread::Builder::new().name("writer_thread".into()).spawn(move || {
         for write_jobs in queue {
-            let done: Vec<_> = write_jobs.into_iter().map(write).collect();
-            let is_any_unsent = done.iter().any(|(_, unsent)| !unsent.is_empty());
+            let done: Vec<_> = write_jobs.into_iter().map(WriteJob::run).collect();
+            let is_any_unsent = done.iter().any(|(_, unsent)| unsent.is_some());
             let mut returns = lock(&returns);
             let is_awaited = is_any_unsent || returns.are_awaited;
             returns.out -= done.len();
@@ -106,11 +136,6 @@ fn start(returns: Arc<Mutex<Returns>>, waker: Arc<Waker>) -> io::Result<mpsc::Se
         }
     })?;
     Ok(sender)
-}
-
-fn write(WriteJob { conn, socket, mut bytes }: WriteJob) -> Return {
-    bytes.drain(..(&*socket).write(&bytes).unwrap_or(0));
-    (conn, bytes)
 }
 
 fn lock(returns: &Mutex<Returns>) -> MutexGuard<'_, Returns> {
