@@ -8,7 +8,8 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use tidelog_protocol::{LogId, StreamSettings};
+use tidelog_client::ReaderOptions;
+use tidelog_protocol::{HashRange, LogId, StreamSettings};
 use tidelog_sim::{Checked, Producer, Reading, Setup, Van, World, secs};
 
 const STREAM: &str = "vans";
@@ -19,7 +20,7 @@ const MEASURED_INTERVALS: u32 = 125;
 const PADDING_BYTES: usize = 180;
 
 /// Each node's gateway has records for every partition, in nearly every interval.
-const USUAL: Load = Load { nodes: 3, partitions: 6, records: 240, is_numbered: false };
+const USUAL: Load = Load { nodes: 3, partitions: 6, records: 240, is_numbered: false, readers: 1 };
 
 #[derive(Clone, Copy)]
 struct Load {
@@ -29,6 +30,8 @@ struct Load {
     records: u32,
     /// Each has a `key_seq` and compresses, so followers must unpack it.
     is_numbered: bool,
+    /// Each has an equal part of the hashes.
+    readers: u32,
 }
 
 /// The figures for one interval.
@@ -38,6 +41,7 @@ struct Cost {
     bytes: f64,
     entries: f64,
     packets: f64,
+    clients_packets: f64,
 }
 
 thread_local!(static ALLOCATED: Cell<(u64, u64)> = const { Cell::new((0, 0)) });
@@ -49,7 +53,7 @@ fn count_allocations(work: &mut dyn FnMut()) {
 
 impl Load {
     fn cost(self) -> Checked<Cost> {
-        let mut setup = Setup { zones: 3, ..Setup::default() };
+        let mut setup = Setup { zones: 3, client_zones: [0, 1, 2].map(Some).into(), ..Setup::default() };
         setup.config.storage = Default::default();
         (setup.config.batch_interval, setup.config.connections_for_batching) = (INTERVAL, 0);
         let mut world = World::new(setup, 1);
@@ -59,19 +63,26 @@ impl Load {
             .nodes()
             .flat_map(|node| world.add_gateway(&[STREAM], Default::default(), Some(node)))
             .collect();
-        world.add_consumer(STREAM, Default::default(), Duration::ZERO, None);
+        for range in HashRange::ALL.slices(self.readers) {
+            world.add_consumer(STREAM, ReaderOptions { range, ..Default::default() }, Duration::ZERO, None);
+        }
         world.run_for(secs(2))?;
         self.write(0..WARM_INTERVALS, &producers, &mut world)?;
 
-        let (entries, packets) = (entries_in(&world), world.packets().between_nodes);
+        let (entries, packets) = (entries_in(&world), world.packets());
         world.meter_nodes(count_allocations);
         self.write(WARM_INTERVALS..WARM_INTERVALS + MEASURED_INTERVALS, &producers, &mut world)?;
         assert!(world.unanswered().count() < 4 * self.records as usize, "the cluster has fallen behind");
         let (allocations, bytes) = ALLOCATED.take();
-        let [allocations, bytes, entries, packets] =
-            [allocations, bytes, entries_in(&world) - entries, world.packets().between_nodes - packets]
-                .map(|total| total as f64 / f64::from(MEASURED_INTERVALS));
-        Ok(Cost { allocations, bytes, entries, packets })
+        let [allocations, bytes, entries, packets, clients_packets] = [
+            allocations,
+            bytes,
+            entries_in(&world) - entries,
+            world.packets().between_nodes - packets.between_nodes,
+            world.packets().of_clients - packets.of_clients,
+        ]
+        .map(|total| total as f64 / f64::from(MEASURED_INTERVALS));
+        Ok(Cost { allocations, bytes, entries, packets, clients_packets })
     }
 
     fn write(self, intervals: std::ops::Range<u32>, producers: &[Producer], world: &mut World) -> Checked {
@@ -138,5 +149,19 @@ fn one_more_peer() -> Checked {
     expect_each("a link in an interval", links(larger) - links(USUAL), costs, (13.0, 9000.0));
     let packets = costs[0].packets / links(USUAL);
     assert!(packets <= 4.5, "a link carries {packets:.1} packets in an interval");
+    Ok(())
+}
+
+/// Each reader's range spans two partitions, and both have records for it in nearly every interval.
+#[test]
+fn a_reader_of_neighbouring_partitions_gets_few_packets() -> Checked {
+    let load = Load { nodes: 6, partitions: 96, records: 600, readers: 95, ..USUAL };
+    let costs = [Load { readers: 0, ..load }.cost()?, load.cost()?];
+    let packets = (costs[1].clients_packets - costs[0].clients_packets) / f64::from(load.readers);
+    println!(
+        "a reader in an interval: {packets:.2} packets\n  from {:.1?}\n  to   {:.1?}",
+        costs[0], costs[1]
+    );
+    assert!(packets <= 1.45, "a reader gets {packets:.2} packets in an interval");
     Ok(())
 }

@@ -33,9 +33,12 @@ pub(super) fn edit(
             })?;
             settings.check()?;
             check_replicas(map, settings.replicas)?;
-            let replicas = (0..partitions)
-                .map(|_| placer.place(survey, settings.replicas.into(), IDLE_WEIGHT))
-                .collect();
+            let replicas = placer.place_run(
+                survey,
+                (partitions as usize, settings.replicas.into()),
+                IDLE_WEIGHT,
+                [None, None],
+            );
             Ok(Edit::CreateStream(NewStream { name, hash, settings, at: survey.time.latest, replicas }))
         }
         AdminChange::ConfigureStream(name, settings) => {

@@ -7,12 +7,15 @@
 //!
 //! In a large cluster, nodes that already share a partition are put together again where their load
 //! allows. A node then replicates with a few others, its *copyset*, however many partitions it has.
+//!
+//! Where nodes have many partitions, *neighbours* in the hash space are put on the same nodes, as far as that leaves
+//! loads nearly even. A reader whose range spans them then gets one packet for all.
 
 use std::collections::BTreeSet;
 
 use rand::seq::SliceRandom;
 use tidelog_protocol::wire::{Refusal, Reshard};
-use tidelog_protocol::{FastMap, FastSet, NodeId, Partition, PartitionId, Random, StreamId};
+use tidelog_protocol::{FastMap, FastSet, KeyHash, NodeId, Partition, PartitionId, Random, StreamId};
 
 use super::liveness::Fitness;
 use super::spread::{Candidates, Site};
@@ -30,6 +33,8 @@ pub(super) const IDLE_WEIGHT: f64 = 1.0;
 const FEW_NODES: f64 = 12.0;
 /// Sharing a partition with a stranger counts as this many times the replica's own weight.
 const STRANGER_COST: f64 = 1.5;
+/// Each neighbour that a node holds excuses this much of its load. Leading either excuses twice as much of its leaderships.
+const NEIGHBOURS_SHARE: f64 = 0.08;
 
 #[derive(Debug)]
 pub(super) struct Placer {
@@ -51,6 +56,15 @@ pub(super) struct Host {
     machine: usize,
     /// The nodes that it shares an open partition with, and itself.
     copyset: FastSet<NodeId>,
+}
+
+/// What lies around a partition that is being placed.
+#[derive(Default)]
+struct Beside<'a> {
+    /// The replicas of each neighbour, with its leader first.
+    neighbours: [Option<&'a Vec<NodeId>>; 2],
+    /// Each node's share of the partitions that are placed next, which will even out what this one leaves.
+    leads_to_come: f64,
 }
 
 impl Placer {
@@ -121,12 +135,54 @@ impl Placer {
         shape.parents.iter().for_each(|parent| self.release(survey, parent));
         let count = survey.map.stream(stream).map_or(0, |stream| stream.settings.replicas);
         let weight = self.child_weight(survey, parents(reshard), shape.ranges.len());
-        let replicas = shape.ranges.iter().map(|_| self.place(survey, count.into(), weight)).collect();
+        let neighbour_at = |hash: Option<u64>| {
+            let neighbour = survey.map.open_at(stream, KeyHash(hash?))?;
+            let mut replicas = neighbour.replicas.clone();
+            replicas.sort_by_key(|id| Some(*id) != leader(survey, neighbour));
+            Some(replicas)
+        };
+        let left = shape.ranges.first().and_then(|it| neighbour_at(it.first().0.checked_sub(1)));
+        let right = shape.ranges.last().and_then(|it| neighbour_at(it.last().0.checked_add(1)));
+        let replicas = self.place_run(survey, (shape.ranges.len(), count.into()), weight, [left, right]);
         Ok(Plan { stream, reshard, replicas })
+    }
+
+    /// `count` replicas for each of a run of `partitions`, which lies between partitions that have these replicas.
+    pub fn place_run(
+        &mut self,
+        survey: &Survey,
+        (partitions, count): (usize, usize),
+        weight: f64,
+        [left, right]: [Option<Vec<NodeId>>; 2],
+    ) -> Vec<Vec<NodeId>> {
+        let mut run = Vec::with_capacity(partitions);
+        while run.len() < partitions {
+            let right = right.as_ref().filter(|_| run.len() + 1 == partitions);
+            let neighbours = [run.last().or(left.as_ref()), right];
+            let leads_to_come = (partitions - run.len() - 1) as f64 / self.hosts.len().max(1) as f64;
+            run.push(self.place_beside(survey, count, weight, &Beside { neighbours, leads_to_come }));
+        }
+        run
     }
 
     /// The replicas for one new partition, with its leader first.
     pub fn place(&mut self, survey: &Survey, count: usize, weight: f64) -> Vec<NodeId> {
+        self.place_beside(survey, count, weight, &Beside::default())
+    }
+
+    fn place_beside(
+        &mut self,
+        survey: &Survey,
+        count: usize,
+        weight: f64,
+        beside: &Beside<'_>,
+    ) -> Vec<NodeId> {
+        // A partition that is heavy beside a node's whole load goes wherever there is most room.
+        let load = |host: &Host| {
+            let held = beside.neighbours.iter().flatten().filter(|it| it.contains(&host.id)).count();
+            let excused = NEIGHBOURS_SHARE * (host.load + beside.leads_to_come * count as f64 * weight);
+            host.load - held as f64 * if excused >= weight { excused } else { 0.0 }
+        };
         let by_machine = survey.has_machines_for(count);
         let are_apart = |a: &Host, b: &Host| if by_machine { a.machine != b.machine } else { a.id != b.id };
         let hosts: Vec<_> = self.hosts.iter().filter(|host| !survey.map.is_drained(host.id)).collect();
@@ -138,7 +194,7 @@ impl Placer {
             let others =
                 hosts.iter().copied().filter(|host| chosen.iter().all(|other| are_apart(host, other)));
             let strangers = |host: &Host| chosen.iter().filter(|it| !it.copyset.contains(&host.id)).count();
-            let costed = others.map(|host| (host, host.load + stranger_cost * strangers(host) as f64));
+            let costed = others.map(|host| (host, load(host) + stranger_cost * strangers(host) as f64));
             let best = costed.min_by(|(a, a_cost), (b, b_cost)| {
                 let by_rank = (a.fitness, crowding(a)).cmp(&(b.fitness, crowding(b)));
                 by_rank.then(a_cost.total_cmp(b_cost)).then(a.leads.cmp(&b.leads))
@@ -151,12 +207,21 @@ impl Placer {
             fit.sort_by(|a, b| a.load.total_cmp(&b.load));
             survey.sites().spread_out(&mut replicas, &fit.iter().map(|host| host.id).collect::<Vec<_>>());
         }
-        self.settle(replicas, weight)
+        self.settle_beside(replicas, weight, beside)
     }
 
     /// Counts a new partition on `replicas`, and puts first the one that should lead it.
-    pub fn settle(&mut self, mut replicas: Vec<NodeId>, weight: f64) -> Vec<NodeId> {
-        replicas.sort_by_key(|id| self.host(*id).map(|host| (host.fitness, host.leads)));
+    pub fn settle(&mut self, replicas: Vec<NodeId>, weight: f64) -> Vec<NodeId> {
+        self.settle_beside(replicas, weight, &Beside::default())
+    }
+
+    fn settle_beside(&mut self, mut replicas: Vec<NodeId>, weight: f64, beside: &Beside<'_>) -> Vec<NodeId> {
+        let leads = |host: &Host| {
+            let is_beside = beside.neighbours.iter().flatten().any(|it| it.first() == Some(&host.id));
+            let excused = 2.0 * NEIGHBOURS_SHARE * (host.leads as f64 + beside.leads_to_come);
+            host.leads as isize - if is_beside { excused as isize } else { 0 }
+        };
+        replicas.sort_by_key(|id| self.host(*id).map(|host| (host.fitness, leads(host))));
         self.add_new(&replicas, weight);
         replicas
     }

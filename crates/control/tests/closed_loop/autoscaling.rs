@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidelog_protocol::wire::AdminChange;
-use tidelog_protocol::{Autoscale, HashRange, KeyHash, StreamSettings};
+use tidelog_protocol::{Autoscale, HashRange, KeyHash, Partition, StreamSettings};
 
 use crate::cluster::{Cluster, STREAM, Tally};
 
@@ -264,4 +264,30 @@ fn a_cluster_that_saves_less_because_it_is_overloaded_merges_and_quarantines_not
     assert!(day.cluster.map.slow().is_empty());
     day.cluster.nodes.iter_mut().for_each(|node| node.overloaded = false);
     assert!(day.steady("really quieter", 60, 30_000.0).count < 40);
+}
+
+/// Placed by load alone, a node holds the next partition too for about half of its replicas.
+#[test]
+fn neighbours_share_their_nodes_and_loads_stay_even() {
+    for seed in 1..=3 {
+        let mut day = Day::new(9, 16, 256, 1200.0, seed);
+        for (name, from, to) in [("morning", 20e3, 150e3), ("noon", 150e3, 300e3), ("evening", 300e3, 150e3)]
+        {
+            day.ramp(name, 30, from, to);
+            let open = day.cluster.open();
+            let shared = |pair: &[Partition]| {
+                pair[0].replicas.iter().filter(|it| pair[1].replicas.contains(it)).count()
+            };
+            let together = open.windows(2).map(shared).sum::<usize>() as f64 / (3 * open.len()) as f64;
+            let load = |id| {
+                let held = open.iter().filter(|it| it.replicas.contains(&id));
+                3.0 * held.map(|it| day.cluster.traffic.share(it.range)).sum::<f64>()
+            };
+            let busiest = day.cluster.nodes.iter().map(|it| load(it.member.id)).fold(0.0, f64::max);
+            assert!(
+                together > 0.75 && busiest < 1.1,
+                "{name}: {together:.2} shared, {busiest:.2} of the mean load"
+            );
+        }
+    }
 }
