@@ -121,7 +121,7 @@ fn expect_each(what: &str, count: f64, [usual, heavier]: [Cost; 2], limits: (f64
 #[test]
 fn one_more_record() -> Checked {
     let costs = [USUAL.cost()?, Load { records: 2 * USUAL.records, ..USUAL }.cost()?];
-    expect_each("a record of 200 bytes", USUAL.records.into(), costs, (0.8, 3300.0));
+    expect_each("a record of 200 bytes", USUAL.records.into(), costs, (0.15, 1200.0));
     Ok(())
 }
 
@@ -137,7 +137,7 @@ fn one_more_compressed_record_with_a_key_seq() -> Checked {
 #[test]
 fn one_more_entry() -> Checked {
     let costs = [USUAL.cost()?, Load { partitions: 3 * USUAL.partitions, ..USUAL }.cost()?];
-    expect_each("an entry", costs[1].entries - costs[0].entries, costs, (90.0, 45_000.0));
+    expect_each("an entry", costs[1].entries - costs[0].entries, costs, (38.0, 14_000.0));
     Ok(())
 }
 
@@ -146,7 +146,7 @@ fn one_more_entry() -> Checked {
 fn one_more_peer() -> Checked {
     let (larger, links) = (Load { nodes: 6, ..USUAL }, |load: Load| (load.nodes * (load.nodes - 1)) as f64);
     let costs = [USUAL.cost()?, larger.cost()?];
-    expect_each("a link in an interval", links(larger) - links(USUAL), costs, (13.0, 9000.0));
+    expect_each("a link in an interval", links(larger) - links(USUAL), costs, (8.0, 2500.0));
     let packets = costs[0].packets / links(USUAL);
     assert!(packets <= 4.5, "a link carries {packets:.1} packets in an interval");
     Ok(())

@@ -156,9 +156,10 @@ impl Group {
         let log = &self.raw.raft.raft_log;
         let (first, last) = (self.applied.index + 1, log.committed.min(log.persisted));
         if first <= last {
-            let entries = self.log.entries_at_hand(first, last + 1, u64::MAX);
-            let entries = entries.expect("an entry stays in memory until it has been applied");
-            entries.iter().for_each(|entry| self.apply(entry, apply));
+            for index in first..=last {
+                let entry = self.log.entry_at_hand(index);
+                self.apply(&entry.expect("an entry stays in memory until it has been applied"), apply);
+            }
             self.log.commit_to(self.applied.index);
         }
         // A snapshot is applied before it is durable, and the library panics if it is told so.
