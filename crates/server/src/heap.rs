@@ -28,25 +28,11 @@ static LIMIT: OnceLock<usize> = OnceLock::new();
 
 thread_local! {
     static NUMBER: Cell<usize> = const { Cell::new(0) };
-    static OWN_TALLY: Cell<Option<isize>> = const { Cell::new(None) };
-}
-
-/// Gives this thread a tally that is not atomic, and so does not wait for the thread's earlier writes to reach memory.
-/// What is left in it would be lost, so the thread must last as long as the process.
-pub fn keep_own_tally() {
-    OWN_TALLY.set(OWN_TALLY.get().or(Some(0)));
 }
 
 /// For the program's allocator to call, with what it has given out or, below zero, taken back. It allocates nothing.
 #[inline]
 pub fn count_allocation(bytes: isize) {
-    if let Some(mut tally) = OWN_TALLY.get() {
-        tally = tally.wrapping_add(bytes);
-        if tally.unsigned_abs() >= TALLY_BYTES {
-            TOTAL.0.fetch_add(std::mem::take(&mut tally), Relaxed);
-        }
-        return OWN_TALLY.set(Some(tally));
-    }
     if NUMBER.get() == 0 {
         NUMBER.set(THREADS.fetch_add(1, Relaxed) + 1);
     }

@@ -50,7 +50,7 @@ use handle::NodeHandle;
 
 pub use descriptors::spare_descriptors;
 pub use hang_ups::HasHungUp;
-pub use heap::{count_allocation, headroom, keep_own_tally};
+pub use heap::{count_allocation, headroom};
 pub use http::{BeginWrite, Routes};
 pub use identity_file::IdentityFile;
 pub use kafka::{KafkaConnection, KafkaNode, KafkaService};

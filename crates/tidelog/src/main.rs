@@ -98,7 +98,6 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    allocator::favour_this_thread();
     #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
     host_names::use_no_plug_ins();
     let outcome = config_file::apply(Command::command()).and_then(|parser| {
