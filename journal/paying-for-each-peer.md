@@ -92,6 +92,9 @@ Real runs of that first version had 14,700, 15,900 and 14,300 records a CPU-seco
 
 The cost is that a hot range which spans a few partitions of a stream without autoscaling now falls on fewer nodes.
 
+`a_new_controller_carries_on_without_a_jolt` then failed. Its stream was left with a partition just over the line for a split, which the old controller also splits if it stays.
+The test now waits until there is none, still allows the new controller no reshard, and plays three seeds instead of one.
+
 ## TLS and large sends
 
 The loop used to encrypt everything, and itself sent whatever was large or in pieces. A writer thread is now lent a client's whole outbox, and shares its TLS session.

@@ -248,10 +248,13 @@ fn new_limits_and_a_byte_rate_are_obeyed() {
 
 #[test]
 fn a_new_controller_carries_on_without_a_jolt() {
-    let mut day = Day::new(9, 4, 256, 1000.0, 1);
-    day.steady("before", 40, 100_000.0);
-    day.cluster.fail_over();
-    assert_eq!(day.steady("after", 30, 100_000.0).reshards(), 0);
+    for seed in 1..=3 {
+        let mut day = Day::new(9, 4, 256, 1000.0, seed);
+        // Any controller splits a partition that has over 1.8 times the target, once it is sure of that.
+        assert!((0..10).any(|_| day.steady("before", 40, 100_000.0).busiest < 1.8));
+        day.cluster.fail_over();
+        assert_eq!(day.steady("after", 30, 100_000.0).reshards(), 0);
+    }
 }
 
 #[test]
