@@ -266,10 +266,12 @@ fn with_an_unsaved_tail() -> (Node, Store) {
     (Node { disk, replaced: Vec::new(), options: SHARING, file: FileName::Segment(ID), entries: all }, store)
 }
 
-/// Large entries go straight to the segment, so the shared files have only those that they replaced.
+/// The log has left the shared files by then, so those have only the entries that were replaced.
 #[test]
 fn a_dump_does_not_fill_a_gap_with_entries_that_large_ones_replaced() {
-    let (mut node, mut store) = with_an_unsaved_tail();
+    let (mut node, _) = with_an_unsaved_tail();
+    node.disk = Arc::new(node.disk.copy());
+    let mut store = open(&node.disk, Options { wal_bytes: 1 << 30, ..SHARING }, &mut seeded(2));
     let (log, random) = (store.log(LogId::Partition(ID)), &mut seeded(1));
     for index in 101..=110 {
         node.entries.push(entry_after(&node.entries, 2, 20, 1000, random));
@@ -319,7 +321,14 @@ fn an_orphan_keeps_the_shared_files_that_only_its_lost_stub_needs() {
 
 #[test]
 fn a_survivors_replay_leaves_the_search_to_a_job() {
-    for node in Node::new(SHARING, false, 0).losing_each_stub() {
+    let whole = Node::new(SHARING, false, 0);
+    // A start makes the stubs again that came after the last checkpoint. Some idle minutes bring one.
+    let mut store = whole.start();
+    for _ in 0..500 {
+        store.tick();
+        settle(&mut store);
+    }
+    for node in whole.losing_each_stub() {
         let mut store = node.start();
         let log = store.log(LogId::Partition(ID));
         assert!(!store.search_for_lost_stubs(ID), "nothing is known to be lost");
