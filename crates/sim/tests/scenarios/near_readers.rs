@@ -163,7 +163,7 @@ fn two_replicas_that_are_cut_off_do_not_pass_a_reader_back_and_forth() {
         let reader = s.read(ReaderOptions::default());
         let well = s.cast_one(s.nodes().filter(|it| ![first, near].contains(it)));
         s.write_through(well);
-        is_delivered_within(s, reader, secs(4));
+        is_delivered_within(s, reader, ms(800));
     });
 }
 
