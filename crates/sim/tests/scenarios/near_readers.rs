@@ -185,7 +185,12 @@ fn a_follower_keeps_its_readers_through_an_election() {
 
 #[test]
 fn followers_hand_their_readers_on_to_the_children_as_quickly_as_leaders() {
-    Scenario::of(6, 1).in_zones(3).play(|s| {
+    hand_readers_on(Scenario::of(6, 1));
+    hand_readers_on(Scenario::of(9, 1).with_batch_interval(ms(16)));
+}
+
+fn hand_readers_on(scenario: Scenario) {
+    scenario.in_zones(3).play(|s| {
         let readers = [0, 1, 2].map(|node| {
             s.start_clients_beside(node);
             s.read(ReaderOptions::default())
