@@ -58,6 +58,7 @@ A smaller block is copied once on arrival. We had meant to share every frame, bu
 The frame's checksum still covers blocks. CRC-32C was 0.4% of the profile, and a follower that does not unpack a block checks nothing else.
 
 One run of `bulk-16.toml` at 100,000 records a second had 84,000 records a CPU-second with this and steady replicas, against 73,000.
+Three runs side by side at half that rate did not confirm it: 0, -5 and +5%, against the old build with link-time optimisation.
 
 ## Where the time goes now
 
@@ -103,7 +104,16 @@ We did not move the socket to the thread, since a producer would then go unread 
 With TLS and 40 readers of 30,000 records a second, the loop's share of the nodes' time went from 75, 82 and 77% to 70, 71 and 72%. The four cores were full, so the totals say nothing.
 A turn with less than 512 KiB of work still sends by itself. So do links between nodes, and all decryption is on the loop.
 
+## What it costs elsewhere
+
+These are side by side with the old build, which alone has link-time optimisation. The later build also has packed blocks, one write to the disk, and readers at followers. We did not trace its losses.
+
+| three runs each | steady replicas and slices | the later build |
+|---|---|---|
+| a lone write's median ack, of about 2.5 ms | +0.4, 0.0 and 0.0 ms | +0.3, +0.5 and +0.2 ms |
+| records a CPU-second, with eight records in an entry | +3, +2 and +3% | -5, -4 and -13% |
+
 ## What gained nothing
 
-**A cache of small blocks in front of mimalloc** (`SPARES`). The allocator was 10% of a sixth's profile, half of it one load from a cold free list. With a stack for each size on the loop's thread, and a count that is not atomic, it was 4%.
+**A cache of small blocks in front of mimalloc** (`80fdf2e1`). The allocator was 10% of a sixth's profile, half of it one load from a cold free list. With a stack for each size on the loop's thread, and a count that is not atomic, it was 4%.
 But three runs side by side differed by +4, -3 and -1%. The misses had moved to the first use of each block. It was unsafe code for no gain, so it is out.
