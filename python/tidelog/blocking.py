@@ -109,8 +109,8 @@ class Client(ClientBase):
         """Start reading the keys in `hashes`, at "earliest", "latest", a time or a checkpoint of those.
 
         With `until_end`, the reader stops once it has handed out all that was saved before this call.
-        With `key` it hands out only that key's records, and with `since` or `until` only those of that span of
-        time. These are saved times, or with `by_record_time` the timestamps that Kafka's producers gave.
+        With `key` it hands out only that key's records, and with `since` or `until` only those of that
+        span of time: when they were saved, or with `by_record_time` the timestamps of Kafka's producers.
         """
         wanted = as_filter(key, hashes, since, until, by_record_time)
         return Reader(self._native.reader(stream, as_place(start), hashes, until_end, wanted).wait())

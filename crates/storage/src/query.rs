@@ -13,6 +13,7 @@ use crate::region::Chunk;
 use crate::run::{Place, Run};
 use crate::segment::Stored;
 use crate::shared_runs::{Key, SharedRuns};
+use crate::sorted_copies::NarrowRead;
 
 /// A read ends once it has gone through so many bytes of records. That bounds the time for which a reader that finds
 /// little holds a thread, and keeps the first of a crowd from getting far ahead of the others.
@@ -185,11 +186,20 @@ impl Reading {
             return Ok(0);
         }
         let wasted = self.add_blocks((key, end), &mut read)?;
-        if wasted.is_some_and(|bytes| self.runs.may_copy(bytes))
-            && !self.is_full
-            && self.runs.copies.on_narrow_read(key)
-        {
-            self.runs.copies.make(disk, key, run_of(&read()?)?)?;
+        if self.is_full || !wasted.is_some_and(|bytes| self.runs.may_copy(bytes)) {
+            return Ok(0);
+        }
+        let (shared, copies) = (self.runs.find(key), &self.runs.copies);
+        let made = shared.as_ref().and_then(|it| it.get()?.as_ref());
+        let how = match made {
+            Some(_) if wasted <= Some(SMALL_RUN_BYTES) => NarrowRead::MakingASmallRun,
+            Some(_) => NarrowRead::MakingARun,
+            None => NarrowRead::Alone,
+        };
+        match made {
+            _ if !copies.on_narrow_read(key, how) => {}
+            Some(run) => copies.make(disk, key, run)?,
+            None => copies.make(disk, key, &run_of(&read()?)?)?,
         }
         Ok(0)
     }
@@ -237,8 +247,7 @@ impl Reading {
             self.runs.on_wasteful_read(key, run_bytes);
         }
         if let Some(shared) = self.runs.begin(key) {
-            let mut run = run_of(blocks.as_ref()).ok();
-            run.iter_mut().for_each(Run::sort_by_hash);
+            let run = run_of(blocks.as_ref()).ok();
             let run = shared.get_or_init(|| run).as_ref().ok_or(Malformed)?;
             self.walked_bytes += parsed.iter().map(Block::record_bytes).sum::<usize>();
             self.add_records(&run.records(range), end);
@@ -309,6 +318,7 @@ fn run_of(blocks: &[Bytes]) -> Result<Run, Malformed> {
         places: Vec::with_capacity(blocks.iter().map(Block::count).sum()),
     };
     blocks.into_iter().try_for_each(|block| run.add(&block))?;
+    run.sort_by_hash();
     Ok(run)
 }
 

@@ -38,13 +38,15 @@ impl Place {
 
 impl Run {
     pub fn add(&mut self, block: &Block<&[u8]>) -> Result<(), Malformed> {
-        for saved in block.records()? {
-            let (hash, offset, saved_at) = (saved.record.hash, saved.offset, saved.saved_at);
-            let start = self.bytes.len() as u32;
-            saved.record.encode_into(&mut self.bytes);
-            self.places.push(Place { hash, offset, saved_at, start, end: self.bytes.len() as u32 });
-        }
-        Ok(())
+        block.walk(
+            |_| true,
+            |saved| {
+                let (hash, offset, saved_at) = (saved.record.hash, saved.offset, saved.saved_at);
+                let start = self.bytes.len() as u32;
+                saved.record.encode_into(&mut self.bytes);
+                self.places.push(Place { hash, offset, saved_at, start, end: self.bytes.len() as u32 });
+            },
+        )
     }
 
     pub fn sort_by_hash(&mut self) {

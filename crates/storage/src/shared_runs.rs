@@ -11,8 +11,8 @@ use crate::Cache;
 use crate::run::Run;
 use crate::sorted_copies::SortedCopies;
 
-/// A chunk is worth a copy on disk only if its run is over the budget divided by this: 32 KiB.
-const SMALL_DIVISOR: usize = 1024;
+/// A chunk is worth a copy on disk only if its run is over the budget divided by this: 4 KiB.
+const SMALL_DIVISOR: usize = 8192;
 /// No run takes more than the budget divided by this, or it would push out most of the others.
 const LEAST_RUNS: usize = 4;
 /// About what a run takes beside its records.

@@ -25,6 +25,16 @@ const ROOM_DIVISOR: u64 = 16;
 const MOST_COPIES_A_FILE: usize = 1 << 15;
 const IDLE_TICKS: u32 = 300;
 
+/// How a chunk was read for a few of its records. Each counts as so many reads.
+#[derive(Clone, Copy)]
+pub enum NarrowRead {
+    Alone = 1,
+    /// That is much of a copy's work, and shows that there is a crowd. One that keeps together makes each run only once.
+    MakingARun = 3,
+    /// Small chunks are mostly of deep lineage, where readers do not keep together.
+    MakingASmallRun = 6,
+}
+
 pub struct SortedCopies(Mutex<State>);
 
 struct State {
@@ -85,17 +95,17 @@ impl SortedCopies {
     }
 
     /// Counts a read of a whole chunk for a few of its records, and says whether to [make](Self::make) its copy now.
-    pub fn on_narrow_read(&self, key: Key) -> bool {
+    pub fn on_narrow_read(&self, key: Key, read: NarrowRead) -> bool {
         let state = &mut *self.lock();
-        let reads = state.reads.get(key).unwrap_or(0) + 1;
+        let reads = state.reads.get(key).unwrap_or(0) + read as u32;
         state.reads.insert(key, reads % READS_BEFORE_A_COPY, 1);
         let has_copy = state.files.iter().any(|file| file.indexes.contains_key(&key));
-        reads == READS_BEFORE_A_COPY && !has_copy && state.most_file_bytes > 0
+        reads >= READS_BEFORE_A_COPY && !has_copy && state.most_file_bytes > 0
     }
 
-    /// `run` is all of the chunk, in the order of its offsets.
-    pub fn make(&self, disk: &dyn Disk, key: Key, mut run: Run) -> Result<(), Fatal> {
-        let (bytes, index_bytes) = object::pack(&mut run, &Default::default(), 0, &mut Default::default());
+    /// `run` is all of the chunk, sorted by hash.
+    pub fn make(&self, disk: &dyn Disk, key: Key, run: &Run) -> Result<(), Fatal> {
+        let (bytes, index_bytes) = object::pack(run, &Default::default(), 0, &mut Default::default());
         let (name, at) = self.lock().take_room(key, bytes.len() as u64);
         match disk.write(*name, at, &bytes) {
             Ok(()) => {}

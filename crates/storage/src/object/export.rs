@@ -165,7 +165,8 @@ impl Export {
         }
         let Some(end_offset) = end_offset else { return Ok(None) };
         let (at, contents, partitioner) = (self.footer.at(), Contents::of(&run), topic.partitioner_of(&run));
-        let (out, index_bytes) = packed::pack(&mut run, &topic, self.footer.id.seed(at), &mut self.packer);
+        run.sort_by_hash();
+        let (out, index_bytes) = packed::pack(&run, &topic, self.footer.id.seed(at), &mut self.packer);
         self.summaries.push(Summary::new(&out[..index_bytes as usize], contents, partitioner));
         self.footer.chunks.push(Chunk {
             region: Region::of(at, &out),

@@ -46,9 +46,10 @@ pub struct Packer {
 }
 
 impl Base {
-    /// `places` are in the order of their offsets.
     pub fn of(places: &[Place], slots: Option<Slots>) -> Self {
-        let [first, last] = [places.first(), places.last()].map(|it| it.unwrap_or(&Place::NONE));
+        let [first, last] =
+            [places.iter().min_by_key(|it| it.offset), places.iter().max_by_key(|it| it.offset)]
+                .map(|it| it.unwrap_or(&Place::NONE));
         let ms = last.saved_at.0.saturating_sub(first.saved_at.0);
         let ms_per_65536_offsets = (ms << 16) / last.offset.saturating_sub(first.offset).max(1);
         Self { offset: first.offset, saved_at: first.saved_at, ms_per_65536_offsets, slots }

@@ -94,10 +94,9 @@ impl TopicTable {
     }
 }
 
-/// The bytes of a chunk, and the size of its index, whose checksum has this `seed`.
-pub fn pack(run: &mut Run, topic: &TopicTable, seed: u64, packer: &mut Packer) -> (Vec<u8>, u32) {
+/// The bytes of a chunk, and the size of its index, whose checksum has this `seed`. The run must be sorted by hash.
+pub fn pack(run: &Run, topic: &TopicTable, seed: u64, packer: &mut Packer) -> (Vec<u8>, u32) {
     let base = Base::of(&run.places, topic.slots);
-    run.sort_by_hash();
     let (stored_bytes, mut rest) = (FRAME_FACTOR * run.bytes.len().isqrt(), &run.places[..]);
     let (mut out, mut frames, mut hash, mut plain_bytes) = (Vec::new(), Vec::new(), 0, stored_bytes);
     while let Some(first) = rest.first() {
