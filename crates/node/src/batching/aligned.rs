@@ -10,7 +10,7 @@
 //! | 1/5 | relays pass those on within their cells, again with acks. With one cell there is no such step |
 //! | the next fifth | leaders make one entry for each partition. They wait until 3/5 for the usual [senders](super::senders) |
 //! | 2/5 | the acks so far go back to their entry nodes |
-//! | 3/5 | most entries are saved, so background disk jobs start. Clients are read and answered again, which lets one that is redirected catch the next interval |
+//! | 3/5 | most entries are saved, so background disk jobs start. Clients are read and answered again, which lets one that is redirected catch the next interval. One that is owed more acks gets them all at 0 |
 
 use std::time::Duration;
 
@@ -128,6 +128,7 @@ impl Schedule for Aligned {
             Traffic::Ack(Leg::WithinCell) => self.next(self.hops - 1),
             Traffic::DirectAck => self.step(QUIET_STEP - 1),
             Traffic::Answer => self.next(0).min(self.next(QUIET_STEP)),
+            Traffic::EarlyAck => self.step(if self.now < self.step(QUIET_STEP) { 0 } else { STEPS }),
             Traffic::Background => self.step(QUIET_STEP),
         }
     }

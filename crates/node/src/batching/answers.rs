@@ -31,6 +31,10 @@ struct Held {
     acks: SmallVec<[Acks; 1]>,
     ack_count: usize,
     is_urgent: bool,
+    /// Something here is other than an ack of saved records.
+    calls_for_action: bool,
+    /// Its acks wait until then for more. That happens only once.
+    deferred_to: Option<Instant>,
     gathering: Gathering,
 }
 
@@ -56,7 +60,7 @@ impl Answers {
         let may_wait = matches!(frame, NodeFrame::Pong | NodeFrame::Reply(_, Ok(Response::Group(_))));
         let held = self.hold(conn, !may_wait);
         held.frames.push(frame);
-        held.gathering.until = Instant(0);
+        held.call_for_action();
     }
 
     pub fn add_acks(&mut self, acks: &WriteAcks, deadline: Instant) {
@@ -68,7 +72,7 @@ impl Answers {
             held.gathering.owed = held.gathering.owed.saturating_sub(1);
             // One that calls for action does not wait for the others.
             if !are_saved {
-                held.gathering.until = Instant(0);
+                held.call_for_action();
             }
             held.add_ack(&ack, acks.is_overloaded);
         }
@@ -92,6 +96,15 @@ impl Answers {
         self.due_at = self.due_at.min(until);
     }
 
+    /// The client on `conn` is owed more acks, and will get a frame at `deadline` anyway. Those that it has can wait for that.
+    pub fn defer(&mut self, conn: ConnId, deadline: Instant) {
+        if let Some(held) =
+            self.held.get_mut(&conn).filter(|it| !it.calls_for_action && it.gathering.owed == 0)
+        {
+            held.deferred_to.get_or_insert(deadline);
+        }
+    }
+
     /// Sends what is due. Returns the clients that are not reading.
     pub fn send(&mut self, now: Instant, net: &mut dyn Network) -> Vec<ConnId> {
         let mut not_reading = Vec::new();
@@ -108,8 +121,8 @@ impl Answers {
             }
         }
         if now >= self.due_at {
-            self.held.retain(|conn, held| held.is_gathering(now) || send(*conn, held));
-            self.due_at = self.held.values().map(|held| held.gathering.until).min().unwrap_or(Instant::NEVER);
+            self.held.retain(|conn, held| now < held.waits_until() || send(*conn, held));
+            self.due_at = self.held.values().map(Held::waits_until).min().unwrap_or(Instant::NEVER);
         } else if self.held.is_empty() {
             self.due_at = Instant::NEVER;
         }
@@ -139,8 +152,12 @@ impl Held {
         self.acks.is_empty() && self.frames.is_empty()
     }
 
-    fn is_gathering(&self, now: Instant) -> bool {
-        self.gathering.owed > 0 && now < self.gathering.until
+    fn call_for_action(&mut self) {
+        (self.calls_for_action, self.deferred_to, self.gathering.until) = (true, None, Instant(0));
+    }
+
+    fn waits_until(&self) -> Instant {
+        if self.gathering.owed > 0 { self.gathering.until } else { self.deferred_to.unwrap_or_default() }
     }
 
     /// Says whether the client had room for it all.

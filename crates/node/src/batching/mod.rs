@@ -82,6 +82,8 @@ pub(crate) enum Traffic {
     DirectAck,
     /// An answer for one of this node's own clients. Their sockets are read at the same moments.
     Answer,
+    /// Acks that are due, for a client that is owed more.
+    EarlyAck,
     /// Disk work that nobody waits for.
     Background,
 }
@@ -354,6 +356,10 @@ impl Batcher {
     pub fn send_answers(&mut self, net: &mut dyn Network) -> Vec<ConnId> {
         for acks in self.owed.take_overdue(self.now) {
             self.answers.add_acks(&acks, self.schedule.deadline(Traffic::Answer));
+        }
+        let with_the_rest = self.schedule.deadline(Traffic::EarlyAck);
+        if self.answers.wake_at() <= self.now && self.now < with_the_rest {
+            self.owed.conns().for_each(|conn| self.answers.defer(conn, with_the_rest));
         }
         self.answers.send(self.now, net)
     }

@@ -121,6 +121,11 @@ impl Owed {
         self.give_up(now, &AckStatus::Unavailable, |via, _| via == Some(peer))
     }
 
+    /// The connection of each batch that has no ack yet.
+    pub fn conns(&self) -> impl Iterator<Item = ConnId> {
+        self.accounts.values().flat_map(|account| &account.batches).map(|batch| batch.conn)
+    }
+
     /// When something may next be overdue.
     pub fn wake_at(&self) -> Instant {
         if self.count > 0 { self.due } else { Instant::NEVER }

@@ -275,3 +275,21 @@ fn writes_that_wait_do_not_keep_their_slab() {
     parking.park(at(0), PartitionRequest { task: Task::Write(second), ..write(ME) });
     assert!(first.encoded.is_unique() && !parking.is_empty());
 }
+
+/// When a client that has sent two batches is answered, if these have come for them by the middle of the interval.
+fn answered_at(statuses: &[AckStatus]) -> u64 {
+    let (mut batcher, mut net) = (busy(1), Recorder::default());
+    let conn = net.accept();
+    hold(&mut batcher, conn.0, [batch(1), batch(2)]);
+    for (writes, status) in batcher.take_writes().iter().zip(statuses) {
+        batcher.hold_acks(WriteAcks::all(writes, status));
+    }
+    release_time(&mut batcher, |it| it.send_answers(&mut net).is_empty() && !net.take_frames(conn).is_empty())
+}
+
+#[test]
+fn a_client_that_is_owed_more_acks_gets_one_frame_in_an_interval() {
+    assert_eq!(answered_at(&[saved()]), 127);
+    assert_eq!(answered_at(&[saved(), saved()]), 119);
+    assert_eq!(answered_at(&[AckStatus::Busy]), 119);
+}
