@@ -390,3 +390,24 @@ fn revoked_credentials_end_the_wait() {
     let denied = Reason::Cluster(Box::new(Refusal::Denied("revoked".into())));
     assert_eq!(world.outcomes[&0], Outcome::Unknown(denied));
 }
+
+#[test]
+fn a_probe_is_not_repeated_while_a_busy_node_has_yet_to_read_it() {
+    let (mut world, producer) = start(1);
+    world.cut_off.extend(NODES.map(Into::into));
+    let token = world.submit(producer, Write::new("van", "x"));
+    world.run_ms(100);
+    world.paused.extend(NODES.map(Into::into));
+    for _ in 0..20 {
+        world.tell(&NodeFrame::Busy(Duration::from_millis(200)));
+        world.run_ms(200);
+    }
+    world.paused.clear();
+    world.run_ms(1);
+    assert_eq!(world.batches().filter(|(_, batch)| batch.is_probe()).count(), 1);
+
+    // That one was lost too, and the answer to a ping is all that the pool hears.
+    world.cut_off.clear();
+    world.run_ms(100);
+    assert!(is_saved(&world, token));
+}

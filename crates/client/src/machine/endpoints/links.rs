@@ -48,6 +48,8 @@ pub(super) struct Link {
     pub page_at: Instant,
     /// Its node has said that it may be silent until then.
     pub busy_until: Instant,
+    /// When its node last said anything but that.
+    pub answered_at: Instant,
     watch: Watch,
     round_trip: Duration,
     /// When the frame that is still arriving began to.
@@ -137,6 +139,7 @@ impl Links {
             congested_at: Instant(0),
             page_at: Instant(0),
             busy_until: Instant(0),
+            answered_at: Instant(0),
             watch: Watch::Idle,
             round_trip: Duration::ZERO,
             frame_began_at: None,
@@ -243,6 +246,9 @@ impl Links {
             (NodeFrame::Pong, Watch::PingedAt(at)) => link.round_trip = link.round_trip.min(now - at),
             (NodeFrame::Busy(silence), _) => link.busy_until = now + *silence.min(BUSY_FOR.end()),
             _ => {}
+        }
+        if !matches!(frame, NodeFrame::Busy(_)) {
+            link.answered_at = now;
         }
         (link.watch, link.frame_began_at) = (Watch::Idle, None);
         Some((link, is_first))

@@ -452,6 +452,12 @@ impl Endpoints {
         self.entry.conn.and_then(|conn| self.links.get(conn)).map_or(Instant(0), |link| link.busy_until)
     }
 
+    /// Whether the entry node has said nothing after `since` but that it is busy. What was sent then is likely still unread.
+    pub(crate) fn is_unread_since(&self, since: Instant) -> bool {
+        let link = self.entry.conn.and_then(|conn| self.links.get(conn));
+        link.is_some_and(|link| link.answered_at <= since && since < link.busy_until)
+    }
+
     /// The connection for this partition's writes, if that is not the entry node's.
     pub fn detour(&self, partition: PartitionId) -> Option<ConnId> {
         self.detours.of(partition).filter(|conn| self.has_spoken(*conn) && self.is_at_home(*conn))

@@ -30,6 +30,7 @@ use tidelog_protocol::timing::POLL;
 use tidelog_protocol::wire::{NodeFrame, Refusal, Response};
 use tidelog_protocol::{FastMap, Instant, Now, StreamId, prefetch_room};
 
+use super::timing::OWED_TIMEOUT;
 use super::{Answer, Endpoints};
 use crate::{Outcome, Reason, Write};
 use flow::Flow;
@@ -104,6 +105,7 @@ pub struct Pool<T = u64> {
     may_sweep_at: Instant,
     /// While the entry node is busy, probes go together, once for each time that it says so.
     may_probe_at: Instant,
+    probed_at: Instant,
     stats: PoolStats,
 }
 
@@ -130,6 +132,7 @@ impl<T> Pool<T> {
             next_deadline: Instant::NEVER,
             may_sweep_at: Instant(0),
             may_probe_at: Instant(0),
+            probed_at: Instant(0),
             stats: PoolStats::default(),
         }
     }
@@ -307,7 +310,10 @@ impl<T> Pool<T> {
     }
 
     fn sweep_due(&self) -> Instant {
-        self.next_deadline.min(self.queues.first_due().max(self.may_probe_at)).max(self.may_sweep_at)
+        // More probes would only wait behind the last, and all would be answered.
+        let are_unread = self.endpoints.is_unread_since(self.probed_at);
+        let may_probe_at = if are_unread { self.probed_at + OWED_TIMEOUT } else { self.may_probe_at };
+        self.next_deadline.min(self.queues.first_due().max(may_probe_at)).max(self.may_sweep_at)
     }
 
     fn sweep(&mut self, now: Instant, net: &mut dyn Network) {
@@ -377,6 +383,7 @@ impl<T> Endpoint for Pool<T> {
             }
             if self.endpoints.take_changed() {
                 self.queues.probe_all();
+                self.probed_at = now;
                 self.hurry(now);
             }
             wake = wake.min(self.send_when_due(now, conn, net));

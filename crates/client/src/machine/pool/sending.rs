@@ -130,7 +130,7 @@ impl<T> Pool<T> {
                 self.queues.schedule(slot);
                 continue;
             }
-            self.may_probe_at = self.endpoints.busy_until();
+            (self.probed_at, self.may_probe_at) = (now, self.endpoints.busy_until());
             if queue.time_out(self.endpoints.random()) {
                 self.stats.timeouts += 1;
             }
