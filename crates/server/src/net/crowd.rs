@@ -1,41 +1,28 @@
 //! Clients' sockets are watched apart from the rest, so that their frames need not wake the loop.
+//!
+//! The loop waits on this poll beside its own, or leaves it out. It is not nested in that one, since Linux goes through
+//! every socket of a poll each time that it is added to another.
 
 use std::io::{self, ErrorKind};
-use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use mio::event::Event;
-use mio::unix::SourceFd;
-use mio::{Events, Interest, Poll, Registry, Token};
-
-/// The token of the events that say only that some client has one.
-pub(super) const CROWD: Token = Token(usize::MAX - 1);
+use mio::{Events, Poll, Registry};
 
 const EVENTS_PER_CALL: usize = 1024;
 
 pub(super) struct Crowd {
     poll: Poll,
     events: Events,
-    wakes_loop: bool,
 }
 
 impl Crowd {
     pub fn new() -> io::Result<Self> {
-        Ok(Self { poll: Poll::new()?, events: Events::with_capacity(EVENTS_PER_CALL), wakes_loop: false })
+        Ok(Self { poll: Poll::new()?, events: Events::with_capacity(EVENTS_PER_CALL) })
     }
 
     pub fn registry(&self) -> &Registry {
         self.poll.registry()
-    }
-
-    /// Says whether a client's event should wake whoever waits on `registry`.
-    pub fn set_waking(&mut self, wanted: bool, registry: &Registry) -> io::Result<()> {
-        let mut source = SourceFd(&self.poll.as_raw_fd());
-        match (std::mem::replace(&mut self.wakes_loop, wanted), wanted) {
-            (false, true) => registry.register(&mut source, CROWD, Interest::READABLE),
-            (true, false) => registry.deregister(&mut source),
-            _ => Ok(()),
-        }
     }
 
     /// Hands over every event that has gathered.

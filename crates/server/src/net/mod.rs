@@ -32,7 +32,7 @@ use std::io::{self, ErrorKind};
 use std::net::TcpListener;
 use std::time::Duration;
 
-use mio::{Events, Poll};
+use mio::{Events, Poll, Registry};
 use rustix::event::{PollFd, PollFlags};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::POLL;
@@ -41,7 +41,7 @@ use tidelog_protocol::{CredentialId, Instant, Now};
 use crate::clock::Clock;
 use crate::mailbox::MAIL;
 
-use crowd::{CROWD, Crowd};
+use crowd::Crowd;
 use door::{DOOR, Door};
 
 use receiving::READ_BYTES;
@@ -151,26 +151,28 @@ impl Sockets {
     ///
     /// If there is a time to read `clients_at`, their sockets are looked at only once that has come.
     pub fn wait(&mut self, clock: &Clock, due: Instant, clients_at: Option<Instant>) -> io::Result<Now> {
-        self.crowd.set_waking(clients_at.is_none(), self.poll.registry())?;
         let is_busy = self.table.has_work() || self.relieved;
         let due = match is_busy {
             _ if drill::is_deaf() => due.min(clock.instant() + POLL),
             true => Instant(0),
             false => due.min(self.door.due()),
         };
-        self.poll_until(due, clock)?;
+        let (timeout, crowd) = (clock.until(due), clients_at.is_none().then(|| self.crowd.registry()));
+        let [has_own, has_clients] = match timeout {
+            Some(Duration::ZERO) => [true, crowd.is_some()],
+            _ => have_events_within(self.poll.registry(), crowd, timeout)?,
+        };
+        if has_own {
+            self.take_events(clock)?;
+        }
         let now = clock.now();
-        if clients_at.is_some_and(|at| now.instant >= at) {
+        if has_clients || clients_at.is_some_and(|at| now.instant >= at) {
             self.crowd.drain(|event| self.table.on_event(event))?;
         }
         Ok(now)
     }
 
-    fn poll_until(&mut self, due: Instant, clock: &Clock) -> io::Result<()> {
-        let timeout = clock.until(due);
-        if timeout != Some(Duration::ZERO) && !has_events_within(&self.poll, timeout)? {
-            return Ok(());
-        }
+    fn take_events(&mut self, clock: &Clock) -> io::Result<()> {
         match self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
             result => result?,
@@ -178,7 +180,6 @@ impl Sockets {
         for event in &self.events {
             match event.token() {
                 DOOR => self.door.on_knock(clock.instant()),
-                CROWD => self.crowd.drain(|event| self.table.on_event(event))?,
                 MAIL => {}
                 _ => self.table.on_event(event),
             }
@@ -188,10 +189,16 @@ impl Sockets {
 }
 
 /// The poll's own timeout is rounded up to a millisecond, which is a third of a step of the batch interval.
-fn has_events_within(poll: &Poll, timeout: Option<Duration>) -> io::Result<bool> {
+fn have_events_within(
+    own: &Registry,
+    crowd: Option<&Registry>,
+    timeout: Option<Duration>,
+) -> io::Result<[bool; 2]> {
     let timeout = timeout.and_then(|timeout| timeout.try_into().ok());
-    match rustix::event::poll(&mut [PollFd::new(poll.registry(), PollFlags::IN)], timeout.as_ref()) {
-        Err(rustix::io::Errno::INTR) => Ok(false),
-        ready => Ok(ready? > 0),
+    let mut polls = [own, crowd.unwrap_or(own)].map(|registry| PollFd::new(registry, PollFlags::IN));
+    match rustix::event::poll(&mut polls[..1 + usize::from(crowd.is_some())], timeout.as_ref()) {
+        Err(rustix::io::Errno::INTR) => Ok([false; 2]),
+        Err(error) => Err(error.into()),
+        Ok(_) => Ok(polls.map(|poll| !poll.revents().is_empty())),
     }
 }
