@@ -68,6 +68,50 @@ fn a_cluster_recovers_from_a_short_flood_by_many_gateways() {
     });
 }
 
+/// The gateways are cut off for 11 s. Gives the seconds that their backlog then takes, if at most 60, and their probes.
+fn outage(s: &mut Stage) -> (Option<u32>, u64) {
+    let mut crowd = Crowd::on_starved_nodes(s);
+    crowd.send(s, CALM_PER_S, 1);
+    let gateways = Vec::from_iter(crowd.producers.iter().map(|it| Host::Gateway(it.gateway)));
+    let nodes = Vec::from_iter(s.nodes().map(Host::Node));
+    s.cut(&gateways, &nodes);
+    // Each gateway has these in doubt, in several partitions.
+    let mut backlog = crowd.send(s, 20 * CALM_PER_S, 1);
+    backlog.extend(crowd.send(s, CALM_PER_S, 10));
+    let probes = |s: &Stage| s.pool_stats().map(|it| it.timeouts).sum::<u64>();
+    let before = probes(s);
+    s.reconnect_all();
+    let seconds = (1..=60).find(|_| {
+        crowd.send(s, CALM_PER_S, 1);
+        backlog.iter().all(|write| s.answer(*write).is_some())
+    });
+    (seconds, probes(s) - before)
+}
+
+#[test]
+fn a_backlog_from_an_outage_is_saved_with_few_probes() {
+    Scenario::of(3, 16).reaches("node told a client that it was busy").play(|s| {
+        let (seconds, probes) = outage(s);
+        let (figures, in_doubt) =
+            (format!("it takes {seconds:?} s and {probes} probes"), 20 * CALM_PER_S as u64);
+        s.expect(Promise::Overload, seconds.is_some() && probes < 10 * in_doubt, figures);
+    });
+}
+
+/// A simulated node hears its peers only behind the dials that came earlier, so it loses its leaders too.
+#[test]
+#[should_panic(expected = "the backlog takes")]
+fn known_issue_dials_after_an_outage_hold_up_the_backlog() {
+    Scenario::of(3, 16).play(|s| {
+        let (seconds, _) = outage(s);
+        s.expect(
+            Promise::Overload,
+            seconds.is_some_and(|it| it <= 40),
+            format!("the backlog takes {seconds:?} s"),
+        );
+    });
+}
+
 /// Its last word has asked its clients for patience.
 #[test]
 fn a_node_dies_just_after_it_has_said_that_it_is_busy() {
