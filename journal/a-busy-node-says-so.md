@@ -82,12 +82,40 @@ By design, a node that freezes while over 800 clients wait is left up to 1.8 s l
 - **Two handshakes a turn, in place of eight,** made 6,120 dials for 3,600, and the backlog took 13 s for 10.
 - **Cheaper curves.** P-384 takes about half of the nodes' time in the first seconds after an outage. We put X25519 first, and rustls still chose P-384: it ranks X25519 and P-256 as weakened. We left its choice alone.
 
+## The outage, again
+
+We had three guesses at why the outage's backlog drained slowly: repeated probes, the read budget for large frames, and elections. To test them we added a scenario, `a_backlog_from_an_outage_is_saved_with_few_probes`. It showed the first, and a cause that we had not guessed.
+
+6. **A pool does not probe again while its node has said nothing but `Busy` since the last probes,** for up to 10 s. More would only wait behind those.
+7. **In a crowd, the silence grows with a client's wait,** to at most 2 ms for each client that waits. The bound of 4,000 words a second took no account of what a word costs, and the simulated nodes spent two thirds of their time on them. Nothing changes while 100 clients or fewer wait, nor in the first 0.4 s of a wait. Otherwise a node that freezes is left later, by at most what the client had waited already.
+
+| the scenario's first seed | backlog saved after, s | probes | words a second in the worst of it |
+|---|---|---|---|
+| before | not within 60 | 171,050 | not counted |
+| with 6 | not within 60 | 24,659 | 12,000 |
+| with 6 and 7 | 43 | 21,008 | 4,900 |
+
+We had set that scenario's limit at 40 s before we first ran it. It still misses that, which is kept as a known issue.
+
+The real runs were one each, at a load average of 100 to 200, so their times say little. Only 63fe131b was built with LTO. None has 7.
+
+| outage of 60 s | backlog saved after, s | batches and probes a saved record | records a CPU-second, while overloaded |
+|---|---|---|---|
+| no TLS: 63fe131b | 11 | 0.39 | 95,000 |
+| no TLS: without 6 | 20 | 0.48 | 66,000 |
+| no TLS: with 6 | 17 | 0.36 | 60,000 |
+| the same, with a budget of 256 KiB at least, and seven eighths for large frames | 14 | 0.35 | 63,000 |
+| TLS, eight cores: with 6 | 26 | 0.39 | 37,000 |
+| TLS, four cores: two builds | **not within 40,** twice | | |
+
+- **The read budget is not the cause,** so that change was not kept. Nor were there elections in the runs whose rows we read.
+- **With TLS, the first 10 s go on handshakes,** and nearly nothing is saved. Each takes a node about 2.4 ms. We still left rustls its choice of P-384.
+- **On four busy cores the test measures its generator.** In one such run the workers waited four times as long as they ran, and made 60 handshakes a second.
+- **The loop made the kernel walk every client.** It added the clients' poll to its own whenever they fell quiet for an interval, and Linux checks each socket then. That was 3.4% of a profile with 1,500 clients on each node. It now waits on the two side by side.
+
 ## What is left
 
-- **The outage is only narrowed.** The calm load alone uses 75 to 90% of that core. We have three guesses, and have tested none:
-  - A queue that was in doubt when its connection changed probes again after each of the node's words, though its last probe still waits behind a large frame. One run had 20,000 to 40,000 batches and probes a second for 25,000 saved records, with no dials. While its node is busy, a pool should not probe again before it has had some ack.
-  - Large frames get half of a read budget that may have shrunk to 32 KiB, so gateways that have caught up crowd out the backlog.
-  - In two runs on four cores, elections began 7 s in, and dials went on at 300 a second for up to 25 s. A node may have been called slow, and have sent its clients away.
+- **Handshakes run on the node's loop.** In the simulator, dials also hold up a node's peers, and nothing is saved for the first 12 s or more.
 - Slot writers keep their own time, and their questions travel alone.
 - Several scenarios pass their own seeds and fail others, before this change too. At cec5bfce, `overload_on_thin_links_only_slows_the_flood_down` failed 15 of 160. It failed 22 before the straggler was timed, and was not counted again.
 - `none_of_several_equal_disks_is_called_slow_in_a_flood` failed 2 of 24 at cec5bfce, and its first seed after this change. The last disk to work off a flood was called slow at once. It now gets the usual 2 s from the flood's end.
