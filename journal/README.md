@@ -227,6 +227,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [The beat, rounds and `--pace`: are three too many?](beat-or-rounds.md)
 - [Waves: what nine nodes do at the same moment](waves.md)
 - [Connections: relay through one node](connections.md)
+- [Writes are relayed in bundles](relaying-in-bundles.md)
 - [Finding a home when a zone is lost](finding-a-home.md)
 - [Tables, and the memory limit](tables-and-the-memory-limit.md)
 - [Overload that fed itself](overload.md)
