@@ -45,7 +45,7 @@ keeps a 4 MiB page for each size between 64 and 512 KiB, in each thread, and bat
 | given back at once | 91 | 58 |
 | **no 4 MiB pages** | 80 and 74 | 91 and 98 |
 
-Giving memory back at once would cost a system call and page faults for each large buffer. So `.cargo/config.toml` turns those pages off.
+Giving memory back at once would cost a system call and page faults for each large buffer. So the build turns those pages off. That was first a flag in `.cargo/config.toml`, which `cargo install --git` ignores, and is now in the program's [build script](../crates/tidelog/build.rs).
 We have not timed either.
 At the default of 512 MiB, overload.toml's highest peak had been 474 MB. In two runs since it was 163 and 239.
 

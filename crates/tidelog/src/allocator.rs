@@ -67,3 +67,14 @@ pub fn fit_to(memory_bytes: usize) {
         }
     });
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    #[allow(unsafe_code, reason = "an allocator has no safe interface")]
+    fn a_block_of_middling_size_is_not_rounded_up_to_a_size_of_the_large_pages() {
+        let block = std::hint::black_box(vec![1_u8; 150 << 10]);
+        // SAFETY: the block is mimalloc's, and is alive.
+        assert!(unsafe { libmimalloc_sys::mi_usable_size(block.as_ptr().cast()) } < 160 << 10);
+    }
+}
