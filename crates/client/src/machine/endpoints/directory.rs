@@ -167,6 +167,21 @@ impl Directory {
         address
     }
 
+    /// Chooses the next try. If an entry node that is in touch with the cluster cannot reach it, it is given here instead, and
+    /// counts as tried.
+    pub fn take_next_if_doubtful(&mut self, now: Instant, random: &mut Random) -> Option<Address> {
+        if self.appointed.is_some() || self.recommended.is_some() || self.is_entry_node_cut_off() {
+            return None;
+        }
+        self.appointed = self.untried(now, random);
+        let is_doubtful =
+            |next: &mut Try| self.contacts.iter().any(|it| it.address == next.address && !it.is_in_reach);
+        let next = self.appointed.take_if(is_doubtful)?;
+        let address = next.address.clone();
+        self.lap.insert(self.lap.len().saturating_sub(1), next);
+        Some(address)
+    }
+
     /// The node that was tried longest ago. One is passed over if it has just failed this client, and an entry node that is in touch
     /// with the cluster does not vouch for it either.
     fn take_longest_ago(&mut self, now: Instant) -> Try {

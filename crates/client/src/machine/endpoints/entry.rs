@@ -16,7 +16,7 @@ use tidelog_protocol::timing::{BACKOFF, RECENT};
 use tidelog_protocol::wire::{CallId, ClientFrame, ClientZone, Members, Request};
 use tidelog_protocol::{Instant, Random, marks};
 
-use super::directory::Directory;
+use super::directory::{Directory, Score};
 use super::links::{Links, Purpose};
 use super::patience::Patience;
 use crate::machine::timing::{Backoff, FAILURE_MEMORY, PING_TIMEOUT, SLOW_AFTER};
@@ -164,6 +164,26 @@ impl Entry {
             return true;
         }
         self.is_leaving
+    }
+
+    /// A node that the entry node cannot reach is likelier dead than the way out, and hanging up loses the acks that are on their
+    /// way. So it is only dialled, and takes over if it speaks. This says whether the client stays meanwhile.
+    pub fn stays_to_scout(
+        &mut self,
+        now: Instant,
+        directory: &mut Directory,
+        links: &mut Links,
+        random: &mut Random,
+        net: &mut dyn Network,
+    ) -> bool {
+        let doubtful = self.is_leaving.then(|| directory.take_next_if_doubtful(now, random)).flatten();
+        let Some(address) = doubtful else { return false };
+        let link = links.find_or_dial(now, &address, Purpose::Entry, net);
+        link.ping(now, net);
+        link.set_aside();
+        directory.demote(now, &address, Score::Suspect);
+        (self.is_leaving, self.patience.excused_at) = (false, now);
+        true
     }
 
     /// The entry node says that it is slow. This says whether to hang up on it.

@@ -302,7 +302,15 @@ impl Endpoints {
         }
         match frame {
             NodeFrame::Reply(MEMBERS_CALL, Ok(Response::Members(members))) => {
-                if self.entry.on_members(members, self.links.zone.as_ref(), &mut self.directory) {
+                if self.entry.on_members(members, self.links.zone.as_ref(), &mut self.directory)
+                    && !self.entry.stays_to_scout(
+                        now,
+                        &mut self.directory,
+                        &mut self.links,
+                        &mut self.random,
+                        net,
+                    )
+                {
                     self.close(conn, net);
                 }
             }

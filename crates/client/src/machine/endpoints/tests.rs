@@ -127,6 +127,21 @@ fn a_change_is_called_refused_only_if_no_node_can_have_made_it() {
 }
 
 #[test]
+fn an_entry_node_is_left_for_one_that_it_cannot_reach_only_once_that_speaks() {
+    let mut rig = Rig::connected();
+    rig.wait(2000, false);
+    rig.endpoints.complain(rig.now.instant, Instant(0), &mut rig.net);
+    let mut word = members();
+    if let NodeFrame::Reply(_, Ok(Response::Members(members))) = &mut word {
+        members.contacts[1..].iter_mut().for_each(|it| it.is_in_reach = false);
+    }
+    rig.hear(ConnId(1), &word);
+    assert_eq!((rig.net.open.len(), rig.endpoints.entry_conn()), (2, Some(ConnId(1))));
+    rig.hear(ConnId(2), &NodeFrame::Pong);
+    assert_eq!((rig.net.open.len(), rig.endpoints.entry_conn()), (1, Some(ConnId(2))));
+}
+
+#[test]
 fn a_busy_node_is_neither_pinged_nor_left_for_as_long_as_it_asks_within_a_limit() {
     for (asked_ms, patience_ms) in [(0, 200), (1500, 1500), (60_000, 2000)] {
         let mut rig = Rig::connected();
