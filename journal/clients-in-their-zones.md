@@ -47,6 +47,11 @@ in flight, and overtake them, with no fault at all. Only the last of these was b
 A placement is never changed, so a producer moves only when a node stops, fails, returns or joins, as before. The price is that a client
 which was crowded out stays out. `zone=` in the `client.id` avoids both the guess and the round trip.
 
+**The first version was wrong.** A node settled on the earliest proposal of whichever registrars it reached, and left any disagreement to a reminder two minutes later.
+An independent check cut one of three nodes off: 11 of 42 clients got two zones, and producers that started *after* the heal had 29 and 35 inversions in 20 s. One cut link split one of 42.
+Telling the unheard registrars again would only have shortened that. A second round trip now asks most registrars to hold one candidate, and a node that cannot get that gives no zone, and remembers none.
+They keep their votes in memory, so a restart or a change of registrars in mid-round could still let two agree. The reminder ends that.
+
 `client.rack` comes only in fetches, and a producer may share its consumer's address and id. So it changes no leader, and uses
 `preferred_read_replica`. Only a slot with records is sent on, since Java takes a follower's `OFFSET_OUT_OF_RANGE` back to the leader,
 and would be sent on for ever.

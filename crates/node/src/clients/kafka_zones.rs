@@ -3,13 +3,13 @@
 //! A Kafka client is taken to be in the zone of the first node that it asks for metadata. It may later ask any other, and all
 //! must name the same leaders: a producer without an id overtakes its own batches if its slots move.
 //!
-//! So each client has a few *registrars* in every zone, by rendezvous hashing. A node that does not know a client proposes a
-//! zone to all of them. Each keeps the first proposal that it hears, and answers with that. Nodes that propose at once thus
-//! get the same answers, and each *settles* on the earliest. A settled placement beats any proposal, so one registrar that
-//! remembers it is enough. Nodes remind the registrars of the clients that they serve, and the rest are forgotten.
+//! So each client has a few *registrars* in every zone, by rendezvous hashing. A node that does not know a client puts it to all
+//! of them twice. Each keeps the first *proposal* that it hears, and the node makes the earliest of those its *candidate*. Each
+//! also keeps the first candidate, and a zone is *agreed* once most of them hold it. Two zones cannot both be, and the proposals
+//! only make it likely that one is. Until then the client has no zone.
 //!
-//! None of this needs the metadata group or a disk. Only nodes that reach different registrars can disagree, and the next
-//! reminder ends that.
+//! One registrar that remembers an agreement is enough. Nodes remind the registrars of the clients that they serve, and the rest
+//! are forgotten. None of this needs the metadata group or a disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -37,9 +37,16 @@ const MAX_CALLS_A_ROUND: usize = 16;
 /// A client's zone. Of two, the lesser holds.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Placement {
-    is_proposal: bool,
+    stage: Stage,
     made_at: Timestamp,
     zone: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Stage {
+    Agreed,
+    Candidate,
+    Proposal,
 }
 
 /// About the client with some checksum.
@@ -47,7 +54,7 @@ pub(crate) struct Placement {
 pub(crate) enum KafkaZoneMessage {
     /// To a registrar.
     Register(u64, Placement),
-    /// Its answer: the placement that it holds. A settled one is answered only if the registrar holds another.
+    /// Its answer: the placement that it holds. An agreed one is answered only if the registrar holds another.
     Registered(u64, Placement),
 }
 
@@ -59,11 +66,11 @@ struct Known {
     is_registered: bool,
 }
 
-/// A proposal that waits for the registrars' answers.
+/// A proposal or a candidate that waits for the registrars' answers.
 struct Round {
-    proposal: Placement,
-    best_answer: Option<Placement>,
-    awaited: Vec<NodeId>,
+    offer: Placement,
+    /// What each registrar holds, once it has said.
+    answers: BTreeMap<NodeId, Option<Placement>>,
     calls: Vec<Call>,
     sent_at: Instant,
     ends_at: Instant,
@@ -85,7 +92,7 @@ impl KafkaZones {
             return cx.reply(call, Ok(Response::KafkaZone(None)));
         }
         if let Some(Known { placement, heard_at, .. }) =
-            self.known.get(&client).filter(|it| !it.placement.is_proposal)
+            self.known.get(&client).filter(|it| it.placement.stage == Stage::Agreed)
         {
             cx.reply(call, Ok(Response::KafkaZone(Some(placement.zone.clone()))));
             if now - *heard_at >= REMIND_AFTER {
@@ -99,20 +106,17 @@ impl KafkaZones {
             Some(round) if round.calls.len() < MAX_CALLS_A_ROUND => round.calls.push(call),
             None if has_room => {
                 let zone = self.choose_zone(&registrars, map, cx);
-                let proposal = Placement { is_proposal: true, made_at: cx.now.wall, zone };
-                let awaited = registrars.iter().map(|it| it.member.id).collect();
                 let round = Round {
-                    proposal,
-                    best_answer: None,
-                    awaited,
+                    offer: Placement { stage: Stage::Proposal, made_at: cx.now.wall, zone },
+                    answers: registrars.iter().map(|it| (it.member.id, None)).collect(),
                     calls: vec![call],
                     sent_at: now,
                     ends_at: now + RECENT,
                 };
                 round.send(client, cx);
                 // It is counted at once, or all the calls of one turn would see the same room.
-                if round.awaited.contains(&cx.me) {
-                    self.remember(now, client, round.proposal.clone(), true);
+                if round.answers.contains_key(&cx.me) {
+                    self.remember(now, client, round.offer.clone(), true);
                 }
                 self.rounds.insert(client, round);
             }
@@ -135,17 +139,19 @@ impl KafkaZones {
         match message {
             KafkaZoneMessage::Register(client, placement) => {
                 let held = self.remember(now, client, placement.clone(), true);
-                if placement.is_proposal || held != placement {
+                if placement.stage != Stage::Agreed || held != placement {
                     cx.peers.post(from, PeerMessage::KafkaZone(KafkaZoneMessage::Registered(client, held)));
                 }
             }
             KafkaZoneMessage::Registered(client, held) => match self.rounds.get_mut(&client) {
                 Some(round) => {
-                    round.awaited.retain(|node| *node != from && held.is_proposal);
-                    round.best_answer = round.best_answer.take().into_iter().chain([held]).min();
+                    round
+                        .answers
+                        .entry(from)
+                        .and_modify(|it| *it = it.take().into_iter().chain([held]).min());
                     self.end_round_if_due(client, map, cx);
                 }
-                None if held.is_proposal => {}
+                None if held.stage != Stage::Agreed => {}
                 None => _ = self.remember(now, client, held, false),
             },
         }
@@ -166,16 +172,23 @@ impl KafkaZones {
     }
 
     fn end_round_if_due(&mut self, client: u64, map: &Map, cx: &mut Context) {
-        let is_due = |_: &u64, round: &mut Round| {
-            cx.now.instant >= round.ends_at
-                || !round.awaited.iter().any(|node| cx.peers.health().is_within_reach(*node))
-        };
-        let Some((_, round)) = self.rounds.extract_if(client..=client, is_due).next() else { return };
-        let placement = Placement { is_proposal: false, ..round.best_answer.unwrap_or(round.proposal) };
-        let zone = self.settle(client, placement, map, cx);
-        for call in round.calls {
-            cx.reply(call, Ok(Response::KafkaZone(Some(zone.clone()))));
+        let (Some(round), now) = (self.rounds.get_mut(&client), cx.now.instant) else { return };
+        let agreed = round.agreed();
+        if agreed.is_none() {
+            if now < round.ends_at && round.awaited().any(|node| cx.peers.health().is_within_reach(node)) {
+                return;
+            }
+            let may_go_on = round.offer.stage == Stage::Proposal && round.is_most(round.held().count());
+            if let Some(best) = round.held().min().filter(|_| may_go_on) {
+                round.offer = Placement { stage: Stage::Candidate, ..best.clone() };
+                (round.sent_at, round.ends_at) = (now, now + RECENT);
+                round.send(client, cx);
+                return self.end_round_if_due(client, map, cx);
+            }
         }
+        let calls = self.rounds.remove(&client).into_iter().flat_map(|round| round.calls);
+        let zone = agreed.map(|placement| self.settle(client, placement, map, cx));
+        calls.for_each(|call| cx.reply(call, Ok(Response::KafkaZone(zone.clone()))));
     }
 
     /// Tells the registrars, and returns the zone.
@@ -188,7 +201,7 @@ impl KafkaZones {
         held.zone
     }
 
-    /// Returns the placement that it now holds. A proposal never replaces another.
+    /// Returns the placement that it now holds. No proposal replaces another, and no candidate does.
     fn remember(
         &mut self,
         now: Instant,
@@ -198,7 +211,8 @@ impl KafkaZones {
     ) -> Placement {
         if let Some(old) = self.forget(client) {
             is_registered |= old.is_registered;
-            if placement.is_proposal || old.placement < placement {
+            let is_second = placement.stage == old.placement.stage && placement.stage != Stage::Agreed;
+            if is_second || old.placement < placement {
                 placement = old.placement;
             }
         }
@@ -231,10 +245,31 @@ impl KafkaZones {
 
 impl Round {
     fn send(&self, client: u64, cx: &mut Context) {
-        for node in &self.awaited {
-            let message = KafkaZoneMessage::Register(client, self.proposal.clone());
-            cx.peers.post(*node, PeerMessage::KafkaZone(message));
+        for node in self.awaited() {
+            cx.peers
+                .post(node, PeerMessage::KafkaZone(KafkaZoneMessage::Register(client, self.offer.clone())));
         }
+    }
+
+    fn awaited(&self) -> impl Iterator<Item = NodeId> {
+        let lacking =
+            self.answers.iter().filter(|(_, it)| it.as_ref().is_none_or(|it| it.stage > self.offer.stage));
+        lacking.map(|(node, _)| *node)
+    }
+
+    fn held(&self) -> impl Iterator<Item = &Placement> {
+        self.answers.values().flatten()
+    }
+
+    fn is_most(&self, registrars: usize) -> bool {
+        2 * registrars > self.answers.len()
+    }
+
+    fn agreed(&self) -> Option<Placement> {
+        let votes = |zone| self.held().filter(|it| it.stage == Stage::Candidate && it.zone == zone).count();
+        let agreed =
+            self.held().filter(|it| it.stage == Stage::Agreed || self.is_most(votes(&*it.zone))).min()?;
+        Some(Placement { stage: Stage::Agreed, ..agreed.clone() })
     }
 }
 

@@ -133,6 +133,29 @@ fn every_node_gives_a_kafka_client_the_zone_that_it_first_dialled_though_that_is
 }
 
 #[test]
+fn nodes_on_both_sides_of_a_cut_never_give_a_kafka_client_two_zones() {
+    for nodes in [3, 9] {
+        brokers(nodes).variant(format!("{nodes} nodes")).play(|s| {
+            s.connect_operator(Some(0));
+            s.cut(&[Host::Node(0)], &Vec::from_iter((1..nodes).map(Host::Node)));
+            let alone = s.ask(Request::KafkaZone(7));
+            let mut zones = vec![zone_of_kafka_client(s, 1, 7)];
+            s.reconnect_all();
+            s.until_healthy();
+            s.nodes().for_each(|node| zones.push(zone_of_kafka_client(s, node, 7)));
+            if let Ok(Ok(Response::KafkaZone(zone))) = alone {
+                zones.extend(zone);
+            }
+            s.expect(
+                Promise::Order,
+                zones.iter().all(|zone| zone == "zone-1"),
+                format_args!("it is in {zones:?}"),
+            );
+        });
+    }
+}
+
+#[test]
 fn kafka_clients_that_all_dial_one_address_do_not_crowd_its_zone() {
     brokers(6).play(|s| {
         let there = (0..120).filter(|client| zone_of_kafka_client(s, 0, *client) == "zone-0").count();

@@ -51,8 +51,8 @@ fn readings_are_checked_and_their_bytes_counted_across_zones_and_in_the_store() 
     assert_eq!(code, Some(0), "{report}");
     let [sent, crossed, archived] = ["network", "cross_zone", "archived"]
         .map(|name| report[format!("{name}_bytes_per_saved_byte")].as_f64().unwrap());
-    // Two followers' copies cross, and some of the clients' bytes but not all.
-    assert!(2.5 < crossed && crossed < sent, "{report}");
+    // Two followers' copies cross, compressed. The clients' bytes do not, and they are over twice what is saved.
+    assert!(0.6 < crossed && crossed < sent - 2.0, "{report}");
     assert!((0.1..2.0).contains(&archived), "{report}");
 
     let (_, report) = run(&[fleet, "cluster.zones=1", "phase.*.seconds=1"]);
