@@ -19,7 +19,7 @@ Times here are CPU time at a load average of 50 to 180, from single runs unless 
 | **sorted and compressed again** | **0.283,** or 0.288 | **2 GETs, 15.4 KB** | 1,140, 300, 350 |
 | the same, random values | 1.067 | 2 GETs, 30 KB | 900, 140, 120, against 760, 180, 120 |
 
-Sorting puts a van's readings side by side. A partition with more vans has fewer such neighbours, and will be nearer the blocks' own ratio.
+Sorting puts a van's readings side by side. A partition with more vans has fewer such neighbours, and is nearer the blocks' own ratio: a real cluster with a million vans in each, rolling at 8 MB, archived 0.341.
 
 **A chunk is not one large block,** which was the first plan. A topic's block is sorted by slot and offset, so one key would cost its whole slot. It also lists every batch
 in its header, which for one-record batches is most of a megabyte that every narrow reader would fetch. So [the format](../docs/object-format.md) sorts topics by hash too.
