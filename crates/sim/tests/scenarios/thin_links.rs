@@ -182,6 +182,20 @@ fn known_issue_a_leader_whose_link_falls_to_a_trickle_of_small_records_is_replac
     });
 }
 
+/// Three nodes that each lead a partition which the other two do not hold, if there are any.
+fn three_leaders_apart(s: &mut Stage) -> [usize; 3] {
+    let open =
+        Vec::from_iter(s.map().streams().flat_map(|it| s.map().open_partitions(it.id)).map(|it| it.id));
+    let (groups, count) = (Vec::from_iter(open.into_iter().map(|it| s.members::<3>(it))), s.nodes().count());
+    let mut trios = (0..count).rev().flat_map(|c| (0..c).flat_map(move |b| (0..b).map(move |a| [a, b, c])));
+    let leads_alone = |node: &usize, trio: &[usize; 3]| {
+        groups.iter().any(|[leader, rest @ ..]| leader == node && !rest.iter().any(|it| trio.contains(it)))
+    };
+    let found = trios.find(|trio| trio.iter().all(|node| leads_alone(node, trio)));
+    s.assume(found.is_some());
+    found.unwrap()
+}
+
 /// Has the links from `thin` trickle, and gives a van for each partition that one of them leads and no other is in.
 fn vans_led_by<const N: usize>(s: &mut Stage, thin: [usize; N]) -> [Vec<Van>; N] {
     let rest: Vec<_> = s.nodes().filter(|node| !thin.contains(node)).collect();
@@ -266,8 +280,8 @@ fn a_second_leader_whose_links_trickle_is_not_excused_by_the_first() {
 #[test]
 #[should_panic(expected = "a write waits for a leader whose links trickle")]
 fn known_issue_a_third_leader_whose_links_trickle_is_excused_for_a_while() {
-    Scenario::of(6, 64).on_seeds(20).play(|s| {
-        let thin = [3, 4, 5];
+    Scenario::of(7, 64).on_seeds(20).play(|s| {
+        let thin = three_leaders_apart(s);
         let vans = vans_led_by(s, thin);
         s.assume(vans.iter().all(|vans| !vans.is_empty()));
         vans.iter().for_each(|vans| {

@@ -37,7 +37,10 @@ fn cluster_up_restarts_the_dead_and_down_stops_whoever_runs() {
 
     for node in [&first["nodes"][0], &first["nodes"][1]] {
         kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
-        eventually("the node is gone", || (!listens(node)).then_some(()));
+        // A dying process lets go of its ports and its folder one at a time.
+        let status = || std::fs::read_to_string(format!("/proc/{}/status", node["pid"])).ok();
+        let is_dead = |status: String| status.contains("State:\tZ") && status.contains("Threads:\t1\n");
+        eventually("the node is gone", || status().is_none_or(is_dead).then_some(()));
     }
     let argv: Vec<String> = serde_json::from_value(first["nodes"][1]["argv"].clone()).unwrap();
     let mut by_hand = Command::new(&argv[0]).args(&argv[1..]).stderr(Stdio::null()).spawn().unwrap();
