@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use tidelog_protocol::codec;
 
 use crate::disk::SECTOR_BYTES;
@@ -73,7 +74,7 @@ impl Location {
         let (_, span) = self.span();
         let mut read = read(span.start, (span.end - span.start) as usize)?;
         read.resize((span.end - span.start) as usize, 0);
-        let body = |sector| match sectors::bodies(sector) {
+        let body = |sector: &[u8]| match sectors::bodies(sector.to_vec()) {
             Some(body) => body.into_iter().map(Some).collect(),
             None => vec![None; BODY_BYTES],
         };
@@ -83,8 +84,13 @@ impl Location {
 
     fn read_from<E>(self, read: impl Fn(u64, usize) -> Result<Vec<u8>, E>) -> Result<Option<Entry>, E> {
         let (_, span) = self.span();
-        let bodies = sectors::bodies(&read(span.start, (span.end - span.start) as usize)?);
-        Ok(bodies.and_then(|it| codec::take(&mut it.get(self.bodies().start % BODY_BYTES..)?).ok()))
+        let bodies = sectors::bodies(read(span.start, (span.end - span.start) as usize)?);
+        // The entry shares the bytes that were read.
+        Ok(bodies.map(Bytes::from).and_then(|bodies| {
+            let mut encoded = bodies.get(self.bodies().start % BODY_BYTES..)?;
+            let (index, term, command, block) = codec::take(&mut encoded).ok()?;
+            Some(Entry { index, term, command: bodies.slice_ref(command), block: bodies.slice_ref(block) })
+        }))
     }
 
     /// The first sector and the payload of its write, if any of its own sectors is bad.

@@ -175,16 +175,18 @@ pub fn classify(sector: &[u8; SECTOR_BYTES]) -> Sector {
 }
 
 /// The bodies of some sectors, end to end, if they are intact and follow each other in one write.
-pub fn bodies(read: &[u8]) -> Option<Vec<u8>> {
-    let (mut bodies, mut next) = (Vec::with_capacity(read.len()), None);
-    for sector in read.as_chunks().0 {
-        let Sector::Written(label) = classify(sector) else { return None };
+pub fn bodies(mut read: Vec<u8>) -> Option<Vec<u8>> {
+    let (count, mut next) = (read.len() / SECTOR_BYTES, None);
+    for place in 0..count {
+        let Sector::Written(label) = classify(&read.as_chunks().0[place]) else { return None };
         if next.replace(Label { place: label.place + 1, ..label }).is_some_and(|next| next != label) {
             return None;
         }
-        bodies.extend_from_slice(&sector[LABEL_BYTES..][..BODY_BYTES]);
+        let at = place * SECTOR_BYTES;
+        read.copy_within(at + LABEL_BYTES..at + CHECKED_BYTES, place * BODY_BYTES);
     }
-    Some(bodies)
+    read.truncate(count * BODY_BYTES);
+    Some(read)
 }
 
 /// The payload of a write, if what was read of its sectors is whole or can be made so.

@@ -317,6 +317,18 @@ fn a_check_may_trust_shared_files_only_while_they_have_their_stamps() {
     assert!(check(&mut node, Depth::Stamps).is_damaged);
 }
 
+/// The check is paced by its seeks, and the cluster is not healthy until it has ended.
+#[test]
+fn a_check_counts_no_seeks_in_files_that_the_start_has_just_read() {
+    let options = Options { wal_bytes: 16 << 20, ..OPTIONS };
+    let mut node = Node::new(options);
+    node.store = open(&node.disk, options, &mut seeded(3));
+    let end = node.disk.size(FileName::Sealed(FIRST)).unwrap();
+    node.store.scrub(FIRST, end - (100 << 10), Depth::Entries);
+    let Some(Event::Upkeep(Upkeep::Scrubbed(_, step))) = events(&mut node.store).pop() else { panic!() };
+    assert!(step.bytes > 0 && step.scattered_reads == 0 && !step.is_damaged, "{step:?}");
+}
+
 /// This disk has no holes, so what rewriting would take of a real one is counted instead.
 #[test]
 fn rewriting_leaves_a_full_disk_its_reserve() {

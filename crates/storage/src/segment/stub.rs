@@ -223,8 +223,9 @@ impl Stub {
         self.contents.is_some()
     }
 
-    pub fn entry_count(&self) -> usize {
-        self.entries.len()
+    /// How many of its entries are in other shared files than these.
+    pub fn entries_outside(&self, files: &Range<u64>) -> usize {
+        self.entries.iter().filter(|entry| !files.contains(&entry.file())).count()
     }
 
     pub fn rebuild(&self, file: &SegmentFile, effort: Effort) -> Result<Rebuilt, ReadError> {

@@ -1,6 +1,7 @@
 //! Checking files that nobody is reading, a little at a time.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use tidelog_protocol::{LogId, PartitionId, marks};
@@ -114,8 +115,8 @@ impl Store {
             return self.events.push_back(Event::Upkeep(Upkeep::Scrubbed(partition, step)));
         };
         let bytes = self.window_bytes().max(self.shared.options.least_scrub_bytes);
-        let trusted_below =
-            if depth == Depth::Stamps { self.shared_files.first_unretired_at_start } else { 0 };
+        let cached = self.shared_files.read_at_start.clone();
+        let trusted_below = if depth == Depth::Stamps { cached.start } else { 0 };
         let then = move |store: &mut Self, checked: Result<_, Fatal>| {
             store.on_scrubbed(partition, from, checked?);
             Ok(())
@@ -124,7 +125,7 @@ impl Store {
         {
             let window =
                 Window::of(log.state().content.outline.chunks.iter().map(|chunk| chunk.region), from, bytes);
-            return self.spawn(Lane::Read, move || window.check(&file, trusted_below, None), then);
+            return self.spawn(Lane::Read, move || window.check(&file, trusted_below, cached, None), then);
         }
         // A footer in memory says nothing of the one on disk.
         if from == 0 {
@@ -133,7 +134,7 @@ impl Store {
         let footer = self.shelf.footer_of(&file);
         let work = move || {
             let Some(footer) = if_intact(footer())? else { return Ok(Err(0)) };
-            Window::of(footer.regions(), from, bytes).check(&file, trusted_below, Some(footer))
+            Window::of(footer.regions(), from, bytes).check(&file, trusted_below, cached, Some(footer))
         };
         self.spawn(Lane::Read, work, then);
     }
@@ -172,11 +173,13 @@ impl Window {
         Self { regions, scattered_reads: 0, next_at: rest.next().map(|region| region.at) }
     }
 
-    /// Shared files with lower numbers than `trusted_below` are not read if they have their stamps.
+    /// Shared files with lower numbers than `trusted_below` are not read if they have their stamps. Those that are
+    /// `cached` cost no seeks.
     fn check(
         mut self,
         file: &SegmentFile,
         trusted_below: u64,
+        cached: Range<u64>,
         footer: Option<Arc<Footer>>,
     ) -> Result<Checked, Fatal> {
         let is_trusted = |number| number < trusted_below && file.disk.is_stamped(FileName::Shared(number));
@@ -186,7 +189,7 @@ impl Window {
                 marks::reached("storage: a check trusted the stamps of shared files");
                 continue;
             }
-            self.scattered_reads += stub.map_or(0, |stub| stub.entry_count() as u64);
+            self.scattered_reads += stub.map_or(0, |stub| stub.entries_outside(&cached) as u64);
             if if_intact(file.read_region(*region))?.is_none() {
                 return Ok(Err(region.at));
             }

@@ -5,6 +5,7 @@
 //! log and no references cover it, nor does an orphan need it. [Rewriting](super::rewrites) sees to those that few do.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use tidelog_protocol::{LogId, LogPosition, PartitionId, marks};
 
@@ -26,8 +27,9 @@ pub(super) struct SharedFiles {
     pub live_bytes: u64,
     /// No new stub may refer to a lower number, as that file may be gone.
     pub first_unretired: u64,
-    /// The check after a start reads later files, stamped or not.
-    pub first_unretired_at_start: u64,
+    /// The log's own at the start, which has brought them into the page cache. The check after that reads them and later
+    /// ones, stamped or not.
+    pub read_at_start: Range<u64>,
     /// Earlier files may have been touched while the node was down, and have yet to be read. They retire with no stamp.
     pub first_known_intact: u64,
     /// No new stub may refer to a lower number either, as a file has gone missing.
@@ -59,7 +61,7 @@ impl SharedFiles {
                 _ => {}
             }
         }
-        state.first_unretired_at_start = state.first_unretired;
+        state.read_at_start = state.first_unretired..manifest.next_shared;
         state.first_known_intact = manifest.next_shared;
         state.retired_bytes = state.retired.values().sum();
         state.live_bytes = basics.references.values().map(|references| references.bytes).sum();
