@@ -97,7 +97,7 @@ We had three guesses at why the outage's backlog drained slowly: repeated probes
 
 We had set that scenario's limit at 40 s before we first ran it. It still misses that, which is kept as a known issue.
 
-The real runs were one each, at a load average of 100 to 200, so their times say little. Only 63fe131b was built with LTO. None has 7.
+The real runs were one each, at a load average of 100 to 200, so their times say little. Only 63fe131b was built with LTO. Only the last has 7. With that build the flood's backlog was saved after 5 s, with light writes of 1.6 s.
 
 | outage of 60 s | backlog saved after, s | batches and probes a saved record | records a CPU-second, while overloaded |
 |---|---|---|---|
@@ -107,9 +107,10 @@ The real runs were one each, at a load average of 100 to 200, so their times say
 | the same, with a budget of 256 KiB at least, and seven eighths for large frames | 14 | 0.35 | 63,000 |
 | TLS, eight cores: with 6 | 26 | 0.39 | 37,000 |
 | TLS, four cores: two builds | **not within 40,** twice | | |
+| **TLS, eight cores: as committed** | **18** | 0.48 | 54,000 |
 
 - **The read budget is not the cause,** so that change was not kept. Nor were there elections in the runs whose rows we read.
-- **With TLS, the first 10 s go on handshakes,** and nearly nothing is saved. Each takes a node about 2.4 ms. We still left rustls its choice of P-384.
+- **With TLS, the first 5 to 10 s go on handshakes,** and nearly nothing is saved. Each takes a node about 2.4 ms. We still left rustls its choice of P-384.
 - **On four busy cores the test measures its generator.** In one such run the workers waited four times as long as they ran, and made 60 handshakes a second.
 - **The loop made the kernel walk every client.** It added the clients' poll to its own whenever they fell quiet for an interval, and Linux checks each socket then. That was 3.4% of a profile with 1,500 clients on each node. It now waits on the two side by side.
 

@@ -42,6 +42,10 @@ Nine nodes with the day's rate for each partition, at 57,000 records a second:
 | random values | 3.22 | 3.17 | 3.20 |
 
 A bundle there has a fifth of the records that it has at the day's peak. In so short a run most producers are also new to their partitions, which makes entries larger.
+Six later runs of random values, on a calmer machine, gave **3.27 to 3.32, where the budget is 3.1.** The whole day was not run.
+
+On that load, one frame of acks in an interval cut TCP segments from 649,000 to 620,000, and from 627,000 to 526,000. The median ack went from 18.8 to 21.5 ms, and from 21.9 to 28.7.
+Also reading clients only once in an interval showed no gain, at 615,000 and 622,000.
 
 `sim/tests/costs.rs` counts 0.04 allocations and 860 allocated bytes for one more record. It counted 0.6 and 2,750 before this work and that on blocks, the log and replication, which we did not measure apart.
 
