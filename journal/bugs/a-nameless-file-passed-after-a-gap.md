@@ -16,3 +16,12 @@ And the first start after release 0.2 has every log written afresh within a few 
 ## What has no fix
 
 A file whose numbers fit among those that release 0.2 wrote here, and that was put there before those seconds, has the bytes that the node could have written itself.
+
+## The node's own file was still disowned in one case
+
+`a_lost_start_costs_no_write_ahead_file_of_the_run_before_or_after` failed once its blocks were packed, and it was pinned to flat ones. The kind of block was a wrong guess.
+The test tried every third length of log. With every length it fails on packed blocks at 52 entries, and on flat ones at 27.
+
+There the start of release 0.2 is the last write in its file, and the writes in the next file need nothing before it. With zeros in its place, that file "needs earlier writes of which there is no trace",
+which is another rule for a stranger. That rule came first, so the file became an orphan, and the log was demoted without its last two entries.
+The rule now gives way to the refusal if just one write is missing. The test tries every length, on both kinds of block.

@@ -25,7 +25,6 @@ fn peak_bytes(work: impl FnOnce()) -> u64 {
 
 #[test]
 fn a_flipped_bit_takes_no_more_memory_than_its_chunk() {
-    common::use_flat_blocks();
     let folder = tempfile::tempdir().unwrap();
     let disk = Arc::new(RealDisk::open(folder.path()).unwrap());
     let options = Options {

@@ -69,6 +69,7 @@ fn an_old_builds_write_ahead_file_does_not_pass_for_part_of_a_run_of_this_build(
 /// One write is missing before it, which could have been a start of the old build.
 #[test]
 fn an_old_builds_write_ahead_file_after_a_small_gap_stops_the_start_until_it_is_moved_away() {
+    // Only blocks of these sizes give the writes such numbers.
     common::use_flat_blocks();
     assert!(plant_each_write_ahead_file(NOT_UPGRADED, OLD_BUILD, [493]) > 0);
 }
@@ -114,11 +115,10 @@ fn no_write_ahead_file_is_disowned_for_going_back_to_an_old_build() {
 /// Only the start's write says that those before and after it are of two runs.
 #[test]
 fn a_lost_start_costs_no_write_ahead_file_of_the_run_before_or_after() {
-    common::use_flat_blocks();
     let (entries, mut disowned) = (log_entries(), Vec::new());
     let damage = [(2, 0), (2, 1), (20, 0), (20, 1)];
     for (earlier, (newest, version)) in [(OLD_BUILD, NOT_UPGRADED), (NOT_UPGRADED, OLD_BUILD)] {
-        for (length, (more, byte)) in (1..140).step_by(3).flat_map(|length| damage.map(|it| (length, it))) {
+        for (length, (more, byte)) in (1..140).flat_map(|length| damage.map(|it| (length, it))) {
             let disk = folder_of(1, earlier, ID, &entries[..length]);
             let options = Options { versions: Versions::up_to(newest), ..SMALL_LOG };
             let (before, mut store) = (disk.copy(), open(&disk, options, &mut seeded(2)));
@@ -160,6 +160,7 @@ fn first_change(before: &MemoryDisk, after: &MemoryDisk) -> (FileName, Range<usi
 #[test]
 #[should_panic(expected = "passes for ours")]
 fn known_issue_an_old_builds_write_ahead_file_passes_for_ours_if_its_numbers_fit() {
+    // Only blocks of these sizes give the writes such numbers.
     common::use_flat_blocks();
     plant_each_write_ahead_file(OLD_BUILD, OLD_BUILD, [493]);
 }

@@ -131,7 +131,11 @@ impl Scan {
                 continue;
             }
             let others = || self.writes().filter(|(_, extent)| extent.file != *file);
+            // Zeros in place of a start leave no trace either. An operator is then asked.
+            let may_follow_a_start =
+                lasts.iter().any(|(_, write, _)| write + 2 == *first) && self.unproven(node)? == Some(*file);
             let is_alone = needed.start() < first
+                && !may_follow_a_start
                 && others().all(|(write, _)| write < *needed.start())
                 && self.blemished.iter().all(|it| it == file);
             let twins = others().filter(|(write, _)| (first..=last).contains(&write));
