@@ -1,5 +1,6 @@
 """A heavy load on the stream `bulk`. It is too big for the record, so only its tallies are there."""
 
+import base64
 import json
 import random
 import subprocess
@@ -15,7 +16,8 @@ TICK_S = 0.02
 
 
 def value_of(key, n):
-    return random.Random(f"{key} {n}").randbytes(VALUE_BYTES // 2).hex()
+    """Compression leaves three quarters of it."""
+    return base64.b64encode(random.Random(f"{key} {n}").randbytes(VALUE_BYTES * 3 // 4)).decode()
 
 
 class Bulk:

@@ -3,12 +3,24 @@
 A value begins with its number, and the record has only those. checks/side.py judges them.
 """
 
+import base64
 import itertools
 import json
+import random
 
 from .resharder import open_partitions
 
 KEYS = 50
+
+
+def _value_of(number: int, size: int) -> str:
+    """Compression leaves three quarters of it."""
+    head = f"{number} "
+    return head + base64.b64encode(random.Random(number).randbytes(size)).decode()[len(head) : size]
+
+
+def number_of(value: str) -> int:
+    return int(value.split()[0])
 
 
 class Side:
@@ -19,7 +31,7 @@ class Side:
 
     def save(self, count, size=20):
         numbers = list(itertools.islice(self._numbers, count))
-        lines = "".join(json.dumps({"key": f"van-{n % KEYS}", "value": f"{n:<{size}}"}) + "\n" for n in numbers)
+        lines = "".join(json.dumps({"key": f"van-{n % KEYS}", "value": _value_of(n, size)}) + "\n" for n in numbers)
         answers = self._s.cli.call("produce", self.name, stdin=lines, is_large=True).objects
         saved = sorted(numbers[each["line"]] for each in answers if each["outcome"] == "saved")
         self._s.record.add("side saved", stream=self.name, numbers=saved, size=size)
@@ -29,7 +41,7 @@ class Side:
     def numbers(self, *flags):
         """The reply, and the numbers that it has."""
         reply = self._s.cli.call("consume", self.name, "--until-end", *flags, patience_s=30, is_large=True)
-        return reply, [int(each["value"]) for each in reply.objects if "value" in each]
+        return reply, [number_of(each["value"]) for each in reply.objects if "value" in each]
 
     def read(self, limit_bytes=None):
         """All that was saved is due, or with a limit the newest."""

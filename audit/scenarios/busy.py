@@ -27,7 +27,7 @@ def busy_restarts(s):
     """Each node goes in another way while 6 MB a second flow. It is brought up to date, and then relied on."""
     bulk = Bulk(s, "--partitions", 4, "--roll-bytes", "8MB")
     bulk.start(3)
-    bulk.await_megabytes(60)
+    bulk.await_megabytes(80)
     ways = ((s.cluster.kill, 0), (s.cluster.terminate, 2), (s.cluster.kill, LONG_S))
     for node, (strike, seconds) in zip(s.random.sample(s.cluster.nodes, 3), ways):
         _shared_files(s, node)
@@ -50,11 +50,11 @@ def busy_old_and_empty_disks(s):
     old, wiped, spared = s.random.sample(s.cluster.nodes, 3)
     bulk = Bulk(s, "--partitions", 4, "--roll-bytes", "8MB")
     bulk.start(4)
-    bulk.await_megabytes(40)
+    bulk.await_megabytes(54)
     within(60, lambda: any(path.stat().st_size for path in old.dir.glob("shared-*")))
     _shared_files(s, old)
     image = disks.copy(old.dir)
-    bulk.await_megabytes(bulk.megabytes() + 30)
+    bulk.await_megabytes(bulk.megabytes() + 40)
     for node, harm in ((old, lambda folder: disks.restore_as_copy(folder, image)), (wiped, disks.wipe)):
         s.cluster.kill(node)
         harm(node.dir)
@@ -85,7 +85,7 @@ def rot_in_trusted_shared_files(s):
     stopped, running, _ = s.random.sample(s.cluster.nodes, 3)
     bulk = Bulk(s, "--partitions", 4)
     bulk.start(4)
-    bulk.await_megabytes(150)
+    bulk.await_megabytes(200)
     bulk.stop()
     bulk.roll_all()
     s.cluster.await_healthy()
@@ -106,7 +106,7 @@ def replay_of_large_objects(s):
     """Nodes fetch chunks ahead of wide readers, while they and the store fail. Then a later chunk is damaged."""
     bulk = Bulk(s, "--partitions", 2, "--local-retention", "10s")
     bulk.start(4)
-    bulk.await_megabytes(130)
+    bulk.await_megabytes(175)
     bulk.stop()
     bulk.roll_all()
 

@@ -5,7 +5,7 @@ import json
 import subprocess
 import time
 
-from harness.side import Side
+from harness.side import Side, number_of
 from harness.stage import scenario
 
 from .crashes import LONG_S, kills_and_pauses, whole_cuts
@@ -76,7 +76,7 @@ def far_clients(s):
         with s.cluster.distance(pairs, round_trip_ms=round_trip_ms):
             for flags in ((), ("--group", f"far-{round_trip_ms}")):
                 code, lines = from_afar("consume", side.name, "--until-end", *flags)
-                got = sorted(int(each["value"]) for each in lines if "value" in each)
+                got = sorted(number_of(each["value"]) for each in lines if "value" in each)
                 saw = (round_trip_ms, flags, code, len(got), len(due))
                 s.expect("I7", code == 0 and got == due, "a far reader gets everything once (we allow 60 s)", saw)
             other = Side(s, f"far-{round_trip_ms}")

@@ -7,7 +7,7 @@ from functools import partial
 
 from harness.group import PATIENCE_S, await_exit
 from harness.record import within
-from harness.side import Side
+from harness.side import Side, number_of
 from harness.stage import scenario
 from harness.store import URL
 
@@ -84,7 +84,7 @@ def _keep_a_young_group(s):
     member.signal(signal.SIGCONT)
 
     def skipped():
-        return due - {int(each["value"]) for each in list(got)}
+        return due - {number_of(each["value"]) for each in list(got)}
 
     s.expect(
         "R2", within(PATIENCE_S, lambda: not skipped()), "a member that kept running skips nothing", len(skipped())

@@ -13,7 +13,7 @@ from harness.clients import DRIVERS
 from harness.group import PATIENCE_S, await_exit
 from harness.record import within
 from harness.resharder import open_partitions
-from harness.side import KEYS, Side
+from harness.side import KEYS, Side, number_of
 from harness.stage import scenario
 
 from .crashes import LONG_S
@@ -46,7 +46,7 @@ def _by_key(numbers):
 
 def _read_through_kinesis(s, side, count):
     got = []
-    reader = kinesis.ShardReader(s, side.name, lambda _, value, __: got.append(int(value)), False, patience_s=10)
+    reader = kinesis.ShardReader(s, side.name, lambda _, value, __: got.append(number_of(value)), False, patience_s=10)
     within(PATIENCE_S, lambda: len(got) >= count)
     reader.stop()
     return got
@@ -67,7 +67,7 @@ def readers_beside_hung_reads(s):
         readers = {
             "a reader": lambda: side.numbers()[1],
             "a member": lambda node=node: side.numbers("--group", f"past-{node.dir.name}")[1],
-            "Kafka": lambda: [int(value) for _, value in ask_kafka(s, "to_the_end", side.name, 4)["records"]],
+            "Kafka": lambda: [number_of(value) for _, value in ask_kafka(s, "to_the_end", side.name, 4)["records"]],
             "Kinesis": lambda: _read_through_kinesis(s, side, len(due)),
         }
 
@@ -122,7 +122,7 @@ def slow_members(s):
 
     def join(*flags):
         def take(line):
-            got.append(int(json.loads(line)["value"]))
+            got.append(number_of(json.loads(line)["value"]))
             time.sleep(is_slow / 200)
 
         return s.cli.spawn("bystander", "consume", side.name, "--group", "slow", *flags, on_line=take)

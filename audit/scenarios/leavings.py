@@ -7,7 +7,7 @@ from harness import disks
 from harness.group import PATIENCE_S, await_exit
 from harness.record import within
 from harness.resharder import open_partitions
-from harness.side import KEYS, Side
+from harness.side import KEYS, Side, number_of
 from harness.stage import scenario
 from harness.store import URL
 
@@ -77,7 +77,7 @@ def retention_of_a_topic(s):
     time.sleep(LONG_S)
     kept = side.read(limit)
     s.expect("O7", len(kept) < newest / 2, "a topic's old records go", (len(kept), newest))
-    got = [int(value) for _, value in ask_kafka(s, "to_the_end", side.name, 4)["records"]]
+    got = [number_of(value) for _, value in ask_kafka(s, "to_the_end", side.name, 4)["records"]]
     s.record.add("side read", stream=side.name, numbers=got, code=0, err="through Kafka", limit_bytes=limit)
 
 

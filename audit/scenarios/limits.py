@@ -1,6 +1,7 @@
 """Retention by size, settings that change together, and disks that the cluster fills by itself."""
 
 import itertools
+import os
 import queue
 import time
 
@@ -109,7 +110,7 @@ def _fill_and_remedy(s, remedy, what):
     def pour():
         try:
             for n in itertools.count():
-                filler.send([{"key": f"van-{k}", "value": f"{n:<4000}"} for k in range(32)])
+                filler.send([{"key": f"van-{k}", "value": f"{n} {os.urandom(4000).hex()}"} for k in range(32)])
                 time.sleep(0.01)
         except BrokenPipeError:
             pass

@@ -1,6 +1,7 @@
 """History whose holder is dead, whose objects are another cluster's, or which one node sees in a replica of the bucket."""
 
 import json
+import random
 import shutil
 import time
 
@@ -63,7 +64,7 @@ def _twin(s, name):
         return s.cli.call("stream", "describe", "alike", "--lineage", via=node.address).json["partitions"]
 
     for n in range(20):
-        line = json.dumps({"key": f"van-{n}", "value": f"{name} {n:0100000}"})
+        line = json.dumps({"key": f"van-{n}", "value": f"{name} {random.Random(n).randbytes(100_000).hex()}"})
         assert s.cli.call("produce", "alike", stdin=line, is_large=True).code == 0
     assert s.cli.call("partition", "roll", "alike", describe()[0]["id"]).code == 0
     return node, store / "data", describe

@@ -10,7 +10,7 @@ from harness import clocks
 from harness.packed import places
 from harness.record import within
 from harness.resharder import open_partitions
-from harness.side import Side
+from harness.side import Side, number_of
 from harness.stage import scenario
 
 from .crashes import LONG_S
@@ -80,7 +80,7 @@ def first_readings_in_an_outage(s):
     gateway.end_input()
     assert gateway.exits_within(30)
     _produce(s, side.name, *readings)
-    stored = [int(each["value"]) for each in _records(s, side.name) if each["key"] == "van-7"]
+    stored = [number_of(each["value"]) for each in _records(s, side.name) if each["key"] == "van-7"]
     s.expect("P7", stored == list(range(80)), "a van that resends from its oldest has every reading stored", stored)
 
 
@@ -159,6 +159,6 @@ def eager_past_a_lost_parent(s):
     due = sorted(side.numbers("--range", f"{kept['first_hash']}..{kept['last_hash']}")[1])
     s.cluster.kill(node := s.cluster.at(holders[lost["id"]][0]))
     got = s.cli.call("consume", side.name, "--eager", "-n", len(due), patience_s=15).objects
-    got = sorted(int(each["value"]) for each in got if "value" in each)
+    got = sorted(number_of(each["value"]) for each in got if "value" in each)
     s.expect("I18", got == due, "with --eager, one parent's keys go on without the other", (len(got), len(due)))
     s.cluster.start(node)

@@ -66,10 +66,10 @@ def damaged_shared_files(s):
 
 @scenario(nodes=3, is_long=True)
 def touched_shared_files(s):
-    """A start reads only a sample of what it trusts, and 300 MB is beyond that. It must find what was touched."""
+    """A start reads only a sample of what it trusts, and 300 MB on disk is more. It must find what was touched."""
     bulk, node = Bulk(s, "--partitions", 4, "--roll-bytes", "16MB"), s.random.choice(s.cluster.nodes)
     bulk.start(4)
-    bulk.await_megabytes(300)
+    bulk.await_megabytes(400)
     bulk.stop()
     _roll_all(s)
     s.cluster.await_healthy()

@@ -1,6 +1,7 @@
 """Archiving to a real S3 server. The same with a folder for a store is in the tests of real processes."""
 
 import http.server
+import random
 import subprocess
 import threading
 import time
@@ -59,7 +60,7 @@ def read(nodes):
 def test_history_outlives_an_outage_of_the_store_and_then_every_node(s3, tmp_path):
     url = f"s3://{BUCKET}/a/prefix"
     # Enough for several chunks, and for a multipart upload.
-    large = [(f"van-{n % 97}", f"{n:010}" * 100) for n in range(40_000)]
+    large = [(f"van-{n % 97}", random.Random(n).randbytes(1000).hex()) for n in range(40_000)]
     small = [(f"van-{n % 97}", str(n)) for n in range(1000)]
     with cluster(tmp_path / "old", s3, "--object-store", url) as nodes:
         nodes.tidelog("stream", "create", "s", "--partitions", 1, "--local-retention", "1s")

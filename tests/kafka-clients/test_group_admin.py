@@ -182,8 +182,6 @@ def test_a_group_is_closed_to_a_credential_that_cannot_read_its_topic(secured_si
         only(admin.delete_consumer_groups(["private"]))
     assert committed(consumer(site, "private", reader), ours).offset == 9
 
-    member.close()
-
 
 def test_librdkafkas_commits_stay_in_order_when_it_takes_a_slot_from_a_younger_consumer(site, consumer):
     topic, answers = site.create("handed", 2), []

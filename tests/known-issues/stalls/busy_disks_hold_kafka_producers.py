@@ -5,6 +5,8 @@ defaults and so without an id, sends a few bytes 20 times a second. A leader tak
 The flood lasts 20 s, which a request now outwaits. With `long` it lasts 60 s, so requests time out and are sent again.
 Right: no node fails, so the light producer's records are in the log once and in order. That is fixed. With `waits`, none may wait over 5 s.
 """
+import os
+
 from confluent_kafka import Producer
 from stalls_lib import *
 
@@ -32,7 +34,7 @@ def body():
     flood, waits = spawn([sys.executable, "-c", FLOOD, cluster.seeds]), []
     for n in range(1200 if "long" in sys.argv else 400):
         light.produce("topic", key=f"light-{n % 5}", value=str(n), on_delivery=lambda _, it: waits.append(it.latency()))
-        heavy.produce("topic", key=f"heavy-{n}", value="x" * 100_000)
+        heavy.produce("topic", key=f"heavy-{n}", value=os.urandom(100_000))
         light.poll(0)
         time.sleep(0.05)
     flood.kill()

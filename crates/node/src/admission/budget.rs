@@ -122,3 +122,9 @@ impl Budget {
         Options { cache_bytes, wal_bytes, ..storage }
     }
 }
+
+#[test]
+fn a_small_node_has_a_small_write_ahead_log() {
+    let wal_mib = |mib: usize| Budget::new(mib << 20).fit(Options::default()).wal_bytes >> 20;
+    assert_eq!([512, 128].map(wal_mib), [128, 16]);
+}

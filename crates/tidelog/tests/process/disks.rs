@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use crate::faults::reshard_a_little;
-use crate::support::{Load, TestCluster, eventually};
+use crate::support::{Load, TestCluster, eventually, noise};
 
 const FIRST_SEALED: &str = "sealed-1";
 
@@ -144,9 +144,7 @@ fn a_folder_is_restored_from_a_copy_that_was_taken_while_it_ran() {
 #[test]
 fn records_that_were_left_in_shared_files_outlive_a_crash_and_the_loss_of_those_files() {
     let mut cluster = TestCluster::with_stream(3, 1);
-    let noise =
-        |n| String::from_iter(tidelog_check::padding(n, 400).iter().map(|it| char::from(b'0' + it % 64)));
-    let input: String = (0..100_000).map(|n| format!("van {}\n", noise(n))).collect();
+    let input: String = (0..100_000).map(|n| format!("van {}\n", noise(n, 400))).collect();
     cluster.tidelog("produce s").input(input.clone()).succeeds();
     let is_shared = |path: &PathBuf| path.file_name().unwrap().to_string_lossy().starts_with("shared-");
     for node in 0..3 {

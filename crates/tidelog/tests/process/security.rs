@@ -17,7 +17,7 @@ use tidelog_protocol::{
 use tidelog_security::{Credentials, NodeIdentity, Proof, Secret};
 
 use crate::support::secured::{Connection, exchange_in_tls, file_of, issue, make_certs, secured};
-use crate::support::{Load, Run, TestCluster, eventually, exchange, http_request, tidelog};
+use crate::support::{Load, Run, TestCluster, eventually, exchange, http_request, noise, tidelog};
 
 fn run_as(cluster: &TestCluster, name: &str, args: &str) -> Run {
     cluster.tidelog(args).env("TIDELOG_CREDENTIALS", file_of(cluster, name))
@@ -33,7 +33,7 @@ fn framed(message: &impl Serialize) -> Vec<u8> {
 fn the_promises_hold_over_tls() {
     let mut cluster = secured(3);
     let mut load = Load::start(&cluster);
-    let large = format!("key {}\n", "x".repeat(1 << 20)).repeat(8);
+    let large = format!("key {}\n", noise(0, 1 << 20)).repeat(8);
     cluster.tidelog("produce other").input(large.clone()).succeeds();
     assert_eq!(cluster.tidelog("consume other --until-end").succeeds().len(), large.len() - 1);
     cluster.reshard(&format!("split s {}", cluster.open()[0]["id"]));

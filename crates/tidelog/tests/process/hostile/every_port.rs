@@ -16,8 +16,8 @@ use tokio::task::JoinSet;
 
 use super::{Attack, LONGEST_WRITE, connect, http, peak_mib};
 use crate::callers::kafka::{self, fetch};
-use crate::support::PATIENCE;
 use crate::support::secured::{issue, secured_with};
+use crate::support::{PATIENCE, noise};
 
 const MEMORY_MIB: u64 = 256;
 
@@ -33,7 +33,7 @@ async fn stall(address: String, credentials: Credentials, bytes: bytes::Bytes) -
 async fn a_node_that_is_flooded_through_every_port_at_once_stays_within_its_memory() {
     let mut cluster = secured_with(1, &format!("--memory={MEMORY_MIB}MiB"));
     let (node, partition) = (cluster.nodes()[0].clone(), cluster.open()[0]["id"].as_u64().unwrap());
-    let records = format!("van {}\n", "x".repeat(100_000)).repeat(120);
+    let records = String::from_iter((0..120).map(|n| format!("van {}\n", noise(n, 100_000))));
     for (topic, slots) in [("deep", 1), ("wide", 2048)] {
         cluster.tidelog(&format!("stream create {topic} --slots {slots} --replicas 1")).succeeds();
     }
@@ -108,7 +108,8 @@ async fn a_node_that_is_flooded_through_every_port_at_once_stays_within_its_memo
                 .for_each(|_| _ = attacks.spawn(stall(address.clone(), credentials.clone(), bytes.clone())));
         }
 
-        let record = json!({"PartitionKey": "k", "Data": STANDARD.encode(vec![0; 1_000_000])});
+        let record =
+            json!({"PartitionKey": "k", "Data": STANDARD.encode(tidelog_check::padding(0, 1_000_000))});
         for (operation, body) in [
             ("GetRecords", iterator),
             ("PutRecords", json!({"StreamName": "s", "Records": [record, record]})),

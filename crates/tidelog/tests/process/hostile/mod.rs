@@ -33,7 +33,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
 use crate::support::secured::{Connection, file_of, issue, secured, secured_with};
-use crate::support::{PATIENCE, TestCluster};
+use crate::support::{PATIENCE, TestCluster, noise};
 
 const MEMORY_MIB: u64 = 512;
 /// Far above what a busy machine causes, and far below what any attack that was found did.
@@ -175,7 +175,7 @@ fn subscriptions_that_share_a_connection_and_never_read_take_little_memory() {
         };
         deaf.send(&ClientFrame::Subscribe(wanted)).unwrap();
     }
-    cluster.tidelog("produce s").input(format!("van {}\n", "x".repeat(MAX_VALUE_BYTES))).succeeds();
+    cluster.tidelog("produce s").input(format!("van {}\n", noise(0, MAX_VALUE_BYTES))).succeeds();
     std::thread::sleep(Duration::from_secs(3));
     let peaks = peaks_mib(&mut cluster);
     assert!(peaks[0] < 128, "the nodes have peaked at {peaks:?} MiB");

@@ -33,6 +33,12 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
     }
 }
 
+/// Text that compression shrinks by only a quarter, so that it still loads disks, links and queues.
+pub fn noise(seed: u64, bytes: usize) -> String {
+    let random = tidelog_check::padding(seed, bytes.next_multiple_of(2));
+    random[..bytes].iter().map(|it| char::from(b'0' + it % 64)).collect()
+}
+
 /// Sends `bytes`, and gives all that comes back before the other side closes.
 pub fn exchange(address: &str, bytes: &[u8]) -> String {
     let (mut stream, mut answer) = (TcpStream::connect(address).unwrap(), Vec::new());
