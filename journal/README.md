@@ -278,6 +278,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Checking every record](checking-every-record.md)
 - [One history checker](one-history-checker.md)
 - [Mutants in place of switches](mutants.md)
+- [A second reading of the tests that changed with the data path](changed-tests.md)
 - [Power loss on separate machines](power-loss.md)
 - [An hour of faults](soaks.md)
 - [Are the tests that changed as strict as they were?](changed-tests.md)
@@ -546,6 +547,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A first reading that was too large was passed by the next](bugs/a-first-reading-that-was-too-large-was-passed.md)
   - [`node drain` waited for ever for a node that was no longer draining](bugs/a-drain-waited-for-a-node-that-was-not-draining.md)
   - [A group's reset that was refused was made later](bugs/a-refused-reset-was-made-later.md)
+  - [A change in doubt was called refused](bugs/a-change-in-doubt-was-called-refused.md)
   - [A stream that had been made again was called deleted](bugs/a-live-stream-was-called-deleted.md)
   - [A producer refused a key for good, over a reading that was saved](bugs/a-gateway-refused-a-van-for-good.md)
   - [Python's `close()` in a signal handler waited for its callbacks](bugs/close-in-a-signal-handler-waited-for-its-callbacks.md)

@@ -15,12 +15,12 @@ whatever parses, for the entries that it lacks, and the chunk's checksum judges 
 Test: `a_damaged_stub_and_a_damaged_chunk_that_is_written_out_repair_each_other`.
 
 **One entry that was damaged on both** was still lost, though each of its bytes was on one of them. That went for two stubs too. A stub now keeps the intact sectors of a damaged entry, and lends them.
-It [fills the gaps](../../crates/storage/src/segment/remnants.rs) from the written-out copy, record by record. A record is found there by the offset and time before it, or else by where the next one begins. That needs neither the index nor a bucket's checksum.
+It [fills the gaps](../../crates/storage/src/segment/sorted/remnants.rs) from the written-out copy, record by record. A record is found there by the offset and time before it, or else by where the next one begins. That needs neither the index nor a bucket's checksum.
 Tests: `a_stub_and_a_chunk_that_have_each_lost_other_bytes_of_one_entry_repair_each_other`, `two_stubs_that_have_each_lost_other_sectors_of_one_entry_repair_each_other`, and 4,000 random cases in `patchwork.rs`.
 It changes what a replica lends, within cluster version 3, and costs nothing unless an entry is lost.
 
 **The search took minutes on a large entry,** in the lane of seals and copies. It went over the whole entry for each record: one of 50,000 small records was not done in three minutes. It now reads each record's own bytes,
-and [gives up](../../crates/storage/src/segment/blanks.rs) after a fixed amount of work. Test: `the_largest_entries_are_mended_or_given_up_in_good_time`.
+and [gives up](../../crates/storage/src/segment/sorted/blanks.rs) after a fixed amount of work. Test: `the_largest_entries_are_mended_or_given_up_in_good_time`.
 A value can also be made to read as a record with very many headers, every few bytes. Those now count as work, in the search for records too: `values_that_read_as_endless_headers_are_given_up_in_good_time`.
 The first records of so long an entry may still be missed, as the end of a later one's offset reads as theirs.
 
