@@ -142,6 +142,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 
 - [The block: sorted, framed and compressed once](the-block.md)
 - [The leader packs the block, and old partitions roll](the-leader-packs-the-block.md)
+- [One way to the disk](one-way-to-the-disk.md)
 - [A partition's file of packed blocks](chunks-of-packed-blocks.md)
 - [Counting the bill: readings, and bytes across zones](counting-the-bill.md)
 - [Clients in their zones](clients-in-their-zones.md)

@@ -1,5 +1,7 @@
 # Writing large entries once, and the rest of the bulk path
 
+Placing has since been [deleted](one-way-to-the-disk.md).
+
 Unless it says otherwise, each figure is one run of 4 to 8 seconds on an idle 32-core machine, with three nodes on two
 cores each and one disk: `tidelog bench workloads/bulk-16.toml --pin 2 --rate-scale 3.3`. Every record was checked. Figures in
 different rows may come from different machines of the same kind, whose disks differed by a good deal.
