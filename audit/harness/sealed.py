@@ -186,7 +186,11 @@ def _decode_entry(content):
     offset, time, records = block.fixed(8), block.fixed(8), []
     for _ in range(block.fixed(4)):
         start = block.at
-        block.take(8), block.varints(block.varint()), block.string(), block.string()  # hash, key_seq, key, value
+        flags = block.take(9)[8]
+        block.varints(flags & 1), block.string(), block.string()  # key_seq, key, value
+        if flags & 64:
+            block.varint(), block.string()  # the producer's time, headers
+        block.varints(flags >> 7)  # slot offset
         records.append(block.content[start : block.at])
     return term, command, Block(offset, time, records)
 
