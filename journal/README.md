@@ -279,7 +279,6 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Checking every record](checking-every-record.md)
 - [One history checker](one-history-checker.md)
 - [Mutants in place of switches](mutants.md)
-- [A second reading of the tests that changed with the data path](changed-tests.md)
 - [Power loss on separate machines](power-loss.md)
 - [An hour of faults](soaks.md)
 - [Are the tests that changed as strict as they were?](changed-tests.md)

@@ -1,9 +1,554 @@
-# A second reading of the tests that changed with the data path
+# Are the tests that changed as strict as they were?
+
+A second reader, who wrote none of them, read what the tests lost or changed between `0aab3ce` and `305ff096`. [The audit's own readings](promise-checks.md) cover its harness.
+No old test's seed has changed.
+
+| file | verdict |
+|---|---|
+| `scenarios/bad_disks.rs`, `zones.rs` | **Two are weaker, on purpose.** `one_node_is_dead_for_good_and_the_others_restart` and `every_client_has_been_driven_into_a_zone_that_is_cut_off` kill processes where they cut the power. Their old form demanded the very vote that [lost records](bugs/an-old-disk-voted.md#tests-that-had-to-change), so it cannot come back. The rest run as they were, and again with `trust_disk` or one more cut. |
+| `clocks.rs`, `slowness.rs`, `clones.rs`, `cuts.rs` | As strict. Each old case is one turn of a new loop. |
+| `links.rs` | Stricter: the old loads have a tighter limit. The deleted stream's case keeps its steps at version 2. At version 3 its name cannot be used again so soon, and a twin covers that. |
+| `upgrades.rs`, `random/upgrade.rs` | **They had lost version 1,** which this build still speaks: "old" had come to mean version 2. Six scenarios now run from both, and three in ten of the search's upgrades begin at 1. |
+| `random/majorities.rs` | **Weaker, as the promise is.** The majority that must take writes in 5 s now leaves out disks that have lost power, and includes witnesses and a holder of each file that is being moved. If there is none, all nodes are healed, or nothing is demanded if a disk has lied. |
+| `random/mod.rs` | The old demands stand, and three kinds were added. **One way out is new:** a run below version 3 that waits for a lost disk ends without the final checks, since giving a node up forgets keys there. From version 3 a node that is given up excuses no lost record. |
+| `world/cluster.rs`, `world/topic.rs` | **Two limits of the search were eased,** [as wrong checks](bugs/the-searchs-last-late-writes.md#the-checks). Both changes are narrow. Only a dead voter whose vote must wait by design gets over 30 s. A narrow window gets the allowance that narrow links had, while the consumer keeps its least rate. |
+| `random/bad_disks.rs`, `disaster.rs`, `topic.rs` | More kinds of fault, so a copied folder is drawn less often. A cluster with nothing to restore must recover. |
+| `check/topic.rs` | As strict for the old clients. Only KafkaJS's concurrent batches are let off order. The new excuse for a jump needs a partition that an operator gave up. Implied acks are now owed. |
+| `clients/topic/consumer.rs` | Later: it no longer checks that a fetch's end is above its records, since [a reader's fetch has no end now](bugs/a-slot-ended-before-saved-records.md). Ends come from the leaders as a search's do, and those are still checked. |
+| `process/slot_jumps.rs` | Later: where a jump's start is unknown, `a_consumer_is_served_or_stopped_but_never_moved_at_a_jump_that_a_damaged_table_had` now expects [an error that moves nobody](bugs/a-consumer-was-taken-across-a-jump-of-unknown-start.md), and the same record from offset 0. "Out of range" still fails it. The simulator's consumer takes that error as its operator would, and goes to the earliest offset. |
+| `check/objects.rs` | **More is excused:** an object may stay if it may be the last copy, as after a restore. It must still go with its partition. In runs with a stray node, only releases are checked. |
+| `check/ages.rs`, `resent.rs`, `lineage.rs` | Stricter on clocks and sizes. A key may jump only over a forced seal or a restore. |
+| `audit/scenarios/shared_files.py`, `busy.py` | As strict. The loads are the same or larger, and the demand that stubs need shared files stands. A file of under eight pages has all of them blanked. |
+| `audit/scenarios/disks.py` | Stricter. Both old cases are kept as `disk-rollback-…`. `documented-loss` now needs memory to go back too, since the old case loses nothing. |
+| `scenarios/object_store.rs` | As strict. The late catalogue's test holds only that write, and must still reach its mark. |
+| `process/hostile`, `bad_input.rs`, the KPL's test, `closed_loop/retention.rs` | As strict or stricter. |
+| `kafka-clients/test_day.py` | librdkafka's writers on the shared topic now set a partitioner, since its default is refused there. A new writer keeps the default on a topic of its own. |
+| `client/tests/reader/scenarios.rs` | A token may have 51 characters, not 49: it now [names its cluster](bugs/clients-strayed-into-another-cluster.md). |
+| `tests/mutants.toml` | Of 210, two went with the code that they changed, and their tests stay. Eight name another test. |
+
+## What could be made as strict again
+
+Another reader went through those that are weaker.
+
+| test | now |
+|---|---|
+| The two that kill where they cut the power | **Each cuts the power again too,** with its old limits, under `trust_disk`. Without that flag it cannot pass: the survivors have the same disks and inputs as when one has gone back and the third is late, and to vote then loses records. |
+| `upgrades.rs` | Its seven loops went from version 1 or 2 to 3, and so had still lost the old step from 1 to 2. **They now make all three.** The search begins at version 1 in three runs of a hundred, where it did in ten, and at 2 in the other seven. |
+| The search's way out below version 3 | **It has gone.** The operator restarts the nodes whose disks are honest with `trust_disk`, and every final check follows. Of 1,200 seeds with every cluster held below version 3, 50 came to that, and all 50 passed. |
+| `random/majorities.rs` | It stays. A majority with a rebooted disk is the first row's case, and one without a witness is [a wait that no design avoids](bugs/an-old-disk-voted.md#a-witness-that-was-cut-off). One with no copy of a file cannot say what is in it. |
+| The dead voter's limit | It stays. The old limit ended before the wait that keeps votes from being crowded into one zone, so it demanded what the design forbids. |
+| The narrow window's allowance | It stays. A consumer cannot read faster than its window carries, so a fixed time for any backlog cannot be met. |
+| `check/objects.rs` | It stays. The old check demanded that what may be the last copy of saved records be deleted. Runs with a stray node are new, so no old run lost a check by them. |
+
+The last four rest on these arguments, and were not run in their old form.
+
+A second reader checked the first three against their forms at `0aab3ce`, and ran them.
+
+- **The two that cut the power** have their old steps, limits and seeds, and differ from those only by `trust_disk`. That is still less than the old demand, which was wrong. Their forms that kill are unchanged.
+- **`upgrades.rs` is stricter.** Its step from 1 to 2 is the old test, line for line, and the other two steps stay.
+- **The search is stricter.** A run that ended early now goes on to every final check, and no other run changes. None of CI's 230 seeds comes to that case, and all of them pass.
+
+## A group whose coordinator has no majority
+
+`random/lasting.rs` demanded that groups get on once the nodes that writes need were healed. In seed 8100475 a vote was being moved from n1 to n4. The metadata group had made the move, and the coordinators had not, when only n2 and n4 were healed.
+They had one voter of three. A group cannot commit without a majority, so the demand was wrong.
+
+The same nodes are healed, and groups get the same time. They are let off only if, at the end of it, a coordinator's voters have no majority among those nodes. Writes and readers without a group are demanded even then,
+and so are groups once all is healed. The seed fails without that and passes with it. None of CI's 230 seeds is let off.
+
+A second reader checked it by reading, and did not play that seed. The old demand was wrong. No limit, seed or random draw has changed, and the metadata group's electorates are as they were.
+It is looser than it need be in one way: one coordinator without a majority lets off every group, even those of another that has one.
+
+That reader also read the three lines that moved in `map/recovery/restore.rs`, and found no fault. A note is judged only by the record of its own restore, so those of earlier restores that have none still count.
+The two tests in `last_copies.rs` that became functions have their old steps and limits.
+
+## Later changes, for keys and ends that are rebuilt
+
+| test | verdict |
+|---|---|
+| `a_key_that_had_expired_is_not_rebuilt` | **Weaker, on purpose, and rightly.** It demanded that a key be forgotten by its record's date alone, which [a slow clock](bugs/a-slow-clock-made-rebuilt-keys-expire.md#a-clock-that-was-only-a-little-slow) cannot be told from. Its old history is a new test, in which no new reading is called saved and the key expires again. |
+| `a_consumer_is_told_of_old_records_that_expired_before_the_topic_was_read` | Stricter in its demands: it has no late read to help it, and checks both sides of the slot's end. **Easier in its timing,** since it waits for the heir. That race was a real bug, and [retention now waits](bugs/kafka-consumers-never-reached-the-end-after-a-restore.md#retention-came-before-the-read), with a test of its own. |
+| That one, and `an_heir_finds_where_a_quiet_slot_ended_though_its_keys_have_expired` | **As strict,** says a reader who wrote neither change. They now tell the map that the topic has been read, without reading it, or nothing would expire. That tells the slots nothing, so only the heir can pass them, as before. Their records, waits and demands are the same. The interrupted restore that they no longer play has a test of its own. |
+
+## The tests that changed with four shorter waits
+
+A second reader, who wrote none of them, read those of `455be6a9`.
+
+| test | verdict |
+|---|---|
+| The known issues of a death after a long flood, and of two late merges | As strict. Each keeps its script and limits, and must now pass from the seed on which it failed. They had searched 100 and 200 seeds for a failure; their fixes have been tried on only about 20 and 50. |
+| The fleet's known issue, from 256 gateways to 1,024 | As strict. The old load, with its limits, must now pass on its first two seeds. The issue is narrower and still open, and [256 has little to spare](bugs/a-light-write-was-refused-for-its-company.md#a-second-reading). |
+| The helpers of `throttled.rs` and `starving.rs` | The same loads, order of steps, random draws and limits. |
+
+## Lost stubs, and nodes that were given up
+
+| test | verdict |
+|---|---|
+| `a_segment_that_has_lost_its_last_records_does_not_pass_for_whole` | As strict about the flags, but with shared files it had lost its case of records that are really gone, and took anything after the old ones. The second reader put that case back, and demands that offsets have no gap. |
+| the two known issues that became plain tests | `…sets_aside_a_fork_of_a_partition_that_rolled` demands the same two records, and that none is unchecked. `…lost_its_whole_page_is_set_aside…` still demands every record. |
+| `an_ending_alone_shows_no_fork` | Changed by the second reader. It called a log shared that had a committed record past the ending, [which was the bug](bugs/a-given-up-node-kept-a-fork-to-itself.md#a-second-reading). That case has its own test. |
+| `world/giving_up.rs` | Changed by the second reader, [as the command was](bugs/giving-up-a-witness-forced-a-needless-seal.md). No limit was eased, so the 150 ms count against the five seconds. |
+
+Another reader checked the second reader's changes, by reading them against their old forms and running the new. All are as strict.
+`…does_not_pass_for_whole` has both its cases. The case that left `an_ending_alone_shows_no_fork` did assert the bug, and its new test demands the opposite, with and without a commit past the ending.
+The operator takes the command's steps in the command's order, with the same 15 s, which now include the extra look. The witness scenario only gained seeds.
+
+## The seeds that six new scenarios skip
+
+All six came with [the five seeds that waited](bugs/five-seeds-that-waited.md), and have skipped the same seeds ever since. Five start at the very seed on which they showed their bug as known issues. The sixth starts at one where its open bug showed. No seed was changed to get a pass.
+A second reader ran each skipped seed by itself, at `a5beb17c`. That the chosen seeds fail without their fixes was not checked again.
+
+| scenario | skipped | result |
+|---|---|---|
+| `a_gateway_does_not_go_back_to_the_dead_node_in_a_flood_of_slow_syncs` | 9 | all pass |
+| `a_gateway_stays_with_a_node_whose_leaders_answer_in_a_fleets_flood` | 7 | all pass |
+| `a_quiet_stream_has_as_many_turns_as_a_flooded_one` | 10 | all pass, at both sizes |
+| `a_node_whose_witnesses_are_evenly_divided_asks_more` | 11 | all pass |
+| `a_merge_is_not_rolled_back_while_its_pieces_work_off_a_large_batch` | 1 | it passes |
+| `known_issue_a_merge_under_heavy_writes_can_take_over_fifteen_seconds` | 13 | Twelve pass. 91617484 fails as the test expects, with "it has not resharded", and was not traced. |
+
+## Four tests of a stray follower
+
+They demanded a release while one voter saw a replica of the bucket, and changed with [the fix](bugs/a-leader-released-files-to-a-replica-of-the-bucket.md#two-voters-on-one-replica), which names them. They are now in `store_disputes.rs`.
+
+**The old ones were wrong.** Swap the names of the two stores, and each is the run in which the leader and another voter release files to a replica. Every node gets the same answers in both,
+so a system that passes them has that bug. No promise needs that release. Promise 75 forbids its mirror. The old bug of one node *without* the store does not come back: its reproductions pass, and the variants `dead`, `hung` and `empty` are unchanged.
+
+**The new ones were not quite as strict.** The old had 40 or 60 s for archiving and release together. The new had that for archiving, and 60 s more for each release or page. One did not forbid a release during the dispute.
+The second reader made all four forbid it, and gave both steps one limit again, the old one, apart from the 10 s for which they watch the dispute. They pass on 100 seeds.
+
+Another reader compared those limits with the tests from before the fix, and agrees. Line by line, the split of `other_stores.rs` into three files lost nothing but the lines that were tightened.
+
+## Three tests of a holder that cannot lead
+
+They changed with [the fix](bugs/a-holder-that-could-not-lead-kept-its-tail.md), the first two after failing. A second reader ran the mutants that are named here.
+
+| test | verdict |
+|---|---|
+| `a_member_that_cannot_be_elected_knows_of_a_commit_that_the_majority_lacks` | The old one was wrong to take any leader for a loss. The new one still fails under the mutant "a commit counts, whoever reports it". But the old faults, with nothing held up, were no longer played. `…passes_on_the_commit_that_the_majority_lacks` now plays them, and demands the next offset within five seconds. It fails without the asking. |
+| `the_only_member_that_reaches_a_majority_needs_the_vote_of_a_longer_log` | The same faults and limit. Only the mark of the variant with restarts differs. The test still fails under its mutant. |
+| `known_issue_…can_neither_lead_nor_pass_it_on` | By reading: it shows the narrower case that is left, with the same assertion. Its old faults are, in substance, the stalled variant of `a_holder_whose_disk_is_full_or_stalled_passes_a_saved_record_on`. |
+| the mutant of `pass_tail_on` | It fails the test that it now names. |
+
+Two other mutants survived their tests, with that fix and [the sixth of five replicas](bugs/five-replicas-elected-nobody.md) both in: the fix's own, and "a candidate does not count on a member that has refused it". Each now names a test that it was seen to fail.
+
+## A Kafka batch is called stored only on proof
+
+| test | change |
+|---|---|
+| `a_batch_that_is_in_doubt_when_its_producer_raises_its_epoch_is_stored_once` | It demanded an ack, by [a rule that is gone](bugs/librdkafka-doubled-records-after-a-timeout.md). It has the same faults, and now demands that the batch is refused as probably stored, is in the log, and is there once. "A stored batch does not fail" cannot be kept, since that is the cost of the new rule. Its gateways are cautious, as every real one is: without the deleted rule, only their doubt prevents the double. |
+| `test_kafkajs_is_not_told_that_a_record_is_saved_because_another_had_its_number` | Its third send repeats one that failed for good. It was acknowledged and dropped, which was [a known issue](bugs/kafkajs-lost-an-equal-record-at-a-kill.md). Now it must be stored. |
+| `test_a_repeat_from_before_the_last_five_batches_is_called_saved`, and the simulator's producers | They name a library, since each exception now holds for one alone. All of the simulator's but KafkaJS name franz-go, whose facts they keep: five batches unanswered, sent again only whole. As Java they would be told to raise their epoch when forgotten, which its scenarios forbid. As librdkafka their records would need times, which its scenarios of a loss would have fail. So the rules for those two are shown only in `slot_epochs.rs` and `row/tests.rs`, and not under the simulator's faults. |
+| `test_a_batch_whose_refusals_are_lost_is_never_stored_again_and_one_of_many_alike_is` | Its first and last batches have connections of their own, since nothing that was answered on the same one is doubted now. It demands the same answers. |
+| the unit tests of `row` | Those of the two-minute limit and of acks across epochs went with those rules. A batch that may be either of two rivals now fails, where it was acknowledged. |
+
+## KafkaJS is acknowledged on no guess
+
+[That fix](bugs/kafkajs-was-acknowledged-on-a-guess.md) fails a retry that has new times, where tests demanded its ack. None demands less of the log.
+
+| test | change |
+|---|---|
+| `test_an_ordinary_retry_of_kafkajs_is_stored_once_…` | It demands that error, and that the record is there once. With a timestamp it demands the ack. |
+| `test_kafkajs_stores_each_of_many_sends_once_when_answers_are_lost` | Its records are all alike, so up to six sends may fail. With timestamps each that does not must be stored, and none twice. Without them it can only bound the count, which is weaker. So two new twins have different records, and demand each exactly once: one with timestamps, where none may fail, and one on KafkaJS's defaults. |
+| `a_cautious_batch_is_neither_dropped_nor_doubled_by_a_guess`, and three tests of `row` | They gave the slot the gateway's guess. They now demand the error, and that the next like batch is stored. The three unit tests of the guess are gone with it. |
+| four expected failures, three of KafkaJS and one of franz-go | They are plain tests. franz-go's has its second batch truly in flight. |
+| `kafkajs_client.cjs`, which writes through the short day's kills | It gives timestamps, as the table of clients now says. It must still have no send fail. KafkaJS on its defaults goes through kills in `five-clients-briefly`, which every full run plays. |
+| the unit test of `keyless` | It demanded that an older or a repeated request is not doubted. Those guesses doubled records, and it now demands the opposite. |
+| `five-clients-briefly` | KafkaJS has its habit without keys back. |
+
+## The simulator's Java and librdkafka
+
+They name their own libraries again, so their rules run under its faults. Java raises its epoch when its oldest batch leaves a gap, as the real one does, and librdkafka's records have times. A third habit is franz-go's.
+With times, a forced seal doubts a producer's first batches, as [documented](../docs/kafka.md#after-a-loss), even if it turns out to have lost nothing. One seed in a hundred took that for a failure without cause,
+or demanded the batch of the log. The check now allows it, for records with times in a slot whose map has a loss.
+
+"A batch that is stored has failed at its producer" is asserted again, by `a_stored_batch_that_timed_out_does_not_fail_while_its_producer_keeps_its_epoch`: the same faults, for both libraries, with gateways of both kinds.
+Under a new epoch it cannot hold, since that error is the rule. But every run now demands that only a batch which was unanswered when its epoch ended gets it.
+
+## Tests of Kafka's producers that had never been seen to fail
+
+Each has now failed with its rule taken out: `a_batch_follows_one_that_waits_for_a_deleted_topic_of_the_same_name`, `a_producer_gets_an_id_of_its_own_without_the_metadata_group`,
+`test_a_sarama_that_does_not_name_itself_is_not_taken_for_kafkajs` and `test_a_kafkajs_send_with_one_record_that_lacks_a_key_doubles_none_of_the_others`.
+Those of contests that bred, of two topics and of a later retry without a key fail on bfbccf96.
+
+## A refusal that was heard too soon
+
+`test_a_refusal_keeps_its_turn_while_its_answer_waits_for_another_slot` failed twice on a very busy machine: the first retry was refused, and the second stored. It passed 48 runs side by side, so the cause is from reading.
+Batches that are queued before their topic has been looked up count against one room, which every slot that has never been written shares. If the heavy producer fills that, the other slot is refused at once, and holds no answer back.
+The test's client then waits six seconds before it writes again, and a turn lasts for four, as the README says. The test now writes to both slots first. Its faults, waits and assertions are unchanged.
+
+That cause has since been tried. With both slots in one room, the answer came at once, and the test failed in just that way, three times of three. With the heavy producer late, it passed three times.
+The sharing itself did not come about by chance in six runs of the old form.
+
+## The billing example's lock
+
+`test_the_totals_come_out_exactly_right` failed once, with every worker waiting for the database. The test stops a worker while it holds SQLite's write lock itself. That worker takes a read lock at each try, and if it is stopped with that, nobody can ever commit.
+A process that does nothing but try held one at 141 of 200 stops under `BEGIN IMMEDIATE`, and at none under `BEGIN EXCLUSIVE`, which the test now uses. Its faults, limits and assertions are unchanged.
+
+## A mark that one seed in ten never reached
+
+`kafka_producers_keep_their_order_while_only_light_batches_are_taken` failed on seed 0 once [a call's wait grew](bugs/status-went-unanswered-without-a-metadata-majority.md). It broke no promise, but never reached its mark, which takes a light and a heavy batch in one request.
+At bfbccf96 two of its first twenty seeds miss that too, and five do now, so any change of timing could fail it. It still plays seeds 0 to 2 with every check, and now goes on until three seeds have reached the mark, or fails after nine.
+
+## The tests of a shared pipe
+
+A member [now waits for the reader of a shared pipe](bugs/consume-repeated-lines-behind-a-slow-reader.md), where it gave up after 6 s. So in `a_member_that_shares_its_pipe_…` the reader goes, and in `a_writer_that_waits_for_room_…` it reads, before the member's exit is awaited. Their assertions are the same.
+The expected failure of a late reader is a plain test. Three unit tests of taking back beside another writer are gone with that code: `nothing_is_taken_back_from_a_pipe_that_another_program_could_write_to` and `a_reader_that_is_in_mid_line_…` cover them on real processes.
+
+## Two tests of receipts
+
+They changed with [the fix](bugs/a-retry-was-stored-again-once-its-receipt-had-gone.md). `known_issue_a_receipt_is_gone_after_a_tables_worth_of_others` is now a plain test, which demands that the call is doubted.
+`the_oldest_rows_make_way` demanded that rows fill all the room. The filter now takes some, so it demands that they fill half, and that both fit.
+## Giving up a sealed partition takes words of its own
+
+With [that fix](bugs/a-forced-seal-lost-more-than-it-said.md), one command line in `process/object_store.rs` gains `--give-up-history`. The simulator's operator says the same whenever a scenario forces a partition
+that the map shows sealed and not archived, so no scenario has changed. Its `give-up` now sends the consent that the command does. No fault, limit or check is different.
+
+## The simulator's check for objects that nothing names
+
+It now excuses the objects of a partition that was sealed by force with no records, since [those are kept on purpose](bugs/a-given-up-partitions-object-was-swept.md).
+
+## The map's history
+
+With [that fix](bugs/going-on-after-a-loss-used-ids-again.md), the controller forces seals unasked where most folders are copies, or after a takeover. The simulator's checks now allow a forced seal once two nodes' folders have been put back
+file by file, or a takeover has been asked for. They also follow ids across a jump.
+
+`a_cluster_whose_folders_have_all_been_moved_archives_once_it_is_told_to` wrote at once, and rolled the first partition. It now demands the jump within 4 s, and then writes and rolls the partition that follows.
+`known_issue_giving_up_a_witness_forces_a_needless_seal_on_slow_replicas` no longer failed with disks of 200 ms, since a controller takes office anew after a branch. It is now a plain test, which also plays slower disks and links. Held messages did not show it either, but nothing rules it out, so the README keeps it, without a test.
+
+`new_nodes_take_their_share_of_clients_…` is unchanged. It failed by chance, as bfbccf96 does on seed 101, since each client drew its own lot. They are now dealt out in turn.
+
+A second reader read the changes to the billing example's lock, the chance mark and the tests of a shared pipe, and found the old tests wrong or obsolete, and the new ones as strict.
+
+## Three that a second reader found weaker
+
+| test | what was done |
+|---|---|
+| the simulator's Kafka consumer | It took any `MayHaveMissed` on trust. Its offset must now be above zero and below a partition's start, in a slot that was cut short and has had records expire, or has been restored. |
+| `a_consumer_is_served_or_stopped_but_never_moved_at_a_jump_that_a_damaged_table_had` | Its name said that the consumer is always served. It is renamed, and no assertion has changed. That one who missed nothing is stopped is [a recorded cost](bugs/a-consumer-was-taken-across-a-jump-of-unknown-start.md). |
+| the check for objects that nothing names | It excused an emptied partition's objects on the map's word alone. The checker's own lineage must now agree, which takes a run that allows a forced seal. It cannot be as strict as it was, since the sweep keeps every upload of such a partition on purpose. |
+
+## Reproductions that a right fix stops in their set-up
+
+These are a review's and testers' own scripts, and not the project's tests.
+
+- Two of a lost sealed partition stop at `force-seal`, since giving up history now takes `--give-up-history`. Copies with that flag pass.
+- The one of reused numbers stores too few batches, since only KafkaJS may now reuse one. A second reader's copy, which sends as KafkaJS with the same time and threshold, reached 324 MiB without the fix and 125 MiB with it.
+- The one of drained nodes beside full disks waits for writes, which now stop. A copy that allows for that finds nothing on the drained nodes.
+
+## The folders of an earlier build
+
+`the_folders_of_an_earlier_build_load_with_nothing_lost` failed whenever it had run before on the same machine. That remembered those nodes' later writes, and rightly took the folders for old. Each run now has a `--run-dir` of its own. Its assertions are the same.
+
+The billing example's test failed once more after its lock was changed, on a busy machine, and in another way. Two of its three workers fell silent in the same instant, with no error, and one was the sleeper. The cause is not known. It passed the next 30 runs, five at a time.
+It has since passed 140 more on three overloaded cores, some of which caught 31 sleepers each. It had given up waiting for the woken sleeper's next line. Between "received" and that line a worker calls only SQLite, so no hang of the client explains it.
+Either the sleeper had died, or it had billed its batch before the lock was taken, and said so only between the test's look and its signal. The test now wakes such a one and catches another, and prints how each worker ended. Its faults, limits and assertions are unchanged.
+
+## A flood of thin links
+
+`known_issue_a_flood_of_thin_links_can_hold_a_light_writer_for_over_five_seconds` had links of 4 Mbit/s, where [it is now rare](bugs/a-thin-link-held-more-than-it-carried.md#one-frame-at-a-time). It has 2, and two of its seeds that failed at 4 are a plain test.
+
+## Expected failures that became tests
+
+`known_issue_a_late_copy_of_a_members_request_makes_a_deleted_group_again` sent a request that had no nonce, as only clients of release 0.2 now do. [Its successor](bugs/a-late-request-brought-a-group-back.md) replays what a real member sent, and failed without the fix.
+
+## Kinesis's aggregates, and an empty page
+
+- `test_anyones_aggregate_is_unpacked` expected one to stay whole on a stream that hashes with MD5. [That lost records to the KCL](bugs/the-kcl-dropped-records-of-whole-aggregates.md), so it now expects the records on both kinds.
+- `a_time_is_past_the_pages_only_once_their_last_partition_has_closed` has a twin whose second page is empty.
+- The script of a shard that is listed below an earlier one is replaced by two plain tests, one of which holds the reshard up and so needs no luck.
+
+## Credentials that were never issued, on the Kafka port
+
+`credentials_that_were_never_issued_make_way_on_the_kafka_port` failed once on a busy machine, and does beside sixteen busy loops on one core. Its 10 s included 210 handshakes of TLS in a debug build.
+A change that allowed for that was undone, since a second reader showed that a broken node would then pass on just such a machine. The test is as it was, and needs a machine that is not starved.
+
+## A restore that must be told
+
+A restore is now refused if it would drop records that follow a lost partition. The audit's restores under load say `--drop-after-gaps`, which is what they did before. The simulator's operator says it once refused. No check has changed.
+
+The expected failure about copies of every folder asked that the restore list no loss. No honest fix can give that, since copies may be old. Its successor asks for every saved record, which the old one did not, and for the listing.
+
+The expected failure about a reader that passes a gap asked that it stop. Reads are to go on, so its successor asks that it be told of exactly that gap. The client's model cluster now answers a reader's question about a parent.
+
+## What a partition that was given up may leave in the store
+
+A second reader found that `check/objects.rs` excused every object of a partition that was emptied by force, where the argument covered only a last copy. It now excuses only an object that has records, or an attempt that it saw begun while that partition had some.
+A failed upload of the empty object must go, as before, so the sweep now deletes one that is no larger than that.
+
+The second excuse has since been taken out too, and 1,500 seeds need none. An object that nothing names may stay only if it has records of a partition that was emptied, which
+`an_object_that_was_never_reported_outlasts_the_giving_up_of_its_partition` demands.
+
+## Backups beside later nodes
+
+| test | what was done |
+|---|---|
+| the simulator's check of forced seals | After two copied folders or a takeover it had allowed any forced seal for the rest of the run. Now a seal that nobody has asked for is a violation in itself, unless most of that partition's replicas are copies that have not been healthy since, or it is from before a takeover's branch. Only that partition is excused, and only its stream may have a gap in its offsets. |
+| `a_late_node_sets_aside_a_file_that_only_the_lost_history_had_sealed` | It demanded the setting aside that [lost records](bugs/a-backup-lost-what-later-nodes-had-ended.md). As `a_late_node_keeps_a_file_…` it demands that nothing is set aside, and that the record is read through every node. |
+| `a_kept_file_that_is_cut_short_leaves_nothing_set_aside_or_unchecked_once_it_is_repaired` | Its mark depends on where the file is cut, and one seed in five missed it before the change that moved its first. The mark is now one of chance. Three seeds must still reach it, and all must keep every promise. |
+| `known_issue_the_first_node_goes_on_alone_from_an_old_disk_if_the_others_start_late` | Only renamed, since its first node has no other seed. |
+| `random/going_back.rs` | Stricter: it no longer waits two seconds before a loss of power. |
+
+## Halted controllers and seeds
+
+| test | what was done |
+|---|---|
+| `copies_wait_for_an_operator_if_a_node_knows_of_later_changes` | It asked the halted leader for routes, to see that its log had not branched. No client is served there now, so it looks at that log's map. Its mutant is still killed. |
+| `only_a_folder_that_has_a_map_and_no_note_takes_a_strange_seed_for_known` | This unit test demanded [the bug](bugs/a-sole-voter-misjudged-its-seeds.md). Two scenarios take its place, one for each kind of folder. |
+| `the_tails_of_many_logs_do_not_queue_up_on_a_slow_disk` | It counts the jobs of two lanes, since the copy has moved to the write-ahead log's. It still allows one. |
+| `known_issue_a_crash_just_after_a_tail_is_dropped_leaves_no_copy` | Now a plain test. It left one lane's jobs undone, and now leaves each job undone in turn, for a log that is deleted too. |
+| `a_file_that_only_the_lost_history_had_moved_is_kept_as_unchecked` | Its variant with a file that was sealed before the backup demanded that the records leave the stream. `a_partition_whose_holders_had_all_handed_it_on_is_read_again` demands that they are read. |
+| `known_issue_a_partition_whose_holders_had_all_handed_it_on_cannot_be_read` | That is its plain form. It first rolls the child off the node that is drained, since an open partition there is what `known_issue_an_open_partition_…` still shows. |
+| `known_issue_a_key_cannot_go_on_after_a_backup_…` | Stricter: it pins the refusal again. For that, the check of a key's last number leaves out the writes that a script has written off, as the check of readers does. |
+| the simulator's check of forced seals | [Stricter](bugs/the-checker-lost-track-of-a-backup.md): it stays on after `write_off_since`, and forks do not excuse it. A declared backup now counts as a cause, beside a copy, and a reserved child has its parents' causes. A second reader noted that the two new causes are never cleared, and that one of them takes the map's word for which partitions must jump. A node may return with a reopened partition long after the cluster is healthy. |
+| the mutants `exposed snapshots wait for a controller` and `a file that the lost history had moved is kept` | Later rules cover the cases that their scenarios play, so each names another. No test now needs the setting aside of a moved file whose ending differs in the two histories. |
+| the simulator's `give_up` | It does not ask a node that is paused, as the command does without one that is silent. |
+
+## What a second reader said of the native and Kinesis tests
+
+- The test of a time past the pages had swapped a last page with records for one without. It now plays both.
+- The test of a request that is sent in parts never read the order of its values, nor the test of a time to come its wait. Both now do.
+- The script of the KPL's aggregates, whose bug is fixed, takes a minute and now runs only with `LONG=1`.
+- No test now shows that a late request of a 0.2 member, or below version 3, can still bring a group back.
+
+## A whole run of the mutants
+
+At dec1571d, 625 of 648 were killed. Most of the others survived since a later rule now covers the case that their scenario plays, and one since its quote had come to match another line.
+No scenario was weakened. Those that were mended have a new test, in which only their own rule helps. These were [mended later](#the-last-ten-mutants):
+
+| mutant | why |
+|---|---|
+| a removed voter says what it knows to be committed; an observer comes forward unasked | Their scenarios pass without them, also at version 2 and with 24 nodes |
+| a client is told that the controller is holding its call; a node that was down is told who was given up; a read of a topic tells its slots where they ended; pieces beyond the brake's limit lower it too | The same. No other scenario has been tried |
+| three about light callers in a flood | Their scenarios fail with no mutant, at seeds 9, 16 and 21 of 30, with waits of 5.2 to 5.6 s. That is [a known issue](bugs/a-light-write-was-refused-for-its-company.md). bfbccf96 passes all 90 seeds, with much the same median wait, so a fix since then may have made it commoner. To take out the wait for a probe on a new connection does not help |
+| no leader is moved for balance while its partition is overloaded | Its 30 seeds took over ten minutes on a busy machine |
+
+Two other things were changed, and a second reader finds the check as strict as it was:
+
+| | |
+|---|---|
+| `check/lineage.rs` | It asked the latest map whether a forced seal had opened a partition. A map forgets that with the stream, so it blamed a node that was one change behind (seed 19 of `a_restore_from_the_last_release_keeps_nothing_for_its_first_try`). It now remembers what the map said. |
+| two mutants | They play three seeds, like their scenarios in CI, and not thirty. One took over ten minutes. The other meets [a known issue](bugs/a-client-tried-cut-off-nodes-in-turn.md) at seed 14. |
+
+## Left as second readers found them
+
+Each of these has since been made stricter, as other parts of this page say.
+
+- The simulator's check of objects that nothing names excuses more than it did in bfbccf96.
+
+- The simulator's check of forced seals is off after `write_off_since`.
+- After a loss, the simulator takes `MayBeStored` for any Kafka batch with times, where the documents allow it only of a producer's first five. It then skips the check that a renumbered batch is in the log.
+
+## A producer that reaches only a drill
+
+`known_issue_a_producer_that_reaches_only_a_drill_takes_it_for_its_cluster` is now a plain test, with the same faults and wait, in which the drill says that it is from a copy.
+The case in which it says what a successor would is still expected to fail, under a name that says so.
+
+## A dispute after a contest
+
+`batches_of_many_connections_do_not_push_out_one_whose_retry_is_awaited` changed its connection before every batch. It now keeps it for the one that follows the contest, since [that change makes the displaced batch a guess](bugs/kafkajs-reused-its-numbers.md#when-nothing-shows-which-was-acknowledged). It demands the same ack.
+
+## Releases beside a voter that is away
+
+These demanded a release while a voter was dead or had no store, which is [how records were lost](bugs/an-absent-voter-was-not-waited-for.md).
+
+| test | what was done |
+|---|---|
+| `one_other_voter_is_enough_for_the_second_look` | Renamed. Every fault is now played as `replica` was: it demands the archiving, forbids the release while that node votes, and demands the page within the same limit once it is mended. |
+| `archiving_goes_on_while_one_node_cannot_see_the_store` | It demands the archiving, and within the same 20 s the release once that node is mended. |
+| `files_are_released_again_once_the_voter_that_sees_another_store_is_stopped` | Now `…_is_replaced`, in `absent_voters.rs`. It demands a warning that names the voter too. |
+| `a_voter_that_sees_another_clusters_store_holds_up_no_release` | Now `…_is_named_and_waited_for`, there too. |
+| `a_node_that_was_given_up_leaves_as_unchecked_what_no_holder_vouches_for` | It gives the dead voter up before the release, and not after. |
+| the simulator's operator | If the map [keeps older objects](bugs/a-clone-deleted-history.md) when the last check finds one that nothing names, it asks for a takeover. The check and its limit are the same. That warning is no problem to wait out. **It asks no longer,** since [the wait now ends by itself](bugs/a-clone-deleted-history.md#it-waited-for-an-operator), after 3 s in the simulator. That is stricter. The tests of `booted_clones.rs` have 40 s, which outlasts them, and demand what they did. |
+
+**A second reader** compared `store_disputes.rs` and `absent_voters.rs` with what they were, line by line. On safety each is as strict or stricter: the same faults, and a release is now forbidden where it was demanded.
+**On progress they are weaker, by design:** no release is demanded until the voter is mended or replaced, and the limits of 30 or 40 s count from then. No promise needs that release, and two new tests demand it once disks or the map are filling.
+The renamed test forbids it only while that node still votes, which is right for five nodes, and keeps its deadline but for the 10 s that it waits. The expected failure of frequent elections fills the disks, since it would otherwise fail by the new rule, and not for its own reason.
+
+**That reading missed something, which the mutants showed.** Once every voter had to find an object, five rules about disputes mattered only on full disks or with a large map, and their tests passed without them. `pressed_disputes.rs` plays those cases, and each fails under its mutant.
+So it was with the refilling of an emptied store, which other looks hid. Its test is as it was, and has a twin with one node.
+
+## Groups that are made just after a loss
+
+A member no longer makes a group at the end in the week after a loss. So `go_back_twice` and `a_member_that_has_not_seen_its_group_since_a_restore_does_not_undo_its_deletion` make theirs with `group reset` first, at the same place. Their faults and checks are as they were.
+
+## What the simulator lets a Kafka batch fail for
+
+A second reader rejected its check after a loss, which took `MayBeStored` for any batch with times. It now demands all that docs/kafka.md says: the producer is older than the loss, so are the batch's times unless a clock has been wrong,
+it has had nothing stored in the slot since, and fewer than five have failed. Any other must be in the log. Seed 218 and the first thousand pass.
+
+Across epochs the old assertion, that no stored batch fails, cannot hold: [to acknowledge it was a guess](../docs/kafka.md#what-an-idempotent-producer-is-told). Every run now demands the nearest that can.
+A batch may fail there only if a try of that very batch had no answer, where any that was open would do, and it must then be in the log once.
+
+Four scenarios about forgotten producers and jumps now play franz-go as well as Java. Java begins an epoch at a gap, so five mutants had survived them.
+
+## A stopping node's port
+
+It [stays open while the node waits for Java](bugs/a-stopping-node-used-up-saramas-retries.md). `test_a_node_that_stops_stores_what_java_sends_…` knew that the stop had begun by the closed port, and now does by Java's being turned away. It demands the same.
+The expected failure about that port now holds the node with a request in place of a pause, and demands an answer, where a connection would do.
+
+## Sarama's number zero
+
+`a_restampers_number_zero_proves_nothing_…` demanded that another record is stored at once behind an unanswered number zero of two. A row [cannot tell it from the second of those](bugs/saramas-wrong-numbers.md#from-the-middle-of-a-batch), so it now demands the error for that one, and stores the other once the doubt has ended.
+
+## A start that is refused for a nameless file
+
+`plant_each_write_ahead_file` moves the planted file away if [the start names it](bugs/a-nameless-file-passed-after-a-gap.md), and then demands what it did. `a_lost_start_costs_no_write_ahead_file_of_the_run_before_or_after`
+starts the old build once more if it is told to, which it allows only if that ran last.
+
+## Fifty batches in flight
+
+The idempotent form of `test_a_node_that_is_told_to_stop_answers_every_write_that_it_stores` failed in about one run of twenty on busy cores, on 207af5da too. Its one producer had 51 batches in flight, where Kafka allows five.
+When the handover had them sent again, those that the slot no longer remembered were called out of order. It now has the same 51 in flight, from eleven producers, and demands the same.
+It names a library, since an unnamed client that changes producers would be taken for KafkaJS and served one request at a time.
+
+## A connection's first turn
+
+`test_a_kafkajs_heartbeat_without_a_key_is_stored_once_though_its_answer_is_lost` dials its second connection when it needs it. On a slow machine that would otherwise have rested, and [been refused once](bugs/a-late-first-try-doubled-a-keyless-record.md#a-connections-first-turn). It demands the same.
+
+## The tests of Connect's workers
+
+They were an hour old when a tester found [two bugs in the rule that they pinned](bugs/a-frozen-node-restarted-a-connect-source.md). The test with a real worker has the same fault and checks.
+
+| test | what was done |
+|---|---|
+| `test_a_worker_is_never_shown_its_coordinator` | It passed for any Java that asked about every topic, which stalled consumers of a pattern. As `test_only_a_worker_is_not_shown_its_coordinator` it asks that only of ids which begin `connect-`. That is weaker, and the README lists the others. It is stricter in that every node must agree, each seeing another address, and a consumer must be shown all. |
+| `test_only_a_worker_is_sent_back_to_its_first_coordinator` | It demanded the move at the first heartbeat, which could send a worker round without rest. It now demands it at exactly the third, so a worker stays with its stand-in about 6 s longer. It knows a worker by its id, as above. |
+| `a_worker_is_never_shown_its_first_choice_while_another_can_be_used` | It demanded that nodes which are down be left out, so one could be left with a single broker. It now demands that they are listed. A frozen one is asked only if the coordinator is lost as well. |
+
+A second reader found the first two weaker. What they no longer demanded is back, as `test_known_issue_nor_is_a_worker_with_another_client_id` and `test_known_issue_a_worker_is_sent_back_at_its_first_heartbeat`, which are expected to fail:
+to meet either brings back one of those two bugs. A member of a consumers' group must again be left where it is. The third is as strict, since it demands one exact list for another, and the old one was the bug.
+
+The same reader found as strict the changes under "A dispute after a contest", "A stopping node's port", "Sarama's number zero" and "Fifty batches in flight", and the simulator's check of a Kafka batch stricter than at 207af5da.
+
+## The tests of members without epochs
+
+| test | what was done |
+|---|---|
+| `test_members_without_epochs_read_a_topic_that_was_made_again_from_its_start` | It has the same fault and checks, and waits until every node knows the new topic. It is also played with no restart, by members that begin at the end. |
+| `test_a_member_without_epochs_that_joins_again_first_finds_its_group_at_the_start` | It was expected to fail. Its member now syncs after each join, as real ones do, and has committed. It also checks that a member which has not, and a topic which is added, are left alone. |
+
+## Snapshots that are shown up now jump
+
+The simulator's check that no seal is forced unasked and without cause has one more cause: disks have really been put back, and the map's first branch is [for their being shown up](bugs/a-snapshot-vouched-for-the-others.md#once-the-later-node-is-silent).
+It covers only the partitions that were open at a branch which makes them jump. The expected failure of that bug is now a plain test, with the same lines.
+
+The three expected failures of [backups that are taken in turn](bugs/a-backup-taken-node-by-node-lost-a-partition.md) have moved to `scenarios/starts.rs`. They demand what they did, and more, but after the operator's command where something must be cut.
+
+## The last ten mutants
+
+All are now killed, and no rule was dead. No scenario was weakened.
+
+| mutant | why it had survived | what kills it |
+|---|---|---|
+| a removed voter says what it knows to be committed | That voter now passes its tail on, and can then vote | A second form of its scenario, in which those entries are lost |
+| an observer comes forward unasked | Its observer was always a voter, and those now meet every node at a start | A second form, in which neither node is one |
+| a client is told that the controller is holding its call | A client now waits longer at each node, so the answer came in the end | Its scenario also demands that the client stays, if the dead node is neither the entry node nor the controller |
+| a node that was down is told who was given up | The map now says so too, and either word is enough | It now takes out the heeding of both. No test needs the controller's message alone |
+| a read of a topic tells its slots where they ended | An heir now finds that in the records | A test in which the heir had gone on without the object, which is then put back |
+| pieces beyond the brake's limit lower it too | Its two seeds no longer meet a second large batch | Slower disks, on which the merge takes 6 s with the rule and 12 to 31 s without |
+| three about light callers in a flood | Their scenarios failed with no mutant | They play six seeds, since [the known issues](bugs/a-producer-waits-one-commit-more-after-a-move.md) are still open. That of the hidden callers now names the scenario with 256 gateways |
+| no leader is moved for balance while its partition is overloaded | Its seed no longer calls for a move | A short scenario that makes the leaders uneven, and demands that they stay so |
+
+The mutant of the emptied store plays thirty seeds again. That of the nodes which are cut off keeps its three, since its known issue is open.
+
+## Three checks that second readers found weaker
+
+| check | what was done |
+|---|---|
+| the simulator's check of forced seals | Its last two excuses lasted for the rest of a run. That a cluster has gone back now counts only until it is next healthy, and only for partitions from before its latest branch, whatever the map calls stale. That a partition was reopened counts until the cluster is healthy with every machine in the new history |
+| what a Kafka batch may fail for after a loss | Any clock that had ever been wrong excused the times of every batch. Now that producer's own must have been ahead of some node's, by half a second |
+| `test_a_node_that_stops_refuses_a_write_only_once_the_others_can_see_it_go` | It passed if the node ended at once. It now demands that writes were stored after the signal, and that the last one was held |
+
+## Tests that had never been seen to fail
+
+Each has now failed without its fix, and none needed mending.
+
+| how | the tests of |
+|---|---|
+| ten new mutants | settings below version 3, two builds at an upgrade and at `init`, a client's next producer, a checkpoint that is still to be checked, a drill from copied folders, and a restore that is repeated with the other flag |
+| six mutants that had only been fitted to the source | drills, gaps and lost groups |
+| the line taken out by hand | salvaged commits by their terms, and a write-ahead file that there was no room to list |
+| the program or the Python package of 207af5da | the replay after a salvage, a reader through two backups, `join` at a time to come, topics' ids, hundreds of topics, members without epochs, and Connect's workers |
+
+The test with a real worker of Connect's depends on chance: it failed on 207af5da in three runs of four. The two by hand always do.
+
+## A second reading of the latest changes
+
+A reader who wrote none of them compared these with what they were.
+
+| change | verdict |
+|---|---|
+| the check of forced seals | Its new cause is needed by the fix, and holds only once disks have really been put back, for stale partitions, until the cluster is healthy. The other changes only end excuses sooner. Stricter on the whole |
+| what a Kafka batch may fail for | Stricter. Two skews that add up to half a second now count, which is true of the system |
+| `an_operator_waits_for_a_large_clusters_reports` | **It was weaker,** since it passed over the seeds on which the entry node or the controller dies. It plays them again, and only the new demand leaves them out |
+| the reader's look-ahead, the observer of an earlier boot, and the stopping node's refusal | As strict or stricter: the same faults, with a shorter limit, a second form and one more demand |
+| the three backups that are taken in turn | They demand the same records. Where something must be cut they need a command first, which the expected failures did not: that is the fix's cost, and they also demand that nothing is cut without it |
+| members without epochs | The first now waits until every node knows the new topic before it resumes them, so it is **easier in that timing,** and no longer meets a node that is behind. It is stricter in its clients and policies. The second is narrower than its expected failure, since its member must have committed |
+| KafkaJS's heartbeat, Connect's workers, and the reader through two backups | As strict. The last also demands its error's words |
+
+## A reader's own look-ahead
+
+Without its rule, the reader of `a_reader_does_not_wait_behind_its_own_look_ahead` had come to need only 1.4 to 2.5 s, so the mutant survived. The limit is now 1.2 s, for 3. With the rule it needs about 0.6 s, and a hundred seeds pass.
+
+## A second reading of the store's and the forced seals' tests
+
+| change | verdict |
+|---|---|
+| the simulator's operator asks for no takeover | Stricter: the same check of objects must now pass unaided |
+| `booted_clones.rs` | The same faults and demands, but they now hold only while the older objects are kept. **That is weaker, by design:** a clone that has the store for six hours deletes history, which it did not before. An expected failure shows that, and a new test demands that nothing goes sooner |
+| a node that returns with a dropped child, and the emptied store | As strict. Each is played as before, and in a second form |
+
+## A second reading of the last changes to Kafka's tests
+
+From reading. `test_workers.py` is as strict as at a3dea9c8, or stricter, though its expected failure about a first heartbeat accepts any error. The test of KafkaJS's heartbeats has the same requests and demand. It no longer meets a rested second connection, which newer tests do.
+
+## Two checks of the store and of namesakes, yet to have a second reader
+
+| change | why |
+|---|---|
+| `check_prefixes` lets `--accept-gaps` leave out the end of a sealed partition, and not only all of it | A restore keeps a salvaged start on purpose (`stored_start`). Seed 4 had one that lagged three records behind the seal. The gap must still be accepted, lie above the kept ending, and be listed. **It is wider by that one case** |
+| the audit's KB3 expects a topic that is made again to begin at 2³² times its count of namesakes | As strict: it still demands one exact first offset, and every one after it |
+
+## A second reading of the changes since cec5bfce
+
+A reader who wrote none of them read every change that alters or deletes lines of a test, check or mutant, and ran nothing.
+
+| change | verdict |
+|---|---|
+| Tests of two builds in one cluster, of old clients, and of serving below version 3, with `workloads/upgrade.toml` and eight mutants | Their subject is [gone on purpose](migration.md). Old data has more tests: three real builds' samples, and `scenarios/migration.rs`. |
+| The audit's upgrades | **Weaker.** `migration` has no topic, and its load ends before the stop. `test_migration.py` now takes librdkafka through one, from nodes that pose as old builds. No test does so for Kinesis. |
+| The search's start at version 1, and the key table that is sent again in `cuts.rs` | Both had been dropped, and are back. |
+| The check of restored prefixes | **Looser, and rightly.** With `--accept-gaps` it allowed only a partition that was emptied, but cec5bfce also kept a salvaged start. A hole within that start still fails, as does a gap that was not accepted or not listed. Seed 4 is still played. |
+| The count of Kafka batches that a loss may fail | [The old check was wrong.](bugs/the-checker-blamed-a-loss-for-a-kept-batch.md) The limit is still five, with a new mutant. It is looser in that a renumbered batch is counted only if the topic is read whole afterwards. |
+| The audit's KB3, and Kafka's tests of a topic that is made again | As strict. Each demands one exact first offset, which the audit works out for itself. The six tests of the older guards have the same demands, in `test_forgotten_names.py`. |
+| Simulated nodes hear their peers first, and their clients in rotation | **Easier for a starved node,** but the real one already read so at cec5bfce. No limit or load has changed. |
+| The producer's model, and the batcher's tests of probes | As strict, for the new protocol. The model loses, doubles and delays what it did. It now also says when an ack is overdue, so only the node's tests and the simulator show that a real node does. |
+| Readers that stop with `OtherHistory`, `GapHasRecords` or `Damaged` | Narrow. The first two are excused only if the reader would have skipped a record. Damage and reused offsets are allowed only in the scenarios about them. |
+| A sole holder's lost object, and the stopping node's port | Each demands the fixed behaviour as exactly as it demanded the old. |
+| The client that has not heard of a node's return, in `test_group_admin.py` | It pauses the node that it killed. The file's other tests still kill it. |
+| Three uses of `is_shard_unlimited` in `groups/tests/shard.rs` | As strict, but **they test a state that no cluster can now be in,** since they turn the shard's own limit off. With it, [some honest members are refused](../docs/operations.md#memory). |
+| The billing example's last places | As strict. It compares places, since two tokens of one place can now differ, and also demands that earlier places fall short. |
+| Seeds 7400025, 7400572, 7400916 and 9100263 | **They prove little,** since changes to the simulator have made them other runs. |
+| Two more mutants | That of a sibling's gap went with its code, and its test stays. **A restore's own jump in the offsets has lost its mutant,** though the rule remains: the clock's floor now hides it. |
+
+## Outside reproductions that can no longer set themselves up
+
+At b3e7eb52, 125 of the 135 reproductions of earlier bugs passed, and none showed its bug. The other ten reached no verdict.
+
+| scripts | why | what stands in |
+|---|---|---|
+| three of rolling upgrades | They run two builds side by side, which the migration ends. | The migration's scenarios, and the stored samples of each earlier build. |
+| five of hostile native clients | They write the frames of protocol 2 by hand, and are refused as old clients. | Each passed once its greeting said 3, and its subscriptions had an empty anchor. |
+| a Java consumer of a remade topic | It waits for offset 29, and a namesake begins at 2³². | It passed once it waited for the last offset that its writes were given. |
+| reused numbers and the memory limit | It could not set itself up at cec5bfce either. | Nothing new. |
+
+## Packed blocks and zones
 
 A fault test may be replaced only by one as strict. This is a reading, by a model that wrote none of them, of the changes to existing tests, checks and mutants since 63fe131b,
 when blocks came to be packed and placing went.
 
-## Tests that had been pinned to flat blocks
+### Tests that had been pinned to flat blocks
 
 Nothing was wrong with packed blocks, but one pin hid a bug.
 
@@ -14,7 +559,7 @@ Nothing was wrong with packed blocks, but one pin hid a bug.
 | `an_old_builds_write_ahead_file_after_a_small_gap…`, and the known issue `…if_its_numbers_fit` | As strict. They need two folders' write numbers to meet, which depends on the entries' sizes. On packed blocks the stranger is simply disowned. Release 0.2 wrote only flat ones | pinned, with the reason |
 | `chunks_are_written_out_for_narrow_readers…` | Its subject is gone. `no_reader_has_a_chunk_written_out` checks the same records, and `narrow_reads.rs` bounds a crowd's cost. A lone narrow reader's is a known issue | |
 
-## Tests that compression weakened, though nobody touched them
+### Tests that compression weakened, though nobody touched them
 
 Repeated letters now take no room on a disk or a link. The simulator's padding is sound: it is random at even lengths, which its floods and full disks use, and the random search draws both kinds.
 
@@ -29,7 +574,7 @@ Repeated letters now take no room on a disk or a link. The simulator's padding i
 
 Tests of a request's size, and of memory that holds records unpacked, still use one letter. It costs them as much as ever.
 
-## Other changes
+### Other changes
 
 | change | verdict |
 |---|---|
@@ -49,4 +594,6 @@ Tests of a request's size, and of memory that holds records unpacked, still use 
 | the benchmark's bytes across zones | No fault test. Its upper limit is tighter, and its lower one follows the gain |
 | refusals of `group.protocol=consumer`; staging buffers | Their subjects are gone, and what replaces each has tests |
 | write jobs, the firehose, decoders, objects, Kafka's simulated members, crashes in a migration | Stricter, or with more cases |
-| eight mutants quote new code | Each removes the same rule, for the same test. They were read, and not run |
+| seven mutants quote new code | Each removes the same rule, for the same test. They were read, and not run |
+| `known_issue_a_third_leader_whose_links_trickle…` has a seventh node, and chooses its leaders; `cluster_up_restarts_the_dead…` waits for the process to end | As strict. Only their set-ups changed |
+| the outage in `crowds.rs` | It is new. It missed its first limit of 40 s, which stays as a known issue beside the looser test |
