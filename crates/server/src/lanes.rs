@@ -3,10 +3,10 @@
 use std::io;
 use std::sync::mpsc::Receiver;
 
+use crossbeam_channel::Sender;
 use tidelog_storage::{Done, Job, Lane};
 
 use crate::clock::Clock;
-use crate::job_queue::JobQueue;
 use crate::mailbox::Mailbox;
 use crate::process;
 use crate::stalls::Stalls;
@@ -18,10 +18,10 @@ const READ_THREADS: usize = 3;
 
 /// The store bounds the jobs that it has out, so these queues need no bound of their own.
 pub(crate) struct Lanes {
-    wal: JobQueue<Job>,
-    chunks: JobQueue<Job>,
-    write: JobQueue<Job>,
-    read: JobQueue<Job>,
+    wal: Sender<Job>,
+    chunks: Sender<Job>,
+    write: Sender<Job>,
+    read: Sender<Job>,
     done: Receiver<Done>,
     pub wal_stalls: Stalls,
 }
@@ -53,7 +53,7 @@ impl Lanes {
             Lane::Write => &self.write,
             Lane::Read => &self.read,
         };
-        lane.push(job);
+        lane.send(job).expect("a lane runs for as long as it can be sent to");
     }
 
     pub fn finished(&self) -> impl Iterator<Item = Done> {
@@ -67,10 +67,10 @@ fn start_lane(
     niceness: i32,
     mailbox: &Mailbox<Done>,
     run: impl Fn(Job) -> Done + Clone + Send + 'static,
-) -> io::Result<JobQueue<Job>> {
-    let queue = JobQueue::new();
+) -> io::Result<Sender<Job>> {
+    let (sender, jobs) = crossbeam_channel::unbounded::<Job>();
     for _ in 0..threads {
-        let (jobs, mailbox, run) = (queue.taker(), mailbox.clone(), run.clone());
+        let (jobs, mailbox, run) = (jobs.clone(), mailbox.clone(), run.clone());
         std::thread::Builder::new().name(name.into()).spawn(move || {
             process::lower_thread_priority(niceness);
             for job in jobs {
@@ -78,5 +78,5 @@ fn start_lane(
             }
         })?;
     }
-    Ok(queue)
+    Ok(sender)
 }

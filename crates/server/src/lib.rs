@@ -26,7 +26,6 @@ mod heap;
 mod http;
 mod identity_file;
 mod impatient;
-mod job_queue;
 mod kafka;
 mod kafka_writes;
 mod lanes;
