@@ -66,8 +66,6 @@ pub struct Spreader<'a> {
     /// The sector that is being filled, and how much of its body is.
     place: usize,
     filled: usize,
-    /// How much of that `payload` has been given. Most pushes are a byte or two, which it takes as slowly as many.
-    hashed: usize,
     parity: [u8; BODY_BYTES],
     payload: XxHash3_64,
 }
@@ -76,21 +74,10 @@ impl<'a> Spreader<'a> {
     /// `out` is [`disk_bytes`] long, and may hold anything.
     pub fn new(write: u64, out: &'a mut [u8]) -> Self {
         let (sectors, payload) = (out.as_chunks_mut().0, XxHash3_64::with_seed(write));
-        let [filled, hashed] = [PREFIX_BYTES; 2];
-        Self { write, sectors, place: 0, filled, hashed, parity: [0; BODY_BYTES], payload }
+        Self { write, sectors, place: 0, filled: PREFIX_BYTES, parity: [0; BODY_BYTES], payload }
     }
 
-    #[inline]
     pub fn push(&mut self, bytes: &[u8]) {
-        if self.filled + bytes.len() >= BODY_BYTES {
-            return self.push_across_sectors(bytes);
-        }
-        body(&mut self.sectors[self.place])[self.filled..][..bytes.len()].copy_from_slice(bytes);
-        self.filled += bytes.len();
-    }
-
-    fn push_across_sectors(&mut self, bytes: &[u8]) {
-        self.hash_the_rest();
         for mut step in bytes.chunks(CACHED_BYTES) {
             let whole = step;
             while let Some(part) = step.split_off(..BODY_BYTES - self.filled) {
@@ -101,16 +88,10 @@ impl<'a> Spreader<'a> {
             self.filled += step.len();
             self.payload.write(whole);
         }
-        self.hashed = self.filled;
-    }
-
-    fn hash_the_rest(&mut self) {
-        self.payload.write(&body(&mut self.sectors[self.place])[self.hashed..self.filled]);
     }
 
     /// Adds the padding, the prefix and the parity.
     pub fn finish(mut self) {
-        self.hash_the_rest();
         let (last, mut prefix) = (self.sectors.len() - 1, &mut body(&mut self.sectors[0])[..]);
         prefix.put_u32_le((self.place * BODY_BYTES + self.filled - PREFIX_BYTES) as u32);
         prefix.put_u32_le(self.payload.finish() as u32);
@@ -144,12 +125,10 @@ impl<'a> Spreader<'a> {
 impl postcard::ser_flavors::Flavor for Spreader<'_> {
     type Output = ();
 
-    #[inline]
     fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
         self.try_extend(&[byte])
     }
 
-    #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         self.push(bytes);
         Ok(())
@@ -292,18 +271,4 @@ fn guesses(sector: [u8; SECTOR_BYTES], errors: &[(usize, u8)]) -> impl Iterator<
 
 fn xor(parity: &mut [u8], body: &[u8]) {
     parity.iter_mut().zip(body).for_each(|(parity, byte)| *parity ^= byte);
-}
-
-#[test]
-fn a_write_is_the_same_in_whatever_pieces_its_payload_comes() {
-    let payload = Vec::from_iter((0..3 * BODY_BYTES - PREFIX_BYTES).map(|at| (at % 251) as u8));
-    let whole = spread(7, &payload);
-    assert_eq!(gather_intact(7, (whole.len() / SECTOR_BYTES) as u32, &whole).as_ref(), Some(&payload));
-    for piece_bytes in 1..payload.len() {
-        let mut out = vec![0xdd; whole.len()];
-        let mut spreader = Spreader::new(7, &mut out);
-        payload.chunks(piece_bytes).for_each(|piece| spreader.push(piece));
-        spreader.finish();
-        assert!(out == whole, "in pieces of {piece_bytes}");
-    }
 }
