@@ -106,7 +106,7 @@ A turn with less than 512 KiB of work still sends by itself. So do links between
 
 ## What it costs elsewhere
 
-These are side by side with the old build, which alone has link-time optimisation. The later build also has packed blocks, one write to the disk, and readers at followers. We did not trace its losses.
+These are side by side with the old build, which alone has link-time optimisation. The later build also has packed blocks, one write to the disk, and readers at followers. [Like for like](small-writes-after-packing.md), its losses are smaller.
 
 | three runs each | steady replicas and slices | the later build |
 |---|---|---|
