@@ -93,6 +93,42 @@ A promise becomes held when no known issue or exception takes from it. The table
 | 151 | a damaged object of the right size is not listed |
 | 155 | a node whose seeds lead to no cluster honours a revoked `admin.toml` |
 
+## afb4f33e to 3c0f39fd: packed blocks, one way to the disk, and zones
+
+This covers what changed since 63fe131b, and is not the whole audit. It had 130 runs of release builds, on tmpfs, at load averages of up to 268. Four were of 63fe131b, to compare.
+They saved 20 million records, through 7,000 reshards and about 800 faults of nodes, disks and links.
+**No run but the controls showed a saved record lost, or a native or idempotent one stored twice or out of order.** Fifteen runs failed. The twelve at 3c0f39fd all passed.
+
+Sixty-two runs were in the audit, with seeds 5101 to 5106. Most had three zones, each client in a random one, and values that compress. Five had `group.protocol=consumer`, with frozen nodes or members.
+The rest were played in its harness, and are not in the repository:
+
+| runs | load and faults | held against |
+|---|---|---|
+| 46 | A stream and a topic, with text, random and mixed values of up to 1 MiB, with and without `key_seq`. Kills, losses of power, pauses, cuts, full, old and empty disks, damaged and missing files, retention and deletions. 25 crashes came just after a shared file was reused. | 1 to 7, 18 to 21, 23, 28, 31 to 36, 39, 40, 46, 47, 54, 58, 59, 75, 79, 80 |
+| 14 of those | Upgrades from 0aab3ce, cec5bfce and 63fe131b, killed under load, with 87 crashes meanwhile. Readers resumed from their old checkpoints. | 153 |
+| 6 of those | HTTP producers, and up to three exports to one folder, which were killed and frozen. | each answer and status is true; each record is exported once |
+| 4 | 1,320 reads by `--key`, `--from`, `--until` and `--by-record-time`, of files, objects and a restore, in topics with mixed partitioners. | 28, 32, 33, 75, 82, 85 |
+| 15 | Java and librdkafka producers without an id, in three zones, through cuts, pauses, starvation and planned stops. | 81, 104, 124; every node names the same leaders |
+| 3 | Exports to a mock of S3, with 308 kills. | each record is exported once |
+
+| failed runs | what happened | outcome |
+|---|---|---|
+| 2 with a node or a link cut | Nodes placed 12 of 84 Kafka clients in two zones, and still disagreed 45 s after the last cut. Producers without an id that then started on the healthy cluster reordered records. 63fe131b did neither. | Fixed in 969e2de9. No node disagreed in five later runs. |
+| 1 export to S3 | Its files were moved away after each kill, as the page allowed. A kill between a copy and its delete put the file back, which doubled 955 of 32,710 records. | **Only the page changed,** in 4b57d985: the newest files must stay. With that, 74 kills doubled nothing. |
+| 2 with `group.protocol=consumer` | A Kafka write waited 6.9 s in one, and 7.6 s in the other (83). Two acks of a producer without an id had no offset, just after a freeze (120). | The waits came in the same seconds in separate clusters, at a load average of 209, so the load is the likely cause. Three later runs waited 1.2 s at most. The acks were not traced. |
+| 1 with sole replicas | A group repeated records (40). A member had got SIGTERM, could not finish in its 10 s, and exited with 1. A node had been down for 8 s. | Put down to that member's last commit. The repeats were not matched to it. |
+| `kafka-stuck-partitions` | Acks without an offset. | The known issue. |
+| `full-disks-and-retention` | Its values now compress, so the disks never filled. | It passed with random values. |
+| 2 upgrades | The audit could not rebuild old stubs whose records have headers or slot offsets. | Fixed in a2cc827d. The kept folders' replicas were then alike. |
+| 4 | Mistakes in the new scripts: no credentials, no driver, a mount point to wipe, and a bad line that was UTF-16's byte-order mark. | Mended. |
+| 1 control | Its disks only said that they synced. | It must fail, and the checks saw the loss. |
+
+Producers without an id that run *through* a cut, a pause or starvation reorder records in both builds, which is a known issue: 35 to 230 times in a run, against 48 to 160 at 63fe131b.
+When a zone is cut off they double some too. Eighteen planned stops doubled and reordered nothing.
+
+**Not checked:** real disks, real S3, more than nine nodes, rates above about 40 MB/s, which replica served a reader, the times in `reading.md` and `zones.md`, the counters of bytes across zones,
+HTTP with TLS, and `group.protocol=consumer` in any client but librdkafka. Only the audit's scenarios judged the limit of 5 s.
+
 ## 8d434bcd to 8a44d5a8: the migration to version 4, seeds 7101 to 7132
 
 This covers what changed since cec5bfce, and is not the whole audit. It had 110 runs of debug builds on six cores, at load averages of up to 350.
