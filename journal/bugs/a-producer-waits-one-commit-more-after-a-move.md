@@ -19,6 +19,11 @@ One of those two seeds is among the four that `a_node_dies_while_disks_with_slow
 
 **Test.** `known_issue_it_waits_for_the_records_in_doubt_though_a_leader_has_answered`, which passed with the attempt.
 
+## Leaving a live node for a dead one
+
+With packed blocks, 3 of 100 seeds failed, and one was among those that the test plays. There, the light gateway lost patience during an election, hung up on a live node, and spent 0.7 s dialling the dead one.
+A client now only dials a node that its entry node cannot reach, and moves if that speaks. The test passed after this, but other changes came in with it, and the hundred seeds were not played again. So the known issue stays.
+
 ## Narrow disks
 
 The other two scenarios have narrow disks, and are no worse than they were. bfbccf96 and a3dea9c8 each fail one seed of ninety with 32 gateways, and two with 256.
