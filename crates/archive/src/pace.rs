@@ -1,55 +1,38 @@
 //! How fast to copy: at the full rate, unless this node's writes then wait longer than they did before.
-//!
-//! Copies may run short of the disk, the network or the processor that carries it, and commits need all three. So their
-//! waits are the one measure. The rate follows them as TCP's window follows loss.
 
 use std::time::Duration;
 
+use tidelog_flow::Background;
 use tidelog_protocol::Instant;
-use tidelog_protocol::timing::{HEARTBEAT, POLL};
+use tidelog_protocol::timing::HEARTBEAT;
 
 /// The rate is a number of these parts of the full one. It is never under one, so that repair always ends.
 const PARTS: u64 = 32;
-/// The usual wait is an average over about this many periods.
-const AVERAGED_OVER: u32 = 16;
 
 pub struct Pace {
     full_bytes_per_s: u64,
     parts: u64,
-    /// What a commit waited while there was nothing to copy, or else when the first was timed.
-    usual: Option<Duration>,
-    waited: Duration,
-    commits: u32,
+    commits: Background,
     period_ends_at: Instant,
 }
 
 impl Pace {
     pub fn new(full_bytes_per_s: u64) -> Self {
-        let (usual, waited, commits, period_ends_at) = Default::default();
-        Self { full_bytes_per_s, parts: PARTS, usual, waited, commits, period_ends_at }
+        let (commits, period_ends_at) = Default::default();
+        Self { full_bytes_per_s, parts: PARTS, commits, period_ends_at }
     }
 
     pub fn on_commit(&mut self, waited: Duration) {
-        (self.waited, self.commits) = (self.waited + waited, self.commits + 1);
+        self.commits.on_commit(waited);
     }
 
     pub fn bytes_per_s(&mut self, now: Instant, is_copying: bool) -> u64 {
         if now >= self.period_ends_at {
             self.period_ends_at = now + HEARTBEAT;
-            let mean = std::mem::take(&mut self.waited).checked_div(std::mem::take(&mut self.commits));
-            let is_hurting = mean.is_some_and(|mean| self.judge(mean, is_copying));
+            let is_hurting = self.commits.has_held_up_commits(!is_copying) == Some(true);
             self.parts = if is_hurting { self.parts / 2 } else { self.parts + 1 }.clamp(1, PARTS);
         }
         self.full_bytes_per_s / PARTS * self.parts
-    }
-
-    /// Whether commits that waited so long have been held up.
-    fn judge(&mut self, mean: Duration, is_copying: bool) -> bool {
-        let usual = self.usual.get_or_insert(mean);
-        if !is_copying || mean < *usual {
-            *usual = (*usual * (AVERAGED_OVER - 1) + mean) / AVERAGED_OVER;
-        }
-        mean > *usual * 2 + POLL
     }
 }
 

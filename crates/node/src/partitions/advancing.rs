@@ -175,6 +175,7 @@ impl Partitions {
                 Effect::Waited(wait) => {
                     self.commit_waits.record(wait);
                     self.files.archive.on_commit(wait);
+                    self.feeds.on_commit_timed(cx.now.instant, wait);
                 }
                 Effect::Signal(to, replicas, signal) => {
                     signals::send(to, replicas.as_deref(), &signal, map, cx)

@@ -1,6 +1,6 @@
 //! The subscribers of one partition.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidelog_block::Block;
@@ -10,7 +10,7 @@ use tidelog_protocol::{Anchor, HashRange, Instant, NodeId, Offset, StreamId};
 
 use super::anchor_check::AnchorCheck;
 use super::fresh::Fresh;
-use super::reads::Reads;
+use super::reads::{Kind, Reads};
 use super::subscriber::{Key, Subscriber};
 use super::{Scratch, Supply};
 
@@ -27,9 +27,9 @@ pub(super) struct Feed {
     fresh: Vec<Block>,
     /// Since when nothing more can be expected from the replica.
     stuck_since: Option<Instant>,
-    /// It has had readers since before the seal. They are about to go on to the children, and must not queue
-    /// behind the readers of history for the last few records.
-    is_live: bool,
+    /// It has had readers since before the seal. Otherwise the partition's end may be long past, and to be near it is no sign
+    /// of a short lag.
+    has_seen_it_open: bool,
     /// Where the partition ends, if it is read from the object store.
     released_end: Option<Offset>,
     pub due_at: Instant,
@@ -46,7 +46,7 @@ impl Feed {
             subscribers,
             fresh,
             stuck_since,
-            is_live: false,
+            has_seen_it_open: false,
             released_end: None,
             due_at: Instant::NEVER,
             tail: Anchor::NONE,
@@ -120,9 +120,7 @@ impl Feed {
             _ => None,
         };
         let is_released = self.released_end.is_some() || matches!(supply, Supply::Fetching);
-        self.is_live |= !is_released && !matches!(supply, Supply::Sealed(..));
-        let local = if self.is_live { &mut reads.live } else { &mut reads.history };
-        let reads = if is_released { &mut reads.released } else { local };
+        self.has_seen_it_open |= !is_released && !matches!(supply, Supply::Sealed(..));
         let is_stuck = matches!(supply, Supply::Coming | Supply::Stranded(_));
         self.stuck_since = is_stuck.then(|| self.stuck_since.unwrap_or(now));
         let offsets = match supply {
@@ -148,9 +146,15 @@ impl Feed {
                 continue;
             }
             if subscriber.first_needed() < offsets.end {
-                again_at = again_at.min(catch_up(subscriber, now, reads, net));
+                let kind = match self.has_seen_it_open && subscriber.is_live(now, offsets.end) {
+                    _ if is_released => Kind::Released,
+                    true => Kind::Live,
+                    false => Kind::History(self.stream),
+                };
+                again_at = again_at.min(catch_up(subscriber, now, (reads, kind), net));
                 continue;
             }
+            subscriber.on_caught_up(now);
             let give_up_at =
                 self.stuck_since.map_or(Instant::NEVER, |at| at.max(subscriber.subscribed_at) + PATIENCE);
             let farewell = match supply {
@@ -206,7 +210,7 @@ impl Feed {
 fn catch_up(
     subscriber: &mut Subscriber,
     now: Instant,
-    reads: &mut VecDeque<Key>,
+    (reads, kind): (&mut Reads, Kind),
     net: &mut dyn Network,
 ) -> Instant {
     if subscriber.is_clogged(net) {
@@ -216,7 +220,7 @@ fn catch_up(
         // The page that is read will begin at `next`, so the last one must end there.
         subscriber.tell_progress(now, net);
         subscriber.reading = true;
-        reads.push_back(subscriber.key);
+        reads.push(kind, subscriber.key);
     }
     Instant::NEVER
 }
@@ -281,6 +285,14 @@ mod tests {
         assert_eq!(reads_after(&[Supply::Open(0..0, None), sealed()]).live.len(), 1);
     }
 
+    #[test]
+    fn a_reader_far_behind_in_an_open_partition_reads_history_unless_it_has_just_been_at_the_end() {
+        let open = |end| Supply::Open(0..end, None);
+        assert_eq!(reads_after(&[open(100_000)]).history.len(), 1);
+        assert_eq!(reads_after(&[open(100)]).live.len(), 1);
+        assert_eq!(reads_after(&[open(0), open(100_000)]).live.len(), 1);
+    }
+
     /// How much is queued for 20,000 subscriptions with nested ranges, when one record of 1 MiB is committed.
     fn bytes_queued_on(connections: u64) -> usize {
         let (mut feed, mut net, now) = (Feed::new(None), Deaf::default(), Instant(0));
@@ -337,6 +349,6 @@ mod tests {
             (&mut reads, &mut Scratch::default()),
             &mut Deaf::default(),
         );
-        assert!((800..1000).contains(&reads.live.len()));
+        assert!((800..1000).contains(&reads.history.len()));
     }
 }

@@ -8,6 +8,7 @@ mod anchor_check;
 mod feed;
 mod following;
 mod fresh;
+mod history;
 mod packing;
 mod reads;
 mod subscriber;
@@ -16,6 +17,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use tidelog_block::Block;
 use tidelog_protocol::net::{ConnId, Network, Pressure};
@@ -192,6 +194,11 @@ impl Feeds {
         }
     }
 
+    /// A write that this node leads has `waited` so long for its commit. Readers of history slow down if they make that longer.
+    pub fn on_commit_timed(&mut self, now: Instant, waited: Duration) {
+        self.reads.pace.on_commit(now, waited);
+    }
+
     /// Something other than the number of records has changed in a partition's [`Supply`].
     pub fn on_supply_changed(&mut self, now: Instant, partition: PartitionId) {
         self.look_at(partition, now);
@@ -274,7 +281,7 @@ impl Feeds {
             return self.wake_at().min(now + UNCLOG_TIME);
         }
         let mut clogged = BTreeSet::new();
-        self.reads.start(|key| {
+        self.reads.start(now, |key| {
             let partition = *self.partition_of.get(&key)?;
             let subscriber = self.feeds.get_mut(&partition)?.find(key)?;
             // While it was queued, its connection's other subscriptions may have been served.
@@ -287,7 +294,7 @@ impl Feeds {
             Some(source.read(partition, range, from, limits, subscriber.sieve()))
         });
         clogged.into_iter().for_each(|partition| self.look_at(partition, now));
-        self.wake_at()
+        self.wake_at().min(self.reads.wake_at())
     }
 
     fn wake_at(&self) -> Instant {

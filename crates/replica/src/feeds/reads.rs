@@ -1,13 +1,15 @@
 //! Subscribers that are behind, waiting for their turn at the disk.
 //!
-//! Live readers go first. History gets one round of a few reads in each turn of the node, and no rate is
-//! set for it. A write therefore waits for one round at most. And turns lengthen as live work grows, so
-//! history has the whole of an idle node and next to nothing of a full one.
+//! Live readers, which lag by a moment, have reads of their own. All others read history, whether or not their partition is
+//! open. They share a few reads by stream and then by connection, at a [pace](HistoryPace) that leaves writes their time.
 
 use std::collections::{BTreeSet, VecDeque};
 
-use tidelog_protocol::FastMap;
+use tidelog_flow::ByStream;
+use tidelog_protocol::net::ConnId;
+use tidelog_protocol::{FastMap, Instant, StreamId};
 
+use super::history::HistoryPace;
 use super::subscriber::Key;
 
 /// Reads in flight.
@@ -15,29 +17,62 @@ const MAX_LIVE_READS: usize = 16;
 const MAX_HISTORY_READS: usize = 4;
 /// These wait for the object store, which has limits of its own, and take no turn at the disk.
 const MAX_RELEASED_READS: usize = 4096;
+/// What a read counts for in the fair queue. Its size is not known until it is over.
+const READ_BYTES: usize = 64 << 10;
+
+/// Where a read waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Kind {
+    Live,
+    History(Option<StreamId>),
+    Released,
+}
 
 #[derive(Default)]
 pub(super) struct Reads {
     pub live: VecDeque<Key>,
-    pub history: VecDeque<Key>,
-    pub released: VecDeque<Key>,
+    pub history: ByStream<Option<StreamId>, ConnId, Key>,
+    released: VecDeque<Key>,
+    pub pace: HistoryPace,
     live_in_flight: FastMap<u64, Key>,
     history_in_flight: FastMap<u64, Key>,
     released_in_flight: FastMap<u64, Key>,
 }
 
 impl Reads {
+    pub fn push(&mut self, kind: Kind, key: Key) {
+        match kind {
+            Kind::Live => self.live.push_back(key),
+            Kind::History(stream) => self.history.push((stream, key.0), READ_BYTES, key),
+            Kind::Released => self.released.push_back(key),
+        }
+    }
+
     /// Starts the reads whose turn it is. `start` gives a ticket, unless the subscriber has gone.
-    pub fn start(&mut self, mut start: impl FnMut(Key) -> Option<u64>) {
+    pub fn start(&mut self, now: Instant, mut start: impl FnMut(Key) -> Option<u64>) {
         for (waiting, in_flight, limit) in [
             (&mut self.live, &mut self.live_in_flight, MAX_LIVE_READS),
-            (&mut self.history, &mut self.history_in_flight, MAX_HISTORY_READS),
             (&mut self.released, &mut self.released_in_flight, MAX_RELEASED_READS),
         ] {
             while let Some(key) = waiting.pop_front_if(|_| in_flight.len() < limit) {
                 in_flight.extend(start(key).map(|ticket| (ticket, key)));
             }
         }
+        self.pace.advance(now);
+        while self.wake_at() <= now
+            && let Some(key) = self.history.pop()
+        {
+            if let Some(ticket) = start(key) {
+                self.history_in_flight.insert(ticket, key);
+                self.pace.on_read_begun();
+            }
+        }
+    }
+
+    /// When a read may begin that waits only for the pace.
+    pub fn wake_at(&self) -> Instant {
+        let has_room = !self.history.is_empty() && self.history_in_flight.len() < MAX_HISTORY_READS;
+        if has_room { self.pace.ready_at() } else { Instant::NEVER }
     }
 
     /// Ends the reads of the object store whose subscribers have gone, and gives their tickets.
@@ -55,7 +90,6 @@ impl Reads {
 
 #[cfg(test)]
 mod tests {
-    use tidelog_protocol::net::ConnId;
     use tidelog_protocol::wire::SubscriptionId;
 
     use super::*;
@@ -63,15 +97,15 @@ mod tests {
     #[test]
     fn history_gets_a_few_reads_at_a_time_and_takes_none_from_live_readers() {
         let keys = |conn| (0..100).map(move |n| (ConnId(conn), SubscriptionId(n)));
-        let (mut reads, mut tickets) = (Reads::default(), 0..);
-        reads.history.extend(keys(1));
-        reads.start(|_| tickets.next());
+        let (mut reads, mut tickets, now) = (Reads::default(), 0.., Instant(0));
+        keys(1).for_each(|key| reads.push(Kind::History(None), key));
+        reads.start(now, |_| tickets.next());
         reads.live.extend(keys(2));
-        reads.start(|_| tickets.next());
+        reads.start(now, |_| tickets.next());
         assert_eq!((reads.history.len(), reads.live.len()), (100 - MAX_HISTORY_READS, 100 - MAX_LIVE_READS));
 
         assert_eq!(reads.end(0), keys(1).next());
-        reads.start(|_| tickets.next());
+        reads.start(now, |_| tickets.next());
         assert_eq!((reads.history.len(), reads.live.len()), (99 - MAX_HISTORY_READS, 100 - MAX_LIVE_READS));
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidelog_protocol::frame_buffer::{FrameBuffer, SHARED_FROM_BYTES};
 use tidelog_protocol::net::{ConnId, Network, Pressure};
-use tidelog_protocol::timing::{BACKOFF, RETRY};
+use tidelog_protocol::timing::{BACKOFF, RECENT, RETRY};
 use tidelog_protocol::wire::{Contents, NodeFrame, Parcel, Push, Subscription, SubscriptionId};
 use tidelog_protocol::{Anchor, HashRange, Instant, NodeId, Offset, Page, PageWriter, StreamId, Timestamp};
 
@@ -20,6 +20,9 @@ const MAX_PAGE_BYTES: usize = 256 << 10;
 const MAX_BACKLOG_BYTES: usize = 4 << 20;
 /// Both limits while the node's outboxes are filling. Its link is then full, or many readers are cut off.
 const BYTES_UNDER_PRESSURE: usize = 16 << 10;
+/// A reader is live while it lags by no more than this time, or else by no more than this many records.
+const LIVE_LAG: Duration = RECENT;
+const LIVE_LAG_RECORDS: u64 = 2048;
 
 pub(super) type Key = (ConnId, SubscriptionId);
 
@@ -34,6 +37,10 @@ pub(super) struct Subscriber {
     /// When the last page was sent, if one has been.
     told_at: Option<Instant>,
     pub subscribed_at: Instant,
+    /// When it last had all that there was.
+    caught_up_at: Option<Instant>,
+    /// When the last record that it had before it subscribed was saved, or zero.
+    resumes_after: Timestamp,
     credit: i64,
     demand: Demand,
     /// It is in another zone.
@@ -74,6 +81,8 @@ impl Subscriber {
             told: request.from,
             told_at: None,
             subscribed_at: now,
+            caught_up_at: None,
+            resumes_after: request.anchor.saved_at,
             credit: request.credit.into(),
             demand: Demand::OnFirstCredit,
             is_far: false,
@@ -85,6 +94,18 @@ impl Subscriber {
             check: AnchorCheck::new(request.anchor, request.range),
             tail: Anchor::NONE,
         }
+    }
+
+    pub fn on_caught_up(&mut self, now: Instant) {
+        self.caught_up_at = Some(now);
+    }
+
+    /// Whether it lags by only a moment, in a partition whose newest record is just below `end`.
+    pub fn is_live(&self, now: Instant, end: Offset) -> bool {
+        let has_just_moved = self.tail != Anchor::NONE && self.tail.saved_at - self.resumes_after <= LIVE_LAG;
+        has_just_moved
+            || self.caught_up_at.is_some_and(|at| now - at <= LIVE_LAG)
+            || end.saturating_sub(self.next) <= LIVE_LAG_RECORDS
     }
 
     /// Returns whether it had run out.
