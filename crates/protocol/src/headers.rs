@@ -8,6 +8,9 @@ use std::fmt;
 
 use crate::codec::{Malformed, put_varint, take_field, take_varint};
 
+/// The header that has a record's `key_seq` in decimal digits, where a topic [asks for that](crate::StreamSettings::has_key_seq_header).
+pub const KEY_SEQ_HEADER: &[u8] = b"key_seq";
+
 /// One header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header<'a> {

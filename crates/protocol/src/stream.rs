@@ -88,7 +88,21 @@ impl Stream {
     }
 }
 
+/// Only Kafka's gateway heeds this setting, so it is kept in a tag, as its other configs are.
+const KEY_SEQ_HEADER_TAG: &str = "kafka.tidelog.key.seq.header";
+
 impl StreamSettings {
+    /// Whether Kafka's clients give and get a record's `key_seq` as [a header](crate::KEY_SEQ_HEADER).
+    pub fn has_key_seq_header(&self) -> bool {
+        self.tags.get(KEY_SEQ_HEADER_TAG).is_some_and(|it| it == "true")
+    }
+
+    /// Turns that on or off.
+    pub fn set_key_seq_header(&mut self, is_on: bool) {
+        self.tags.remove(KEY_SEQ_HEADER_TAG);
+        self.tags.extend(is_on.then(|| (KEY_SEQ_HEADER_TAG.into(), "true".into())));
+    }
+
     /// Whether some record or key would go sooner than under `other`.
     pub fn keeps_less_than(&self, other: &Self) -> bool {
         fn is_less<T: Ord>(limit: Option<T>, other: Option<T>) -> bool {

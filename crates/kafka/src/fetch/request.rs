@@ -23,7 +23,7 @@ use crate::context::Context;
 use crate::error::{Error, for_consumer};
 use crate::fetch::readers::OpenReader;
 use crate::fetch::{compressing, epoch_checks, epochs, racks};
-use crate::records::Limit;
+use crate::records::{Form, Limit};
 use crate::room::SMALL_BYTES;
 use crate::topic::Topic;
 use crate::{PATIENCE, lock, records};
@@ -38,6 +38,7 @@ type Ends = Vec<Vec<Option<u64>>>;
 struct Wanted {
     name: TopicName,
     stream: Option<StreamId>,
+    has_key_seq_header: bool,
     reader: Option<Arc<OpenReader>>,
     fetches: Vec<Fetch>,
     refused: Vec<PartitionData>,
@@ -246,11 +247,12 @@ impl Wanted {
                 Err(error) => refused.push(refusal(partition.partition, error)),
             }
         }
+        let has_key_seq_header = opened.as_ref().is_ok_and(|(_, it)| it.stream.settings.has_key_seq_header());
         let (reader, stream) = opened.ok().map(|(reader, topic)| (reader, topic.stream.id)).unzip();
         if let Some(served) = reader.as_ref().map(|it| it.served()) {
             fetches.sort_by_cached_key(|fetch| served.slots.get(&fetch.slot).copied());
         }
-        Self { name, stream, reader, fetches, refused }
+        Self { name, stream, has_key_seq_header, reader, fetches, refused }
     }
 
     fn answer(
@@ -260,7 +262,7 @@ impl Wanted {
         ends: Vec<Option<u64>>,
         limit: &mut Limit,
     ) -> FetchableTopicResponse {
-        let Self { name, stream, reader, fetches, refused } = self;
+        let Self { name, stream, has_key_seq_header, reader, fetches, refused } = self;
         let (mut positions, room) =
             (lock(&cx.connection.fetch.positions), cx.session.readers.room_for_positions());
         let (epoch, now) = (stream.map_or(epochs::NONE, epochs::of), std::time::Instant::now());
@@ -275,7 +277,10 @@ impl Wanted {
                 fetch,
                 found,
                 end,
-                (epoch, Limit { bytes: limit.bytes.min(fetch.max_bytes), ..*limit }),
+                (
+                    Form { epoch, has_key_seq_header },
+                    Limit { bytes: limit.bytes.min(fetch.max_bytes), ..*limit },
+                ),
             );
             let offsets = fetch.offset..=next.unwrap_or(fetch.offset);
             stream.inspect(|stream| positions.note(&name, *stream, fetch.slot, offsets, room));
@@ -310,7 +315,7 @@ fn describe(
     fetch: &Fetch,
     found: Result<Fetched, FetchError>,
     end: Option<u64>,
-    (epoch, limit): (i32, Limit),
+    (form, limit): (Form, Limit),
 ) -> (PartitionData, Option<u64>) {
     let slot = fetch.slot as i32;
     let error = match found {
@@ -318,8 +323,8 @@ fn describe(
         Ok(fetched) => {
             let end = end.map_or(-1, |end| end as i64);
             let (batch, next) = fetched.gap_end.map_or_else(
-                || records::encode(fetched.iter(), fetched.bytes(), epoch, limit),
-                |next| records::encode_gap(next, epoch, limit),
+                || records::encode(fetched.iter(), fetched.bytes(), form, limit),
+                |next| records::encode_gap(next, form.epoch, limit),
             );
             let data = PartitionData::default()
                 .with_partition_index(slot)

@@ -2,7 +2,7 @@
 
 use bytes::BufMut;
 use tidelog_protocol::codec::put_varint;
-use tidelog_protocol::{Record, SavedRecord};
+use tidelog_protocol::{KEY_SEQ_HEADER, Record, SavedRecord};
 
 use super::compression::{self, Codec};
 use super::{CHECKSUM_END, HEADER_BYTES, LENGTH_END, MAGIC};
@@ -23,26 +23,40 @@ pub(crate) struct Limit {
     pub is_first: bool,
 }
 
-/// As many of these records as fit, and the slot offset that follows them. Their slot offsets must be consecutive.
-/// They are one batch, unless their times are far apart.
+/// What a batch takes from its topic.
+#[derive(Clone, Copy)]
+pub(crate) struct Form {
+    pub epoch: i32,
+    /// A record that has a `key_seq` gets that as its last header, unless it has been stored with such a header.
+    pub has_key_seq_header: bool,
+}
+
+/// As many of these records as fit, and the slot offset that follows them. Their slot offsets must rise.
+/// They are one batch, unless their times or offsets are far apart.
 pub(crate) fn encode<'a>(
     records: impl Iterator<Item = SavedRecord<'a>>,
     capacity: usize,
-    epoch: i32,
+    Form { epoch, has_key_seq_header }: Form,
     limit: Limit,
 ) -> (Vec<u8>, Option<u64>) {
+    let slot_offset =
+        |saved: &SavedRecord<'_>| saved.record.slot_offset.expect("a topic's records are stamped");
     let (mut records, mut batches, mut next) = (records.peekable(), Vec::new(), None);
     for _ in 0..MAX_BATCHES {
         let Some(first) = records.peek() else { break };
-        let base_offset = first.record.slot_offset.expect("a topic's records are stamped");
+        let base_offset = slot_offset(first);
         let (base_timestamp, start) = (timestamp(first), batches.len());
-        let (mut count, mut max_timestamp) = (0, base_timestamp);
+        let (mut count, mut last_delta, mut max_timestamp) = (0, 0, base_timestamp);
         batches.reserve((HEADER_BYTES + capacity).min(limit.bytes).saturating_sub(start));
         batches.resize(start + HEADER_BYTES, 0);
         while let Some(saved) = records.peek() {
-            let deltas = (timestamp(saved) - base_timestamp, count.into());
+            let Ok(offset_delta) = i32::try_from(slot_offset(saved) - base_offset) else { break };
+            let deltas = (timestamp(saved) - base_timestamp, offset_delta.into());
+            let key_seq = saved.record.key_seq.filter(|_| {
+                has_key_seq_header && saved.record.headers.iter().all(|it| it.name != KEY_SEQ_HEADER)
+            });
             let mut length = Length(0);
-            write(&saved.record, deltas, &mut length);
+            write((&saved.record, key_seq), deltas, &mut length);
             let mut end = Length(batches.len() + length.0);
             end.number(length.0 as i64);
             let fits = end.0 <= limit.bytes || limit.is_first && next.is_none();
@@ -50,16 +64,21 @@ pub(crate) fn encode<'a>(
                 break;
             }
             batches.number(length.0 as i64);
-            write(&saved.record, deltas, &mut batches);
+            write((&saved.record, key_seq), deltas, &mut batches);
             (count, max_timestamp) = (count + 1, max_timestamp.max(timestamp(saved)));
-            next = Some(base_offset + count as u64);
+            (last_delta, next) = (offset_delta, Some(slot_offset(saved) + 1));
             records.next();
         }
         if count == 0 {
             batches.truncate(start);
             break;
         }
-        finish(&mut batches[start..], (base_offset, count), (base_timestamp, max_timestamp), epoch);
+        finish(
+            &mut batches[start..],
+            (base_offset, last_delta, count),
+            (base_timestamp, max_timestamp),
+            epoch,
+        );
     }
     (batches, next)
 }
@@ -70,7 +89,7 @@ pub(crate) fn encode_gap(next: u64, epoch: i32, limit: Limit) -> (Vec<u8>, Optio
         return (Vec::new(), None);
     }
     let mut batch = vec![0; HEADER_BYTES];
-    finish(&mut batch, (next - 1, 0), (-1, -1), epoch);
+    finish(&mut batch, (next - 1, 0, 0), (-1, -1), epoch);
     (batch, Some(next))
 }
 
@@ -100,7 +119,7 @@ pub(crate) fn compress(batch: &[u8], codec: Codec) -> Option<Vec<u8>> {
 /// Fills in the header.
 fn finish(
     batch: &mut [u8],
-    (base_offset, count): (u64, i32),
+    (base_offset, last_delta, count): (u64, i32, i32),
     (base_timestamp, max_timestamp): (i64, i64),
     epoch: i32,
 ) {
@@ -108,7 +127,7 @@ fn finish(
     let (mut unchecked, checked) = batch.split_at_mut(CHECKSUM_END);
     let mut header = &mut *checked;
     header.put_i16(0); // No codec, and the producer's timestamps.
-    header.put_i32((count - 1).max(0));
+    header.put_i32(last_delta);
     header.put_i64(base_timestamp);
     header.put_i64(max_timestamp);
     header.put_bytes(0xff, 8 + 2 + 4); // No producer id, epoch or sequence.
@@ -124,17 +143,33 @@ fn timestamp(saved: &SavedRecord<'_>) -> i64 {
     saved.record.created_at.unwrap_or(saved.saved_at).0.try_into().unwrap_or(i64::MAX)
 }
 
-fn write(record: &Record<'_>, (timestamp_delta, offset_delta): (i64, i64), out: &mut impl Output) {
+fn write(
+    (record, key_seq): (&Record<'_>, Option<u64>),
+    (timestamp_delta, offset_delta): (i64, i64),
+    out: &mut impl Output,
+) {
     out.bytes(&[0]); // No attributes.
     out.number(timestamp_delta);
     out.number(offset_delta);
     out.field((!record.null_key).then_some(record.key));
     out.field((!record.null_value).then_some(record.value));
-    out.number(record.headers.iter().count() as i64);
+    out.number(record.headers.iter().count() as i64 + i64::from(key_seq.is_some()));
     for header in record.headers.iter() {
         out.field(Some(header.name));
         out.field(header.value);
     }
+    if let Some(key_seq) = key_seq {
+        out.field(Some(KEY_SEQ_HEADER));
+        out.field(Some(digits(key_seq, &mut [0; _])));
+    }
+}
+
+fn digits(mut number: u64, buffer: &mut [u8; 20]) -> &[u8] {
+    let digits = &mut buffer[..=number.max(1).ilog10() as usize];
+    for digit in digits.iter_mut().rev() {
+        (*digit, number) = (b'0' + (number % 10) as u8, number / 10);
+    }
+    digits
 }
 
 /// A record begins with its length, so it is written twice: once only to be measured.

@@ -12,7 +12,7 @@ use proptest::sample::Index;
 use tidelog_protocol::{HeaderBuf, KeyHash, Record, SavedRecord, Timestamp};
 
 use super::compression::{MAX_BLOCKS, MAX_BYTES, decompress};
-use super::{Batch, CHECKSUM_END, HEADER_BYTES, LENGTH_END, Limit, encode};
+use super::{Batch, CHECKSUM_END, Form, HEADER_BYTES, LENGTH_END, Limit, encode};
 
 type Field = Option<Vec<u8>>;
 
@@ -52,7 +52,31 @@ fn batch_of(samples: &[Sample]) -> Vec<u8> {
         };
         SavedRecord { offset: 0, saved_at: Timestamp(0), record }
     });
-    encode(records, 0, -1, Limit { bytes: usize::MAX, is_first: true }).0
+    encode(records, 0, Form { epoch: -1, has_key_seq_header: false }, NO_LIMIT).0
+}
+
+const NO_LIMIT: Limit = Limit { bytes: usize::MAX, is_first: true };
+
+#[test]
+fn records_keep_their_offsets_around_holes_and_jumps_and_get_their_key_seq_as_a_header() {
+    let offsets = [0, 1, 9, 10, 1 << 40, (1 << 40) + 7];
+    let records = offsets.map(|it| {
+        let record =
+            Record { slot_offset: Some(it), key_seq: Some(it), ..Record::new(KeyHash(0), b"van", b"") };
+        SavedRecord { offset: it, saved_at: Timestamp(0), record }
+    });
+    for has_key_seq_header in [false, true] {
+        let (batches, next) =
+            encode(records.into_iter(), 0, Form { epoch: -1, has_key_seq_header }, NO_LIMIT);
+        assert_eq!(next, Some((1 << 40) + 8));
+        // A consumer goes on from a batch's last offset delta.
+        assert_eq!(batches[CHECKSUM_END + 2..][..4], 10i32.to_be_bytes());
+        let batches = RecordBatchDecoder::decode_all(&mut Bytes::from(batches)).unwrap();
+        let read = batches.iter().flat_map(|it| &it.records);
+        let read = read.map(|it| (it.offset as u64, it.headers.values().flatten().next().cloned()));
+        let header = |it: u64| has_key_seq_header.then(|| Bytes::from(it.to_string()));
+        assert_eq!(Vec::from_iter(read), offsets.map(|it| (it, header(it))));
+    }
 }
 
 fn samples_in(batch: &[u8]) -> Result<Vec<Sample>, ResponseError> {

@@ -1,10 +1,16 @@
 //! The records of one slot that have been read ahead of its consumer.
+//!
+//! A slot offset may have no record: a repeated `key_seq`, a transaction's marker and compaction each leave a *hole*. Nodes
+//! send nothing for one. A later record shows it, and at the slot's end only a leader's word on where that is.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use tidelog_protocol::timing::BACKOFF;
+use tidelog_protocol::wire::Jump;
 use tidelog_protocol::{Instant, Offset, Page, PageWriter, SavedRecord};
 
+use super::ends::SlotEnd;
 use super::{FetchError, SearchId};
 
 /// A fetch takes whole runs, so it can overshoot its limit by this much and a record. The gateway cuts it to size.
@@ -35,7 +41,7 @@ pub(super) struct Cursor {
     pub is_beyond_end: bool,
     /// It holds all of the slot's records with these slot offsets. The first is what was last asked for.
     pub offsets: Range<u64>,
-    /// Each has consecutive slot offsets.
+    /// Each with the slot offsets from its first record's to just after its last one's.
     runs: VecDeque<(Range<u64>, Page)>,
     /// The run that is being added to, and the native offset that follows it.
     open: Option<(Range<u64>, PageWriter, Offset)>,
@@ -43,18 +49,21 @@ pub(super) struct Cursor {
     handed_to: u64,
     /// The size of the others.
     pub unread_bytes: usize,
-    /// The slot has no records from its offset up to this one, where it ended when it was searched.
-    pub gap_end: Option<u64>,
+    /// An end of the slot that lies beyond `offsets`. It is kept until the reading has got that far, since the latest end of a
+    /// busy partition is always further on.
+    awaited_end: Option<SlotEnd>,
+    /// A consumer that was given its gap and has not moved on is not hurried again before this. Some clients ignore a gap.
+    gap_due_at: Instant,
     /// The native offset of its last record, or else about where the walk was when it was searched.
     pub looked_at: Offset,
     /// No record that it still needs has a native offset below this.
     pub nothing_below: Offset,
 }
 
-/// Records of one slot, with consecutive slot offsets.
+/// Records of one slot, with rising slot offsets. Any offset between two of them has no record.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Fetched {
-    /// If there are no records because a forced seal or a restore has left a gap, the slot offset to go on from.
+    /// If it is empty and the next offsets have no records, the slot offset to go on from. Those are holes, or a jump.
     pub gap_end: Option<u64>,
     from: u64,
     to: Option<u64>,
@@ -62,7 +71,7 @@ pub struct Fetched {
 }
 
 impl Fetched {
-    /// The records. After a forced seal the first may be above the slot offset that was asked for.
+    /// The records. The first may be above the slot offset that was asked for.
     pub fn iter(&self) -> impl Iterator<Item = SavedRecord<'_>> {
         let records = self.pages.iter().flat_map(|page| page.iter().map_while(Result::ok));
         records.filter(|saved| saved.record.slot_offset >= Some(self.from))
@@ -99,7 +108,8 @@ impl Cursor {
             open,
             handed_to,
             unread_bytes,
-            gap_end: None,
+            awaited_end: None,
+            gap_due_at: now,
             looked_at: 0,
             nothing_below: 0,
         }
@@ -111,7 +121,7 @@ impl Cursor {
             return false;
         }
         if offset > self.offsets.start {
-            self.offsets.start = offset;
+            (self.offsets.start, self.gap_due_at) = (offset, self.fetched_at);
             if offset > self.handed_to {
                 self.hand_out_to(offset);
             }
@@ -131,22 +141,38 @@ impl Cursor {
 
     /// Whether a fetch would give records, a gap or an error.
     pub fn has_news(&self) -> bool {
-        self.has_records() || self.gap_end.is_some() || matches!(self.source, Source::Failed(_))
+        self.has_records()
+            || self.gap_end().is_some() && self.gap_due_at <= self.fetched_at
+            || matches!(self.source, Source::Failed(_))
+    }
+
+    fn gap_end(&self) -> Option<u64> {
+        (!self.has_records() && !self.offsets.is_empty()).then_some(self.offsets.end)
+    }
+
+    /// Reaches over the holes below an end of the slot, once all that its partition had by then has been read.
+    pub fn pass_holes(&mut self, latest: SlotEnd) {
+        for end in self.awaited_end.take().into_iter().chain([latest]) {
+            match self.nothing_below.checked_sub(end.offset) {
+                _ if end.slot_offset <= self.offsets.end => {}
+                None => self.awaited_end = self.awaited_end.or(Some(end)),
+                Some(..Jump::SHORTEST) => self.offsets.end = end.slot_offset,
+                // It may be from before a forced seal, which has cut the slot shorter.
+                Some(_) => {}
+            }
+        }
     }
 
     /// Takes the slot's next record, and says by how many bytes it has grown. `scratch` is only for its memory.
     pub fn push(&mut self, saved: &SavedRecord<'_>, scratch: &mut Vec<u8>) -> usize {
+        self.nothing_below = self.nothing_below.max(saved.offset + 1);
         let Some(slot_offset) = saved.record.slot_offset.filter(|it| *it >= self.offsets.end) else {
             return 0;
         };
-        if self
-            .open
-            .as_ref()
-            .is_some_and(|(run, page, _)| run.end != slot_offset || page.bytes() >= RUN_BYTES)
-        {
+        if self.open.as_ref().is_some_and(|(_, page, _)| page.bytes() >= RUN_BYTES) {
             self.close_run();
         }
-        (self.gap_end, self.looked_at, self.nothing_below) = (None, saved.offset, saved.offset + 1);
+        self.looked_at = saved.offset;
         scratch.clear();
         saved.record.encode_into(scratch);
         let (run, page, next) = self.open.get_or_insert_with(|| {
@@ -159,19 +185,20 @@ impl Cursor {
         page.bytes() - before
     }
 
-    /// Its first records, up to the run that reaches `max_bytes`, or a jump in their slot offsets.
+    /// Its first records, up to the run that reaches `max_bytes`.
     pub fn fetch(&mut self, max_bytes: usize) -> Fetched {
         self.close_run();
         let (mut pages, mut bytes, mut next) = (Vec::new(), 0, None);
         for (run, page) in &self.runs {
-            if bytes >= max_bytes || next.is_some_and(|next| next != run.start) {
+            if bytes >= max_bytes {
                 break;
             }
             (bytes, next) = (bytes + page.bytes.len(), Some(run.end));
             pages.push(page.clone());
         }
         next.into_iter().for_each(|next| self.hand_out_to(next));
-        Fetched { gap_end: self.gap_end, from: self.offsets.start, to: next, pages }
+        let gap_end = self.gap_end().inspect(|_| self.gap_due_at = self.fetched_at + BACKOFF);
+        Fetched { gap_end, from: self.offsets.start, to: next, pages }
     }
 
     /// Drops its records. The walk that was reading for it had got to `next`.
@@ -181,11 +208,7 @@ impl Cursor {
         self.source = Source::Parked(first_dropped.unwrap_or(next));
         self.nothing_below = first_dropped.unwrap_or(self.nothing_below);
         (self.runs, self.unread_bytes, self.handed_to) = Default::default();
-    }
-
-    /// Takes up reading again, from where it was parked.
-    pub fn unpark(&mut self) {
-        (self.source, self.offsets.end) = (Source::Walk, self.offsets.start);
+        self.offsets.end = self.offsets.start;
     }
 
     fn hand_out_to(&mut self, offset: u64) {
@@ -201,5 +224,46 @@ impl Cursor {
 
     fn close_run(&mut self) {
         self.runs.extend(self.open.take().map(|(run, page, next)| (run, page.finish(next))));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_protocol::{KeyHash, Record, Timestamp};
+
+    use super::*;
+
+    fn cursor_with(slot_offsets: &[u64]) -> Cursor {
+        let mut cursor = Cursor::new(Instant(0), 0);
+        for &number in slot_offsets {
+            let record = Record { slot_offset: Some(number), ..Record::new(KeyHash(0), b"van", b"") };
+            cursor
+                .push(&SavedRecord { offset: 10 * number, saved_at: Timestamp(0), record }, &mut Vec::new());
+        }
+        cursor
+    }
+
+    #[test]
+    fn one_fetch_has_the_records_on_both_sides_of_a_hole() {
+        let mut cursor = cursor_with(&[1, 2, 5, 9]);
+        assert!(cursor.advance_to(3));
+        let fetched = cursor.fetch(1);
+        assert_eq!(Vec::from_iter(fetched.iter().flat_map(|it| it.record.slot_offset)), [5, 9]);
+        assert_eq!((fetched.gap_end, fetched.next_offset()), (None, Some(10)));
+    }
+
+    #[test]
+    fn holes_at_the_end_are_passed_only_once_their_partition_has_been_read_that_far() {
+        let mut cursor = cursor_with(&[0]);
+        assert!(cursor.advance_to(1));
+        // The end keeps ahead of the reading.
+        let gaps = [(20, 4, 40), (39, 6, 60), (40, 8, 80)].map(|(read_to, slot_offset, offset)| {
+            cursor.nothing_below = read_to;
+            cursor.pass_holes(SlotEnd::at(slot_offset, offset));
+            (cursor.has_news(), cursor.fetch(1).gap_end)
+        });
+        assert_eq!(gaps, [(false, None), (false, None), (true, Some(4))]);
+        assert!(!cursor.has_news(), "a consumer that ignores a gap would spin");
+        assert!(cursor.advance_to(4), "it needs no new search");
     }
 }

@@ -23,6 +23,13 @@ pub(super) struct SlotEnd {
     call: Ticket,
 }
 
+#[cfg(test)]
+impl SlotEnd {
+    pub fn at(slot_offset: u64, offset: Offset) -> Self {
+        Self { slot_offset, offset, call: Ticket::default() }
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Ends {
     slots: Slots,

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::{NodeFrame, SubscriptionId};
-use tidelog_protocol::{FastMap, HashRange, Instant, RangeMap, Slots, Stream, marks};
+use tidelog_protocol::{FastMap, HashRange, Instant, Offset, RangeMap, Slots, Stream, marks};
 
 use super::cursor::{Cursor, Source};
 use super::ends::{Ends, SlotEnd};
@@ -31,8 +31,8 @@ pub(super) struct Overtaking {
     slots: Slots,
     /// The slots that are owed records and hold none, with how much had been dealt when that began.
     waiting: BTreeMap<u32, Dealt>,
-    /// The slots that the second walk reads.
-    under_way: BTreeSet<u32>,
+    /// The slots that the second walk reads, each with the native offset from which it has yet to give their records.
+    under_way: BTreeMap<u32, Offset>,
     dealt: Dealt,
     /// How much had been dealt when slots were last chosen.
     chosen_at: Dealt,
@@ -67,7 +67,7 @@ impl Overtaking {
     pub fn choose(
         &mut self,
         (first, fetch): (&Walk, u64),
-        cursors: &FastMap<u32, Cursor>,
+        cursors: &mut FastMap<u32, Cursor>,
         ends: &Ends,
         endpoints: &mut Endpoints,
     ) {
@@ -78,11 +78,12 @@ impl Overtaking {
         // Slots that set off side by side share one subscription, and so one scan.
         let mut neighbour = None;
         for (&slot, since) in &self.waiting {
-            let cursor = cursors.get(&slot).filter(|it| it.last_fetch == fetch);
-            let Some((cursor, end)) = cursor.and_then(|it| Some((it, owed_to(slot, it, ends)?))) else {
+            let cursor = cursors.get_mut(&slot).filter(|it| it.last_fetch == fetch);
+            let Some((end, cursor)) = cursor.and_then(|it| Some((owed_to(slot, it, ends)?, it))) else {
                 continue;
             };
             let from = cursor.nothing_below.max(first.next().lowest(self.slots.range(slot)));
+            cursor.nothing_below = from;
             let shared = neighbour.filter(|&(next, its_end, _)| (next, its_end) == (slot, end.offset));
             let unscanned_end = shared.map_or(end.offset, |(.., its_from)| its_from);
             let cost = unscanned_end.saturating_sub(from) / RATIO
@@ -90,7 +91,8 @@ impl Overtaking {
             let paid_at = self.spent_records.max(since.records) + cost;
             let has_paid =
                 paid_at <= self.dealt.records && since.bytes + LEAST_WAIT_BYTES <= self.dealt.bytes;
-            if has_paid && self.under_way.insert(slot) {
+            if has_paid && !self.under_way.contains_key(&slot) {
+                self.under_way.insert(slot, from);
                 marks::reached("a slot overtook its neighbours' backlog");
                 (self.spent_records, neighbour) =
                     (paid_at, Some((slot + 1, end.offset, from.min(unscanned_end))));
@@ -110,7 +112,8 @@ impl Overtaking {
 
     /// Deals out about `room_bytes` of its records, and says how many bytes. It stops reading the slots that have caught up.
     ///
-    /// A cursor takes only the very slot offset that it needs next. So nothing that is read here can make it skip one.
+    /// A cursor takes a record only if it needs none of those that this walk has passed. So nothing that is read here can
+    /// make it skip one.
     pub fn deal(
         &mut self,
         cursors: &mut FastMap<u32, Cursor>,
@@ -124,20 +127,30 @@ impl Overtaking {
         {
             for saved in records.iter() {
                 let slot = self.slots.of_hash(saved.record.hash);
+                let Some(from) = self.under_way.get_mut(&slot) else { continue };
+                let from = std::mem::replace(from, saved.offset + 1);
                 let Some(cursor) = cursors.get_mut(&slot).filter(|it| it.source == Source::Walk) else {
                     continue;
                 };
-                if saved.record.slot_offset > Some(cursor.offsets.end) {
+                if cursor.nothing_below < from && saved.record.slot_offset > Some(cursor.offsets.end) {
                     lost.insert(slot);
                 } else {
                     bytes += cursor.push(&saved, &mut scratch);
                 }
             }
         }
-        let is_over = |slot: &u32| {
-            lost.contains(slot) || cursors.get(slot).is_none_or(|it| owed_to(*slot, it, ends).is_none())
+        let is_over = |slot: &u32, from: &mut Offset| {
+            let Some(cursor) = cursors.get_mut(slot).filter(|it| it.source == Source::Walk) else {
+                return true;
+            };
+            // All that it is owed may be holes.
+            if cursor.nothing_below >= *from {
+                cursor.nothing_below =
+                    cursor.nothing_below.max(self.walk.next().lowest(self.slots.range(*slot)));
+            }
+            lost.contains(slot) || owed_to(*slot, cursor, ends).is_none()
         };
-        for slot in self.under_way.extract_if(.., is_over) {
+        for (slot, _) in Vec::from_iter(self.under_way.extract_if(.., is_over)) {
             self.walk.abandon(self.slots.range(slot), endpoints);
         }
         bytes

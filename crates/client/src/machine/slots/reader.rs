@@ -122,11 +122,13 @@ impl SlotReader {
     pub fn is_ready(&mut self, now: Instant, fetches: &[Fetch]) -> bool {
         self.fetches += 1;
         fetches.iter().for_each(|fetch| self.aim(now, fetch));
-        let has_news = |this: &Self| {
-            let mut cursors = fetches.iter().filter_map(|fetch| this.cursors.get(&fetch.slot));
-            cursors.any(Cursor::has_news)
-        };
-        self.overtaking.choose((&self.walk, self.fetches), &self.cursors, &self.ends, &mut self.endpoints);
+        let has_news = |this: &mut Self| fetches.iter().fold(false, |any, it| this.has_news(it.slot) | any);
+        self.overtaking.choose(
+            (&self.walk, self.fetches),
+            &mut self.cursors,
+            &self.ends,
+            &mut self.endpoints,
+        );
         if self.deal(self.buffer_bytes) {
             return has_news(self);
         }
@@ -237,7 +239,7 @@ impl SlotReader {
                 self.ends.want_jumps();
             }
             if let Source::Parked(from) = cursor.source {
-                cursor.gap_end = end.map(|end| end.offset).filter(|end| *end > offset);
+                cursor.offsets.end = end.map_or(offset, |end| end.offset);
                 (cursor.looked_at, cursor.nothing_below) = (cursor.looked_at.max(from), from);
             }
         }
@@ -264,6 +266,7 @@ impl SlotReader {
         let from = match cursor.source {
             _ if self.resting_until.is_some() => return,
             Source::Unknown if !cursor.has_records() => {
+                cursor.offsets.end = offset;
                 let id = self.searches.begin(slot, Mark::Offset(offset), &mut self.ends);
                 (cursor.source, cursor.was_left_out, self.wants_turn) = (Source::Searching(id), false, true);
                 return;
@@ -271,8 +274,21 @@ impl SlotReader {
             Source::Parked(from) => from,
             _ => return,
         };
-        cursor.unpark();
+        cursor.source = Source::Walk;
         self.walk.adopt(self.slots.range(slot), &RangeMap::filled(from), &mut self.endpoints);
+    }
+
+    /// Whether a fetch of the slot would give records, a gap or an error. All that the walk has given must have been dealt.
+    fn has_news(&mut self, slot: u32) -> bool {
+        let Some(cursor) = self.cursors.get_mut(&slot) else { return false };
+        if cursor.source == Source::Walk
+            && !cursor.has_records()
+            && let Some(end) = self.ends.latest(slot).filter(|end| end.slot_offset > cursor.offsets.end)
+        {
+            cursor.nothing_below = cursor.nothing_below.max(self.walk.next().lowest(self.slots.range(slot)));
+            cursor.pass_holes(end);
+        }
+        cursor.has_news()
     }
 
     fn unread_bytes(&self) -> usize {

@@ -67,8 +67,9 @@ pub(super) struct Search {
     ceiling: Offset,
     /// The slot offset that follows the last record known to be before the mark.
     below: u64,
-    /// The first record above `offsets`.
+    /// The first record above `offsets`, or else the slot's end, and the native offset of that.
     above: Found,
+    above_at: Offset,
     is_at_floor: bool,
     past_jumps: Option<u64>,
     probes: u32,
@@ -105,6 +106,7 @@ impl Search {
             ceiling: end,
             below: first,
             above,
+            above_at: end,
             is_at_floor: false,
             past_jumps: None,
             probes: 0,
@@ -117,7 +119,8 @@ impl Search {
 
     pub fn place(&self) -> Option<Place> {
         let Self { above: found, is_at_floor, past_jumps, .. } = *self;
-        self.offsets.is_empty().then_some(Place { found, from: self.offsets.start, is_at_floor, past_jumps })
+        let from = self.offsets.start.max(self.above_at);
+        self.offsets.is_empty().then_some(Place { found, from, is_at_floor, past_jumps })
     }
 
     /// Where a probe may begin.
@@ -195,6 +198,7 @@ impl Search {
         } else {
             (self.offsets.end, self.above) =
                 (self.probed_from, Found { offset: slot_offset, timestamp: Some(timestamp) });
+            self.above_at = saved.offset;
             if self.offsets.is_empty() || self.mark == Mark::Offset(slot_offset) {
                 self.offsets = saved.offset..saved.offset;
             }
@@ -293,18 +297,19 @@ mod tests {
         }
     }
 
-    /// Native offsets jump at each loss. Slot offsets jump by as much, by less or not at all.
+    /// Native offsets jump at each loss. Slot offsets jump by as much, by less or not at all. Holes use up both.
     #[test]
     fn a_search_among_any_jumps_ends_at_the_right_record() {
         let mut below = dice();
         for _ in 0..2000 {
             let (mut records, mut offset, mut number) = (Vec::new(), 0, 0);
             for _ in 0..=below(4) {
-                let spread = 1 << below(10);
+                let (spread, longest_hole) = (1 << below(10), [0, 0, 1, 300][below(4) as usize]);
                 for _ in 0..below(1500) {
                     offset += below(spread);
                     records.push((offset, number));
-                    (offset, number) = (offset + 1, number + 1);
+                    let step = 1 + below(longest_hole + 1);
+                    (offset, number) = (offset + step, number + step);
                 }
                 let jump = 1 << below(41);
                 (offset, number) = (offset + jump, [number, number + jump, offset + jump][below(3) as usize]);
