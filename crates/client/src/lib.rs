@@ -45,8 +45,8 @@ pub use error::Error;
 pub use groups::{GroupDescription, GroupSummary};
 pub use machine::{
     AppendError, BatchSender, EndsTicket, Fetch, FetchError, Fetched, Filter, Found, Full, GroupEvent,
-    GroupOptions, Mark, PoolOptions, PoolStats, ProducerHandle, ReaderOptions, Records, SlotBatch, Start,
-    TooLarge, Waiting,
+    GroupOptions, Mark, Misnumbered, PoolOptions, PoolStats, ProducerHandle, ReaderOptions, Records,
+    SlotBatch, Start, TooLarge, Waiting,
 };
 pub use member::GroupMember;
 pub use pool::ProducerPool;

@@ -159,6 +159,11 @@ impl SlotWriter {
         self.driver.with(|Dispatcher(it), now| it.on_refused(now.instant, (topic, slot), sequence));
     }
 
+    /// The same for these encoded records, of which only keys and `key_seq`s count. No later reading then begins one of their keys.
+    pub fn on_readings_refused(&self, topic: &str, slot: u32, records: &[u8]) {
+        self.driver.with(|Dispatcher(it), now| it.on_readings_refused(now.instant, (topic, slot), records));
+    }
+
     /// Notes that the producer will never send again what has failed in this slot.
     pub fn on_given_up(&self, topic: &str, slot: u32, producer: u64) {
         self.driver.with(|Dispatcher(it), _| it.on_given_up((topic, slot), producer));

@@ -17,6 +17,7 @@ use crate::clients::table::Quirk;
 use crate::fetch::state::FetchState;
 use crate::groups::state::GroupState;
 use crate::produce::idempotent::state::IdempotentState;
+use crate::produce::key_seqs::Gaps;
 use crate::produce::plain::state::PlainState;
 use crate::room::{Room, Space};
 use crate::session::Session;
@@ -35,6 +36,7 @@ pub(crate) struct Connection {
     pub whereabouts: Whereabouts,
     pub idempotent: IdempotentState,
     pub plain: PlainState,
+    pub key_seq_gaps: Mutex<Gaps>,
     pub fetch: FetchState,
     pub groups: Mutex<GroupState>,
     /// For what is small, when its credential's rooms are full.

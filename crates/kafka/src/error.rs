@@ -60,7 +60,7 @@ impl From<AppendError> for Error {
             AppendError::TimedOut => ResponseError::RequestTimedOut,
             AppendError::StreamDeleted => ResponseError::UnknownTopicOrPartition,
             AppendError::Denied(_) => ResponseError::TopicAuthorizationFailed,
-            AppendError::Invalid(_) => ResponseError::InvalidRecord,
+            AppendError::Invalid(_) | AppendError::Misnumbered(_) => ResponseError::InvalidRecord,
         };
         Self::new(kind, error)
     }

@@ -206,6 +206,7 @@ impl Service {
                     self.restarted_at.is_some_and(moves::may_be_moving_back),
                     Presence::new(standing.has_hung_up.clone()),
                 ),
+                key_seq_gaps: Default::default(),
                 fetch: Default::default(),
                 groups: Default::default(),
                 room: session.rooms.for_connection(),

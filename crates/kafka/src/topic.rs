@@ -17,6 +17,8 @@ pub(crate) type Slot = (StreamId, u32);
 pub(crate) struct Topic {
     pub stream: Arc<Stream>,
     pub slots: Slots,
+    /// As its settings say.
+    pub has_key_seq_header: bool,
     /// Its open partitions, as far as they were looked up with it.
     pub routes: Arc<RangeMap<Option<PartitionId>>>,
     /// The epoch of those routes.
@@ -37,6 +39,7 @@ impl TryFrom<Stream> for Topic {
             || Error::new(ResponseError::InvalidTopicException, "the stream was made without --slots");
         Ok(Self {
             slots: stream.hash.slots().ok_or_else(no_slots)?,
+            has_key_seq_header: stream.settings.has_key_seq_header(),
             stream: stream.into(),
             routes: Arc::default(),
             epoch: 0,

@@ -42,9 +42,11 @@ impl Fingerprints {
     pub fn add(&mut self, record: &Record<'_>) {
         let parts = [record.key, record.value, record.headers.encoded()];
         let nulls = u32::from(record.null_key) | u32::from(record.null_value) << 1;
+        let flags = nulls | u32::from(record.key_seq.is_some()) << 2;
         let [key, value, headers] = parts.map(|it| it.len() as u32);
-        self.records.update([key, value, headers, nulls].map(u32::to_le_bytes).as_flattened());
+        self.records.update([key, value, headers, flags].map(u32::to_le_bytes).as_flattened());
         parts.into_iter().for_each(|part| self.records.update(part));
+        record.key_seq.into_iter().for_each(|it| self.records.update(it.to_le_bytes()));
         self.times.update(time_of(record));
     }
 

@@ -61,6 +61,18 @@ impl<'a> Headers<'a> {
         std::iter::from_fn(move || Header::take(&mut rest).ok())
     }
 
+    /// The last one, and the others.
+    pub fn split_last(&self) -> Option<(Header<'a>, Self)> {
+        let mut rest = self.0;
+        loop {
+            let others = Self(&self.0[..self.0.len() - rest.len()]);
+            let header = Header::take(&mut rest).ok()?;
+            if rest.is_empty() {
+                return Some((header, others));
+            }
+        }
+    }
+
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()

@@ -45,6 +45,7 @@ pub struct Record<'a> {
     pub filler: bool,
     /// It has a `key_seq`, and was sent before under another number, whose status the producer never heard.
     /// Or it has a receipt, and is a retry.
+    /// In a batch for a slot, it says that a lower `key_seq` of its key has failed, so this must not be the key's first.
     pub may_be_stored: bool,
     /// The key, which is empty, is what Kafka's clients call null.
     pub null_key: bool,

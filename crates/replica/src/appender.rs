@@ -102,12 +102,12 @@ impl Draft<'_> {
     fn drafting<'a>(
         &self,
         number: u64,
-        has_key: &'a dyn Fn(&[u8]) -> bool,
+        numbers_of: &'a dyn Fn(&[u8]) -> Option<Span>,
         around: &Surroundings<'_>,
     ) -> Drafting<'a> {
         Drafting {
             number,
-            has_key,
+            numbers_of,
             may_forget_keys: self.may_forget_keys,
             refuses_new_rows: self.refuses_new_keys,
             has_safeguards: around.store.version() >= Version::SAFEGUARDS,
@@ -241,8 +241,8 @@ impl Appender {
             return Err(AckStatus::Busy);
         }
         if let Some(slots) = spec.hash.slots() {
-            let has_key = |key: &[u8]| self.keys_ahead.get(key, &state.keys).is_some();
-            let drafting = draft.drafting(self.drafts, &has_key, around);
+            let numbers_of = |key: &[u8]| self.keys_ahead.get(key, &state.keys);
+            let drafting = draft.drafting(self.drafts, &numbers_of, around);
             self.stamper.claims.admit_native(batch, (slots, &state.slots), drafting)?;
         }
 
@@ -305,13 +305,24 @@ impl Appender {
         around: &mut Surroundings<'_>,
     ) -> Result<AckStatus, AckStatus> {
         check(batch, spec).map_err(|why| AckStatus::Invalid(why.into()))?;
-        let has_key = |key: &[u8]| self.keys_ahead.get(key, &state.keys).is_some();
-        let drafting = draft.drafting(self.drafts, &has_key, around);
+        let numbers_of = |key: &[u8]| self.keys_ahead.get(key, &state.keys);
+        let drafting = draft.drafting(self.drafts, &numbers_of, around);
         let placement = self.stamper.place(batch, (spec, &state.slots), drafting)?;
         if placement.is_new && placement.batch.span > 0 {
             let offset = draft.block.next_offset();
             draft.block.begin_batch(tidelog_block::Batch { offset, ..placement.batch }).expect(FITS);
             for (record, encoded) in Records(batch.records).flatten().skip(placement.left_out as usize) {
+                if let Some(key_seq) = record.key_seq {
+                    // The stamper has refused any batch with a number that is neither a repeat nor the next.
+                    let Ok(span) = Span::admit(self.keys_ahead.get(record.key, &state.keys), key_seq) else {
+                        marks::reached("a repeated key_seq left a hole");
+                        self.stamper.stamp(placement.batch.slot, &state.slots);
+                        draft.block.skip_to(draft.block.next_record() + 1);
+                        draft.sent_bytes += encoded.len();
+                        continue;
+                    };
+                    self.keys_ahead.set((self.drafts, draft.likely_records), record.key, span);
+                }
                 self.push(draft, (&record, encoded.len()), (spec, state), around);
             }
         }
@@ -438,11 +449,6 @@ impl Appender {
 
     fn pack(&mut self, draft: tidelog_block::Draft<'_>) -> Box<Block> {
         let block = Box::new(Packer::default().block(draft, &mut self.sampling));
-        assert_eq!(
-            block.count() as u64,
-            block.end_offset() - block.first_offset(),
-            "every offset has a record"
-        );
         if self.writes_flat_blocks { Box::new(crate::posing::flatten(&block)) } else { block }
     }
 

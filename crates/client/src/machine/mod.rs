@@ -20,7 +20,7 @@ pub use pool::{Full, Pool, PoolOptions, PoolStats, ProducerHandle};
 pub use read::{Filter, Gap, Reader, ReaderOptions, Records, Start, Waiting};
 pub(crate) use read::{Resolver, Search, Seeker};
 pub use slots::{
-    AppendError, BatchSender, EndsTicket, Fetch, FetchError, Fetched, Found, Mark, SearchId, SlotBatch,
-    SlotReader, SlotWriter, TooLarge,
+    AppendError, BatchSender, EndsTicket, Fetch, FetchError, Fetched, Found, Mark, Misnumbered, SearchId,
+    SlotBatch, SlotReader, SlotWriter, TooLarge,
 };
 pub use stakes::Stakes;

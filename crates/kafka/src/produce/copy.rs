@@ -4,9 +4,12 @@ use kafka_protocol::ResponseError;
 use tidelog_client::{SlotBatch, TooLarge};
 use tidelog_protocol::{MAX_KEY_BYTES, Record};
 
+use super::key_seqs;
 use crate::error::{Error, Result};
+use crate::topic::Topic;
 
-pub(super) fn copy(record: Record<'_>, ours: &mut SlotBatch) -> Result<()> {
+pub(super) fn copy(record: Record<'_>, topic: &Topic, ours: &mut SlotBatch) -> Result<()> {
+    let record = if topic.has_key_seq_header { key_seqs::numbered(record, ours)? } else { record };
     ours.push(record).map_err(|TooLarge| too_large(&record))
 }
 

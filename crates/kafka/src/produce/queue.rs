@@ -8,6 +8,7 @@ use tidelog_protocol::timing::{REQUEST_TIMEOUT, RETRY};
 
 use super::copy::copy;
 use super::idempotent::numbered::{self, Numbered};
+use super::key_seqs;
 use super::plain::append::{self as plain, append_and_keep};
 use super::sender::Sender;
 use crate::brokers::departures::should_refuse_batch;
@@ -28,6 +29,7 @@ const PATIENCE_FOR_ORDER: Duration = Duration::from_secs(4);
 pub(crate) struct Queued {
     pub wait: Wait,
     pub topic: Topic,
+    pub slot: u32,
 }
 
 pub(crate) enum Wait {
@@ -78,12 +80,17 @@ pub(super) async fn queue(
         }
         Ok(topic) if is_kept => append_and_keep(cx, (topic, slot), (&theirs, has_room), sender)
             .await
-            .map(|it| Queued { wait: Wait::Plain(it), topic: topic.clone() }),
+            .map(|it| Queued { wait: Wait::Plain(it), topic: topic.clone(), slot }),
         Ok(topic) => append(cx, (topic, slot), &theirs, sender).await,
         Err(error) => Err(error.clone()),
     };
     if let (Err(_), Some(sequence)) = (&queued, sequence) {
         session.writer.on_refused(name, slot, sequence);
+    }
+    if let Ok(theirs) = &theirs
+        && queued.as_ref().ok().is_none_or(|it| matches!(&it.wait, Wait::Plain(it) if it.is_refused()))
+    {
+        key_seqs::on_refused(session, (name, topic), slot, theirs);
     }
     // A request may hold thousands of batches that each take milliseconds to decompress.
     if began.elapsed() > LONG_BATCH {
@@ -101,7 +108,7 @@ async fn append(
     let mut ours = SlotBatch::new(topic.slots, slot).ok_or(ResponseError::UnknownTopicOrPartition)?;
     let theirs = theirs.as_ref().map_err(|error| *error)?;
     let producer = theirs.sequence.map(|it| it.producer);
-    let copied = theirs.for_each(|record| copy(record, &mut ours));
+    let copied = theirs.for_each(|record| copy(record, topic, &mut ours));
     let on_refused = || producer.into_iter().for_each(|it| session.final_refusals.on_refused(it));
     copied.inspect_err(|_| on_refused())?;
     let has_strays = !ours.strays().is_empty();
@@ -126,5 +133,5 @@ async fn append(
         }
         None => Wait::Plain(plain::append(cx, topic, (ours, has_strays), sender)),
     };
-    Ok(Queued { wait, topic: topic.clone() })
+    Ok(Queued { wait, topic: topic.clone(), slot })
 }

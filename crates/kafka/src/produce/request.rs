@@ -101,7 +101,7 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         for (name, slots) in topics {
             let mut topic = TopicProduceResponse::default().with_name(name);
             for (index, queued) in slots {
-                topic.partition_responses.push(describe(index, verdicts.wait_for_all(queued, &cx).await));
+                topic.partition_responses.push(verdicts.answer(index, queued, &cx).await);
             }
             response.responses.push(topic);
         }

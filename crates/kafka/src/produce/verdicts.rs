@@ -1,8 +1,10 @@
 //! Waiting for a request's batches, and describing what has become of each.
 
+use std::time::Instant;
+
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::ProduceResponse;
-use kafka_protocol::messages::produce_response::PartitionProduceResponse;
+use kafka_protocol::messages::produce_response::{BatchIndexAndErrorMessage, PartitionProduceResponse};
 use tidelog_client::AppendError;
 
 use super::idempotent::numbered;
@@ -27,11 +29,24 @@ pub(super) fn describe(index: i32, outcome: Result<u64>) -> PartitionProduceResp
 pub(super) struct Verdicts {
     pub numbered: numbered::Outcomes,
     plain: plain::Outcomes,
+    /// The record for whose `key_seq` the last batch was refused for good, if its place there is known.
+    misnumbered: Option<u32>,
 }
 
 impl Verdicts {
+    /// Waits for one slot's batch.
+    pub async fn answer(&mut self, index: i32, parts: Parts, cx: &Context) -> PartitionProduceResponse {
+        let is_whole = parts.len() == 1;
+        let mut response = describe(index, self.wait_for_all(parts, cx).await);
+        if let Some(record) = self.misnumbered.take().filter(|_| is_whole) {
+            let error = BatchIndexAndErrorMessage::default().with_batch_index(record as i32);
+            response.record_errors.push(error.with_batch_index_error_message(response.error_message.clone()));
+        }
+        response
+    }
+
     /// Other producers' records may have come between a batch's pieces, and then it has no offset.
-    pub async fn wait_for_all(&mut self, parts: Parts, cx: &Context) -> Result<u64> {
+    async fn wait_for_all(&mut self, parts: Parts, cx: &Context) -> Result<u64> {
         let (mut outcome, mut count) = (None::<Result<u64>>, 0);
         for part in parts {
             let next = self.wait_for(part, cx).await;
@@ -50,7 +65,11 @@ impl Verdicts {
 
     async fn wait_for(&mut self, queued: Result<Queued>, cx: &Context) -> Result<u64> {
         let session = &cx.session;
-        let Queued { wait, topic, .. } = queued?;
+        let Queued { wait, topic, slot } = queued?;
+        let (producer, is_whole) = match &wait {
+            Wait::Numbered(batch) => (Some(batch.producer()), true),
+            Wait::Plain(batch) => (None, batch.is_whole()),
+        };
         let outcome = match wait {
             Wait::Numbered(batch) => self.numbered.wait_for(*batch, &topic, cx).await?,
             Wait::Plain(batch) => self.plain.wait_for(batch, cx).await?,
@@ -58,6 +77,19 @@ impl Verdicts {
         if outcome == Err(AppendError::Unclaimed) {
             session.claims.on_native_producers(&topic);
             session.forget(&topic.stream.name);
+        }
+        let (gaps, slot) = (|| lock(&cx.connection.key_seq_gaps), (topic.stream.id, slot));
+        match &outcome {
+            Err(AppendError::NoRoom) => gaps().on_no_room(Instant::now(), slot),
+            Err(AppendError::Misnumbered(record)) => {
+                let error = gaps().error_for(Instant::now(), slot, record);
+                if !error.kind.is_retriable() {
+                    self.misnumbered = is_whole.then_some(record.record);
+                    producer.into_iter().for_each(|it| session.final_refusals.on_refused(it));
+                }
+                return Err(error);
+            }
+            _ => {}
         }
         Ok(outcome?)
     }

@@ -9,6 +9,7 @@ pub(super) const RETENTION_BYTES: &str = "retention.bytes";
 pub(super) const BATCH_BYTES: &str = "max.message.bytes";
 pub(super) const MS_BEFORE: &str = "message.timestamp.before.max.ms";
 pub(super) const MS_AFTER: &str = "message.timestamp.after.max.ms";
+pub(super) const KEY_SEQ_HEADER: &str = "tidelog.key.seq.header";
 /// Kafka's default. Any record in a batch of this size is within tidelog's own limit, which no config can raise.
 pub(super) const MAX_BATCH_BYTES: i64 = tidelog_protocol::MAX_VALUE_BYTES as i64 + 12;
 
@@ -33,6 +34,7 @@ impl Kind {
             RETENTION_BYTES => Self::Long(i64::MIN),
             BATCH_BYTES => Self::Int(0..=MAX_BATCH_BYTES),
             MS_BEFORE | MS_AFTER => Self::Long(0),
+            KEY_SEQ_HEADER => Self::Boolean,
             "message.timestamp.type" => Self::OneOf(&["CreateTime"]),
             // The rest tune how Kafka stores and copies. Programs set them as a matter of course, so they are ignored.
             "compression.type" => Self::OneOf(&["uncompressed", "zstd", "lz4", "snappy", "gzip", "producer"]),

@@ -123,6 +123,9 @@ impl Settings {
         let (limit, tag) =
             (value.as_ref().and_then(|it| it.parse::<u64>().ok()), format!("{TAG_PREFIX}{name}"));
         match name {
+            known::KEY_SEQ_HEADER => {
+                self.stream.set_key_seq_header(value.is_some_and(|it| it.eq_ignore_ascii_case("true")))
+            }
             RETENTION_MS => retention.age = limit.map(Duration::from_millis),
             // Kafka's limit is for each partition.
             RETENTION_BYTES => retention.bytes = limit.map(|it| it.saturating_mul(self.slots.count().into())),
@@ -156,5 +159,6 @@ impl Settings {
             setting(RETENTION_MS, age.map(|age| age.as_millis().to_string()), &-1),
         ]
         .into_iter()
+        .chain(self.stream.has_key_seq_header().then(|| tagged(known::KEY_SEQ_HEADER, &false)))
     }
 }

@@ -115,7 +115,7 @@ pub enum AckStatus {
     StaleEpoch,
     /// The batch is for a slot, which has had later numbers of its producer, and does not remember these.
     Behind,
-    /// The batch is for a slot that has no row for its producer, and a replica has no memory for another.
+    /// The batch is for a slot that has no row for its producer or for one of its keys, and a replica has no memory for another.
     NoRoomForProducer,
     /// The batch is for a slot, and [has unclaimed keys](super::SlotAppend::has_unclaimed_keys), but native producers have come.
     /// Or its keys were [claimed](super::SlotAppend::claimed_in) before a loss.
@@ -125,6 +125,13 @@ pub enum AckStatus {
     /// The batch is for a slot, which has the same records under other numbers, or may have had them before a
     /// loss. It did not store those again.
     MayBeStored,
+    /// The batch is for a slot, and none of it was stored, since one record's `key_seq` is neither a repeat nor its key's next.
+    Misnumbered {
+        /// That record's place in the batch.
+        record: u32,
+        /// The key's next number. It has none if the record [may not be its first](crate::Record::may_be_stored).
+        expected: Option<u64>,
+    },
     /// A topic does not take these keys from native producers, for this reason, and none of the batch was stored. It may
     /// have more such keys. Only a batch that [asks for it](super::Batch::wants_refused_keys) gets this.
     KeysRefused(Vec<KeyHash>, String),

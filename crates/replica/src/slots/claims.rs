@@ -68,7 +68,7 @@ impl Claims {
         let records = || Records(batch.records).flatten().map(|(record, _)| record);
         if step == ClaimStep::Reclaim {
             let may_lack_strays = drafting.is_unread || drafting.forgotten_writers.has_strays;
-            let is_free = |it: &Record<'_>| may_lack_strays && !(drafting.has_key)(it.key);
+            let is_free = |it: &Record<'_>| may_lack_strays && !drafting.has_key(it.key);
             records().filter(is_free).for_each(|it| self.take_back((slots, slot), Side::Kafka, it.hash));
             let placer = self.placer(slot);
             let is_theirs = |it: Record<'_>| is_free(&it) && placer.has(Side::Kafka, it.hash);
@@ -80,7 +80,7 @@ impl Claims {
             let may_spill = knows_all && self.placer(slot).has_spilled && !drafting.may_forget_keys;
             let keys = Records(batch.records)
                 .flatten()
-                .map(|(it, _)| (it.hash, may_spill && (drafting.has_key)(it.key)));
+                .map(|(it, _)| (it.hash, may_spill && drafting.has_key(it.key)));
             self.take_native(keys, slots, drafting)?;
             if knows_all || !self.placer(slot).gives_rest_to(Side::Kafka) {
                 return Ok(Some(ClaimStep::TAKEN));
@@ -95,7 +95,7 @@ impl Claims {
             let may_be_numbered = |(Record { hash, key, .. }, _): (Record<'_>, _)| {
                 let is_named = slots.place(slot, key) == hash;
                 let cannot_tell = placer.has_spilled && (drafting.may_forget_keys || !is_named);
-                placer.goes_by_key_table(hash) && (cannot_tell || is_named && (drafting.has_key)(key))
+                placer.goes_by_key_table(hash) && (cannot_tell || is_named && drafting.has_key(key))
             };
             // Kafka's producers must not shut out the new keys of so large a fleet.
             let hashes = keys.clone().map(|(_, key)| key);
@@ -178,7 +178,7 @@ impl Claims {
         }
         let placer_of = |it: &Record<'_>| self.placer(slots.of_hash(it.hash));
         let is_numbered =
-            |it: &Record<'_>| placer_of(it).goes_by_key_table(it.hash) && (drafting.has_key)(it.key);
+            |it: &Record<'_>| placer_of(it).goes_by_key_table(it.hash) && drafting.has_key(it.key);
         let is_known = |it: &Record<'_>| {
             placer_of(it).has(Side::Native, it.hash) || placer_of(it).has_spilled && is_numbered(it)
         };

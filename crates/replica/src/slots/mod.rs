@@ -4,6 +4,7 @@
 //! - [`checks`] is what it knows beside the numbers.
 //! - [`sums`] is what it knew in an earlier format.
 //! - [`copies`] tells a late copy of a request from a retry.
+//! - [`key_seqs`] judges a batch's numbered readings.
 //! - [`after_loss`] refuses what may have been read before a loss.
 //! - [`placer`] keeps a key out of a second slot, through a leader's [`claims`] and its [`gathering`].
 //! - [`slot`] is all that is kept for one.
@@ -18,6 +19,7 @@ mod checks;
 mod claims;
 mod copies;
 mod gathering;
+mod key_seqs;
 #[cfg(test)]
 mod kinds;
 mod placer;

@@ -13,9 +13,9 @@ use super::copies::Request;
 use super::placer::Change;
 use super::row::{Claim, Decision, Placed, Row, RowKey};
 use super::table::{SlotAdvances, SlotChecks, SlotTable};
-use super::turns;
+use super::{key_seqs, turns};
 use crate::Spec;
-use crate::keys::second_of;
+use crate::keys::{Span, second_of};
 
 /// A record whose time is further ahead than this is not from a true clock, and so may be of any age.
 const MAX_AHEAD_MS: u64 = 1000;
@@ -47,12 +47,18 @@ pub(crate) struct Drafting<'a> {
     pub is_unread: bool,
     /// That of the topic's routes, as far as this node has heard.
     pub epoch: u64,
-    /// Whether the key table has a key, or will once the entries in flight are applied.
-    pub has_key: &'a dyn Fn(&[u8]) -> bool,
+    /// What the key table will have of a key, once the entries in flight are applied.
+    pub numbers_of: &'a dyn Fn(&[u8]) -> Option<Span>,
     /// That table has lost keys, or may yet.
     pub may_forget_keys: bool,
     pub wall: Timestamp,
     pub time: tidelog_protocol::wire::LeaderTime,
+}
+
+impl Drafting<'_> {
+    pub(super) fn has_key(&self, key: &[u8]) -> bool {
+        (self.numbers_of)(key).is_some()
+    }
 }
 
 /// Where a batch for a slot goes.
@@ -135,7 +141,7 @@ impl Stamper {
             return said(committed(0, sequence.first));
         }
         let slots = slots_of(spec)?;
-        let (slot, count) = measure(batch, slots).map_err(|why| AckStatus::Invalid(why.into()))?;
+        let (slot, count, numbered) = measure(batch, slots).map_err(|why| AckStatus::Invalid(why.into()))?;
         let row = |owner| self.row((slot as u16, sequence.producer, owner), table);
         // Whoever goes on from a row that has no owner gets a copy of it.
         let known = row(owner).or_else(|| row(0)).cloned();
@@ -156,6 +162,10 @@ impl Stamper {
         let request = Request::of(&claim, batch.tag);
         let accepted = known.as_ref().map_or(&[][..], |row| row.requests());
         claim.caution.may_be_given_up |= request.is_some_and(|it| accepted.contains(&it));
+        // The key table knows which of these records are stored, so the row need not guess that the batch may be.
+        if numbered == count && !drafting.may_forget_keys {
+            (claim.caution.may_repeat_old_epoch, claim.caution.repeats_a_failure) = (false, true);
+        }
         let next = sequence.after(count).first;
         let is_before_a_jump = |row: &Row| table.slot(slot).has_jumped_since(row.rank().0);
         // Such a producer never overtakes itself. So numbers that it skips show a loss that nobody has declared.
@@ -252,6 +262,13 @@ impl Stamper {
         if known.is_none() && drafting.refuses_new_rows {
             marks::reached("new producer of a slot refused for want of memory");
             return Err(AckStatus::NoRoomForProducer);
+        }
+        if is_new
+            && numbered > 0
+            && let Err(refusal) = key_seqs::judge(batch.records, left_out, drafting)
+        {
+            // The numbers that it was judged by may be in flight.
+            return said(refusal);
         }
         // An earlier leader may have heard of the version before this node has.
         let may_check = drafting.has_safeguards || known.as_ref().is_some_and(Row::has_checks);
@@ -354,17 +371,17 @@ fn slots_of(spec: &Spec) -> Result<Slots, AckStatus> {
     spec.hash.slots().ok_or_else(|| AckStatus::Invalid("the stream is not a topic".into()))
 }
 
-/// The batch's slot, and how many records it has. Each must take the next offset, so none may be skipped.
-fn measure(batch: &Batch<'_>, slots: Slots) -> Result<(u32, u32), &'static str> {
-    let (mut slot, mut count) = (None, 0);
+/// The batch's slot, how many records it has, and how many of those have a `key_seq`. Each must take the next offset.
+fn measure(batch: &Batch<'_>, slots: Slots) -> Result<(u32, u32, u32), &'static str> {
+    let (mut slot, mut count, mut numbered) = (None, 0, 0);
     for (record, _) in Records(batch.records).flatten() {
         let own = slots.of_hash(record.hash);
-        if record.filler || record.key_seq.is_some() || *slot.get_or_insert(own) != own {
-            return Err("a batch for a slot has records of that slot alone, with no fillers and no key_seq");
+        if record.filler || *slot.get_or_insert(own) != own {
+            return Err("a batch for a slot has records of that slot alone, with no fillers");
         }
-        count += 1;
+        (count, numbered) = (count + 1, numbered + u32::from(record.key_seq.is_some()));
     }
-    Ok((slot.ok_or("the batch has no records")?, count))
+    Ok((slot.ok_or("the batch has no records")?, count, numbered))
 }
 
 #[cfg(test)]

@@ -35,7 +35,7 @@ use tidelog_protocol::{FastMap, Instant, LogId, NodeId, StreamId};
 pub(crate) use self::checkpoints::Sink;
 pub(crate) use self::kafka_groups::SlotOffsets;
 pub(crate) use self::lineage::{Fate, Lineage};
-pub(crate) use self::topic::{BatchId, value_of};
+pub(crate) use self::topic::{BatchId, FAR_AHEAD, Reading, value_of};
 use crate::objects::ObjectStore;
 use crate::{Checked, History, ReplicaState, Violation, WriteId};
 

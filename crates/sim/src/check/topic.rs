@@ -6,6 +6,8 @@
 //!   sender is excused.
 //! - Offsets jump only at a forced seal or a restore, and only retention moves a slot's start.
 
+mod readings;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_client::{Found, Mark};
@@ -14,6 +16,7 @@ use tidelog_protocol::{
     FastMap, Instant, Offset, Partition, PartitionId, SavedRecord, Slots, Stream, Timestamp,
 };
 
+pub(crate) use self::readings::{FAR_AHEAD, Reading};
 use super::{Checker, Fate};
 use crate::{Checked, Host, broken, require};
 
@@ -32,6 +35,7 @@ pub(crate) struct Topic {
     pub has_cautious_gateways: bool,
     /// How many have failed because they may have been in a partition that was given up.
     pub doubted_at_gaps: usize,
+    pub readings: readings::Readings,
     batches: Vec<Batch>,
     /// By slot and slot offset.
     records: BTreeMap<(u32, u64), Stored>,
@@ -197,20 +201,32 @@ impl Checker {
         };
         let timestamp = saved.record.created_at.unwrap_or(saved.saved_at);
         self.place(Stored { batch, index, read: Some((saved.offset, timestamp)) }, offset)?;
-        let is_next = offset == wanted || offset > wanted && self.is_jump(slot, wanted, offset);
+        let is_next = offset == wanted || self.may_pass(slot, wanted, offset);
         require!(Checkpoints, is_next, "a fetch of {wanted} in slot {slot} is given {offset}");
         Ok(offset)
     }
 
     /// A consumer has been told that a slot has no records at these offsets.
-    pub fn on_slot_gap(&self, slot: u32, gap: std::ops::Range<u64>) -> Checked {
-        require!(Checkpoints, self.is_jump(slot, gap.start, gap.end), "slot {slot} has no gap at {gap:?}");
+    pub fn on_slot_gap(&mut self, slot: u32, gap: std::ops::Range<u64>) -> Checked {
+        require!(Checkpoints, self.may_pass(slot, gap.start, gap.end), "slot {slot} has no gap at {gap:?}");
         Ok(())
+    }
+
+    /// Whether a consumer may be carried past these offsets, as far as can be told yet.
+    fn may_pass(&mut self, slot: u32, from: u64, to: u64) -> bool {
+        if self.topic.readings.are_sent() && from < to {
+            self.topic.readings.passed.insert((slot, from, to));
+            return true;
+        }
+        self.is_jump(slot, from, to)
     }
 
     fn place(&mut self, record: Stored, offset: u64) -> Checked {
         let Stored { batch: id, index, read } = record;
-        let (may_repeat, batch) = (self.may_have_forgotten_sender(id), &mut self.topic.batches[id as usize]);
+        // Readings that are sent again take new offsets, and `check_readings` demands that those are holes.
+        let may_repeat =
+            self.may_have_forgotten_sender(id) || self.topic.readings.of_batches.contains_key(&id);
+        let batch = &mut self.topic.batches[id as usize];
         let (slot, base) = (batch.slot, offset.wrapping_sub(index.into()));
         let first = *batch.base.get_or_insert(base);
         require!(
@@ -250,7 +266,7 @@ impl Checker {
             .filter(move |it| Some(it.partition.stream) == stream && it.partition.range.overlaps(range))
     }
 
-    fn was_cut_short(&self, slot: u32) -> bool {
+    pub fn was_cut_short(&self, slot: u32) -> bool {
         self.topic.first_own.is_some()
             || self.chain_of(slot).any(|it| self.lineage.was_forced(it.partition.id))
     }
@@ -346,6 +362,7 @@ impl Checker {
             let is_excused = earlier.is_none_or(|(_, earlier)| self.may_have_forgotten_sender(earlier));
             require!(Order, is_excused, "batch {id} is at {base} of slot {}, before {earlier:?}", batch.slot);
         }
+        self.check_readings()?;
         self.topic.searches.iter().try_for_each(|&(slot, mark, found)| self.check_search(slot, mark, found))
     }
 
@@ -387,6 +404,7 @@ impl Checker {
         let timestamp = |offset| self.topic.records.get(&(slot, offset)).and_then(|it| Some(it.read?.1));
         let before = found.offset.checked_sub(1).filter(|it| !self.is_jump(slot, *it, found.offset));
         let before = before.filter(|before| !self.may_have_expired(slot, *before));
+        let before = before.filter(|it| !self.topic.readings.are_sent() || timestamp(*it).is_some());
         let is_right = match mark {
             Mark::Earliest => before.is_none(),
             Mark::Latest => before.is_none_or(|before| before < self.topic.known_end(slot)),

@@ -17,7 +17,9 @@ pub(crate) use self::kafka_member::KafkaMember;
 pub use self::kafka_member::{KAFKA_GROUP, KafkaProtocol};
 pub(crate) use self::operator::Operator;
 pub use self::topic::{Conduct, Sending};
-pub(crate) use self::topic::{NativeProducer, RenumberingProducer, SlotConsumer, SlotProducer, TopicClient};
+pub(crate) use self::topic::{
+    NativeProducer, RenumberingProducer, ResendingGateway, SlotConsumer, SlotProducer, TopicClient,
+};
 pub use self::worker::Application;
 pub(crate) use self::worker::Worker;
 use crate::Checked;

@@ -22,6 +22,8 @@ pub(super) struct Topic {
     /// Draws whose conduct each producer has.
     conduct: Random,
     clients: Vec<Host>,
+    /// Half of its producers send numbered readings.
+    has_vans: bool,
     /// The call for the next producer's id.
     id_call: Option<CallId>,
     /// A producer that loses nothing itself, so that it can be held to a time limit.
@@ -39,6 +41,7 @@ impl Topic {
         let next_at = if random.chance(0.25) { world.now() } else { Instant::NEVER };
         let mut topic = Self {
             conduct: random.clone().fork(),
+            has_vans: random.clone().fork().fork().chance(0.3),
             random,
             clients: Vec::new(),
             id_call: None,
@@ -91,14 +94,20 @@ impl Topic {
         let known = if world.map().has_safeguards() { &HABITS[..] } else { &HABITS[..3] };
         let (conduct, random) =
             (id.map_or(Conduct::Overtaking, |_| *self.conduct.one_of(known)), &mut self.random);
-        self.clients.push(world.add_slot_producer(Sending {
+        let sending = Sending {
             id,
             pause: random.span(ms(15), ms(500)),
             timeout: random.span(ms(20), secs(30)),
             loss: random.one_of([0.0, 0.05, 0.3]),
             padding_bytes: random.magnitude(1, 256) as usize,
             conduct,
-        }));
+        };
+        let resends = self.has_vans && !world.checker.clocks.do_keys_expire() && self.conduct.chance(0.5);
+        self.clients.push(if resends {
+            world.add_resending_gateway(sending)
+        } else {
+            world.add_slot_producer(sending)
+        });
     }
 
     fn add_consumer(&mut self, world: &mut World) {

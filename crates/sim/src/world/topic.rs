@@ -9,7 +9,8 @@ use tidelog_protocol::{HashFunction, Instant, Partitioner, Slots, StreamSettings
 use super::World;
 use super::cluster::RECOVERY_TIME;
 use crate::clients::{
-    Conduct, NativeProducer, RenumberingProducer, Sending, SlotConsumer, SlotProducer, TopicClient,
+    Conduct, NativeProducer, RenumberingProducer, ResendingGateway, Sending, SlotConsumer, SlotProducer,
+    TopicClient,
 };
 use crate::dice::{ms, secs};
 use crate::{Checked, Host, broken, require};
@@ -64,6 +65,13 @@ impl World {
             }
             _ => self.add_topic_client(SlotProducer::start(host, endpoints, topic, sending)),
         }
+    }
+
+    /// Starts one that writes numbered readings, of the same vans as any other such. Its conduct is ignored.
+    pub fn add_resending_gateway(&mut self, sending: Sending) -> Host {
+        let (host, endpoints) = (self.next_topic_host(), self.endpoints(None));
+        let topic = self.checker.topic.stream.as_ref().expect("the topic has been made");
+        self.add_topic_client(ResendingGateway::start(host, endpoints, topic, sending))
     }
 
     /// Starts a native producer of the topic, which pauses for up to so long between records.

@@ -50,6 +50,7 @@ mod health;
 mod heirs;
 mod histories;
 mod kafka_groups;
+mod kafka_key_seqs;
 mod kafka_producers;
 mod key_tables;
 mod large;

@@ -164,6 +164,7 @@ impl<T> Pool<T> {
             | AckStatus::NoRoomForProducer
             | AckStatus::Unclaimed
             | AckStatus::Contested
+            | AckStatus::Misnumbered { .. }
             | AckStatus::Lapsed(_)
             | AckStatus::MayBeStored => {
                 self.refuse(owner, Refusal::Invalid(crate::Error::Protocol.to_string()))

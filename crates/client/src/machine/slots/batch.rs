@@ -11,6 +11,7 @@ use tidelog_protocol::{KeyHash, PartitionId, Record, Records, Slots};
 const MAX_BATCH_BYTES: usize = MAX_REQUEST_BYTES - (512 << 10);
 
 /// Records for one slot of a topic. They are stored together or not at all, and take consecutive slot offsets.
+/// One whose `key_seq` is stored already takes its offset too, and leaves a hole there.
 #[derive(Clone, Debug)]
 pub struct SlotBatch {
     slots: Slots,
@@ -47,6 +48,20 @@ pub trait BatchSender: std::fmt::Debug + Send + Sync {
 #[error("a key is at most 1 KiB, a value with its headers 1 MiB, and a batch 3.5 MiB")]
 pub struct TooLarge;
 
+/// A record whose `key_seq` is neither its key's next, nor known to be stored.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("key `{}` has key_seq {key_seq} where {expected} is expected, so none of its batch is stored", key.escape_ascii())]
+pub struct Misnumbered {
+    /// Its place in the batch.
+    pub record: u32,
+    /// Its key.
+    pub key: Vec<u8>,
+    /// Its number.
+    pub key_seq: u64,
+    /// The key's next. If the key has had no record, this is the lowest number that has lately failed through this writer.
+    pub expected: u64,
+}
+
 /// Why a batch has no offset.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AppendError {
@@ -62,8 +77,11 @@ pub enum AppendError {
     /// The slot has had a later epoch of its producer.
     #[error("the slot has had a later epoch of this producer")]
     StaleEpoch,
-    /// The producer is new to the slot, and a node has no memory to remember another. Known producers go on.
-    #[error("no room for another producer: raise --memory, or add nodes")]
+    /// None of it is stored, because of one record's `key_seq`.
+    #[error(transparent)]
+    Misnumbered(Box<Misnumbered>),
+    /// The producer, or a key that has a `key_seq`, is new to the slot, and a node has no memory to remember another. Known ones go on.
+    #[error("no room for another producer or key: raise --memory, or add nodes")]
     NoRoom,
     /// It [relied on the whole topic](SlotBatch::leave_unclaimed), and native producers have come since. Or it
     /// relied on a partition whose claims may have been lost.
@@ -113,8 +131,9 @@ impl SlotBatch {
     }
 
     /// Adds a record's key, value, headers, time and null flags. It goes to this slot wherever its key belongs.
+    /// Its `key_seq` is kept too, and one that has that must [belong here](Self::is_home_of).
     pub fn push(&mut self, record: Record<'_>) -> Result<(), TooLarge> {
-        let Record { key, value, null_key, null_value, created_at, headers, .. } = record;
+        let Record { key, value, key_seq, null_key, null_value, created_at, headers, .. } = record;
         let bytes = key.len() + value.len() + headers.encoded().len();
         if !record.is_within_limits() || self.encoded.len() + bytes > MAX_BATCH_BYTES {
             return Err(TooLarge);
@@ -124,11 +143,16 @@ impl SlotBatch {
         let plain = Record::new(self.slots.place(self.slot, key), key, value);
         // Or else a batch of one small record would grow several times.
         self.encoded.reserve(bytes + 32);
-        Record { explicit_hash, null_key, null_value, created_at, headers, ..plain }
+        Record { key_seq, explicit_hash, null_key, null_value, created_at, headers, ..plain }
             .encode_into(&mut self.encoded);
         self.count += 1;
         self.strays.extend(home.filter(|_| explicit_hash).map(|home| self.slots.place(home, key)));
         Ok(())
+    }
+
+    /// Whether the topic's partitioner puts this key in its slot. Only there can the key's numbers be kept.
+    pub fn is_home_of(&self, key: &[u8]) -> bool {
+        self.slots.of_key(key) == self.slot
     }
 
     /// Its records so far.

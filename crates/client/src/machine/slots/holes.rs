@@ -10,6 +10,8 @@ use std::time::Duration;
 use tidelog_protocol::wire::Sequence;
 use tidelog_protocol::{FastMap, Fingerprint, Instant};
 
+use super::failed_readings::FailedReadings;
+
 /// At least this long, and at most twice. Clients hear of a failure, or give its request up, within a minute.
 const LIFE: Duration = Duration::from_mins(5);
 const MAX_HOLES: usize = 1 << 16;
@@ -27,6 +29,10 @@ impl Place {
     pub fn new(topic: &str, slot: u32) -> Self {
         Self { name: Fingerprint::of(topic.as_bytes()), slot }
     }
+
+    pub fn topic_hash(self) -> u64 {
+        self.name.short()
+    }
 }
 
 #[derive(Debug, Default)]
@@ -39,6 +45,7 @@ pub(super) struct Holes {
     age: u64,
     /// The last age in which there were too many to remember.
     overflowed_in: Option<u64>,
+    pub readings: FailedReadings,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +57,7 @@ struct Hole {
 
 impl Holes {
     pub fn set_time(&mut self, now: Instant) {
+        self.readings.set_time(now);
         let age = (now - Instant(0)).as_secs() / LIFE.as_secs();
         if std::mem::replace(&mut self.age, age) != age {
             self.firsts.retain(|_, hole| hole.failed_in + 1 >= age);

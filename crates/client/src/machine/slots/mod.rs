@@ -1,7 +1,7 @@
 //! Writing and reading a topic slot by slot, as a gateway does for Kafka's clients.
 //!
 //! - [`writer`] appends whole [batches](batch) by Kafka's rules, through a [`queue`] for each slot, and remembers the
-//!   [`holes`] that failures leave.
+//!   [`holes`] that failures leave, and their [`failed_readings`].
 //! - [`reader`] serves fetches by slot offset, from a [`cursor`] for each slot. [`overtaking`] keeps a backlog in one from
 //!   holding up the others.
 //! - [`search`] finds the native offset at which a slot offset or a time falls, below the [`ends`] that leaders give.
@@ -12,6 +12,7 @@
 mod batch;
 mod cursor;
 mod ends;
+mod failed_readings;
 mod holes;
 mod overtaking;
 mod queue;
@@ -21,7 +22,7 @@ mod search;
 mod searches;
 mod writer;
 
-pub use batch::{AppendError, BatchSender, SlotBatch, TooLarge};
+pub use batch::{AppendError, BatchSender, Misnumbered, SlotBatch, TooLarge};
 pub use cursor::Fetched;
 pub use ends::Ticket as EndsTicket;
 pub use reader::{Fetch, FetchError, SlotReader};

@@ -234,6 +234,12 @@ impl<T> SlotWriter<T> {
         self.outcomes.holes.on_failed(Place::new(topic, slot), sequence);
     }
 
+    /// The caller has refused these encoded records itself, and must say so before it submits later `key_seq`s of their keys.
+    pub fn on_readings_refused(&mut self, now: Instant, (topic, slot): (&str, u32), records: &[u8]) {
+        self.outcomes.holes.set_time(now);
+        self.outcomes.holes.readings.on_failed(Place::new(topic, slot), records);
+    }
+
     /// The producer will never send again what has failed in this slot.
     pub fn on_given_up(&mut self, (topic, slot): (&str, u32), producer: u64) {
         self.outcomes.holes.forget(Place::new(topic, slot), producer);
@@ -302,6 +308,9 @@ impl<T> SlotWriter<T> {
         let Some(queue) = self.queues.get_mut(&subject.queue).filter(|it| it.round == subject.round) else {
             return;
         };
+        if subject.serial.is_some_and(|serial| queue.is_altered(serial)) {
+            return;
+        }
         let (stream, partition, is_probe) = (queue.stream, queue.partition, subject.serial.is_none());
         if matches!(
             status,
@@ -346,6 +355,9 @@ impl<T> SlotWriter<T> {
             (AckStatus::Unclaimed, Some(serial)) => settle(queue, serial, Err(AppendError::Unclaimed)),
             (AckStatus::Contested, Some(serial)) => settle(queue, serial, Err(AppendError::Contested)),
             (AckStatus::MayBeStored, Some(serial)) => settle(queue, serial, Err(AppendError::MayBeStored)),
+            (AckStatus::Misnumbered { record, expected }, Some(serial)) => {
+                queue.on_misnumbered(now, (serial, record, expected), &mut self.outcomes)
+            }
             (AckStatus::Lapsed(time), Some(serial)) => {
                 queue.on_lapsed(now, (serial, time), &mut self.outcomes, self.endpoints.random())
             }
@@ -379,6 +391,7 @@ impl<T> SlotWriter<T> {
                 | AckStatus::NoRoomForProducer
                 | AckStatus::Unclaimed
                 | AckStatus::Contested
+                | AckStatus::Misnumbered { .. }
                 | AckStatus::Lapsed(_)
                 | AckStatus::MayBeStored,
                 _,
@@ -474,8 +487,8 @@ impl<T> SlotWriter<T> {
             {
                 let (producer, first_seq) =
                     (ProducerId(pending.sequence.producer.into()), pending.sequence.first.into());
-                let (tag, records) =
-                    (Subject { queue: id, round, serial: Some(serial) }.tag(), &pending.records);
+                let tag = Subject { queue: id, round, serial: Some(serial) }.tag();
+                let records = &self.outcomes.holes.readings.marked(place, &pending.records);
                 let unsettled = (follows || self.outcomes.holes.may_be_below(place, pending.sequence)).into();
                 let slot = Some(match pending.call {
                     Some(call) => SlotHeader::of_call(place.slot, call),

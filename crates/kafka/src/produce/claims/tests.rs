@@ -22,7 +22,7 @@ fn topic(home: u64, epoch: u64) -> Topic {
         kinesis: Default::default(),
     };
     let routes = RangeMap::filled(Some(PartitionId(home))).into();
-    Topic { stream: stream.into(), slots: slots(), routes, epoch }
+    Topic { has_key_seq_header: false, stream: stream.into(), slots: slots(), routes, epoch }
 }
 
 /// The date on a stray whose claim partition 1 has granted, unless the node asks again.

@@ -39,6 +39,12 @@ pub(crate) struct Numbered {
     sums: Option<Sums>,
 }
 
+impl Numbered {
+    pub fn producer(&self) -> u64 {
+        self.sequence.producer
+    }
+}
+
 /// `ours` has the records of `theirs`. Its request `is_listening` if it follows a contest, and may have been [judged as a whole](crate::clients::kafkajs::requests::judge).
 pub(crate) fn append(
     cx: &Context,

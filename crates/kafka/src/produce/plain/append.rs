@@ -43,6 +43,15 @@ impl Queued {
         }
     }
 
+    pub fn is_refused(&self) -> bool {
+        matches!(self.wait, Wait::Refused(..))
+    }
+
+    /// Whether its slot has been sent just its records, as one batch.
+    pub fn is_whole(&self) -> bool {
+        !matches!(&self.wait, Wait::Kept(kept, ..) if kept.count() > kept.new.len() as u64)
+    }
+
     pub fn into_kept(self) -> Option<Kept> {
         match self.wait {
             Wait::Kept(kept, ..) | Wait::Refused(_, kept) => Some(kept),
@@ -82,7 +91,8 @@ pub(crate) async fn append_and_keep(
     let (mut kept, refusal) = {
         let mut keeper = lock(&connection.plain.keeper);
         let mut kept = keeper.begin(slot_id);
-        theirs.for_each(|it| if keeper.is_new(&mut kept, &it) { copy(it, &mut ours) } else { Ok(()) })?;
+        theirs
+            .for_each(|it| if keeper.is_new(&mut kept, &it) { copy(it, topic, &mut ours) } else { Ok(()) })?;
         keeper.on_seen(&kept);
         let refusal =
             if has_room { keeper.refusal_of(&kept) } else { Some(ResponseError::NotEnoughReplicas) };

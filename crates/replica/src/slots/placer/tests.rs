@@ -78,7 +78,7 @@ impl Partition {
             number: 0,
             refuses_new_rows: false,
             has_safeguards,
-            has_key: &|_| false,
+            numbers_of: &|_| None,
             may_forget_keys: false,
             forgotten_writers: Default::default(),
             is_unread: false,

@@ -20,6 +20,7 @@ use crate::{Checked, Host, require};
 
 /// A restless consumer changes its mind within this.
 const RESTLESS_PAUSE: Duration = ms(200);
+const FETCH_WAIT: Duration = ms(500);
 const TINY_BUFFER_BYTES: usize = 32 << 10;
 
 pub(crate) struct SlotConsumer {
@@ -30,6 +31,8 @@ pub(crate) struct SlotConsumer {
     places: Vec<Place>,
     searches: Vec<(SearchId, (u32, Mark), Instant)>,
     stir_at: Instant,
+    /// When it next asks where the slots end, as the real gateway does at each fetch. Only that shows holes at an end.
+    ask_at: Instant,
     has_failed: bool,
     records_read: u64,
     random: Random,
@@ -64,6 +67,7 @@ impl SlotConsumer {
             places: vec![Place::default(); topic.hash.max_partitions() as usize],
             searches: Vec::new(),
             stir_at: if is_restless { Instant(0) } else { Instant::NEVER },
+            ask_at: Instant(0),
             has_failed: false,
             records_read: 0,
             random,
@@ -228,6 +232,12 @@ impl Client for SlotConsumer {
             self.stir_at = now + self.random.up_to(RESTLESS_PAUSE);
             self.stir(moment, checker);
         }
+        if self.ask_at <= now && checker.topic.readings.are_sent() {
+            self.ask_at = now + FETCH_WAIT;
+            let slots = (0..self.places.len() as u32).map(|slot| Fetch { slot, offset: 0, max_bytes: 0 });
+            self.reader.ask_ends(&Vec::from_iter(slots));
+        }
+        let ask_at = if self.ask_at > now { self.ask_at } else { Instant::NEVER };
         let wake_at = self.reader.turn(moment.local, net);
         self.take_found(checker)?;
         while !self.has_failed && self.fetch(now, checker)? {}
@@ -238,6 +248,6 @@ impl Client for SlotConsumer {
                 self.search(moment.real, slot, Mark::Latest);
             }
         }
-        Ok(if self.reader.wants_turn() { now } else { wake_at.min(self.stir_at) })
+        Ok(if self.reader.wants_turn() { now } else { wake_at.min(self.stir_at).min(ask_at) })
     }
 }

@@ -4,6 +4,7 @@ mod consumer;
 mod native;
 mod producer;
 mod renumbering;
+mod resending;
 
 use tidelog_client::machine::Endpoints;
 
@@ -12,6 +13,7 @@ pub(crate) use self::native::NativeProducer;
 pub(crate) use self::producer::SlotProducer;
 pub use self::producer::{Conduct, Sending};
 pub(crate) use self::renumbering::RenumberingProducer;
+pub(crate) use self::resending::ResendingGateway;
 use super::Client;
 use crate::check::Checker;
 

@@ -98,6 +98,11 @@ pub async fn run(Args { action, session }: Args) -> Result<()> {
     match action {
         Action::Create { stream, partitions, hash, slots, partitioner, settings } => {
             let settings = settings.applied_to(StreamSettings::default())?;
+            if settings.has_key_seq_header() && slots.is_none() {
+                return Err(
+                    crate::usage::Usage("--key-seq-header is for a topic: add --slots N".into()).into()
+                );
+            }
             let partitions = partitions.or(settings.autoscale.map(|autoscale| autoscale.min)).unwrap_or(1);
             let partitioner = match partitioner {
                 SlotHash::Murmur2 => Partitioner::Murmur2,

@@ -52,6 +52,11 @@ pub struct Settings {
     /// [default: off]
     #[arg(long, value_name = "TIME", value_parser = or_off(units::age))]
     key_expiry: Option<OrOff<Duration>>,
+    /// In a topic, have Kafka's clients give and get each record's key_seq as a header of that name, so that
+    /// their resends are stored once [default: off]
+    #[arg(long, value_name = "on|off", num_args = 0..=1, require_equals = true, default_missing_value = "on")]
+    #[arg(value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true)]
+    key_seq_header: Option<bool>,
 }
 
 impl Settings {
@@ -64,6 +69,7 @@ impl Settings {
         settings.roll_age = self.roll_age.unwrap_or(settings.roll_age);
         settings.local_retention = self.local_retention.unwrap_or(settings.local_retention);
         settings.key_expiry = self.key_expiry.unwrap_or(settings.key_expiry);
+        self.key_seq_header.into_iter().for_each(|is_on| settings.set_key_seq_header(is_on));
         Ok(settings)
     }
 
@@ -136,6 +142,7 @@ pub fn for_scripts(stream: &Stream) -> Value {
         "roll_age_seconds": roll_age.map(|age| age.as_secs_f64()),
         "local_retention_seconds": local_retention.as_secs_f64(),
         "key_expiry_seconds": key_expiry.map(|age| age.as_secs_f64()),
+        "key_seq_header": stream.settings.has_key_seq_header(),
         "tags": tags,
     })
 }

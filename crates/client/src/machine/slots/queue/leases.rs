@@ -59,7 +59,7 @@ impl<T> Pending<T> {
     }
 
     /// Takes off the last batch that was joined to it.
-    fn part_last(&mut self) -> Option<Self> {
+    pub(super) fn part_last(&mut self) -> Option<Self> {
         let last = self.joined.pop()?;
         let keeper = self.keepers.pop_if(|it| Some(*it) == last.keeper);
         Some(Self {

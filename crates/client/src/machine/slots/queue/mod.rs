@@ -8,6 +8,7 @@
 //! goes to, it gets the whole of what is unsettled, with no holes.
 
 mod leases;
+mod misnumbered;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -59,6 +60,8 @@ pub(super) struct Pending<T> {
     /// Its own [keeper](SlotBatch::keeper), and those of the batches that were joined to it.
     keepers: Vec<(u64, u64)>,
     sent_at: Instant,
+    /// A batch has been taken out of it since then.
+    is_altered: bool,
 }
 
 /// A batch that has been joined to another, and can be parted from it again.
@@ -131,6 +134,20 @@ impl<T> Pending<T> {
         self.keepers.iter().any(|(it, _)| keepers.contains(it))
     }
 
+    fn join(&mut self, next: Self) {
+        self.joined.push(Joined {
+            token: next.token,
+            sender: next.sender,
+            keeper: next.keepers.first().copied(),
+            deadline: next.deadline,
+            records_before: self.count,
+            bytes_before: self.records.len(),
+        });
+        self.records.extend(next.records);
+        self.keepers.extend(next.keepers);
+        (self.count, self.deadline) = (self.count + next.count, self.deadline.min(next.deadline));
+    }
+
     fn bytes(&self) -> usize {
         (1 + self.joined.len()) * size_of::<Self>() + self.records.len()
     }
@@ -145,6 +162,10 @@ impl<T> Outcomes<T> {
             // The slot is past it.
             Err(AppendError::Behind | AppendError::StaleEpoch) => {}
             Err(_) => self.holes.on_failed(place, batch.sequence),
+        }
+        match answer {
+            Ok(_) | Err(AppendError::AlreadyStored) => self.holes.readings.on_stored(place, &batch.records),
+            Err(_) => self.holes.readings.on_failed(place, &batch.records),
         }
         self.held_bytes -= batch.bytes();
         self.answers.push_back((batch.token, answer.clone()));
@@ -215,6 +236,7 @@ impl<T> Queue<T> {
             deadline,
             keepers: batch.keeper.into_iter().filter(|_| given.is_none()).collect(),
             sent_at,
+            is_altered: false,
         };
         outcomes.held_bytes += batch.bytes();
         outcomes.holes.on_queued(self.place, sequence, count);
@@ -238,17 +260,7 @@ impl<T> Queue<T> {
             && batch.claimed_in == self.unnumbered[place].claimed_in
             && let Some(next) = self.unnumbered.remove(place)
         {
-            batch.joined.push(Joined {
-                token: next.token,
-                sender: next.sender,
-                keeper: next.keepers.first().copied(),
-                deadline: next.deadline,
-                records_before: batch.count,
-                bytes_before: batch.records.len(),
-            });
-            batch.records.extend(next.records);
-            batch.keepers.extend(next.keepers);
-            (batch.count, batch.deadline) = (batch.count + next.count, batch.deadline.min(next.deadline));
+            batch.join(next);
         }
         batch.sequence = self.own.0;
         self.own = (batch.sequence.after(batch.count), self.own.1 + 1);
@@ -285,7 +297,7 @@ impl<T> Queue<T> {
         }
         let serial = self.serial_of(self.sent);
         let batch = self.pending.get_mut(self.sent)?.as_mut()?;
-        batch.sent_at = now;
+        (batch.sent_at, batch.is_altered) = (now, false);
         batch.renew_lease(self.leases.beginning_at(now));
         self.sent += 1;
         self.get(serial).map(|batch| (batch, serial, self.follows_another(batch)))

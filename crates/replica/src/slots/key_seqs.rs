@@ -1,0 +1,39 @@
+//! Judging the `key_seq`s of a batch for a slot, by the table that judges native records.
+//!
+//! Kafka's protocol has one answer and one offset for a whole batch. So a repeat uses up its offset and leaves a hole, and any
+//! other number that is not its key's next refuses the batch.
+
+use tidelog_protocol::wire::{AckStatus, Skip};
+use tidelog_protocol::{FastMap, Records, marks};
+
+use super::Drafting;
+use crate::keys::Span;
+
+/// Fails unless each of the `records` from `first` on is a repeat, or may be stored once those before it are. It changes nothing.
+pub(super) fn judge(records: &[u8], first: u32, drafting: Drafting<'_>) -> Result<(), AckStatus> {
+    let (mut records, mut in_batch) = (Records(records), FastMap::<&[u8], Span>::default());
+    for index in 0.. {
+        let Some(Ok((record, _))) = records.next() else { break };
+        let Some(key_seq) = record.key_seq.filter(|_| index >= first) else { continue };
+        let known = in_batch.get(record.key).copied().or_else(|| (drafting.numbers_of)(record.key));
+        let misnumbered =
+            AckStatus::Misnumbered { record: index, expected: known.map(|it| it.last.saturating_add(1)) };
+        match Span::admit(known, key_seq) {
+            Ok(_) if known.is_none() && drafting.refuses_new_rows => {
+                return Err(AckStatus::NoRoomForProducer);
+            }
+            Ok(_) if known.is_none() && record.may_be_stored => {
+                marks::reached("a slot's reading was kept from being its key's first");
+                return Err(misnumbered);
+            }
+            // Most of a fleet's batches have one record, and need no map.
+            Ok(span) => in_batch.extend((!records.0.is_empty()).then_some((record.key, span))),
+            Err(Skip::AlreadySaved) => {}
+            Err(_) => {
+                marks::reached("a batch was refused for a key_seq");
+                return Err(misnumbered);
+            }
+        }
+    }
+    Ok(())
+}
