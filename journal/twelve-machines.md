@@ -6,3 +6,22 @@ One machine cannot answer these, since its nodes share a clock, a disk and a loo
 
 1. Before blocks were packed, nine machines had a p99 of over 100 ms at a tenth of the real rate, where one machine had 35. Is that still so, and how much of it is their clocks?
 2. With a fifth of the bytes on the links, what gives out first on eight-core machines: the link, the disk, the loop or the cores?
+
+## The first runs, at `5cf0c2be`
+
+Twelve eight-core virtual machines in three zones, and seven more with six workers each. Round trips were 2 to 4.5 ms at the median and 3 to 13 at the p99, through tunnels that use the machines' own cores.
+The workload was `day-readings.toml` with 240 fixed partitions, for 6 s at each rate. One run each, with no errors. Waits are delivery p50 / p99 in ms.
+
+| records a second | 300,000 | 900,000 | 1,500,000 | 2,100,000 | 3,000,000 |
+|---|---|---|---|---|---|
+| one node a machine, clocks up to 26 ms apart | 53 / 91, 51 / 82 | | | | |
+| clocks set to within 0.5 ms | 48 / 94 | 73 / 440 | saved 1,250,000 | saved 1,610,000 | |
+| the same, on a new cluster | 45 / 71, 45 / 71 | | | | |
+| that, with 90 readers and 60 pools | 31 / 60, 30 / 60 | | | | |
+| three nodes a machine | 46 / 77 | 56 / 100 | 72 / 148 | 107 / 848 | saved 2,520,000 |
+
+- **We had blamed the clocks, and they are a small part:** 3 to 8 ms of the median, and nothing that shows at the p99 beside the spread between runs.
+- **The loop gives out first.** With one node on each machine it was 60 to 76% busy at 25,000 records a second each, three quarters of that in user space, and 90 to 95% when the machine as a whole was a third busy. Its profile is flat: zstd is about 15%, and nothing else is over 6%.
+  With few clients it was busier still, at 80%, since entries are then smaller.
+- From proposal to commit took 12 and 16 ms on average on two nodes, where a round trip and a sync should take 4. So a message waits for the loop at each hop.
+- With three nodes on each, a machine sent 160 to 210 MB/s near its limit, and was half busy.
