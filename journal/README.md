@@ -94,6 +94,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 ## Writing each record once
 
 - [The key table, and how children inherit it](key-table.md)
+  - [Smaller key tables](smaller-key-tables.md)
 - [Fixed limits that a month of load, or a large `--memory`, would pass](fixed-limits.md)
 - [Fifty thousand producers in one process](producer-pool.md)
 - [One congestion window](one-congestion-window.md)
@@ -248,6 +249,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [1,000 nodes under load: five causes](a-thousand-nodes.md)
 - [96 servers, and the real day](a-hundred-machines.md)
 - [The real day, again](the-real-day-again.md)
+- [The real day on twelve machines](twelve-machines.md)
 - [The merges that seemed to hold their range for nine seconds](late-gateways.md)
 - [On 221 machines, beside the floor](on-many-machines.md)
 - [A full cluster must not be made fuller](full-clusters.md)

@@ -4,8 +4,8 @@
 
 **Cause.** A sweep put every row that stays into a new table, hashing each key, on every replica at once and on the node's one loop.
 
-**Fix.** [The rows move down in place](../../crates/replica/src/keys.rs), and the index's places with them. No key is hashed, unless the index has become mostly empty and is made smaller.
+**Fix.** The rows move down in place, and the index's places with them. No key is hashed, unless the index has become mostly empty and is made smaller.
 
-**Test.** `keys_expire_in_place_and_the_others_keep_their_numbers`.
+**Test.** `keys_expire_and_the_others_keep_their_numbers`. [The table has since been rewritten.](../smaller-key-tables.md) A sweep hashes the keys again, in the same time and with no second copy.
 
 **Cost, and what is left.** No format changes. A sweep is still one pass over the whole table in one entry, as it was even when no key expired. It takes 12 bytes for each run of rows that go.

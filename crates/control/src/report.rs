@@ -245,4 +245,6 @@ pub struct PartitionReport {
     pub must_roll: bool,
     /// How full its key table is. At 1 it refuses new keys.
     pub key_table_fullness: f32,
+    /// It has refused new keys in this interval, so its load is more than it has saved.
+    pub has_refused_keys: bool,
 }

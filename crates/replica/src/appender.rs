@@ -412,6 +412,7 @@ impl Appender {
         }
         if known.is_none() && draft.refuses_new_keys {
             marks::reached("new key refused for want of memory");
+            self.load.has_refused_keys = true;
             return Err(Skip::NoRoomForKey);
         }
         if known.is_none() && follows_hole {

@@ -2,12 +2,21 @@
 
 use tidelog_block::Block;
 use tidelog_golden::Formats;
-use tidelog_protocol::{BlockWriter, KeyHash, PartitionId, Record, Timestamp, Versions};
+use tidelog_protocol::{BlockWriter, KeyHash, PartitionId, Record, Timestamp, Versions, codec};
 
-use crate::keys::KeyTable;
+use crate::keys::{KeyTable, Span};
 use crate::piece::Piece;
 use crate::receipts;
 use crate::state::{Command, State};
+
+/// A narrow row with a date, one that has moved, and a wide one.
+fn with_every_form(keys: &KeyTable) -> KeyTable {
+    let mut table = KeyTable::default();
+    table.inherit(&keys.encoded());
+    table.sweep(Timestamp(5000), Timestamp(0));
+    [1, 1 << 32].into_iter().for_each(|last| table.replace(b"bus", Span::from(1..=last), 6));
+    table
+}
 
 #[test]
 fn golden_formats() {
@@ -27,7 +36,8 @@ fn golden_formats() {
         .layout::<crate::slots::Checks>("the end of a row that has its slot's top bit set")
         .layout::<crate::slots::Proofs>("the end of a row that has its slot's second bit set")
         .layout::<crate::slots::SlotSafeguards>("the end of a slot that has its next offset's top bit set")
-        .bytes("a key table's row", keys.encoded())
-        .bytes("a piece's rows with a receipt", &Piece::rows_with(&receipt, keys.encoded().to_vec()))
+        .bytes("a key table's row", &keys.encoded())
+        .bytes("a key table in a snapshot", &codec::encode(&with_every_form(&keys)))
+        .bytes("a piece's rows with a receipt", &Piece::rows_with(&receipt, keys.encoded()))
         .check("partitions", Versions::OF_THIS_BUILD.newest.0);
 }

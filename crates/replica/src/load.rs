@@ -14,6 +14,8 @@ pub struct Load {
     pub bytes: u64,
     /// The hashes of some of them, each record as likely to be here as any other.
     pub sample: Vec<KeyHash>,
+    /// Others were refused, since there was no room for their keys.
+    pub has_refused_keys: bool,
 }
 
 impl Load {

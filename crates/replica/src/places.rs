@@ -34,10 +34,6 @@ impl Places {
         ((hash ^ hash >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32
     }
 
-    pub fn len(&self) -> usize {
-        self.len
-    }
-
     pub fn memory_bytes(&self) -> usize {
         size_of_val(&*self.slots)
     }
@@ -82,15 +78,6 @@ impl Places {
         old.iter().filter(|slot| **slot != FREE).for_each(|slot| self.put(*slot));
     }
 
-    /// Changes every place, and drops those that have no new one.
-    pub fn rearrange(&mut self, new_place: impl Fn(u32) -> Option<u32>) {
-        for slot in self.slots.iter_mut().filter(|slot| **slot != FREE) {
-            *slot = new_place(slot.place).map_or(FREE, |place| Slot { place, ..*slot });
-            self.len -= usize::from(*slot == FREE);
-        }
-        self.reserve(self.len);
-    }
-
     #[inline]
     fn put(&mut self, slot: Slot) {
         let mut at = self.home(slot.hash);
@@ -116,7 +103,7 @@ fn slots_for(count: usize) -> usize {
 }
 
 #[test]
-fn places_are_found_through_collisions_growth_and_rearranging() {
+fn places_are_found_through_collisions_and_growth() {
     // The highest hashes' runs wrap around the table's end.
     for hash in [|n: u32| n.wrapping_mul(0x9e37_79b9), |n| u32::MAX - n % 3, |_| 0] {
         let mut places = Places::default();
@@ -125,9 +112,5 @@ fn places_are_found_through_collisions_growth_and_rearranging() {
             places.insert(hash(n), n);
         }
         assert!((0..500).all(|n| places.find(hash(n), |place| place == n) == Some(n)));
-        let moved = |n| (n % 7 > 3).then_some(n + 1000);
-        places.rearrange(moved);
-        assert!((0..500).all(|n| places.find(hash(n), |place| place % 1000 == n) == moved(n)));
-        assert_eq!(places.len(), (0..500).filter_map(moved).count());
     }
 }

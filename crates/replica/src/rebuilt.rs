@@ -78,7 +78,7 @@ impl Rebuilt {
             it.follow(older.end);
             it.first = older.first;
         }
-        for row in key_rows(older.keys.encoded()) {
+        for row in older.keys.rows() {
             self.keys.replace(row.key, self.keys.get(row.key).map_or(row.span, |it| joined(row.span, it)), 0);
         }
     }
@@ -128,7 +128,7 @@ mod tests {
         let (mut rebuilt, mut table) = (Rebuilt::default(), KeyTable::default());
         newest_first.iter().for_each(|numbers| rebuilt.add_older(&of(numbers)));
         table.replace(b"van", Span::from(first..=last), 1000);
-        let (overcounted, bytes) = (RangeMap::filled(is_overcounted), table.encoded().to_vec().into());
+        let (overcounted, bytes) = (RangeMap::filled(is_overcounted), table.encoded().into());
         let older = [Tables { range: HashRange::ALL, overcounted, lost_sweeps: Default::default(), bytes }];
         table.inherit(&rebuilt.finish(&older, HashFunction::default()));
         let verdict = |key_seq| match Span::admit(table.get(b"van"), key_seq) {

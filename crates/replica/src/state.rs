@@ -166,7 +166,7 @@ impl State {
 
     /// The size of the tables that its children would inherit.
     pub fn heritable_bytes(&self) -> usize {
-        self.keys.encoded().len() + self.slots.row_count() * SlotTable::ROW_BYTES
+        self.keys.encoded_bytes() + self.slots.row_count() * SlotTable::ROW_BYTES
     }
 
     /// Whether an older release gave it its records. It then takes no more, and must roll.

@@ -35,6 +35,7 @@ pub(super) struct Load {
     pub is_beyond_repair: bool,
     pub must_roll: bool,
     pub key_table_fullness: f32,
+    pub has_refused_keys: bool,
     pub records_per_s: f64,
     pub bytes_per_s: f64,
     /// The hashes of recent records, oldest first.
@@ -75,6 +76,7 @@ impl Loads {
         load.is_beyond_repair = report.is_beyond_repair;
         load.must_roll = report.must_roll;
         load.key_table_fullness = report.key_table_fullness;
+        load.has_refused_keys = report.has_refused_keys;
 
         // Until a reshard is published, its load may be counted at the parents, the children or neither.
         if !report.interval.is_zero() && map.intent_of(report.partition).is_none() {

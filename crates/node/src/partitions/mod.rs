@@ -249,6 +249,7 @@ impl Partitions {
                 sample: load.sample,
                 producers: replica.producers(),
                 key_table_fullness: replica.key_table_fullness(),
+                has_refused_keys: load.has_refused_keys,
                 must_roll: replica.must_roll(),
                 is_beyond_repair: self
                     .files

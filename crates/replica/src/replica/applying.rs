@@ -9,8 +9,10 @@ use crate::appender::Appender;
 use crate::state::{Command, State, UNREADABLE, committed_block};
 
 /// Replaying a record with a `key_seq` takes a look into a large table, however small the record. Counted as at least
-/// this much, about two records of each key bring a snapshot.
+/// this much, one or two records of each key bring a snapshot.
 const KEYED_RECORD_WEIGHT_BYTES: u64 = 128;
+/// A key's first record counts so many times more, since the table must grow. Half as many keys again bring a snapshot.
+const NEW_KEY_WEIGHT: u64 = 2;
 /// Its block must be unpacked too. So it counts as at least its unpacked size over this, however well it has compressed.
 const UNPACKING_DIVISOR: u64 = 4;
 /// The log limits a turn's entries by their stored size. Beyond this, their unpacked frames are not kept for readers.
@@ -44,12 +46,13 @@ impl<'a> Applying<'a> {
         self.phase_may_have_changed |= !command.is_append();
         let own = self.appender.as_mut().and_then(|appender| appender.take_block(position));
         let block = own.or_else(|| committed_block(stored));
-        let keys_before = self.state.keys.saved_count();
+        let (saved_before, keys_before) = (self.state.keys.saved_count(), self.state.keys.len());
         self.state.apply(position, command, block.as_deref());
-        let keyed_records = self.state.keys.saved_count().saturating_sub(keys_before);
+        let keyed_records = self.state.keys.saved_count().saturating_sub(saved_before);
         if let Some(mut block) = block {
             if keyed_records > 0 {
-                let work = (keyed_records * KEYED_RECORD_WEIGHT_BYTES)
+                let new_keys = (self.state.keys.len() - keys_before) as u64;
+                let work = ((keyed_records + new_keys * NEW_KEY_WEIGHT) * KEYED_RECORD_WEIGHT_BYTES)
                     .max(block.counted_bytes() / UNPACKING_DIVISOR);
                 self.key_work += work.saturating_sub(stored.len() as u64);
             }

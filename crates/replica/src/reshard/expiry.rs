@@ -25,7 +25,7 @@ pub(super) struct Expiry {
 
 impl Expiry {
     pub fn advance(&mut self, turn: &Turn<'_>) -> Option<Command> {
-        let key_life = turn.outlook.key_expiry.filter(|_| !turn.state.keys.encoded().is_empty());
+        let key_life = turn.outlook.key_expiry.filter(|_| !turn.state.keys.is_empty());
         // A request can wait in a paused node, and is stored again if its producer has been forgotten by then.
         let least = turn.tuning.least_producer_life;
         let producer_life = turn.outlook.key_expiry.map_or(PRODUCER_LIFE, |life| life.max(least));

@@ -15,7 +15,7 @@ use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use tidelog_consensus::Round;
-use tidelog_protocol::{HashRange, Instant, Intent, NodeId, PartitionId, marks};
+use tidelog_protocol::{FastSet, HashRange, Instant, Intent, NodeId, PartitionId, marks};
 
 use super::{Signal, Turn};
 use crate::Effect;
@@ -41,7 +41,7 @@ const ROW_BYTES: usize = 32;
 pub(super) struct StateTransfer {
     intent: Intent,
     source: Source,
-    /// The key table's base is measured in bytes, and the slot table's in rows.
+    /// The key table's base is measured in places, and the slot table's in rows.
     keys: Baseline,
     slots: Baseline,
     /// The serials of the receipts that there were. Later ones follow them, and none changes.
@@ -130,7 +130,7 @@ impl StateTransfer {
         Self {
             intent: intent.clone(),
             source: Source(turn.spec.id, turn.term),
-            keys: Baseline { base: keys.encoded().len(), earlier_changes: keys.changes().len() },
+            keys: Baseline { base: keys.end(), earlier_changes: keys.changes().len() },
             slots: Baseline { base: slots.row_count(), earlier_changes: slots.changes().len() },
             receipts: turn.state.receipts.serials(),
             recipients: intent.children.iter().map(recipient).collect(),
@@ -301,7 +301,10 @@ impl StateTransfer {
         recipient.has_caught_up
             && base.is_empty()
             && self.left_bytes(recipient, turn) <= most_bytes
-            && BTreeSet::from_iter(changes).iter().map(|place| keys.row_at(**place).bytes()).sum::<usize>()
+            && FastSet::from_iter(changes)
+                .iter()
+                .filter_map(|place| Some(keys.row_at(**place)?.bytes()))
+                .sum::<usize>()
                 <= most_bytes
     }
 
@@ -310,11 +313,11 @@ impl StateTransfer {
         let (slots_base, slots_changes) =
             self.slots.left(recipient.reached.slots, turn.state.slots.changes());
         // Repeats are counted, or to work them off would be no progress. But one piece takes all that a small table has.
-        let (keys, table_bytes) = (&turn.state.keys, turn.state.keys.encoded().len());
+        let (keys, table_bytes) = (&turn.state.keys, turn.state.keys.encoded_bytes());
         let most_bytes = if table_bytes <= turn.tuning.piece_bytes { table_bytes } else { usize::MAX };
         let changed_key_bytes = most_bytes.min(changes.len() * keys.mean_row_bytes().max(ROW_BYTES));
         let changed_rows = slots_changes.len().min(turn.state.slots.row_count());
-        base.len()
+        keys.encoded_bytes_in(base.len())
             + changed_key_bytes
             + slots_base.len() * SlotTable::ROW_BYTES
             + changed_rows * ROW_BYTES
@@ -329,10 +332,11 @@ impl StateTransfer {
     fn piece(&self, recipient: &Recipient, max_bytes: usize, turn: &Turn<'_>) -> Piece {
         let (keys, slots) = (&turn.state.keys, &turn.state.slots);
         let (base, changes) = self.keys.left(recipient.reached.keys, keys.changes());
-        let base = keys.rows_in(base).map(|row| (Some(row), row.bytes()));
+        let base = keys.rows_in(base);
         // A busy key's row changes with every record, and is sent once.
-        let mut sent = BTreeSet::new();
-        let changes = changes.iter().map(|place| (sent.insert(*place).then(|| keys.row_at(*place)), 1));
+        let mut sent = FastSet::default();
+        let changes =
+            changes.iter().map(|place| (sent.insert(*place).then(|| keys.row_at(*place)).flatten(), 1));
         let (mut rows, mut to, mut scanned_bytes) = (Vec::new(), recipient.reached, 0);
         for (row, length) in base.chain(changes) {
             if let Some(row) = row {

@@ -84,6 +84,24 @@ fn a_stream_that_autoscales_splits_before_a_key_table_is_full() {
 }
 
 #[test]
+fn a_stream_merges_only_once_it_refuses_no_more_keys() {
+    let autoscale =
+        Autoscale { min: 1, max: 2, records_per_s: Some(100.0), bytes_per_s: None, merge_delay: secs(10) };
+    Scenario::of(3, 2).with_stream(|stream| stream.autoscale = Some(autoscale)).play(|s| {
+        limit_a_followers_memory(s);
+        let newcomer = fill_with_keys(s);
+        for first in (newcomer..).step_by(10).take(600) {
+            (first..first + 10).for_each(|van| _ = s.send(numbered(van, 0)));
+            s.wait(ms(50));
+        }
+        let is_open = |s: &Stage| matches!(s.map().standing(P1), tidelog_control::Standing::Open(_));
+        s.expect(Promise::Overload, is_open(s), "it merged while its load was high");
+        s.wait(secs(20));
+        s.expect(Promise::Recovery, !is_open(s), "it never merged");
+    });
+}
+
+#[test]
 fn a_key_table_takes_half_a_minute_to_hand_on() {
     for is_merge in [false, true] {
         Scenario::of(3, 2).with_nodes(|node| node.tuning.piece_bytes = 64).play(|s| {

@@ -189,6 +189,7 @@ impl Cluster {
             sample,
             producers: 0,
             key_table_fullness: 0.0,
+            has_refused_keys: false,
             crowds_a_node: false,
             is_beyond_repair: false,
             must_roll: false,
