@@ -14,6 +14,7 @@ mod block;
 mod draft;
 mod frame;
 mod header;
+mod opening;
 mod pack;
 mod parcel;
 mod record;
@@ -24,8 +25,9 @@ pub use block::{Block, Outline};
 pub use draft::{Draft, Refusal};
 pub use frame::{Codec, Frame};
 pub use header::{Header, MARK, TimeSpan, is_packed};
+pub use opening::{open_parcel, open_parcel_in};
 pub use pack::{Packer, pack_records};
-pub use parcel::{Share, Slicer, open_parcel};
+pub use parcel::{Share, Slicer};
 pub use tidelog_protocol::compression::Sampling;
 pub use unpack::{Unpacker, VerbatimDecoder};
 

@@ -1,4 +1,4 @@
-//! The bytes of a [`Parcel`]: a reader's share of some blocks, in the form that the blocks already have.
+//! The bytes of a [`Parcel`](tidelog_protocol::wire::Parcel): a reader's share of some blocks, in the form that the blocks already have.
 //!
 //! ```text
 //! part = count of runs | each run's base and count of records | unpacked size, or 0 if it is plain | length | bytes
@@ -10,22 +10,14 @@
 use std::cell::OnceCell;
 use std::ops::Range;
 
-use bytes::Bytes;
 use smallvec::SmallVec;
-use tidelog_protocol::codec::{self, Malformed, put_varint, take_field};
-use tidelog_protocol::wire::{Contents, Parcel};
-use tidelog_protocol::{HashRange, KeyHash, Offset, Page, PageWriter, SavedRecord, compression};
+use tidelog_protocol::codec::{self, Malformed, put_varint};
+use tidelog_protocol::{HashRange, KeyHash};
 
-use crate::record::Base;
-use crate::unpack::decompress;
 use crate::{Block, Codec, Frame, Header};
 
 /// About what a page has for each record and a frame does not: its hash, and a step in time.
-const PAGE_BYTES_A_RECORD: usize = 9;
-/// For one of many readers, in one batch interval.
-const USUAL_RECORDS: usize = 16;
-/// Records that have at least one offset in so many are put in order by a table, and others by sorting.
-const DENSE_SHARE: u64 = 8;
+pub(crate) const PAGE_BYTES_A_RECORD: usize = 9;
 
 /// Cuts a packed block up for its readers. A frame is unpacked and walked at most once, and only if a reader needs a slice of it.
 pub struct Slicer<'a> {
@@ -149,104 +141,4 @@ impl<'a> Share<'a> {
             out.extend_from_slice(part.bytes);
         }
     }
-}
-
-/// A part as it has arrived.
-struct Received<'a> {
-    runs: usize,
-    unpacked_bytes: usize,
-    bytes: &'a [u8],
-}
-
-/// The page of the parcel's records of `hashes`. It is made in `buffer`, which `own` is then given.
-///
-/// No part is unpacked unless all of them fit the parcel's credit.
-pub fn open_parcel(
-    parcel: &Parcel,
-    hashes: HashRange,
-    mut buffer: Vec<u8>,
-    own: impl FnOnce(Vec<u8>) -> Bytes,
-) -> Result<Page, Malformed> {
-    let Parcel { from, next, last_saved_at, .. } = *parcel;
-    let credit = Some(parcel.credit as usize).filter(|it| *it <= Parcel::MAX_CREDIT).ok_or(Malformed)?;
-    buffer.clear();
-    if parcel.contents == Contents::PackedPage {
-        compression::decompress(&parcel.bytes, credit, &mut buffer)?;
-        return Ok(Page { from, next, last_saved_at, bytes: own(buffer) });
-    }
-    let (mut page, mut unpacked) = (PageWriter::over(from, buffer), Vec::new());
-    let is_packed = parcel.contents == Contents::PackedParts;
-    if is_packed {
-        compression::decompress(&parcel.bytes, Parcel::MAX_CREDIT, &mut unpacked)?;
-    }
-    add_parts(if is_packed { &unpacked } else { &parcel.bytes }, credit, (hashes, from..next), &mut page)?;
-    Ok(Page { last_saved_at, ..page.finish_with(next, own) })
-}
-
-fn add_parts(
-    mut bytes: &[u8],
-    mut room: usize,
-    (hashes, offsets): (HashRange, Range<Offset>),
-    page: &mut PageWriter,
-) -> Result<(), Malformed> {
-    let mut spend = |bytes: usize| room.checked_sub(bytes).map(|left| room = left).ok_or(Malformed);
-    let (mut parts, mut runs) = (SmallVec::<[_; 8]>::new(), SmallVec::<[(Base, usize); 8]>::new());
-    let rest = &mut bytes;
-    while !rest.is_empty() {
-        let count = codec::take(rest)?;
-        for _ in 0..count {
-            let (base, records @ 1..): (Base, usize) = codec::take(rest)? else { return Err(Malformed) };
-            spend(records.saturating_mul(PAGE_BYTES_A_RECORD))?;
-            runs.push((base.checked()?, records));
-        }
-        let part = Received { runs: count, unpacked_bytes: codec::take(rest)?, bytes: take_field(rest)? };
-        spend(if part.unpacked_bytes > 0 { part.unpacked_bytes } else { part.bytes.len() })?;
-        parts.push(part);
-    }
-
-    let mut unpacked = Vec::with_capacity(parts.iter().map(|part| part.unpacked_bytes).sum());
-    for part in parts.iter().filter(|part| part.unpacked_bytes > 0) {
-        decompress(part.bytes, part.unpacked_bytes, &mut unpacked)?;
-    }
-
-    let mut found = SmallVec::<[_; USUAL_RECORDS]>::with_capacity(runs.iter().map(|(_, count)| count).sum());
-    let (mut unpacked, mut runs) = (&unpacked[..], runs.iter());
-    for part in &parts {
-        let mut plain = match part.unpacked_bytes {
-            0 => part.bytes,
-            bytes => unpacked.split_off(..bytes).ok_or(Malformed)?,
-        };
-        for (base, count) in runs.by_ref().take(part.runs) {
-            for _ in 0..*count {
-                let saved = base.take(&mut plain)?;
-                if offsets.contains(&saved.offset) && hashes.contains(saved.record.hash) {
-                    found.push(saved);
-                }
-            }
-        }
-        if !plain.is_empty() {
-            return Err(Malformed);
-        }
-    }
-
-    add_in_order(&found, page)
-}
-
-/// It fails if two have the same offset.
-fn add_in_order(records: &[SavedRecord<'_>], page: &mut PageWriter) -> Result<(), Malformed> {
-    const NONE: u32 = u32::MAX;
-    let offsets = || records.iter().map(|saved| saved.offset);
-    let (Some(first), Some(last)) = (offsets().min(), offsets().max()) else { return Ok(()) };
-    let mut places = SmallVec::<[u32; 128]>::new();
-    if last - first < DENSE_SHARE * records.len() as u64 {
-        places.resize((last - first) as usize + 1, NONE);
-        (0..).zip(offsets()).for_each(|(place, offset)| places[(offset - first) as usize] = place);
-        places.retain(|place| *place != NONE);
-    } else {
-        places.extend(0..records.len() as u32);
-        places.sort_unstable_by_key(|place| records[*place as usize].offset);
-        places.dedup_by_key(|place| records[*place as usize].offset);
-    }
-    places.iter().for_each(|place| page.push_saved(&records[*place as usize]));
-    if places.len() == records.len() { Ok(()) } else { Err(Malformed) }
 }

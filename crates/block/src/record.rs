@@ -104,6 +104,15 @@ impl Base {
         Ok(SavedRecord { offset: self.offset + distance, saved_at, record })
     }
 
+    /// Of a record that [`take`](Self::take) has accepted: its `key_seq` if it has one, its key and its value, unless it has
+    /// more. A [`Record`]'s own encoding ends with the same bytes.
+    #[inline(always)]
+    pub fn bare_fields<'a>(&self, stored: &'a [u8]) -> Option<&'a [u8]> {
+        let (flags, mut fields) = stored.split_first()?;
+        (flags & !HAS_KEY_SEQ == 0 && self.slot.is_none() && take_varint(&mut fields).is_ok())
+            .then_some(fields)
+    }
+
     /// Places the record that is so far into a verbatim batch.
     pub fn adopt<'a>(&self, distance: u64, record: Record<'a>) -> SavedRecord<'a> {
         let record = Record { hash: self.usual_hash(record.key), ..record };

@@ -115,7 +115,7 @@ impl PageWriter {
     }
 
     /// Adds one encoded record. Offsets must rise.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, offset: Offset, saved_at: Timestamp, record: &[u8]) {
         match (offset - self.last.0, saved_at.0.wrapping_sub(self.last.1.0) as i64) {
             (step @ ..0x80, 0) => self.bytes.extend([step as u8, 0]),
@@ -130,6 +130,13 @@ impl PageWriter {
     pub fn push_saved(&mut self, saved: &SavedRecord<'_>) {
         self.push(saved.offset, saved.saved_at, &[]);
         saved.record.encode_into(&mut self.bytes);
+    }
+
+    /// The same, for a record whose [head](Record::bare_head) and fields lie apart.
+    #[inline]
+    pub fn push_bare(&mut self, offset: Offset, saved_at: Timestamp, head: &[u8], fields: &[u8]) {
+        self.push(offset, saved_at, head);
+        self.bytes.extend_from_slice(fields);
     }
 
     /// The size so far.

@@ -64,6 +64,13 @@ impl<T: Clone + PartialEq> RangeMap<T> {
 
     /// Gives every hash in `range` the value that it has in `source`.
     pub fn copy(&mut self, range: HashRange, source: &Self) {
+        // A member commits all its runs with every page, so no run is searched for.
+        if let Some(runs) = self.whole_runs(range).filter(|runs| runs.len() > self.runs.len() / 4) {
+            let copied = &source.runs[source.run_of(range.first())..=source.run_of(range.last())];
+            self.runs
+                .splice(runs, copied.iter().map(|(first, value)| (range.first().max(*first), value.clone())));
+            return self.runs.dedup_by(|(_, later), (_, earlier)| later == earlier);
+        }
         self.update_all(source.within(range), |old, value| old.clone_from(value));
     }
 

@@ -129,6 +129,14 @@ impl<'a> Record<'a> {
         codec::put_varint(slot_offset, out);
     }
 
+    /// What comes before the fields of a record that has only a key, a value and perhaps a `key_seq`.
+    #[inline]
+    pub fn bare_head(hash: KeyHash, has_key_seq: bool) -> [u8; FLAGS_AT + 1] {
+        let mut head = [if has_key_seq { HAS_KEY_SEQ } else { 0 }; _];
+        head[..FLAGS_AT].copy_from_slice(&hash.0.to_le_bytes());
+        head
+    }
+
     /// Changes the hash of a record that is already encoded.
     pub fn set_hash(encoded: &mut [u8], hash: KeyHash) {
         encoded[..size_of::<KeyHash>()].copy_from_slice(&hash.0.to_le_bytes());

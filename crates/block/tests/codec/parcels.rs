@@ -23,7 +23,7 @@ fn parcel_of(block: &Block, hashes: HashRange, from: Offset) -> Parcel {
 }
 
 fn open(parcel: &Parcel, hashes: HashRange) -> Result<Page, Malformed> {
-    open_parcel(parcel, hashes, Vec::new(), Bytes::from)
+    open_parcel(parcel, hashes)
 }
 
 /// One compressed frame of 100 records, whose hashes are evenly spread.

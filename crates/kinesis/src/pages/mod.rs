@@ -234,12 +234,10 @@ impl Fetch {
     fn on_push(&mut self, push: Push) {
         match push {
             Push::Page(page) => self.on_page(page.bytes.len() as u32, page),
-            Push::Parcel(parcel) => {
-                match tidelog_block::open_parcel(&parcel, self.subscription.range, Vec::new(), Into::into) {
-                    Ok(page) => self.on_page(parcel.credit, page),
-                    Err(_) => self.is_over = true,
-                }
-            }
+            Push::Parcel(parcel) => match tidelog_block::open_parcel(&parcel, self.subscription.range) {
+                Ok(page) => self.on_page(parcel.credit, page),
+                Err(_) => self.is_over = true,
+            },
             Push::Leader(_) | Push::Behind | Push::KeySeqsMayRepeat => {}
             Push::Finished(_) | Push::Elsewhere | Push::OtherHistory => self.is_over = true,
             Push::BadObject(name) => {

@@ -119,6 +119,18 @@ impl Parcel {
     /// A parcel that claims more is refused. A full page that ends with the largest record fits.
     pub const MAX_CREDIT: usize = 2 << 20;
 
+    /// The other way round from [`write_with`](Self::write_with), if the frame in `body` pushes a parcel. Nothing is copied.
+    pub fn in_frame(body: &[u8]) -> Option<(SubscriptionId, Self, &[u8])> {
+        const PUSH: u32 = 3;
+        const PARCEL: u32 = 8;
+        let (PUSH, id, PARCEL, from, next, last_saved_at, credit, contents, bytes) =
+            codec::decode(body).ok()?
+        else {
+            return None;
+        };
+        Some((id, Self { from, next, last_saved_at, credit, contents, bytes: Bytes::new() }, bytes))
+    }
+
     /// Appends the frame that pushes it to `out`, with `bytes` in place of its own, of which it must have none.
     pub fn write_with(self, bytes: &[u8], id: SubscriptionId, out: &mut Vec<u8>) {
         debug_assert!(self.bytes.is_empty());

@@ -164,7 +164,7 @@ fn sent_for(value: impl Fn(usize) -> Vec<u8>, is_far: bool, is_fresh: bool) -> (
     feeds.on_read(NOW, 0, Ok(stored.clone()), &mut net);
     let page = match codec::decode(&net.0[&ConnId(1)][frame::HEADER_BYTES..]).unwrap() {
         NodeFrame::Push(_, Push::Page(page)) => page,
-        NodeFrame::Push(_, Push::Parcel(it)) => open_parcel(&it, range, Vec::new(), Into::into).unwrap(),
+        NodeFrame::Push(_, Push::Parcel(it)) => open_parcel(&it, range).unwrap(),
         other => panic!("{other:?}"),
     };
     assert_eq!(page, stored);

@@ -188,7 +188,11 @@ impl Endpoint for Member {
         if let Some(lifeline) = self.lifeline_on(conn) {
             return lifeline.on_frame(now.instant, body);
         }
-        match (self.endpoints.receive(now.instant, conn, body, net), &mut self.session) {
+        let frame = match &mut self.session {
+            Some(session) => session.walk.receive(now.instant, conn, body, &mut self.endpoints, net),
+            None => self.endpoints.receive(now.instant, conn, body, net),
+        };
+        match (frame, &mut self.session) {
             (Some(NodeFrame::Rebalance), Some(session)) => _ = session.membership.heartbeat_soon(),
             (Some(frame), Some(session)) => {
                 session.walk.on_frame(now.instant, conn, frame, &mut self.endpoints, net)

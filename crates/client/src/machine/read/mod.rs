@@ -187,8 +187,8 @@ impl Endpoint for Reader {
     }
 
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
-        let frame = match self.open.as_mut().and_then(|(_, walk)| walk.spares.decode(now.instant, body)) {
-            Some(page) => self.endpoints.receive_decoded(now.instant, conn, page, net),
+        let frame = match &mut self.open {
+            Some((_, walk)) => walk.receive(now.instant, conn, body, &mut self.endpoints, net),
             None => self.endpoints.receive(now.instant, conn, body, net),
         };
         if let (Some(frame), Some((_, walk))) = (frame, &mut self.open) {

@@ -1,20 +1,55 @@
-//! Memory for large pages, used again once the application has dropped their records.
+//! Memory for pages, used again once the application has dropped their records.
 //!
 //! A reader of history fills its buffer and empties it a hundred times a second. The system's allocator gives that
-//! memory back to the kernel each time, and faulting it in again cost more than reading the sockets did.
+//! memory back to the kernel each time, and faulting it in again cost more than reading the sockets did. So each reader
+//! keeps its large buffers.
+//!
+//! Small ones are kept by the thread, for all its readers. The last that was dropped is still in the cache, where an
+//! allocator's next block is not.
 
+use std::cell::RefCell;
 use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
-use tidelog_block::open_parcel;
+use tidelog_block::open_parcel_in;
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::frame_buffer::SHARED_FROM_BYTES;
 use tidelog_protocol::timing::RECENT;
 use tidelog_protocol::wire::{NodeFrame, Parcel, Push};
 use tidelog_protocol::{HashRange, Instant, Page};
 
-/// A page's first record has its whole time, which a parcel's credit does not count.
-const FIRST_TIME_BYTES: usize = 16;
+/// A thread keeps buffers whose sizes are powers of two below this one, and no more than so much in all.
+const WARM_SIZES: usize = 17;
+const MOST_WARM_BYTES: usize = 512 << 10;
+
+thread_local!(static WARM: RefCell<Warm> = RefCell::default());
+
+#[derive(Default)]
+struct Warm {
+    by_size: [Vec<Vec<u8>>; WARM_SIZES],
+    bytes: usize,
+}
+
+impl Warm {
+    /// `None` if so many `bytes` are too many for it.
+    fn take(&mut self, bytes: usize) -> Option<Vec<u8>> {
+        let bytes = bytes.next_power_of_two();
+        let kept = self.by_size.get_mut(bytes.ilog2() as usize)?.pop();
+        Some(kept.inspect(|_| self.bytes -= bytes).unwrap_or_else(|| Vec::with_capacity(bytes)))
+    }
+
+    /// Takes the buffer's memory, if there is room.
+    fn keep(&mut self, buffer: &mut Vec<u8>) {
+        let bytes = buffer.capacity();
+        if bytes.is_power_of_two()
+            && self.bytes + bytes <= MOST_WARM_BYTES
+            && let Some(kept) = self.by_size.get_mut(bytes.ilog2() as usize)
+        {
+            kept.push(std::mem::take(buffer));
+            self.bytes += bytes;
+        }
+    }
+}
 
 type Shelf = Mutex<Vec<Vec<u8>>>;
 
@@ -39,16 +74,17 @@ impl Spares {
         Some(NodeFrame::Push(id, Push::Page(Page { bytes: self.lend(buffer), ..page })))
     }
 
-    /// The page that a parcel stands for.
-    pub fn open(&mut self, now: Instant, parcel: &Parcel, hashes: HashRange) -> Result<Page, Malformed> {
-        let bytes = Parcel::MAX_CREDIT.min(parcel.credit as usize);
-        let is_large = self.is_large(now, bytes);
-        let buffer = if is_large { self.take(bytes) } else { Vec::with_capacity(bytes + FIRST_TIME_BYTES) };
-        open_parcel(parcel, hashes, buffer, |mut buffer| {
-            // The reader's limit counts a page's length, and most of a parcel may have been for other readers.
-            buffer.shrink_to(2 * buffer.len());
-            if is_large { self.lend(buffer) } else { buffer.into() }
-        })
+    /// The page that a parcel and its bytes stand for.
+    pub fn open(
+        &mut self,
+        now: Instant,
+        parcel: (&Parcel, &[u8]),
+        hashes: HashRange,
+    ) -> Result<Page, Malformed> {
+        let room = |bytes| if bytes == 0 { Vec::new() } else { self.take(bytes) };
+        let page = open_parcel_in(parcel, hashes, room, |buffer| self.lend(buffer))?;
+        self.is_large(now, page.bytes.len());
+        Ok(page)
     }
 
     /// The spares are dropped once no page has been large for a while.
@@ -63,15 +99,17 @@ impl Spares {
 
     /// The reader's limit counts a page's length, so one gets no buffer that is far larger.
     fn take(&self, bytes: usize) -> Vec<u8> {
-        let spare = self.shelf.lock().ok().and_then(|mut shelf| shelf.pop());
         let fits = |spare: &Vec<u8>| (bytes..2 * bytes).contains(&spare.capacity());
-        let mut buffer = spare.filter(fits).unwrap_or_else(|| Vec::with_capacity(bytes / 8 * 9));
+        let own = (bytes >= SHARED_FROM_BYTES).then(|| self.shelf.lock().ok()?.pop()).flatten().filter(fits);
+        let spare = own.or_else(|| WARM.with_borrow_mut(|warm| warm.take(bytes)));
+        let mut buffer = spare.unwrap_or_else(|| Vec::with_capacity(bytes / 8 * 9));
         buffer.clear();
         buffer
     }
 
     fn lend(&self, buffer: Vec<u8>) -> Bytes {
-        Bytes::from_owner(Loan { buffer, shelf: Arc::downgrade(&self.shelf) })
+        let shelf = if buffer.len() >= SHARED_FROM_BYTES { Arc::downgrade(&self.shelf) } else { Weak::new() };
+        Bytes::from_owner(Loan { buffer, shelf })
     }
 }
 
@@ -83,7 +121,9 @@ impl AsRef<[u8]> for Loan {
 
 impl Drop for Loan {
     fn drop(&mut self) {
-        if let Some(shelf) = self.shelf.upgrade()
+        _ = WARM.try_with(|warm| warm.borrow_mut().keep(&mut self.buffer));
+        if self.buffer.capacity() > 0
+            && let Some(shelf) = self.shelf.upgrade()
             && let Ok(mut shelf) = shelf.lock()
         {
             shelf.push(std::mem::take(&mut self.buffer));
@@ -119,5 +159,23 @@ mod tests {
 
         assert_eq!(spares.decode(Instant(0) + RECENT, &codec::encode(&NodeFrame::Pong)), None);
         assert!(spares.shelf.lock().unwrap().is_empty());
+    }
+
+    #[test]
+    fn readers_on_one_thread_share_small_buffers_up_to_a_limit() {
+        let page = |bytes| Spares::default().lend(Spares::default().take(bytes));
+        let address = page(3000).as_ptr();
+        assert_eq!(page(4000).as_ptr(), address);
+        drop(Vec::from_iter((0..1000).map(|_| page(4000))));
+        assert_eq!(WARM.with_borrow(|warm| warm.bytes), MOST_WARM_BYTES);
+    }
+
+    #[test]
+    fn a_parcel_is_found_in_its_frame() {
+        let (parcel, id) = (Parcel { from: 1, next: 2, credit: 3, ..Parcel::default() }, SubscriptionId(4));
+        let body =
+            codec::encode(&NodeFrame::Push(id, Push::Parcel(Parcel { bytes: "parts".into(), ..parcel })));
+        assert_eq!(Parcel::in_frame(&body), Some((id, parcel, &b"parts"[..])));
+        assert_eq!(Parcel::in_frame(&codec::encode(&frame(1))), None);
     }
 }

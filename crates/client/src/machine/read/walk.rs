@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::wire::{NodeFrame, Push, Refusal, Response, SubscriptionId};
+use tidelog_protocol::wire::{NodeFrame, Parcel, Push, Refusal, Response, SubscriptionId};
 use tidelog_protocol::{
     HashRange, Instant, Offset, PartitionId, RangeMap, RestoreMark, Stream, Trail, marks,
 };
@@ -48,7 +48,7 @@ pub(crate) struct Walk {
     early: Vec<(ConnId, NodeFrame)>,
     lookups: Lookups,
     quiet: QuietTails,
-    pub(super) spares: Spares,
+    spares: Spares,
     unlisted: Option<PartitionId>,
     buffer_bytes: usize,
     buffered_bytes: usize,
@@ -250,6 +250,28 @@ impl Walk {
         }
     }
 
+    /// As [`Endpoints::receive`], except that it takes a parcel itself, from where that lies in `body`.
+    pub fn receive(
+        &mut self,
+        now: Instant,
+        conn: ConnId,
+        body: &[u8],
+        endpoints: &mut Endpoints,
+        net: &mut dyn Network,
+    ) -> Option<NodeFrame> {
+        if let Some((id, parcel, bytes)) = Parcel::in_frame(body).filter(|_| !self.is_early(conn, endpoints))
+        {
+            let frame =
+                endpoints.receive_decoded(now, conn, NodeFrame::Push(id, Push::Parcel(parcel)), net)?;
+            self.take_frame(now, conn, (frame, Some(bytes)), endpoints, net);
+            return None;
+        }
+        match self.spares.decode(now, body) {
+            Some(page) => endpoints.receive_decoded(now, conn, page, net),
+            None => endpoints.receive(now, conn, body, net),
+        }
+    }
+
     /// Takes in a frame that `endpoints` had no use for.
     pub fn on_frame(
         &mut self,
@@ -259,14 +281,30 @@ impl Walk {
         endpoints: &mut Endpoints,
         net: &mut dyn Network,
     ) {
-        if !endpoints.is_at_home(conn) || self.early.iter().any(|(waiting, _)| *waiting == conn) {
+        if self.is_early(conn, endpoints) {
             return self.early.push((conn, frame));
         }
+        self.take_frame(now, conn, (frame, None), endpoints, net);
+    }
+
+    fn is_early(&self, conn: ConnId, endpoints: &Endpoints) -> bool {
+        !endpoints.is_at_home(conn) || self.early.iter().any(|(waiting, _)| *waiting == conn)
+    }
+
+    /// A parcel's bytes may come beside its frame.
+    fn take_frame(
+        &mut self,
+        now: Instant,
+        conn: ConnId,
+        (frame, bytes): (NodeFrame, Option<&[u8]>),
+        endpoints: &mut Endpoints,
+        net: &mut dyn Network,
+    ) {
         if let NodeFrame::Push(id, Push::Page(_) | Push::Parcel(_)) = &frame {
             endpoints.on_page(now, conn, self.subscriptions.leg_of(*id).is_some());
         }
         let is_sound = match frame {
-            NodeFrame::Push(id, push) => self.on_push(now, id, push, endpoints).is_ok(),
+            NodeFrame::Push(id, push) => self.on_push(now, id, (push, bytes), endpoints).is_ok(),
             _ => false,
         };
         if !is_sound {
@@ -349,7 +387,7 @@ impl Walk {
         &mut self,
         now: Instant,
         id: SubscriptionId,
-        push: Push,
+        (push, bytes): (Push, Option<&[u8]>),
         endpoints: &mut Endpoints,
     ) -> Result<(), Malformed> {
         let is_full = self.is_full();
@@ -370,7 +408,7 @@ impl Walk {
                 feed.on_page(now, (page, credit), known, endpoints)?;
             }
             Push::Parcel(parcel) => {
-                let page = self.spares.open(now, &parcel, leg.range)?;
+                let page = self.spares.open(now, (&parcel, bytes.unwrap_or(&parcel.bytes)), leg.range)?;
                 feed.on_page(now, (page, parcel.credit as usize), known, endpoints)?;
             }
             Push::Leader(leader) => {
