@@ -30,6 +30,7 @@ mod producers_by_stream;
 mod rations;
 mod reader;
 mod reader_memory;
+mod scratch;
 mod seek;
 mod shares;
 mod slot_reader;

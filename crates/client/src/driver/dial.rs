@@ -13,6 +13,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 
 /// A handshake is dear, and one that is given up half way is wasted. If a process began thousands at once,
 /// none would finish in time and its working connections would starve too. So few run together.
@@ -24,9 +25,23 @@ pub(super) static URGENT: Semaphore = Semaphore::const_new(16);
 const TURN: Duration = HEARTBEAT;
 
 /// A connection that is ready for a greeting.
-pub(super) trait Pipe: AsyncRead + AsyncWrite + Send + Unpin {}
+pub(super) enum Pipe {
+    Plain(TcpStream),
+    Secured(Box<TlsStream<TcpStream>>),
+}
 
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Pipe for T {}
+pub(super) trait Duplex: AsyncRead + AsyncWrite + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin> Duplex for T {}
+
+impl Pipe {
+    pub fn duplex(&mut self) -> &mut dyn Duplex {
+        match self {
+            Self::Plain(socket) => socket,
+            Self::Secured(tls) => tls,
+        }
+    }
+}
 
 /// Is shown each socket as soon as it has connected.
 #[derive(Clone)]
@@ -43,8 +58,8 @@ pub(super) async fn dial(
     credentials: Option<Credentials>,
     on_connect: Option<OnConnect>,
     queue: &Semaphore,
-) -> io::Result<Box<dyn Pipe>> {
-    let Some(credentials) = credentials else { return Ok(Box::new(connect(&address, on_connect).await?)) };
+) -> io::Result<Pipe> {
+    let Some(credentials) = credentials else { return Ok(Pipe::Plain(connect(&address, on_connect).await?)) };
     let turn = timeout(TURN, queue.acquire()).await?;
     // Boxed, or every plain dial would carry room for a handshake.
     let mut handshake = Box::pin(shake_hands(&address, &credentials, on_connect));
@@ -59,7 +74,7 @@ async fn shake_hands(
     address: &Address,
     credentials: &Credentials,
     on_connect: Option<OnConnect>,
-) -> io::Result<Box<dyn Pipe>> {
+) -> io::Result<Pipe> {
     let mut tls = TlsConnector::from(credentials.tls())
         .connect(node_name(), connect(address, on_connect).await?)
         .await?;
@@ -68,7 +83,7 @@ async fn shake_hands(
         frame::write(credentials.proof(), &mut proof);
     }
     tls.write_all(&proof).await?;
-    Ok(Box::new(tls))
+    Ok(Pipe::Secured(Box::new(tls)))
 }
 
 async fn connect(address: &Address, on_connect: Option<OnConnect>) -> io::Result<TcpStream> {

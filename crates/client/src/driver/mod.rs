@@ -26,7 +26,10 @@ static START: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::n
 
 /// A handle on a running state machine. Once the last clone is dropped, the machine gets a last turn
 /// and its connections are closed.
-pub struct Driver<E>(Arc<Owner<E>>);
+pub struct Driver<E> {
+    shared: Arc<Shared<E>>,
+    owner: Arc<Owner<E>>,
+}
 
 /// Counts the handles, apart from the task's own reference.
 struct Owner<E>(Arc<Shared<E>>);
@@ -60,14 +63,14 @@ impl<E: Endpoint + Send + 'static> Driver<E> {
             Task { shared: shared.clone(), end },
             Sockets::new(client.options().credentials.clone(), client.on_connect.clone()),
         ));
-        Self(Arc::new(Owner(shared)))
+        Self { owner: Arc::new(Owner(shared.clone())), shared }
     }
 }
 
 impl<E> Driver<E> {
     /// Changes the machine, which gets a turn soon after.
     pub fn with<T>(&self, change: impl FnOnce(&mut E, Now) -> T) -> T {
-        let (mut state, now) = (self.shared().lock(), now());
+        let (mut state, now) = (self.shared.lock(), now());
         let result = change(&mut state.machine, now);
         wake(state);
         result
@@ -75,7 +78,7 @@ impl<E> Driver<E> {
 
     /// Looks at the machine without waking it.
     pub fn peek<T>(&self, look: impl FnOnce(&E) -> T) -> T {
-        look(&self.shared().lock().machine)
+        look(&self.shared.lock().machine)
     }
 
     /// Tries `take` now and after every turn, until it gives something. The machine then gets a turn.
@@ -83,9 +86,9 @@ impl<E> Driver<E> {
     /// Cancelling this loses nothing.
     pub async fn wait<T>(&self, mut take: impl FnMut(&mut E, Now) -> Option<T>) -> T {
         loop {
-            let turned = self.shared().turned.notified();
+            let turned = self.shared.turned.notified();
             {
-                let mut state = self.shared().lock();
+                let mut state = self.shared.lock();
                 if let Some(taken) = take(&mut state.machine, now()) {
                     wake(state);
                     return taken;
@@ -102,9 +105,9 @@ impl<E> Driver<E> {
         wants_turn: impl Fn(&E, Now) -> bool,
     ) -> T {
         loop {
-            let turned = self.shared().turned.notified();
+            let turned = self.shared.turned.notified();
             {
-                let (mut state, now) = (self.shared().lock(), now());
+                let (mut state, now) = (self.shared.lock(), now());
                 let polled = poll(&mut state.machine, now);
                 if wants_turn(&state.machine, now) {
                     wake(state);
@@ -115,10 +118,6 @@ impl<E> Driver<E> {
             }
             turned.await;
         }
-    }
-
-    fn shared(&self) -> &Shared<E> {
-        &self.0.0
     }
 }
 
@@ -195,7 +194,7 @@ impl<E> Drop for Owner<E> {
 
 impl<E> Clone for Driver<E> {
     fn clone(&self) -> Self {
-        Self(self.0.clone())
+        Self { shared: self.shared.clone(), owner: self.owner.clone() }
     }
 }
 

@@ -12,11 +12,12 @@ use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::NodeFrame;
 use tidelog_protocol::{Address, Now, codec};
 use tidelog_security::Credentials;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::ReadBuf;
 use tokio::sync::Semaphore;
 
-use super::dial::{ORDINARY, OnConnect, Pipe, URGENT, dial};
+use super::dial::{Duplex, ORDINARY, OnConnect, Pipe, URGENT, dial};
 use super::{Shared, now};
+use crate::scratch;
 
 const READ_BYTES: usize = 256 << 10;
 /// One busy connection must not keep the machine from its turn.
@@ -45,11 +46,11 @@ struct Socket {
     written: usize,
 }
 
-type Dial = Pin<Box<dyn Future<Output = io::Result<Box<dyn Pipe>>> + Send>>;
+type Dial = Pin<Box<dyn Future<Output = io::Result<Pipe>> + Send>>;
 
 enum Stream {
     Dialling(Dial),
-    Connected(Box<dyn Pipe>),
+    Connected(Pipe),
     /// The machine has yet to be told.
     Failed,
 }
@@ -97,7 +98,8 @@ impl Sockets {
                 }
                 // The machine may have been holding back for the sake of this backlog.
                 Poll::Ready(Ok(())) if backlog >= READ_BYTES => cx.waker().wake_by_ref(),
-                _ => {}
+                Poll::Pending => socket.fit_outbox(),
+                Poll::Ready(Ok(())) => {}
             }
         }
         self.closing.clear();
@@ -165,6 +167,14 @@ impl Socket {
         self.outbox.len() - self.written
     }
 
+    /// A few bytes that must wait, as for a dial, do not keep a large buffer from the thread's other connections.
+    fn fit_outbox(&mut self) {
+        if scratch::is_small(&self.outbox) && self.outbox.capacity() > 4 * self.outbox.len() {
+            let fitted = self.outbox.clone();
+            scratch::give_back(std::mem::replace(&mut self.outbox, fitted));
+        }
+    }
+
     fn read(&mut self, scratch: &mut [u8], cx: &mut Context<'_>) -> Poll<io::Result<usize>> {
         let mut buffer = ReadBuf::new(scratch);
         ready!(Pin::new(ready!(self.stream.connected(cx))?).poll_read(cx, &mut buffer))?;
@@ -184,12 +194,15 @@ impl Socket {
         }
         self.outbox.clear();
         self.written = 0;
+        if scratch::is_small(&self.outbox) {
+            scratch::give_back(std::mem::take(&mut self.outbox));
+        }
         stream.poll_flush(cx)
     }
 }
 
 impl Stream {
-    fn connected(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<&mut Box<dyn Pipe>>> {
+    fn connected(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<&mut dyn Duplex>> {
         if let Self::Dialling(dialling) = self {
             let dialled = ready!(dialling.as_mut().poll(cx));
             *self = Self::Failed;
@@ -198,7 +211,7 @@ impl Stream {
             cx.waker().wake_by_ref();
         }
         Poll::Ready(match self {
-            Self::Connected(stream) => Ok(stream),
+            Self::Connected(pipe) => Ok(pipe.duplex()),
             _ => Err(io::ErrorKind::NotConnected.into()),
         })
     }
@@ -214,7 +227,11 @@ impl Network for Sockets {
     }
 
     fn outbox(&mut self, conn: ConnId) -> Option<&mut Vec<u8>> {
-        self.open.get_mut(&conn).map(|socket| &mut socket.outbox)
+        let outbox = &mut self.open.get_mut(&conn)?.outbox;
+        if outbox.capacity() == 0 {
+            *outbox = scratch::take();
+        }
+        Some(outbox)
     }
 
     fn backlog(&self, conn: ConnId) -> usize {

@@ -15,6 +15,7 @@ use tidelog_protocol::{HashFunction, Instant, KeyHash};
 
 use super::ProducerHandle;
 use super::pending::Pending;
+use crate::Write;
 
 /// More than a whole fleet's keys. Each takes about 72 bytes, and only once it has failed.
 const MOST_HOLES: usize = 5_000_000;
@@ -89,13 +90,14 @@ impl Holes {
 
     /// Forgets the hole of a new record's key, if that may have expired. It says whether one is left after a rest, which
     /// a newer setting could end.
-    pub fn on_submitted<T>(
+    pub fn on_submitted(
         &mut self,
         now: Instant,
-        record: &Pending<T>,
+        (producer, write): (ProducerHandle, &Write<'_>),
         key_expiry: impl FnOnce() -> Option<Duration>,
     ) -> bool {
-        let key = (!self.lowest.is_empty()).then(|| numbered(record)).flatten().map(|(key, _)| key);
+        let key = (!self.lowest.is_empty() && write.key_seq.is_some())
+            .then(|| (producer, HashFunction::default().hash(write.key)));
         let Some((key, hole)) = key.and_then(|key| Some((key, self.lowest.get_mut(&key)?))) else {
             return false;
         };

@@ -12,6 +12,8 @@ mod breakers;
 mod flow;
 mod holes;
 mod incoming;
+mod line;
+mod lots;
 mod pending;
 mod producer;
 mod producers;
@@ -28,7 +30,7 @@ use tidelog_protocol::compression::Sampling;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::POLL;
 use tidelog_protocol::wire::{NodeFrame, Refusal, Response};
-use tidelog_protocol::{FastMap, Instant, Now, StreamId, prefetch_room};
+use tidelog_protocol::{FastMap, Instant, Now, StreamId};
 
 use super::timing::OWED_TIMEOUT;
 use super::{Answer, Endpoints};
@@ -89,7 +91,7 @@ pub struct Pool<T = u64> {
     paced_at: Instant,
     wants_turn: bool,
     is_stopped: bool,
-    incoming: Vec<(ProducerHandle, Pending<T>)>,
+    incoming: Vec<Pending<T>>,
     producers: Producers<T>,
     queues: Queues<T>,
     buffer: Buffer<T>,
@@ -188,15 +190,17 @@ impl<T> Pool<T> {
             self.wants_turn = true;
             return Ok(());
         }
-        prefetch_room(self.incoming.as_ptr_range().end.wrapping_add(1), 2);
         let record = self.buffer.admit(now, producer, token, write);
         let key_expiry = || self.key_expiries.get(&self.producers[producer].target()?.stream).copied();
-        if self.buffer.holes.on_submitted(now, &record, key_expiry) {
+        if self.buffer.holes.on_submitted(now, (producer, &write), key_expiry) {
             self.refresh_key_expiry(now, producer);
         }
         self.wants_turn |= self.incoming.is_empty() || record.deadline < self.next_deadline;
         self.next_deadline = self.next_deadline.min(record.deadline);
-        self.incoming.push((producer, record));
+        self.incoming.push(record);
+        if self.buffer.lots.is_full() {
+            self.place_incoming();
+        }
         Ok(())
     }
 
@@ -224,7 +228,7 @@ impl<T> Pool<T> {
     /// Whether nothing of the producer's can be stored any more. A record that was [`Unknown`](Outcome::Unknown) at its
     /// deadline can, until the partition has been told to pass over it.
     pub fn is_settled(&self, producer: ProducerHandle) -> bool {
-        !self.producers[producer].has_records() && self.incoming.iter().all(|(owner, _)| *owner != producer)
+        !self.producers[producer].has_records() && self.incoming.iter().all(|record| record.owner != producer)
     }
 
     /// Makes the producer lose all that it knows, as a restart would. Its records are answered with

@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidelog_protocol::{HashFunction, Instant, KeyHash, Record, prefetch_room};
+use tidelog_protocol::{HashFunction, Instant, KeyHash, Record};
 
 use super::ProducerHandle;
 use super::holes::Holes;
+use super::lots::{Encoded, Lots};
 use crate::{Outcome, Reason, Receipt, Write};
 
 /// What a record costs beyond its key and value: its bookkeeping, and often a queue of its own.
@@ -14,17 +15,15 @@ const OVERHEAD_BYTES: usize = 128;
 /// The most that encoding adds to a key and a value.
 const ENCODING_BYTES: usize = 24;
 
-/// Buffers up to this size are used again, up to so many. Taking one from the allocator would miss the cache.
-const SPARE_BYTES: usize = 512;
-const MAX_SPARES: usize = 512;
-const SPARES_AHEAD: usize = 1;
+/// Lots may hold this much beyond what their records count for, or else a quarter of the limit.
+const LEAST_SLACK_BYTES: usize = 64 << 10;
 
 /// A record that the producer is responsible for.
 #[derive(Debug)]
 pub(super) struct Pending<T> {
     /// `None` once it has been answered, after which it lives on only as a filler.
     token: Option<T>,
-    encoded: Vec<u8>,
+    pub encoded: Encoded,
     pub owner: ProducerHandle,
     /// The order of submission.
     pub serial: u64,
@@ -48,11 +47,11 @@ pub(super) struct Pending<T> {
 impl<T> Pending<T> {
     /// Its encoding, or a filler's if it has been given up.
     pub fn encoded(&self) -> &[u8] {
-        &self.encoded
+        self.encoded.bytes()
     }
 
     pub fn record(&self) -> Record<'_> {
-        Record::take(&mut &self.encoded[..]).expect("we encoded it, within the limits").0
+        Record::take(&mut self.encoded()).expect("we encoded it, within the limits").0
     }
 
     pub fn is_answered(&self) -> bool {
@@ -65,12 +64,13 @@ impl<T> Pending<T> {
         !self.is_answered() && (record.explicit_hash || record.slot_offset.is_some() || self.may_be_stored)
     }
 
-    /// Call this once its stream's hash function is known, and before it is placed.
-    pub fn set_hash(&mut self, function: HashFunction) {
-        let record = self.record();
+    /// Call this once its stream's hash function is known, and before it is placed. `open` is the lot that is being filled.
+    pub fn set_hash(&mut self, function: HashFunction, open: &mut [u8]) {
+        let encoded = self.encoded.bytes_mut(open);
+        let (record, _) = Record::take(&mut &*encoded).expect("we encoded it, within the limits");
         if !record.explicit_hash {
             self.hash = function.hash(record.key);
-            Record::set_hash(&mut self.encoded, self.hash);
+            Record::set_hash(encoded, self.hash);
         }
     }
 
@@ -83,15 +83,16 @@ impl<T> Pending<T> {
 
     /// Its status is lost. If it is sent again, the partition must know that it may have been stored.
     pub fn lose_status(&mut self) {
-        let mut encoded = Vec::with_capacity(self.encoded.len());
+        let mut encoded = Vec::with_capacity(self.encoded().len());
         Record { may_be_stored: true, ..self.record() }.encode_into(&mut encoded);
-        (self.may_be_stored, self.encoded) = (true, encoded);
+        (self.may_be_stored, self.encoded) = (true, Encoded::Own(encoded.into()));
     }
 
     /// It keeps its hash, because the original may yet be stored and its key must wait for that.
     pub fn become_filler(&mut self) {
-        self.encoded = Vec::new();
-        Record::FILLER.encode_into(&mut self.encoded);
+        let mut encoded = Vec::new();
+        Record::FILLER.encode_into(&mut encoded);
+        self.encoded = Encoded::Own(encoded.into());
     }
 }
 
@@ -102,7 +103,7 @@ pub(super) struct Buffer<T> {
     pending_bytes: usize,
     next_serial: u64,
     outcomes: VecDeque<(T, Outcome)>,
-    spares: Vec<Vec<u8>>,
+    pub lots: Lots,
     pub holes: Holes,
 }
 
@@ -113,13 +114,18 @@ impl<T> Buffer<T> {
             pending_bytes: 0,
             next_serial: 0,
             outcomes: VecDeque::new(),
-            spares: Vec::new(),
+            lots: Lots::default(),
             holes: Holes::new(),
         }
     }
 
     pub fn is_full(&self) -> bool {
         self.pending_bytes + self.outcomes.len() * size_of::<(T, Outcome)>() >= self.limit_bytes.max(1)
+    }
+
+    /// Whether a few records are keeping too much memory from being freed.
+    pub fn are_lots_sparse(&self) -> bool {
+        self.lots.held_bytes() > self.pending_bytes + LEAST_SLACK_BYTES.max(self.limit_bytes / 4)
     }
 
     pub fn has_outcomes(&self) -> bool {
@@ -135,19 +141,14 @@ impl<T> Buffer<T> {
             key, value, headers, key_seq, may_be_first, hash, deadline, grace_seconds, receipt, ..
         } = write;
         let (explicit_hash, hash) = (hash.is_some(), hash.unwrap_or(KeyHash(0)));
-        let mut encoded = self.spares.pop().unwrap_or_default();
-        if let Some(soon) = self.spares.iter().nth_back(SPARES_AHEAD) {
-            prefetch_room(soon.as_ptr(), soon.capacity());
-        }
         let bytes = key.len() + value.len() + headers.encoded().len();
-        encoded.reserve_exact(ENCODING_BYTES + bytes);
         let (slot_offset, filler, may_be_stored) = match receipt.filter(|_| key_seq.is_none()) {
             Some(Receipt::Keep(receipt)) => (Some(receipt), false, false),
             Some(Receipt::Retry(receipt)) => (Some(receipt), false, true),
             Some(Receipt::Find(receipt)) => (Some(receipt), true, false),
             None => (None, false, false),
         };
-        Record {
+        let record = Record {
             headers,
             key_seq,
             explicit_hash,
@@ -155,8 +156,8 @@ impl<T> Buffer<T> {
             filler,
             may_be_stored,
             ..Record::new(hash, key, value)
-        }
-        .encode_into(&mut encoded);
+        };
+        let encoded = self.lots.add(ENCODING_BYTES + bytes, |lot| record.encode_into(lot));
         let weight = OVERHEAD_BYTES + bytes;
         self.pending_bytes += weight;
         self.next_serial += 1;
@@ -190,11 +191,11 @@ impl<T> Buffer<T> {
         }
     }
 
-    /// The record is settled, and its buffer can take another.
-    pub fn recycle(&mut self, Pending { mut encoded, .. }: Pending<T>) {
-        if encoded.capacity() <= SPARE_BYTES && self.spares.len() < MAX_SPARES && self.pending_bytes > 0 {
-            encoded.clear();
-            self.spares.push(encoded);
+    /// The record is settled, and its memory can take another.
+    pub fn recycle(&mut self, record: Pending<T>) {
+        self.lots.release(record.encoded);
+        if self.all_answered() {
+            self.lots.drop_spares();
         }
     }
 

@@ -93,6 +93,10 @@ impl<T> Producer<T> {
         self.waiting.as_ref().map_or(&[], |waiting| &waiting.held)
     }
 
+    pub fn held_mut(&mut self) -> &mut [Pending<T>] {
+        self.waiting.as_mut().map_or(&mut [], |waiting| &mut waiting.held)
+    }
+
     fn waiting(&mut self) -> &mut Waiting<T> {
         self.waiting
             .get_or_insert_with(|| Box::new(Waiting { held: Vec::new(), unconfirmed: FastSet::default() }))
@@ -102,12 +106,10 @@ impl<T> Producer<T> {
         self.waiting.take().map(|waiting| waiting.held).unwrap_or_default()
     }
 
-    /// Hashes a new record's key, if the stream is known, and brings its route into the cache.
-    pub fn prepare(&self, record: &mut Pending<T>) {
-        if let Some(target) = self.target() {
-            record.set_hash(target.hash);
-            target.prefetch_route(record.hash);
-        }
+    /// Brings into the cache what it needs to place a record with this hash.
+    pub fn prepare(&self, hash: KeyHash) {
+        self.target().inspect(|target| target.prefetch_route(hash));
+        self.sessions.prefetch();
     }
 
     /// Gives `record` to the queue for its hash and says which that is, or holds it.
@@ -130,7 +132,7 @@ impl<T> Producer<T> {
     }
 
     pub fn resolve(&mut self, target: Target) {
-        self.waiting().held.iter_mut().for_each(|record| record.set_hash(target.hash));
+        self.waiting().held.iter_mut().for_each(|record| record.set_hash(target.hash, &mut []));
         (self.lookup, self.is_bound) = (StreamLookup::Resolved(target), false);
     }
 

@@ -79,6 +79,10 @@ impl<T> Producers<T> {
         self.slots[handle.0 as usize].as_ref()
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Producer<T>> {
+        self.slots.iter_mut().flatten()
+    }
+
     pub fn prefetch(&self, handle: ProducerHandle) {
         prefetch(&self.slots[handle.0 as usize]);
     }

@@ -13,7 +13,7 @@
 //! The entry node owes an ack for each batch, and says so if one is overdue. So a queue keeps the time itself only for the
 //! records that it had sent when it last heard of any trouble, or changed its connection.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidelog_protocol::timing::{ACK_TIMEOUT, CONNECT_TIMEOUT};
@@ -22,6 +22,7 @@ use tidelog_protocol::{Instant, KeyHash, Offset, PartitionId, ProducerId, Random
 
 use super::ProducerHandle;
 use super::holes::Holes;
+use super::line::Line;
 use super::pending::{Buffer, Pending};
 use crate::machine::timing::{Backoff, OWED_TIMEOUT};
 use crate::{Outcome, Reason};
@@ -29,8 +30,6 @@ use crate::{Outcome, Reason};
 /// A queue's place in its pool. It travels in a batch's tag, so an ack finds its queue without a search.
 pub(super) type Slot = u32;
 
-/// A list with room for no more than this is left in its slot for the next queue.
-const SPARE_RECORDS: usize = 4;
 /// One late ack is more likely a long queue, which sending yet more would not shorten.
 const FAILURES_OF_TROUBLE: u8 = 2;
 
@@ -44,7 +43,7 @@ pub(super) struct Queue<T> {
     pub superseded: bool,
     /// The number of the first record in the queue. All below it are decided.
     next_seq: u64,
-    records: VecDeque<Pending<T>>,
+    records: Line<Pending<T>>,
     cursor: usize,
     numbered: usize,
     /// No number from here on has been sent twice.
@@ -128,7 +127,7 @@ impl<T> Queue<T> {
             id,
             superseded: false,
             next_seq,
-            records: VecDeque::new(),
+            records: Line::new(),
             cursor: 0,
             numbered: 0,
             resent_below: 0,
@@ -147,22 +146,16 @@ impl<T> Queue<T> {
         }
     }
 
-    /// Swaps its list, which is empty, for one that has memory to spare or the other way round.
-    pub fn swap_empty_list(&mut self, spare: &mut VecDeque<Pending<T>>) {
-        if self.records.is_empty() && self.records.capacity() <= SPARE_RECORDS {
-            std::mem::swap(&mut self.records, spare);
-        }
-    }
-
     pub fn push(&mut self, record: Pending<T>) {
-        if self.records.capacity() == 0 {
-            self.records.reserve_exact(1);
-        }
         self.records.push_back(record);
     }
 
     pub fn records(&self) -> impl Iterator<Item = &Pending<T>> {
         self.records.iter()
+    }
+
+    pub fn records_mut(&mut self) -> impl Iterator<Item = &mut Pending<T>> {
+        self.records.iter_mut()
     }
 
     /// Every record, and whether it has been sent.
@@ -273,7 +266,11 @@ impl<T> Queue<T> {
 
     /// Whether it has no more than this to send.
     pub fn has_at_most(&self, bytes: usize) -> bool {
-        self.records.range(self.cursor..).try_fold(bytes, |left, it| left.checked_sub(it.weight)).is_some()
+        self.records
+            .iter()
+            .skip(self.cursor)
+            .try_fold(bytes, |left, it| left.checked_sub(it.weight))
+            .is_some()
     }
 
     /// The next batch, which is a probe if one is owed. Its records are appended to `records`, up to about so many bytes.
@@ -406,7 +403,7 @@ impl<T> Queue<T> {
         marks::reached("producer asked again for a key_seq status");
         record.lose_status();
         let earlier =
-            self.records.range(self.numbered..).take_while(|other| other.serial < record.serial).count();
+            self.records.iter().skip(self.numbered).take_while(|other| other.serial < record.serial).count();
         self.records.insert(self.numbered + earlier, record);
     }
 
@@ -421,7 +418,7 @@ impl<T> Queue<T> {
             return;
         };
         if self.rewound_to.replace(expected_seq) != Some(expected_seq) {
-            let lost = self.records.range(at as usize..self.cursor);
+            let lost = self.records.iter().take(self.cursor).skip(at as usize);
             self.in_flight_bytes -= lost.map(|record| record.weight).sum::<usize>();
             self.cursor = at as usize;
         }
@@ -443,7 +440,7 @@ impl<T> Queue<T> {
 
     /// The partition will not take one of the batches in flight, and does not say which.
     pub fn withdraw_in_flight(&mut self, reason: Reason) {
-        self.withdraw(self.records.range(..self.numbered).map(|it| it.hash).collect(), reason);
+        self.withdraw(self.records.iter().take(self.numbered).map(|it| it.hash).collect(), reason);
     }
 
     /// Whether a bounce of `first_seq` proves that nothing here is stored: that record's only attempt
@@ -493,7 +490,7 @@ impl<T> Queue<T> {
 
     /// Nobody can say any more what became of the records in doubt, except the key table.
     pub fn give_up_unconfirmed(&mut self, reason: Reason, buffer: &mut Buffer<T>) {
-        for record in self.records.range_mut(..self.numbered) {
+        for record in self.records.iter_mut().take(self.numbered) {
             record.lose_status();
             record.was_forgotten = true;
             if !record.has_key_seq {

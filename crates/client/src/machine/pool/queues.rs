@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Index, IndexMut};
 
 use tidelog_protocol::wire::Tag;
-use tidelog_protocol::{Instant, PartitionId, prefetch, prefetch_room};
+use tidelog_protocol::{Instant, PartitionId, prefetch};
 
 use super::ProducerHandle;
 use super::breakers::Breakers;
@@ -41,8 +41,6 @@ pub(super) struct Queues<T> {
 #[derive(Debug)]
 struct Entry<T> {
     queue: Option<Queue<T>>,
-    /// The memory of the last queue's list.
-    spare: VecDeque<Pending<T>>,
     /// How many queues have had this slot, so that an ack for one is never taken for the next.
     generation: u32,
     is_ready: bool,
@@ -70,11 +68,10 @@ impl<T> Queues<T> {
         self.len() == 0
     }
 
-    pub fn insert(&mut self, mut queue: Queue<T>) -> Slot {
+    pub fn insert(&mut self, queue: Queue<T>) -> Slot {
         let slot = self.free.pop().unwrap_or_else(|| {
             self.entries.push(Entry {
                 queue: None,
-                spare: VecDeque::new(),
                 generation: 0,
                 is_ready: false,
                 rerouted_as: None,
@@ -83,9 +80,7 @@ impl<T> Queues<T> {
             });
             (self.entries.len() - 1) as Slot
         });
-        let entry = &mut self.entries[slot as usize];
-        queue.swap_empty_list(&mut entry.spare);
-        entry.queue = Some(queue);
+        self.entries[slot as usize].queue = Some(queue);
         slot
     }
 
@@ -96,8 +91,7 @@ impl<T> Queues<T> {
         self.flowing_queues -= usize::from(entry.flowing_bytes > 0);
         self.flowing_bytes -= std::mem::take(&mut entry.flowing_bytes);
         (entry.generation, entry.is_stopped) = (entry.generation.wrapping_add(1), false);
-        let mut queue = entry.queue.take().expect("a slot is forgotten with its queue");
-        queue.swap_empty_list(&mut entry.spare);
+        let queue = entry.queue.take().expect("a slot is forgotten with its queue");
         if self.breakers.is_tried_by(queue.partition, slot) {
             self.close_breaker(queue.partition);
         }
@@ -146,10 +140,8 @@ impl<T> Queues<T> {
         self.free.iter().rev().take(count).for_each(|slot| prefetch(&self.entries[*slot as usize]));
     }
 
-    /// The same for those slots' lists, once the slots have come.
-    pub fn prefetch_spare_lists(&self, count: usize) {
-        let lists = self.free.iter().rev().take(count).map(|slot| &self.entries[*slot as usize].spare);
-        lists.for_each(|list| prefetch_room(list.as_slices().0.as_ptr(), 1));
+    pub fn records_mut(&mut self) -> impl Iterator<Item = &mut Pending<T>> {
+        self.entries.iter_mut().flat_map(|entry| &mut entry.queue).flat_map(Queue::records_mut)
     }
 
     /// Call this after changing a queue, so that it gets its turn to send and its timeout.
@@ -265,12 +257,11 @@ impl<T> Queues<T> {
     }
 
     /// A backlog waits in line for so long that it leaves the cache. It must not cost more for that, or it would grow.
-    /// A queue's place, its list and its first record each show where the next is, so they are fetched in stages.
+    /// A queue shows where its first record's bytes are, so they are fetched in stages.
     fn prefetch_line(&self) {
         let entry = |stage| self.ready.get(stage * PLACES_A_STAGE).map(|slot| &self.entries[*slot as usize]);
         let record = |stage| entry(stage)?.queue.as_ref()?.records().next();
-        entry(3).into_iter().for_each(prefetch);
-        record(2).into_iter().for_each(prefetch);
+        entry(2).into_iter().for_each(prefetch);
         record(1).into_iter().for_each(|record| prefetch(record.encoded()));
     }
 

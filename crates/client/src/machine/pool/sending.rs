@@ -8,8 +8,8 @@ use tidelog_protocol::wire::{Batch, ClientFrame};
 
 use super::Pool;
 use super::queue::{Numbering, Slot};
+use crate::scratch;
 
-const USUAL_FRAME_BYTES: usize = 4 << 10;
 /// Behind more than this, records wait in their queues, where they can still be rerouted or refused.
 const MAX_BACKLOG_BYTES: usize = 1 << 20;
 
@@ -50,13 +50,13 @@ impl<T> Pool<T> {
 
     /// Says whether the connections had room for all that could be sent.
     fn send_ready(&mut self, now: Instant, entry: ConnId, net: &mut dyn Network) -> bool {
-        let (mut frames, mut records) = (SmallVec::<[Frame; 1]>::new(), Vec::new());
+        let (mut frames, mut records) = (SmallVec::<[Frame; 1]>::new(), scratch::take());
         let mut has_room = net.backlog(entry) < MAX_BACKLOG_BYTES;
         while has_room && let Some(slot) = self.queues.next_ready(&self.flow) {
             let batch = self.next_batch(now, slot, &mut records);
             let conn = self.endpoints.detour(batch.partition).unwrap_or(entry);
             let at = frames.iter().position(|frame| frame.conn == conn).unwrap_or_else(|| {
-                frames.push(Frame { conn, encoded: Vec::with_capacity(USUAL_FRAME_BYTES) });
+                frames.push(Frame { conn, encoded: scratch::take() });
                 frames.len() - 1
             });
             let frame = &mut frames[at];
@@ -76,6 +76,8 @@ impl<T> Pool<T> {
             }
             self.send_frame(frame, net);
         }
+        frames.into_iter().for_each(|frame| scratch::give_back(frame.encoded));
+        scratch::give_back(records);
         has_room
     }
 

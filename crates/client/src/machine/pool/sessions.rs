@@ -5,7 +5,7 @@
 //! settled. A gateway writes to dozens of partitions, and has records for one or two at a time.
 
 use smallvec::SmallVec;
-use tidelog_protocol::{PartitionId, ProducerId, Random};
+use tidelog_protocol::{PartitionId, ProducerId, Random, prefetch};
 
 use super::queue::Slot;
 
@@ -34,7 +34,7 @@ pub(super) struct Sessions {
     /// Where the next session's numbers start.
     next_seq: u64,
     /// In order of partition.
-    open: SmallVec<[(PartitionId, Slot); 4]>,
+    open: SmallVec<[(PartitionId, Slot); 6]>,
 }
 
 impl Sessions {
@@ -44,6 +44,13 @@ impl Sessions {
 
     pub fn slots(&self) -> impl Iterator<Item = Slot> {
         self.open.iter().map(|(_, slot)| *slot)
+    }
+
+    /// A backlog's list is out of line.
+    pub fn prefetch(&self) {
+        if self.open.spilled() {
+            prefetch(&self.open[..]);
+        }
     }
 
     pub fn get(&self, partition: PartitionId) -> Option<Slot> {
