@@ -68,6 +68,25 @@ pub fn fit_to(memory_bytes: usize) {
     });
 }
 
+/// Faults so much of the heap in ahead of its use, as huge pages if the system has them, and keeps all that is freed from then
+/// on. A benchmark's worker looks all over large tables, and must not stop for the kernel while it times records.
+/// Call this only while no other thread is running.
+#[allow(unsafe_code, reason = "neither the allocator's options nor advice on memory has a safe interface")]
+pub fn prepare_heap(bytes: usize) {
+    // SAFETY: it only stores a number, which no other thread is reading.
+    unsafe { mi_option_set(PURGE_DELAY_MS, -1) };
+    let mut block = Vec::<u8>::with_capacity(bytes);
+    #[cfg(target_os = "linux")]
+    {
+        let ahead = block.as_ptr().align_offset(rustix::param::page_size()).min(bytes);
+        let pages = &mut block.spare_capacity_mut()[ahead..];
+        // SAFETY: this advice changes no contents.
+        unsafe { libc::madvise(pages.as_mut_ptr().cast(), pages.len(), libc::MADV_HUGEPAGE) };
+    }
+    block.resize(bytes, 1);
+    std::hint::black_box(block);
+}
+
 #[cfg(test)]
 mod tests {
     #[test]

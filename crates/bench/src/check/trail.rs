@@ -1,5 +1,7 @@
 //! What one reader has delivered.
 
+use std::collections::VecDeque;
+
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{FastMap, HashRange, KeyHash, Offset, RangeMap, SavedRecord};
 use twox_hash::XxHash3_64;
@@ -46,7 +48,7 @@ pub struct Trail {
     runs: BySeries<Run>,
     shared: FastMap<KeyHash, SharedKey>,
     /// What a group's member has delivered, and is not known to have committed. Other readers have none.
-    uncommitted: Option<Vec<Delivered>>,
+    uncommitted: Option<VecDeque<Delivered>>,
     findings: Findings,
 }
 
@@ -84,7 +86,7 @@ impl Trail {
 
     /// Makes it the trail of a group's member, which must be told of its commits.
     pub fn in_group(self) -> Self {
-        Self { uncommitted: Some(Vec::new()), ..self }
+        Self { uncommitted: Some(VecDeque::new()), ..self }
     }
 
     /// Notes the delivery of `records`, a nanosecond apart from `now_ns` on. Leaves the readings in `genuine`.
@@ -99,13 +101,11 @@ impl Trail {
             match self.stamp.read(record.key, record.value) {
                 None => self.findings.errors.corrupt += 1,
                 Some(_) if !self.range.contains(record.hash) => self.findings.errors.phantom += 1,
-                Some(reading) => {
-                    // Nearly every series is out of the cache. It comes while the other records are read.
-                    self.runs.prefetch(reading.series);
-                    genuine.push(Genuine { reading, hash: record.hash, offset });
-                }
+                Some(reading) => genuine.push(Genuine { reading, hash: record.hash, offset }),
             }
         });
+        // Nearly every series is on a page of memory that must be looked up. Only in so tight a loop do those waits overlap.
+        genuine.iter().for_each(|record| self.runs.prefetch(record.reading.series));
         genuine.iter().zip(now_ns..).for_each(|(record, now_ns)| self.follow(record, now_ns));
     }
 
@@ -124,7 +124,7 @@ impl Trail {
         (run.next, run.ended_ns) = (reading.seq + 1, now_ns);
         if let Some(uncommitted) = &mut self.uncommitted {
             let Reading { series, seq, .. } = reading;
-            uncommitted.push(Delivered { series, seq, hash, offset });
+            uncommitted.push_back(Delivered { series, seq, hash, offset });
         }
         if let Some(after) = reading.after {
             self.interleave(hash, offset, reading, after);

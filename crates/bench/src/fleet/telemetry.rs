@@ -37,7 +37,16 @@ pub fn write_json(seed: u64, van: u64, n: u64, now_ms: u64, out: &mut Vec<u8>) {
     let me = mix(mix(0, seed), van);
     let noise = mix(mix(me, 0), n);
     let wander = |word, shift: u32| drift(mix(me, word), n, 32) + (noise >> shift) % 256;
-    let mut text = Text { bytes: [0; _], len: 0 };
+    // A loop is not unrolled, and would then divide by each period and look up each label.
+    macro_rules! for_each_sensor {
+        ($index:ident => $work:expr) => { for_each_sensor!($index => $work; 0 1 2 3 4 5 6 7 8 9) };
+        ($index:ident => $work:expr; $($each:literal)*) => { [$({ const $index: usize = $each; $work }),*] };
+    }
+    // They are worked out before any is written, so that the processor can overlap them.
+    let values = std::hint::black_box(for_each_sensor!(AT => SENSORS[AT].read(mix(me, 6 + AT as u64), n)));
+    let start = out.len();
+    out.extend_from_slice(&[0; ROOM_BYTES]);
+    let mut text = Text { bytes: out.last_chunk_mut().expect("it has just been added"), len: 0 };
     text.put(b"{\"van\":\"");
     text.put(&hex(me >> 16));
     text.field("\",\"seq\":", (mix(me, 1) % 10_000_000 + n) as i64, 0);
@@ -45,29 +54,46 @@ pub fn write_json(seed: u64, van: u64, n: u64, now_ms: u64, out: &mut Vec<u8>) {
     text.field(",\"ts\":", (now_ms - noise % 2000) as i64, 0);
     text.field(",\"lat\":", 36_000_000 + (mix(me, 2) % 24_000_000 + wander(3, 16)) as i64, 6);
     text.field(",\"lon\":", -9_000_000 + (mix(me, 4) % 39_000_000 + wander(5, 32)) as i64, 6);
-    // A loop is not unrolled, and would then divide by each period and look up each label.
-    macro_rules! sensors {
-        ($($index:literal)*) => { $(SENSORS[$index].write(mix(me, 6 + $index), n, &mut text);)* };
-    }
-    sensors!(0 1 2 3 4 5 6 7 8 9);
+    for_each_sensor!(AT => SENSORS[AT].write(values[AT], &mut text));
     text.put(b"}");
-    out.extend_from_slice(&text.bytes[..text.len]);
+    let len = usize::from(text.len);
+    out.truncate(start + len);
 }
 
 impl Sensor {
     #[inline(always)]
-    fn write(&self, state: u64, n: u64, text: &mut Text) {
-        let Self { label, places, period, bounds } = self;
-        let draw = drift(state, n, *period);
-        let (band, within) = (draw as usize / 8192, draw as i64 % 8192);
-        text.field(label, bounds[band] + (bounds[band + 1] - bounds[band]) * within / 8192, *places);
+    fn read(&self, state: u64, n: u64) -> i64 {
+        let (draw, bounds) = (drift(state, n, self.period), &self.bounds);
+        let (band, within) = (draw as usize / 8192 % 8, draw as i64 % 8192);
+        bounds[band] + (((bounds[band + 1] - bounds[band]) * within) >> 13)
+    }
+
+    #[inline(always)]
+    fn write(&self, value: i64, text: &mut Text) {
+        let Self { label, places, bounds, .. } = self;
+        let size = value.unsigned_abs() as u32;
+        text.put(label.as_bytes());
+        if bounds[0] < 0 {
+            text.sign(value);
+        }
+        text.decimal(if bounds[8] <= 10_000 { four_digits(size) << 32 } else { digits(size) }, *places);
     }
 }
 
 /// The low 48 bits.
 #[inline]
 pub fn hex(number: u64) -> [u8; 12] {
-    std::array::from_fn(|digit| b"0123456789abcdef"[(number >> (44 - 4 * digit)) as usize & 15])
+    let eight = |bits: u32| {
+        let spread = |it: u64, shift: u32, mask: u64| (it | it << shift) & mask;
+        let bytes = spread(spread(bits.into(), 16, 0x0000_ffff_0000_ffff), 8, 0x00ff_00ff_00ff_00ff);
+        let nibbles = spread(bytes, 4, EACH_BYTE * 15);
+        let letters = (nibbles + EACH_BYTE * 6) >> 4 & EACH_BYTE;
+        (nibbles + ZEROS + letters * u64::from(b'a' - b'0' - 10)).to_be_bytes()
+    };
+    let mut text = [0; 12];
+    text[..8].copy_from_slice(&eight((number >> 16) as u32));
+    text[8..].copy_from_slice(&eight(number as u32)[4..]);
+    text
 }
 
 /// SplitMix64's output, `word + 1` steps on from `state`.
@@ -87,56 +113,78 @@ fn drift(state: u64, n: u64, period: u64) -> u64 {
 }
 
 /// A reading as it is written. No branch depends on a number's length, which the processor could not foresee.
-struct Text {
-    bytes: [u8; 320],
-    len: usize,
+struct Text<'a> {
+    bytes: &'a mut [u8; ROOM_BYTES],
+    /// No reading has over 230 bytes. So narrow a type also shows the compiler that every write is within the room.
+    len: u8,
 }
 
-/// The four digits of each number below 10,000, one in each byte, with the first lowest.
-static DIGITS: [u32; 10_000] = {
-    let (mut all, mut n) = ([0; 10_000], 0);
-    while n < 10_000 {
-        all[n as usize] = (n / 1000) | (n / 100 % 10) << 8 | (n / 10 % 10) << 16 | (n % 10) << 24;
-        n += 1;
-    }
-    all
-};
+const ROOM_BYTES: usize = 256 + 16;
+const EIGHT_DIGITS: u64 = 100_000_000;
+const EACH_BYTE: u64 = u64::from_le_bytes([1; 8]);
+const ZEROS: u64 = EACH_BYTE * b'0' as u64;
 
-impl Text {
+/// The eight digits of a number, one in each byte, with the first lowest.
+#[inline(always)]
+fn digits(number: u32) -> u64 {
+    split_fours(u64::from(number / 10_000) | u64::from(number % 10_000) << 32)
+}
+
+#[inline(always)]
+fn four_digits(number: u32) -> u64 {
+    split_fours(number.into())
+}
+
+/// Each half of `fours` is below 10,000. Both are divided at once, by 100 and then by 10.
+#[inline(always)]
+fn split_fours(fours: u64) -> u64 {
+    let hundreds = (fours * 10_486) >> 20 & 0x0000_007f_0000_007f;
+    let pairs = hundreds | (fours - hundreds * 100) << 16;
+    let tens = (pairs * 103) >> 10 & 0x000f_000f_000f_000f;
+    tens | (pairs - tens * 10) << 8
+}
+
+impl Text<'_> {
     #[inline(always)]
     fn put(&mut self, bytes: &[u8]) {
-        self.bytes[self.len..][..bytes.len()].copy_from_slice(bytes);
-        self.len += bytes.len();
+        self.put_first(bytes.len(), bytes);
     }
 
+    /// It writes them all, which takes no branch, and keeps only `count`.
+    #[inline(always)]
+    fn put_first(&mut self, count: usize, bytes: &[u8]) {
+        self.bytes[self.len.into()..][..bytes.len()].copy_from_slice(bytes);
+        self.len += count as u8;
+    }
+
+    /// A value with decimal places has at most eight digits.
     #[inline(always)]
     fn field(&mut self, label: &str, value: i64, places: usize) {
-        const EIGHT_DIGITS: u64 = 100_000_000;
         self.put(label.as_bytes());
-        self.put(b"-");
-        self.len -= usize::from(value >= 0);
-        let unit = 10_u64.pow(places as u32);
-        let whole = value.unsigned_abs() / unit;
-        if whole < EIGHT_DIGITS {
-            self.digits(whole, 1);
+        self.sign(value);
+        let size = value.unsigned_abs();
+        if places > 0 || size < EIGHT_DIGITS {
+            self.decimal(digits(size as u32), places);
         } else {
-            self.digits(whole / EIGHT_DIGITS, 1);
-            self.digits(whole % EIGHT_DIGITS, 8);
-        }
-        if places > 0 {
-            self.put(b".");
-            self.digits(value.unsigned_abs() % unit, places);
+            self.decimal(digits((size / EIGHT_DIGITS) as u32), 0);
+            self.put(&(digits((size % EIGHT_DIGITS) as u32) | ZEROS).to_le_bytes());
         }
     }
 
-    /// Up to eight digits, with zeros in front to make at `least` so many.
     #[inline(always)]
-    fn digits(&mut self, number: u64, least: usize) {
-        let [high, low] = [number / 10_000, number % 10_000].map(|it| u64::from(DIGITS[it as usize]));
-        let digits = high | low << 32;
-        let unwanted = (digits | 1 << (64 - 8 * least)).trailing_zeros() as usize / 8;
-        self.put(&((digits | u64::from_le_bytes([b'0'; 8])) >> (8 * unwanted)).to_le_bytes());
-        self.len -= unwanted;
+    fn sign(&mut self, value: i64) {
+        self.put_first(usize::from(value < 0), b"-");
+    }
+
+    /// Eight digits, without the zeros in front, and with a point before the last so many.
+    #[inline(always)]
+    fn decimal(&mut self, digits: u64, places: usize) {
+        let (whole, text) = (8 - places, digits | ZEROS);
+        let zeros = (digits | 1 << (8 * (whole - 1))).trailing_zeros() as usize / 8;
+        self.put_first(whole - zeros, &(text >> (8 * zeros)).to_le_bytes());
+        if places > 0 {
+            self.put_first(1 + places, &(text >> (8 * whole) << 8 | u64::from(b'.')).to_le_bytes());
+        }
     }
 }
 
@@ -145,6 +193,15 @@ mod tests {
     use sha2::{Digest, Sha256};
 
     use super::*;
+
+    #[test]
+    fn digits_are_those_of_the_standard_library() {
+        for number in (0..10_000).flat_map(|n| [n, n * 10_001, n * 9_973]) {
+            assert_eq!((digits(number) | ZEROS).to_le_bytes(), format!("{number:08}").as_bytes());
+            let bits = mix(1, number.into());
+            assert_eq!(hex(bits), format!("{bits:016x}").as_bytes()[4..]);
+        }
+    }
 
     /// Figures from different commits can be compared only while the readings stay the same.
     #[test]

@@ -31,12 +31,17 @@ impl Activity {
     }
 
     #[inline]
-    pub fn add_to(self, partition: PartitionId, all: &mut FastMap<PartitionId, Self>) {
-        let known = all.entry(partition).or_insert(Self { saved_bytes: 0, ..self });
-        known.saved_bytes += self.saved_bytes;
+    pub fn with(self, other: Self) -> Self {
         let hull = |a: (Micros, Micros), b: (Micros, Micros)| (a.0.min(b.0), a.1.max(b.1));
-        known.intended = hull(known.intended, self.intended);
-        known.acknowledged = hull(known.acknowledged, self.acknowledged);
+        Self {
+            intended: hull(self.intended, other.intended),
+            acknowledged: hull(self.acknowledged, other.acknowledged),
+            saved_bytes: self.saved_bytes + other.saved_bytes,
+        }
+    }
+
+    pub fn add_to(self, partition: PartitionId, all: &mut FastMap<PartitionId, Self>) {
+        all.entry(partition).and_modify(|known| *known = known.with(self)).or_insert(self);
     }
 }
 

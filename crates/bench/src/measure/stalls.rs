@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{FastMap, PartitionId};
+use smallvec::SmallVec;
 
 use crate::clock::{MILLISECOND, Micros};
 
@@ -32,22 +32,23 @@ impl Stall {
     }
 }
 
-/// Finds the longest stall that each acknowledged write sat through.
+/// Finds the longest stall that each acknowledged write of one partition sat through.
 ///
 /// The write that ends a silence may be a new one, while the one that waited through it is still backing
-/// off. So each partition remembers its past silences, though only those longer than all later ones.
+/// off. So it remembers past silences, though only those longer than all later ones.
 #[derive(Debug, Default)]
 pub struct Stalls {
-    silences: FastMap<PartitionId, Vec<Stall>>,
+    silences: SmallVec<[Stall; 7]>,
 }
 
 impl Stalls {
     #[inline]
-    pub fn acknowledge(&mut self, partition: PartitionId, intended: Micros, now: Micros) -> Stall {
-        let silences = self.silences.entry(partition).or_default();
+    pub fn acknowledge(&mut self, intended: Micros, now: Micros) -> Stall {
+        let silences = &mut self.silences;
         let latest = Stall { from: silences.last().map_or(0, |last| last.until), until: now };
         if latest.length() > 0 || silences.is_empty() {
-            silences.truncate(silences.partition_point(|earlier| earlier.length() > latest.length()));
+            let longer = silences.partition_point(|earlier| earlier.length() > latest.length());
+            silences.truncate(longer);
             silences.push(latest);
         }
         let endured = silences.iter().rev().take_while(|silence| silence.until > intended);
@@ -96,17 +97,17 @@ mod tests {
 
     #[test]
     fn a_fresh_write_that_ends_a_stall_does_not_hide_it() {
-        let (mut stalls, partition) = (Stalls::default(), PartitionId(1));
-        stalls.acknowledge(partition, 95, 100);
-        assert_eq!(stalls.acknowledge(partition, 895, 900).length(), 5);
-        assert_eq!(stalls.acknowledge(partition, 905, 910).length(), 5);
-        assert_eq!(stalls.acknowledge(partition, 150, 950), Stall { from: 150, until: 900 });
+        let mut stalls = Stalls::default();
+        stalls.acknowledge(95, 100);
+        assert_eq!(stalls.acknowledge(895, 900).length(), 5);
+        assert_eq!(stalls.acknowledge(905, 910).length(), 5);
+        assert_eq!(stalls.acknowledge(150, 950), Stall { from: 150, until: 900 });
     }
 
     #[test]
     fn a_long_queue_that_keeps_moving_is_no_stall() {
         let mut stalls = Stalls::default();
-        let longest = (1..100).map(|n| stalls.acknowledge(PartitionId(1), n, n * 10).length()).max();
+        let longest = (1..100).map(|n| stalls.acknowledge(n, n * 10).length()).max();
         assert_eq!(longest, Some(10));
     }
 

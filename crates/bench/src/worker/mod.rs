@@ -16,6 +16,7 @@ use tidelog_local::zone_name;
 use tokio::net::TcpStream;
 use tokio::task::LocalSet;
 
+use crate::check::Run;
 use crate::clock::{self, Clock, Micros, Timetable};
 use crate::fleet::{Shard, zone_of};
 use crate::link::{self, Inbox, News, Order, Outbox, Role, Share};
@@ -26,16 +27,24 @@ use readers::Readers;
 
 /// What all the clients, or all the readers, of a run may hold in their buffers between them.
 const BUFFERS_BYTES: usize = 2 << 30;
+/// So many clients get their turns before the records that they have received are taken. Those are then still in the cache.
+const CLIENTS_IN_A_ROW: u32 = 12;
 
-/// Serves the coordinator at `address` for one run, and for any that follow at once.
-pub fn join(address: &str) -> Result<()> {
+/// Serves the coordinator at `address` for one run, and for any that follow at once. Before each, and before
+/// it starts any thread, `prepare_heap` is told about how many bytes the run will need.
+pub fn join(address: &str, prepare_heap: fn(usize)) -> Result<()> {
     crate::plan::allow_all_files();
     let advice = || format!("no benchmark is listening at {address}: start it first, with --listen");
     let mut next = Some(std::net::TcpStream::connect(address).with_context(advice)?);
     while let Some(stream) = next {
         stream.set_nonblocking(true)?;
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        if !LocalSet::new().block_on(&runtime, async { serve(TcpStream::from_std(stream)?).await })? {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .event_interval(CLIENTS_IN_A_ROW)
+            .enable_all()
+            .build()?;
+        if !LocalSet::new()
+            .block_on(&runtime, async { serve(TcpStream::from_std(stream)?, prepare_heap).await })?
+        {
             break;
         }
         drop(runtime);
@@ -45,7 +54,7 @@ pub fn join(address: &str) -> Result<()> {
 }
 
 /// Ends when the coordinator hangs up, and says whether it had any work.
-async fn serve(stream: TcpStream) -> Result<bool> {
+async fn serve(stream: TcpStream, prepare_heap: fn(usize)) -> Result<bool> {
     let (mut inbox, outbox) = link::open(stream)?;
     let share = loop {
         match inbox.receive().await {
@@ -55,13 +64,10 @@ async fn serve(stream: TcpStream) -> Result<bool> {
         }
     };
     let worker = Rc::new(Worker::new(&share)?);
+    prepare_heap(heap_bytes(&worker.workload, share.role, share.shard));
     let team = match share.role {
         Role::Producers => Team::Producers(Producers::connect(worker.clone()).await?),
-        Role::Readers | Role::HistoryReaders => {
-            let readers = Readers::new(worker.clone(), share.role);
-            tokio::task::spawn_local(readers.clone().check_when_idle());
-            Team::Readers(readers)
-        }
+        Role::Readers | Role::HistoryReaders => Team::Readers(Readers::new(worker.clone(), share.role)),
     };
     outbox.send(&News::Done).await?;
     tokio::select! {
@@ -151,6 +157,23 @@ impl Worker {
         news.push(News::Tick(Box::new(tick)));
         news
     }
+}
+
+/// About how much memory a worker needs while the cluster keeps up.
+fn heap_bytes(workload: &Workload, role: Role, shard: Shard) -> usize {
+    const LEAST_BYTES: usize = 8 << 20;
+    const MOST_BYTES: usize = 512 << 20;
+    const BYTES_A_CLIENT: f64 = 32e3;
+    let readers = workload.readers.iter().filter(|readers| readers.history == (role == Role::HistoryReaders));
+    // A producer holds a record for a round trip. A reader holds its notes of one for seconds.
+    let (clients, copies, bytes_a_rate) = match role {
+        Role::Producers => (workload.fleet.clients, 1, 100.0),
+        _ => (readers.clone().map(|it| it.members).sum(), readers.map(|it| it.copies()).sum(), 150.0),
+    };
+    let copy_bytes =
+        f64::from(workload.fleet.keys) * size_of::<Run>() as f64 + workload.peak_rate() * bytes_a_rate;
+    let all_bytes = f64::from(clients) * BYTES_A_CLIENT + f64::from(copies) * copy_bytes;
+    MOST_BYTES.min(LEAST_BYTES + (all_bytes / f64::from(shard.of)) as usize)
 }
 
 /// The buffer for one of so many clients or readers.

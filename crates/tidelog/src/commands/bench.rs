@@ -36,7 +36,8 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let Some(file) = &args.file else {
-        return tidelog_bench::join(args.join.as_deref().expect("it is required unless there is a file"));
+        let address = args.join.as_deref().expect("it is required unless there is a file");
+        return tidelog_bench::join(address, crate::allocator::prepare_heap);
     };
     let text = fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
     let mut workload = Workload::parse(&text, &args.overrides)

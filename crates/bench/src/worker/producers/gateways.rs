@@ -15,10 +15,29 @@ use crate::workload::Api;
 
 pub(super) type Outcomes = Vec<(Token, Outcome)>;
 
-/// Producers that share a connection. They are numbered from 0.
+/// Producers that share a connection.
 pub(super) enum Gateways {
-    Pool(ProducerPool<Token>, Vec<ProducerHandle>),
+    Pool(ProducerPool<Token>),
     Producers(Vec<Producer>, RefCell<Deliveries>),
+}
+
+/// One producer among a client's. It has the handle, so that a record needs no look at the client's list of them.
+#[derive(Clone, Copy)]
+pub(super) enum Seat {
+    InPool(ProducerHandle),
+    Numbered(u32),
+}
+
+impl Seat {
+    fn handle(self) -> ProducerHandle {
+        let Self::InPool(handle) = self else { unreachable!("a pool gives its producers handles") };
+        handle
+    }
+
+    fn number(self) -> usize {
+        let Self::Numbered(number) = self else { unreachable!("only a pool gives its producers handles") };
+        number as usize
+    }
 }
 
 /// The futures of the records that have no outcome yet.
@@ -32,35 +51,35 @@ pub(super) struct Deliveries {
 struct Awaited(Token, Delivery);
 
 impl Gateways {
-    pub async fn connect(client: &Client, stream: &str, api: Api, count: usize) -> Result<Self> {
+    pub async fn connect(client: &Client, stream: &str, api: Api, count: usize) -> Result<(Self, Vec<Seat>)> {
         if api == Api::Pool {
             let pool = client.pool();
             let handles: Vec<_> = (0..count).map(|_| pool.open(stream)).collect();
             for handle in &handles {
                 pool.ready(*handle).await?;
             }
-            return Ok(Self::Pool(pool, handles));
+            return Ok((Self::Pool(pool), handles.into_iter().map(Seat::InPool).collect()));
         }
         let first = client.producer(stream).await?;
         let mut producers =
             futures_util::future::try_join_all((1..count).map(|_| first.sibling(stream))).await?;
         producers.push(first);
-        Ok(Self::Producers(producers, RefCell::default()))
+        Ok((Self::Producers(producers, RefCell::default()), (0..count as u32).map(Seat::Numbered).collect()))
     }
 
     /// Submits records in order until the buffer is full, and says how many it took.
-    pub fn submit<'a>(&self, records: impl Iterator<Item = (usize, Token, Write<'a>)>) -> usize {
+    pub fn submit<'a>(&self, records: impl Iterator<Item = (Seat, Token, Write<'a>)>) -> usize {
         let mut taken = 0;
         match self {
-            Self::Pool(pool, handles) => {
+            Self::Pool(pool) => {
                 now_or_never(pool.submit(
-                    records.inspect(|_| taken += 1).map(|(n, token, write)| (handles[n], token, write)),
+                    records.inspect(|_| taken += 1).map(|(seat, token, write)| (seat.handle(), token, write)),
                 ));
             }
             Self::Producers(producers, deliveries) => {
                 let deliveries = &mut *deliveries.borrow_mut();
-                for (n, token, write) in records {
-                    let Some(delivery) = now_or_never(producers[n].send(write)) else { break };
+                for (seat, token, write) in records {
+                    let Some(delivery) = now_or_never(producers[seat.number()].send(write)) else { break };
                     deliveries.awaited.push(Awaited(token, delivery));
                     taken += 1;
                 }
@@ -73,17 +92,17 @@ impl Gateways {
     /// Waits for at least one outcome, and appends all that there are.
     pub async fn outcomes(&self, outcomes: &mut Outcomes) {
         match self {
-            Self::Pool(pool, _) => pool.outcomes(outcomes).await,
+            Self::Pool(pool) => pool.outcomes(outcomes).await,
             Self::Producers(_, deliveries) => poll_fn(|cx| deliveries.borrow_mut().poll(cx, outcomes)).await,
         }
     }
 
     /// Wipes a producer's memory, and appends the outcomes that this gives its records. Only a pool can do that to
     /// one producer. Otherwise it gives up on the records of all, which will do at the end of a run.
-    pub fn reset(&self, producer: usize, outcomes: &mut Outcomes) {
+    pub fn reset(&self, producer: Seat, outcomes: &mut Outcomes) {
         match self {
-            Self::Pool(pool, handles) => {
-                pool.reset(handles[producer]);
+            Self::Pool(pool) => {
+                pool.reset(producer.handle());
                 now_or_never(pool.outcomes(outcomes));
             }
             Self::Producers(_, deliveries) => {

@@ -1,5 +1,6 @@
 //! Offers the load through real producers, and takes their outcomes.
 
+mod by_client;
 mod gateways;
 mod outcomes;
 mod sending;
@@ -12,15 +13,16 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
-use tidelog_protocol::{KeyHash, Random};
+use tidelog_protocol::{FastMap, KeyHash, PartitionId, Random};
 use tokio::task::spawn_local;
 
 use super::Worker;
 use crate::clock::Micros;
 use crate::fleet::{Arrivals, Keys, Mix, Stamp, random_for};
 use crate::link::{Cohort, News, Order};
-use crate::measure::{Stall, StallLog, Stalls, Tick};
-use gateways::Gateways;
+use crate::measure::{Stall, StallLog, Tick};
+use gateways::{Gateways, Seat};
+use outcomes::Seen;
 use vans::{Ticket, Vans};
 
 /// Tens of thousands of clients dialling at once would overflow the listeners' queues.
@@ -40,8 +42,8 @@ pub struct Producers {
     stamp: Stamp,
     mix: Mix,
     clients: Vec<Gateways>,
-    /// Each producer's client, and its number there.
-    producers: Vec<(u32, u32)>,
+    /// Each producer's client, and its seat there.
+    producers: Vec<(u32, Seat)>,
     state: RefCell<State>,
 }
 
@@ -58,7 +60,7 @@ struct State {
     /// Taken back from producers that were reset.
     orphans: Vec<Ticket>,
     refused: Vec<Ticket>,
-    stalls: Stalls,
+    partitions: FastMap<PartitionId, Seen>,
     stall_log: StallLog,
 }
 
@@ -67,11 +69,7 @@ impl Producers {
         let Worker { workload, shard, stream, .. } = &*worker;
         let keys = Keys::new(workload, *shard);
         let mut counts = vec![0; keys.client_of.iter().max().map_or(0, |last| *last as usize + 1)];
-        let mut number = |client: u32| {
-            counts[client as usize] += 1;
-            (client, counts[client as usize] - 1)
-        };
-        let producers: Vec<_> = keys.client_of.iter().copied().map(&mut number).collect();
+        keys.client_of.iter().for_each(|client| counts[*client as usize] += 1);
         let mut clients = Vec::with_capacity(counts.len());
         for wave in counts.chunks(DIALS_AT_ONCE) {
             let connect = |(count, own): (&u32, usize)| {
@@ -80,6 +78,10 @@ impl Producers {
             };
             clients.extend(try_join_all(wave.iter().zip(clients.len()..).map(connect)).await?);
         }
+        let (clients, mut seats): (Vec<_>, Vec<_>) =
+            clients.into_iter().map(|(it, seats)| (it, seats.into_iter())).unzip();
+        let seat = |client: &u32| (*client, seats[*client as usize].next().expect("they were counted"));
+        let producers: Vec<_> = keys.client_of.iter().map(seat).collect();
         let mix = Mix::new(workload, &keys);
         let state = State::new(Vans::new(&workload.fleet, *shard, keys.own, producers.len()), &worker);
         let stamp = Stamp::new(workload);
@@ -116,15 +118,17 @@ impl Producers {
     }
 
     pub fn report(&self, tick: &mut Tick) {
-        tick.stalls = self.state.borrow_mut().stall_log.take();
+        let state = &mut *self.state.borrow_mut();
+        tick.stalls = state.stall_log.take();
+        state.partitions.iter_mut().for_each(|(partition, seen)| seen.report(*partition, tick));
     }
 
     /// Wipes these producers' memories, and gives the records that they had not answered.
     fn reset(&self, producers: impl IntoIterator<Item = usize>) -> Vec<Ticket> {
         let mut outcomes = Vec::new();
         // They are ready now, and must be had before anything newer is submitted.
-        for (client, number) in producers.into_iter().map(|n| self.producers[n]) {
-            self.clients[client as usize].reset(number as usize, &mut outcomes);
+        for (client, seat) in producers.into_iter().map(|n| self.producers[n]) {
+            self.clients[client as usize].reset(seat, &mut outcomes);
         }
         self.count(outcomes);
         std::mem::take(&mut self.state.borrow_mut().orphans)
@@ -177,7 +181,7 @@ impl State {
     fn new(vans: Vans, worker: &Worker) -> Self {
         let random = random_for(worker.workload.seed, "keys", worker.shard.index as usize);
         let (history_to_write, in_flight, pushed_back_at, orphans, refused) = Default::default();
-        let (arrivals, stalls, stall_log) = Default::default();
+        let (arrivals, partitions, stall_log) = Default::default();
         Self {
             vans,
             random,
@@ -188,7 +192,7 @@ impl State {
             pushed_back_at,
             orphans,
             refused,
-            stalls,
+            partitions,
             stall_log,
         }
     }

@@ -8,7 +8,23 @@ use tidelog_protocol::{Offset, PartitionId};
 use super::{Producers, State, Token};
 use crate::check::Extent;
 use crate::clock::Micros;
-use crate::measure::{Activity, Tick};
+use crate::measure::{Activity, Stalls, Tick};
+
+/// What the worker has seen of one partition. It is all in one place, since each record is of another partition than the last.
+#[derive(Default)]
+pub(super) struct Seen {
+    unreported: Option<(Extent, Activity)>,
+    stalls: Stalls,
+}
+
+impl Seen {
+    pub fn report(&mut self, partition: PartitionId, tick: &mut Tick) {
+        if let Some((extent, activity)) = self.unreported.take() {
+            tick.extents.add(partition, extent);
+            activity.add_to(partition, &mut tick.activity);
+        }
+    }
+}
 
 impl Producers {
     pub(super) async fn take_outcomes(self: Rc<Self>, client: usize) {
@@ -56,7 +72,8 @@ impl Producers {
         done.saved += 1;
         done.saved_bytes += u64::from(bytes);
 
-        let stall = state.stalls.acknowledge(partition, ticket.intended, now);
+        let seen = state.partitions.entry(partition).or_default();
+        let stall = seen.stalls.acknowledge(ticket.intended, now);
         let waited = tick.phase(timetable.phase_at(ticket.intended));
         waited.ack.record(now.saturating_sub(ticket.intended));
         waited.longest_stall = waited.longest_stall.max(stall.length());
@@ -65,9 +82,10 @@ impl Producers {
         }
         // Without an offset the record was saved at some earlier time, perhaps in another partition.
         if let Some(offset) = offset {
-            tick.extents.add(partition, Extent::of(hash, offset));
-            Activity { saved_bytes: bytes.into(), ..Activity::of(ticket.intended, now) }
-                .add_to(partition, &mut tick.activity);
+            let extent = Extent::of(hash, offset);
+            let activity = Activity { saved_bytes: bytes.into(), ..Activity::of(ticket.intended, now) };
+            let joined = seen.unreported.map(|known| (extent.with(known.0), activity.with(known.1)));
+            seen.unreported = joined.or(Some((extent, activity)));
         }
     }
 }

@@ -10,16 +10,27 @@ use tidelog_client::Write;
 use tidelog_protocol::HashFunction;
 use tokio::task::{spawn_local, yield_now};
 
+use super::by_client::ByClient;
+use super::gateways::Seat;
 use super::vans::Ticket;
 use super::{Producers, State, Token, Worker};
 use crate::clock::{MILLISECOND, Micros};
-use crate::fleet::{Arrivals, KEY_BYTES, random_for};
+use crate::fleet::{Arrivals, KEY_BYTES, Reading, random_for};
 
 /// So many records are submitted before the sockets get a turn.
 const STRIDE: usize = 2048;
-const KEYS_AHEAD: usize = 16;
+const KEYS_AHEAD: usize = 64;
 /// A client is given its records in lots of about this size, so that few are made in vain when it is full.
 const LOT_BYTES: usize = 64 << 10;
+
+/// A record that is about to be made, with all that must be looked up for that.
+#[derive(Clone, Copy)]
+struct Due {
+    producer: Seat,
+    ticket: Ticket,
+    serial: u32,
+    reading: Reading,
+}
 
 /// Records that have been made and not yet submitted.
 #[derive(Default)]
@@ -29,8 +40,7 @@ struct Lot {
 }
 
 struct Made {
-    /// Its number in its client.
-    producer: usize,
+    producer: Seat,
     token: Token,
     key: [u8; KEY_BYTES],
     key_seq: Option<u64>,
@@ -49,8 +59,8 @@ impl Producers {
     }
 
     pub(super) async fn generate(self: Rc<Self>) {
-        let mut lot = Lot::default();
-        while let Some(next) = self.submit_what_is_due(&mut lot) {
+        let (mut lot, mut due) = (Lot::default(), ByClient::new(self.clients.len()));
+        while let Some(next) = self.submit_what_is_due(&mut due, &mut lot) {
             if next <= self.worker.clock.now() {
                 yield_now().await
             } else {
@@ -60,7 +70,7 @@ impl Producers {
     }
 
     /// Says when there will be more, if ever.
-    fn submit_what_is_due(&self, lot: &mut Lot) -> Option<Micros> {
+    fn submit_what_is_due(&self, due: &mut ByClient<Due>, lot: &mut Lot) -> Option<Micros> {
         let (state, tick) = (&mut *self.state.borrow_mut(), &mut *self.worker.tick.borrow_mut());
         let (timetable, now) = (self.worker.timetable.borrow(), self.worker.clock.now());
         while state.vans.due.len() < STRIDE
@@ -70,19 +80,21 @@ impl Producers {
         }
 
         let count = STRIDE.min(state.vans.due.len());
-        let place = |ticket: &Ticket| (self.producers[state.vans.producer(*ticket)], *ticket);
-        let mut due: Vec<_> = state.vans.due.range(..count).map(place).collect();
+        for ticket in state.vans.due.range(..count) {
+            let (client, producer) = self.producers[state.vans.producer(*ticket)];
+            let (serial, reading) = state.vans.reading(*ticket);
+            due.push(client, Due { producer, ticket: *ticket, serial, reading });
+        }
         state.vans.due.drain(..count);
-        due.sort_by_key(|((client, _), _)| *client);
         let mut left = Vec::new();
-        for of_client in due.chunk_by(|(a, _), (b, _)| a.0 == b.0) {
-            let (taken, rest) = of_client.split_at(self.submit(state, of_client, lot));
-            for (_, ticket) in taken {
+        due.drain(|client, of_client| {
+            let (taken, rest) = of_client.split_at(self.submit(state, client, of_client, lot));
+            for Due { ticket, .. } in taken {
                 let lag = now.saturating_sub(ticket.intended.max(state.pushed_back_at));
                 tick.phase(timetable.phase_at(ticket.intended)).lag.record(lag);
             }
-            left.extend(rest.iter().map(|(_, ticket)| *ticket));
-        }
+            left.extend(rest.iter().map(|due| due.ticket));
+        });
 
         if !left.is_empty() {
             left.into_iter().rev().for_each(|ticket| state.vans.due.push_front(ticket));
@@ -112,24 +124,22 @@ impl Producers {
         if std::mem::replace(drawn_for, phase) != phase {
             keys.clear();
         }
-        loop {
-            let key = self.mix.draw(phase, &mut state.random);
-            state.vans.prefetch(key);
-            keys.push_back(key);
-            if keys.len() > KEYS_AHEAD {
-                return keys.pop_front().unwrap_or(key);
-            }
+        if keys.is_empty() {
+            keys.extend((0..KEYS_AHEAD).map(|_| self.mix.draw(phase, &mut state.random)));
+            // Their misses overlap only in a loop that does nothing else.
+            keys.iter().for_each(|key| state.vans.prefetch(*key));
         }
+        keys.pop_front().expect("some have just been drawn")
     }
 
     /// Gives one client its records, and says how many it took.
-    fn submit(&self, state: &mut State, due: &[((u32, u32), Ticket)], lot: &mut Lot) -> usize {
+    fn submit(&self, state: &mut State, client: u32, due: &[Due], lot: &mut Lot) -> usize {
         let mut taken = 0;
-        while let Some(((client, _), _)) = due.get(taken) {
+        while taken < due.len() {
             lot.records.clear();
             lot.values.clear();
-            for ((_, producer), ticket) in &due[taken..] {
-                self.make(state, *producer as usize, *ticket, lot);
+            for due in &due[taken..] {
+                self.make(due, lot);
                 if lot.values.len() >= LOT_BYTES {
                     break;
                 }
@@ -141,7 +151,7 @@ impl Producers {
                     Write { key_seq: *key_seq, ..Write::new(key, &lot.values[value.clone()]) },
                 )
             });
-            let count = self.clients[*client as usize].submit(records);
+            let count = self.clients[client as usize].submit(records);
             taken += count;
             if count < lot.records.len() {
                 break;
@@ -151,8 +161,7 @@ impl Producers {
         taken
     }
 
-    fn make(&self, state: &State, producer: usize, ticket: Ticket, lot: &mut Lot) {
-        let (serial, reading) = state.vans.reading(ticket);
+    fn make(&self, &Due { producer, ticket, serial, reading }: &Due, lot: &mut Lot) {
         let (key, start) = (self.stamp.key(serial), lot.values.len());
         self.stamp.write(&key, reading, &mut lot.values);
         let (hash, value) = (HashFunction::Xxh3.hash(&key), start..lot.values.len());

@@ -43,6 +43,8 @@ pub struct Vans {
     silences: VecDeque<(Cohort, Range<Micros>)>,
     /// For each producer.
     silent_until: Vec<Micros>,
+    /// The latest of those, which spares most records a look at the list.
+    any_silent_until: Micros,
     /// The backlogs of silent producers, by when they speak again.
     held: BTreeMap<Micros, Vec<Ticket>>,
     /// To be submitted, in this order.
@@ -66,6 +68,7 @@ impl Vans {
             seconds,
             silences,
             silent_until: vec![0; producers],
+            any_silent_until: 0,
             held,
             due,
         }
@@ -83,6 +86,7 @@ impl Vans {
             self.members(cohort, span.start)
                 .into_iter()
                 .for_each(|producer| self.silent_until[producer] = span.end);
+            self.any_silent_until = self.any_silent_until.max(span.end);
         }
         let Key { serial, sent, .. } = &mut self.keys[key];
         let second =
@@ -100,7 +104,11 @@ impl Vans {
 
     #[inline]
     fn queue(&mut self, ticket: Ticket) -> Micros {
-        let until = self.silent_until[self.producer(ticket)];
+        let until = if self.any_silent_until > ticket.intended {
+            self.silent_until[self.producer(ticket)]
+        } else {
+            0
+        };
         if until > ticket.intended {
             self.held.entry(until).or_default().push(Ticket { intended: until, ..ticket });
         } else {

@@ -94,7 +94,7 @@ impl Member<'_> {
         let mut member =
             self.worker.client(self.slot.number).join(&self.worker.stream, &group, options).await?;
         let life = self.serve(&mut member).await;
-        self.readers.on_death(self.slot, &member.confirmed());
+        self.slot.trail.borrow_mut().die(&member.confirmed());
         life
     }
 
@@ -116,7 +116,7 @@ impl Member<'_> {
                 GroupEvent::Gained { .. } => self.take_place(),
                 GroupEvent::Lost(_) => {}
                 GroupEvent::Expelled => {
-                    self.readers.on_death(self.slot, &member.confirmed());
+                    self.slot.trail.borrow_mut().die(&member.confirmed());
                     self.count(|counts| counts.expulsions += 1);
                 }
             }

@@ -1,6 +1,5 @@
 //! One worker's readers: which there are, and the counting of what they are given.
 
-mod backlog;
 mod member;
 #[cfg(test)]
 mod tests;
@@ -9,10 +8,9 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use tidelog_client::Records;
-use tidelog_protocol::{HashRange, Offset, RangeMap};
+use tidelog_protocol::{HashRange, RangeMap};
 use tokio::task::spawn_local;
 
-use self::backlog::Backlog;
 use super::Worker;
 use crate::check::{Extent, Genuine, Trail};
 use crate::clock::{Micros, SECOND};
@@ -26,19 +24,11 @@ const FORGET_AFTER: Micros = 60 * SECOND;
 pub struct Readers {
     worker: Rc<Worker>,
     slots: Vec<Rc<Slot>>,
-    unchecked: Backlog<Delivery>,
     near_seal: RefCell<NearSeal>,
     /// Rises with each delivery, even within a page, so that the audit can put them in order.
     last_delivery_ns: Cell<u64>,
     /// The readings of the last page, kept for their memory.
     genuine: RefCell<Vec<Genuine>>,
-}
-
-/// What a member was given, and when.
-struct Delivery {
-    slot: Rc<Slot>,
-    records: Records,
-    at_ns: u64,
 }
 
 /// One member's place, which outlives its deaths.
@@ -83,7 +73,6 @@ impl Readers {
         });
         Rc::new(Self {
             slots: slots.collect(),
-            unchecked: Backlog::new(),
             near_seal: RefCell::default(),
             last_delivery_ns: Cell::default(),
             genuine: RefCell::default(),
@@ -93,10 +82,6 @@ impl Readers {
 
     /// Gives what to answer with, if the order is one that is answered.
     pub fn obey(self: &Rc<Self>, order: Order) -> Option<Vec<News>> {
-        // News of seals comes all the time, and can do without the last few pages.
-        if !matches!(order, Order::Seals(_, known_until) if known_until < Micros::MAX) {
-            self.check_all();
-        }
         match order {
             Order::PlaceReaders => self.start(true),
             Order::Start(_) => self.start(false),
@@ -135,33 +120,10 @@ impl Readers {
         }
     }
 
-    /// Notes the time at which a member has been given `records`.
-    fn deliver(&self, slot: &Rc<Slot>, records: Records) {
-        let (at_ns, len) = (self.worker.clock.now_ns().max(self.last_delivery_ns.get() + 1), records.len());
-        self.last_delivery_ns.set(at_ns + len as u64);
-        self.unchecked
-            .push(Delivery { slot: slot.clone(), records, at_ns }, len)
-            .for_each(|it| self.check(it));
-    }
-
-    /// A member has died, or been given up for dead, with so much `confirmed`.
-    fn on_death(&self, slot: &Slot, confirmed: &RangeMap<Offset>) {
-        self.check_all();
-        slot.trail.borrow_mut().die(confirmed);
-    }
-
-    pub async fn check_when_idle(self: Rc<Self>) {
-        loop {
-            self.unchecked.some().await.for_each(|it| self.check(it));
-        }
-    }
-
-    fn check_all(&self) {
-        self.unchecked.all().for_each(|it| self.check(it));
-    }
-
-    /// Checks every record, and counts its wait.
-    fn check(&self, Delivery { slot, records, at_ns }: Delivery) {
+    /// Checks every record that a member has just been given, and counts its wait.
+    fn deliver(&self, slot: &Slot, records: Records) {
+        let at_ns = self.worker.clock.now_ns().max(self.last_delivery_ns.get() + 1);
+        self.last_delivery_ns.set(at_ns + records.len() as u64);
         let (tick, timetable) = (&mut *self.worker.tick.borrow_mut(), self.worker.timetable.borrow());
         let genuine = &mut *self.genuine.borrow_mut();
         let mut extent = None;
