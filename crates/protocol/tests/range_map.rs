@@ -31,6 +31,19 @@ proptest! {
     }
 
     #[test]
+    fn a_copy_is_as_setting_each_run(changes in vec((span(), 0..4u8, any::<bool>()), 0..12), (_, _, copied) in span()) {
+        let (mut map, mut source) = (RangeMap::default(), RangeMap::default());
+        map.set(copied, 1);
+        for ((_, _, range), value, is_of_source) in changes {
+            if is_of_source { source.set(range, value) } else { map.set(range, value) }
+        }
+        let mut expected = map.clone();
+        source.within(copied).for_each(|(run, value)| expected.set(run, *value));
+        map.copy(copied, &source);
+        prop_assert_eq!(map, expected);
+    }
+
+    #[test]
     fn it_agrees_with_an_array(changes in vec((span(), 0..4u8, any::<bool>()), 0..20), asked in span()) {
         let (mut map, mut model) = (RangeMap::default(), [0; POINTS]);
         for ((first, last, range), value, only_raise) in changes {
