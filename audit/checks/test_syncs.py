@@ -59,3 +59,12 @@ class KillsInAWrite(unittest.TestCase):
         self.assertEqual(len(packed.places("wal-1", sectors, b"mark-0000050")), 1)
         self.run_node(f"os.pwrite(file, {sectors}, 0); {SYNC}", "wal-1")
         self.assertEqual(self.durable_after("pass"), set(range(99)))
+
+    def test_marks_are_seen_in_a_frame_of_the_stencil_codec(self) -> None:
+        first = b"id=0123ab mark-0000017 xy=AB v=\x81\x01 w=abc id=0123ab and a long ending;"
+        second = b"id=fedc89 mark-0000042 xy=CD v=\x07 w=def id=fedc89 and a long ending;"
+        steps = bytes([len(first), *first, len(first)]) + b"\x3c\x06\xb2\x4aCD\x3b\x07\x3d\x03def\x4c\x86\x3f\x01"
+        sectors = shared_file(b"tls\x83\x87\x01\x01\x57\x03\xef\xcd\x98" + bytes([len(steps)]) + steps)
+        self.assertIn(first + second, packed.unpacked("wal-1", sectors))
+        self.run_node(f"os.pwrite(file, {sectors}, 0); {SYNC}", "wal-1")
+        self.assertEqual(self.durable_after("pass"), {17, 42})

@@ -2,16 +2,20 @@
 
 import ctypes
 import functools
+import subprocess
+import tempfile
 from collections.abc import Iterator
+from pathlib import Path
 
 from .sealed import SECTOR, SECTOR_BODY, SECTOR_HEAD
 
 ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
+STENCIL_MARK = b"tls\x83"
 MOST_FRAME_BYTES = 16 << 20
 
 
 def unpacked(name: str, content: bytes) -> bytes:
-    """All that can be read in a file, or in whole sectors of one: its bytes, and what each frame of zstd in it holds."""
+    """All that can be read in a file, or in whole sectors of one: its bytes, and what each compressed frame in it holds."""
     bodies = _bodies(name, content)
     return b"\n".join([bodies, *(plain for _, plain in _frames(bodies))])
 
@@ -34,6 +38,16 @@ def zstd() -> ctypes.CDLL:
         (library.ZSTD_compress, [pointer, size, pointer, size, ctypes.c_int]),
     ):
         function.restype, function.argtypes = size, arguments  # An error reads as a negative size.
+    return library
+
+
+@functools.cache
+def _stencil() -> ctypes.CDLL:
+    with tempfile.TemporaryDirectory() as folder:
+        path, source = f"{folder}/stencil.so", Path(__file__).with_name("stencil.c")
+        subprocess.run(["cc", "-shared", "-fPIC", "-O1", "-o", path, source], check=True)
+        library, size, pointer = ctypes.CDLL(path), ctypes.c_size_t, ctypes.c_void_p
+    library.unpack_stencil.restype, library.unpack_stencil.argtypes = size, [pointer, size, pointer, size, pointer]
     return library
 
 
@@ -60,3 +74,7 @@ def _frames(content: bytes) -> Iterator[tuple[int, bytes]]:
         stored = zstd().ZSTD_findFrameCompressedSize(address + at, len(content) - at)
         if stored > 0 and (size := zstd().ZSTD_decompress(plain, len(plain), address + at, stored)) > 0:
             yield at + stored // 2, ctypes.string_at(plain, size)
+    for at in _find_all(content, STENCIL_MARK):
+        length = ctypes.c_size_t()
+        if size := _stencil().unpack_stencil(plain, len(plain), address + at, len(content) - at, ctypes.byref(length)):
+            yield at + length.value // 2, ctypes.string_at(plain, size)

@@ -23,6 +23,8 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "stencil.c"
+
 enum { PREFIX = 5, DIGITS = 7, SECTOR = 512, SECTOR_HEAD = 16, SECTOR_BODY = 492, MOST_FRAME_BYTES = 16 << 20 };
 
 /* Declared here, so that the library is enough without its headers. */
@@ -89,6 +91,15 @@ static void log_compressed_marks(int file, const char *at, const char *end) {
     }
 }
 
+static void log_stencilled_marks(int file, const char *at, const char *end) {
+    char *plain = NULL;
+    for (size_t stored; (at = memmem(at, end - at, "tls\x83", 4)); at++) {
+        if (!plain) plain = malloc(MOST_FRAME_BYTES);
+        log_marks(file, plain, plain + unpack_stencil((void *)plain, MOST_FRAME_BYTES, (void *)at, end - at, &stored));
+    }
+    free(plain);
+}
+
 /* In a write-ahead file a frame runs on from the body of one sector to that of the next. */
 static void log_write(int file, const char *name, const char *bytes, size_t size) {
     char *bodies = strstr(name, "wal-") || strstr(name, "shared-") ? malloc(size) : NULL;
@@ -99,6 +110,7 @@ static void log_write(int file, const char *name, const char *bytes, size_t size
     }
     log_marks(file, bytes, bytes + size);
     log_compressed_marks(file, bytes, bytes + size);
+    log_stencilled_marks(file, bytes, bytes + size);
     free(bodies);
 }
 

@@ -13,7 +13,7 @@ use crate::MAX_FRAME_BYTES;
 pub enum Codec {
     /// As they are.
     Plain,
-    /// As one frame of zstd.
+    /// As one frame of zstd or of the stencil codec, which [its mark](tidelog_protocol::compression) tells apart.
     Zstd,
     /// As the Kafka batch that their producer sent, which a fetch can pass through.
     Verbatim,

@@ -52,7 +52,7 @@ fn after_a_deletion(options: Options) -> (Arc<MemoryDisk>, Store) {
     (disk, store)
 }
 
-/// A file's bytes, and after them what every frame of zstd in it unpacks to. A search for a value needs this.
+/// A file's bytes, and after them what every compressed frame in it unpacks to. A search for a value needs this.
 fn unpacked(disk: &dyn Disk, file: FileName) -> Vec<u8> {
     let mut all = disk.read(file, 0, usize::MAX).unwrap();
     let bodies = match file {
@@ -61,8 +61,10 @@ fn unpacked(disk: &dyn Disk, file: FileName) -> Vec<u8> {
         }
         _ => all.clone(),
     };
-    for at in (0..bodies.len()).filter(|at| bodies[*at..].starts_with(b"\x28\xb5\x2f\xfd")) {
-        let stored = zstd::zstd_safe::find_frame_compressed_size(&bodies[at..]).unwrap_or(0);
+    let is_marked =
+        |at: &usize| matches!(bodies[*at..].first_chunk(), Some(b"\x28\xb5\x2f\xfd" | b"tls\x83"));
+    for at in (0..bodies.len()).filter(is_marked) {
+        let stored = tidelog_protocol::compression::frame_bytes(&bodies[at..]).unwrap_or(0);
         _ = tidelog_protocol::compression::decompress(&bodies[at..][..stored], 16 << 20, &mut all);
     }
     all

@@ -1,11 +1,13 @@
-//! Compression with zstd, for blocks and for whatever crosses a link.
+//! Compression, for blocks and for whatever crosses a link.
 //!
-//! The packed form is one zstd frame, whose header states the unpacked size. Each thread reuses one context for each
-//! direction. No state passes from one frame to the next, so the result depends only on the input.
+//! The packed form is one frame of zstd or of the *stencil* codec, which takes a third of the time where it suits the records.
+//! Either begins with its own mark, and states the unpacked size. No frame depends on another, and the result depends only on the
+//! input and the [`Sampling`].
 
 pub mod padded;
 
 mod sampling;
+mod stencil;
 
 use std::cell::RefCell;
 use std::io::Cursor;
@@ -32,6 +34,13 @@ pub fn compress(plain: &[u8], sampling: &mut Sampling, out: &mut Vec<u8>) -> boo
 /// The same, for a caller to whom [`Sampling::should_try`] has already said yes.
 pub fn compress_sampled(plain: &[u8], sampling: &mut Sampling, out: &mut Vec<u8>) -> bool {
     let start = out.len();
+    if sampling.keeps_to_stencil(plain.len()) {
+        stencil::encode(plain, out);
+        if sampling.on_stencilled(plain.len(), out.len() - start) {
+            return true;
+        }
+        out.truncate(start);
+    }
     let mut room = room_in(out, zstd_safe::compress_bound(plain.len()));
     let packed_bytes = COMPRESSOR
         .with_borrow_mut(|zstd| zstd.compress(&mut room, plain, LEVEL))
@@ -39,13 +48,30 @@ pub fn compress_sampled(plain: &[u8], sampling: &mut Sampling, out: &mut Vec<u8>
     let has_shrunk = sampling.on_tried(plain.len(), packed_bytes);
     if !has_shrunk {
         out.truncate(start);
+    } else if sampling.should_compare(plain.len()) {
+        stencil::encode(plain, out);
+        let middle = start + packed_bytes;
+        let is_chosen = sampling.on_compared(plain.len(), packed_bytes, out.len() - middle);
+        out.drain(if is_chosen { start..middle } else { middle..out.len() });
     }
     has_shrunk
 }
 
-/// The size that `packed` claims to unpack to, unless that is over `limit`. It reads only the header.
+/// The length of the frame that `bytes` begin with.
+pub fn frame_bytes(bytes: &[u8]) -> Result<usize, Malformed> {
+    if stencil::is_marked(bytes) {
+        let mut rest = bytes;
+        return stencil::Parts::take(&mut rest).map(|_| bytes.len() - rest.len());
+    }
+    zstd_safe::find_frame_compressed_size(bytes).map_err(|_| Malformed)
+}
+
+/// The size that `packed` claims to unpack to, unless that is over `limit`. It unpacks nothing.
 pub fn plain_bytes(packed: &[u8], limit: usize) -> Result<usize, Malformed> {
-    let claimed = zstd_safe::get_frame_content_size(packed).ok().flatten();
+    let claimed = match stencil::is_marked(packed) {
+        true => Some(stencil::Parts::take(&mut { packed })?.plain_bytes as u64),
+        false => zstd_safe::get_frame_content_size(packed).ok().flatten(),
+    };
     claimed.and_then(|bytes| usize::try_from(bytes).ok()).filter(|bytes| *bytes <= limit).ok_or(Malformed)
 }
 
@@ -53,11 +79,17 @@ pub fn plain_bytes(packed: &[u8], limit: usize) -> Result<usize, Malformed> {
 /// taken. After a failure `out` has what it had.
 pub fn decompress(packed: &[u8], limit: usize, out: &mut Vec<u8>) -> Result<usize, Malformed> {
     let (start, claimed) = (out.len(), plain_bytes(packed, limit)?);
-    if zstd_safe::find_frame_compressed_size(packed) != Ok(packed.len()) {
+    if frame_bytes(packed)? != packed.len() {
         return Err(Malformed);
     }
-    let mut room = room_in(out, claimed);
-    if DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(&mut room, packed)) != Ok(claimed) {
+    let is_sound = match stencil::is_marked(packed) {
+        true => stencil::decode(&stencil::Parts::take(&mut { packed })?, out).is_ok(),
+        false => {
+            let mut room = room_in(out, claimed);
+            DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(&mut room, packed)) == Ok(claimed)
+        }
+    };
+    if !is_sound {
         out.truncate(start);
         return Err(Malformed);
     }
@@ -100,6 +132,30 @@ mod tests {
         crate::Random::seed_from_u64(1).fill_bytes(&mut plain);
         assert!(!compress(&plain, &mut Sampling::default(), &mut out));
         assert_eq!(out, [1]);
+    }
+
+    #[test]
+    fn the_quicker_codec_is_used_only_while_it_packs_nearly_as_well() {
+        let (mut random, mut sampling) = (crate::Random::seed_from_u64(1), Sampling::default());
+        let mut stencils_in = |sampling: &mut Sampling, record: fn(u64) -> String| {
+            let is_stencil = |_: &u32| {
+                let (plain, mut packed, mut out) =
+                    (String::from_iter((0..50).map(|_| record(random.next_u64()))), vec![1], Vec::new());
+                assert!(compress(plain.as_bytes(), sampling, &mut packed));
+                assert_eq!(
+                    (decompress(&packed[1..], plain.len(), &mut out), out),
+                    (Ok(plain.len()), plain.into())
+                );
+                stencil::is_marked(&packed[1..])
+            };
+            (0..200).filter(is_stencil).count()
+        };
+        let reading = |n| format!(r#"{{"van":"{:012x}","rpm":{},"kmh":{}}}"#, n >> 16, n % 3001, n % 127);
+        let words = |n| format!("{n:064b}").replace('0', "no ").replace('1', "yes ");
+        assert_eq!(stencils_in(&mut sampling, reading), 200);
+        assert!(stencils_in(&mut sampling, words) <= 64);
+        assert_eq!(stencils_in(&mut sampling, words), 0);
+        assert_eq!(stencils_in(&mut Sampling::ZSTD_ONLY.clone(), reading), 0);
     }
 
     #[test]

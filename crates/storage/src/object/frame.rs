@@ -39,10 +39,15 @@ pub struct Base {
 }
 
 /// Packs the frames of one object.
-#[derive(Default)]
 pub struct Packer {
     sampling: Sampling,
     plain: Vec<u8>,
+}
+
+impl Default for Packer {
+    fn default() -> Self {
+        Self { sampling: Sampling::ZSTD_ONLY, plain: Vec::new() }
+    }
 }
 
 impl Base {
