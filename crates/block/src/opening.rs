@@ -62,7 +62,7 @@ pub fn open_parcel_in(
     let mut parts = Vec::new();
     match parcel.contents {
         Contents::PackedPage => {
-            let mut buffer = room(compression::plain_bytes(bytes, credit)?);
+            let mut buffer = room(compression::plain_bytes(bytes, credit)? + compression::SLACK_BYTES);
             compression::decompress(bytes, credit, &mut buffer)?;
             return Ok(Page { from, next, last_saved_at, bytes: own(buffer) });
         }
@@ -105,7 +105,9 @@ fn page_of_parts(
         parts.push(part);
     }
 
-    unpacked.reserve_exact(parts.iter().map(|part| part.unpacked_bytes).sum());
+    unpacked.reserve_exact(
+        parts.iter().map(|part| part.unpacked_bytes).sum::<usize>() + compression::SLACK_BYTES,
+    );
     for part in parts.iter().filter(|part| part.unpacked_bytes > 0) {
         decompress(part.bytes, part.unpacked_bytes, unpacked)?;
     }

@@ -50,7 +50,7 @@ impl<'a> PeerFrame<'a> {
         codec::take::<Envelope>(&mut body)?;
         let envelope = &frame[..frame.len() - body.len()];
         let mut messages = Vec::new();
-        bundle::for_each_message(body, |message| {
+        for_each_message(body, |message| {
             let encoded = codec::encode(&message);
             messages.push((gist(message), encoded));
         })?;
@@ -87,6 +87,17 @@ pub fn describe_peer_frame(mut body: &[u8]) -> String {
     }
     let Ok(envelope) = codec::take::<Envelope>(&mut body) else { return "(not a peer frame)".into() };
     let mut messages = Vec::new();
-    _ = bundle::for_each_message(body, |message| messages.push(message));
+    _ = for_each_message(body, |message| messages.push(message));
     format!("{envelope:?} {messages:?}")
+}
+
+/// Gives each message in the rest of an envelope to `take`, those in its bundles included.
+fn for_each_message(mut rest: &[u8], mut take: impl FnMut(PeerMessage)) -> Result<(), codec::Malformed> {
+    while !rest.is_empty() {
+        match bundle::Item::take(&mut rest)? {
+            bundle::Item::Message(message) => take(message),
+            bundle::Item::Bundle { encoded, .. } => bundle::open(encoded, &mut take)?,
+        }
+    }
+    Ok(())
 }

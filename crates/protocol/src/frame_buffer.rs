@@ -11,7 +11,7 @@ use crate::{codec, frame};
 /// A shorter byte string is cheaper to copy than to keep track of.
 pub const SHARED_FROM_BYTES: usize = 16 << 10;
 /// The same among a frame's other pieces, where it is one more slice for the same system call.
-const PIECE_FROM_BYTES: usize = 2 << 10;
+pub const PIECE_FROM_BYTES: usize = 2 << 10;
 /// From this size on, the network is given the frame buffer's own buffer instead of a copy.
 const HANDED_OVER_FROM_BYTES: usize = 64 << 10;
 

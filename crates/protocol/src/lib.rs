@@ -10,6 +10,7 @@ pub mod marks;
 pub mod net;
 pub mod timing;
 pub mod wire;
+pub mod work;
 
 mod access;
 mod block;

@@ -220,8 +220,15 @@ pub struct Records<'a>(pub &'a [u8]);
 impl<'a> Iterator for Records<'a> {
     type Item = Result<(Record<'a>, &'a [u8]), Malformed>;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
-        (!self.0.is_empty()).then(|| Record::take(&mut self.0).inspect_err(|_| self.0 = &[]))
+        if self.0.is_empty() {
+            return None;
+        }
+        let record = Record::take(&mut self.0);
+        if record.is_err() {
+            self.0 = &[];
+        }
+        Some(record)
     }
 }

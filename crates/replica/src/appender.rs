@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tidelog_block::{Block, Packer, Sampling};
+use tidelog_block::{Block, Sampling};
 use tidelog_consensus::{Group, Surroundings};
 use tidelog_protocol::wire::{AckStatus, Batch, Caller, LeaderTime, Skip, WriteAcks, Writers, Writes};
+use tidelog_protocol::work::Task;
 use tidelog_protocol::{
     FastMap, Instant, LogPosition, Offset, ProducerId, RangeMap, Record, Records, SavedRecord, Timestamp,
     Version, codec, marks,
@@ -18,12 +19,13 @@ use tidelog_protocol::{
 
 use crate::Outlook;
 use crate::keys::{KeysAhead, Span};
+use crate::packing::{OwnedDraft, Packed};
 use crate::places::LOOKUPS_AT_ONCE;
 use crate::producers::Advances;
 use crate::receipts;
 use crate::slots::{Drafting, Stamper};
 use crate::state::{Command, Phase, State};
-use crate::{Effect, Load, Spec, Tuning};
+use crate::{Effect, Load, PartitionRequest, Spec, Tuning};
 
 /// A producer chooses where its numbers start, and they must not wrap.
 const MAX_SEQ: u64 = u64::MAX / 2;
@@ -63,6 +65,8 @@ pub(crate) struct Appender {
     /// One past the last record in flight.
     next_offset: Offset,
     in_flight: VecDeque<InFlight>,
+    /// The drafts after those, while their blocks are packed. Nothing may be proposed or applied until they are in the log.
+    finished: Vec<Finished>,
     pub load: Load,
     sampling: Sampling,
     writes_flat_blocks: bool,
@@ -76,6 +80,14 @@ struct InFlight {
     /// Until it is applied. It has its frames as they were before compression, so the leader unpacks nothing.
     block: Option<Box<Block>>,
     acks: Vec<(Caller, WriteAcks)>,
+}
+
+/// A draft that has yet to be proposed.
+struct Finished {
+    /// There is none if it holds only repeats.
+    command: Option<Vec<u8>>,
+    block: Option<Task<Packed>>,
+    entry: InFlight,
 }
 
 /// An entry in the making. Its values stay in the requests until it is packed.
@@ -150,7 +162,7 @@ impl Appender {
         if self.drafts == 0 {
             self.unmet = vec![true; state.producers.len()];
         }
-        if self.in_flight.is_empty() {
+        if self.unacknowledged() == 0 {
             assert_eq!(self.next_offset, state.next_offset, "offsets are taken only by entries in flight");
             assert!(self.ahead.is_empty() && self.keys_ahead.is_empty(), "only entries in flight are ahead");
         }
@@ -187,6 +199,7 @@ impl Appender {
         (spec, state): (&Spec, &State),
         around: &mut Surroundings<'_>,
     ) -> Option<WriteAcks> {
+        tidelog_protocol::warm(&writes.encoded);
         let batches = SmallVec::<[_; LOOKUPS_AT_ONCE]>::from_iter(writes.iter());
         state.producers.warm(batches.iter().map(|(_, batch)| batch.producer));
         let records = batches.iter().flat_map(|(_, batch)| Records(batch.records).flatten());
@@ -423,34 +436,60 @@ impl Appender {
         Ok(())
     }
 
-    /// Puts the draft, which has waited `since` then, in the log. If it holds only repeats, its acks
-    /// wait for the originals.
-    pub fn propose(&mut self, (draft, since): (Draft<'_>, Instant), state: &State, group: &mut Group) {
-        let Draft { block, advances, receipts, acks, .. } = draft;
-        let has_records = block.next_offset() > self.next_offset;
-        self.next_offset = block.next_offset();
+    /// Has `make` draft an entry of these requests, which have waited `since` then, and begins to pack its block.
+    /// Follow this with [`propose`](Self::propose).
+    pub fn finish(
+        &mut self,
+        (requests, since): (Vec<PartitionRequest>, Instant),
+        state: &State,
+        make: impl for<'a> FnOnce(&mut Self, &'a [PartitionRequest]) -> Draft<'a>,
+    ) {
+        let mut rest = None;
+        let draft = OwnedDraft::new(requests, |requests| {
+            let Draft { block, sent_bytes, advances, receipts, acks, .. } = make(self, requests);
+            rest = Some((block.next_offset(), sent_bytes, advances, receipts, acks));
+            block
+        });
+        let (next_offset, sent_bytes, advances, receipts, acks) = rest.expect("it has just been made");
+        let has_records = next_offset > std::mem::replace(&mut self.next_offset, next_offset);
+        let block = has_records.then(|| draft.pack(sent_bytes, self.sampling, self.writes_flat_blocks));
         let (slots, checks) = self.stamper.finish_draft(&state.slots);
-        let block = has_records.then(|| self.pack(block));
-        let index = if has_records || !advances.is_empty() || !checks.is_empty() {
+        let command = (has_records || !advances.is_empty() || !checks.is_empty()).then(|| {
             let slots = (!slots.is_empty() || !checks.is_empty()).then_some((slots, checks));
             let mut command = Vec::with_capacity(advances.usual_bytes() + receipts.len());
             codec::encode_into(
                 &Command::AppendBlock { advances, slots, receipts: receipts.into() },
                 &mut command,
             );
-            group.propose(&command, block.as_ref().map_or_else(Bytes::new, |block| block.bytes().clone()))
-        } else {
-            // A repeat is answered only when the original has committed.
-            self.in_flight.back().map_or(0, |last| last.index)
-        };
-        assert!(self.in_flight.back().is_none_or(|last| last.index <= index), "acks wait in the log's order");
-        self.in_flight.push_back(InFlight { index, draft: self.drafts, since, block, acks });
+            command
+        });
+        let entry = InFlight { index: 0, draft: self.drafts, since, block: None, acks };
+        self.finished.push(Finished { command, block, entry });
         self.drafts += 1;
     }
 
-    fn pack(&mut self, draft: tidelog_block::Draft<'_>) -> Box<Block> {
-        let block = Box::new(Packer::default().block(draft, &mut self.sampling));
-        if self.writes_flat_blocks { Box::new(crate::posing::flatten(&block)) } else { block }
+    /// How many entries the next [`propose`](Self::propose) will add to the log.
+    pub fn unproposed(&self) -> u64 {
+        self.finished.iter().filter(|it| it.command.is_some()).count() as u64
+    }
+
+    /// Puts the finished drafts in the log. If one holds only repeats, its acks wait for the originals.
+    pub fn propose(&mut self, group: &mut Group) {
+        for Finished { command, block, entry } in self.finished.drain(..) {
+            let (block, sampling) = block.map(Task::join).unzip();
+            self.sampling = sampling.unwrap_or(self.sampling);
+            let index = if let Some(command) = command {
+                group.propose(&command, block.as_ref().map_or_else(Bytes::new, |block| block.bytes().clone()))
+            } else {
+                // A repeat is answered only when the original has committed.
+                self.in_flight.back().map_or(0, |last| last.index)
+            };
+            assert!(
+                self.in_flight.back().is_none_or(|last| last.index <= index),
+                "acks wait in the log's order"
+            );
+            self.in_flight.push_back(InFlight { index, block, ..entry });
+        }
     }
 
     /// The block of the committed entry at `position`, if this leader made it.
@@ -466,11 +505,12 @@ impl Appender {
 
     /// How many drafts have acks that wait.
     pub fn unacknowledged(&self) -> usize {
-        self.in_flight.len()
+        self.in_flight.len() + self.finished.len()
     }
 
     /// Sends the acks of the entries up to `applied`.
     pub fn acknowledge(&mut self, now: Instant, applied: u64, state: &State, effects: &mut Vec<Effect>) {
+        assert!(self.finished.is_empty(), "what is ahead is forgotten only by the entries in flight");
         while let Some(entry) = self.in_flight.pop_front_if(|entry| entry.index <= applied) {
             self.keys_ahead.on_applied(entry.draft);
             self.receipts_ahead.retain(|_, row| row.offset >= state.next_offset);

@@ -15,6 +15,7 @@ mod golden;
 mod inheritance;
 mod keys;
 mod load;
+mod packing;
 mod piece;
 mod places;
 mod posing;

@@ -40,6 +40,7 @@ mod run_folder;
 mod salvage;
 mod stalls;
 mod startup;
+mod workers;
 
 use std::path::PathBuf;
 

@@ -126,6 +126,7 @@ pub fn run(
         busy: Duration::ZERO,
         stalls: Default::default(),
     };
+    crate::workers::start().context("cannot start the worker threads")?;
     node_loop.run()?;
     if kafka.is_some() || http.is_some() {
         kafka::linger();

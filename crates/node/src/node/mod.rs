@@ -51,6 +51,7 @@ pub struct Node {
     load: Load,
     admission: Admission,
     batcher: Batcher,
+    arrivals: dispatch::bundles::Arrivals,
     parking: Parking,
     map: MapCopy,
     partitions: Partitions,
@@ -96,6 +97,7 @@ impl Node {
             load: Load::default(),
             admission: Admission::new(budget, (&store).into()),
             batcher: Batcher::new(schedule),
+            arrivals: Default::default(),
             parking: Parking::default(),
             map,
             partitions: Partitions::new(config.tuning, archive, &store),
@@ -420,6 +422,7 @@ impl Endpoint for Node {
 
     fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {
         self.set_time(now);
+        self.take_in_arrivals(net);
         if let Some(wait_until) = self.hold_turn(net) {
             return wait_until;
         }

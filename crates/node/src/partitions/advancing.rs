@@ -1,7 +1,7 @@
 //! Advancing replicas, and doing what they ask.
 
 use tidelog_control::{Map, Standing};
-use tidelog_protocol::{Instant, Intent, PartitionId, TimeOfDay};
+use tidelog_protocol::{Instant, Intent, PartitionId, TimeOfDay, marks, work};
 use tidelog_replica::{Effect, FULL_ENTRY_BYTES, Outlook, Replica, Signal};
 
 use super::Partitions;
@@ -13,6 +13,24 @@ use crate::signals;
 
 /// After a start every replica has megabytes to replay, and a node that did all that at once would be silent.
 const REPLAY_BYTES_PER_TURN: u64 = 2 << 20;
+/// The log's limits do not count an entry while it is packed.
+const MOST_PACKING_BYTES: usize = 2 << 20;
+
+/// The leaders whose blocks are being packed, while the next ones draft theirs. Nothing else may be done to them meanwhile.
+#[derive(Default)]
+struct Packing {
+    leaders: Vec<Advanced>,
+    /// Of the requests that they have taken.
+    bytes: usize,
+}
+
+/// A replica that has yet to finish advancing.
+struct Advanced {
+    id: PartitionId,
+    taken_bytes: usize,
+    logged_bytes: usize,
+    effects: Vec<Effect>,
+}
 
 impl Partitions {
     /// Ends the disk's round, if it is over.
@@ -27,14 +45,31 @@ impl Partitions {
         let (now, mut replayed_bytes) = (cx.now.instant, 0);
         self.share_out_room(map, cx);
         self.replicas.mind_timers(now);
+        let mut packing = Packing::default();
         for id in std::mem::take(&mut self.replicas.ready) {
+            // One that has been given room in this turn may be listed twice.
+            if packing.leaders.iter().any(|it| it.id == id) {
+                self.finish_packing(&mut packing, map, cx);
+            }
             if self.carry_on(id, map, cx) {
                 continue;
+            }
+            // Room that may run out is reckoned by the blocks' true sizes.
+            let wanted_bytes = packing.bytes + self.replicas.get(id).map_or(0, Replica::waiting_bytes);
+            if wanted_bytes >= cx.pace.room_bytes(now).min(MOST_PACKING_BYTES) {
+                self.finish_packing(&mut packing, map, cx);
             }
             let room_bytes = if self.replicas.any_awaits_room() { 0 } else { cx.pace.room_bytes(now) };
             let replaying = self.replicas.get(id).filter(|replica| replica.group.is_replaying(now));
             match replaying.map(Replica::bytes) {
-                None => self.advance_replica(id, room_bytes, map, cx),
+                None => match self.begin_advancing(id, room_bytes, map, cx) {
+                    Some(advanced) if work::is_worth_sharing(advanced.taken_bytes) => {
+                        packing.bytes += advanced.taken_bytes;
+                        packing.leaders.push(advanced);
+                    }
+                    Some(advanced) => self.finish_advancing(advanced, map, cx),
+                    None => {}
+                },
                 Some(_) if replayed_bytes >= REPLAY_BYTES_PER_TURN => self.replicas.ready.push(id),
                 Some(before) => {
                     self.advance_replica(id, room_bytes, map, cx);
@@ -42,6 +77,7 @@ impl Partitions {
                 }
             }
         }
+        self.finish_packing(&mut packing, map, cx);
         self.share_out_room(map, cx);
         if self.replicas.any_awaits_room() {
             cx.pace.on_held_back();
@@ -79,10 +115,28 @@ impl Partitions {
     }
 
     fn advance_replica(&mut self, id: PartitionId, room_bytes: usize, map: &Map, cx: &mut Context) {
+        if let Some(advanced) = self.begin_advancing(id, room_bytes, map, cx) {
+            self.finish_advancing(advanced, map, cx);
+        }
+    }
+
+    fn finish_packing(&mut self, packing: &mut Packing, map: &Map, cx: &mut Context) {
+        if packing.leaders.len() > 1 {
+            marks::reached("several partitions' blocks were packed side by side");
+        }
+        packing.bytes = 0;
+        packing.leaders.drain(..).for_each(|advanced| self.finish_advancing(advanced, map, cx));
+    }
+
+    fn begin_advancing(
+        &mut self,
+        id: PartitionId,
+        room_bytes: usize,
+        map: &Map,
+        cx: &mut Context,
+    ) -> Option<Advanced> {
         let (now, replicas) = (cx.now.instant, &mut self.replicas);
-        let Some(hosted) = replicas.hosted.get_mut(&id).filter(|hosted| !hosted.is_finalizing) else {
-            return;
-        };
+        let hosted = replicas.hosted.get_mut(&id).filter(|hosted| !hosted.is_finalizing)?;
         (hosted.is_ready, hosted.is_touched) = (false, false);
         let replica = &mut hosted.replica;
         if hosted.finalize_at != Instant::NEVER
@@ -98,11 +152,29 @@ impl Partitions {
             light_bytes: cx.pace.light_bytes_among(now, replicas.awaiting_room.len()),
             ..outlook
         };
-        let unsynced_bytes = cx.store.unsynced_bytes();
+        let (unsynced_bytes, waiting_bytes) = (cx.store.unsynced_bytes(), replica.waiting_bytes());
         replica.advance(outlook, &mut cx.around(), &mut self.effects);
+        let taken_bytes = waiting_bytes.saturating_sub(replica.waiting_bytes());
+        let logged_bytes = cx.store.unsynced_bytes().saturating_sub(unsynced_bytes);
+        replicas.waiting_bytes += replica.held_bytes();
+        Some(Advanced { id, taken_bytes, logged_bytes, effects: self.effects.drain(..).collect() })
+    }
+
+    fn finish_advancing(
+        &mut self,
+        Advanced { id, logged_bytes, effects, .. }: Advanced,
+        map: &Map,
+        cx: &mut Context,
+    ) {
+        let (now, replicas) = (cx.now.instant, &mut self.replicas);
+        let hosted = replicas.hosted.get_mut(&id).expect("no replica is removed in mid-advance");
+        let (replica, unsynced_bytes) = (&mut hosted.replica, cx.store.unsynced_bytes());
+        replicas.waiting_bytes -= replica.held_bytes();
+        self.effects.extend(effects);
+        replica.finish_advancing(&mut cx.around(), &mut self.effects);
         if replica.group.can_propose() {
             let last = replica.group.applied().index + replica.group.entries_in_flight();
-            let bytes = cx.store.unsynced_bytes().saturating_sub(unsynced_bytes);
+            let bytes = logged_bytes + cx.store.unsynced_bytes().saturating_sub(unsynced_bytes);
             cx.pace.on_proposed(now, (id, last), bytes);
             hosted.next_turn =
                 hosted.next_turn.max(replicas.awaiting_room.turn_after(replica.spec().stream, bytes));

@@ -56,6 +56,7 @@ impl Peers {
             self.transport.watermark = store.watermark();
         }
         self.has_records_to_release = self.transport.release_records(net);
+        self.transport.seal_bundles(|node| self.detector.zones().is_near(node));
         while let Some((node, has_mail)) = self.transport.next_ready() {
             if let Some(has_mail) = has_mail {
                 let disk = self.disk.times(self.now, self.detector.is_slow(self.me));

@@ -35,15 +35,29 @@ impl Transport {
         }
     }
 
-    /// The full form of a message that came from `from` in `envelope`.
-    pub fn expand(&self, from: NodeId, envelope: &Envelope, message: PeerMessage) -> PeerMessage {
+    /// The ends of an `envelope` that came from `from`.
+    pub fn ends(&self, from: NodeId, envelope: &Envelope) -> Ends {
+        Ends { sender: (from, envelope.watermark.boot), receiver: (self.me.id, envelope.to) }
+    }
+}
+
+/// The two boots between which an envelope has passed.
+#[derive(Clone, Copy)]
+pub(crate) struct Ends {
+    sender: (NodeId, BootId),
+    receiver: (NodeId, BootId),
+}
+
+impl Ends {
+    /// The full form of a message that came in that envelope.
+    pub fn expand(self, message: PeerMessage) -> PeerMessage {
         match message {
             PeerMessage::DirectWrites(writes) => {
-                let caller = entry_node(from, envelope.watermark.boot);
+                let caller = entry_node(self.sender.0, self.sender.1);
                 PeerMessage::PartitionRequest(PartitionRequest { caller, hops: 1, task: Task::Write(writes) })
             }
             PeerMessage::DirectAcks(acks) => {
-                PeerMessage::Answer(entry_node(self.me.id, envelope.to), acks.into())
+                PeerMessage::Answer(entry_node(self.receiver.0, self.receiver.1), acks.into())
             }
             _ => message,
         }

@@ -72,7 +72,15 @@ impl Link {
         self.posted_bytes.saturating_sub(self.outbox.len() + self.backlog)
     }
 
-    fn has_room_for_records(&self) -> bool {
+    /// Bundles are waited for only if their writes leave no room, since they may be much smaller.
+    fn has_room_for_records(&mut self, now: Instant) -> bool {
+        self.is_within_allowance() || {
+            self.collect_bundles(now);
+            self.is_within_allowance()
+        }
+    }
+
+    fn is_within_allowance(&self) -> bool {
         let taken_bytes = self.taken_bytes();
         self.records_end_at.saturating_sub(taken_bytes) + self.bundler.bytes()
             < self.pace.allowance_bytes(taken_bytes, self.holds_records())
@@ -105,7 +113,7 @@ impl Link {
         {
             self.lanes.clear(lane);
         }
-        let is_full = self.holds_records() || !self.has_room_for_records() || self.thinness.awaits_echo();
+        let is_full = self.holds_records() || !self.has_room_for_records(now) || self.thinness.awaits_echo();
         // In a lane, the answer that follows such entries would drop them, each time.
         let is_urgent = matches!(&message, PeerMessage::Raft(_, it) if it.precedes_commits());
         if is_full && (has_records(&message) && !is_urgent || self.waiting_since(lane).is_some()) {
@@ -113,18 +121,20 @@ impl Link {
             message.unshare();
             self.lanes.push(now, lane, codec::encoded_bytes(&message), message);
         } else {
+            if self.conns.is_empty() {
+                message.unshare();
+            }
             self.post(now, &message);
         }
     }
 
     fn post(&mut self, now: Instant, message: &PeerMessage) {
-        let is_bundled = self.bundler.add(message);
-        // A partition's requests keep their order.
-        if self.bundler.is_full() || !is_bundled && matches!(Lane::of(message), Some(Lane::Requests(_))) {
-            self.seal_bundle(now);
-        }
-        if is_bundled {
+        if self.bundler.add(message) {
             return;
+        }
+        // A partition's requests keep their order.
+        if matches!(Lane::of(message), Some(Lane::Requests(_))) {
+            self.seal_bundle(now);
         }
         let before = self.outbox.len();
         self.outbox.add(message);
@@ -141,13 +151,14 @@ impl Link {
 
     /// Moves the writes that have been gathered to the outbox.
     pub fn seal_bundle(&mut self, now: Instant) {
-        if self.bundler.is_empty() {
-            return;
-        }
+        self.bundler.seal();
+        self.collect_bundles(now);
+    }
+
+    fn collect_bundles(&mut self, now: Instant) {
         let before = self.outbox.len();
-        self.bundled_bytes.0 += self.bundler.bytes() as u64;
-        self.bundler.seal(|bundle| self.outbox.add_bundle(bundle));
-        let bytes = self.outbox.len() - before;
+        self.bundled_bytes.0 += self.bundler.collect(|bundle| self.outbox.add_bundle(bundle)) as u64;
+        let bytes @ 1.. = self.outbox.len() - before else { return };
         self.bundled_bytes.1 += bytes as u64;
         self.posted_bytes += bytes;
         self.records_end_at = self.posted_bytes;
@@ -166,7 +177,7 @@ impl Link {
     /// Moves as much from the lanes to the outbox as there is room for. Returns whether that was anything.
     pub fn release(&mut self, now: Instant) -> bool {
         let before = self.lanes.bytes();
-        while self.has_room_for_records()
+        while self.has_room_for_records(now)
             && (!self.thinness.awaits_echo() || self.lanes.next_bytes() < LARGE_APPEND_BYTES)
             && let Some(message) = self.lanes.pop()
         {

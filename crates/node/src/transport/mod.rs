@@ -22,6 +22,7 @@ use tidelog_protocol::wire::Bootstrap;
 use tidelog_protocol::{Address, BootId, FastMap, Instant, Member, NodeId, PartitionId, Version, marks};
 use tidelog_storage::Watermark;
 
+pub(crate) use self::direct::Ends;
 pub(crate) use self::fragments::Transfers;
 use self::lanes::Lane;
 use self::link::Link;
@@ -186,6 +187,18 @@ impl Transport {
     pub fn wake(&mut self, node: NodeId) {
         if !std::mem::replace(&mut self.links.entry(node).or_default().is_ready, true) {
             self.ready.push(node);
+        }
+    }
+
+    /// Has the bundles of all listed links made side by side. Writes are compressed unless their peer `is_near`, in this zone.
+    pub fn seal_bundles(&mut self, is_near: impl Fn(NodeId) -> bool) {
+        for node in &self.ready {
+            if let Some(link) =
+                self.links.get_mut(node).filter(|it| !it.conns.is_empty() && !it.bundler.is_empty())
+            {
+                link.bundler.crosses_zones = !is_near(*node);
+                link.bundler.seal();
+            }
         }
     }
 

@@ -3,10 +3,10 @@
 //! Frame buffers are kept small so that the receiver finds most of them whole in one read, and need not copy them
 //! together.
 
-use tidelog_protocol::frame_buffer::FrameBuffer;
+use bytes::Bytes;
+use tidelog_protocol::frame_buffer::{FrameBuffer, SHARED_FROM_BYTES};
 use tidelog_protocol::net::{ConnId, Network};
 
-use super::bundle::Bundle;
 use crate::message::{Envelope, PeerMessage};
 
 /// A frame buffer of this size takes no more messages.
@@ -37,8 +37,9 @@ impl Outbox {
         self.with_room().add(message, message.records());
     }
 
-    pub fn add_bundle(&mut self, bundle: &Bundle<'_>) {
-        self.with_room().add(&(PeerMessage::Bundle, bundle), std::iter::empty());
+    pub fn add_bundle(&mut self, bundle: &Bytes) {
+        let shared = Some(bundle).filter(|it| it.len() >= SHARED_FROM_BYTES);
+        self.with_room().add(&(PeerMessage::Bundle, bundle), shared.into_iter());
     }
 
     fn with_room(&mut self) -> &mut FrameBuffer {

@@ -20,6 +20,8 @@ pub use sampling::Sampling;
 
 /// Higher levels give vans' readings nothing more.
 const LEVEL: i32 = 1;
+/// A buffer that has this much room beyond what is unpacked into it is never grown.
+pub const SLACK_BYTES: usize = stencil::SLACK;
 
 thread_local! {
     static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::new(CCtx::create());

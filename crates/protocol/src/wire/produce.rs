@@ -207,9 +207,9 @@ impl Writes {
     }
 
     /// Each batch, with its client's connection. The entry node has checked that they decode.
+    #[inline]
     pub fn iter(&self) -> impl Iterator<Item = (ConnId, Batch<'_>)> {
-        let mut rest = &self.encoded[..];
-        std::iter::from_fn(move || Some((ConnId(take_varint(&mut rest).ok()?), Batch::take(&mut rest).ok()?)))
+        BatchesOfWrites(&self.encoded)
     }
 
     /// The batches of some connections, byte for byte. A client may have spelt its numbers at more length than we would.
@@ -228,5 +228,20 @@ impl Writes {
     /// Whether it only asks what became of earlier batches.
     pub fn is_probe(&self) -> bool {
         self.iter().next().is_some_and(|(_, batch)| batch.is_probe())
+    }
+}
+
+/// It is always inlined, so that a loop builds only those of a batch's fields that it reads.
+struct BatchesOfWrites<'a>(&'a [u8]);
+
+impl<'a> Iterator for BatchesOfWrites<'a> {
+    type Item = (ConnId, Batch<'a>);
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.0.is_empty() {
+            return None;
+        }
+        Some((ConnId(take_varint(&mut self.0).ok()?), Batch::take(&mut self.0).ok()?))
     }
 }

@@ -131,6 +131,15 @@ impl Parcel {
         Some((id, Self { from, next, last_saved_at, credit, contents, bytes: Bytes::new() }, bytes))
     }
 
+    /// The frame that [`write_with`](Self::write_with) writes, in a buffer of just its size.
+    pub fn frame_with(self, bytes: &[u8], id: SubscriptionId) -> Bytes {
+        let rest = (NodeFrame::Push(id, Push::Parcel(self.clone())), bytes.len());
+        let mut frame =
+            Vec::with_capacity(frame::HEADER_BYTES + codec::encoded_bytes(&rest) - 1 + bytes.len());
+        self.write_with(bytes, id, &mut frame);
+        frame.into()
+    }
+
     /// Appends the frame that pushes it to `out`, with `bytes` in place of its own, of which it must have none.
     pub fn write_with(self, bytes: &[u8], id: SubscriptionId, out: &mut Vec<u8>) {
         debug_assert!(self.bytes.is_empty());

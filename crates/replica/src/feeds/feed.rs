@@ -6,10 +6,13 @@ use std::time::Duration;
 use tidelog_block::Block;
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::Push;
+use tidelog_protocol::work::{self, Task};
 use tidelog_protocol::{Anchor, HashRange, Instant, NodeId, Offset, StreamId};
 
 use super::anchor_check::AnchorCheck;
 use super::fresh::Fresh;
+use super::packing::Packing;
+use super::preparing::{Parcels, Prepared};
 use super::reads::{Kind, Reads};
 use super::subscriber::{Key, Subscriber};
 use super::{Scratch, Supply};
@@ -25,6 +28,9 @@ pub(super) struct Feed {
     subscribers: BTreeMap<Key, Subscriber>,
     /// The blocks committed since the last push.
     fresh: Vec<Block>,
+    /// The task that has those, from the start of the feeds' turn until this one is served.
+    preparing: Option<Task<Prepared>>,
+    parcels: Parcels,
     /// Since when nothing more can be expected from the replica.
     stuck_since: Option<Instant>,
     /// It has had readers since before the seal. Otherwise the partition's end may be long past, and to be near it is no sign
@@ -45,6 +51,8 @@ impl Feed {
         Self {
             subscribers,
             fresh,
+            preparing: None,
+            parcels: Parcels::default(),
             stuck_since,
             has_seen_it_open: false,
             released_end: None,
@@ -95,6 +103,20 @@ impl Feed {
 
     pub fn on_committed(&mut self, block: Block) {
         self.fresh.push(block);
+    }
+
+    /// Has its readers' parcels made ahead, if the fresh blocks are worth a task and fit in `room_bytes`.
+    pub fn prepare_push(&mut self, room_bytes: &mut usize, packing: &Packing, net: &dyn Network) {
+        let bytes = self.fresh.iter().map(Block::record_bytes).sum();
+        if work::is_worth_sharing(bytes) && bytes <= *room_bytes {
+            *room_bytes -= bytes;
+            let offsets = self.fresh[0].first_offset()..self.fresh[self.fresh.len() - 1].end_offset();
+            let ready =
+                self.subscribers.values().filter(|it| offsets.contains(&it.next) && it.can_take_more(net));
+            let (orders, packing) = (ready.map(|it| it.order(net)), packing.fork(self.stream));
+            let (blocks, parcels) = (std::mem::take(&mut self.fresh), std::mem::take(&mut self.parcels));
+            self.preparing = Some(parcels.prepare((blocks, bytes), orders, packing));
+        }
     }
 
     pub fn warn_of_repeats(&mut self, net: &mut dyn Network) {
@@ -193,14 +215,21 @@ impl Feed {
     /// Sends the fresh blocks to the subscribers that have reached them. Each is sent its part before the next one's is made,
     /// so a connection with many subscriptions is soon seen to be clogged.
     fn push_fresh(&mut self, now: Instant, scratch: &mut Scratch, net: &mut dyn Network) {
+        if let Some(prepared) = self.preparing.take().map(Task::join) {
+            (self.fresh, self.parcels) = (prepared.blocks, prepared.parcels);
+            scratch.packing.merge(prepared.packing);
+        }
         if let Some(fresh) = Fresh::new(&self.fresh) {
             for subscriber in self.subscribers.values_mut() {
                 // Storage reports a block that is damaged, when the readers come to it there.
-                if fresh.is_spent(net) || fresh.push_to(now, subscriber, scratch, net).is_err() {
+                if fresh.is_spent(net)
+                    || fresh.push_to(now, subscriber, (&mut self.parcels, scratch), net).is_err()
+                {
                     break;
                 }
             }
         }
+        self.parcels.clear();
         self.fresh.clear();
         self.fresh.shrink_to(USUAL_FRESH_BLOCKS);
     }

@@ -10,11 +10,13 @@ use smallvec::SmallVec;
 use tidelog_block::{Block, Slicer};
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::{Network, Pressure};
-use tidelog_protocol::{Instant, Offset, marks};
+use tidelog_protocol::wire::{Contents, Parcel};
+use tidelog_protocol::{HashRange, Instant, Offset, StreamId, marks};
 
 use super::Scratch;
 use super::packing::Packing;
-use super::subscriber::Subscriber;
+use super::preparing::Parcels;
+use super::subscriber::{Key, Subscriber};
 
 /// What one push may queue for all its readers together. Those that it does not reach catch up in turn.
 const MAX_PUSH_BYTES: usize = 32 << 20;
@@ -22,6 +24,21 @@ const MAX_PUSH_BYTES: usize = 32 << 20;
 const MAX_SORTED_RECORDS: usize = 1 << 20;
 /// Looking at so many hashes takes about as long as sorting one record.
 const SCANS_A_SORT: usize = 32;
+
+/// All that a reader's next parcel depends on, beside the blocks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Order {
+    pub key: Key,
+    pub range: HashRange,
+    /// Where its last page ended.
+    pub told: Offset,
+    pub next: Offset,
+    pub stream: Option<StreamId>,
+    /// The parcel takes no more blocks once it uses this much.
+    pub enough_credit: usize,
+    pub most_credit: usize,
+    pub is_worth_packing: bool,
+}
 
 pub(super) struct Fresh<'a> {
     offsets: Range<Offset>,
@@ -54,39 +71,58 @@ impl<'a> Fresh<'a> {
         &self,
         now: Instant,
         subscriber: &mut Subscriber,
-        scratch: &mut Scratch,
+        (prepared, scratch): (&mut Parcels, &mut Scratch),
         net: &mut dyn Network,
     ) -> Result<(), Malformed> {
         while self.offsets.contains(&subscriber.next) && subscriber.can_take_more(net) && !self.is_spent(net)
         {
-            let unsent =
-                &self.blocks[self.blocks.partition_point(|(it, _)| it.end_offset() <= subscriber.next)..];
-            let sent_bytes = match self.gather(unsent, subscriber, net.pressure(), &mut scratch.parts)? {
-                Some(gathered) => subscriber.send_parts(now, gathered, scratch, net),
-                None => self.send_first_records(now, unsent[0].0, subscriber, &mut scratch.packing, net)?,
+            let order = subscriber.order(net);
+            let sent_bytes = if let Some(framed) = prepared.take(&order) {
+                marks::reached("a parcel was made ahead");
+                subscriber.send_framed(now, framed, net)
+            } else if let Some((parcel, bytes)) = self.fill(&order, scratch)? {
+                subscriber.send_fresh(now, parcel, bytes, net)
+            } else {
+                self.send_first_records(now, self.unsent(&order)[0].0, subscriber, &mut scratch.packing, net)?
             };
             self.sent_bytes.update(|bytes| bytes + sent_bytes);
         }
         Ok(())
     }
 
-    /// Puts its shares of whole blocks in `parts`. It gives where they end and the credit that they use, unless not one fits.
-    fn gather(
+    fn unsent(&self, order: &Order) -> &[(&'a Block, Option<Slicer<'a>>)] {
+        &self.blocks[self.blocks.partition_point(|(it, _)| it.end_offset() <= order.next)..]
+    }
+
+    /// A reader's next parcel and its bytes, unless not one block fits.
+    pub fn fill<'s>(
         &self,
-        blocks: &[(&Block, Option<Slicer>)],
-        subscriber: &Subscriber,
-        pressure: Pressure,
-        parts: &mut Vec<u8>,
-    ) -> Result<Option<(Offset, usize)>, Malformed> {
+        order: &Order,
+        Scratch { parts, packing }: &'s mut Scratch,
+    ) -> Result<Option<(Parcel, &'s [u8])>, Malformed> {
+        let Some((next, credit)) = self.gather(order, parts)? else { return Ok(None) };
+        let should_pack = order.is_worth_packing && parts.len() > credit * 2 / 3;
+        let (contents, bytes) = match should_pack.then(|| packing.pack(parts, order.stream)).flatten() {
+            Some(packed) => (Contents::PackedParts, packed),
+            None => (Contents::Parts, &parts[..]),
+        };
+        Ok(Some((
+            Parcel { from: order.told, next, credit: credit as u32, contents, ..Parcel::default() },
+            bytes,
+        )))
+    }
+
+    /// Puts its shares of whole blocks in `parts`. It gives where they end and the credit that they use, unless not one fits.
+    fn gather(&self, order: &Order, parts: &mut Vec<u8>) -> Result<Option<(Offset, usize)>, Malformed> {
         parts.clear();
         let (mut next, mut credit) = (None, 0);
-        for (block, slicer) in blocks {
-            let Some(slicer) = slicer.as_ref().filter(|_| credit < subscriber.allowance(pressure)) else {
+        for (block, slicer) in self.unsent(order) {
+            let Some(slicer) = slicer.as_ref().filter(|_| credit < order.enough_credit) else {
                 break;
             };
-            let share = slicer.share(subscriber.range)?;
+            let share = slicer.share(order.range)?;
             self.scans.update(|scans| scans + share.scanned);
-            if credit + share.credit() > subscriber.parcel_allowance(pressure) {
+            if credit + share.credit() > order.most_credit {
                 break;
             }
             share.put(parts);

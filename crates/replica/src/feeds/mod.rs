@@ -10,6 +10,7 @@ mod following;
 mod fresh;
 mod history;
 mod packing;
+mod preparing;
 mod reads;
 mod subscriber;
 #[cfg(test)]
@@ -247,6 +248,7 @@ impl Feeds {
 
     /// Pushes what is due, starts reads, and says when it next has work.
     pub fn turn(&mut self, now: Instant, source: &mut dyn Source, net: &mut dyn Network) -> Instant {
+        self.prepare_pushes(now, net);
         while let Some(&(at, partition)) = self.due.first().filter(|(at, _)| *at <= now) {
             self.due.pop_first();
             let Some(feed) = self.feeds.get_mut(&partition).filter(|feed| feed.due_at == at) else {
@@ -295,6 +297,17 @@ impl Feeds {
         });
         clogged.into_iter().for_each(|partition| self.look_at(partition, now));
         self.wake_at().min(self.reads.wake_at())
+    }
+
+    fn prepare_pushes(&mut self, now: Instant, net: &dyn Network) {
+        let mut room_bytes = self.headroom.of_limit(preparing::MOST_BYTES_A_TURN);
+        for (_, partition) in
+            self.due.iter().take_while(|(at, _)| *at <= now && net.pressure() == Pressure::Low)
+        {
+            if let Some(feed) = self.feeds.get_mut(partition) {
+                feed.prepare_push(&mut room_bytes, &self.scratch.packing, net);
+            }
+        }
     }
 
     fn wake_at(&self) -> Instant {

@@ -1,9 +1,10 @@
 //! Compressing records for one reader, where its link costs more than the node's time.
 //!
-//! That takes about a microsecond a record, which is ten times the rest of a push. So it is done only across zones and on a
+//! That takes up to a microsecond a record, which is ten times the rest of a push. So it is done only across zones and on a
 //! link that is full, and only so much in each turn. Frames that are stored compressed go as they are to any reader.
 
 use tidelog_protocol::compression::{self, Sampling};
+use tidelog_protocol::wire::Parcel;
 use tidelog_protocol::{FastMap, StreamId};
 
 /// About 5 ms of a turn, for which writes wait. The rest is sent plain.
@@ -23,6 +24,17 @@ impl Packing {
         self.bytes_this_turn = 0;
     }
 
+    /// One for a task that serves readers of `stream`. What it learns comes back with [`merge`](Self::merge).
+    pub fn fork(&self, stream: Option<StreamId>) -> Self {
+        let samplings = self.samplings.get(&stream).map(|it| (stream, *it)).into_iter().collect();
+        Self { samplings, ..Self::default() }
+    }
+
+    pub fn merge(&mut self, fork: Self) {
+        self.samplings.extend(fork.samplings);
+        self.bytes_this_turn += fork.bytes_this_turn;
+    }
+
     /// The stream has no readers left.
     pub fn forget(&mut self, stream: Option<StreamId>) {
         self.samplings.remove(&stream);
@@ -31,7 +43,10 @@ impl Packing {
     /// `plain` compressed, if there is time and it shrinks.
     pub fn pack(&mut self, plain: &[u8], stream: Option<StreamId>) -> Option<&[u8]> {
         let sampling = self.samplings.entry(stream).or_default();
-        if self.bytes_this_turn >= MOST_BYTES_A_TURN || !sampling.should_try(plain.len()) {
+        if self.bytes_this_turn >= MOST_BYTES_A_TURN
+            || plain.len() > Parcel::MAX_CREDIT
+            || !sampling.should_try(plain.len())
+        {
             return None;
         }
         self.bytes_this_turn += plain.len();

@@ -8,9 +8,10 @@ use tidelog_protocol::timing::{BACKOFF, RECENT, RETRY};
 use tidelog_protocol::wire::{Contents, NodeFrame, Parcel, Push, Subscription, SubscriptionId};
 use tidelog_protocol::{Anchor, HashRange, Instant, NodeId, Offset, Page, PageWriter, StreamId, Timestamp};
 
-use super::Scratch;
 use super::anchor_check::AnchorCheck;
+use super::fresh::Order;
 use super::packing::Packing;
+use super::preparing::Framed;
 
 /// How soon a reader hears that the partition has moved on without a record for it.
 const PROGRESS_EVERY: Duration = Duration::from_millis(250);
@@ -237,9 +238,26 @@ impl Subscriber {
     }
 
     fn pack<'a>(&mut self, plain: &[u8], packing: &'a mut Packing, net: &dyn Network) -> Option<&'a [u8]> {
-        let is_link_full = || net.pressure() > Pressure::Low && net.backlog(self.key.0) > 0;
-        let pays = (self.is_far || is_link_full()) && plain.len() <= Parcel::MAX_CREDIT;
-        pays.then(|| packing.pack(plain, self.stream))?
+        self.is_worth_packing_for(net).then(|| packing.pack(plain, self.stream))?
+    }
+
+    fn is_worth_packing_for(&self, net: &dyn Network) -> bool {
+        self.is_far || net.pressure() > Pressure::Low && net.backlog(self.key.0) > 0
+    }
+
+    /// What its next parcel of fresh records must suit.
+    pub fn order(&self, net: &dyn Network) -> Order {
+        let (Self { key, range, told, next, stream, .. }, pressure) = (self, net.pressure());
+        Order {
+            key: *key,
+            range: *range,
+            told: *told,
+            next: *next,
+            stream: *stream,
+            enough_credit: self.allowance(pressure),
+            most_credit: self.parcel_allowance(pressure),
+            is_worth_packing: self.is_worth_packing_for(net),
+        }
     }
 
     pub fn begin_page(&self) -> PageWriter {
@@ -251,24 +269,27 @@ impl Subscriber {
         self.push(Push::Page(page), net);
     }
 
-    /// Moves it on to `next`, with a parcel unless there are no `parts`. Returns the credit that this has used.
-    pub fn send_parts(
+    /// Moves it on to the parcel's end, and sends that unless it has no `bytes`. Returns the credit that this has used.
+    pub fn send_fresh(&mut self, now: Instant, parcel: Parcel, bytes: &[u8], net: &mut dyn Network) -> usize {
+        let credit = parcel.credit as usize;
+        self.next = parcel.next;
+        if !bytes.is_empty() {
+            self.send_parcel(now, parcel, bytes, net);
+        }
+        credit
+    }
+
+    /// The same for a parcel that was made ahead.
+    pub fn send_framed(
         &mut self,
         now: Instant,
-        (next, credit): (Offset, usize),
-        Scratch { parts, packing }: &mut Scratch,
+        Framed { next, credit, frame }: Framed,
         net: &mut dyn Network,
     ) -> usize {
         self.next = next;
-        if !parts.is_empty() {
-            let is_mostly_plain = parts.len() > credit * 2 / 3;
-            let (contents, bytes) = match is_mostly_plain.then(|| self.pack(parts, packing, net)).flatten() {
-                Some(packed) => (Contents::PackedParts, packed),
-                None => (Contents::Parts, &parts[..]),
-            };
-            let parcel =
-                Parcel { from: self.told, next, credit: credit as u32, contents, ..Parcel::default() };
-            self.send_parcel(now, parcel, bytes, net);
+        if !frame.is_empty() {
+            self.on_sent(now, next, credit);
+            net.send_bytes(self.key.0, frame);
         }
         credit
     }

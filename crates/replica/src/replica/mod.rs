@@ -120,7 +120,8 @@ impl Replica {
         }
     }
 
-    /// Does all that can be done now.
+    /// Begins all that can be done now. Its next call must be [`finish_advancing`](Self::finish_advancing), and until then
+    /// the blocks of its new entries are packed.
     pub fn advance(
         &mut self,
         outlook: Outlook<'_>,
@@ -156,10 +157,15 @@ impl Replica {
         let refuses_new_keys = outlook.refuses_new_keys || self.key_table_fullness() >= 1.0;
         let awaits_migration = outlook.awaits_migration || self.must_roll();
         self.serve_waiting(Outlook { refuses_new_keys, awaits_migration, ..outlook }, around, effects);
-        if self.lead.is_some() {
+        self.room_for_receipts = outlook.room_for_receipts.unwrap_or(usize::MAX);
+    }
+
+    /// Puts the new entries in the log.
+    pub fn finish_advancing(&mut self, around: &mut Surroundings<'_>, effects: &mut Vec<Effect>) {
+        if let Some(lead) = &mut self.lead {
+            lead.appender.propose(&mut self.group);
             self.commit(around, effects);
         }
-        self.room_for_receipts = outlook.room_for_receipts.unwrap_or(usize::MAX);
         self.trim_state(around.now.instant);
     }
 

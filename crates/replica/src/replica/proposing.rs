@@ -90,8 +90,9 @@ impl Replica {
         if self.takes_writes()
             && let Some(lead) = self.lead.as_mut().filter(|it| it.appender.stamper.claims.has_changes())
         {
-            let draft = lead.appender.draft((&self.spec, &self.state), 0, &outlook, around.now.wall);
-            lead.appender.propose((draft, now), &self.state, &mut self.group);
+            lead.appender.finish((Vec::new(), now), &self.state, |appender, _| {
+                appender.draft((&self.spec, &self.state), 0, &outlook, around.now.wall)
+            });
         }
         self.hold_time = REQUEST_TIMEOUT;
         if self.takes_writes() {
@@ -125,6 +126,11 @@ impl Replica {
         if self.is_braked() { FULL_ENTRY_BYTES.min(self.tuning.piece_bytes / 2) } else { FULL_ENTRY_BYTES }
     }
 
+    /// It counts those that are still being packed.
+    fn entries_in_flight(&self) -> u64 {
+        self.group.entries_in_flight() + self.lead.as_ref().map_or(0, |lead| lead.appender.unproposed())
+    }
+
     fn has_room_for_an_entry(&self, around: &Surroundings<'_>) -> bool {
         let limit = match self.waiting_bytes {
             _ if around.store.backlog_bytes() >= CROWDED_BYTES => 1,
@@ -137,7 +143,7 @@ impl Replica {
         let Some(lead) = &self.lead else { return false };
         lead.has_room_for_answers()
             && !self.waiting.is_empty()
-            && self.group.entries_in_flight() < limit.min(lead.resharding.most_entries.unwrap_or(limit))
+            && self.entries_in_flight() < limit.min(lead.resharding.most_entries.unwrap_or(limit))
     }
 
     /// They have one entry in flight at a time, so what they add to the disk's queue is bounded too.
@@ -147,15 +153,16 @@ impl Replica {
         around: &mut Surroundings<'_>,
         effects: &mut Vec<Effect>,
     ) {
-        let (applied, before) = (self.group.applied().index, self.group.entries_in_flight());
+        let (applied, before) = (self.group.applied().index, self.entries_in_flight());
         let may_go = |lead: &Lead| lead.overtaken_at <= applied && lead.has_room_for_answers();
         if self.lead.as_ref().is_some_and(may_go)
             && let count @ 1.. = self.bring_light_forward(outlook.light_bytes)
         {
             let bytes = self.waiting.iter().take(count).map(|(_, request)| request.bytes()).sum();
             self.propose_entry(bytes, outlook, around, effects);
-            if let Some(lead) = self.lead.as_mut().filter(|_| self.group.entries_in_flight() > before) {
-                lead.overtaken_at = applied + self.group.entries_in_flight();
+            let after = self.entries_in_flight();
+            if let Some(lead) = self.lead.as_mut().filter(|_| after > before) {
+                lead.overtaken_at = applied + after;
             }
         }
     }
@@ -178,19 +185,21 @@ impl Replica {
         }
         self.waiting_bytes -= bytes;
         let record_bytes = bytes - count * size_of::<PartitionRequest>();
-        let mut draft =
-            lead.appender.draft((&self.spec, &self.state), record_bytes, &outlook, around.now.wall);
-        for (_, request) in self.waiting.range(..count) {
-            let Task::Write(writes) = &request.task else {
-                lead.confirming.push_back((self.group.confirm_leadership(), request.clone()));
-                continue;
-            };
-            let refusals =
-                lead.appender.add(&mut draft, (request.caller, writes), (&self.spec, &self.state), around);
-            effects.extend(refusals.map(|acks| Effect::Answer(request.caller, acks.into())));
-        }
-        lead.appender.propose((draft, since), &self.state, &mut self.group);
-        self.waiting.drain(..count);
+        let requests = self.waiting.drain(..count).map(|(_, request)| request).collect();
+        lead.appender.finish((requests, since), &self.state, |appender, requests| {
+            let mut draft =
+                appender.draft((&self.spec, &self.state), record_bytes, &outlook, around.now.wall);
+            for request in requests {
+                let Task::Write(writes) = &request.task else {
+                    lead.confirming.push_back((self.group.confirm_leadership(), request.clone()));
+                    continue;
+                };
+                let refusals =
+                    appender.add(&mut draft, (request.caller, writes), (&self.spec, &self.state), around);
+                effects.extend(refusals.map(|acks| Effect::Answer(request.caller, acks.into())));
+            }
+            draft
+        });
         bytes
     }
 }

@@ -3,13 +3,16 @@
 use std::io;
 
 use tidelog_protocol::net::ConnId;
+use tidelog_protocol::work::{Task, is_worth_sharing};
 
 use super::Sockets;
 use super::connection::Party;
-use super::writer_threads::work;
+use super::writer_threads::{Return, work};
 
 /// After a write of this size the endpoint gets another turn, as it may have been holding back.
 const LARGE_WRITE_BYTES: usize = 64 << 10;
+/// A task is weighed in bytes of records to pack. So many are sent in the time that one is packed.
+const SEND_SPEED: usize = 2;
 
 impl Sockets {
     /// Writes at most once to each connection. Nodes come first, and never wait for a writer thread.
@@ -18,11 +21,17 @@ impl Sockets {
         self.take_back_write_jobs();
         let (mut to_write, mut clients_work, mut is_awaited) =
             (std::mem::take(&mut self.table.to_write), 0, false);
+        let mut to_nodes = Vec::new();
         to_write.retain(|conn| {
             let Some(connection) = self.table.open.get_mut(conn) else { return false };
             connection.in_write_queue = false;
             if connection.lent_bytes > 0 {
                 is_awaited = true;
+            } else if connection.party == Party::Node
+                && is_worth_sharing(connection.outbox.len())
+                && let Some(write_job) = connection.lend(*conn)
+            {
+                to_nodes.push(Task::spawn(write_job.work() / SEND_SPEED, || write_job.run()));
             } else if connection.party != Party::Client {
                 self.write(*conn);
             } else {
@@ -44,6 +53,7 @@ impl Sockets {
         }
         to_write.drain(..).for_each(|conn| self.write(conn));
         self.table.to_write = to_write;
+        to_nodes.into_iter().for_each(|task| self.take_back(task.join()));
         if is_awaited {
             self.writer_threads.await_returns();
         }
@@ -68,19 +78,21 @@ impl Sockets {
     }
 
     pub(super) fn take_back_write_jobs(&mut self) {
-        for (conn, unsent) in self.writer_threads.take_returns() {
-            let Some(connection) = self.table.open.get_mut(&conn) else { continue };
-            let (was_all_sent, has_more) = (unsent.is_none(), connection.outbox.len() > 0);
-            let bytes = connection.take_back(unsent);
-            self.on_sent(conn, bytes);
-            if !was_all_sent {
-                // Only the loop's own write may decide that the socket is full. The event that says it has
-                // room again could have come and gone while the write job was on its way back.
-                self.write(conn);
-            } else if has_more {
-                self.table.backlogs.forget(conn);
-                self.table.queue_write(conn);
-            }
+        self.writer_threads.take_returns().into_iter().for_each(|it| self.take_back(it));
+    }
+
+    fn take_back(&mut self, (conn, unsent): Return) {
+        let Some(connection) = self.table.open.get_mut(&conn) else { return };
+        let (was_all_sent, has_more) = (unsent.is_none(), connection.outbox.len() > 0);
+        let bytes = connection.take_back(unsent);
+        self.on_sent(conn, bytes);
+        if !was_all_sent {
+            // Only the loop's own write may decide that the socket is full. The event that says it has
+            // room again could have come and gone while the write job was on its way back.
+            self.write(conn);
+        } else if has_more {
+            self.table.backlogs.forget(conn);
+            self.table.queue_write(conn);
         }
     }
 }

@@ -34,7 +34,7 @@ pub(super) fn work(bytes: usize, has_tls: bool) -> usize {
 }
 
 impl WriteJob {
-    fn work(&self) -> usize {
+    pub fn work(&self) -> usize {
         work(self.outbox.len(), self.transport.has_tls())
     }
 
@@ -45,7 +45,7 @@ impl WriteJob {
 }
 
 /// A write job's connection, and what is left if it did not finish. If that was for an error, the loop will meet it too.
-type Return = (ConnId, Option<Box<Outbox>>);
+pub(super) type Return = (ConnId, Option<Box<Outbox>>);
 
 #[derive(Default)]
 struct Returns {

@@ -3,15 +3,15 @@
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::{NodeId, codec};
 
+use super::bundles::Origin;
 use crate::bootstrap;
 use crate::message::{ANY_SEED, Envelope, Hello};
 use crate::node::Node;
-use crate::transport::bundle;
 
 impl Node {
     pub(in crate::node) fn on_peer_frame(&mut self, conn: ConnId, body: &[u8], net: &mut dyn Network) {
         let understood = match self.cx.peers.transport().peer_on(conn) {
-            Some(from) => self.on_envelope(from, body),
+            Some(from) => self.on_envelope((conn, from), body, net),
             None if self.seed_check.awaits_seeds(conn) => codec::decode(body).map(|seeds| {
                 self.seed_check.on_seeds(self.cx.now.instant, conn, seeds);
                 self.cx.peers.close(conn, net)
@@ -19,9 +19,13 @@ impl Node {
             None => codec::decode(body).map(|hello| self.on_hello(conn, &hello, net)),
         };
         if understood.is_err() {
-            tracing::warn!(conn = conn.0, "closing a peer's connection, on which came something unreadable");
-            self.cx.peers.close(conn, net);
+            self.close_unreadable(conn, net);
         }
+    }
+
+    pub(super) fn close_unreadable(&mut self, conn: ConnId, net: &mut dyn Network) {
+        tracing::warn!(conn = conn.0, "closing a peer's connection, on which came something unreadable");
+        self.cx.peers.close(conn, net);
     }
 
     fn on_hello(&mut self, conn: ConnId, hello: &Hello, net: &mut dyn Network) {
@@ -47,7 +51,12 @@ impl Node {
         self.spread_peer_events();
     }
 
-    fn on_envelope(&mut self, from: NodeId, mut body: &[u8]) -> Result<(), codec::Malformed> {
+    fn on_envelope(
+        &mut self,
+        (conn, from): (ConnId, NodeId),
+        mut body: &[u8],
+        net: &mut dyn Network,
+    ) -> Result<(), codec::Malformed> {
         if !self.cx.learn_version(codec::take(&mut { body })?) {
             return Ok(());
         }
@@ -55,10 +64,8 @@ impl Node {
         let envelope = codec::take::<Envelope>(&mut body)?;
         if self.cx.peers.on_envelope(from, &envelope) {
             let kinship = self.judge_envelope(from, &envelope);
-            bundle::for_each_message(body, |message| {
-                let message = self.cx.peers.transport().expand(from, &envelope, message);
-                self.on_message_of(from, kinship, message);
-            })?;
+            let ends = self.cx.peers.transport().ends(from, &envelope);
+            self.on_contents(Origin { conn, from, ends, kinship }, body, net)?;
             self.map.on_peer_index(self.cx.now.instant, from, envelope.map_index);
             if envelope.map_index <= self.map.map().index() {
                 self.map_compared_at = self.cx.now.instant;

@@ -15,6 +15,7 @@
 //!
 //! A bundle depends on no other, so links may lose any. The receiver gets exactly the batches that were put in.
 
+mod bundler;
 mod reader;
 #[cfg(test)]
 mod tests;
@@ -26,8 +27,8 @@ use tidelog_protocol::wire::{Caller, Writes};
 use tidelog_protocol::{ProducerId, StreamId};
 use tidelog_replica::{PartitionRequest, Task};
 
-pub(crate) use self::reader::for_each_message;
-pub(super) use self::writer::Bundler;
+pub(super) use self::bundler::Bundler;
+pub(crate) use self::reader::{Item, open};
 use crate::message::PeerMessage;
 
 const FRESH: u8 = 1;
@@ -40,9 +41,9 @@ const LACKS_HASHES: u8 = 32;
 /// The count of such records is one, and is left out too.
 const HAS_ONE_RECORD: u8 = 64;
 
-/// It follows a [`PeerMessage::Bundle`] in an envelope.
+/// It follows a [`PeerMessage::Bundle`] in an envelope, as a byte string.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Bundle<'a> {
+struct Bundle<'a> {
     /// The size of the writes that were put in.
     writes_bytes: usize,
     is_compressed: bool,

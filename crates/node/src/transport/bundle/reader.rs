@@ -1,5 +1,7 @@
 //! Turning a bundle back into writes. They are slices of one buffer.
 
+use std::cell::Cell;
+
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tidelog_protocol::codec::{self, Malformed, put_varint, take_varint};
@@ -8,6 +10,7 @@ use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{Batch, Tag, Writes};
 use tidelog_protocol::{HashFunction, KeyHash, ProducerId, Record, frame};
 
+use super::bundler::FULL_BYTES;
 use super::{
     Bundle, FOLLOWS_HOLES, FRESH, HAS_ONE_RECORD, HAS_SLOT, HAS_UNSETTLED, LACKS_HASHES, Sender, Source,
     WANTS_REFUSED_KEYS, message_of,
@@ -17,25 +20,50 @@ use crate::message::PeerMessage;
 /// A nearly full bundle, and then writes that end with a client's largest frame, fit with room to spare.
 const MOST_BYTES: usize = 2 * frame::MAX_REQUEST_BYTES;
 
-/// Gives each message in the rest of an envelope to `take`, those in its bundles included.
-pub(crate) fn for_each_message(mut rest: &[u8], mut take: impl FnMut(PeerMessage)) -> Result<(), Malformed> {
-    while !rest.is_empty() {
-        match codec::take(&mut rest)? {
-            PeerMessage::Bundle => codec::take::<Bundle<'_>>(&mut rest)?.open(&mut take)?,
-            message => take(message),
-        }
+/// One of the things that follow an envelope.
+pub(crate) enum Item<'a> {
+    Message(PeerMessage),
+    /// It [opens](open) to at most `writes_bytes`.
+    Bundle {
+        encoded: &'a [u8],
+        writes_bytes: usize,
+    },
+}
+
+impl<'a> Item<'a> {
+    #[inline]
+    pub fn take(rest: &mut &'a [u8]) -> Result<Self, Malformed> {
+        Ok(match codec::take(rest)? {
+            PeerMessage::Bundle => {
+                let encoded = codec::take_field(rest)?;
+                Self::Bundle {
+                    encoded,
+                    writes_bytes: codec::decode::<Bundle<'_>>(encoded)?.writes_bytes.min(MOST_BYTES),
+                }
+            }
+            message => Self::Message(message),
+        })
     }
+}
+
+/// Gives each message in a bundle to `take`, or none unless all of it is sound.
+pub(crate) fn open(encoded: &[u8], take: impl FnMut(PeerMessage)) -> Result<(), Malformed> {
+    thread_local!(static UNPACKED: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
+    let mut unpacked = UNPACKED.take();
+    codec::decode::<Bundle<'_>>(encoded)?.open(&mut unpacked, take)?;
+    unpacked.clear();
+    unpacked.shrink_to(2 * FULL_BYTES);
+    UNPACKED.set(unpacked);
     Ok(())
 }
 
 impl Bundle<'_> {
-    /// Gives nothing unless all of it is sound.
-    pub(super) fn open(&self, mut take: impl FnMut(PeerMessage)) -> Result<(), Malformed> {
-        let (limit, mut unpacked) = (self.writes_bytes.min(MOST_BYTES), Vec::new());
+    fn open(&self, unpacked: &mut Vec<u8>, mut take: impl FnMut(PeerMessage)) -> Result<(), Malformed> {
+        let limit = self.writes_bytes.min(MOST_BYTES);
         if self.is_compressed {
-            padded::decompress(self.bodies, limit, &mut unpacked)?;
+            padded::decompress(self.bodies, limit, unpacked)?;
         }
-        let bodies = if self.is_compressed { &unpacked } else { self.bodies };
+        let bodies = if self.is_compressed { &unpacked[..] } else { self.bodies };
         let mut columns = Columns { heads: self.heads, bodies, sources: SmallVec::new() };
         let (mut all, mut parts, mut sender) = (Vec::with_capacity(limit), SmallVec::<[_; 32]>::new(), None);
         while !columns.heads.is_empty() {

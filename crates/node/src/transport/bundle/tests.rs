@@ -13,11 +13,10 @@ fn encoded(hash: HashFunction, key: &[u8], value: &[u8]) -> Vec<u8> {
     encoded
 }
 
-fn sealed(bundler: &mut Bundler, messages: &[PeerMessage]) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    messages.iter().for_each(|message| assert!(bundler.add(message)));
-    bundler.seal(|bundle| codec::encode_into(&(PeerMessage::Bundle, bundle), &mut bytes));
-    bytes
+fn sealed(is_tried: bool, messages: &[PeerMessage]) -> Vec<u8> {
+    let writes =
+        Vec::from_iter(messages.iter().filter_map(writes_in).map(|(sender, it)| (sender, it.clone())));
+    writer::write(&writes, is_tried.then_some(&mut Default::default())).into()
 }
 
 fn bundler(crosses_zones: bool) -> Bundler {
@@ -68,7 +67,13 @@ fn a_peer_gets_the_writes_that_were_put_in() {
         let mut bundler = bundler(crosses_zones);
         for messages in bundles {
             let mut got = Vec::new();
-            for_each_message(&sealed(&mut bundler, &messages), |message| got.push(message)).unwrap();
+            for message in messages.iter().map(Some).chain([None]) {
+                if !message.is_some_and(|it| bundler.add(it)) {
+                    bundler.seal();
+                    bundler.collect(|bundle| open(bundle, |message| got.push(message)).unwrap());
+                    got.extend(message.and_then(writes_in).map(|(sender, it)| message_of(sender, it.clone())));
+                }
+            }
             prop_assert_eq!(codec::encode(&got), codec::encode(&messages));
         }
     });
@@ -77,9 +82,9 @@ fn a_peer_gets_the_writes_that_were_put_in() {
 proptest! {
     #[test]
     fn a_garbled_bundle_gives_whole_batches_or_nothing(sent in vec(message(), 1..5), at: prop::sample::Index, byte: u8) {
-        let (mut bytes, mut got) = (sealed(&mut bundler(true), &sent), Vec::new());
-        *at.get_mut(&mut bytes[1..]) = byte;
-        let opened = codec::decode::<Bundle<'_>>(&bytes[1..]).and_then(|it| it.open(|message| got.push(message)));
+        let (mut bytes, mut got) = (sealed(true, &sent), Vec::new());
+        *at.get_mut(&mut bytes) = byte;
+        let opened = open(&bytes, |message| got.push(message));
         prop_assert!(opened.is_ok() || got.is_empty());
         for (_, writes) in got.iter().filter_map(writes_in) {
             prop_assert_eq!(&writes.only(|_| true), writes);
@@ -87,7 +92,7 @@ proptest! {
     }
 }
 
-/// A record with a key of 12 bytes from each of 300 gateways in 40 pools, for 20 partitions. Gives its bytes in a bundle.
+/// A record with a key of 12 bytes from each of 300 gateways in 40 pools, for 20 partitions. Gives its bytes on a link.
 fn bytes_a_record(crosses_zones: bool, mut value: impl FnMut() -> Vec<u8>) -> usize {
     let random = &mut random();
     let (stream, pools) = (StreamId(random.random()), [(); 40].map(|()| ProducerId::random(random).family()));
@@ -108,7 +113,11 @@ fn bytes_a_record(crosses_zones: bool, mut value: impl FnMut() -> Vec<u8>) -> us
         let encoded = (0..15).flat_map(|_| writes(id)).collect();
         PeerMessage::DirectWrites(Writes { partition: PartitionId(id), encoded })
     }));
-    sealed(&mut bundler(crosses_zones), &messages).len() / 300
+    let mut bundler = bundler(crosses_zones);
+    let mut bytes: usize = messages.iter().filter(|it| !bundler.add(it)).map(codec::encoded_bytes).sum();
+    bundler.seal();
+    bundler.collect(|bundle| bytes += bundle.len());
+    bytes / 300
 }
 
 #[test]
@@ -129,7 +138,9 @@ fn large_batches_are_copied_only_to_be_compressed() {
     let records = &encoded(HashFunction::Xxh3, b"van", &noise);
     let message = PeerMessage::DirectWrites(Writes::one(ConnId(1), &Batch { records, ..batch(1) }));
     let copies = [false, true].map(bundler).map(|mut bundler| {
-        (0..640).filter(|_| bundler.add(&message).then(|| bundler.seal(|_| {})).is_some()).count()
+        (0..640)
+            .filter(|_| bundler.add(&message).then(|| (bundler.seal(), bundler.collect(|_| {}))).is_some())
+            .count()
     });
     assert!(copies[0] == 0 && (10..20).contains(&copies[1]), "{copies:?}");
 }

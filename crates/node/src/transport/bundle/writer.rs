@@ -1,89 +1,68 @@
-//! Making one link's bundles.
+//! Turning writes into a bundle.
 
+use std::cell::RefCell;
+
+use bytes::Bytes;
 use tidelog_protocol::codec::{self, put_varint};
 use tidelog_protocol::compression::{Sampling, padded};
-use tidelog_protocol::frame_buffer::SHARED_FROM_BYTES;
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::wire::Batch;
+use tidelog_protocol::wire::{Batch, Writes};
 use tidelog_protocol::{FastMap, HashFunction, KeyHash, ProducerId, Records, StreamId};
 
+use super::bundler::FULL_BYTES;
 use super::{
     Bundle, FOLLOWS_HOLES, FRESH, HAS_ONE_RECORD, HAS_SLOT, HAS_UNSETTLED, LACKS_HASHES, Sender, Source,
-    WANTS_REFUSED_KEYS, writes_in,
+    WANTS_REFUSED_KEYS,
 };
-use crate::message::PeerMessage;
 
-/// A larger bundle packs no better.
-const FULL_BYTES: usize = 64 << 10;
-/// Beside a batch of this size, its head is not worth a copy.
-const LARGE_BATCH_BYTES: usize = 2 << 10;
+/// The encoded bundle of these writes. It is compressed only if there is a `sampling`, which has said to try.
+pub(super) fn write(writes: &[(Sender, Writes)], sampling: Option<&mut Sampling>) -> Bytes {
+    thread_local!(static COLUMNS: RefCell<Columns> = RefCell::default());
+    COLUMNS.with_borrow_mut(|columns| {
+        writes.iter().for_each(|(sender, writes)| columns.put_writes(*sender, writes));
+        columns.finish(writes.iter().map(|(_, writes)| writes.encoded.len()).sum(), sampling)
+    })
+}
 
+/// A bundle in the making. Each thread makes all of its bundles in the same memory, which stays in its cache.
 #[derive(Default)]
-pub(in crate::transport) struct Bundler {
-    /// Within a zone bytes are free, and compressing them would only cost time.
-    pub crosses_zones: bool,
-    sampling: Sampling,
+struct Columns {
     heads: Vec<u8>,
     bodies: Vec<u8>,
+    packed: Vec<u8>,
     /// Each, by its family, with its number and its first producer.
     sources: FastMap<Source, (u64, ProducerId)>,
     sender: Sender,
     stream_and_epoch: Option<(StreamId, u64)>,
-    writes_bytes: usize,
 }
 
-impl Bundler {
-    /// The size of the writes that it holds.
-    pub fn bytes(&self) -> usize {
-        self.writes_bytes
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.heads.is_empty()
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.writes_bytes >= FULL_BYTES
-    }
-
-    /// Takes a copy of `message` if that is writes, and says whether it has. Large batches that would not be compressed
-    /// gain nothing here, and are left to be sent from where they are.
-    pub fn add(&mut self, message: &PeerMessage) -> bool {
-        let Some((sender, writes)) = writes_in(message) else { return false };
-        let bytes = writes.encoded.len();
-        let is_bulk = bytes >= SHARED_FROM_BYTES && writes.iter().nth(bytes / LARGE_BATCH_BYTES).is_none();
-        if is_bulk && !self.should_try(bytes) {
-            return false;
-        }
+impl Columns {
+    fn put_writes(&mut self, sender: Sender, writes: &Writes) {
         let is_new = std::mem::replace(&mut self.sender, sender) != sender;
         codec::encode_into(&(is_new.then_some(sender), writes.partition), &mut self.heads);
+        tidelog_protocol::warm(&writes.encoded);
         writes.iter().for_each(|(conn, batch)| self.put_batch(conn, &batch));
         self.heads.push(0);
-        self.writes_bytes += bytes;
-        true
     }
 
-    /// Gives what it holds to `post`, and begins the next bundle.
-    pub fn seal(&mut self, post: impl FnOnce(&Bundle<'_>)) {
-        let mut packed = Vec::new();
-        let is_compressed = self.should_try(self.bodies.len())
-            && padded::compress_sampled(&self.bodies, &mut self.sampling, &mut packed);
+    fn finish(&mut self, writes_bytes: usize, sampling: Option<&mut Sampling>) -> Bytes {
+        let is_compressed = sampling
+            .is_some_and(|sampling| padded::compress_sampled(&self.bodies, sampling, &mut self.packed));
         if is_compressed {
             tidelog_protocol::marks::reached("a bundle was compressed");
         }
-        let bodies = if is_compressed { &packed } else { &self.bodies };
-        post(&Bundle { writes_bytes: self.writes_bytes, is_compressed, heads: &self.heads, bodies });
-        for column in [&mut self.heads, &mut self.bodies] {
+        let bodies = if is_compressed { &self.packed } else { &self.bodies };
+        let bundle = Bundle { writes_bytes, is_compressed, heads: &self.heads, bodies };
+        let mut encoded = Vec::with_capacity(codec::encoded_bytes(&bundle));
+        codec::encode_into(&bundle, &mut encoded);
+        for column in [&mut self.heads, &mut self.bodies, &mut self.packed] {
             column.clear();
             column.shrink_to(2 * FULL_BYTES);
         }
         self.sources.clear();
         self.sources.shrink_to(FULL_BYTES / size_of::<Source>() / 4);
-        (self.sender, self.stream_and_epoch, self.writes_bytes) = (None, None, 0);
-    }
-
-    fn should_try(&mut self, bytes: usize) -> bool {
-        self.crosses_zones && self.sampling.should_try(bytes)
+        (self.sender, self.stream_and_epoch) = (None, None);
+        encoded.into()
     }
 
     #[inline]

@@ -28,7 +28,7 @@ const MARK: [u8; 4] = *b"tls\x83";
 /// So many bytes are compared or copied at once. The reference is always at least this far back, so no copy overlaps itself.
 const WIDTH: usize = 16;
 /// The last step may pass the end of the text. Both directions have this much room there, which also serves loads and stores.
-const SLACK: usize = 6 * WIDTH;
+pub(super) const SLACK: usize = 6 * WIDTH;
 
 /// Up to here, a step's kind is a count of decimal digits. The reference skips its own number.
 const MOST_DIGITS: u8 = 9;
@@ -76,7 +76,7 @@ pub(super) fn is_marked(packed: &[u8]) -> bool {
 
 /// Lends `work` so many bytes, of any content. A thread keeps enough for the usual frames, since those stay in its cache.
 fn with_scratch<T>(bytes: usize, work: impl FnOnce(&mut [u8]) -> T) -> T {
-    const MOST_KEPT_BYTES: usize = 512 << 10;
+    const MOST_KEPT_BYTES: usize = 768 << 10;
     thread_local!(static SCRATCH: std::cell::Cell<Vec<u8>> = const { std::cell::Cell::new(Vec::new()) });
     let mut scratch = SCRATCH.take();
     if scratch.len() < bytes {
