@@ -54,7 +54,7 @@ pub use ids::{
 pub use kinesis::{KinesisChange, KinesisState};
 pub use lineage::{Child, Decision, Digest, Ending, Holder, Intent, Located, LogPosition, Partition};
 pub use page::{Page, PageWriter, SavedRecord};
-pub use prefetch::{prefetch, prefetch_room, warm};
+pub use prefetch::{prefetch, prefetch_all, prefetch_room, warm};
 pub use range_map::RangeMap;
 pub use rate_limit::RateLimit;
 pub use record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, RECEIPTS_PER_CALL, Record, Records};

@@ -13,6 +13,15 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
 }
 
+/// The same for all of a large value, whose fields will be looked at in no order.
+#[inline]
+pub fn prefetch_all<T>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    (0..size_of::<T>())
+        .step_by(CACHE_LINE_BYTES)
+        .for_each(|offset| prefetch_line(start.wrapping_add(offset)));
+}
+
 /// The same for room that is about to be written: so many values from `start` on. A store that misses holds up
 /// all those behind it.
 #[inline]

@@ -6,7 +6,7 @@ use rand::Rng;
 use rand_distr::Exp1;
 use tidelog_protocol::Random;
 
-use crate::clock::{Micros, Timetable, micros};
+use crate::clock::{Micros, Timetable};
 use crate::workload::Workload;
 
 /// Gives each arrival's phase and time.
@@ -49,7 +49,10 @@ impl Iterator for Arrivals {
             if self.expected < arrivals {
                 // Solves first_rate * t + slope * t^2 / 2 = expected, in the form that allows no slope.
                 let rate = (first_rate * first_rate + 2.0 * slope * self.expected).max(0.0).sqrt();
-                return Some((self.phase, start + micros(2.0 * self.expected / (first_rate + rate))));
+                return Some((
+                    self.phase,
+                    start + (2e6 * self.expected / (first_rate + rate) + 0.5) as Micros,
+                ));
             }
             self.expected -= arrivals;
             self.phase += 1;

@@ -16,7 +16,7 @@ use std::task::{Poll, Waker};
 use std::time::{Duration, SystemTime};
 
 use tidelog_protocol::net::Endpoint;
-use tidelog_protocol::{Instant, Now};
+use tidelog_protocol::{Instant, Now, prefetch_all};
 use tokio::sync::Notify;
 
 use crate::Client;
@@ -143,6 +143,8 @@ async fn run<E: Endpoint>(task: Task<E>, mut sockets: Sockets) {
     let shared = &task.shared;
     let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
     poll_fn(|cx| {
+        // Among many clients it has left the cache since its last turn. It comes back while the sockets are read.
+        prefetch_all(&**shared);
         sockets.receive(cx, shared);
         let mut state = shared.lock();
         let due = state.machine.turn(now(), &mut sockets);

@@ -1,16 +1,15 @@
 //! The real [`Network`]: TCP connections, all polled by one task.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::io;
-use std::ops::Bound;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use smallvec::SmallVec;
 use tidelog_protocol::inbox::{Frames, Inbox};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::NodeFrame;
-use tidelog_protocol::{Address, Now, codec};
+use tidelog_protocol::{Address, Now, codec, prefetch_all};
 use tidelog_security::Credentials;
 use tokio::io::ReadBuf;
 use tokio::sync::Semaphore;
@@ -34,9 +33,35 @@ pub(super) struct Sockets {
     credentials: Option<Credentials>,
     on_connect: Option<OnConnect>,
     next_id: u64,
-    open: BTreeMap<ConnId, Socket>,
+    open: Open,
     /// Closed by the machine, and owed one last write.
     closing: Vec<Socket>,
+}
+
+/// In the order of their ids. Most clients have only a few, which lie in the task itself.
+#[derive(Default)]
+struct Open(SmallVec<[(ConnId, Socket); 4]>);
+
+impl Open {
+    fn find(&self, conn: ConnId) -> Option<usize> {
+        self.0.binary_search_by_key(&conn, |(conn, _)| *conn).ok()
+    }
+
+    fn get(&self, conn: ConnId) -> Option<&Socket> {
+        self.find(conn).map(|at| &self.0[at].1)
+    }
+
+    fn get_mut(&mut self, conn: ConnId) -> Option<&mut Socket> {
+        self.find(conn).map(|at| &mut self.0[at].1)
+    }
+
+    fn remove(&mut self, conn: ConnId) -> Option<Socket> {
+        self.find(conn).map(|at| self.0.remove(at).1)
+    }
+
+    fn next_after(&self, last: Option<ConnId>) -> Option<ConnId> {
+        self.0.get(self.0.partition_point(|(conn, _)| Some(*conn) <= last)).map(|(conn, _)| *conn)
+    }
 }
 
 struct Socket {
@@ -62,9 +87,10 @@ impl Sockets {
 
     /// Hands the machine all that has arrived, and tells it of connections that have failed.
     pub fn receive<E: Endpoint>(&mut self, cx: &mut Context<'_>, shared: &Shared<E>) {
-        let mut after = Bound::Unbounded;
-        while let Some((&conn, _)) = self.open.range((after, Bound::Unbounded)).next() {
-            after = Bound::Excluded(conn);
+        prefetch_all(&self.open);
+        let mut last = None;
+        while let Some(conn) = self.open.next_after(last) {
+            last = Some(conn);
             let result = SCRATCH.with_borrow_mut(|scratch| self.receive_from(conn, scratch, cx, shared));
             if let Err(error) = result {
                 tracing::debug!(%error, "a connection has failed");
@@ -80,7 +106,7 @@ impl Sockets {
                         self,
                     );
                 }
-                if self.open.remove(&conn).is_some() {
+                if self.open.remove(conn).is_some() {
                     shared.lock().machine.on_closed(now(), conn, self);
                 }
             }
@@ -89,7 +115,7 @@ impl Sockets {
 
     /// Writes what the network will take.
     pub fn transmit(&mut self, cx: &mut Context<'_>) {
-        for socket in self.open.values_mut().chain(&mut self.closing) {
+        for socket in self.open.0.iter_mut().map(|(_, socket)| socket).chain(&mut self.closing) {
             let backlog = socket.backlog();
             match socket.write(cx) {
                 Poll::Ready(Err(_)) => {
@@ -114,7 +140,7 @@ impl Sockets {
             self.on_connect.clone(),
             queue,
         )));
-        self.open.insert(conn, Socket { stream, inbox: Inbox::default(), outbox: Vec::new(), written: 0 });
+        self.open.0.push((conn, Socket { stream, inbox: Inbox::default(), outbox: Vec::new(), written: 0 }));
         conn
     }
 
@@ -126,7 +152,7 @@ impl Sockets {
         shared: &Shared<E>,
     ) -> io::Result<()> {
         for _ in 0..READS_PER_TURN {
-            let Some(socket) = self.open.get_mut(&conn) else { return Ok(()) };
+            let Some(socket) = self.open.get_mut(conn) else { return Ok(()) };
             let Poll::Ready(length) = socket.read(scratch, cx)? else { return Ok(()) };
             let mut inbox = std::mem::take(&mut socket.inbox);
             let machine = &mut shared.lock().machine;
@@ -135,7 +161,7 @@ impl Sockets {
             if inbox.held_bytes() > 0 {
                 delivery.machine.on_bytes(delivery.now, conn);
             }
-            if let Some(socket) = self.open.get_mut(&conn) {
+            if let Some(socket) = self.open.get_mut(conn) {
                 socket.inbox = inbox;
             }
         }
@@ -154,7 +180,7 @@ struct Delivery<'a, E> {
 
 impl<E: Endpoint> Frames for Delivery<'_, E> {
     fn limit(&self) -> Option<usize> {
-        self.sockets.open.contains_key(&self.conn).then(|| self.machine.frame_limit(self.conn))
+        self.sockets.open.get(self.conn).map(|_| self.machine.frame_limit(self.conn))
     }
 
     fn take(&mut self, body: &[u8]) {
@@ -227,7 +253,7 @@ impl Network for Sockets {
     }
 
     fn outbox(&mut self, conn: ConnId) -> Option<&mut Vec<u8>> {
-        let outbox = &mut self.open.get_mut(&conn)?.outbox;
+        let outbox = &mut self.open.get_mut(conn)?.outbox;
         if outbox.capacity() == 0 {
             *outbox = scratch::take();
         }
@@ -235,10 +261,10 @@ impl Network for Sockets {
     }
 
     fn backlog(&self, conn: ConnId) -> usize {
-        self.open.get(&conn).map_or(0, Socket::backlog)
+        self.open.get(conn).map_or(0, Socket::backlog)
     }
 
     fn close(&mut self, conn: ConnId) {
-        self.closing.extend(self.open.remove(&conn));
+        self.closing.extend(self.open.remove(conn));
     }
 }

@@ -173,9 +173,12 @@ impl Producers {
 
 impl State {
     /// When there will next be something to queue, if ever.
+    #[inline]
     pub(super) fn next_due(&mut self) -> Option<Micros> {
         let arrival = self.arrivals.as_mut().and_then(|arrivals| Some(arrivals.peek()?.1));
         let history = (self.history_to_write > 0).then_some(0);
-        [history, self.vans.next_release(), arrival].into_iter().flatten().min()
+        history
+            .or_else(|| self.vans.next_release().filter(|at| arrival.is_none_or(|it| *at < it)))
+            .or(arrival)
     }
 }

@@ -124,7 +124,7 @@ impl<T> Producer<T> {
             return None;
         }
         let (owner, partition) = (self.handle, target.route(record.hash));
-        let open = |id, first_seq| queues.insert(Queue::new(owner, partition, id, first_seq));
+        let open = |id, first_seq| queues.insert(|| Queue::new(owner, partition, id, first_seq));
         let slot = self.sessions.get_or_open(partition, open);
         queues[slot].push(record);
         queues.schedule(slot);
@@ -148,8 +148,8 @@ impl<T> Producer<T> {
 
     /// Closes a queue that has no records left.
     pub fn rest(&mut self, slot: Slot, queues: &mut Queues<T>) {
-        let queue = queues.remove(slot);
-        self.sessions.close(queue.partition, queue.end_seq());
+        self.sessions.close(queues[slot].partition, queues[slot].end_seq());
+        queues.discard(slot);
     }
 
     /// Closes a queue whose partition is known to have none of its records, which go to the children.

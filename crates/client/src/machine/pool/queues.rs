@@ -68,7 +68,8 @@ impl<T> Queues<T> {
         self.len() == 0
     }
 
-    pub fn insert(&mut self, queue: Queue<T>) -> Slot {
+    /// A queue is large, so it is made where it will lie.
+    pub fn insert(&mut self, make: impl FnOnce() -> Queue<T>) -> Slot {
         let slot = self.free.pop().unwrap_or_else(|| {
             self.entries.push(Entry {
                 queue: None,
@@ -80,22 +81,33 @@ impl<T> Queues<T> {
             });
             (self.entries.len() - 1) as Slot
         });
-        self.entries[slot as usize].queue = Some(queue);
+        self.entries[slot as usize].queue.get_or_insert_with(make);
         slot
     }
 
     pub fn remove(&mut self, slot: Slot) -> Queue<T> {
+        let queue = self.entries[slot as usize].queue.take().expect("a slot is forgotten with its queue");
+        self.vacate(slot, queue.partition);
+        queue
+    }
+
+    /// The same, for a caller that wants nothing of the queue.
+    pub fn discard(&mut self, slot: Slot) {
+        let partition = self[slot].partition;
+        self.entries[slot as usize].queue = None;
+        self.vacate(slot, partition);
+    }
+
+    fn vacate(&mut self, slot: Slot, partition: PartitionId) {
         self.free.push(slot);
         self.end_reroute(slot);
         let entry = &mut self.entries[slot as usize];
         self.flowing_queues -= usize::from(entry.flowing_bytes > 0);
         self.flowing_bytes -= std::mem::take(&mut entry.flowing_bytes);
         (entry.generation, entry.is_stopped) = (entry.generation.wrapping_add(1), false);
-        let queue = entry.queue.take().expect("a slot is forgotten with its queue");
-        if self.breakers.is_tried_by(queue.partition, slot) {
-            self.close_breaker(queue.partition);
+        if self.breakers.is_tried_by(partition, slot) {
+            self.close_breaker(partition);
         }
-        queue
     }
 
     /// The queue has met trouble. Until its partition settles something, only one queue will try it.
