@@ -99,6 +99,8 @@ pub struct Group {
     replay_awaits_entries: bool,
     bytes_since_snapshot: u64,
     snapshot_bytes: u64,
+    /// One is due, as soon as all that is applied is durable.
+    awaits_snapshot: bool,
     /// An index at which it has been told that it is no member. Any later entry may have made it one again.
     dismissed_at: Option<u64>,
 }
@@ -159,6 +161,7 @@ impl Group {
             replay_at: if applied.index < commit { around.now.instant } else { Instant::NEVER },
             replay_awaits_entries: false,
             bytes_since_snapshot: 0,
+            awaits_snapshot: false,
             dismissed_at: None,
         };
         group.start_with(trust, around.now.instant);

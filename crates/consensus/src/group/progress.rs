@@ -15,6 +15,8 @@ use crate::message::{Body, Raft};
 
 /// How much is replayed in one turn, so that a starting node keeps answering its peers.
 const REPLAY_BYTES: u64 = 1 << 20;
+/// A leader's entries count as in flight until they are applied, so a disk that is stuck must hold that back in the end.
+const MOST_APPLIED_UNSYNCED: u64 = 16;
 
 /// What the owner of a group applies, in order.
 pub enum Committed<'a> {
@@ -150,23 +152,39 @@ impl Group {
         self.send_commit_notices(around.peers);
     }
 
-    /// Applies what is both committed and on this disk. Returns whether there was any.
+    /// Applies what is committed. Returns whether there was any.
+    ///
+    /// A steady group applies records that this disk has yet to sync, since a majority has them, so that neither an ack nor a
+    /// reader waits for the slowest of the disks. The log and the library are told of a commit only once it is durable here.
     fn apply_committed(&mut self, apply: &mut impl FnMut(Committed<'_>)) -> bool {
         self.follow_commit_heard();
-        let log = &self.raw.raft.raft_log;
-        let (first, last) = (self.applied.index + 1, log.committed.min(log.persisted));
-        if first <= last {
-            for index in first..=last {
-                let entry = self.log.entry_at_hand(index);
-                self.apply(&entry.expect("an entry stays in memory until it has been applied"), apply);
+        let (log, before) = (&self.raw.raft.raft_log, self.applied.index);
+        let ahead = if self.is_steady && !self.awaits_snapshot { MOST_APPLIED_UNSYNCED } else { 0 };
+        let (durable, last) = (log.committed.min(log.persisted), log.committed.min(log.persisted + ahead));
+        for index in before + 1..=last {
+            let entry =
+                self.log.entry_at_hand(index).expect("an entry stays in memory until it has been applied");
+            if index > durable {
+                if entry.block.is_empty() {
+                    break;
+                }
+                marks::reached("records were applied before their replica had synced them");
+                self.log.let_read_to(LogPosition { term: entry.term, index });
             }
-            self.log.commit_to(self.applied.index);
+            self.apply(&entry, apply);
         }
-        // A snapshot is applied before it is durable, and the library panics if it is told so.
-        if self.raw.raft.raft_log.applied < self.applied.index.min(last) {
-            self.raw.advance_apply_to(self.applied.index.min(last));
+        // A snapshot is applied before it is durable too, and the library panics if it is told so.
+        let durable = durable.min(self.applied.index);
+        if self.raw.raft.raft_log.applied < durable {
+            self.raw.advance_apply_to(durable);
+            self.log.commit_to(durable);
         }
-        first <= last
+        before < self.applied.index
+    }
+
+    /// The index of the last entry that is both applied and on this disk.
+    pub fn applied_and_synced(&self) -> u64 {
+        self.applied.index.min(self.raw.raft.raft_log.persisted)
     }
 
     pub(super) fn has_stalled_disk(&self, now: Instant) -> bool {

@@ -24,8 +24,13 @@ impl Group {
     }
 
     /// Whether at least `min_bytes` have been applied since the last snapshot, and enough to pay for one.
-    pub fn is_due_a_snapshot(&self, min_bytes: u64) -> bool {
-        self.bytes_since_snapshot >= min_bytes.max(self.snapshot_bytes * ENTRIES_PER_SNAPSHOT_BYTE)
+    ///
+    /// One covers only durable entries. If some are not, no more are applied until the disk has caught up.
+    pub fn is_due_a_snapshot(&mut self, min_bytes: u64) -> bool {
+        let is_due =
+            self.bytes_since_snapshot >= min_bytes.max(self.snapshot_bytes * ENTRIES_PER_SNAPSHOT_BYTE);
+        self.awaits_snapshot = is_due && self.applied.index > self.raw.raft.raft_log.persisted;
+        is_due && !self.awaits_snapshot
     }
 
     /// The index that a restart would replay from.

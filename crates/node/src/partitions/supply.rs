@@ -88,7 +88,7 @@ impl Source for Records<'_> {
         let is_out_of_touch = |leader| health.status(leader) >= Status::Suspect || health.is_lagging(leader);
         Some(Headway {
             leader,
-            applied: replica.group.applied().index,
+            applied: replica.group.applied_and_synced(),
             committed: replica.group.commit_heard(),
             is_cut_off: leader.is_some_and(is_out_of_touch)
                 || replica.group.is_recovering()

@@ -19,7 +19,7 @@ const MOST_STRAIN: Duration = REQUEST_TIMEOUT;
 pub struct Headway {
     /// Whom it follows.
     pub leader: Option<NodeId>,
-    /// The index of the last entry that it has applied.
+    /// The index of the last entry that it has applied and synced.
     pub applied: u64,
     /// The highest index that it has heard is committed.
     pub committed: u64,

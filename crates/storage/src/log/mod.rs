@@ -116,6 +116,11 @@ impl Log {
         }
     }
 
+    /// Lets entries up to `position` be read as records, and no more than that. They need not be durable yet.
+    pub fn let_read_to(&self, position: LogPosition) {
+        self.change(|state, _| state.readable = position);
+    }
+
     /// The newest snapshot that has been saved. A partition's is read from the disk, which blocks, and if it
     /// is damaged there is none: the entries are all still there.
     pub fn snapshot(&self) -> Option<Snapshot> {

@@ -97,6 +97,8 @@ pub struct State {
     /// The snapshot of a log that cannot do without it.
     pub held_snapshot: Option<Snapshot>,
     pub unsaved_snapshot: Option<Snapshot>,
+    /// An entry that is committed, though it may not be durable here.
+    pub readable: tidelog_protocol::LogPosition,
     /// A seal that has been asked for.
     pub sealing: Option<Box<Closing>>,
     /// That seal is to drop the entries after its ending, without reading them.
@@ -135,6 +137,7 @@ impl State {
             awaited: (0, 0),
             held_snapshot: None,
             unsaved_snapshot: None,
+            readable: Default::default(),
             sealing: None,
             is_sealed_short: false,
             wants_sync: false,
