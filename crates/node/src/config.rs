@@ -31,7 +31,9 @@ pub struct Config {
     pub records_per_s: f64,
     /// How long a busy node's writes wait to be sent together. Longer saves CPU and packets, and zero serves each at once.
     pub batch_interval: Duration,
-    /// So many busy connections call for the whole of that. Half as many get half, and under a quarter get none.
+    /// A crowd's interval is lengthened by up to three quarters, while that and the time to save its writes fit in this.
+    pub batch_budget: Duration,
+    /// So many busy connections call for the whole interval. Half as many get half, and under a quarter get none.
     pub connections_for_batching: usize,
     /// How many more peers are as costly as a second hop for every request. It sets the number of cells.
     pub hop_cost: usize,
@@ -65,6 +67,7 @@ impl Config {
             memory_bytes: 512 << 20,
             records_per_s: 20_000.0,
             batch_interval: Duration::from_millis(16),
+            batch_budget: Duration::from_millis(34),
             connections_for_batching: 160,
             hop_cost: 12,
             cipher: None,

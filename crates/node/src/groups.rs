@@ -230,6 +230,8 @@ impl CoordinatorShards {
                 shard.coordinate(now, map, may_forget)
             });
             if shard.carry_out_orders(cx) {
+                // Its entry leaves with the partitions' entries, and shares their followers' syncs.
+                shard.advance(cx);
                 wake_at = now;
             }
         }

@@ -124,6 +124,7 @@ impl NodeLoop {
         heap::set_kept(self.node().kept_bytes());
         self.gate.node.set_headroom(heap::headroom(), heap::headroom_for_callers());
         self.sockets.receive(now, self.node().read_budget(), &mut self.gate);
+        self.sockets.clients_read_at().into_iter().for_each(|at| self.gate.node.on_clients_read(at));
         // Records are dated in the node's turn. After a pause, some of those that were just read were sent after `now`.
         let now = self.clock.now();
         self.obey(now);

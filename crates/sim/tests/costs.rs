@@ -56,6 +56,7 @@ impl Load {
         let mut setup = Setup { zones: 3, client_zones: [0, 1, 2].map(Some).into(), ..Setup::default() };
         setup.config.storage = Default::default();
         (setup.config.batch_interval, setup.config.connections_for_batching) = (INTERVAL, 0);
+        setup.config.batch_budget = Duration::ZERO;
         let mut world = World::new(setup, 1);
         world.bootstrap(self.nodes, 3)?;
         world.create_stream(STREAM, self.partitions, StreamSettings::default())?;

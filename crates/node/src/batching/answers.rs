@@ -3,25 +3,34 @@
 //! Acks come back from the leaders a few at a time, and a send is dear. So each client gets all that have come in one
 //! frame. One that lingers sends a few records in one packet, and may ask for their acks in one too. That must hold
 //! when they are late as well, or tens of thousands of such clients would cost the most just when the cluster is full.
+//!
+//! Two things ride in the packet of a client's acks, and so cost no send: the node's [`Timetable`], and the routes that are
+//! newer than its batches were.
+
+use std::ops::Range;
 
 use indexmap::IndexMap;
 use smallvec::SmallVec;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{HEARTBEAT, REQUEST_TIMEOUT};
-use tidelog_protocol::wire::{Ack, Acks, NodeFrame, Response, WriteAcks};
-use tidelog_protocol::{Instant, KeyedHasher};
+use tidelog_protocol::wire::{Ack, Acks, NewRoutes, NodeFrame, Response, Routes, Timetable, WriteAcks};
+use tidelog_protocol::{FastMap, Instant, KeyedHasher, StreamId};
 
 /// A client that lets this much pile up is not reading, and is cut off.
 pub(crate) const MAX_BACKLOG_BYTES: usize = 64 << 20;
 /// A redirect can name hundreds of partitions, so a frame takes no more acks once it is this large.
 const FULL_FRAME_BYTES: usize = 64 << 10;
 const USUAL_FRAME_BYTES: usize = 256;
+/// A producer that has missed more reshards writes too seldom to use all their routes.
+const MOST_EPOCHS_PUSHED: u64 = 128;
 
 pub(super) struct Answers {
     held: IndexMap<ConnId, Held, KeyedHasher>,
     due_at: Instant,
     /// The clients that are stuck until they have what is held.
     urgent: Vec<ConnId>,
+    /// The clients that are owed acks for batches with old routes, with the oldest epoch of those.
+    old_epochs: FastMap<ConnId, (StreamId, u64)>,
 }
 
 #[derive(Default)]
@@ -49,7 +58,12 @@ struct Gathering {
 
 impl Default for Answers {
     fn default() -> Self {
-        Self { held: IndexMap::default(), due_at: Instant::NEVER, urgent: Vec::new() }
+        Self {
+            held: IndexMap::default(),
+            due_at: Instant::NEVER,
+            urgent: Vec::new(),
+            old_epochs: FastMap::default(),
+        }
     }
 }
 
@@ -63,7 +77,8 @@ impl Answers {
         held.call_for_action();
     }
 
-    pub fn add_acks(&mut self, acks: &WriteAcks, deadline: Instant) {
+    /// Returns whether they are redirects, which go at once.
+    pub fn add_acks(&mut self, acks: &WriteAcks, deadline: Instant) -> bool {
         self.due_at = self.due_at.min(deadline);
         let are_saved = acks.are_saved();
         let are_redirects = !are_saved && acks.kind().is_some_and(|status| status.is_redirect());
@@ -76,6 +91,21 @@ impl Answers {
             }
             held.add_ack(&ack, acks.is_overloaded);
         }
+        are_redirects
+    }
+
+    /// A batch from `conn`, which will get an ack, has `missed` some epochs of its stream.
+    pub fn on_old_epoch(&mut self, conn: ConnId, stream: StreamId, missed: Range<u64>) {
+        if missed.end - missed.start <= MOST_EPOCHS_PUSHED {
+            let oldest = self.old_epochs.entry(conn).or_insert((stream, missed.start));
+            *oldest = (stream, missed.start).min(*oldest);
+        }
+    }
+
+    /// No more acks are to come, so none need wait.
+    pub fn release(&mut self, now: Instant) {
+        self.held.values_mut().for_each(|held| held.deferred_to = None);
+        self.due_at = now;
     }
 
     #[inline]
@@ -106,11 +136,25 @@ impl Answers {
     }
 
     /// Sends what is due. Returns the clients that are not reading.
-    pub fn send(&mut self, now: Instant, net: &mut dyn Network) -> Vec<ConnId> {
+    pub fn send(
+        &mut self,
+        now: Instant,
+        (timetable, routes_since): (Option<Timetable>, impl Fn(StreamId, u64) -> Option<Routes>),
+        net: &mut dyn Network,
+    ) -> Vec<ConnId> {
         let mut not_reading = Vec::new();
         let mut send = |conn: ConnId, held: &mut Held| {
             let gathering = Gathering { until: now + HEARTBEAT, ..held.gathering };
+            let has_acks = held.ack_count > 0;
             let has_room = std::mem::replace(held, Held { gathering, ..Held::default() }).send(conn, net);
+            if has_acks {
+                timetable.into_iter().for_each(|it| net.send(conn, &NodeFrame::Timetable(it)));
+                if let Some((stream, since_epoch)) = self.old_epochs.remove(&conn)
+                    && let Some(routes) = routes_since(stream, since_epoch)
+                {
+                    net.send(conn, &NodeFrame::NewRoutes(NewRoutes { stream, since_epoch, routes }));
+                }
+            }
             not_reading.extend((!has_room).then_some(conn));
             // Acks that have been lost are not waited for for ever.
             gathering.owed > 0 && now - gathering.asked_at < REQUEST_TIMEOUT

@@ -1,16 +1,18 @@
 //! The one place that decides when things are sent.
 //!
 //! A gateway sends one small record at a time, and each costs a relay, a log entry, a share of an fsync and a push to
-//! every reader, unless it travels with others. So the [`Batcher`] holds writes, members' heartbeats, proposals, acks
+//! every reader, unless it travels with others. So the [`Batcher`] holds writes, members' heartbeats, proposals, the log's write, acks
 //! and background disk jobs, each until the time that its [`Schedule`] gives. Raft's messages and readers' pages never wait.
 
-mod aligned;
 mod answers;
+mod bursts;
+mod clock;
 mod demand;
 mod intake;
 mod owed;
-mod senders;
+mod schedule;
 mod slab;
+mod stretch;
 #[cfg(test)]
 mod tests;
 
@@ -18,74 +20,39 @@ use std::time::Duration;
 
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::wire::{Batches, Call, GroupChange, GroupRequest, NodeFrame, WriteAcks, Writes};
+use tidelog_protocol::wire::{
+    Batches, Call, GroupChange, GroupRequest, NodeFrame, Routes, WriteAcks, Writes,
+};
 use tidelog_protocol::{FastSet, Instant, NodeId, Now, PartitionId, StreamId, codec, marks};
 use tidelog_replica::PartitionRequest;
 use tidelog_storage::Job;
 
-pub(crate) use self::aligned::Aligned;
 use self::answers::Answers;
 pub(crate) use self::answers::MAX_BACKLOG_BYTES;
 use self::demand::Demand;
 use self::intake::Intake;
 use self::owed::Owed;
+use self::schedule::{Schedule, Setting, Step};
+use crate::Config;
+use crate::message::{Burst, BurstEnd};
 
 /// So many heartbeats gain nothing by waiting for more.
 const FULL_CALLS_BYTES: usize = 64 << 10;
 /// The same for requests to the replicas here.
 const FULL_PROPOSALS_BYTES: usize = 4 << 20;
+/// The same for the log. A larger write takes long enough for the next to gather meanwhile.
+const FULL_LOG_BYTES: usize = 1 << 20;
+/// After a redirect or a reshard, clients are read at each of so many beats.
+const BEATS_OF_REREADING: u32 = 2;
+const NAPS_A_BEAT: u32 = 12;
 
-/// The policy that says how long each kind of traffic waits.
-pub(crate) trait Schedule {
-    /// Time has passed.
-    fn advance(&mut self, now: Now, setting: Setting);
-
-    /// When `traffic` that is ready now should go. It may be in the past.
-    fn deadline(&self, traffic: Traffic) -> Instant;
-
-    /// A request has come from a peer.
-    fn on_request(&mut self, from: NodeId);
-
-    /// Proposals that are due should still wait until then, unless more requests come first.
-    fn awaits_requests_until(&self) -> Instant;
-
-    /// How often traffic goes, or zero if it goes at once.
-    fn interval(&self) -> Duration;
-
-    /// Before this, nothing that arrives is worth waking for.
-    fn sleeps_until(&self) -> Instant;
-}
-
-/// What a schedule has to suit.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Setting {
-    /// How many the node serves.
-    connections: usize,
-    /// The cluster's.
-    nodes: usize,
-    /// The most that a request crosses.
-    hops: u32,
-}
-
-/// What may wait.
+/// What may wait for its link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Traffic {
-    /// A write from one of this node's own clients.
-    Write,
     /// A request on its way to another node.
     Request(Leg),
-    /// A request for a replica here.
-    Proposal,
     /// An ack on its way back through a relay, or to another cell.
     Ack(Leg),
-    /// An ack on its way straight back to an entry node in this cell.
-    DirectAck,
-    /// An answer for one of this node's own clients. Their sockets are read at the same moments.
-    Answer,
-    /// Acks that are due, for a client that is owed more.
-    EarlyAck,
-    /// Disk work that nobody waits for.
-    Background,
 }
 
 /// Which of a request's links a message is on.
@@ -125,6 +92,12 @@ impl<T: Default> Batch<T> {
         })
     }
 
+    fn release(&mut self, now: Instant) {
+        if self.due_at != Instant::NEVER {
+            self.due_at = now;
+        }
+    }
+
     fn take_if_due(&mut self, now: Instant) -> T {
         if now >= self.due_at { std::mem::take(self).items } else { T::default() }
     }
@@ -134,10 +107,14 @@ impl<T: Default> Batch<T> {
 pub(crate) type GroupCall = (Call, Box<GroupRequest>);
 
 pub(crate) struct Batcher {
-    schedule: Box<dyn Schedule>,
+    schedule: Schedule,
     now: Instant,
     hops: u32,
     demand: Demand,
+    /// All that clients had sent by then has been read.
+    clients_read_at: Instant,
+    /// Until then some clients are likely to be sending again, and cannot wait for the next interval.
+    reread_until: Instant,
     writes: Intake,
     writes_due_at: Instant,
     owed: Owed,
@@ -147,6 +124,9 @@ pub(crate) struct Batcher {
     proposal_bytes: usize,
     /// How many went together last time.
     usual_proposals: usize,
+    /// The partitions that were last given proposals together, and have yet to commit them.
+    uncommitted: Vec<PartitionId>,
+    log_held_since: Option<Instant>,
     /// For each leg, the peers whose messages wait in the transport.
     links: [Batch<FastSet<NodeId>>; 2],
     /// The peers of this cell that have been given acks for their own clients.
@@ -156,14 +136,15 @@ pub(crate) struct Batcher {
 }
 
 impl Batcher {
-    pub fn new(schedule: Box<dyn Schedule>) -> Self {
-        let (now, demand, writes, group_calls, proposals, links, acked_peers, answers, jobs) =
-            Default::default();
+    pub fn new(config: &Config, now: Now) -> Self {
+        let (demand, writes, group_calls, proposals, links, acked_peers, answers, jobs) = Default::default();
         Self {
-            schedule,
-            now,
+            schedule: Schedule::new(config, now),
+            now: now.instant,
             hops: 1,
             demand,
+            clients_read_at: Instant(0),
+            reread_until: Instant(0),
             writes,
             writes_due_at: Instant::NEVER,
             owed: Owed::default(),
@@ -171,6 +152,8 @@ impl Batcher {
             proposals,
             proposal_bytes: 0,
             usual_proposals: 0,
+            uncommitted: Vec::new(),
+            log_held_since: None,
             links,
             acked_peers,
             answers,
@@ -178,10 +161,12 @@ impl Batcher {
         }
     }
 
-    pub fn set_time(&mut self, now: Now) {
-        self.now = now.instant;
-        let (connections, nodes) = (self.demand.connections(), self.demand.nodes);
-        self.schedule.advance(now, Setting { connections, nodes, hops: self.hops });
+    pub fn set_time(&mut self, now: Instant) {
+        let (polls_clients, hops, demand) = (self.polls_clients(), self.hops, &self.demand);
+        let setting =
+            || Setting { connections: demand.connections(), nodes: demand.nodes, hops, polls_clients };
+        self.schedule.advance(now, setting);
+        self.now = now;
     }
 
     /// The cluster has so many `nodes`, and a request crosses up to so many `hops`.
@@ -193,9 +178,32 @@ impl Batcher {
         self.demand.on_client_frame(self.now, conn);
     }
 
-    /// Call this in each turn, with the connections that are subscribed to anything.
-    pub fn count_clients(&mut self, readers: impl Iterator<Item = ConnId>) {
+    pub fn on_clients_read(&mut self, at: Instant) {
+        self.clients_read_at = at;
+    }
+
+    pub fn on_burst_end(&mut self, from: NodeId, end: BurstEnd) {
+        self.schedule.on_burst_end(from, end);
+    }
+
+    /// Ends the steps whose inputs have come. `readers` are the connections that are subscribed to anything.
+    pub fn begin_turn(&mut self, readers: impl Iterator<Item = ConnId>) {
         self.demand.count(self.now, readers);
+        self.schedule.catch_up(self.now);
+        self.set_time(self.now);
+        while let Some(step) = self.schedule.end_step(self.clients_read_at) {
+            match step {
+                // They are due already, unless the clock has just been moved forward.
+                Step::Reading => {
+                    let due =
+                        [&mut self.writes_due_at, &mut self.group_calls.due_at, &mut self.links[0].due_at];
+                    due.into_iter().filter(|at| **at < self.schedule.ends_at()).for_each(|at| *at = self.now);
+                }
+                Step::Relaying => self.links[Leg::WithinCell as usize].due_at = self.now,
+                Step::Proposing => self.proposals.due_at = self.now,
+                Step::Logging | Step::Over => {}
+            }
+        }
     }
 
     pub fn interval(&self) -> Duration {
@@ -203,15 +211,16 @@ impl Batcher {
     }
 
     /// Takes a client's encoded batches, and says how many there were. Those for a partition that `may_wait` go with the next
-    /// interval, and the rest in this turn. One whose stream `is_foreign` is dropped and falls overdue, so its client goes to another node.
+    /// interval, and the rest in this turn. One whose stream has no `epoch_of` is another cluster's. It is dropped and falls
+    /// overdue, so its client goes to another node.
     pub fn hold_writes(
         &mut self,
         conn: ConnId,
         batches: &[u8],
         may_wait: impl Fn(PartitionId) -> bool,
-        is_foreign: impl Fn(StreamId) -> bool,
+        epoch_of: impl Fn(StreamId) -> Option<u64>,
     ) -> Result<u64, Malformed> {
-        self.writes_due_at = self.writes_due_at.min(self.schedule.deadline(Traffic::Write));
+        self.writes_due_at = self.writes_due_at.min(self.schedule.write_due());
         let is_early = self.writes_due_at > self.now;
         let waits = |partition| {
             let waits = is_early && may_wait(partition);
@@ -220,12 +229,19 @@ impl Batcher {
             }
             waits
         };
+        let mut checked = None;
         Batches::walk(batches).try_fold(0, |count, batch| {
             let (batch, encoded) = batch?;
-            if is_foreign(batch.stream) {
-                marks::reached("batch of another cluster's stream was dropped");
-                self.owed.on_sent(self.now, &Writes::one(conn, &batch));
-                return Ok(count);
+            if checked != Some((batch.stream, batch.epoch)) {
+                let Some(epoch) = epoch_of(batch.stream) else {
+                    marks::reached("batch of another cluster's stream was dropped");
+                    self.owed.on_sent(self.now, &Writes::one(conn, &batch));
+                    return Ok(count);
+                };
+                if batch.epoch < epoch && !batch.is_probe() && batch.slot.is_none() {
+                    self.answers.on_old_epoch(conn, batch.stream, batch.epoch..epoch);
+                }
+                checked = Some((batch.stream, batch.epoch));
             }
             self.writes.add(conn, (batch, encoded), || waits(batch.partition));
             Ok(count + 1)
@@ -246,13 +262,18 @@ impl Batcher {
         self.writes.hurry(is_urgent);
     }
 
+    /// Producers are about to send again to a partition's children, or readers to subscribe to them.
+    pub fn read_clients_soon(&mut self) {
+        self.reread_until = self.now + self.schedule.beat() * BEATS_OF_REREADING;
+    }
+
     /// A heartbeat rides with the writes, and so shares their packets and their sync. Any other call goes at once, behind
     /// those that wait. It is given back if there are none.
     pub fn hold_group_call(&mut self, call: GroupCall) -> Option<GroupCall> {
         let is_heartbeat = matches!(*call.1, GroupRequest::Change(_, GroupChange::Heartbeat(_)));
         let bytes = self.group_calls.items.1 + codec::encoded_bytes(&call.1);
         let may_wait = is_heartbeat && bytes < FULL_CALLS_BYTES;
-        let deadline = if may_wait { self.schedule.deadline(Traffic::Write) } else { self.now };
+        let deadline = if may_wait { self.schedule.write_due() } else { self.now };
         let Some(held) = self.group_calls.hold(self.now, deadline) else { return Some(call) };
         held.0.push(call);
         held.1 = bytes;
@@ -265,11 +286,7 @@ impl Batcher {
 
     /// Gives the request back if it should go at once.
     pub fn hold_proposal(&mut self, request: PartitionRequest) -> Option<PartitionRequest> {
-        let deadline = self.schedule.deadline(Traffic::Proposal);
-        if self.now < self.schedule.awaits_requests_until() {
-            self.proposals.due_at = self.proposals.due_at.min(deadline);
-        }
-        let Some(held) = self.proposals.hold(self.now, deadline) else {
+        let Some(held) = self.proposals.hold(self.now, self.schedule.due_with(Step::Proposing)) else {
             return Some(request);
         };
         self.proposal_bytes = request.bytes() + if held.is_empty() { 0 } else { self.proposal_bytes };
@@ -288,35 +305,78 @@ impl Batcher {
     }
 
     pub fn take_proposals(&mut self) -> Vec<PartitionRequest> {
-        if self.now < self.proposals_due() {
-            return Vec::new();
+        let proposals = self.proposals.take_if_due(self.now);
+        if !proposals.is_empty() {
+            self.usual_proposals = proposals.len();
+            self.uncommitted.clear();
+            self.uncommitted.extend(proposals.iter().map(PartitionRequest::partition));
+            self.uncommitted.sort_unstable();
+            self.uncommitted.dedup();
         }
-        self.usual_proposals = self.proposals.items.len();
-        self.proposals.take_if_due(self.now)
+        proposals
     }
 
-    fn proposals_due(&self) -> Instant {
-        self.proposals.due_at.max(self.schedule.awaits_requests_until())
+    /// Other nodes' requests are on their way until then, at the latest.
+    pub fn requests_arrive_by(&self) -> Instant {
+        if self.schedule.has_ended(Step::Proposing) { self.now } else { self.schedule.step_ends_at() }
     }
 
-    pub fn on_request(&mut self, from: NodeId) {
-        self.schedule.on_request(from);
+    /// Whether the log's next write should wait for more of this interval's entries.
+    pub fn holds_log(&mut self, unsynced_bytes: usize) -> bool {
+        let may_hold =
+            !self.schedule.has_ended(Step::Logging) && (1..FULL_LOG_BYTES).contains(&unsynced_bytes);
+        self.log_held_since = may_hold.then(|| self.log_held_since.unwrap_or(self.now));
+        self.log_due() != Instant::NEVER
+    }
+
+    fn log_due(&self) -> Instant {
+        let due = self.log_held_since.map(|since| since + self.schedule.beat());
+        due.filter(|due| *due > self.now).unwrap_or(Instant::NEVER)
+    }
+
+    /// Call this once the turn's messages are queued. `followers` have been sent entries, and `tell` sends to a peer at once.
+    pub fn end_bursts(
+        &mut self,
+        followers: impl Iterator<Item = NodeId>,
+        tell: impl FnMut(NodeId, BurstEnd),
+    ) {
+        followers.for_each(|node| self.schedule.on_sent(node, Burst::ToFollowers));
+        self.schedule.end_bursts(tell);
     }
 
     /// Whether a request or an ack for `node` may wait. If so, [`take_links`](Self::take_links) will name the node.
     pub fn hold_link(&mut self, node: NodeId, traffic: Traffic) -> bool {
-        let (Traffic::Request(leg) | Traffic::Ack(leg)) = traffic else { return false };
-        let deadline = self.schedule.deadline(traffic);
+        let (leg, deadline) = match traffic {
+            Traffic::Request(Leg::BetweenCells) => {
+                self.schedule.on_sent(node, Burst::ToRelays);
+                return false;
+            }
+            Traffic::Request(leg) => {
+                self.schedule.on_sent(node, Burst::ToLeaders);
+                (leg, self.schedule.due_with(Step::Relaying))
+            }
+            Traffic::Ack(leg) => (leg, self.schedule.ride_due(leg)),
+        };
         deadline > self.now
             && self.links[leg as usize].hold(self.now, deadline).map(|it| it.insert(node)).is_some()
     }
 
-    /// An ack whose request came straight from `node`, in this cell, goes in time for that node's next answers. But if
-    /// others are waiting for that link, it goes with them.
+    /// An ack whose request came straight from `node`, in this cell, waits for those of the other entries that were made with
+    /// its own. But if others are waiting for that link, it goes with them.
     pub fn hold_direct_ack(&mut self, node: NodeId) {
-        let deadline = self.schedule.deadline(Traffic::DirectAck);
         self.acked_peers.items.insert(node);
-        self.acked_peers.due_at = self.acked_peers.due_at.min(deadline);
+        self.acked_peers.due_at = self.acked_peers.due_at.min(self.now + self.schedule.beat());
+    }
+
+    /// Lets the direct acks go once every partition that was given proposals `has_committed` them.
+    pub fn follow_commits(&mut self, has_committed: impl Fn(PartitionId) -> bool) {
+        while self.uncommitted.pop_if(|id| has_committed(*id)).is_some() {}
+        if self.uncommitted.is_empty() {
+            self.acked_peers.release(self.now);
+            if self.owed.is_empty() {
+                self.schedule.on_all_saved();
+            }
+        }
     }
 
     pub fn take_links(&mut self) -> impl Iterator<Item = NodeId> {
@@ -326,12 +386,18 @@ impl Batcher {
     }
 
     pub fn hold_answer(&mut self, conn: ConnId, frame: NodeFrame) {
-        self.answers.add(conn, frame, self.schedule.deadline(Traffic::Answer));
+        self.answers.add(conn, frame, self.schedule.answer_due());
     }
 
     pub fn hold_acks(&mut self, acks: WriteAcks) {
+        let was_owing = !self.owed.is_empty();
         self.owed.on_acks(self.now, &acks);
-        self.answers.add_acks(&acks, self.schedule.deadline(Traffic::Answer));
+        if self.answers.add_acks(&acks, self.schedule.answer_due()) {
+            self.read_clients_soon();
+        }
+        if was_owing && self.owed.is_empty() {
+            self.answers.release(self.now);
+        }
     }
 
     /// Writes of this node's own clients have left for `peer`.
@@ -344,7 +410,7 @@ impl Batcher {
         self.owed
             .take_lost_with(self.now, peer)
             .iter()
-            .for_each(|acks| self.answers.add_acks(acks, self.now));
+            .for_each(|acks| _ = self.answers.add_acks(acks, self.now));
     }
 
     /// The client on `conn` is waiting for `count` acks, and wants them together.
@@ -352,22 +418,27 @@ impl Batcher {
         self.answers.gather(self.now, conn, count);
     }
 
-    /// Sends the answers that are due. Returns the clients that are not reading theirs.
-    pub fn send_answers(&mut self, net: &mut dyn Network) -> Vec<ConnId> {
+    /// Sends the answers that are due, with any `routes_since` their batches' epochs. Returns the clients that are not
+    /// reading theirs.
+    pub fn send_answers(
+        &mut self,
+        routes_since: impl Fn(StreamId, u64) -> Option<Routes>,
+        net: &mut dyn Network,
+    ) -> Vec<ConnId> {
         for acks in self.owed.take_overdue(self.now) {
-            self.answers.add_acks(&acks, self.schedule.deadline(Traffic::Answer));
+            self.answers.add_acks(&acks, self.schedule.answer_due());
         }
-        let with_the_rest = self.schedule.deadline(Traffic::EarlyAck);
-        if self.answers.wake_at() <= self.now && self.now < with_the_rest {
-            self.owed.conns().for_each(|conn| self.answers.defer(conn, with_the_rest));
+        let late_part = self.schedule.quiet_at()..self.schedule.ends_at();
+        if self.answers.wake_at() <= self.now && late_part.contains(&self.now) && !self.owed.is_empty() {
+            self.owed.conns().for_each(|conn| self.answers.defer(conn, late_part.end));
         }
-        self.answers.send(self.now, net)
+        self.answers.send(self.now, (self.schedule.timetable(), routes_since), net)
     }
 
     /// Takes from `jobs` those that should leave the disk to the write-ahead log for now, and adds those that have.
     pub fn exchange_jobs(&mut self, jobs: &mut Vec<Job>) {
         if jobs.iter().any(Job::can_wait)
-            && let Some(held) = self.jobs.hold(self.now, self.schedule.deadline(Traffic::Background))
+            && let Some(held) = self.jobs.hold(self.now, self.schedule.quiet_at())
         {
             held.extend(jobs.extract_if(.., |job| job.can_wait()));
         }
@@ -377,16 +448,33 @@ impl Batcher {
     /// When something that waits is next due.
     pub fn wake_at(&self) -> Instant {
         let clients_at = self.wait().clients_at.unwrap_or(Instant::NEVER);
-        let links_at = self.links[0].due_at.min(self.links[1].due_at).min(self.acked_peers.due_at);
+        let links_at = self.links[0].due_at.min(self.acked_peers.due_at);
         let writes_at = if self.writes.has_urgent() { self.now } else { self.writes_due_at };
-        let held_at = writes_at.min(self.group_calls.due_at).min(self.proposals_due()).min(self.jobs.due_at);
-        clients_at.min(links_at).min(held_at).min(self.answers.wake_at()).min(self.owed.wake_at())
+        let held_at = writes_at.min(self.group_calls.due_at).min(self.jobs.due_at).min(self.log_due());
+        // These may be waiting for a step of the next interval.
+        let steps_at = match self.links[1].due_at.min(self.proposals.due_at) {
+            Instant::NEVER => self.schedule.wake_at(),
+            due_at => self.schedule.wake_at().min(due_at).min(self.schedule.ends_at()),
+        };
+        clients_at
+            .min(links_at)
+            .min(held_at)
+            .min(steps_at)
+            .min(self.answers.wake_at())
+            .min(self.owed.wake_at())
+    }
+
+    pub fn wait(&self) -> Wait {
+        let reread_at = if self.now < self.reread_until { self.schedule.next_beat() } else { Instant::NEVER };
+        let clients_at = self.polls_clients().then(|| self.schedule.read_due().min(reread_at));
+        // While several bursts are yet to come, each is not worth a turn of its own.
+        let nap =
+            if self.schedule.awaited() > 2 { self.schedule.beat() / NAPS_A_BEAT } else { Duration::ZERO };
+        Wait { not_before: if nap.is_zero() { Instant(0) } else { self.now + nap }, clients_at }
     }
 
     /// Clients are polled for as long as that finds anything, and otherwise they wake the node.
-    pub fn wait(&self) -> Wait {
-        let are_busy = self.demand.client_heard_at.is_some_and(|at| self.now - at < self.interval());
-        let clients_at = are_busy.then(|| self.schedule.deadline(Traffic::Answer));
-        Wait { not_before: self.schedule.sleeps_until(), clients_at }
+    fn polls_clients(&self) -> bool {
+        self.demand.client_heard_at.is_some_and(|at| self.now - at < self.interval())
     }
 }

@@ -121,6 +121,10 @@ impl Owed {
         self.give_up(now, &AckStatus::Unavailable, |via, _| via == Some(peer))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
     /// The connection of each batch that has no ack yet.
     pub fn conns(&self) -> impl Iterator<Item = ConnId> {
         self.accounts.values().flat_map(|account| &account.batches).map(|batch| batch.conn)

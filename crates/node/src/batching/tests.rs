@@ -10,17 +10,71 @@ use crate::testing::{Recorder, at, batch, caller, ms, write};
 const ME: NodeId = NodeId(1);
 const PEER: NodeId = NodeId(2);
 
-/// The node started 7 ms before a multiple of the wall clock.
-fn set_time(batcher: &mut Batcher, millis: u64) {
-    batcher.set_time(Now { instant: at(millis), wall: Timestamp(1_000_000 - 7 + millis) });
+const SECOND_PEER: NodeId = NodeId(3);
+
+/// The node started 7 ms before a multiple of its wall clock.
+fn batcher(config: impl FnOnce(&mut Config)) -> Batcher {
+    let mut settings = Config::new("n1:7400".into(), Vec::new());
+    config(&mut settings);
+    Batcher::new(&settings, Now { instant: at(0), wall: Timestamp(shared_us(0) / 1000) })
 }
 
-/// Its interval is 20 ms, and one has just begun, at 107 ms.
+fn shared_us(millis: u64) -> u64 {
+    (1_680_000 - 7 + millis) * 1000
+}
+
+/// A turn that reads the clients. It gives the ends of bursts that the last one sent.
+fn set_time(batcher: &mut Batcher, millis: u64) -> Vec<(NodeId, BurstEnd)> {
+    let mut ends = Vec::new();
+    batcher.end_bursts(std::iter::empty(), |node, end| ends.push((node, end)));
+    batcher.set_time(at(millis));
+    batcher.on_clients_read(at(millis));
+    batcher.begin_turn(std::iter::empty());
+    ends
+}
+
+/// Its interval is 20 ms. One has just begun, at 107 ms, and its clients are being read.
 fn busy(hops: u32) -> Batcher {
-    let mut batcher = Batcher::new(Box::new(Aligned::new(ms(20), 0)));
+    let mut batcher = batcher(|it| (it.batch_interval, it.connections_for_batching) = (ms(20), 0));
     batcher.set_cluster(3, hops);
-    set_time(&mut batcher, 107);
+    batcher.set_time(at(107));
     batcher
+}
+
+/// It was sent as its interval began, and promises another.
+fn end_of(burst: Burst, began_at: u64) -> BurstEnd {
+    let (began_us, longest_interval) = (shared_us(began_at), ms(20));
+    BurstEnd { burst, began_us, sent_after_us: 0, again_after_us: Some(20_000), longest_interval }
+}
+
+/// Both peers have promised this burst in the interval that begins at 127 ms.
+fn awaiting(burst: Burst) -> Batcher {
+    let mut batcher = batcher(|it| (it.batch_interval, it.connections_for_batching) = (ms(20), 0));
+    for millis in 7..127 {
+        set_time(&mut batcher, millis);
+        batcher.take_proposals();
+        if millis % 20 == 7 {
+            [PEER, SECOND_PEER]
+                .into_iter()
+                .for_each(|peer| batcher.on_burst_end(peer, end_of(burst, millis)));
+        }
+    }
+    batcher
+}
+
+fn is_idle(batcher: &mut Batcher) -> bool {
+    batcher.take_proposals().is_empty()
+        && batcher.take_links().count() == 0
+        && batcher.wake_at() == Instant::NEVER
+}
+
+fn send_answers(batcher: &mut Batcher, net: &mut Recorder) -> Vec<ConnId> {
+    batcher.send_answers(|_, _| Some(Routes::default()), net)
+}
+
+/// How many frames of acks the client has been sent.
+fn take_acks(net: &mut Recorder, conn: ConnId) -> usize {
+    net.take_frames(conn).iter().filter(|it| matches!(codec::decode(it), Ok(NodeFrame::Acks(_)))).count()
 }
 
 /// The first whole millisecond from now at which `is_released`.
@@ -42,16 +96,16 @@ fn saved() -> AckStatus {
 }
 
 fn hold(batcher: &mut Batcher, conn: u64, batches: impl IntoIterator<Item = ClientBatch<'static>>) {
-    batcher.hold_writes(ConnId(conn), &Batches::from_iter(batches).0, |_| true, |_| false).unwrap();
+    batcher.hold_writes(ConnId(conn), &Batches::from_iter(batches).0, |_| true, |_| Some(0)).unwrap();
 }
 
 #[test]
 fn the_interval_grows_with_the_busy_clients_and_with_the_cluster() {
     let interval_with = |(clients, nodes): (u64, usize)| {
-        let mut batcher = Batcher::new(Box::new(Aligned::new(ms(16), 160)));
+        let mut batcher = batcher(|_| {});
         batcher.set_cluster(nodes, 1);
         (0..3 * clients).for_each(|number| batcher.on_client_frame(ConnId(number / 3)));
-        batcher.count_clients(std::iter::empty());
+        batcher.begin_turn(std::iter::empty());
         set_time(&mut batcher, 100);
         batcher.interval()
     };
@@ -61,7 +115,7 @@ fn the_interval_grows_with_the_busy_clients_and_with_the_cluster() {
 
 #[test]
 fn with_no_interval_nothing_is_held() {
-    let mut batcher = Batcher::new(Box::new(Aligned::new(ms(16), 160)));
+    let mut batcher = batcher(|_| {});
     set_time(&mut batcher, 100);
     batcher.on_client_frame(ConnId(1));
     hold(&mut batcher, 1, [batch(1)]);
@@ -70,7 +124,7 @@ fn with_no_interval_nothing_is_held() {
     batcher.hold_acks(ack(ConnId(1), saved()));
     let mut net = Recorder::default();
     (0..2).for_each(|_| _ = net.accept());
-    batcher.send_answers(&mut net);
+    send_answers(&mut batcher, &mut net);
     assert_eq!((batcher.wait(), batcher.wake_at()), (Wait::default(), Instant::NEVER));
 }
 
@@ -78,12 +132,13 @@ fn with_no_interval_nothing_is_held() {
 fn a_node_polls_its_clients_only_while_they_are_busy() {
     let mut batcher = busy(2);
     batcher.on_client_frame(ConnId(1));
+    set_time(&mut batcher, 107);
     assert_eq!(batcher.wait().clients_at, Some(at(119)));
-    assert_eq!(release_time(&mut batcher, |it| it.wake_at() == Instant::NEVER), 127);
+    assert_eq!(release_time(&mut batcher, is_idle), 127);
 }
 
 #[test]
-fn writes_leave_at_a_multiple_of_the_wall_clock_unless_their_partition_cannot_wait() {
+fn writes_leave_at_a_multiple_of_the_shared_clock_unless_their_partition_cannot_wait() {
     let mut batcher = busy(1);
     set_time(&mut batcher, 115);
     hold(&mut batcher, 1, [batch(1), batch(2)]);
@@ -94,14 +149,89 @@ fn writes_leave_at_a_multiple_of_the_wall_clock_unless_their_partition_cannot_wa
 }
 
 #[test]
-fn a_leader_waits_one_step_for_each_hop_and_late_requests_share_the_next_step() {
-    for (hops, proposed_at) in [(1, 111), (2, 115)] {
-        let mut batcher = busy(hops);
-        assert!(batcher.hold_proposal(write(ME)).is_none());
-        assert_eq!(release_time(&mut batcher, |it| !it.take_proposals().is_empty()), proposed_at);
-        set_time(&mut batcher, proposed_at + 1);
-        assert!(batcher.hold_proposal(write(ME)).is_none());
-        assert_eq!(release_time(&mut batcher, |it| !it.take_proposals().is_empty()), proposed_at + 4);
+fn late_requests_share_the_next_beat() {
+    let mut batcher = busy(1);
+    set_time(&mut batcher, 108);
+    assert!(batcher.take_proposals().is_empty() && batcher.hold_proposal(write(ME)).is_none());
+    assert_eq!(release_time(&mut batcher, |it| !it.take_proposals().is_empty()), 111);
+}
+
+#[test]
+fn a_node_that_wakes_late_or_has_yet_to_read_its_clients_still_takes_their_writes() {
+    let mut batcher = busy(1);
+    set_time(&mut batcher, 119);
+    batcher.on_client_frame(ConnId(1));
+    batcher.set_time(at(135));
+    batcher.begin_turn(std::iter::empty());
+    assert_eq!(batcher.wait().clients_at, Some(at(127)));
+    batcher.set_time(at(136));
+    hold(&mut batcher, 1, [batch(1)]);
+    assert_eq!(batcher.take_writes().len(), 1);
+}
+
+#[test]
+fn intervals_follow_the_peer_whose_clock_is_furthest_ahead() {
+    let mut batcher = busy(1);
+    batcher.on_burst_end(PEER, BurstEnd { sent_after_us: 5000, ..end_of(Burst::ToLeaders, 147) });
+    batcher.on_burst_end(SECOND_PEER, end_of(Burst::ToLeaders, 47));
+    set_time(&mut batcher, 107);
+    hold(&mut batcher, 1, [batch(1)]);
+    assert_eq!(release_time(&mut batcher, |it| !it.take_writes().is_empty()), 122);
+}
+
+#[test]
+fn a_peer_that_usually_gets_writes_is_promised_a_burst_and_gets_it_though_it_is_empty() {
+    let (mut batcher, mut promises) = (busy(1), Vec::new());
+    for (number, began_at) in (107..).step_by(20).take(11).enumerate() {
+        batcher.set_time(at(began_at));
+        (number < 5).then(|| batcher.hold_link(PEER, Traffic::Request(Leg::WithinCell)));
+        set_time(&mut batcher, began_at);
+        let ends = set_time(&mut batcher, began_at + 1);
+        promises.extend(ends.iter().map(|(_, end)| u8::from(end.again_after_us.is_some())));
+    }
+    assert_eq!(promises, [0, 0, 0, 0, 1, 1, 1, 1, 0]);
+}
+
+#[test]
+fn the_log_waits_for_the_other_leaders_entries_for_a_beat_at_most() {
+    for (peers_at, unsynced_bytes, written_at) in [(129, 1, 130), (0, 1, 131), (0, FULL_LOG_BYTES, 127)] {
+        let mut batcher = awaiting(Burst::ToFollowers);
+        batcher.set_time(at(127));
+        let is_written = |it: &mut Batcher| {
+            for peer in [PEER, SECOND_PEER].into_iter().filter(|_| it.now == at(peers_at)).collect::<Vec<_>>()
+            {
+                it.on_burst_end(peer, end_of(Burst::ToFollowers, 127));
+            }
+            !it.holds_log(unsynced_bytes)
+        };
+        assert_eq!(release_time(&mut batcher, is_written), written_at);
+    }
+}
+
+#[test]
+fn a_crowds_interval_is_what_the_budget_leaves_after_the_slowest_nodes_pass() {
+    let interval_with = |(pass_ms, peer_affords_ms): (u64, u64)| {
+        let mut stretch = stretch::Stretch::new(ms(16), ms(32));
+        (0..200).for_each(|number| stretch.on_pass(ms(if number % 20 == 0 { 100 } else { pass_ms })));
+        stretch.on_heard(at(0), PEER, ms(peer_affords_ms));
+        [at(100), at(2000)].map(|now| stretch.agreed(now).as_millis())
+    };
+    assert_eq!(
+        [(1, 28), (9, 28), (1, 20), (30, 28)].map(interval_with),
+        [[28, 28], [22, 22], [20, 28], [16, 16]]
+    );
+}
+
+#[test]
+fn new_routes_follow_the_acks_of_a_batch_whose_epoch_is_old() {
+    for (missed, frames) in [(0, 2), (1, 3), (1000, 2)] {
+        let (mut batcher, mut net) = (busy(1), Recorder::default());
+        let (conn, epoch) = (net.accept(), batch(1).epoch + missed);
+        batcher.hold_writes(conn, &Batches::from_iter([batch(1)]).0, |_| true, |_| Some(epoch)).unwrap();
+        batcher.hold_acks(ack(conn, saved()));
+        set_time(&mut batcher, 119);
+        send_answers(&mut batcher, &mut net);
+        assert_eq!(net.take_frames(conn).len(), frames);
     }
 }
 
@@ -116,7 +246,7 @@ fn a_late_request_does_not_overtake_those_that_wait() {
 
 #[test]
 fn an_ack_rides_with_the_next_requests_on_its_link() {
-    for (leg, sent_at) in [(Leg::BetweenCells, 127), (Leg::WithinCell, 111)] {
+    for (leg, sent_at) in [(Leg::BetweenCells, 127), (Leg::WithinCell, 107)] {
         let mut batcher = busy(2);
         assert!(batcher.hold_link(PEER, Traffic::Ack(leg)));
         assert_eq!(release_time(&mut batcher, |it| it.take_links().count() == 1), sent_at);
@@ -124,13 +254,20 @@ fn an_ack_rides_with_the_next_requests_on_its_link() {
 }
 
 #[test]
-fn a_direct_ack_goes_a_step_before_its_clients_are_answered_unless_others_wait_for_its_link() {
-    for (saved_at, others_wait, sent_at) in [(112, false, 115), (116, false, 116), (116, true, 131)] {
+fn a_direct_ack_waits_a_beat_at_most_for_the_other_commits_unless_others_wait_for_its_link() {
+    for (committed_at, others_wait, sent_at) in [(113, false, 113), (200, false, 116), (113, true, 127)] {
         let mut batcher = busy(2);
-        set_time(&mut batcher, saved_at);
+        batcher.hold_proposal(write(ME));
+        set_time(&mut batcher, 112);
+        assert_eq!((batcher.take_proposals().len(), batcher.take_links().count()), (1, 0));
         batcher.hold_direct_ack(PEER);
         assert!(!others_wait || batcher.hold_link(PEER, Traffic::Ack(Leg::WithinCell)));
-        assert_eq!(release_time(&mut batcher, |it| it.take_links().count() == 1), sent_at);
+        let is_sent = |it: &mut Batcher| {
+            let has_committed = it.now >= at(committed_at);
+            it.follow_commits(|_| has_committed);
+            it.take_links().count() == 1
+        };
+        assert_eq!(release_time(&mut batcher, is_sent), sent_at);
     }
 }
 
@@ -140,10 +277,10 @@ fn a_redirect_goes_at_once_with_its_clients_earlier_answers() {
     let (redirected, other) = (net.accept(), net.accept());
     [redirected, other].into_iter().for_each(|conn| batcher.hold_acks(ack(conn, AckStatus::Pending)));
     batcher.hold_acks(ack(redirected, AckStatus::Forgotten { routes: Routes::default() }));
-    batcher.send_answers(&mut net);
-    assert_eq!([redirected, other].map(|conn| net.take_frames(conn).len()), [1, 0]);
+    send_answers(&mut batcher, &mut net);
+    assert_eq!([redirected, other].map(|conn| take_acks(&mut net, conn)), [1, 0]);
     let is_sent =
-        |it: &mut Batcher| it.send_answers(&mut net).is_empty() && !net.take_frames(other).is_empty();
+        |it: &mut Batcher| send_answers(it, &mut net).is_empty() && !net.take_frames(other).is_empty();
     assert_eq!(release_time(&mut batcher, is_sent), 119);
 }
 
@@ -187,7 +324,9 @@ fn gathered_at(statuses: &[AckStatus]) -> u64 {
     let conn = net.accept();
     batcher.gather_acks(conn, 3);
     statuses.iter().for_each(|status| batcher.hold_acks(ack(conn, status.clone())));
-    release_time(&mut batcher, |it| it.send_answers(&mut net).is_empty() && !net.take_frames(conn).is_empty())
+    release_time(&mut batcher, |it| {
+        send_answers(it, &mut net).is_empty() && !net.take_frames(conn).is_empty()
+    })
 }
 
 #[test]
@@ -209,32 +348,35 @@ fn acks_that_are_late_or_follow_a_redirect_are_still_gathered() {
             batcher.hold_acks(ack(conn, status));
             for millis in millis..millis + 20 {
                 set_time(&mut batcher, millis);
-                batcher.send_answers(&mut net);
+                send_answers(&mut batcher, &mut net);
             }
-            frames += net.take_frames(conn).len();
+            frames += take_acks(&mut net, conn);
         }
-        assert!(frames <= 3 && batcher.wake_at() == Instant::NEVER, "{frames} frames");
+        assert!(frames <= 3 && is_idle(&mut batcher), "{frames} frames");
     }
 }
 
 #[test]
-fn a_leader_waits_for_a_busy_peer_that_is_late_but_only_once_for_one_that_is_silent() {
-    let mut batcher = busy(1);
-    (0..4).for_each(|_| batcher.on_request(PEER));
-    let mut proposed_at = |began_at, peer_at: u64| {
-        set_time(&mut batcher, began_at);
-        batcher.hold_proposal(write(ME));
-        release_time(&mut batcher, |it| {
-            if it.now == at(peer_at) {
-                (0..4).for_each(|_| it.on_request(PEER));
-            }
-            !it.take_proposals().is_empty()
-        })
-    };
-    assert_eq!(
-        [proposed_at(127, 128), proposed_at(147, 155), proposed_at(167, 0), proposed_at(187, 0)],
-        [131, 155, 179, 191]
-    );
+fn a_leader_waits_for_a_promised_burst_but_only_once_for_a_peer_that_is_silent_or_too_late() {
+    for (peers_at, proposed_at) in
+        [([128, 153, 0, 0], [129, 154, 175, 187]), ([128, 158, 178, 198], [129, 155, 167, 191])]
+    {
+        let (mut batcher, mut starts) = (awaiting(Burst::ToLeaders), (127..).step_by(20));
+        let proposed = peers_at.map(|peers_at| {
+            let began_at = starts.next().unwrap();
+            batcher.set_time(at(began_at));
+            batcher.hold_proposal(write(ME));
+            let times = (began_at..began_at + 20).filter(|millis| {
+                set_time(&mut batcher, *millis);
+                for peer in [PEER, SECOND_PEER].into_iter().filter(|_| *millis == peers_at) {
+                    batcher.on_burst_end(peer, end_of(Burst::ToLeaders, began_at));
+                }
+                !batcher.take_proposals().is_empty()
+            });
+            times.max().unwrap()
+        });
+        assert_eq!(proposed, proposed_at);
+    }
 }
 
 #[test]
@@ -276,7 +418,7 @@ fn writes_that_wait_do_not_keep_their_slab() {
     assert!(first.encoded.is_unique() && !parking.is_empty());
 }
 
-/// When a client that has sent two batches is answered, if these have come for them by the middle of the interval.
+/// When a client that has sent two batches is answered, if these have come for them at once.
 fn answered_at(statuses: &[AckStatus]) -> u64 {
     let (mut batcher, mut net) = (busy(1), Recorder::default());
     let conn = net.accept();
@@ -284,12 +426,14 @@ fn answered_at(statuses: &[AckStatus]) -> u64 {
     for (writes, status) in batcher.take_writes().iter().zip(statuses) {
         batcher.hold_acks(WriteAcks::all(writes, status));
     }
-    release_time(&mut batcher, |it| it.send_answers(&mut net).is_empty() && !net.take_frames(conn).is_empty())
+    release_time(&mut batcher, |it| {
+        send_answers(it, &mut net).is_empty() && !net.take_frames(conn).is_empty()
+    })
 }
 
 #[test]
 fn a_client_that_is_owed_more_acks_gets_one_frame_in_an_interval() {
     assert_eq!(answered_at(&[saved()]), 127);
-    assert_eq!(answered_at(&[saved(), saved()]), 119);
+    assert_eq!(answered_at(&[saved(), saved()]), 107);
     assert_eq!(answered_at(&[AckStatus::Busy]), 119);
 }

@@ -4,6 +4,7 @@
 //! each frame is an [`Envelope`] followed by the [`PeerMessage`]s of one turn, whichever groups and clients
 //! they are for. A turn with many records makes several frames.
 
+mod burst;
 mod controller;
 mod health;
 mod link;
@@ -17,6 +18,7 @@ use tidelog_protocol::wire::{Call, Caller, GroupRequest, Request, WriteAcks, Wri
 use tidelog_protocol::{Ending, LogId, NodeId, PartitionId, TimeOfDay};
 use tidelog_replica::{Answer, PartitionRequest, Signal, Task};
 
+pub(crate) use self::burst::{Burst, BurstEnd};
 pub(crate) use self::controller::{ControllerRequest, MapUpdate};
 pub(crate) use self::health::{DiskTimes, Heartbeat, Timing};
 pub(crate) use self::link::{ANY_SEED, Envelope, Fragment, FragmentBody, GIVEN_UP, Hello, Sighting};
@@ -101,6 +103,8 @@ pub(crate) enum PeerMessage {
     WantHolding(PartitionId, Ending),
     /// A [bundle](crate::transport::bundle) of writes follows this in its envelope.
     Bundle,
+    /// It follows all that the sender has for the receiver in one step of a batch interval.
+    BurstEnd(BurstEnd),
 }
 
 impl PeerMessage {

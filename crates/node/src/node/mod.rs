@@ -21,7 +21,7 @@ use tidelog_storage::{Disk, Done, Fatal, Job, OpenError, SLOW_SYNC, Store};
 use self::recovery::Recovery;
 pub use self::recovery::Suspended;
 use crate::admission::{Admission, Budget, Pace};
-use crate::batching::{Aligned, Batcher};
+use crate::batching::Batcher;
 use crate::clients::Clients;
 use crate::context::Context;
 use crate::forwarding::Forwarding;
@@ -89,14 +89,13 @@ impl Node {
         let archive = Archive::new(&mut store, config.archive, Random::from_rng(&mut random));
         let seeds = config.seeds.iter().filter(|seed| **seed != config.advertise).cloned().collect();
         let topology = Box::new(Cells::new(me.id, config.hop_cost));
-        let schedule = Box::new(Aligned::new(config.batch_interval, config.connections_for_batching));
         let memory_bytes = config.control.memory_bytes.min(config.planned_memory_bytes());
         let policy = tidelog_control::Policy { memory_bytes, ..config.control.clone() };
         let mut node = Self {
             recovery: Recovery::at_start(&config, &mut store),
             load: Load::default(),
             admission: Admission::new(budget, (&store).into()),
-            batcher: Batcher::new(schedule),
+            batcher: Batcher::new(&config, now),
             arrivals: Default::default(),
             parking: Parking::default(),
             map,
@@ -147,6 +146,11 @@ impl Node {
     /// A connection has been accepted.
     pub fn on_accepted(&mut self, now: Now, conn: ConnId) {
         self.clients.on_accepted(now.instant, conn);
+    }
+
+    /// It has been given all that its clients had sent by `at`. Call this before each turn.
+    pub fn on_clients_read(&mut self, at: Instant) {
+        self.batcher.on_clients_read(at);
     }
 
     /// A disk job has been run. Follow this with a turn. On an error, the process must stop.
@@ -248,7 +252,7 @@ impl Node {
         self.recovery.on_time(now, self.config.strict_recovery);
         (self.cx.now, self.cx.is_overloaded) = (now, self.load.is_overloaded(now.instant));
         self.cx.peers.set_time(now.instant);
-        self.batcher.set_time(now);
+        self.batcher.set_time(now.instant);
     }
 
     /// What is done several times a second, while anything is being waited for.
@@ -309,6 +313,7 @@ impl Node {
         self.batcher.set_cluster(map.nodes().len(), cx.router.hops());
         cx.suspicion.on_reconciled(map, &mut cx.store);
         self.batcher.hurry_writes(|partition| map.settled_since(partition).is_none());
+        self.batcher.read_clients_soon();
         self.mind_superseded_logs();
         self.carry_out_effects();
         self.unpark();
@@ -372,7 +377,7 @@ impl Node {
         let gives_way = Files::gives_way(&self.cx) && self.groups().any(Group::is_recovering);
         let (cx, map) = (&mut self.cx, self.map.map());
         let wake_times = [
-            self.shards.turn(self.batcher.wait().not_before, map, cx),
+            self.shards.turn(self.batcher.requests_arrive_by(), map, cx),
             self.partitions.feed_readers(map, cx, net),
             self.partitions.files_mut().turn(gives_way, map, cx),
             self.partitions.compare_logs(map, cx),
@@ -385,11 +390,19 @@ impl Node {
     /// Sends what is due to clients and to other nodes.
     fn flush(&mut self, net: &mut dyn Network) {
         self.batcher
-            .send_answers(net)
+            .send_answers(|stream, epoch| self.map.map().routes(stream, epoch), net)
             .into_iter()
             .for_each(|conn| self.dismiss(conn, "read your answers", net));
         self.cx.peers.take_notified().for_each(|node| self.batcher.hold_direct_ack(node));
+        self.batcher.follow_commits(|id| {
+            self.partitions.replica(id).is_none_or(|it| it.group.entries_in_flight() == 0)
+        });
         self.batcher.take_links().for_each(|node| self.cx.peers.flush_soon(node));
+        let followers = self.cx.peers.take_followers().into_iter();
+        self.batcher.end_bursts(followers, |node, end| self.cx.peers.post(node, PeerMessage::BurstEnd(end)));
+        if self.batcher.holds_log(self.cx.store.unsynced_bytes()) {
+            self.cx.store.hold_wal_write();
+        }
         if self.unsupported_version().is_none() && self.may_speak() {
             self.cx.peers.flush(&self.cx.store, self.map.map(), net);
         }
@@ -426,7 +439,7 @@ impl Endpoint for Node {
         if let Some(wait_until) = self.hold_turn(net) {
             return wait_until;
         }
-        self.batcher.count_clients(self.partitions.feeds().connections());
+        self.batcher.begin_turn(self.partitions.feeds().connections());
         self.partitions.keep_pace(&mut self.cx);
         self.mind_roll_call(net);
         self.send_clients_away(net);

@@ -41,6 +41,8 @@ pub(crate) struct Peers {
     restarted: Vec<NodeId>,
     /// Those that have been given commit notices in this turn.
     notified: Vec<NodeId>,
+    /// The same for entries with records.
+    followers: smallvec::SmallVec<[NodeId; 8]>,
     /// Envelopes give the watermark as of the last Raft message. Later writes promised nothing, and advertising them
     /// would have idle nodes saving each other's watermarks for ever.
     spoke_raft: bool,
@@ -79,6 +81,7 @@ impl Peers {
             to_self,
             restarted,
             notified: Vec::new(),
+            followers: Default::default(),
             spoke_raft,
             had_backlog,
             has_records_to_release: false,

@@ -1,5 +1,6 @@
 //! Queueing messages for peers, and sending them at the end of a turn.
 
+use smallvec::SmallVec;
 use tidelog_control::Map;
 use tidelog_protocol::NodeId;
 use tidelog_protocol::net::Network;
@@ -28,8 +29,12 @@ impl Peers {
         let (interest, carries_records) = match &message {
             PeerMessage::Raft(_, raft) => (Interest::Raft, raft.carries_records()),
             PeerMessage::Answer(_, Answer::Acks(acks)) if acks.are_saved() => (Interest::Ack, false),
+            PeerMessage::BurstEnd(_) => (Interest::Ack, false),
             _ => (Interest::Message, false),
         };
+        if carries_records && !self.followers.contains(&to) {
+            self.followers.push(to);
+        }
         let is_reachable = self.detector.want(to, interest);
         if is_reachable && !self.transfers.send_if_large(self.now, to, &message) {
             let message = self.transport.shorten(to, message);
@@ -41,6 +46,11 @@ impl Peers {
     /// The peers for which commit notices have begun to wait. They should leave with the acks of the same commits.
     pub fn take_notified(&mut self) -> impl Iterator<Item = NodeId> {
         self.notified.drain(..)
+    }
+
+    /// The peers that have been given entries with records since the last call.
+    pub fn take_followers(&mut self) -> SmallVec<[NodeId; 8]> {
+        std::mem::take(&mut self.followers)
     }
 
     /// Has all that waits for `node` sent at the end of this turn.

@@ -12,7 +12,7 @@ use super::bundle::Bundler;
 use super::lanes::{Lane, Lanes, Pace, appending};
 use super::outbox::Outbox;
 use super::thin::Thinness;
-use crate::message::PeerMessage;
+use crate::message::{BurstEnd, PeerMessage};
 
 /// A smaller append costs less to repeat than to keep track of.
 const LARGE_APPEND_BYTES: usize = 16 << 10;
@@ -40,6 +40,8 @@ pub(super) struct Link {
     pub bundler: Bundler,
     /// The size of the writes that have been sealed since the last envelope, and of their bundles.
     pub bundled_bytes: (u64, u64),
+    /// The latest of each kind. They go behind all the records that wait.
+    burst_ends: [Option<BurstEnd>; 3],
     lanes: Lanes,
     pace: Pace,
     pub thinness: Thinness,
@@ -64,7 +66,8 @@ impl Link {
     }
 
     pub fn has_mail(&self) -> bool {
-        self.owes_envelope || !self.outbox.is_empty() || !self.bundler.is_empty()
+        let ends_a_burst = !self.holds_records() && self.burst_ends.iter().any(Option::is_some);
+        self.owes_envelope || ends_a_burst || !self.outbox.is_empty() || !self.bundler.is_empty()
     }
 
     /// How much of what was posted the network has taken.
@@ -101,6 +104,10 @@ impl Link {
 
     /// Puts `message` in the outbox, or in its lane.
     pub fn add(&mut self, now: Instant, mut message: PeerMessage) {
+        if let PeerMessage::BurstEnd(end) = message {
+            self.burst_ends[end.burst as usize] = Some(end);
+            return;
+        }
         let Some(lane) = Lane::of(&message) else { return self.post(now, &message) };
         if let Some((log, new)) = appending(&message)
             && self.appends.iter().any(|(_, group, old)| *group == log && new.repeats(*old))
@@ -163,6 +170,15 @@ impl Link {
         self.posted_bytes += bytes;
         self.records_end_at = self.posted_bytes;
         self.thinness.on_records_posted(now, bytes);
+    }
+
+    /// Call this last before the outbox is sent.
+    pub fn post_burst_ends(&mut self, now: Instant) {
+        if !self.holds_records() {
+            for end in std::mem::take(&mut self.burst_ends).into_iter().flatten() {
+                self.post(now, &PeerMessage::BurstEnd(end));
+            }
+        }
     }
 
     /// Looks at what the network has taken.

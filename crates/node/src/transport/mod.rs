@@ -218,6 +218,7 @@ impl Transport {
         let Self { version, watermark, map_index, stamp, .. } = *self;
         link.bundler.crosses_zones = !is_near;
         link.seal_bundle(self.now);
+        link.post_burst_ends(self.now);
         let (plain_bytes, sent_bytes) = std::mem::take(&mut link.bundled_bytes);
         self.bundled_bytes = (self.bundled_bytes.0 + plain_bytes, self.bundled_bytes.1 + sent_bytes);
         link.outbox.send(Envelope { version, watermark, to, map_index, heartbeat, stamp }, conn, net);

@@ -109,6 +109,30 @@ pub enum NodeFrame {
     Invitation(Contact),
     /// No node is in the zone that the client was given. These are some of the zones that there are.
     NoSuchZone(Vec<String>),
+    /// It follows the acks of a node that has a batch interval.
+    Timetable(Timetable),
+    /// It follows the acks of batches whose epoch was old.
+    NewRoutes(NewRoutes),
+}
+
+/// When a node passes its clients' writes on. Sending them much sooner gains nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timetable {
+    /// How long after sending this it next does.
+    pub read_in_us: u32,
+    /// How often it does after that.
+    pub interval_us: u32,
+}
+
+/// Routes that nobody has asked for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewRoutes {
+    /// Whose they are.
+    pub stream: crate::StreamId,
+    /// They are complete only for a producer that has reached this epoch.
+    pub since_epoch: u64,
+    /// The open partitions that are newer than that.
+    pub routes: Routes,
 }
 
 impl NodeFrame {

@@ -102,6 +102,8 @@ pub(crate) struct Sockets {
     table: Table,
     buffers: ReadBuffers,
     relieved: bool,
+    /// The clients that had sent anything by then have been queued for a read.
+    clients_polled_at: Instant,
     /// When the clients that wait are next looked over.
     reassure_at: Instant,
 }
@@ -131,6 +133,7 @@ impl Sockets {
             events: Events::with_capacity(EVENTS_PER_TURN),
             buffers: ReadBuffers { wire: vec![0; READ_BYTES], decrypted: Vec::new() },
             relieved: false,
+            clients_polled_at: Instant(0),
             reassure_at: Instant(0),
         })
     }
@@ -169,7 +172,15 @@ impl Sockets {
         if has_clients || clients_at.is_some_and(|at| now.instant >= at) {
             self.crowd.drain(|event| self.table.on_event(event))?;
         }
+        if clients_at.is_none_or(|at| now.instant >= at) {
+            self.clients_polled_at = now.instant;
+        }
         Ok(now)
+    }
+
+    /// All that clients had sent by then has been handed over, unless some still wait to be read.
+    pub fn clients_read_at(&self) -> Option<Instant> {
+        self.table.readable_clients.is_empty().then_some(self.clients_polled_at)
     }
 
     fn take_events(&mut self, clock: &Clock) -> io::Result<()> {

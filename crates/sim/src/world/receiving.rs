@@ -109,7 +109,7 @@ pub(super) struct Receiving<'a, 'net> {
 impl Receiving<'_, '_> {
     /// Hands the node this turn's share of what has arrived, and says how long that took.
     pub fn receive(mut self, unread: &mut Unread, reads_clients: bool) -> Checked<Duration> {
-        let mut took = Duration::ZERO;
+        let (mut took, mut is_whole) = (Duration::ZERO, true);
         if self.is_cut_short() {
             return Ok(took);
         }
@@ -122,6 +122,7 @@ impl Receiving<'_, '_> {
             }
             took += self.read(arrival)?;
             if self.is_cut_short() {
+                is_whole = false;
                 break;
             }
         }
@@ -141,6 +142,9 @@ impl Receiving<'_, '_> {
             if self.is_cut_short() {
                 break;
             }
+        }
+        if reads_clients && is_whole && unread.is_empty() {
+            self.node.on_clients_read(self.now.instant);
         }
         unread.reassure(self.now.instant, self.sockets);
         Ok(took)

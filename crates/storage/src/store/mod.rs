@@ -158,6 +158,7 @@ pub struct Store {
     writer: Option<Writer>,
     /// How many that write takes.
     syncs_of_write: u32,
+    holds_wal_write: bool,
     wal_capacity_bytes: u64,
     basics: Basics,
     boot: Boot,
@@ -348,7 +349,9 @@ impl Store {
         self.start_due_rewrite();
         self.delete_unshared_files();
         self.tend_wal_files(false);
-        self.start_wal_write();
+        if !std::mem::take(&mut self.holds_wal_write) {
+            self.start_wal_write();
+        }
         self.start_counts();
         self.start_fetches();
         self.delete_doomed_files();
@@ -356,6 +359,11 @@ impl Store {
         self.shared.failure.take().map_or(Ok(()), Err)?;
         jobs.append(&mut self.jobs);
         Ok(())
+    }
+
+    /// The next [`take_jobs`](Self::take_jobs) starts no write of the log, since more is about to join that.
+    pub fn hold_wal_write(&mut self) {
+        self.holds_wal_write = true;
     }
 
     /// Takes in the result of a job. After an error the store must not be used again.

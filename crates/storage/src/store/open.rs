@@ -104,6 +104,7 @@ impl Store {
             shelf: Shelf::new(&options),
             recent: Default::default(),
             syncs_of_write: 1,
+            holds_wal_write: false,
             wal_capacity_bytes: writer.files.recycled_bytes(),
             shared_files,
             rewrites: Default::default(),

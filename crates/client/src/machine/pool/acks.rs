@@ -14,6 +14,7 @@ impl<T> Pool<T> {
     pub(super) fn on_acks(&mut self, now: Instant, conn: ConnId, acks: Acks, net: &mut dyn Network) {
         let is_overloaded = acks.is_overloaded;
         self.buffer.holes.now = now;
+        self.timetable.on_acks(acks.iter().nth(1).is_some(), self.queues.flowing_bytes());
         if acks.iter().any(|ack| matches!(ack.status, AckStatus::Committed { .. })) {
             self.endpoints.on_saved(now, conn, is_overloaded);
         }

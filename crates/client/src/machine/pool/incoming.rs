@@ -27,6 +27,10 @@ impl<T> Pool<T> {
                 if let StreamLookup::Unresolved(_) = self.producers[handle].lookup {
                     self.producers.look_up(handle, &mut self.endpoints);
                 }
+                if !self.pushed.is_empty() {
+                    let (pushed, latest) = (&mut self.pushed, &mut self.latest_routes);
+                    self.producers[handle].learn_pushed(pushed, latest, &mut self.queues);
+                }
                 self.producers[handle].place(record, &mut self.queues);
             }
         }

@@ -4,8 +4,8 @@
 //! key is in doubt at another. Each turn [sends](sending) what all the queues have waiting, and
 //! [acks] settle the records or send them on to a sealed partition's children.
 //!
-//! Producers share nothing that they know. Each has its own sessions and its own routes, and after the
-//! first look-up of its stream it learns only from its own acks.
+//! Each producer has its own sessions and its own routes. After the first look-up of its stream it learns from its own
+//! acks, and from what the entry node has lately [pushed] on their connection.
 
 mod acks;
 mod breakers;
@@ -17,12 +17,14 @@ mod lots;
 mod pending;
 mod producer;
 mod producers;
+mod pushed;
 mod queue;
 mod queues;
 mod refreshes;
 mod routes;
 mod sending;
 mod sessions;
+mod timetable;
 
 use std::time::Duration;
 
@@ -40,9 +42,11 @@ use pending::{Buffer, Pending};
 use producer::StreamLookup;
 pub use producers::ProducerHandle;
 use producers::Producers;
+use pushed::Pushed;
 use queues::Queues;
 use refreshes::Refresh;
 use routes::{RouteMap, Target};
+use timetable::Timetable;
 
 /// So many records or acks are prefetched at a time. More would push each other out of the nearest cache.
 const LOOKAHEAD: usize = 32;
@@ -89,6 +93,7 @@ pub struct Pool<T = u64> {
     send_at: Instant,
     /// Nor before this, while anything is in flight.
     paced_at: Instant,
+    timetable: Timetable,
     wants_turn: bool,
     is_stopped: bool,
     incoming: Vec<Pending<T>>,
@@ -98,6 +103,7 @@ pub struct Pool<T = u64> {
     flow: Flow,
     sampling: Sampling,
     latest_routes: RouteMap,
+    pushed: Pushed,
     refreshes: Vec<Refresh>,
     /// Of the streams that have one, as last heard of. There is none while it is being asked for again.
     key_expiries: FastMap<StreamId, Duration>,
@@ -120,6 +126,7 @@ impl<T> Pool<T> {
             linger: options.linger,
             send_at: Instant(0),
             paced_at: Instant(0),
+            timetable: Timetable::default(),
             wants_turn: false,
             is_stopped: false,
             incoming: Vec::new(),
@@ -129,6 +136,7 @@ impl<T> Pool<T> {
             flow: Flow::new(options.buffer_bytes),
             sampling: Sampling::default(),
             latest_routes: RouteMap::default(),
+            pushed: Pushed::default(),
             refreshes: Vec::new(),
             key_expiries: FastMap::default(),
             next_deadline: Instant::NEVER,
@@ -348,6 +356,10 @@ impl<T> Endpoint for Pool<T> {
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
         match self.endpoints.receive(now.instant, conn, body, net) {
             Some(NodeFrame::Acks(acks)) => self.on_acks(now.instant, conn, acks, net),
+            Some(NodeFrame::Timetable(told)) if self.entry == Some(conn) => {
+                self.timetable.on_told(now.instant, told, self.endpoints.slack(now.instant, conn))
+            }
+            Some(NodeFrame::NewRoutes(routes)) => self.pushed.add(now.instant, routes),
             Some(NodeFrame::Denied(why)) => self.on_denied(&why),
             _ => {}
         }
@@ -359,6 +371,8 @@ impl<T> Endpoint for Pool<T> {
 
     fn turn(&mut self, Now { instant: now, .. }: Now, net: &mut dyn Network) -> Instant {
         self.buffer.holes.now = now;
+        self.timetable.advance(now);
+        self.pushed.expire(now);
         while let Some((call, answer)) = self.endpoints.next_answer() {
             match self.producers.end_lookup(call) {
                 Some(waiting) => self.on_resolved(waiting, answer),

@@ -8,6 +8,7 @@ use tidelog_protocol::{FastMap, FastSet, Instant, KeyHash, ProducerId, StreamId,
 
 use super::ProducerHandle;
 use super::pending::{Buffer, Pending};
+use super::pushed::Pushed;
 use super::queue::{Queue, Slot};
 use super::queues::Queues;
 use super::routes::{RouteMap, Target};
@@ -143,6 +144,20 @@ impl<T> Producer<T> {
             if let Some(slot) = self.sessions.get(partition) {
                 queues[slot].superseded = true;
             }
+        }
+    }
+
+    /// Takes in the routes that have been pushed since it last did.
+    pub fn learn_pushed(&mut self, pushed: &mut Pushed, latest: &mut RouteMap, queues: &mut Queues<T>) {
+        let StreamLookup::Resolved(target) = &mut self.lookup else { return };
+        let mut has_stranded = false;
+        pushed.teach(target, latest, |partition| {
+            if let Some(slot) = self.sessions.get(partition) {
+                (queues[slot].superseded, has_stranded) = (true, true);
+            }
+        });
+        if has_stranded && !self.needs_reroute {
+            self.reroute(queues);
         }
     }
 

@@ -1,6 +1,6 @@
 //! What one producer knows of its stream.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use tidelog_protocol::wire::Routes;
 use tidelog_protocol::{HashFunction, KeyHash, PartitionId, RangeMap, Stream, StreamId};
@@ -8,6 +8,14 @@ use tidelog_protocol::{HashFunction, KeyHash, PartitionId, RangeMap, Stream, Str
 /// The newest partition heard of for each hash. Producers that happen to know the same share one copy,
 /// since 50,000 maps of 256 partitions would be most of a pool's memory.
 pub(super) type RouteMap = Arc<RangeMap<PartitionId>>;
+
+/// What some routes last made of a map. The next producer that has the same map need not work it out.
+#[derive(Debug, Default)]
+pub(super) struct Lesson {
+    before: Weak<RangeMap<PartitionId>>,
+    after: Weak<RangeMap<PartitionId>>,
+    superseded: Vec<PartitionId>,
+}
 
 /// A stream, as last heard of.
 #[derive(Clone, Debug)]
@@ -31,6 +39,27 @@ impl Target {
 
     pub fn prefetch_route(&self, hash: KeyHash) {
         self.map.prefetch(hash);
+    }
+
+    /// As [`learn`](Self::learn), for routes that many producers take in. `lesson` must be kept with those.
+    pub fn learn_as_others<'a>(
+        &mut self,
+        routes: &Routes,
+        lesson: &'a mut Lesson,
+        latest: &mut RouteMap,
+    ) -> &'a [PartitionId] {
+        match lesson.before.upgrade().zip(lesson.after.upgrade()) {
+            Some((before, after)) if before == self.map => {
+                (self.map, self.epoch) = (after, self.epoch.max(routes.epoch))
+            }
+            _ => {
+                let before = self.map.clone();
+                let superseded = self.learn(routes, latest);
+                *lesson =
+                    Lesson { before: Arc::downgrade(&before), after: Arc::downgrade(&self.map), superseded };
+            }
+        }
+        &lesson.superseded
     }
 
     /// Takes in routes of any age, and says which partitions they supersede. `latest` is the last map that

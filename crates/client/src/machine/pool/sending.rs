@@ -34,18 +34,21 @@ impl<T> Pool<T> {
         // Any that are left wait for the window, which opens only with an ack or a timeout.
         if !self.queues.any_ready() {
             (self.send_at, self.paced_at) = (now + self.linger, now + self.flow.pacing());
+            self.timetable.on_sent(now);
         }
         Instant::NEVER
     }
 
     /// With nothing in flight there is nothing to pace.
     pub(super) fn next_send(&self) -> Instant {
-        if self.queues.flowing_bytes() > 0 { self.send_at.max(self.paced_at) } else { self.send_at }
+        let paced_at = if self.queues.flowing_bytes() > 0 { self.paced_at } else { Instant(0) };
+        self.send_at.max(self.timetable.send_at(paced_at))
     }
 
     /// What is ready has waited once already, so it goes without lingering or pacing.
     pub(super) fn hurry(&mut self, now: Instant) {
         (self.send_at, self.paced_at) = (now, now);
+        self.timetable.hurry();
     }
 
     /// Says whether the connections had room for all that could be sent.

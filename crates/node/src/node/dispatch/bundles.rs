@@ -74,6 +74,9 @@ impl Node {
                 let bytes = request.bytes();
                 return self.put_off(origin, Arrival::Message(message), bytes, net);
             }
+            PeerMessage::BurstEnd(_) => {
+                return self.put_off(origin, Arrival::Message(message), size_of::<Arrival>(), net);
+            }
             _ => self.take_in_arrivals(net),
         }
         self.on_message_of(origin.from, origin.kinship, message);

@@ -15,10 +15,10 @@ impl Node {
         match message {
             PeerMessage::Raft(log, message) => self.on_raft_message(from, log, message),
             PeerMessage::PartitionRequest(request) => {
-                self.batcher.on_request(from);
                 self.cx.router.on_request(now, request.caller.node, from);
                 self.route(request);
             }
+            PeerMessage::BurstEnd(end) => self.batcher.on_burst_end(from, end),
             PeerMessage::Answer(caller, answer) => {
                 match &answer {
                     Answer::Acks(acks) => {

@@ -23,8 +23,9 @@ impl Node {
         let (map, youth) = (self.map.map(), self.batcher.interval() * INTERVALS_OF_YOUTH);
         let is_grown = |opened_at: Timestamp| self.cx.now.wall - opened_at >= youth;
         let may_wait = |partition| map.settled_since(partition).is_some_and(is_grown);
-        self.cx.counters.batches +=
-            self.batcher.hold_writes(conn, batches, may_wait, |it| map.is_foreign(it))?;
+        self.cx.counters.batches += self
+            .batcher
+            .hold_writes(conn, batches, may_wait, |it| (!map.is_foreign(it)).then(|| map.epoch(it)))?;
         Ok(())
     }
 

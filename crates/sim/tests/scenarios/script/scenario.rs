@@ -93,6 +93,7 @@ impl Scenario {
     /// Has every node keep this batch interval, however few its clients are.
     pub fn with_batch_interval(mut self, interval: Duration) -> Self {
         (self.setup.config.batch_interval, self.setup.config.connections_for_batching) = (interval, 0);
+        self.setup.config.batch_budget = Duration::ZERO;
         self
     }
 

@@ -65,10 +65,9 @@ pub struct Args {
     /// The records a second that the cluster should have one such node for. It sets `tidelog_wanted_nodes` [default: 20000]
     #[arg(long, env = "TIDELOG_NODE_RATE", value_name = "RECORDS", value_parser = units::rate)]
     node_rate: Option<f64>,
-    /// How long a busy node holds writes, to send them together. Longer saves CPU, and 0s sends each at once
+    /// How long a busy node holds writes, to send them together. Longer saves CPU, and 0s sends each at once [default: 16ms, and up to 28ms while writes are saved quickly]
     #[arg(long, env = "TIDELOG_BATCH_INTERVAL", value_name = "TIME", value_parser = units::short_wait)]
-    #[arg(default_value = "16ms")]
-    batch_interval: Duration,
+    batch_interval: Option<Duration>,
     /// Write records twice even when busy, so that reading them back takes few seeks. It suits disks that are short of IOPS
     #[arg(long, env = "TIDELOG_WRITE_TWICE", value_parser = BoolishValueParser::new())]
     write_twice: bool,
@@ -256,7 +255,9 @@ impl Args {
             format!("{host}:{}", kafka.port()).as_str().into()
         });
         config.memory_bytes = self.memory.map_or(config.memory_bytes, |bytes| bytes as usize);
-        config.batch_interval = self.batch_interval;
+        if let Some(interval) = self.batch_interval {
+            (config.batch_interval, config.batch_budget) = (interval, Duration::ZERO);
+        }
         config.records_per_s = self.node_rate.unwrap_or(config.records_per_s);
         if self.write_twice {
             config.storage = config.storage.without_shared_files();

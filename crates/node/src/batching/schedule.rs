@@ -1,0 +1,357 @@
+//! A schedule in which a write waits once.
+//!
+//! Intervals begin at multiples of [a clock that the nodes share](super::clock). All entry nodes pass their clients'
+//! writes on at that moment, so each later step gets its work in one burst, and ends as soon as [all of that](super::bursts)
+//! has come. Timers only bound the wait for a peer that is late. Their unit is a *beat*, which is a fifth of the usual interval.
+//!
+//! | what goes | when | at the latest |
+//! |---|---|---|
+//! | clients' writes and heartbeats, with the acks that wait for the same links | the clients have been read | after a beat |
+//! | the same, from relays to their own cells | the other cells' bursts have ended | after two more |
+//! | one entry for each partition | this cell's bursts have ended | after two more |
+//! | one write to the log | the other leaders' bursts have ended | after one more |
+//! | acks to entry nodes, and commit notices | the entries made here are committed | a beat after the first |
+//! | acks to clients | no client is owed any more | at 3/5 of the interval, or at its end if that client is owed more |
+//! | background disk jobs, and a second read of the clients | at 3/5 of the interval | |
+//!
+//! What comes after its step has ended goes at the next beat.
+
+use std::time::Duration;
+
+use tidelog_protocol::wire::Timetable;
+use tidelog_protocol::{Instant, NodeId, Now};
+
+use super::Leg;
+use super::bursts::{Receivers, Senders};
+use super::clock::SharedClock;
+use super::stretch::Stretch;
+use crate::Config;
+use crate::message::{Burst, BurstEnd};
+
+const BEATS: u32 = 5;
+const QUIET_FIFTHS: u32 = 3;
+/// In a larger cluster each step has packets for ten peers or more. Too short a step makes some late, and each late one
+/// makes more, so an interval that is half as long again gives shorter waits.
+const MOST_NODES_AT_USUAL_INTERVAL: usize = 100;
+
+/// What the schedule has to suit.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Setting {
+    /// How many the node serves.
+    pub connections: usize,
+    /// The cluster's.
+    pub nodes: usize,
+    /// The most that a request crosses.
+    pub hops: u32,
+    /// The node has left its clients' sockets unread until the interval's start.
+    pub polls_clients: bool,
+}
+
+/// What a node is waiting for, in the order of an interval.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Step {
+    Reading,
+    Relaying,
+    Proposing,
+    Logging,
+    Over,
+}
+
+impl Step {
+    fn next(self) -> Self {
+        match self {
+            Self::Reading => Self::Relaying,
+            Self::Relaying => Self::Proposing,
+            Self::Proposing => Self::Logging,
+            Self::Logging | Self::Over => Self::Over,
+        }
+    }
+
+    fn input(self) -> Option<Burst> {
+        match self {
+            Self::Relaying => Some(Burst::ToRelays),
+            Self::Proposing => Some(Burst::ToLeaders),
+            Self::Logging => Some(Burst::ToFollowers),
+            Self::Reading | Self::Over => None,
+        }
+    }
+
+    fn most_beats(self) -> u32 {
+        if matches!(self, Self::Relaying | Self::Proposing) { 2 } else { 1 }
+    }
+}
+
+pub(super) struct Schedule {
+    usual: Duration,
+    /// So many busy connections call for the usual interval.
+    full_connections: usize,
+    clock: SharedClock,
+    /// The latest time that a peer has given since the last turn.
+    heard_us: Option<u64>,
+    stretch: Stretch,
+    now: Instant,
+    interval: Duration,
+    beat: Duration,
+    /// The current interval, on the shared clock. The first of a new length is cut short.
+    span_us: std::ops::Range<u64>,
+    beat_after_last_turn: Instant,
+    step: Step,
+    step_began_at: Instant,
+    /// The steps before this have told peers of their ends.
+    untold_step: Step,
+    /// Writes that are read in this interval's first step go with it.
+    takes_writes: bool,
+    /// The last interval ended before its steps did, so this one's wait for nothing.
+    is_rushed: bool,
+    /// How long this interval's writes took to be saved, once they have been.
+    pass: Option<Duration>,
+    /// These have one element for each [`Burst`].
+    senders: [Senders; 3],
+    receivers: [Receivers; 3],
+    /// Until when each would have been waited for.
+    limits: [Instant; 3],
+}
+
+impl Schedule {
+    pub fn new(config: &Config, now: Now) -> Self {
+        Self {
+            usual: config.batch_interval,
+            full_connections: config.connections_for_batching,
+            clock: SharedClock::new(now),
+            heard_us: None,
+            stretch: Stretch::new(config.batch_interval, config.batch_budget),
+            now: now.instant,
+            interval: Duration::ZERO,
+            beat: Duration::ZERO,
+            span_us: 0..0,
+            beat_after_last_turn: Instant(0),
+            step: Step::Over,
+            step_began_at: now.instant,
+            untold_step: Step::Over,
+            takes_writes: false,
+            is_rushed: false,
+            pass: None,
+            senders: Default::default(),
+            receivers: Default::default(),
+            limits: [Instant::NEVER; 3],
+        }
+    }
+
+    pub fn advance(&mut self, now: Instant, setting: impl FnOnce() -> Setting) {
+        if now > self.now {
+            self.beat_after_last_turn = self.next_beat();
+        }
+        self.now = now;
+        if self.interval.is_zero() || now >= self.ends_at() {
+            self.begin_interval(setting());
+        }
+    }
+
+    /// Call this with a time that was read after the turn's frames. An earlier one would take a peer's clock to be ahead.
+    pub fn catch_up(&mut self, now: Instant) {
+        self.heard_us.take().into_iter().for_each(|heard_us| self.clock.catch_up(now, heard_us));
+    }
+
+    fn begin_interval(&mut self, setting: Setting) {
+        let (reading_us, was_batching) = (self.clock.reading_at(self.now), !self.interval.is_zero());
+        (self.interval, self.beat) = self.lengths_for(setting);
+        let Some(into_interval_us) = reading_us.checked_rem(self.interval.as_micros() as u64) else {
+            (self.interval, self.span_us) = (Duration::ZERO, reading_us..reading_us);
+            (self.step, self.untold_step) = (Step::Over, Step::Over);
+            return self.stretch.decline();
+        };
+        let aligned_us = reading_us - into_interval_us;
+        let follows_on = was_batching && aligned_us <= self.span_us.end;
+        let pass = self.pass.take().unwrap_or_else(|| self.ends_at() - self.began_at());
+        let is_busy = self.has_promised();
+        if setting.connections < self.full_connections || setting.hops > 1 || !is_busy {
+            self.stretch.decline();
+        } else {
+            self.stretch.on_pass(pass);
+        }
+        if !(follows_on || is_busy && was_batching) {
+            self.receivers = Default::default();
+        }
+        let began_us = if follows_on { self.span_us.end } else { aligned_us };
+        self.span_us = began_us..aligned_us.wrapping_add(self.interval.as_micros() as u64);
+        self.takes_writes = setting.polls_clients || self.now < self.began_at() + self.beat;
+        self.is_rushed = self.step != Step::Over;
+        (self.step, self.untold_step, self.step_began_at) = (Step::Reading, Step::Reading, self.now);
+        self.limits = [Instant::NEVER; 3];
+        self.senders.iter_mut().for_each(|senders| senders.begin_interval(began_us));
+    }
+
+    /// The interval and the beat. Intervals halve, so that nodes with different ones still send together. A node with few
+    /// connections has little to gain, and serves each at once.
+    fn lengths_for(&mut self, Setting { connections, nodes, .. }: Setting) -> (Duration, Duration) {
+        if nodes > MOST_NODES_AT_USUAL_INTERVAL {
+            return (self.usual * 3 / 2, self.usual * 3 / 2 / BEATS);
+        }
+        match [1, 2, 4].into_iter().find(|divisor| connections * *divisor as usize >= self.full_connections) {
+            Some(1) => (self.stretch.agreed(self.now), self.usual / BEATS),
+            Some(divisor) => (self.usual / divisor, self.usual / divisor / BEATS),
+            None => (Duration::ZERO, Duration::ZERO),
+        }
+    }
+
+    /// Ends the current step if it has nothing more to wait for, and says which that was. All that clients had sent by
+    /// `clients_read_at` has been read.
+    pub fn end_step(&mut self, clients_read_at: Instant) -> Option<Step> {
+        let has_read = self.step == Step::Reading && clients_read_at >= self.began_at();
+        (has_read || self.now >= self.step_ends_at()).then(|| {
+            let ended = self.step;
+            (self.step, self.step_began_at) = (ended.next(), self.now);
+            if let Some(burst) = self.step.input() {
+                self.limits[burst as usize] = self.now + self.beat * self.step.most_beats();
+            }
+            ended
+        })
+    }
+
+    /// When the current step ends, unless more bursts do first.
+    pub fn step_ends_at(&self) -> Instant {
+        let beats = match self.step {
+            Step::Over => return Instant::NEVER,
+            _ if self.is_rushed => 0,
+            step if step == Step::Reading || self.awaited() > 0 => step.most_beats(),
+            // A second write to the log costs far less than a second entry.
+            Step::Logging => 0,
+            step => step.input().is_some_and(|burst| self.senders[burst as usize].expects_others()).into(),
+        };
+        self.step_began_at + self.beat * beats
+    }
+
+    /// How many peers the current step waits for.
+    pub fn awaited(&self) -> usize {
+        self.step.input().map_or(0, |burst| self.senders[burst as usize].awaited(self.span_us.start))
+    }
+
+    pub fn has_ended(&self, step: Step) -> bool {
+        self.step > step
+    }
+
+    pub fn on_burst_end(&mut self, from: NodeId, end: BurstEnd) {
+        self.heard_us = self.heard_us.max(Some(end.began_us.wrapping_add(end.sent_after_us.into())));
+        if self.interval.is_zero() {
+            return;
+        }
+        self.stretch.on_heard(self.now, from, end.longest_interval);
+        // A peer that is always too late, as one in a far zone may be, is not waited for.
+        let is_in_time = end.began_us > self.span_us.start
+            || end.began_us == self.span_us.start && self.now <= self.limits[end.burst as usize];
+        let again_after_us = end.again_after_us.filter(|_| is_in_time);
+        let next_us = again_after_us.map(|after_us| end.began_us.wrapping_add(after_us.into()));
+        self.senders[end.burst as usize].on_ended(from, end.began_us, next_us);
+    }
+
+    /// Something of this kind has been queued for a peer. It is part of the burst unless that has been ended.
+    pub fn on_sent(&mut self, to: NodeId, burst: Burst) {
+        if self.untold_step.next().input().is_some_and(|untold| untold as usize <= burst as usize) {
+            self.receivers[burst as usize].on_sent(to);
+        }
+    }
+
+    /// Calls `tell` with the ends of the bursts whose steps are over. Call it once those steps' messages are queued.
+    pub fn end_bursts(&mut self, mut tell: impl FnMut(NodeId, BurstEnd)) {
+        while self.untold_step < self.step {
+            self.untold_step = self.untold_step.next();
+            let Some(burst) = self.untold_step.input() else { return };
+            let after_us = |reading_us: u64| reading_us.wrapping_sub(self.span_us.start) as u32;
+            self.receivers[burst as usize].end_burst(|to, is_promised| {
+                let end = BurstEnd {
+                    burst,
+                    began_us: self.span_us.start,
+                    sent_after_us: after_us(self.clock.reading_at(self.now)),
+                    again_after_us: is_promised.then(|| after_us(self.span_us.end)),
+                    longest_interval: self.stretch.own(),
+                };
+                tell(to, end);
+            });
+        }
+    }
+
+    /// All that this node has passed on or proposed is saved.
+    pub fn on_all_saved(&mut self) {
+        if self.pass.is_none() && self.has_ended(Step::Proposing) {
+            self.pass = Some(self.now - self.began_at());
+        }
+    }
+
+    /// When it needs a turn for its own sake.
+    pub fn wake_at(&self) -> Instant {
+        self.step_ends_at().min(if self.has_promised() { self.ends_at() } else { Instant::NEVER })
+    }
+
+    fn has_promised(&self) -> bool {
+        !self.interval.is_zero() && self.receivers.iter().any(Receivers::has_promised)
+    }
+}
+
+/// When things that are ready now should go. Each time may be in the past.
+impl Schedule {
+    /// How often traffic goes, or zero if it goes at once.
+    pub fn interval(&self) -> Duration {
+        self.interval
+    }
+
+    pub fn beat(&self) -> Duration {
+        self.beat
+    }
+
+    pub fn timetable(&self) -> Option<Timetable> {
+        (!self.interval.is_zero()).then(|| Timetable {
+            read_in_us: (self.ends_at() - self.now).as_micros() as u32,
+            interval_us: self.interval.as_micros() as u32,
+        })
+    }
+
+    /// For a write from one of this node's own clients.
+    pub fn write_due(&self) -> Instant {
+        if self.step == Step::Reading && self.takes_writes { self.now } else { self.ends_at() }
+    }
+
+    /// For what leaves as `step` ends. Whoever holds it must let it go then, and so need not wait for this.
+    ///
+    /// Each late burst causes more further on, so what is late shares the next beat.
+    pub fn due_with(&self, step: Step) -> Instant {
+        match self.has_ended(step) {
+            _ if self.interval.is_zero() => self.now,
+            true if self.beat_after_last_turn < self.ends_at() => self.beat_after_last_turn,
+            _ => self.ends_at() + self.beat * 3,
+        }
+    }
+
+    /// For an ack that waits for a ride with the next requests on its link.
+    pub fn ride_due(&self, leg: Leg) -> Instant {
+        self.ends_at() + if leg == Leg::WithinCell { self.beat * 3 } else { Duration::ZERO }
+    }
+
+    /// For an answer to one of this node's own clients.
+    pub fn answer_due(&self) -> Instant {
+        if self.now < self.quiet_at() { self.quiet_at() } else { self.ends_at() }
+    }
+
+    /// For the next read of busy clients.
+    pub fn read_due(&self) -> Instant {
+        if self.step == Step::Reading { self.began_at() } else { self.answer_due() }
+    }
+
+    /// Most of the interval's entries are saved by then.
+    pub fn quiet_at(&self) -> Instant {
+        self.began_at() + (self.ends_at() - self.began_at()) * QUIET_FIFTHS / BEATS
+    }
+
+    pub fn next_beat(&self) -> Instant {
+        let into_beat_us =
+            ((self.now - self.began_at()).as_micros() as u64).checked_rem(self.beat.as_micros() as u64);
+        into_beat_us.map_or(self.now, |into_us| self.ends_at().min(Instant(self.now.0 - into_us) + self.beat))
+    }
+
+    pub fn ends_at(&self) -> Instant {
+        self.clock.instant_of(self.span_us.end)
+    }
+
+    fn began_at(&self) -> Instant {
+        self.clock.instant_of(self.span_us.start)
+    }
+}

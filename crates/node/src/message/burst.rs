@@ -1,0 +1,32 @@
+//! What ends one node's burst to another, in a step of the batch interval.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// What a node sends to many peers at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Burst {
+    /// Writes on their way to other cells.
+    ToRelays,
+    /// Writes on their last hop.
+    ToLeaders,
+    /// The entries that were made of those.
+    ToFollowers,
+}
+
+/// The sender has nothing more for the receiver in this burst. It bears only on when things are sent.
+///
+/// Times are microseconds on the clock that the nodes share.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct BurstEnd {
+    pub burst: Burst,
+    /// When the sender's interval began.
+    pub began_us: u64,
+    /// How far into the interval this was sent.
+    pub sent_after_us: u32,
+    /// The interval's length, if the sender promises another such message in the next one.
+    pub again_after_us: Option<u32>,
+    /// The longest interval that the sender can afford.
+    pub longest_interval: Duration,
+}
