@@ -340,7 +340,7 @@ impl Batcher {
         followers: impl Iterator<Item = NodeId>,
         tell: impl FnMut(NodeId, BurstEnd),
     ) {
-        followers.for_each(|node| self.schedule.on_sent(node, Burst::ToFollowers));
+        followers.for_each(|node| self.schedule.on_sent(node, Burst::Followers));
         self.schedule.end_bursts(tell);
     }
 
@@ -348,11 +348,11 @@ impl Batcher {
     pub fn hold_link(&mut self, node: NodeId, traffic: Traffic) -> bool {
         let (leg, deadline) = match traffic {
             Traffic::Request(Leg::BetweenCells) => {
-                self.schedule.on_sent(node, Burst::ToRelays);
+                self.schedule.on_sent(node, Burst::Relays);
                 return false;
             }
             Traffic::Request(leg) => {
-                self.schedule.on_sent(node, Burst::ToLeaders);
+                self.schedule.on_sent(node, Burst::Leaders);
                 (leg, self.schedule.due_with(Step::Relaying))
             }
             Traffic::Ack(leg) => (leg, self.schedule.ride_due(leg)),

@@ -69,9 +69,9 @@ impl Step {
 
     fn input(self) -> Option<Burst> {
         match self {
-            Self::Relaying => Some(Burst::ToRelays),
-            Self::Proposing => Some(Burst::ToLeaders),
-            Self::Logging => Some(Burst::ToFollowers),
+            Self::Relaying => Some(Burst::Relays),
+            Self::Proposing => Some(Burst::Leaders),
+            Self::Logging => Some(Burst::Followers),
             Self::Reading | Self::Over => None,
         }
     }

@@ -172,8 +172,8 @@ fn a_node_that_wakes_late_or_has_yet_to_read_its_clients_still_takes_their_write
 #[test]
 fn intervals_follow_the_peer_whose_clock_is_furthest_ahead() {
     let mut batcher = busy(1);
-    batcher.on_burst_end(PEER, BurstEnd { sent_after_us: 5000, ..end_of(Burst::ToLeaders, 147) });
-    batcher.on_burst_end(SECOND_PEER, end_of(Burst::ToLeaders, 47));
+    batcher.on_burst_end(PEER, BurstEnd { sent_after_us: 5000, ..end_of(Burst::Leaders, 147) });
+    batcher.on_burst_end(SECOND_PEER, end_of(Burst::Leaders, 47));
     set_time(&mut batcher, 107);
     hold(&mut batcher, 1, [batch(1)]);
     assert_eq!(release_time(&mut batcher, |it| !it.take_writes().is_empty()), 122);
@@ -195,12 +195,12 @@ fn a_peer_that_usually_gets_writes_is_promised_a_burst_and_gets_it_though_it_is_
 #[test]
 fn the_log_waits_for_the_other_leaders_entries_for_a_beat_at_most() {
     for (peers_at, unsynced_bytes, written_at) in [(129, 1, 130), (0, 1, 131), (0, FULL_LOG_BYTES, 127)] {
-        let mut batcher = awaiting(Burst::ToFollowers);
+        let mut batcher = awaiting(Burst::Followers);
         batcher.set_time(at(127));
         let is_written = |it: &mut Batcher| {
             for peer in [PEER, SECOND_PEER].into_iter().filter(|_| it.now == at(peers_at)).collect::<Vec<_>>()
             {
-                it.on_burst_end(peer, end_of(Burst::ToFollowers, 127));
+                it.on_burst_end(peer, end_of(Burst::Followers, 127));
             }
             !it.holds_log(unsynced_bytes)
         };
@@ -361,7 +361,7 @@ fn a_leader_waits_for_a_promised_burst_but_only_once_for_a_peer_that_is_silent_o
     for (peers_at, proposed_at) in
         [([128, 153, 0, 0], [129, 154, 175, 187]), ([128, 158, 178, 198], [129, 155, 167, 191])]
     {
-        let (mut batcher, mut starts) = (awaiting(Burst::ToLeaders), (127..).step_by(20));
+        let (mut batcher, mut starts) = (awaiting(Burst::Leaders), (127..).step_by(20));
         let proposed = peers_at.map(|peers_at| {
             let began_at = starts.next().unwrap();
             batcher.set_time(at(began_at));
@@ -369,7 +369,7 @@ fn a_leader_waits_for_a_promised_burst_but_only_once_for_a_peer_that_is_silent_o
             let times = (began_at..began_at + 20).filter(|millis| {
                 set_time(&mut batcher, *millis);
                 for peer in [PEER, SECOND_PEER].into_iter().filter(|_| *millis == peers_at) {
-                    batcher.on_burst_end(peer, end_of(Burst::ToLeaders, began_at));
+                    batcher.on_burst_end(peer, end_of(Burst::Leaders, began_at));
                 }
                 !batcher.take_proposals().is_empty()
             });

@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// What a node sends to many peers at once.
+/// What a node sends to many peers at once, by whom it is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Burst {
     /// Writes on their way to other cells.
-    ToRelays,
+    Relays,
     /// Writes on their last hop.
-    ToLeaders,
+    Leaders,
     /// The entries that were made of those.
-    ToFollowers,
+    Followers,
 }
 
 /// The sender has nothing more for the receiver in this burst. It bears only on when things are sent.

@@ -113,7 +113,7 @@ impl Store {
             return self.events.push_back(Event::Read { ticket, result: Err(Unavailable) });
         };
         let content = &log.state().content;
-        let readable = Some(log.state().readable).filter(|it| content.has(*it)).unwrap_or_default();
+        let readable = Some(log.state().readable).filter(|last| content.has(*last)).unwrap_or_default();
         let recent = |from| content.tail.blocks(from, content.outline.committed.max(readable.index));
         if let Some(blocks) = recent(from) {
             let most_bytes = self.shared.options.cache_bytes / UNPACKED_ON_THE_LOOP_DIVISOR;
