@@ -72,6 +72,24 @@ tests:
           - { labels: '{alertname="TidelogIsSlowingProducers", severity="ticket"}', value: 1 }
           - { labels: '{alertname="TidelogLoopIsNearlyFull", severity="ticket"}', value: 1 }
 
+  - name: key tables get a ticket before they are full, and page once they are
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_controller{instance="a"}', values: 1x25 }
+      - { series: 'tidelog_key_table_bytes{instance="a"}', values: 70+1x25 }
+      - { series: 'tidelog_key_table_limit_bytes{instance="a"}', values: 100x25 }
+      - { series: 'tidelog_refusing_new_keys{instance="a"}', values: 0x19 1x5 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="TidelogKeyTablesAreNearlyFull", severity="ticket"}', value: 1 }
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - { labels: '{alertname="TidelogKeyTablesAreNearlyFull", severity="ticket"}', value: 1 }
+          - { labels: '{alertname="TidelogIsRefusingNewKeys", severity="page"}', value: 1 }
+
   - name: an object store that stays down pages, and so does a damaged object
     interval: 1m
     input_series:

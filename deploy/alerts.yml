@@ -56,6 +56,20 @@ groups:
         annotations:
           summary: "Group {{ $labels.group }} is over five minutes behind {{ $labels.stream }}. Check `tidelog group describe`."
 
+      - alert: TidelogKeyTablesAreNearlyFull
+        expr: tidelog_key_table_bytes / tidelog_key_table_limit_bytes >= 0.75
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} will soon refuse new keys and Kafka producers. Raise --memory, or add nodes."
+
+      - alert: TidelogIsRefusingNewKeys
+        expr: tidelog_refusing_new_keys == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} refuses new keys and Kafka producers. Raise --memory, or add nodes."
+
       - alert: TidelogIsSlowingProducers
         expr: rate(tidelog_busy_refusals_total[5m]) > 0
         for: 10m

@@ -15,6 +15,11 @@ impl Fingerprint {
         Self::finish(Sha256::new_with_prefix(bytes))
     }
 
+    /// The one whose [`whole`](Self::whole) is this number.
+    pub fn from_whole(number: u128) -> Self {
+        Self(number.to_le_bytes())
+    }
+
     fn finish(hasher: Sha256) -> Self {
         Self(*hasher.finalize().first_chunk().expect("it has 32 bytes"))
     }

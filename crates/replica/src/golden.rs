@@ -39,5 +39,6 @@ fn golden_formats() {
         .bytes("a key table's row", &keys.encoded())
         .bytes("a key table in a snapshot", &codec::encode(&with_every_form(&keys)))
         .bytes("a piece's rows with a receipt", &Piece::rows_with(&receipt, keys.encoded()))
+        .bytes("a slot's packed row", &crate::slots::sample_of_a_packed_row())
         .check("partitions", Versions::OF_THIS_BUILD.newest.0);
 }

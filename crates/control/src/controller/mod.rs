@@ -34,6 +34,7 @@ mod copies;
 mod deletions;
 mod edits;
 mod exposure;
+mod key_room;
 mod liveness;
 mod loads;
 mod placement;

@@ -46,6 +46,7 @@ pub(super) fn cluster(
     status.warnings.extend(abridged(map.topics_to_read_again().map(to_read_again).collect()));
     status.warnings.extend(Evidence { survey, stop: None }.warning_of_all_disks().map(String::from));
     status.warnings.extend(abridged(super::exposure::warnings(survey)));
+    status.warnings.extend(abridged(super::key_room::warnings(survey)));
     if let Some(voters) = liveness.voters(now, map, LogId::Metadata) {
         status.voters = voters.iter().filter_map(|id| address(map, *id)).collect();
     }

@@ -130,9 +130,11 @@ impl PeerMessage {
 }
 
 /// What a node that is short of memory asks of its partitions' leaders.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Shortage {
     pub refuses_new_keys: bool,
+    /// These streams' new keys are refused already, so that what is left of the room goes to others.
+    pub crowding_streams: Vec<tidelog_protocol::StreamId>,
     /// Partitions with this many sessions should roll.
     pub too_many_producers: Option<usize>,
 }

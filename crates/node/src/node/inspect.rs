@@ -191,7 +191,7 @@ impl Node {
             key_table_bytes: tables.key_bytes,
             key_table_limit_bytes: self.admission.budget().for_keys(),
             producer_table_bytes: tables.producer_bytes,
-            refuses_new_keys: tables.refuses_new_keys(&[cx.me]),
+            refuses_new_keys: tables.is_short_of_keys(cx.me),
         }
     }
 

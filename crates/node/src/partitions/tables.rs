@@ -38,8 +38,15 @@ impl Tables {
         self.shortages.insert(node, (now, shortage));
     }
 
-    pub fn refuses_new_keys(&self, nodes: &[NodeId]) -> bool {
-        self.shortages_of(nodes).any(|shortage| shortage.refuses_new_keys)
+    pub fn refuses_new_keys(&self, nodes: &[NodeId], stream: StreamId) -> bool {
+        self.shortages_of(nodes).any(|it| it.refuses_new_keys || it.crowding_streams.contains(&stream))
+    }
+
+    /// Whether it refuses those of any stream.
+    pub fn is_short_of_keys(&self, node: NodeId) -> bool {
+        self.shortages
+            .get(&node)
+            .is_some_and(|(_, it)| it.refuses_new_keys || !it.crowding_streams.is_empty())
     }
 
     /// By how much one of its tables may grow. Another stream's producers cannot take all of that.
@@ -52,12 +59,12 @@ impl Tables {
         limits.any(|limit| replica.producers() >= limit)
     }
 
-    fn shortages_of(&self, nodes: &[NodeId]) -> impl Iterator<Item = Shortage> {
-        nodes.iter().filter_map(|node| Some(self.shortages.get(node)?.1))
+    fn shortages_of(&self, nodes: &[NodeId]) -> impl Iterator<Item = &Shortage> {
+        nodes.iter().filter_map(|node| Some(&self.shortages.get(node)?.1))
     }
 
     pub fn is_any_node_short_of_keys(&self) -> bool {
-        self.shortages.values().any(|(_, shortage)| shortage.refuses_new_keys)
+        self.shortages.keys().any(|node| self.is_short_of_keys(*node))
     }
 
     /// Adds the tables up, and tells the nodes that share a partition with this one if they are too large.
@@ -91,15 +98,31 @@ impl Tables {
         }
         let shortage = Shortage {
             refuses_new_keys: self.key_bytes >= budget.for_keys(),
+            crowding_streams: crowding_streams(open(), self.key_bytes, budget.for_keys()),
             too_many_producers: open().map(Replica::producers).max().filter(|_| is_crowded),
         };
         if shortage != Shortage::default() {
             let mut nodes: Vec<_> = open().flat_map(|it| &it.spec().replicas).copied().collect();
             nodes.sort_unstable();
             nodes.dedup();
-            nodes.into_iter().for_each(|node| cx.peers.post(node, PeerMessage::Shortage(shortage)));
+            nodes.into_iter().for_each(|node| cx.peers.post(node, PeerMessage::Shortage(shortage.clone())));
         }
     }
+}
+
+/// Once the `open` partitions' `key_bytes` leave only a tenth of the room, the streams that have more than a tenth themselves.
+fn crowding_streams<'a>(
+    open: impl Iterator<Item = &'a Replica>,
+    key_bytes: usize,
+    room_bytes: usize,
+) -> Vec<StreamId> {
+    let (tenth_bytes, mut streams) = (room_bytes / 10, std::collections::BTreeMap::<_, usize>::new());
+    if key_bytes + tenth_bytes >= room_bytes {
+        open.for_each(|replica| {
+            *streams.entry(replica.spec().stream).or_default() += replica.key_table_bytes()
+        });
+    }
+    streams.into_iter().filter(|(_, bytes)| *bytes > tenth_bytes).map(|(stream, _)| stream).collect()
 }
 
 /// The most that any of these tables may hold, if they and one more are to fit in `bytes`. Small ones leave what they do not use.

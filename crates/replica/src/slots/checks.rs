@@ -9,6 +9,16 @@ use tidelog_protocol::{Fingerprint, Fingerprints, Record, Records};
 
 use super::sums::{SummedCheck, Sums};
 
+/// A row keeps only so much of each digest. One is compared only with the same producer's and credential's few latest batches.
+pub(super) const KEPT_RECORDS_BYTES: usize = 8;
+/// It tells apart only batches that have the same records, and the same earliest and latest time.
+pub(super) const KEPT_TIMES_BYTES: usize = 2;
+pub(super) const KEPT_MARK_BYTES: usize = 5;
+
+fn low_bytes(number: u128, bytes: usize) -> u128 {
+    number & ((1 << (8 * bytes)) - 1)
+}
+
 /// What stands for a batch's records.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Contents {
@@ -41,6 +51,22 @@ impl Contents {
         Self { records: prints, times, last_record, earliest_ms, span_ms }
     }
 
+    /// As much of it as a row keeps. A batch must be cut down in the same way before it is compared with a row's.
+    pub fn kept(self) -> Self {
+        // If all its records have one time, that says it all.
+        let times_bytes = if self.span_ms == 0 { 0 } else { KEPT_TIMES_BYTES };
+        Self {
+            records: Fingerprint::from_whole(low_bytes(self.records.whole(), KEPT_RECORDS_BYTES)),
+            times: Fingerprint::from_whole(low_bytes(self.times.whole(), times_bytes)),
+            last_record: kept_mark(self.last_record),
+            ..self
+        }
+    }
+
+    pub fn has_times_of(&self, other: &Self) -> bool {
+        (self.times, self.earliest_ms, self.span_ms) == (other.times, other.earliest_ms, other.span_ms)
+    }
+
     /// Whether all the other's times lie among its own.
     pub fn spans(&self, other: &Self) -> bool {
         let latest_ms = |it: &Self| it.earliest_ms.saturating_add(it.span_ms.into());
@@ -52,6 +78,10 @@ impl Contents {
 /// Stands for one record, with its time. It is short, since a match never has a batch called saved.
 pub(super) fn mark_of(record: &Record<'_>) -> u64 {
     Fingerprints::of_one(record).short()
+}
+
+pub(super) fn kept_mark(mark: u64) -> u64 {
+    low_bytes(mark.into(), KEPT_MARK_BYTES) as u64
 }
 
 /// Stands for a batch's first record, whatever its time. A restamped retry may also be cut anew.
@@ -68,6 +98,13 @@ pub(super) enum Proof {
     /// It is from before there were fingerprints.
     Sums(Sums),
     Contents(Contents),
+}
+
+impl Proof {
+    /// As much of it as a row keeps.
+    pub fn kept(self) -> Self {
+        if let Self::Contents(contents) = self { Self::Contents(contents.kept()) } else { self }
+    }
 }
 
 /// What a log entry says of a batch beside its numbers.

@@ -37,4 +37,4 @@ pub(crate) use slot::SlotSafeguards;
 pub(crate) use stamper::{Drafting, Stamper};
 pub(crate) use table::{SlotAdvances, SlotChecks, SlotRows, SlotTable};
 #[cfg(test)]
-pub(crate) use {row::Proofs, sums::Checks};
+pub(crate) use {row::Proofs, row::sample_of_a_packed_row, sums::Checks};

@@ -1,4 +1,4 @@
-//! A partition's rows, end to end, and an index of their places. A row costs about 500 bytes.
+//! A partition's rows, end to end, and an index of their places. A row costs at most 200 bytes, unless it has set batches aside.
 
 use std::hash::BuildHasher;
 
@@ -7,13 +7,13 @@ use hashbrown::hash_table::Entry;
 use serde::{Deserialize, Serialize, Serializer};
 use tidelog_protocol::KeyedHasher;
 
-use super::row::{Row, RowKey};
+use super::row::{PackedRow, RowKey};
 
 /// A row keeps its place for as long as none is removed.
 #[derive(Debug, Default, Deserialize)]
-#[serde(from = "Vec<Row>")]
+#[serde(from = "Vec<PackedRow>")]
 pub(super) struct Rows {
-    rows: Vec<Row>,
+    rows: Vec<PackedRow>,
     index: HashTable<u32>,
     hasher: KeyedHasher,
     /// What the rows hold elsewhere.
@@ -21,43 +21,38 @@ pub(super) struct Rows {
 }
 
 impl Rows {
-    pub fn all(&self) -> &[Row] {
+    pub fn all(&self) -> &[PackedRow] {
         &self.rows
     }
 
-    pub fn get(&self, key: RowKey) -> Option<&Row> {
+    pub fn get(&self, key: RowKey) -> Option<&PackedRow> {
         let row_at = |place: &u32| &self.rows[*place as usize];
         self.index.find(self.hasher.hash_one(key), |place| row_at(place).key() == key).map(row_at)
     }
 
-    /// Puts what `change` makes of the row for `key`, if there is one, in its place. Returns that place.
-    pub fn update(&mut self, key: RowKey, change: impl FnOnce(Option<&Row>) -> Row) -> u32 {
+    /// Adds a row, in place of any that has its key. Returns its place.
+    pub fn put(&mut self, row: PackedRow) -> u32 {
         let Self { rows, index, hasher, extra_bytes } = self;
-        let key_at = |place: &u32| rows[*place as usize].key();
-        let place =
-            match index.entry(hasher.hash_one(key), |it| key_at(it) == key, |it| hasher.hash_one(key_at(it)))
-            {
-                Entry::Occupied(place) => {
-                    let row = &mut rows[*place.get() as usize];
-                    *extra_bytes -= row.extra_bytes();
-                    *row = change(Some(row));
-                    *place.get()
+        let (key, key_at) = (row.key(), |place: &u32| rows[*place as usize].key());
+        *extra_bytes += row.heap_bytes();
+        match index.entry(hasher.hash_one(key), |it| key_at(it) == key, |it| hasher.hash_one(key_at(it))) {
+            Entry::Occupied(place) => {
+                *extra_bytes -= std::mem::replace(&mut rows[*place.get() as usize], row).heap_bytes();
+                *place.get()
+            }
+            Entry::Vacant(place) => {
+                // Doubling would waste up to half of what is often a node's largest allocation.
+                if rows.len() == rows.capacity() {
+                    rows.reserve_exact(rows.len() / 16 + 8);
                 }
-                Entry::Vacant(place) => {
-                    // Doubling would waste up to half of what is often a node's largest allocation.
-                    if rows.len() == rows.capacity() {
-                        rows.reserve_exact(rows.len() / 8 + 16);
-                    }
-                    rows.push(change(None));
-                    *place.insert(rows.len() as u32 - 1).get()
-                }
-            };
-        *extra_bytes += rows[place as usize].extra_bytes();
-        place
+                rows.push(row);
+                *place.insert(rows.len() as u32 - 1).get()
+            }
+        }
     }
 
     /// Keeps the rows that `is_kept` likes, which may change anything of them but their keys.
-    pub fn retain(&mut self, is_kept: impl FnMut(&mut Row) -> bool) {
+    pub fn retain(&mut self, is_kept: impl FnMut(&mut PackedRow) -> bool) {
         self.rows.retain_mut(is_kept);
         if self.rows.len() < self.index.len() {
             *self = std::mem::take(&mut self.rows).into();
@@ -66,21 +61,21 @@ impl Rows {
 
     /// Whether that has made them a quarter larger. A few rows may always set some batches aside.
     pub fn have_set_much_aside(&self) -> bool {
-        size_of_val(&self.rows[..]) + self.extra_bytes > self.rows.len() * Row::BYTES / 4 * 5 + (8 << 10)
+        self.extra_bytes > size_of_val(&self.rows[..]) / 4 + (8 << 10)
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.rows.capacity() * size_of::<Row>() + self.index.allocation_size() + self.extra_bytes
+        self.rows.capacity() * size_of::<PackedRow>() + self.index.allocation_size() + self.extra_bytes
     }
 }
 
-impl From<Vec<Row>> for Rows {
-    fn from(mut rows: Vec<Row>) -> Self {
+impl From<Vec<PackedRow>> for Rows {
+    fn from(mut rows: Vec<PackedRow>) -> Self {
         rows.shrink_to_fit();
         let (mut index, hasher) = (HashTable::with_capacity(rows.len()), KeyedHasher::default());
         let hash = |place: &u32| hasher.hash_one(rows[*place as usize].key());
         (0..rows.len() as u32).for_each(|place| _ = index.insert_unique(hash(&place), place, hash));
-        let extra_bytes = rows.iter().map(|row| row.extra_bytes()).sum();
+        let extra_bytes = rows.iter().map(PackedRow::heap_bytes).sum();
         Self { rows, index, hasher, extra_bytes }
     }
 }

@@ -144,7 +144,7 @@ impl Stamper {
         let (slot, count, numbered) = measure(batch, slots).map_err(|why| AckStatus::Invalid(why.into()))?;
         let row = |owner| self.row((slot as u16, sequence.producer, owner), table);
         // Whoever goes on from a row that has no owner gets a copy of it.
-        let known = row(owner).or_else(|| row(0)).cloned();
+        let known = row(owner).or_else(|| row(0));
         let forgotten = || table.slot(slot).forgotten.max(spec.forgotten_producers.lowest(slots.range(slot)));
         let (row_key, draft, caution) =
             ((slot as u16, sequence.producer, owner), drafting.number, append.caution);
@@ -339,8 +339,8 @@ impl Stamper {
         Ok(self.row(key, table).and_then(|it| it.unheard(look)).map_or(0, |it| it.0))
     }
 
-    fn row<'a>(&'a self, key: RowKey, table: &'a SlotTable) -> Option<&'a Row> {
-        self.ahead.get(&key).map(|(row, _)| row).or_else(|| table.row(key))
+    fn row(&self, key: RowKey, table: &SlotTable) -> Option<Row> {
+        self.ahead.get(&key).map(|(row, _)| row.clone()).or_else(|| table.row(key))
     }
 
     /// Has the draft note an accepted request, if its row needs to. Gives the row as it will then be.
@@ -488,11 +488,11 @@ mod tests {
 
     #[test]
     fn rows_stop_growing_on_a_full_node_but_go_on_in_order() {
-        let (mut partition, vans) = (partition(true), vans(10));
+        let (mut partition, vans) = (partition(true), vans(14));
         let mut reuse = |n: usize, is_full| count_stored(&mut partition, (0, &vans[n]), is_full);
         assert_eq!([reuse(0, false), reuse(1, true)], [100, 100]);
-        assert_eq!((2..8).map(|n| reuse(n, true)).min(), Some(0));
-        assert_eq!(reuse(8, false), 100);
-        assert_eq!(count_stored(&mut partition, (1, &vans[9]), true), 100);
+        assert_eq!((2..12).map(|n| reuse(n, true)).min(), Some(0));
+        assert_eq!(reuse(12, false), 100);
+        assert_eq!(count_stored(&mut partition, (1, &vans[13]), true), 100);
     }
 }

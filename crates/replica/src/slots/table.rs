@@ -10,7 +10,7 @@ use tidelog_protocol::{HashRange, KeyHash, Offset, Timestamp, marks};
 use super::after_loss::Refused;
 use super::checks::{Logged, Taken};
 use super::placer::{Change, Stage};
-use super::row::{Placed, Row, RowKey};
+use super::row::{PackedRow, Placed, Row, RowKey};
 use super::rows::Rows;
 use super::slot::Slot;
 use crate::keys::second_of;
@@ -59,7 +59,7 @@ pub(crate) struct SlotChecks {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SlotRows {
     slots: Vec<(u32, Slot)>,
-    rows: Vec<Row>,
+    rows: Vec<PackedRow>,
 }
 
 impl SlotRows {
@@ -98,7 +98,7 @@ impl SlotChecks {
 
 impl SlotTable {
     /// What a row weighs in memory. In a snapshot or a piece it is nearly always less.
-    pub const ROW_BYTES: usize = Row::BYTES;
+    pub const ROW_BYTES: usize = size_of::<PackedRow>();
 
     /// A partition that has no parent to ask starts every slot at its own `start`, which no slot offset has reached.
     pub fn new(slots: Range<u32>, start: Offset) -> Self {
@@ -118,8 +118,8 @@ impl SlotTable {
         &mut self.slots[(slot - self.first_slot) as usize]
     }
 
-    pub(super) fn row(&self, key: RowKey) -> Option<&Row> {
-        self.rows.get(key)
+    pub(super) fn row(&self, key: RowKey) -> Option<Row> {
+        self.rows.get(key).map(PackedRow::unpack)
     }
 
     /// The ends of its slots, when the partition ends at `offset`.
@@ -150,8 +150,9 @@ impl SlotTable {
             {
                 self.summary.take();
             }
-            let row = Row::with(self.row(key).or_else(|| self.row((slot, producer, 0))), batch, check);
-            let place = self.rows.update(key, |_| row);
+            let row =
+                Row::with(self.row(key).or_else(|| self.row((slot, producer, 0))).as_ref(), batch, check);
+            let place = self.rows.put(row.pack());
             self.changes.iter_mut().for_each(|changes| changes.push(place));
         }
         for change in checks.placers {
@@ -159,10 +160,10 @@ impl SlotTable {
                 && let Some(known) = self.row(key).or_else(|| self.row((slot, producer, 0)))
                 && let Some(row) = known.noting(request)
             {
-                let place = self.rows.update(row.key(), |_| row);
+                let place = self.rows.put(row.pack());
                 self.changes.iter_mut().for_each(|changes| changes.push(place));
             } else if let Change::Begin(key, turn) = change {
-                let place = self.rows.update(key, |_| Row::of_turn(key, turn));
+                let place = self.rows.put(Row::of_turn(key, turn).pack());
                 self.changes.iter_mut().for_each(|changes| changes.push(place));
             }
         }
@@ -188,9 +189,9 @@ impl SlotTable {
             self.summary.take();
         }
         for their_row in rows {
-            self.rows.update(their_row.key(), |ours| {
-                ours.filter(|it| it.rank() >= their_row.rank()).unwrap_or(their_row).clone()
-            });
+            if self.row(their_row.key()).is_none_or(|ours| ours.rank() < their_row.unpack().rank()) {
+                self.rows.put(their_row.clone());
+            }
         }
     }
 
@@ -216,7 +217,9 @@ impl SlotTable {
         }
         self.rows.retain(|row| {
             if affected(row.key().0.into()) {
-                row.note_gap();
+                let mut unpacked = row.unpack();
+                unpacked.note_gap();
+                *row = unpacked.pack();
             }
             true
         });

@@ -321,6 +321,8 @@ impl World {
         let warnings = status.warnings.into_iter().filter(|it| !is_of_lines(it) && !is_of_a_boot(it));
         // Where there are zones enough to avoid that, it is a problem too.
         let warnings = warnings.filter(|it| !it.starts_with("the loss of zone"));
+        // No fault causes it, and only more memory ends it.
+        let warnings = warnings.filter(|it| !it.contains("of its room for keys"));
         let all: Vec<_> = status.problems.into_iter().chain(warnings).collect();
         if all.is_empty() {
             let running = self.nodes().filter(|node| self.is_running(*node));

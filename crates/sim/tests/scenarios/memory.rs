@@ -2,7 +2,9 @@
 
 use tidelog_client::Reason;
 use tidelog_client::machine::PoolOptions;
-use tidelog_protocol::wire::{AdminChange, AdminRequest, Nonce, Refusal, Request, Reshard};
+use tidelog_protocol::wire::{
+    AdminChange, AdminRequest, AdminResponse, Nonce, Refusal, Request, Reshard, Response,
+};
 use tidelog_protocol::{Autoscale, PartitionId};
 
 use crate::script::*;
@@ -46,6 +48,40 @@ fn a_follower_has_no_memory_for_more_keys() {
         for reading in [numbered(1, 1), numbered(1, 2), numbered(2, 1)] {
             s.save(reading);
         }
+    });
+}
+
+#[test]
+fn a_stream_that_fills_a_nodes_room_for_keys_leaves_a_tenth_to_others_and_is_reported() {
+    Scenario::of(3, 4).play(|s| {
+        let follower = limit_a_followers_memory(s);
+        s.kill(follower);
+        s.reconfigure(follower, |node| node.memory_bytes = 32 * LITTLE_MEMORY_BYTES);
+        s.start(follower);
+        s.until_healthy();
+        let share = |s: &Stage| {
+            let metrics = s.node(follower).expect("it is running").metrics();
+            metrics.key_table_bytes as f64 / metrics.key_table_limit_bytes as f64
+        };
+        let warns = |s: &mut Stage| {
+            matches!(s.ask(Request::Admin(AdminRequest::Status)), Ok(Ok(Response::Admin(AdminResponse::Status(status))))
+                if status.warnings.iter().any(|it| it.contains("of its room for keys")))
+        };
+        let mut has_warned = false;
+        for first in (0..).step_by(200) {
+            let writes: Vec<_> = (first..first + 200).map(|van| s.send(numbered(van, 0))).collect();
+            if s.answer_to(writes[199]) == Answer::Refused(Reason::NoRoomForKey) {
+                break;
+            }
+            s.wait(if share(s) > 0.6 { secs(2) } else { ms(100) });
+            has_warned |= share(s) < 0.9 && warns(s);
+            s.expect(Promise::Overload, share(s) < 1.0, "one stream has taken all the room");
+        }
+        s.expect(Promise::Overload, has_warned, "`status` gave no warning before keys were refused");
+        let made = s.create_topic("other", (1, 1), Default::default());
+        s.expect(Promise::Scenario, made.is_ok(), "the other stream is not made");
+        s.add_idempotent_producer(crate::topics::LOSSY);
+        s.save_in_every_slot();
     });
 }
 

@@ -1,4 +1,4 @@
-//! What a slot remembers of one producer. [`rules`] judges a batch by that.
+//! What a slot remembers of one producer. [`rules`] judges a batch by that, and a table keeps it [`packed`].
 //!
 //! A row has its producer's last five batches. It sets four kinds *aside*, since their producer may have had no answer:
 //!
@@ -9,6 +9,7 @@
 //! - A restamping producer may send a batch that began an epoch again to begin a later one, even behind others.
 //! - Those from before a jump in the offsets are too far from the next to stay among the last five.
 
+mod packed;
 mod rules;
 mod stored;
 #[cfg(test)]
@@ -17,6 +18,9 @@ mod tests;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Look, REMEMBERED_BATCHES, Sequence, Unheard};
 
+pub(super) use self::packed::PackedRow;
+#[cfg(test)]
+pub(crate) use self::packed::tests::sample_of_a_packed_row;
 pub(super) use self::rules::{Claim, Decision};
 #[cfg(test)]
 pub(crate) use self::stored::Proofs;
@@ -66,7 +70,7 @@ pub(super) struct Row {
     /// Zero, unless a sealed partition has been given up in its epoch. Then one more than how many numbers it has had since.
     since_gap: u32,
     /// It had no batch after this second. It is zero until a sweep has dated it, and cannot expire meanwhile.
-    pub idle_since: u32,
+    idle_since: u32,
 }
 
 /// A batch that a row remembers.
@@ -121,12 +125,10 @@ impl Stored {
 }
 
 impl Row {
-    /// What one takes in memory once it has five batches.
-    pub const BYTES: usize = size_of::<Self>() + REMEMBERED_BATCHES * size_of::<Stored>();
-
     /// The row once `batch` is stored.
     pub fn with(known: Option<&Self>, batch: Placed, check: Option<Check>) -> Self {
         let Placed { key: (slot, producer), epoch, first, next, slot_offset } = batch;
+        let check = check.map(|it| Check { proof: it.proof.kept(), ..it });
         let Check { owner, proof, connection, second, taken, .. } = check.unwrap_or_default();
         let standing = if taken == Taken::InPart { Standing::InPart } else { Standing::Whole };
         let latest = Stored { first, next, slot_offset, proof, connection, second, standing };
@@ -305,12 +307,11 @@ impl Row {
         self.aside.as_ref().map_or(&[], |aside| &aside.requests)
     }
 
-    /// What it holds beyond its own size, or soon will: a known producer that numbers in order needs no more.
+    /// The size of what it has set aside. A known producer that numbers in order needs none.
     pub fn extra_bytes(&self) -> usize {
         let bytes =
             |it: &Aside| size_of::<Aside>() + size_of_val(&it.batches[..]) + size_of_val(&it.requests[..]);
-        let batches = if self.latest().count() == 0 { 1 } else { REMEMBERED_BATCHES };
-        batches * size_of::<Stored>() + self.aside.as_deref().map_or(0, bytes)
+        self.aside.as_deref().map_or(0, bytes)
     }
 
     fn latest(&self) -> &Stored {

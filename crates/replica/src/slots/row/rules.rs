@@ -7,7 +7,7 @@ use tidelog_protocol::wire::{AckStatus, Caution, Habit, Sequence, Times};
 use tidelog_protocol::{Records, marks};
 
 use super::{Row, Standing, Stored};
-use crate::slots::checks::{Contents, Proof, mark_of};
+use crate::slots::checks::{Contents, Proof, kept_mark, mark_of};
 use crate::slots::sums::Sums;
 
 /// A producer makes its second copy of a request once the first has its answer, and tries that again for a while.
@@ -55,11 +55,12 @@ impl Claim<'_> {
     /// Judges the batch by its producer's row. Ids up to `forgotten` may have had one that is gone.
     pub fn judge(&self, known: Option<&Row>, forgotten: u64) -> Verdict {
         let Self { sequence, follows, caution, .. } = *self;
+        let kept = Self { contents: self.contents.kept(), ..*self };
         let expected = match known {
             Some(row) if sequence.epoch < row.epoch => return Err(AckStatus::StaleEpoch),
-            Some(row) if sequence.epoch > row.epoch && sequence.first == 0 => return self.begin_epoch(row),
+            Some(row) if sequence.epoch > row.epoch && sequence.first == 0 => return kept.begin_epoch(row),
             Some(row) if sequence.epoch > row.epoch => 0,
-            Some(row) => match self.go_on(row) {
+            Some(row) => match kept.go_on(row) {
                 Some(verdict) => return verdict,
                 None => row.next(),
             },
@@ -163,7 +164,7 @@ impl Claim<'_> {
         };
         let unheard = Vec::from_iter(unheard.filter_map(with_contents));
         let ends = (1..).zip(Records(self.records).flatten()).filter_map(|(count, (record, _))| {
-            let mark = (!unheard.is_empty()).then(|| mark_of(&record))?;
+            let mark = (!unheard.is_empty()).then(|| kept_mark(mark_of(&record)))?;
             Some((count, unheard.iter().find(|(_, it)| it.last_record == mark)?.0))
         });
         let may_hold_it = |(batch, contents): &(&Stored, Contents)| {
@@ -253,7 +254,7 @@ impl Claim<'_> {
                 (ours.all == theirs.all, ours.times == theirs.times)
             }
             Proof::Contents(theirs) => {
-                (self.contents.records == theirs.records, self.contents.times == theirs.times)
+                (self.contents.records == theirs.records, self.contents.has_times_of(&theirs))
             }
         };
         match (has_records, has_times) {

@@ -1,4 +1,6 @@
-//! A row in a snapshot or a piece. The top bits of its slot say what follows its numbers: nothing, as before there were
+//! A row in a snapshot or a piece. It is written [packed](super::packed), behind a number that no older form begins with.
+//!
+//! An older release's begins with its slot, whose top bits say what follows its numbers: nothing, as before there were
 //! checks, or [checksums](crate::slots::sums), or its [`Proofs`].
 
 use std::fmt;
@@ -7,15 +9,16 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidelog_protocol::wire::REMEMBERED_BATCHES;
 
-use super::{Aside, Proof, Row, Standing, Stored};
+use super::{Aside, PackedRow, Proof, Row, Standing, Stored};
 use crate::slots::sums::{Checks, Displaced, Reuse, Sums};
 
 const HAS_SUMS: u16 = 1 << 15;
 const HAS_PROOFS: u16 = 1 << 14;
+const IS_PACKED: u16 = HAS_SUMS | HAS_PROOFS;
 const FIELDS: &[&str] =
     &["slot", "producer", "epoch", "next", "firsts", "slot_offset", "steps", "idle_since", "checks"];
 
-/// The end of a row.
+/// The end of an older release's row.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Proofs {
     owner: u32,
@@ -26,25 +29,24 @@ pub(crate) struct Proofs {
     aside: Option<Box<Aside>>,
 }
 
-impl Serialize for Row {
+impl Serialize for PackedRow {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let &Self { slot, producer, owner, epoch, ref recent, ref aside, run, since_gap, idle_since } = self;
-        let firsts: [u32; REMEMBERED_BATCHES] =
-            std::array::from_fn(|at| recent.get(at).map_or(0, |it| it.first));
-        // How far each batch is below the one after it. They end at the first zero.
-        let steps: [u32; REMEMBERED_BATCHES - 1] = std::array::from_fn(|at| {
-            recent.get(at + 1).map_or(0, |it| (recent[at].slot_offset - it.slot_offset) as u32)
-        });
-        let rest = (producer, epoch, self.next(), firsts, self.latest().slot_offset, steps, idle_since);
-        if (owner, run, since_gap) == (0, 0, 0)
-            && aside.is_none()
-            && recent.iter().all(|it| it.proof == Proof::Numbers)
-        {
-            return (slot, rest).serialize(serializer);
-        }
-        let recent = recent.iter().map(|it| (it.proof, it.connection, it.second, it.standing)).collect();
-        (slot | HAS_PROOFS, rest, Proofs { owner, run, since_gap, recent, aside: aside.clone() })
-            .serialize(serializer)
+        (IS_PACKED, (self.producer, self.owner, self.idle_since), Body(self.body())).serialize(serializer)
+    }
+}
+
+/// Is written in one go, where a plain slice would be written byte by byte.
+struct Body<'a>(&'a [u8]);
+
+impl Serialize for Body<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for PackedRow {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Row::deserialize(deserializer).map(|row| row.pack())
     }
 }
 
@@ -81,8 +83,11 @@ impl<'de> Visitor<'de> for Fields {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Row, A::Error> {
-        let (slot, producer, epoch): (u16, _, _) =
-            (take(&mut fields)?, take(&mut fields)?, take(&mut fields)?);
+        let slot: u16 = take(&mut fields)?;
+        if slot == IS_PACKED {
+            return Row::from_packed(take(&mut fields)?, take(&mut fields)?).map_err(A::Error::custom);
+        }
+        let (producer, epoch) = (take(&mut fields)?, take(&mut fields)?);
         let (mut next, firsts): (u32, [u32; REMEMBERED_BATCHES]) = (take(&mut fields)?, take(&mut fields)?);
         let (mut slot_offset, steps): (u64, [u32; REMEMBERED_BATCHES - 1]) =
             (take(&mut fields)?, take(&mut fields)?);
@@ -100,7 +105,7 @@ impl<'de> Visitor<'de> for Fields {
                     first,
                     next: std::mem::replace(&mut next, first),
                     slot_offset,
-                    proof,
+                    proof: proof.kept(),
                     connection,
                     second,
                     standing,

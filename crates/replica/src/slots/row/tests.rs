@@ -140,7 +140,7 @@ impl Slot {
             Check { owner: 1, proof: Proof::Contents(contents), connection, second, may_be_overtaken, taken };
         let row = Row::with(self.row.as_ref(), placed, Some(check));
         assert!(self.row.as_ref().is_none_or(|before| before.rank() < row.rank()));
-        self.row = Some(codec::decode(&codec::encode(&row)).unwrap());
+        self.row = Some(codec::decode(&codec::encode(&row.pack())).unwrap());
         assert_eq!(self.row, Some(row));
         Ok(decision)
     }
@@ -241,7 +241,7 @@ fn batches_from_before_a_jump_are_known_behind_the_first_after_it() {
     let with = |known: Option<&Row>, first: u32, slot_offset, second| {
         let placed = Placed { key: (0, 7), epoch: 1, first, next: first + 10, slot_offset };
         let row = Row::with(known, placed, Some(Check { second, ..Check::default() }));
-        codec::decode::<Row>(&codec::encode(&row)).unwrap()
+        codec::decode::<Row>(&codec::encode(&row.pack())).unwrap()
     };
     let before = with(Some(&with(None, 0, 0, 1)), 10, 10, 1);
     let row = with(Some(&with(Some(&before), 20, 1 << 40, 9000)), 30, (1 << 40) + 10, 9001);
@@ -522,8 +522,10 @@ fn a_row_knows_which_numbers_came_before_a_gap_however_many_follow() {
     row.note_gap();
     for first in (4..40).step_by(2) {
         assert!(row.may_have_lost(0) && row.may_have_lost(3) && !row.may_have_lost(4));
-        row = tidelog_protocol::codec::decode(&tidelog_protocol::codec::encode(&with(Some(&row), 0, first)))
-            .unwrap();
+        row = tidelog_protocol::codec::decode(&tidelog_protocol::codec::encode(
+            &with(Some(&row), 0, first).pack(),
+        ))
+        .unwrap();
     }
     assert!(!with(Some(&with(Some(&row), 1, 0)), 1, 2).may_have_lost(0));
 }
