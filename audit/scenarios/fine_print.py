@@ -89,7 +89,7 @@ def _a_copy_has_every_record(s):
 
 def _plain_produce_tells_by_its_code(s):
     Side(s, "plain")
-    codes = [s.cli.call("produce", "plain", stdin=f"{key} v\n", json_flag=()).code for key in ("van", "k" * 2000)]
+    codes = [s.cli.call("produce", "plain", stdin=f"{key} v\n", json_flag=()).code for key in ("van", "k" * 65537)]
     s.expect("I3", codes == [0, 1], "without --json, produce exits with 1 unless all is saved", codes)
 
 

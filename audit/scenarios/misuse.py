@@ -66,7 +66,7 @@ def _outcomes(s, lines):
 def _send_bad_lines(s):
     good = [
         {"key": "biggest", "value": "x" * MIB},
-        {"key": "k" * 1024, "value": ""},
+        {"key": "k" * 65536, "value": ""},
         {"key": "escaped", "value": "\0" * MIB},
         {"key": "ünï\n", "value": '\u2028😀"\\'},
     ]
@@ -83,7 +83,7 @@ def _send_bad_lines(s):
         '{"key": "k", "value_base64": "!"}',
         "x" * 9 * MIB,
         json.dumps({"key": "k", "value": "x" * (MIB + 1)}),
-        json.dumps({"key": "k" * 1025, "value": "v"}),
+        json.dumps({"key": "k" * 65537, "value": "v"}),
     ]
     reply, answers = _outcomes(s, bad + [json.dumps(each) for each in good])
     s.expect(

@@ -8,3 +8,5 @@
 For a long key it would be true, but would hide the reason, and its source says that its other batches in flight then fail too. That is left to try. A producer that stops with an error loses nothing unseen.
 
 **Test.** `test_kafka_python_3_is_given_no_error_that_it_takes_for_fatal` is expected to fail.
+
+**Narrowed.** The limit of 1 KiB was for the key table, which has only keys with a `key_seq`. Any other key may now be 64 KiB, so the report's ten sends are all stored. That bound stays, so that the largest record still fits a parcel.

@@ -94,7 +94,7 @@ def test_callbacks_have_run_by_the_end_of_the_block(stream):
     async def main():
         outcomes = []
         async with await aio.Client().producer(stream) as producer:
-            for key in ["van", bytes(2000)] * 200:
+            for key in ["van", bytes(65537)] * 200:
                 await producer.send(key, "x", on_delivery=outcomes.append)
         assert collections.Counter(map(type, outcomes)) == {tidelog.Saved: 200, tidelog.RecordRefused: 200}
         assert len((await aio.Client().describe_stream(stream)).partitions) == 2

@@ -80,7 +80,7 @@ def test_callbacks_run_in_order_and_take_their_failures_from_flush(client, strea
     outcomes = []
     with client.producer(stream) as producer:
         producer.send("van", "x", on_delivery=lambda _: 1 / 0)
-        for key in ["van", bytes(2000)] * 200:
+        for key in ["van", bytes(65537)] * 200:
             producer.send(key, "x", on_delivery=outcomes.append)
     assert list(map(type, outcomes)) == [tidelog.Saved, tidelog.RecordRefused] * 200
 

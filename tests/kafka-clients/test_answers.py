@@ -23,7 +23,7 @@ def test_kafkajs_is_not_told_that_a_record_is_saved_because_another_had_its_numb
         const send = (...messages) => producer.send({ topic: "reused", messages });
         const [first, second] = ["first", "second"].map((value) => ({ partition: 0, value }));
         producer.connect()
-          .then(() => send(first, { partition: 1, key: "k".repeat(1025), value: "" }).catch(() => {}))
+          .then(() => send(first, { partition: 1, key: "k".repeat(65537), value: "" }).catch(() => {}))
           .then(() => send(second))
           .then(() => send(first))
           .then(() => process.exit());"""

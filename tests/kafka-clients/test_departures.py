@@ -145,7 +145,7 @@ def test_idempotent_librdkafka_leaves_a_frozen_node_though_it_has_just_had_recor
     write(None)
     assert producer.flush(45) == 0
     with paused(site.nodes.nodes[0]):
-        write("k" * 1025)
+        write("k" * 65537)
         for _ in range(60):
             write(None)
         assert producer.flush(45) == 0

@@ -100,7 +100,7 @@ def test_an_epoch_that_follows_a_refusal_is_not_refused_for_a_batch_that_was_ack
     producer = connection.producer_id()
     first = batch("parked", producer, 0, timestamp=1000)
     wait_for(lambda: connection.produce(topic, first)[0] == 0, lambda: "refused")
-    assert connection.produce(topic, batch("long", producer, 1, key="x" * 2000))[0] != 0
+    assert connection.produce(topic, batch("long", producer, 1, key="x" * 65537))[0] != 0
     connection.produce(topic, batch("parked", producer, 0, 1, 1000))
     expect(site, topic, ["parked"] * 2)
 
@@ -108,7 +108,7 @@ def test_an_epoch_that_follows_a_refusal_is_not_refused_for_a_batch_that_was_ack
 @known_issue("the errors that it survives say that a batch is not stored, and fail its others in flight")
 def test_kafka_python_3_is_given_no_error_that_it_takes_for_fatal(site):
     topic, connection = site.create("fatal", 1), Connection(site.nodes).name_library("kafka-python", "3.0.13")
-    error, _ = connection.produce(topic, batch("reading", connection.producer_id(), 0, key="x" * 2000))
+    error, _ = connection.produce(topic, batch("reading", connection.producer_id(), 0, key="x" * 65537))
     out_of_order_sequence_number = 45
     if error != out_of_order_sequence_number:
         raise WrongLog(error)

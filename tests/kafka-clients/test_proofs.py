@@ -103,7 +103,7 @@ def test_one_failed_send_to_several_slots_has_no_later_one_refused(site):
     """KafkaJS takes back the numbers of all its slots. A refusal of the next would take back more."""
     topic, connection = site.create("breeding", 4), Connection(site.nodes)
     producer = connection.producer_id()
-    failed = {slot: batch("first", producer, 0, key="k" * (1025 if slot == 3 else 1)) for slot in range(4)}
+    failed = {slot: batch("first", producer, 0, key="k" * (65537 if slot == 3 else 1)) for slot in range(4)}
     connection.begin_produce_many(topic, failed)
     assert connection.produced()[0] != 0
     following = batch("next", producer, 0, key="van")

@@ -84,7 +84,7 @@ def test_librdkafka_does_compress(site, codec):
 
 def test_a_record_that_is_too_large_is_refused_and_its_producer_goes_on(site):
     topic = site.create("large", 1)
-    records = [{"value": "a"}, {"key": "k" * 1025}, {"value": "x" * 2**20}, {"value": "x" * (2**20 + 1)}, {}]
+    records = [{"value": "a"}, {"key": "k" * 65537}, {"value": "x" * 2**20}, {"value": "x" * (2**20 + 1)}, {}]
     settings = {"message.max.bytes": 10**7, "batch.num.messages": 1, "enable.idempotence": True}
     outcomes = [it if isinstance(it, int) else it.name() for it in produce(site, topic, records, settings)]
     assert outcomes == [0, "INVALID_RECORD", 1, "MSG_SIZE_TOO_LARGE", 2]
@@ -92,11 +92,11 @@ def test_a_record_that_is_too_large_is_refused_and_its_producer_goes_on(site):
     assert [len(it.value() or "") for it in found] == [1, 2**20, 0]
 
     java = site.client("java", "write", topic)
-    java.send([f"{'k' * 1025} reading"] * 2)
+    java.send([f"{'k' * 65537} reading"] * 2)
     wait_for(lambda: len(java.lines()) == 2, java.complaint)
     java.send(["van next"])
     *refused, saved = java.finish().lines()
-    assert saved == "0 3 van next" and all("a key is at most 1 KiB" in line for line in refused)
+    assert saved == "0 3 van next" and all("a key is at most 64 KiB" in line for line in refused)
 
 
 def test_a_producer_may_ask_for_no_acks(site):

@@ -24,7 +24,7 @@ def test_a_kafkajs_record_that_differs_from_a_failed_one_only_in_its_time_is_sto
     """The first send fails for good in its other slot, so KafkaJS takes the number back."""
     topic = site.create("alike", 2)
     script = """
-        const refused = { partition: 1, key: "k".repeat(1025), value: "" };
+        const refused = { partition: 1, key: "k".repeat(65537), value: "" };
         await send({ value: "parked", timestamp: 1000 }, refused).catch(() => {});
         await send({ value: "parked", timestamp: 2000 });"""
     assert kafkajs(site, site.nodes.nodes[0]["kafka"], topic, script).finish().lines() == []
@@ -34,7 +34,7 @@ def test_a_kafkajs_record_that_differs_from_a_failed_one_only_in_its_time_is_sto
 def test_sends_that_fail_for_good_do_not_shut_a_slot_to_a_kafkajs_that_connects_for_each(site):
     topic = site.create("poison", 2)
     script = """
-        const refused = { partition: 1, key: "k".repeat(1025), value: "" }, errors = new Set();
+        const refused = { partition: 1, key: "k".repeat(65537), value: "" }, errors = new Set();
         for (let n = 0; n < 60; n++) {
           await send({ key: "van", value: `${n}` }, refused).catch((it) => errors.add(it.type));
           await producer.disconnect();
@@ -137,7 +137,7 @@ def test_librdkafka_doubles_nothing_when_it_raises_its_epoch_with_answers_lost(s
         for value in "abc":
             send(value)
             wait_for(lambda it=value: it in values(site, topic), lambda: "it is not stored")
-        send("long", 1, "k" * 1025)
+        send("long", 1, "k" * 65537)
         assert producer.flush(120) == 0
         send("after")
         assert producer.flush(120) == 0

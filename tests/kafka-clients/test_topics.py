@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+from pathlib import Path
 
 import pytest
 from confluent_kafka import KafkaException, Producer
@@ -14,7 +15,7 @@ from confluent_kafka.admin import (
     NewTopic,
 )
 from nodes import Nodes
-from programs import JAVA, read
+from programs import JAVA, Site, read
 from test_made_again import SECOND
 
 
@@ -148,3 +149,21 @@ def test_hundreds_of_topics_are_made_in_one_request(tmp_path):
         admin = AdminClient({"bootstrap.servers": nodes.nodes[0]["kafka"]})
         answers = admin.create_topics([NewTopic(f"many-{n}", 1) for n in range(400)])
         assert [it.exception() for it in answers.values()] == [None] * 400
+
+
+def test_a_topic_that_asks_for_two_replicas_gets_three(site: Site) -> None:
+    site.tool("TopicCommand", "--create", "--topic", "mirrored", "--replication-factor", "2")
+    assert site.nodes.json("stream", "describe", "mirrored")[0]["replicas"] == 3
+
+
+def test_a_topic_is_made_on_first_use_if_its_node_and_its_client_allow_that(tmp_path: Path) -> None:
+    nodes = Nodes(tmp_path / "nodes")
+    nodes.node_flags = ["--kafka-auto-create", 5]
+    with nodes, Site(nodes, tmp_path) as site:
+        asking = Producer(site.settings() | {"allow.auto.create.topics": False})
+        assert asking.list_topics("unwanted", 30).topics["unwanted"].error.name() == "UNKNOWN_TOPIC_OR_PART"
+        writers = [site.client(client, "write", "new") for client in ["java", "confluent", "kafkajs"]]
+        for writer in writers:
+            writer.send(["van reading"])
+        assert [len(writer.finish().records()) for writer in writers] == [1, 1, 1]
+        assert [(it["name"], it["slots"]) for it in nodes.json("stream", "list")] == [("new", 5)]

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use tidelog_protocol::wire::Refusal;
-use tidelog_protocol::{Headers, KeyHash, MAX_KEY_BYTES, MAX_VALUE_BYTES, Offset, PartitionId};
+use tidelog_protocol::{
+    Headers, KeyHash, MAX_KEY_BYTES, MAX_NUMBERED_KEY_BYTES, MAX_VALUE_BYTES, Offset, PartitionId,
+    max_key_bytes,
+};
 
 /// A record to be saved.
 ///
@@ -101,7 +104,7 @@ impl<'a> Write<'a> {
     }
 
     pub(crate) fn check(&self) -> Result<(), Reason> {
-        if self.key.len() > MAX_KEY_BYTES {
+        if self.key.len() > max_key_bytes(self.key_seq) {
             Err(Reason::KeyTooLong)
         } else if self.value.len() + self.headers.encoded().len() > MAX_VALUE_BYTES {
             Err(Reason::ValueTooLong)
@@ -167,7 +170,7 @@ pub enum Reason {
     #[error("its key may have expired since its answer was lost, or has gone past it after a loss")]
     KeyMayHaveExpired,
     /// The key is over the limit.
-    #[error("the key is longer than {MAX_KEY_BYTES} bytes")]
+    #[error("the key is longer than {MAX_KEY_BYTES} bytes, or {MAX_NUMBERED_KEY_BYTES} with a key_seq")]
     KeyTooLong,
     /// The value, with its headers, is over the limit.
     #[error("the value, with any headers, is longer than 1 MiB ({MAX_VALUE_BYTES} bytes)")]

@@ -27,6 +27,8 @@ use crate::{BeginWrite, FindBrokers, lock};
 /// What lasts from one of a connection's requests to the next.
 pub(crate) struct Connection {
     pub peer: IpAddr,
+    /// See [`Service::auto_creating`](crate::Service::auto_creating).
+    pub auto_create_slots: Option<u32>,
     pub find_brokers: FindBrokers,
     pub begin_write: BeginWrite,
     pub has_just_paused: Arc<dyn Fn() -> bool + Send + Sync>,

@@ -113,6 +113,7 @@ pub struct Service {
     restarted_at: Option<Instant>,
     /// For a credential that has none of its own, since it has not used this node lately.
     spare_ids: SpareIds,
+    auto_create_slots: Option<u32>,
 }
 
 impl Service {
@@ -143,7 +144,14 @@ impl Service {
             key: identity.map(|identity| identity.cluster_key().clone()),
             restarted_at: is_restart.then(Instant::now),
             spare_ids: SpareIds::default(),
+            auto_create_slots: None,
         }
+    }
+
+    /// Has it make an unknown topic with so many slots, if a client that asks about one allows that and has the right to.
+    #[must_use]
+    pub fn auto_creating(self, slots: Option<u32>) -> Self {
+        Self { auto_create_slots: slots, ..self }
     }
 
     /// Keeps producer ids for when the metadata group is out of reach, whether or not any client comes. It never ends.
@@ -193,6 +201,7 @@ impl Service {
             };
             let connection = Connection {
                 peer,
+                auto_create_slots: self.auto_create_slots,
                 find_brokers,
                 begin_write,
                 has_just_paused: standing.has_just_paused.clone(),

@@ -57,7 +57,9 @@ pub use page::{Page, PageWriter, SavedRecord};
 pub use prefetch::{prefetch, prefetch_all, prefetch_room, warm};
 pub use range_map::RangeMap;
 pub use rate_limit::RateLimit;
-pub use record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, RECEIPTS_PER_CALL, Record, Records};
+pub use record::{
+    MAX_KEY_BYTES, MAX_NUMBERED_KEY_BYTES, MAX_VALUE_BYTES, RECEIPTS_PER_CALL, Record, Records, max_key_bytes,
+};
 pub use settings::MAX_PARTITIONS;
 pub use sieve::{KeyPlaces, Sieve};
 pub use slots::{LastLoss, Partitioner, Slots};

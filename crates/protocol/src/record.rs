@@ -11,7 +11,9 @@ use crate::codec::{self, Malformed, take_field, take_varint};
 use crate::{Headers, KeyHash, Timestamp};
 
 /// The longest key.
-pub const MAX_KEY_BYTES: usize = 1024;
+pub const MAX_KEY_BYTES: usize = 64 << 10;
+/// The longest key of a record that has a `key_seq`. Every replica keeps such keys in memory.
+pub const MAX_NUMBERED_KEY_BYTES: usize = 1024;
 /// The longest value, together with its headers.
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
 
@@ -27,6 +29,12 @@ const FLAGS_AT: usize = size_of::<KeyHash>();
 
 /// The [receipts](Record::slot_offset) of one call differ only in their remainder by this.
 pub const RECEIPTS_PER_CALL: u64 = 1 << 18;
+
+/// The longest key of a record with this `key_seq`.
+#[inline]
+pub const fn max_key_bytes(key_seq: Option<u64>) -> usize {
+    if key_seq.is_some() { MAX_NUMBERED_KEY_BYTES } else { MAX_KEY_BYTES }
+}
 
 /// A view of one record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,7 +94,8 @@ impl<'a> Record<'a> {
     /// Whether its key, and its value and headers, are short enough.
     #[inline]
     pub fn is_within_limits(&self) -> bool {
-        self.key.len() <= MAX_KEY_BYTES && self.value.len() + self.headers.encoded().len() <= MAX_VALUE_BYTES
+        self.key.len() <= max_key_bytes(self.key_seq)
+            && self.value.len() + self.headers.encoded().len() <= MAX_VALUE_BYTES
     }
 
     /// Appends the record to `out`.
@@ -159,7 +168,7 @@ impl<'a> Record<'a> {
         let (&flags, mut rest) = bytes.split_first().ok_or(Malformed)?;
         let key_seq = if flags & HAS_KEY_SEQ == 0 { None } else { Some(codec::take(&mut rest)?) };
         let (key, value) = (take_field(&mut rest)?, take_field(&mut rest)?);
-        if key.len() > MAX_KEY_BYTES || value.len() > MAX_VALUE_BYTES {
+        if key.len() > max_key_bytes(key_seq) || value.len() > MAX_VALUE_BYTES {
             return Err(Malformed);
         }
         let mut record = Self {

@@ -49,7 +49,7 @@ def good_batches(side: Side) -> None:
         "several": batch(*(Record(b"%d" % n, b"van", PAST - n) for n in range(3))),
         "null and empty": batch(Record(None, None), Record(b"", b""), Record(None, b"van")),
         "headers": batch(Record(headers=headers)),
-        "a key of 1 KiB": batch(Record(key=bytes(1024))),
+        "a key of 64 KiB": batch(Record(key=bytes(65536))),
         "a time of 0": batch(Record(time=0)),
         "a wrong latest time": batch(Record(), latest_time=5),
     }.items():
@@ -100,7 +100,7 @@ def odd_batches(side: Side) -> None:
         "a time before 1970": batch(Record(time=-5)),
         "a time tomorrow": batch(Record(time=NOW + DAY)),
         "the broker's kind of time": batch(Record(), attributes=LOG_APPEND_TIME),
-        "a key over 1 KiB": batch(Record(key=bytes(1025))),
+        "a key over 64 KiB": batch(Record(key=bytes(65537))),
         "a base offset": batch(Record(), base_offset=7),
         "offsets with gaps": batch(Record(), Record(), stride=2),
     }

@@ -34,7 +34,7 @@ def is_held(cluster, key):
 
 
 def main():
-    for key in [None, "k" * 1025]:
+    for key in [None, "k" * 65537]:
         with Cluster() as cluster:
             cluster.create("readings", 12, "--partitions", 3)
             held = is_held(cluster, key)

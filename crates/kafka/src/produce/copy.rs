@@ -2,7 +2,7 @@
 
 use kafka_protocol::ResponseError;
 use tidelog_client::{SlotBatch, TooLarge};
-use tidelog_protocol::{MAX_KEY_BYTES, Record};
+use tidelog_protocol::{Record, max_key_bytes};
 
 use super::key_seqs;
 use crate::error::{Error, Result};
@@ -15,6 +15,6 @@ pub(super) fn copy(record: Record<'_>, topic: &Topic, ours: &mut SlotBatch) -> R
 
 pub(super) fn too_large(record: &Record<'_>) -> Error {
     // Told that a small batch is too large, Java's producer would split it and send it again for ever.
-    let is_key = record.key.len() > MAX_KEY_BYTES;
+    let is_key = record.key.len() > max_key_bytes(record.key_seq);
     Error::new(if is_key { ResponseError::InvalidRecord } else { ResponseError::MessageTooLarge }, TooLarge)
 }

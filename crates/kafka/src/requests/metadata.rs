@@ -35,7 +35,7 @@ const CONTROLLERS: i8 = 2;
 /// A topic, or the answer that says why there is none.
 type Found = Result<Topic, MetadataResponseTopic>;
 
-/// No topic is made by being asked for, since its number of slots could never be changed.
+/// A topic is made by being asked for only if the operator has chosen its number of slots, since that can never be changed.
 pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> MetadataResponse {
     // Every client asks this every few minutes, so a node that is in use has them.
     cx.session.writer.keep_spare_ids();
@@ -68,7 +68,7 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
         false => Vec::new(),
     };
     let found = match request.topics.filter(|named| cx.version > 0 || !named.is_empty()) {
-        Some(named) => find(cx, &cluster, named).await,
+        Some(named) => find(cx, &cluster, named, request.allow_auto_topic_creation).await,
         None => all(cx).await.into_iter().map(Ok).collect(),
     };
     let slots: usize = found.iter().flatten().map(|topic| topic.slots.count() as usize).sum();
@@ -127,7 +127,12 @@ async fn all(cx: &Context) -> Vec<Topic> {
 }
 
 /// Each topic is described once, however often it is asked for.
-async fn find(cx: &Context, cluster: &Cluster, wanted: Vec<MetadataRequestTopic>) -> Vec<Found> {
+async fn find(
+    cx: &Context,
+    cluster: &Cluster,
+    wanted: Vec<MetadataRequestTopic>,
+    may_create: bool,
+) -> Vec<Found> {
     let (mut names, mut ids) = (BTreeSet::new(), BTreeSet::new());
     for topic in wanted {
         match topic.name.filter(|_| topic.topic_id.is_nil()) {
@@ -135,8 +140,11 @@ async fn find(cx: &Context, cluster: &Cluster, wanted: Vec<MetadataRequestTopic>
             None => ids.insert(topic.topic_id),
         };
     }
-    let mut found: Vec<_> =
-        stream::iter(names).map(|name| by_name(cx, name)).buffered(LOOKUPS_AT_ONCE).collect().await;
+    let mut found: Vec<_> = stream::iter(names)
+        .map(|name| by_name(cx, name, may_create))
+        .buffered(LOOKUPS_AT_ONCE)
+        .collect()
+        .await;
     if !ids.is_empty() {
         let no_name = (cx.version < 12).then(TopicName::default);
         found.extend(
@@ -149,9 +157,18 @@ async fn find(cx: &Context, cluster: &Cluster, wanted: Vec<MetadataRequestTopic>
     found
 }
 
-async fn by_name(cx: &Context, name: TopicName) -> Found {
-    cx.session.look_up(&name).await.map_err(|error| match error.kind {
-        ResponseError::RequestTimedOut => refusal(Some(name), Uuid::nil(), ResponseError::LeaderNotAvailable),
+async fn by_name(cx: &Context, name: TopicName, may_create: bool) -> Found {
+    let found =
+        match (cx.session.look_up(&name).await, cx.connection.auto_create_slots.filter(|_| may_create)) {
+            (Err(error), Some(slots)) if error.kind == ResponseError::UnknownTopicOrPartition => {
+                Box::pin(super::topics::create_on_first_use(cx, &name, slots)).await
+            }
+            (found, _) => found,
+        };
+    found.map_err(|error| match error.kind {
+        ResponseError::RequestTimedOut | ResponseError::NotController => {
+            refusal(Some(name), Uuid::nil(), ResponseError::LeaderNotAvailable)
+        }
         kind => refusal(Some(name), Uuid::nil(), kind),
     })
 }

@@ -21,7 +21,7 @@ use super::{named_twice, repeated};
 use crate::context::Context;
 use crate::error::{Error, Result};
 use crate::settings::{self, Change, Settings};
-use crate::topic::check_name;
+use crate::topic::{Topic, check_name};
 
 /// Kafka's default is one, but there a topic can be given more later.
 const DEFAULT_SLOTS: u32 = 64;
@@ -111,13 +111,26 @@ async fn create_one(
     Ok(result.with_topic_id(cx.cluster().await.topic_id(made.stream.id)))
 }
 
+/// Makes a topic that a client has only asked about, with its caller's rights.
+pub(super) async fn create_on_first_use(cx: &Context, name: &TopicName, slots: u32) -> Result<Topic> {
+    let topic = CreatableTopic::default()
+        .with_name(name.clone())
+        .with_num_partitions(slots as i32)
+        .with_replication_factor(-1);
+    match create_one(cx, &topic, &OnceCell::new(), false).await {
+        Err(error) if error.kind != ResponseError::TopicAlreadyExists => Err(error),
+        _ => cx.session.topic_afresh(name).await,
+    }
+}
+
 /// Those that are down count too, so an outage never makes for a topic with fewer copies.
 async fn count_nodes(cx: &Context) -> Result<u8> {
     Ok(u8::try_from(cx.session.admin.status().await?.nodes.len()).unwrap_or(u8::MAX))
 }
 
 fn replicas(nodes: u8, asked: i16) -> Result<u8> {
-    if asked == -1 {
+    // A majority of two is both, so either one's failure would stop writes. Kafka's would go on. The answer has the true count.
+    if asked == -1 || asked == 2 && nodes > 2 {
         return Ok(nodes.min(StreamSettings::default().replicas));
     }
     let replicas = u8::try_from(asked).ok().filter(|it| (1..=nodes).contains(it));

@@ -45,7 +45,9 @@ pub trait BatchSender: std::fmt::Debug + Send + Sync {
 
 /// A record is over the limits, or would take its batch over them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a key is at most 1 KiB, a value with its headers 1 MiB, and a batch 3.5 MiB")]
+#[error(
+    "a key is at most 64 KiB (1 KiB with a key_seq), a value with its headers 1 MiB, and a batch 3.5 MiB"
+)]
 pub struct TooLarge;
 
 /// A record whose `key_seq` is neither its key's next, nor known to be stored.

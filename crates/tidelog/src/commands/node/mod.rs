@@ -49,6 +49,10 @@ pub struct Args {
     #[arg(long, env = "TIDELOG_KAFKA_ADVERTISE", value_name = "HOST:PORT", value_parser = units::address)]
     #[arg(requires = "kafka")]
     kafka_advertise: Option<Address>,
+    /// Make a topic with this many slots when a Kafka client first uses it. Give every node the same [default: make none]
+    #[arg(long, env = "TIDELOG_KAFKA_AUTO_CREATE", value_name = "SLOTS", requires = "kafka")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(tidelog_protocol::Slots::MAX)))]
+    kafka_auto_create: Option<u32>,
     /// Nodes to join the cluster through. Every node may be given the same list
     #[arg(long, env = "TIDELOG_SEEDS", value_name = "A,B,C", value_parser = units::address)]
     #[arg(value_delimiter = ',')]
@@ -152,7 +156,8 @@ pub fn run(mut args: Args) -> Result<()> {
     let memory_bytes = options.node.memory_bytes;
     let routes = routes(&client, identity, memory_bytes, names);
     let is_restart = options.dir.join("manifest-0").exists();
-    let service = tidelog_kafka::Service::new(&client, identity, memory_bytes, is_restart);
+    let service = tidelog_kafka::Service::new(&client, identity, memory_bytes, is_restart)
+        .auto_creating(args.kafka_auto_create);
     let read_topic = args.pose_as_version.is_none().then(|| topic_reader(&client, identity));
     match tidelog_server::run(options, routes, kafka(Arc::new(service)), read_topic) {
         Err(why) if why.is::<tidelog_server::Suspended>() => start_again(why),
