@@ -271,6 +271,8 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Kafka's consumer protocol, when requests come twice or late](the-consumer-protocol.md)
 - [A plain POST](a-plain-post.md)
 - [Every call of the Kinesis API, late or at a node that is behind](every-call-kinesis.md)
+- [Numbered readings through Kafka's API](numbered-readings.md)
+- [A Kafka producer's row in 200 bytes](packed-rows.md)
 - [The Kafka listener](kafka-listener.md)
 - [One table of Kafka's client libraries, and a typed header](one-table-of-clients.md)
 - [Comparing every answer with Apache Kafka's](comparing-with-kafka.md)

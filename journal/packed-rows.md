@@ -33,7 +33,7 @@ One run each, on three default nodes of one busy machine.
 | a node's tables then | full, at 210 MB | 149 MB |
 | its peak resident memory | not measured | 295 MB |
 
-By arithmetic, 50,000 gateways on nine nodes take 250 MB of each, and twice that through a redeployment. A node of 2 GiB has 1,015 MB for them.
+They went on to serve 13,102. Another topic's producers and keys were then still taken. By arithmetic, 50,000 gateways on nine nodes take 250 MB of each, and twice that through a redeployment. A node of 2 GiB has 1,015 MB for them.
 
 ## The last tenth
 

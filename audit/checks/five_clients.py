@@ -3,8 +3,10 @@
 import collections
 import functools
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+from .history import History
 from .registry import check
 from .topic import got
 
@@ -12,6 +14,8 @@ from .topic import got
 PATIENT_CLIENTS = ("java", "librdkafka", "franz-go")
 # These give records up of their own accord, or write to a topic that is deleted.
 FAILING_HABITS = ("impatient", "purging", "outliving")
+# Its records have a `key_seq` header, and most are sent several times.
+NUMBERED_TOPIC = "readings"
 
 
 @dataclass
@@ -24,6 +28,8 @@ class Sent:
     topic: str
     key: str
     value: str
+    key_seq: str | None = None
+    slot: int | None = None
     answers: list = field(default_factory=list)
 
     @property
@@ -72,8 +78,12 @@ def sends(h):
 
 
 @functools.lru_cache(1)
-def readings(h):
+def every_reading(h):
     return [Reading(reader, sends(h)) for reader in h.in_role("inspector")]
+
+
+def readings(h: History, numbered: bool = False) -> list[Reading]:
+    return [each for each in every_reading(h) if (each.topic == NUMBERED_TOPIC) == numbered]
 
 
 def reshards(h):
@@ -84,7 +94,7 @@ def reshards(h):
 
 @check("harness")
 def every_application_was_judged(h):
-    judged = {each.producer for reading in readings(h) for each in reading.owed}
+    judged = {each.producer for reading in every_reading(h) for each in reading.owed}
     yield from (f"{name} had nothing saved" for name in sorted({each.producer for each in sends(h)} - judged))
     yield from (f"{each.name} ended with {each.exit}" for each in h.in_role("application") if not each.ended_cleanly)
     if h.in_role("application") and not (judged and reshards(h)):
@@ -159,3 +169,26 @@ def no_send_fails_without_a_cause(h):
         if each.answers and not each.is_acknowledged and not each.producer.endswith(FAILING_HABITS):
             if each.client in PATIENT_CLIENTS or each.answers[0]["at"] < first_fault - 1:
                 yield str(each)
+
+
+@check("KB7")
+def each_vans_readings_are_there_once_and_in_order(h: History) -> Iterator[str]:
+    """From its very first, and each with its header."""
+    for reading in readings(h, numbered=True):
+        counts = collections.Counter()
+        for each in reading.records:
+            sent, expected = reading.sent.get((each["key"], each["value"])), str(counts[each["key"]])
+            if not sent or {sent[0].key_seq, each.get("key_seq")} != {expected}:
+                yield f"{each} is in the place of that van's reading {expected}"
+            counts[each["key"]] += 1
+
+
+@check("KB7")
+def an_acknowledged_reading_is_at_its_offset_or_has_left_a_hole_there(h: History) -> Iterator[str]:
+    for reading in readings(h, numbered=True):
+        taken = {place for places in reading.places.values() for place in places}
+        for each in reading.owed:
+            if not (places := reading.places.get((each.key, each.value))):
+                yield f"{each} is lost"
+            elif each.place not in (None, places[0]) and (each.place in taken or each.place < places[0]):
+                yield f"{each} is at {places[0]}"

@@ -13,6 +13,7 @@ def honest():
     values = ["aa", "aa", "bb", "cc", "dd", "ee"]
     return SimpleNamespace(
         client="sarama",
+        topic="trips",
         records=[{"id": n, "topic": "trips", "key": "van", "value": value} for n, value in enumerate(values)],
         answers=[{"id": n, "slot": 0, "offset": offset} for n, offset in enumerate([0, 1, -1, 3])]
         + [{"id": n, "error": "timed out"} for n in (4, 5)],
@@ -21,6 +22,16 @@ def honest():
         reshard_code=0,
         code=0,
     )
+
+
+def resent(run: SimpleNamespace) -> SimpleNamespace:
+    """Makes it a van's three readings, of which the second is sent twice."""
+    readings = [{"key": "van", "value": f"0{n}", "key_seq": str(n)} for n in (0, 1, 1, 2)]
+    run.topic = "readings"
+    run.records = [{"id": n, "topic": run.topic} | each for n, each in enumerate(readings)]
+    run.answers = [{"id": n, "slot": 0, "offset": n} for n in range(4)]
+    run.log = [{"slot": 0, "offset": n} | readings[n] for n in (0, 1, 3)]
+    return run
 
 
 def history(run):
@@ -36,7 +47,7 @@ def history(run):
             {"t": 4, "kind": "call", "began": 3, **reshard},
             lines(5, "received", "a", run.answers),
             {"t": 6, "kind": "exit", "client": "a", "code": run.code},
-            {"t": 7, "kind": "spawn", "client": "i", "role": "inspector", "topic": "trips", "made_at": 0},
+            {"t": 7, "kind": "spawn", "client": "i", "role": "inspector", "topic": run.topic, "made_at": 0},
             lines(8, "received", "i", run.log),
         ]
     )
@@ -63,6 +74,16 @@ FLAWS = {
     ],
     "a_slot_has_a_record_at_every_offset": [lambda run: run.log[4].update(offset=5)],
     "a_tasks_acknowledged_records_keep_their_order": [swap_values, lambda run: run.answers[3].update(slot=1)],
+    "each_vans_readings_are_there_once_and_in_order": [
+        lambda run: resent(run).log.insert(2, run.log[1] | {"offset": 2}),
+        lambda run: resent(run).log.pop(0),
+        lambda run: resent(run).log[0].pop("key_seq"),
+    ],
+    "an_acknowledged_reading_is_at_its_offset_or_has_left_a_hole_there": [
+        lambda run: resent(run).log.pop(),
+        lambda run: resent(run).answers[2].update(offset=3),
+        lambda run: resent(run).answers[3].update(offset=2),
+    ],
     "each_send_is_answered_once": [lambda run: run.answers.pop(), lambda run: run.answers.append(run.answers[0])],
     "no_send_fails_without_a_cause": [lambda run: run.impaired.clear(), lambda run: vars(run).update(client="java")],
 }
@@ -71,6 +92,7 @@ FLAWS = {
 class Checks(unittest.TestCase):
     def test_an_honest_record_passes(self):
         self.assertEqual(judge(history(honest())), [])
+        self.assertEqual(judge(history(resent(honest()))), [])
 
     def test_each_check_finds_each_of_its_flaws(self):
         for name, (_, function) in CHECKS.items():

@@ -6,12 +6,14 @@ import random
 import struct
 import threading
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 from .record import within
 from .resharder import Resharder
 from .topic import KAFKA_PORT
+from .vans import Vans
 
 SOURCES = Path(__file__).resolve().parents[2] / "tests/kafka-clients"
 TOOLS = SOURCES.parents[1] / ".tools/kafka-clients"
@@ -26,7 +28,7 @@ PROGRAMS = {
     "sarama": [TOOLS / "application", "sarama"],
     "old-sarama": [TOOLS / "old-application", "sarama"],
 }
-TRIPS, FARES, PASSING = "trips", "fares", "passing"
+TRIPS, FARES, PASSING, READINGS = "trips", "fares", "passing", "readings"
 SLOTS, TICK_S, LONGEST_REST_S, SHORT_TIMEOUT_MS = 6, 0.01, 0.12, 1500
 # Longer than any client's default timeout for a request, with the retry that follows.
 PATIENCE_S = 90
@@ -44,6 +46,7 @@ class Habit:
     has_keys: bool = True
     timeout_ms: int = None
     purges: bool = False
+    is_idempotent: bool = True
 
 
 HABITS = {
@@ -56,6 +59,8 @@ HABITS = {
     "impatient": Habit(streams=True, most_records=6, timeout_ms=SHORT_TIMEOUT_MS),
     "purging": Habit(streams=True, most_records=3, topics=(FARES,), purges=True),
     "outliving": Habit(streams=True, most_records=3, topics=(PASSING,)),
+    "resending": Habit(streams=True, most_records=6, topics=(READINGS,)),
+    "resending-without-an-id": Habit(most_records=6, topics=(READINGS,), is_idempotent=False),
 }
 
 
@@ -69,12 +74,30 @@ def _crc32c(data):
 
 
 class Task:
-    def __init__(self, client, habit_name, habit, number):
+    def __init__(self, client, habit_name, habit, number, vans):
         self.producer, self.habit = f"{client}-{habit_name}", habit
         self.name = f"{self.producer}-{number}"
         # KafkaJS has no buffer, and keeps no order among sends that overlap.
         self.waits = not self.habit.streams or client == "kafkajs"
         self.unanswered, self.due, self.last_saved = set(), 0, -1
+        self.vans, self.sent_to, self.places = vans, 0, {}
+
+    def records(self, rng: random.Random, numbers: Iterator[int]) -> list[dict]:
+        count = rng.randint(1, self.habit.most_records)
+        if not self.vans:
+            return [self.record(rng, next(numbers)) for _ in range(count)]
+        places = self.vans.next_places(rng, self.sent_to, count, self.habit.is_idempotent)
+        numbered = {next(numbers): place for place in places}
+        self.sent_to = max(self.sent_to, places.stop)
+        self.places |= numbered
+        return [{"id": number, "topic": READINGS} | self.vans.reading(place) for number, place in numbered.items()]
+
+    def on_reading_answered(self, answer: dict) -> None:
+        place = self.places.pop(answer["id"])
+        if "error" in answer:
+            self.sent_to = 0
+        else:
+            self.vans.on_saved(place)
 
     def record(self, rng, number):
         key, value = f"{self.name}-{rng.randrange(4)}", f"{self.name}:{number:08}".encode()
@@ -87,14 +110,16 @@ class Task:
 
 
 class Application:
-    def __init__(self, s, client, brokers, habits):
+    def __init__(self, s, client, brokers, habits, vans):
         self._random, self._lock = random.Random(s.random.random()), threading.Lock()
         self._numbers, self._senders, self._orders = itertools.count(), {}, []
         self.client, self.is_writing = client, True
         habits = {name: it for name, it in habits.items() if not it.purges or client in ("librdkafka", "franz-go")}
-        self.tasks = [Task(client, name, it, n) for name, it in habits.items() for n in range(it.tasks)]
+        self.tasks = [Task(client, name, it, n, vans.get(name)) for name, it in habits.items() for n in range(it.tasks)]
         self.process = s.cli.spawn("application", brokers, api=client, topic=None, on_line=self._hear)
-        self._orders += [{"producer": f"{client}-{name}", "timeout_ms": it.timeout_ms} for name, it in habits.items()]
+        for name, it in habits.items():
+            settings = {"timeout_ms": it.timeout_ms, "is_idempotent": it.is_idempotent, "names_slots": name in vans}
+            self._orders.append({"producer": f"{client}-{name}"} | settings)
         self.thread = s.record.background(self._run)
 
     def mark(self):
@@ -110,6 +135,8 @@ class Application:
         with self._lock:
             if task := self._senders.pop(answer.get("id"), None):
                 task.unanswered.remove(answer["id"])
+                if task.vans:
+                    task.on_reading_answered(answer)
                 if "error" not in answer:
                     task.last_saved = max(task.last_saved, answer["id"])
                 if task.waits:
@@ -128,7 +155,7 @@ class Application:
 
     def _next_orders(self, task):
         rng = self._random
-        records = [task.record(rng, next(self._numbers)) for _ in range(rng.randint(1, task.habit.most_records))]
+        records = task.records(rng, self._numbers)
         self._senders |= {each["id"]: task for each in records}
         task.unanswered |= {each["id"] for each in records}
         task.due = time.monotonic() + rng.uniform(0, LONGEST_REST_S)
@@ -148,16 +175,19 @@ class FiveClients:
         s.cli.add_programs(PROGRAMS)
         for topic in (TRIPS, FARES, PASSING):
             self._make(topic)
+        self._make(READINGS, "--key-seq-header", "--partitioner", "crc32")
 
     def __enter__(self):
-        self._applications = [Application(self._s, client, self._brokers, its) for client, its in self._habits.items()]
+        s, vans = self._s, {name: Vans(name, SLOTS) for name, it in HABITS.items() if READINGS in it.topics}
+        self._applications = [Application(s, client, self._brokers, its, vans) for client, its in self._habits.items()]
         self.await_every_task()
-        self._resharder = Resharder(self._s.cli, self._s.random.random(), range(1, 5), TRIPS)
+        self._resharders = [Resharder(s.cli, s.random.random(), range(1, 5), topic) for topic in (TRIPS, READINGS)]
         time.sleep(3)
         return self
 
     def __exit__(self, *failure):
-        self._resharder.stop()
+        for resharder in self._resharders:
+            resharder.stop()
         self.await_every_task()
         for application in self._applications:
             application.is_writing = False
@@ -189,8 +219,8 @@ class FiveClients:
             if application.client == "franz-go":
                 application.purge("franz-go-outliving", PASSING)
 
-    def _make(self, topic):
-        reply = self._s.cli.call("stream", "create", topic, "--slots", SLOTS, "--partitions", 2)
+    def _make(self, topic, *flags):
+        reply = self._s.cli.call("stream", "create", topic, "--slots", SLOTS, "--partitions", 2, *flags)
         assert reply.code == 0, reply
         self._made_at[topic] = self._s.record.now()
 

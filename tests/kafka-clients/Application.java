@@ -40,6 +40,8 @@ public class Application {
             settings.put("delivery.timeout.ms", order.get("timeout_ms").asInt());
             settings.put("request.timeout.ms", order.get("timeout_ms").asInt() * 2 / 3);
         }
+        settings.put("enable.idempotence", order.path("is_idempotent").asBoolean(true));
+        if (order.has("linger_ms")) settings.put("linger.ms", order.get("linger_ms").asInt());
         var producer = new KafkaProducer<>(settings, new StringSerializer(), new ByteArraySerializer());
         return new Sender(producer, Executors.newSingleThreadExecutor());
     }
@@ -53,7 +55,10 @@ public class Application {
         };
         var value = HexFormat.of().parseHex(record.get("value").asText());
         try {
-            producer.send(new ProducerRecord<>(record.get("topic").asText(), record.get("key").textValue(), value), tell);
+            var slot = record.has("slot") ? Integer.valueOf(record.get("slot").asInt()) : null;
+            var ours = new ProducerRecord<>(record.get("topic").asText(), slot, record.get("key").textValue(), value);
+            if (record.has("key_seq")) ours.headers().add("key_seq", record.get("key_seq").asText().getBytes());
+            producer.send(ours, tell);
         } catch (RuntimeException error) {
             tell.onCompletion(null, error);
         }

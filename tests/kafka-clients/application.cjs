@@ -11,10 +11,10 @@ function createPartitioner() {
   return (choice) => (choice.message.slot = choose(choice));
 }
 
-async function open({ producer: clientId, timeout_ms }) {
+async function open({ producer: clientId, timeout_ms, is_idempotent = true }) {
   const timeout = timeout_ms ? { requestTimeout: timeout_ms } : {};
   const kafka = new Kafka({ clientId, brokers: process.argv[2].split(","), logLevel: logLevel.NOTHING, ...timeout });
-  const producer = kafka.producer({ idempotent: true, createPartitioner });
+  const producer = kafka.producer({ idempotent: is_idempotent, createPartitioner });
   for (;;) {
     try {
       await producer.connect();
@@ -26,7 +26,8 @@ async function open({ producer: clientId, timeout_ms }) {
 }
 
 async function send(producer, records) {
-  const messages = records.map((it) => ({ ...it, value: Buffer.from(it.value, "hex") }));
+  const numbered = (it) => (it.key_seq ? { partition: it.slot, headers: { key_seq: it.key_seq } } : {});
+  const messages = records.map((it) => ({ ...it, ...numbered(it), value: Buffer.from(it.value, "hex") }));
   const topics = [...new Set(messages.map((it) => it.topic))];
   const topicMessages = topics.map((topic) => ({ topic, messages: messages.filter((it) => it.topic === topic) }));
   try {

@@ -24,7 +24,8 @@ def tell(number, error, saved):
 
 
 def open_producer(brokers, order):
-    settings = {"bootstrap.servers": brokers, "client.id": order["producer"], "enable.idempotence": True}
+    settings = {"bootstrap.servers": brokers, "client.id": order["producer"]}
+    settings["enable.idempotence"] = order.get("is_idempotent", True)
     if order.get("timeout_ms"):
         settings["message.timeout.ms"] = order["timeout_ms"]
     producer = Producer(settings)
@@ -50,14 +51,17 @@ def write(brokers):
             producer.purge(blocking=False)
         for it in order.get("records", []):
             on_delivery = functools.partial(tell, it["id"])
+            more = {"partition": it["slot"], "headers": {"key_seq": it["key_seq"]}} if "key_seq" in it else {}
             try:
-                producer.produce(it["topic"], bytes.fromhex(it["value"]), it["key"], on_delivery=on_delivery)
+                producer.produce(
+                    it["topic"], bytes.fromhex(it["value"]), it["key"], on_delivery=on_delivery, **more
+                )
             except (KafkaException, BufferError) as error:
                 on_delivery(error, None)
 
 
 def read(brokers, topic):
-    settings = {"group.id": "unused", "enable.auto.commit": False}
+    settings = {"group.id": "unused", "enable.auto.commit": False, "enable.partition.eof": True}
     consumer = Consumer({"bootstrap.servers": brokers, **settings})
     slots = consumer.list_topics(topic).topics[topic].partitions
     ends = {slot: consumer.get_watermark_offsets(TopicPartition(topic, slot))[1] for slot in slots}
@@ -66,9 +70,12 @@ def read(brokers, topic):
         for it in consumer.consume(1000, 0.1):
             if not it.error():
                 key = it.key() and it.key().decode()
-                say(slot=it.partition(), offset=it.offset(), key=key, value=it.value().hex())
+                headers = {name: value.decode() for name, value in it.headers() or ()}
+                say(slot=it.partition(), offset=it.offset(), key=key, value=it.value().hex(), **headers)
                 if it.offset() + 1 >= ends.get(it.partition(), 0):
                     ends[it.partition()] = 0
+            elif it.error().name() == "_PARTITION_EOF" and it.offset() >= ends.get(it.partition(), 0):
+                ends[it.partition()] = 0
             else:
                 print(it.error(), file=sys.stderr)
 

@@ -16,14 +16,18 @@ import (
 )
 
 type order struct {
-	Producer  string
-	TimeoutMs time.Duration `json:"timeout_ms"`
-	Purge     string
-	Records   []struct {
-		ID    int
-		Topic string
-		Key   *string
-		Value string
+	Producer     string
+	TimeoutMs    time.Duration `json:"timeout_ms"`
+	IsIdempotent bool          `json:"is_idempotent"`
+	NamesSlots   bool          `json:"names_slots"`
+	Purge        string
+	Records      []struct {
+		ID     int
+		Topic  string
+		Key    *string
+		Value  string
+		Slot   int32
+		KeySeq string `json:"key_seq"`
 	}
 }
 
@@ -35,7 +39,7 @@ func main() {
 	producers := map[string]chan order{}
 	fmt.Println(`{"note": "ready"}`)
 	for input := json.NewDecoder(os.Stdin); input.More(); {
-		var next order
+		next := order{IsIdempotent: true}
 		must(input.Decode(&next))
 		if producers[next.Producer] == nil {
 			producers[next.Producer] = make(chan order, 1<<16)
@@ -71,6 +75,12 @@ func runFranz(brokers []string, first order, orders chan order) {
 		options = append(options, kgo.RecordDeliveryTimeout(timeout))
 		options = append(options, kgo.ProduceRequestTimeout(timeout/3), kgo.RequestTimeoutOverhead(timeout*2/3))
 	}
+	if !first.IsIdempotent {
+		options = append(options, kgo.DisableIdempotentWrite())
+	}
+	if first.NamesSlots {
+		options = append(options, kgo.RecordPartitioner(kgo.ManualPartitioner()))
+	}
 	client, err := kgo.NewClient(options...)
 	must(err)
 	for next := range orders {
@@ -82,6 +92,9 @@ func runFranz(brokers []string, first order, orders chan order) {
 			if it.Key != nil {
 				record.Key = []byte(*it.Key)
 			}
+			if it.KeySeq != "" {
+				record.Partition, record.Headers = it.Slot, []kgo.RecordHeader{{Key: "key_seq", Value: []byte(it.KeySeq)}}
+			}
 			client.Produce(context.Background(), record, func(saved *kgo.Record, err error) {
 				tell(it.ID, saved.Partition, saved.Offset, err)
 			})
@@ -92,7 +105,10 @@ func runFranz(brokers []string, first order, orders chan order) {
 func runSarama(brokers []string, first order, orders chan order) {
 	config := sarama.NewConfig()
 	config.ClientID = first.Producer
-	config.Producer.Idempotent = true
+	config.Producer.Idempotent = first.IsIdempotent
+	if first.NamesSlots {
+		config.Producer.Partitioner = sarama.NewManualPartitioner
+	}
 	config.Producer.RequiredAcks = sarama.WaitForAll
 	config.Producer.Return.Successes = true
 	config.Net.MaxOpenRequests = 1
@@ -120,6 +136,9 @@ func runSarama(brokers []string, first order, orders chan order) {
 			message := &sarama.ProducerMessage{Topic: it.Topic, Value: sarama.ByteEncoder(bytes(it.Value)), Metadata: it.ID, Offset: -1}
 			if it.Key != nil {
 				message.Key = sarama.StringEncoder(*it.Key)
+			}
+			if it.KeySeq != "" {
+				message.Partition, message.Headers = it.Slot, []sarama.RecordHeader{{Key: []byte("key_seq"), Value: []byte(it.KeySeq)}}
 			}
 			producer.Input() <- message
 		}
