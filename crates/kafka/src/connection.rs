@@ -4,25 +4,26 @@
 //! ListOffsets are begun as they are read. librdkafka sends a request for each slot, and could not wait a commit for each.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 
 use anyhow::Result;
-use futures_util::FutureExt;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use tidelog_protocol::timing::IDLE_TIMEOUT;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite};
-use tokio::sync::mpsc;
 
-use crate::arrival::{Answer, Arrival, Pending};
+use crate::arrival::{Answer, Arrival};
 use crate::brokers::redials;
 use crate::context::Connection;
 use crate::produce::plain::keeping::{keep_sweeping, unheard};
 use crate::room::Rooms;
 use crate::session::Session;
 use crate::transfer::{receive, send};
+use crate::turns::Turns;
 use crate::wire::{self, Label, MAX_REQUEST_BYTES};
 use crate::{Standing, lock, requests};
 
-const MAX_REQUESTS_AT_ONCE: usize = 1024;
 /// Answers that are ready together are sent together, up to about this much.
 const WRITE_BYTES: usize = 8 << 10;
 
@@ -34,23 +35,36 @@ pub(crate) async fn serve(
     output: impl AsyncWrite + Unpin,
     Standing { until_stopping, is_cut_off, .. }: Standing,
 ) -> Result<()> {
-    let (connection, (begun, pending)) = (Arc::new(connection), mpsc::channel(MAX_REQUESTS_AT_ONCE));
+    let (connection, turns) = (Arc::new(connection), Turns::default());
     // Clients send their batches to another node, and perhaps another slot. Once the cut had healed, they would be stored again.
     let _closing = OnDrop(|| {
         if is_cut_off() {
             session.writer.give_up_all();
         }
     });
+    let chores = seldom(async {
+        tokio::select! {
+            biased;
+            () = connection.plain.stay.until_over(until_stopping) => {}
+            never = connection.fetch.readers.close_unused() => match never {},
+            never = connection.fetch.searches.end_unwanted() => match never {},
+            never = keep_sweeping(&connection.plain.keeper, IDLE_TIMEOUT) => match never {},
+        }
+    });
+    let answering = pin!(answer(&turns, output, &session.rooms));
+    let reading = pin!(read(&connection, session.clone(), input, &turns));
     let ending = tokio::select! {
         biased;
-        ending = answer(pending, output, &session.rooms) => ending,
-        ending = read(&connection, session.clone(), input, begun) => ending,
-        () = connection.plain.stay.until_over(until_stopping) => Ok(()),
-        never = connection.fetch.readers.close_unused() => match never {},
-        never = connection.fetch.searches.end_unwanted() => match never {},
-        never = keep_sweeping(&connection.plain.keeper, IDLE_TIMEOUT) => match never {},
+        ending = turns.run(answering, reading) => ending,
+        () = chores => Ok(()),
     };
     ending.inspect_err(|_| redials::on_reset(&connection.redial, &session.resets))
+}
+
+/// The same future, but it is polled only when it has itself been woken, and not whenever its task is.
+pub(crate) fn seldom<F: Future>(future: F) -> impl Future<Output = F::Output> {
+    let mut only = FuturesUnordered::from_iter([future]);
+    async move { only.next().await.expect("it has one future") }
 }
 
 struct OnDrop<F: Fn()>(F);
@@ -65,12 +79,12 @@ async fn read(
     connection: &Arc<Connection>,
     session: Arc<Session>,
     mut input: impl AsyncBufRead + Unpin,
-    begun: mpsc::Sender<Pending>,
+    turns: &Turns,
 ) -> Result<()> {
     let keeper = &connection.plain.keeper;
     while !input.fill_buf().await?.is_empty() {
         connection.plain.stay.set_reading(true);
-        let place = unheard(keeper, begun.reserve()).await?;
+        unheard(keeper, turns.until_room()).await;
         let length =
             wire::read_length(&mut input, MAX_REQUEST_BYTES.min(session.rooms.largest_request_bytes()))
                 .await?;
@@ -79,7 +93,7 @@ async fn read(
             Ok(received) => received,
             Err(error) => {
                 // Earlier requests are answered first, or their records would be sent again.
-                place.send(Box::pin(async { Err(error) }));
+                turns.push(Box::pin(async { Err(error) }));
                 return std::future::pending().await;
             }
         };
@@ -99,7 +113,7 @@ async fn read(
             connection: connection.clone(),
             session: session.clone(),
         };
-        place.send(tokio::select! {
+        turns.push(tokio::select! {
             biased;
             never = watching, if may_be_kafkajs => match never {},
             pending = unheard(keeper, requests::begin(arrival)) => pending?,
@@ -110,13 +124,10 @@ async fn read(
     Ok(())
 }
 
-async fn answer(
-    mut pending: mpsc::Receiver<Pending>,
-    mut output: impl AsyncWrite + Unpin,
-    rooms: &Rooms,
-) -> Result<()> {
+async fn answer(turns: &Turns, mut output: impl AsyncWrite + Unpin, rooms: &Rooms) -> Result<()> {
     let mut unsent = Vec::new();
-    while let Some(mut next) = pending.recv().await {
+    loop {
+        let mut next = turns.next().await;
         let Answer { frame, context } = match (&mut next).now_or_never() {
             Some(Ok(answer)) => answer,
             Some(Err(error)) => return send(&mut output, unsent, rooms).await.and(Err(error)),
@@ -130,10 +141,10 @@ async fn answer(
         } else {
             unsent.extend(frame);
         }
-        if pending.is_empty() || unsent.len() >= WRITE_BYTES {
+        if turns.is_empty() || unsent.len() >= WRITE_BYTES {
             send(&mut output, std::mem::take(&mut unsent), rooms).await?;
         }
         drop(context);
+        tokio::task::consume_budget().await;
     }
-    Ok(())
 }

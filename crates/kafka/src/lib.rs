@@ -5,7 +5,7 @@
 //!
 //! | module | knows |
 //! |---|---|
-//! | `connection`, `transfer`, `arrival`, `wire` | how requests arrive and answers leave |
+//! | `connection`, `turns`, `transfer`, `arrival`, `wire` | how requests arrive and answers leave |
 //! | `records` | how records are batched and compressed |
 //! | `sasl` | who is asking |
 //! | `requests` | which requests are served, and those about topics and brokers |
@@ -37,6 +37,7 @@ mod settings;
 mod share;
 mod topic;
 mod transfer;
+mod turns;
 mod wire;
 
 use std::net::IpAddr;
@@ -220,7 +221,7 @@ impl Service {
                 groups: Default::default(),
                 room: session.rooms.for_connection(),
             };
-            let refused = async { until_refused(caller?).map(Some).await };
+            let refused = connection::seldom(async { until_refused(caller?).map(Some).await });
             let share = session.share.clone();
             let serving = Box::pin(connection::serve(connection, session, input, output, standing));
             tokio::select! {

@@ -41,6 +41,11 @@ pub struct SlotBatch {
 pub trait BatchSender: std::fmt::Debug + Send + Sync {
     /// Whether it has hung up. The answer must be current even if this process has just been frozen, and never goes back to no.
     fn has_gone(&self) -> bool;
+
+    /// Tells it from the other clients that there are now, so that the writer can count them.
+    fn id(&self) -> u64 {
+        0
+    }
 }
 
 /// A record is over the limits, or would take its batch over them.

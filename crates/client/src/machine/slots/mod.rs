@@ -1,7 +1,7 @@
 //! Writing and reading a topic slot by slot, as a gateway does for Kafka's clients.
 //!
 //! - [`writer`] appends whole [batches](batch) by Kafka's rules, through a [`queue`] for each slot, and remembers the
-//!   [`holes`] that failures leave, and their [`failed_readings`].
+//!   [`holes`] that failures leave, and their [`failed_readings`]. [`crowd`] paces its frames.
 //! - [`reader`] serves fetches by slot offset, from a [`cursor`] for each slot. [`overtaking`] keeps a backlog in one from
 //!   holding up the others.
 //! - [`search`] finds the native offset at which a slot offset or a time falls, below the [`ends`] that leaders give.
@@ -10,6 +10,7 @@
 #![allow(rustdoc::private_intra_doc_links, reason = "the module is private, and this is its map")]
 
 mod batch;
+mod crowd;
 mod cursor;
 mod ends;
 mod failed_readings;

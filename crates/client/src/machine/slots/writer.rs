@@ -13,6 +13,7 @@ use tidelog_protocol::wire::{
 };
 use tidelog_protocol::{FastMap, Instant, KeyHash, Now, PartitionId, ProducerId, Slots, Stream, StreamId};
 
+use super::crowd::Crowd;
 use super::holes::{Holes, Place};
 use super::queue::{Outcomes, Queue};
 use super::routing::Routing;
@@ -39,6 +40,7 @@ pub struct SlotWriter<T> {
     last_queue: QueueId,
     /// The queues that may have something to send.
     listed: VecDeque<QueueId>,
+    crowd: Crowd,
     outcomes: Outcomes<T>,
     buffer_bytes: usize,
     /// No queue has a probe to send before this, and no batch's deadline is before that.
@@ -114,6 +116,7 @@ impl<T> SlotWriter<T> {
             queues: FastMap::default(),
             last_queue: 0,
             listed: VecDeque::new(),
+            crowd: Crowd::default(),
             outcomes: Outcomes { answers: VecDeque::new(), held_bytes: 0, holes: Holes::default() },
             buffer_bytes,
             probe_at: Instant::NEVER,
@@ -252,6 +255,11 @@ impl<T> SlotWriter<T> {
         (batch, sequence): (SlotBatch, Option<Sequence>),
         deadline: Instant,
     ) {
+        let sender = batch.sender.as_ref().map_or(0, |sender| sender.id());
+        match batch.call {
+            Some(_) => self.crowd.on_call(),
+            None => self.crowd.on_batch(sequence.map_or(sender, |it| it.producer), batch.encoded.len()),
+        }
         let topic = self.topics.entry(stream.id).or_insert_with(|| {
             let mut routing = Routing::new(stream);
             routing.look_up(&mut self.endpoints);
@@ -578,9 +586,14 @@ impl<T> Endpoint for SlotWriter<T> {
             self.may_sweep_at = now + POLL;
             self.probe(now, entry, &mut frames, net);
         }
-        self.send(now, entry, &mut frames, net);
+        let mut send_at = self.crowd.send_at(now);
+        if send_at <= now && !self.listed.is_empty() {
+            self.send(now, entry, &mut frames, net);
+            self.crowd.on_sent(now);
+            send_at = now + POLL;
+        }
         frames.send(net);
         sweep_at = sweep_at.min(self.probe_at).max(self.may_sweep_at);
-        wake.min(sweep_at).min(if self.listed.is_empty() { Instant::NEVER } else { now + POLL })
+        wake.min(sweep_at).min(if self.listed.is_empty() { Instant::NEVER } else { send_at })
     }
 }

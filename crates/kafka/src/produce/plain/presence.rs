@@ -29,6 +29,10 @@ impl tidelog_client::BatchSender for Presence {
         }
         seen_at.is_none()
     }
+
+    fn id(&self) -> u64 {
+        std::ptr::from_ref(self).addr() as u64
+    }
 }
 
 impl fmt::Debug for Presence {
