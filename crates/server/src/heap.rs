@@ -10,9 +10,10 @@ use std::sync::atomic::{AtomicIsize, AtomicUsize};
 
 use tidelog_protocol::Headroom;
 
-const TALLIES: usize = 32;
+/// The first threads each have one, and all later ones share the last.
+const TALLIES: usize = 128;
 /// A tally joins the total once it is this large, so that threads seldom write to the same cache line.
-const TALLY_BYTES: usize = 32 << 10;
+const TALLY_BYTES: usize = 16 << 10;
 
 #[repr(align(128))]
 struct Count(AtomicIsize);
@@ -36,8 +37,16 @@ pub fn count_allocation(bytes: isize) {
     if NUMBER.get() == 0 {
         NUMBER.set(THREADS.fetch_add(1, Relaxed) + 1);
     }
-    let Count(tally) = &PENDING[NUMBER.get() % TALLIES];
-    if tally.fetch_add(bytes, Relaxed).wrapping_add(bytes).unsigned_abs() >= TALLY_BYTES {
+    let Count(tally) = &PENDING[NUMBER.get().min(TALLIES) - 1];
+    // A locked instruction waits for every earlier store, and a busy node's stores mostly miss the cache.
+    let sum = if NUMBER.get() < TALLIES {
+        let sum = tally.load(Relaxed).wrapping_add(bytes);
+        tally.store(sum, Relaxed);
+        sum
+    } else {
+        tally.fetch_add(bytes, Relaxed).wrapping_add(bytes)
+    };
+    if sum.unsigned_abs() >= TALLY_BYTES {
         TOTAL.0.fetch_add(tally.swap(0, Relaxed), Relaxed);
     }
 }
@@ -50,7 +59,7 @@ pub(crate) fn set_kept(bytes: usize) {
     KEPT.store(bytes, Relaxed);
 }
 
-/// To within a megabyte.
+/// To within two megabytes.
 pub(crate) fn bytes() -> usize {
     TOTAL.0.load(Relaxed).max(0) as usize
 }
