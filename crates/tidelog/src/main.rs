@@ -98,10 +98,13 @@ impl Command {
 }
 
 fn main() -> ExitCode {
+    allocator::allow_arenas(false);
     #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
     host_names::use_no_plug_ins();
     let outcome = config_file::apply(Command::command()).and_then(|parser| {
-        Command::from_arg_matches(&parser.get_matches()).unwrap_or_else(|error| error.exit()).run()
+        let command = Command::from_arg_matches(&parser.get_matches()).unwrap_or_else(|error| error.exit());
+        allocator::allow_arenas(!matches!(command, Command::Node(_)));
+        command.run()
     });
     outcome
         .as_ref()
