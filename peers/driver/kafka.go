@@ -90,12 +90,16 @@ func (k *kafkaBackend) addConsumer(member int) {
 }
 
 func (k *kafkaBackend) addProducer(client int) {
+	codec := kgo.NoCompression()
+	if *readings {
+		codec = kgo.ZstdCompression()
+	}
 	// franz-go is idempotent unless it is told otherwise.
 	k.producers[client] = dialKafka(
 		kgo.DefaultProduceTopic(k.topic),
 		kgo.RequiredAcks(kgo.AllISRAcks()),
 		kgo.ProducerLinger(*linger),
-		kgo.ProducerBatchCompression(kgo.NoCompression()),
+		kgo.ProducerBatchCompression(codec),
 		kgo.RecordPartitioner(kgo.StickyKeyPartitioner(nil)),
 		kgo.MaxBufferedRecords(*window),
 		kgo.DisableClientMetrics(),

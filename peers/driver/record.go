@@ -2,7 +2,9 @@ package main
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 )
 
 const (
@@ -17,6 +19,17 @@ var (
 	noise   = make([]byte, 16<<20)
 )
 
+// fillWithReadings puts a reading in each value's worth of values, behind the 17 bytes that newRecord overwrites.
+func fillWithReadings(values []byte) {
+	const format = `%17s{"ts":%d,"lat":%.6f,"lon":%.6f,"alt":%.1f,"hdg":%.1f,"kmh":%.1f,"acc":%.1f,` +
+		`"rpm":%d,"load":%.1f,"throttle":%d,"maf":%.2f,"map":%d,"iat":%d}%40s`
+	upTo := func(most float64) float64 { return most * rand.Float64() }
+	for value := range slices.Chunk(values, valueBytes) {
+		copy(value, fmt.Sprintf(format, "", epoch.UnixMilli()+rand.Int64N(2000), 36+upTo(24), upTo(39)-9, upTo(1600), upTo(360),
+			upTo(128), upTo(24), 640+rand.IntN(2860), upTo(91), rand.IntN(88), upTo(46), rand.IntN(180), rand.IntN(60)))
+	}
+}
+
 // newRecord makes the next record of one of the client's keys. A value holds the intended time of sending (8 bytes),
 // the key's number (4), the record's number within its key (4), its step (1), and then noise.
 func newRecord(client, stepID int, intendedNs int64) (key, value []byte) {
@@ -29,7 +42,11 @@ func newRecord(client, stepID int, intendedNs int64) (key, value []byte) {
 	for i, rest := keyBytes-1, number; i >= prefix; i, rest = i-1, rest/10 {
 		key[i] = byte('0' + rest%10)
 	}
-	copy(value, noise[rand.IntN(len(noise)-valueBytes):])
+	start := rand.IntN(len(noise) - valueBytes)
+	if *readings {
+		start -= start % valueBytes
+	}
+	copy(value, noise[start:])
 	binary.LittleEndian.PutUint64(value, uint64(intendedNs))
 	binary.LittleEndian.PutUint32(value[8:], uint32(number))
 	binary.LittleEndian.PutUint32(value[12:], keySeqs[number])
