@@ -143,6 +143,12 @@ impl<T: Clone + PartialEq> RangeMap<T> {
         prefetch(&self.runs[self.likely_runs(hash)]);
     }
 
+    /// Starts loading all of a small map.
+    #[inline]
+    pub fn prefetch_runs(&self) {
+        prefetch(&self.runs[..]);
+    }
+
     /// A map is seldom in the cache, and each step of a search of all of it would be a miss.
     #[inline]
     fn run_of(&self, hash: KeyHash) -> usize {

@@ -56,7 +56,10 @@ impl Clone for Trail {
     /// A member does this for every batch, so it needs no new memory.
     fn clone_from(&mut self, source: &Self) {
         self.anchors.clone_from(&source.anchors);
-        (self.latest, self.gaps) = (source.latest, source.gaps.clone());
+        self.latest = source.latest;
+        if !Arc::ptr_eq(&self.gaps, &source.gaps) {
+            self.gaps = source.gaps.clone();
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use rand::Rng;
 use rand_distr::Exp1;
 use tidelog_client::{GroupEvent, GroupMember, GroupOptions, ReaderOptions, Records, Start};
-use tidelog_protocol::Random;
+use tidelog_protocol::{Random, prefetch_all};
 
 use super::{Readers, Slot};
 use crate::clock::{Micros, SECOND, micros};
@@ -125,6 +125,7 @@ impl Member<'_> {
 
     /// Slow members dawdle only while the phases last.
     async fn process(&self, records: Records) {
+        prefetch_all(&**self.slot);
         let len = records.len();
         self.readers.deliver(self.slot, records);
         let (now, timetable) = (self.worker.clock.now(), || self.worker.timetable.borrow());

@@ -188,6 +188,7 @@ impl Endpoint for Member {
         if let Some(lifeline) = self.lifeline_on(conn) {
             return lifeline.on_frame(now.instant, body);
         }
+        self.session.iter().for_each(Session::prefetch);
         let frame = match &mut self.session {
             Some(session) => session.walk.receive(now.instant, conn, body, &mut self.endpoints, net),
             None => self.endpoints.receive(now.instant, conn, body, net),

@@ -48,6 +48,14 @@ impl Progress {
         &self.processed
     }
 
+    /// Asks for all that handing out a page will need.
+    pub fn prefetch(&self) {
+        self.owned.prefetch_runs();
+        self.handed_out.prefetch_runs();
+        self.trail.anchors().prefetch_runs();
+        self.processed.prefetch_runs();
+    }
+
     pub fn has_uncommitted(&self) -> bool {
         self.has_uncommitted
     }

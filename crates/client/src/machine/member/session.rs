@@ -91,6 +91,11 @@ impl Session {
         }
     }
 
+    pub fn prefetch(&self) {
+        self.progress.prefetch();
+        self.membership.assigned().prefetch_runs();
+    }
+
     pub fn peek(&mut self, now: Instant, endpoints: &mut Endpoints) -> Poll<Option<&GroupEvent>> {
         self.pace.on_asked(now - std::mem::replace(&mut self.last_polled, now));
         match self.stay {

@@ -10,7 +10,8 @@ use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{NodeFrame, Parcel, Push, Refusal, Response, SubscriptionId};
 use tidelog_protocol::{
-    HashRange, Instant, Offset, PartitionId, RangeMap, RestoreMark, Stream, Trail, marks,
+    HashRange, Instant, Offset, PartitionId, RangeMap, RestoreMark, Stream, Trail, marks, prefetch,
+    prefetch_room,
 };
 
 use super::feed::{Feed, Supplies};
@@ -261,6 +262,7 @@ impl Walk {
     ) -> Option<NodeFrame> {
         if let Some((id, parcel, bytes)) = Parcel::in_frame(body).filter(|_| !self.is_early(conn, endpoints))
         {
+            self.prefetch();
             let frame =
                 endpoints.receive_decoded(now, conn, NodeFrame::Push(id, Push::Parcel(parcel)), net)?;
             self.take_frame(now, conn, (frame, Some(bytes)), endpoints, net);
@@ -285,6 +287,14 @@ impl Walk {
             return self.early.push((conn, frame));
         }
         self.take_frame(now, conn, (frame, None), endpoints, net);
+    }
+
+    /// Asks at once for what a page will need. Among many readers, none of it is in the cache.
+    fn prefetch(&self) {
+        self.next().prefetch_runs();
+        self.trail().anchors().prefetch_runs();
+        prefetch_room(self.queue.as_slices().0.as_ptr(), 1);
+        self.feeds.values().take(2).for_each(prefetch);
     }
 
     fn is_early(&self, conn: ConnId, endpoints: &Endpoints) -> bool {
