@@ -129,6 +129,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Every Kafka call: late, at a stale node, and in a topic that is made again](every-call-kafka.md)
 - [A dead member's keys move in half a second](lifelines.md)
 - [Nine million deliveries a second](nine-million-deliveries.md)
+- [Cheaper clients](cheaper-clients.md)
 - [Readers in their own zone](readers-in-their-zone.md)
 - [Parcels: sending readers the block's own bytes](parcels.md)
 - Bugs:

@@ -43,6 +43,8 @@ In the third of each, the host kept the machine's processors waiting. No run had
 
 ## Checks wait for a pause
 
+This was undone once [checks had become cheaper](cheaper-clients.md).
+
 About 200 members share a worker's thread, and their pages arrive in one burst. So each waited for the checks of those before it, and that counted as delivery time.
 A page is now timed when its member gets it, as before, and checked when the thread is idle. If 50,000 records are unchecked, members wait again.
 
