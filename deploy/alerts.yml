@@ -71,7 +71,7 @@ groups:
           summary: "{{ $labels.instance }} refuses new keys and Kafka producers. Raise --memory, or add nodes."
 
       - alert: TidelogIsSlowingProducers
-        expr: rate(tidelog_busy_refusals_total[5m]) > 0
+        expr: rate(tidelog_busy_refusals_total[5m]) > 0 or rate(tidelog_credit_cuts_total[5m]) > 1
         for: 10m
         labels: { severity: ticket }
         annotations:

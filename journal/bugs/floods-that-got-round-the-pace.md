@@ -9,7 +9,7 @@ It had only been four gateways with large records. Nothing was lost, doubled or 
 | the same, in four partitions | over 5 s | Entries in flight were the limit, so the disk did not count as behind. The queue was full, and refused everyone. | Long, full rounds make a disk *busy*, which lets light callers go first. Small requests have 1 MB more. | 2.8 to 4.4 s |
 | 64 gateways, 256 partitions, 3 MB/s | over 9 s | Every caller was light, and had 16 kB in each partition that needed no room. | All light callers have one share together, and at least 1 kB in each partition. | 2.3 s |
 | 32 gateways, 4 partitions, small records | over 5 s | A leader looks through 1,024 batches for light callers, and the queue was many times that. | Such a queue keeps nothing beyond the hold time. | 1.4 s |
-| a quiet stream's records of 20 kB, beside 128 flooded partitions | over 5 s | It waited for a full entry of every other partition. | [Turns](../../crates/node/src/partitions/turns.rs) go by bytes. | 1.6 s |
+| a quiet stream's records of 20 kB, beside 128 flooded partitions | over 5 s | It waited for a full entry of every other partition. | Turns go by bytes. | 1.6 s |
 | disks that go from quick to 7 MB/s | 6.7 s | Leaders went on proposing by the old allowance. | They stop once a round is overdue. | 2.9 s |
 | keys that outrun a reshard's pieces | 4.6 s, and 15 s with tiny records | Under the brake, light callers stood in the heavy ones' queue. | They have the first half of each entry. | 0.3 s, and 3.3 s |
 

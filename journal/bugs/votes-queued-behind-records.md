@@ -11,7 +11,7 @@ overloaded only once its memory was full, which one producer's window never make
 - **The [pace](../../crates/node/src/admission/pace.rs).** A node times its disk in rounds, and its leaders propose in each only what keeps a round to 150 ms, or to about two syncs.
   Partitions take turns. What does not fit waits in front of the log, where it holds up no vote, and beyond one allowance it is refused.
 - **Followers count.** While its own disk is behind, a node's round also waits for its followers to store the round before. A follower that has fallen behind catches up only as its disk has room.
-- **[Light callers go first](../../crates/replica/src/replica/overtaking.rs).** Up to 16 kB of a partition's queue, from the connections that have least in it, need no turn. One connection's batches keep their order.
+- **Light callers go first.** Up to 16 kB of a partition's queue, from the connections that have least in it, need no turn. One connection's batches keep their order.
 - **Elections.** When it loses a leader or a peer, a busy node takes as little as it can for ten syncs, and 3 s at most. And a candidate's patience now counts from when its request can leave:
   it used to give up its term just before the votes came.
 - **A node that is behind reports overload,** so nothing merges.

@@ -418,18 +418,38 @@ impl Admin {
 
     /// Issues a credential, and gives its proof. The cluster will never tell the secret to anyone else.
     pub async fn issue_credential(&self, name: &str, grants: Vec<Grant>) -> Result<Proof, Error> {
+        self.issue_credential_with_quota(name, grants, Default::default()).await
+    }
+
+    /// The same, for a credential that has a quota from the start.
+    pub async fn issue_credential_with_quota(
+        &self,
+        name: &str,
+        grants: Vec<Grant>,
+        quota: tidelog_protocol::Quota,
+    ) -> Result<Proof, Error> {
         let ticket = Secret::random();
         let AdminResponse::Secret(secret) = self.ask(AdminRequest::Claim(Hidden(ticket.0))).await? else {
             return Err(Error::Protocol);
         };
         let id = ticket.claims();
-        self.change(AdminChange::Issue(Credential { id, name: name.into(), grants, revoked: false })).await?;
+        self.change(AdminChange::Issue(Credential { id, name: name.into(), grants, revoked: false, quota }))
+            .await?;
         Ok(Proof { id, secret: Secret(secret.0) })
     }
 
     /// Revokes a credential for good. Each node closes its connections as soon as it hears.
     pub async fn revoke_credential(&self, id: CredentialId) -> Result<(), Error> {
         self.change(AdminChange::Revoke(id)).await.map(drop)
+    }
+
+    /// Changes a credential's quota. Each node takes it up within a second of hearing.
+    pub async fn change_quota(
+        &self,
+        id: CredentialId,
+        change: tidelog_protocol::QuotaChange,
+    ) -> Result<(), Error> {
+        self.change(AdminChange::ChangeQuota(id, change)).await.map(drop)
     }
 
     /// Every credential, revoked or not.

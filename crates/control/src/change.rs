@@ -219,6 +219,8 @@ pub enum Edit {
     KeepStart(Box<Cut>),
     /// As [`GiveUpHistory`](Self::GiveUpHistory), for a released partition whose object is missing or damaged. It may be in a page.
     GiveUpObject(Box<tidelog_protocol::Partition>),
+    /// Changes a credential's quota.
+    ChangeQuota(CredentialId, tidelog_protocol::QuotaChange),
 }
 
 /// Where a sealed partition is to end instead.

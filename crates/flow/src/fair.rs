@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 
 /// Callers that the clock has passed are forgotten once there are this many, or twice as many as were last kept.
 const LEAST_CALLERS_TO_PRUNE: usize = 16;
+/// A small item of an idle caller is stamped just ahead of the clock, where few others are.
+const MOST_PASSED: usize = 64;
 
 /// Items of type `T`, from callers named by `K`.
 #[derive(Debug)]
@@ -58,7 +60,7 @@ impl<K: Copy + Ord, T> FairQueue<K, T> {
     }
 
     /// Puts a caller's later items back by so many `bytes`, which it has been served beyond what it had queued.
-    pub fn charge(&mut self, caller: K, bytes: usize) {
+    fn charge(&mut self, caller: K, bytes: usize) {
         let stamp = self.stamps.entry(caller).or_default();
         *stamp = self.clock.max(*stamp) + bytes as u64;
     }
@@ -73,8 +75,23 @@ impl<K: Copy + Ord, T> FairQueue<K, T> {
         self.pop_queued().map(|queued| queued.item)
     }
 
+    /// Takes the first item that `fits`, if that is near the front and passes none of its own caller's.
+    pub fn pop_fitting(&mut self, fits: impl Fn(&T) -> bool) -> Option<T> {
+        let mut passed = Vec::new();
+        let (&place, _) = self.items.iter().take(MOST_PASSED).find(|(_, queued)| {
+            let may_go = fits(&queued.item) && !passed.contains(&queued.caller);
+            passed.extend((!may_go).then_some(queued.caller));
+            may_go
+        })?;
+        self.serve(place).map(|queued| queued.item)
+    }
+
     fn pop_queued(&mut self) -> Option<Queued<K, T>> {
-        let ((stamp, _), queued) = self.items.pop_first()?;
+        self.serve(*self.items.first_key_value()?.0)
+    }
+
+    fn serve(&mut self, place @ (stamp, _): (u64, u64)) -> Option<Queued<K, T>> {
+        let queued = self.items.remove(&place)?;
         // The clock moves with every item, or ever new callers of small items would starve a large one.
         let share = queued.bytes.div_ceil(self.stamps.len().max(1) as u64);
         self.clock = (self.clock + share).max(stamp - queued.bytes);
@@ -141,13 +158,6 @@ impl<S: Copy + Ord, K: Copy + Ord, T> ByStream<S, K, T> {
         self.len += 1;
     }
 
-    /// The `caller` of the last item taken has been served so many `bytes` more than that was queued for.
-    pub fn charge_last(&mut self, caller: K, bytes: usize) {
-        let Some(stream) = self.served.filter(|_| bytes > 0) else { return };
-        self.streams.charge(stream, bytes);
-        self.callers.entry(stream).or_default().charge(caller, bytes);
-    }
-
     /// The item whose turn it is.
     pub fn first(&self) -> Option<&T> {
         self.callers.get(&self.streams.first()?.0)?.first()
@@ -208,6 +218,12 @@ mod tests {
     }
 
     #[test]
+    fn a_small_item_passes_other_callers_and_never_its_own() {
+        let mut queue = queue_of(&[(1, 100), (1, 10), (2, 200)]);
+        assert_eq!([(); 2].map(|()| queue.pop_fitting(|number| *number > 0)), [Some(2), None]);
+    }
+
+    #[test]
     fn the_greediest_callers_newest_items_are_shed() {
         let mut queue = queue_of(&[(1, 100), (1, 100), (1, 100), (2, 150)]);
         assert_eq!([queue.shed(), queue.shed()], [Some(2), Some(1)]);
@@ -242,16 +258,14 @@ mod tests {
     }
 
     #[test]
-    fn a_stream_gets_no_more_for_having_many_callers_or_for_asking_too_little() {
+    fn a_stream_gets_no_more_for_having_many_callers() {
         let (mut queue, mut bytes) = (ByStream::default(), [0; 2]);
         (0..100).for_each(|caller: usize| queue.push((caller.min(1), caller), 10, caller));
         for _ in 0..1000 {
             let caller = queue.pop().unwrap();
-            let extra_bytes = 30 * caller.min(1);
-            bytes[caller.min(1)] += 10 + extra_bytes;
-            queue.charge_last(caller, extra_bytes);
+            bytes[caller.min(1)] += 10;
             queue.push((caller.min(1), caller), 10, caller);
         }
-        assert!(bytes.iter().all(|bytes| (6000..12_000).contains(bytes)), "{bytes:?}");
+        assert!(bytes.iter().all(|bytes| (4000..6000).contains(bytes)), "{bytes:?}");
     }
 }

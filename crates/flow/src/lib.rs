@@ -2,6 +2,10 @@
 
 mod background;
 mod fair;
+mod line;
+mod quota;
 
 pub use background::Background;
 pub use fair::{ByStream, FairQueue};
+pub use line::Line;
+pub use quota::{Meter, Meters, Quotas};

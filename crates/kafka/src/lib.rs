@@ -15,7 +15,7 @@
 //! | `clients` | which library a client is, and what that does where the protocol leaves it open |
 //! | `brokers` | which nodes a client is sent to, and how it hears that one is lost |
 //! | `settings` | what Kafka calls a stream's settings |
-//! | `session`, `room`, `share` | one caller's connections, memory and time |
+//! | `session`, `room`, `share`, `quota` | one caller's connections, memory, time and bytes a second |
 
 #![allow(clippy::disallowed_methods, reason = "this is a shell, and it waits by the real clock")]
 
@@ -28,6 +28,7 @@ mod error;
 mod fetch;
 mod groups;
 mod produce;
+mod quota;
 mod records;
 mod requests;
 mod room;
@@ -90,6 +91,8 @@ pub struct Standing {
     pub patience: Arc<OnceLock<Duration>>,
     /// Whether it has just been paused, even briefly.
     pub has_just_paused: Arc<dyn Fn() -> bool + Send + Sync>,
+    /// Finds the meters of a credential's quota.
+    pub meters_of: Box<dyn Fn(CredentialId) -> quota::Metering + Send + Sync>,
     /// Whether it is cut off from most other nodes, and so hangs up on its clients.
     pub is_cut_off: Box<dyn Fn() -> bool + Send + Sync>,
 }
@@ -196,6 +199,7 @@ impl Service {
                     let authenticating =
                         sasl::authenticate(&mut input, &mut output, key, &self.deputy, &mut greeting);
                     let (caller, session) = timeout(GREETING_TIME, Box::pin(authenticating)).await??;
+                    session.throttle.metering.get_or_init(|| (standing.meters_of)(caller));
                     (Some(caller), session)
                 }
                 None => (None, self.deputy.session(None)),

@@ -40,6 +40,7 @@ pub(crate) struct Session {
     pub readers: ReaderSupply,
     pub rooms: Rooms,
     pub share: Share,
+    pub throttle: crate::quota::Throttle,
     /// The topics for which the log has a warning about partitioners.
     warned: Mutex<BTreeSet<StreamId>>,
     /// And one about a consumer that may have missed records.
@@ -70,6 +71,7 @@ impl Session {
             readers: ReaderSupply::new(client, readers),
             rooms,
             share,
+            throttle: Default::default(),
             warned,
             warned_of_jumps,
             topics,

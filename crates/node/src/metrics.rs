@@ -27,6 +27,8 @@ pub struct Counters {
     pub redirects: u64,
     /// Writes that it refused because a queue or the disk was full.
     pub busy: u64,
+    /// Answers to its own clients that cut their credit, since their writes had queued.
+    pub credit_cuts: u64,
     /// Times that it became a partition's leader.
     pub elections_won: u64,
     /// Reports, outcomes and calls that it served as the metadata group's leader.

@@ -1,6 +1,7 @@
 //! Who may do what. A [`Credential`] holds no secret, so it can be replicated, listed and logged freely.
 
 use std::fmt;
+use std::num::NonZeroU64;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,7 @@ impl CredentialId {
 
 /// What the holder of a secret may do. Its grants never change: issue another, and revoke this one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredCredential", into = "StoredCredential")]
 pub struct Credential {
     /// What clients present.
     pub id: CredentialId,
@@ -25,6 +27,71 @@ pub struct Credential {
     pub grants: Vec<Grant>,
     /// A revoked credential is remembered, so that it can be told from one that a node has yet to hear of.
     pub revoked: bool,
+    /// How fast it may write and read. A revoked credential has none.
+    pub quota: Quota,
+}
+
+/// The bytes of records that a credential may move in a second, at each node. `None` sets no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quota {
+    /// Through that node as their entry node.
+    pub write_bytes_per_s: Option<NonZeroU64>,
+    /// From that node's replicas and files.
+    pub read_bytes_per_s: Option<NonZeroU64>,
+}
+
+/// A change to a [`Quota`]. A half that is `None` stays as it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuotaChange {
+    /// The new [`Quota::write_bytes_per_s`].
+    pub write: Option<Option<NonZeroU64>>,
+    /// The new [`Quota::read_bytes_per_s`].
+    pub read: Option<Option<NonZeroU64>>,
+}
+
+impl Quota {
+    /// The quota after `change`.
+    #[must_use]
+    pub fn changed(self, change: QuotaChange) -> Self {
+        Self {
+            write_bytes_per_s: change.write.unwrap_or(self.write_bytes_per_s),
+            read_bytes_per_s: change.read.unwrap_or(self.read_bytes_per_s),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredCredential {
+    id: CredentialId,
+    name: String,
+    grants: Vec<Grant>,
+    state: CredentialState,
+}
+
+/// The first two have the bytes of the flag `revoked`, which earlier releases stored in this place.
+#[derive(PartialEq, Serialize, Deserialize)]
+enum CredentialState {
+    Valid,
+    Revoked,
+    Limited(Quota),
+}
+
+impl From<Credential> for StoredCredential {
+    fn from(Credential { id, name, grants, revoked, quota }: Credential) -> Self {
+        let state = match revoked {
+            true => CredentialState::Revoked,
+            false if quota == Quota::default() => CredentialState::Valid,
+            false => CredentialState::Limited(quota),
+        };
+        Self { id, name, grants, state }
+    }
+}
+
+impl From<StoredCredential> for Credential {
+    fn from(StoredCredential { id, name, grants, state }: StoredCredential) -> Self {
+        let quota = if let CredentialState::Limited(quota) = state { quota } else { Quota::default() };
+        Self { id, name, grants, revoked: state == CredentialState::Revoked, quota }
+    }
 }
 
 /// One right over one stream, or over all.
@@ -104,5 +171,15 @@ impl fmt::Display for Right {
 impl fmt::Display for Grant {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}:{}", self.right, self.stream.as_deref().unwrap_or("*"))
+    }
+}
+
+#[test]
+fn a_credential_without_a_quota_has_the_bytes_of_earlier_releases() {
+    for revoked in [false, true] {
+        let old = crate::codec::encode(&(CredentialId(7), "billing", Vec::<Grant>::new(), revoked));
+        let credential: Credential = crate::codec::decode(&old).unwrap();
+        assert_eq!((credential.revoked, credential.quota), (revoked, Quota::default()));
+        assert_eq!(crate::codec::encode(&credential), old);
     }
 }

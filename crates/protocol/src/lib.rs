@@ -37,7 +37,7 @@ mod stream;
 mod time;
 mod version;
 
-pub use access::{Credential, CredentialId, Grant, Hidden, Right};
+pub use access::{Credential, CredentialId, Grant, Hidden, Quota, QuotaChange, Right};
 pub use block::{BlockWriter, FlatBlock};
 pub use broker::{Broker, Brokers};
 pub use checkpoint::{Anchor, Checkpoint, DamagedCheckpoint, RestoreMark, Trail};

@@ -111,6 +111,16 @@ pub(crate) struct Draft<'a> {
 }
 
 impl Draft<'_> {
+    /// How many requests have acks that wait for it.
+    pub fn requests(&self) -> usize {
+        self.acks.len()
+    }
+
+    /// Grants `credit` with the acks of the requests that were added after the first `requests`.
+    pub fn grant(&mut self, requests: usize, credit: tidelog_protocol::wire::Credit) {
+        self.acks[requests..].iter_mut().for_each(|(_, acks)| acks.credit = credit);
+    }
+
     fn drafting<'a>(
         &self,
         number: u64,

@@ -37,7 +37,7 @@ pub use inheritance::Tables;
 pub use load::Load;
 pub use rebuilt::Rebuilt;
 pub use receipts::find_receipts;
-pub use replica::{Backlog, FULL_ENTRY_BYTES, Replica};
+pub use replica::{Backlog, FULL_ENTRY_BYTES, MAX_WAITING_BYTES, Replica};
 pub use request::{Answer, Effect, PartitionRequest, Question, Task};
 pub use signal::Signal;
 pub use spec::{Heir, Outlook, Spec, Tuning};

@@ -121,4 +121,6 @@ pub struct Outlook<'a> {
     pub is_disk_busy: bool,
     /// So much of what the lightest callers have waiting needs no room.
     pub light_bytes: usize,
+    /// A batch that waits longer in a backlog earns its caller less [credit](tidelog_protocol::wire::Credit) than it used.
+    pub target_wait: Duration,
 }

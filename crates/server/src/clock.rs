@@ -6,7 +6,7 @@ use tidelog_protocol::{Instant, Now};
 
 #[derive(Clone)]
 pub(crate) struct Clock {
-    start: std::time::Instant,
+    pub start: std::time::Instant,
 }
 
 impl Clock {

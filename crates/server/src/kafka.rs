@@ -11,6 +11,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
+use tidelog_flow::{Meters, Quotas};
 use tidelog_node::Node;
 use tidelog_protocol::timing::{BACKOFF, POLL, RETRY};
 use tidelog_protocol::wire::GREETING_TIME;
@@ -80,6 +81,8 @@ pub struct KafkaNode {
     is_cut_off: Arc<AtomicBool>,
     has_ended: Arc<AtomicBool>,
     writes: Writes,
+    /// With when the clock began by which they go.
+    quotas: (Quotas, std::time::Instant),
     /// That of the connection that it was given to.
     place: Option<Arc<Place>>,
 }
@@ -104,6 +107,11 @@ impl KafkaNode {
         }
     }
 
+    /// The meters of a credential's quota, and when the clock began by which they go.
+    pub fn meters_of(&self, id: CredentialId) -> (Arc<Meters>, std::time::Instant) {
+        (self.quotas.0.of(id), self.quotas.1)
+    }
+
     /// Ends a little after the credential is revoked, or if the node does not come to know it in the time for a greeting.
     /// It ends at once if the credential has too many connections.
     pub async fn until_refused(mut self, id: CredentialId) {
@@ -114,7 +122,12 @@ impl KafkaNode {
         let known_by = Instant::now() + GREETING_TIME;
         loop {
             self.revocations.mark_unchanged();
-            let verdict = self.node.look_at_loop(move |it| it.gate.honours(id)).await;
+            let judge = move |it: &crate::node_loop::NodeLoop| {
+                // A credential's first connection must not have to wait for the node's next review to be held to its quota.
+                it.node().meters_of(id);
+                it.gate.honours(id)
+            };
+            let verdict = self.node.look_at_loop(judge).await;
             match (&place, verdict) {
                 (Some(place), Some(Some(true))) => _ = place.claim(id),
                 (Some(place), Some(_)) => place.disown(),
@@ -225,6 +238,7 @@ pub(crate) fn start(
     identity: Option<&NodeIdentity>,
     service: KafkaService,
     node: NodeHandle,
+    quotas: (Quotas, std::time::Instant),
 ) -> Result<Port> {
     // One core is left for the node's loop.
     let threads = (std::thread::available_parallelism()?.get() - 1).clamp(1, MAX_THREADS);
@@ -243,6 +257,7 @@ pub(crate) fn start(
         is_cut_off: Arc::default(),
         has_ended: Arc::default(),
         writes: port.writes.clone(),
+        quotas,
         place: None,
     };
     let places = Places::new(connections, identity.is_some());

@@ -102,12 +102,16 @@ pub fn run(
         kafka_listener = claim_kafka()?;
     }
     salvage::withdraw(&dir, disk.clone()).map_err(blame_dir)?;
-    let serve_kafka =
-        |socket| kafka::start(socket, connections, identity, kafka_service, NodeHandle(mailbox.clone()));
+    let quotas = tidelog_flow::Quotas::default();
+    let metering = (quotas.clone(), clock.start);
+    let serve_kafka = |socket| {
+        kafka::start(socket, connections, identity, kafka_service, NodeHandle(mailbox.clone()), metering)
+    };
     let kafka_port = kafka_listener.map(serve_kafka).transpose()?;
 
-    let node = Node::start(config, disk, Random::from_os_rng(), clock.now())
+    let mut node = Node::start(config, disk, Random::from_os_rng(), clock.now())
         .map_err(|error| anyhow!("--dir {}: {error}", dir.display()))?;
+    node.share_quotas(quotas);
     let (version, http) = (env!("CARGO_PKG_VERSION"), http.as_ref().map(Address::as_str));
     let kafka = kafka.as_ref().map(Address::as_str);
     tracing::info!(version, %listen, %advertise, http, kafka, tls, dir = %dir.display(), "started");

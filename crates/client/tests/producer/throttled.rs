@@ -121,10 +121,9 @@ fn a_throttled_producer_that_hears_only_of_heirs_is_not_bounced_for_ever() {
     assert!(wait_ms < 10_000, "a record waits {wait_ms} ms");
 }
 
-/// Each record is a batch of its own, and sixteen of those go in a round trip.
+/// Each record is a batch of its own.
 #[test]
-#[should_panic(expected = "a record waits")]
-fn known_issue_many_producers_share_a_window_that_every_ack_keeps_shut() {
+fn many_producers_share_a_window_though_every_ack_is_late() {
     let mut load = Load::new(100);
     load.world.overload_ms = Some(LATE_MS);
     load.run(20, 2, 0);

@@ -12,8 +12,8 @@ use tidelog_client::{Outcome, PoolOptions, ProducerHandle, Write};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::ACK_TIMEOUT;
 use tidelog_protocol::wire::{
-    Ack, AckStatus, Acks, Batch, Batches, Bootstrap, ClientFrame, Contact, Forebear, Greeting, Identity,
-    Members, NodeFrame, Request, Response, Tag,
+    Ack, AckStatus, Acks, Batch, Batches, Bootstrap, ClientFrame, Contact, Credit, Forebear, Greeting,
+    Identity, Members, NodeFrame, Request, Response, Tag,
 };
 use tidelog_protocol::{
     Address, ClusterId, Instant, Member, NodeId, Now, PartitionId, Random, Versions, codec, frame,
@@ -68,7 +68,7 @@ pub struct World {
     pub strangers_are_unrelated: bool,
     /// Partitions that nothing reaches.
     pub unreachable: BTreeSet<PartitionId>,
-    /// Every ack takes so many milliseconds, and says that it has passed an overloaded node.
+    /// Every ack takes so many milliseconds, and has the credit of a batch that queued for as long.
     pub overload_ms: Option<u64>,
     pub outcomes: BTreeMap<u64, Outcome>,
     /// All that nodes have heard.
@@ -271,7 +271,7 @@ impl World {
                 };
                 if let Some(ms) = self.overload_ms {
                     let mut acks = Acks::from_iter([Ack { tag: batch.tag, status }]);
-                    acks.is_overloaded = true;
+                    acks.credit = Credit::after(Duration::from_millis(ms), Duration::from_millis(200));
                     return self.after_ms(ms, Event::AtClient(conn, NodeFrame::Acks(acks)));
                 }
                 self.between_nodes(|| Event::AtClient(conn, ack(batch.tag, status.clone())));

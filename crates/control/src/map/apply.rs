@@ -135,6 +135,7 @@ impl Map {
                 (!self.needs(*id)).then(|| self.roster.forget(self.index, *id)).ok_or_else(nodes_changed)
             }
             Ok(Edit::Issue(credential)) => self.keyring.issue(credential),
+            Ok(Edit::ChangeQuota(id, change)) => self.keyring.change_quota(*id, *change),
             Ok(Edit::Revoke(id)) => self.keyring.revoke(*id),
             Ok(Edit::UseStore(url)) => self.use_store(url),
             Ok(Edit::TakeOverStore) => self.ask_for_takeover(),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::Refusal;
-use tidelog_protocol::{Credential, CredentialId, Grant, Right};
+use tidelog_protocol::{Credential, CredentialId, Grant, Quota, QuotaChange, Right};
 
 use super::Map;
 
@@ -21,7 +21,13 @@ pub(super) struct Keyring {
 impl Default for Keyring {
     fn default() -> Self {
         let grants = vec![Grant { right: Right::Admin, stream: None }];
-        let first = Credential { id: CredentialId::FIRST, name: "admin".into(), grants, revoked: false };
+        let first = Credential {
+            id: CredentialId::FIRST,
+            name: "admin".into(),
+            grants,
+            revoked: false,
+            quota: Default::default(),
+        };
         Self { by_id: [(first.id, first)].into(), revocations: 0 }
     }
 }
@@ -49,10 +55,24 @@ impl Keyring {
                 "nobody could administer the cluster without it: first create another with `--admin '*'`";
             return Err(Refusal::Invalid(complaint.into()));
         }
-        let unknown = format!("there is no credential {id}: `tidelog credential list` lists them all");
-        self.by_id.get_mut(&id).ok_or(Refusal::NotFound(unknown))?.revoked = true;
+        let credential = self.named(id)?;
+        (credential.revoked, credential.quota) = (true, Quota::default());
         self.revocations += 1;
         Ok(())
+    }
+
+    pub fn change_quota(&mut self, id: CredentialId, change: QuotaChange) -> Result<(), Refusal> {
+        let credential = self.named(id)?;
+        if credential.revoked {
+            return Err(Refusal::Invalid(format!("credential {id} is revoked")));
+        }
+        credential.quota = credential.quota.changed(change);
+        Ok(())
+    }
+
+    fn named(&mut self, id: CredentialId) -> Result<&mut Credential, Refusal> {
+        let unknown = format!("there is no credential {id}: `tidelog credential list` lists them all");
+        self.by_id.get_mut(&id).ok_or(Refusal::NotFound(unknown))
     }
 }
 

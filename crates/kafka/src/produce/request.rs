@@ -28,6 +28,7 @@ const LONGEST_KEPT_ID: usize = 256;
 /// Queues the request's batches, so that they are stored before those of the connection's next request.
 pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     let (label, arrived_at) = (arrival.label, Instant::now());
+    arrival.session.throttle.admit_produce(arrival.frame.len()).await;
     let (mut cx, mut request) = arrival.decode::<ProduceRequest>().await?;
     if !cx.connection.redial.admits_write(request.acks).await {
         return Ok(Box::pin(async {
@@ -121,7 +122,8 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         verdicts
             .report(&cx, &Vec::from_iter(slots.filter_map(|it| ResponseError::try_from_code(it.error_code))));
         drop(judged);
-        response.throttle_time_ms = cx.connection.plain.stay.throttle_ms();
+        response.throttle_time_ms =
+            cx.connection.plain.stay.throttle_ms().max(cx.session.throttle.produce_pause_ms());
         if request.acks != 0 {
             return Ok(Answer { frame: label.encode(&response)?, context: Some(cx) });
         }

@@ -59,7 +59,7 @@ macro_rules! handlers {
 handlers! {
     MetadataRequest 0..=13 => metadata::metadata,
     DescribeClusterRequest 0..=2 => metadata::describe_cluster,
-    FetchRequest 4..=12 => fetch::request::fetch,
+    FetchRequest 4..=12 => crate::quota::fetch,
     ListOffsetsRequest 1..=6 => fetch::offsets::list,
     OffsetForLeaderEpochRequest 2..=4 => fetch::epoch_checks::ends,
     InitProducerIdRequest 0..=5 => produce::idempotent::producer_ids::init_producer_id,

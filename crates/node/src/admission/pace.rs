@@ -221,14 +221,9 @@ impl Pace {
         self.budget.least_allowance() / 24
     }
 
-    /// Whether a batch may join so many bytes that wait at a leader. More would only wait to be refused.
-    pub fn may_wait(&self, now: Instant, batch_bytes: usize, waiting_bytes: usize) -> bool {
-        !self.is_behind(now) || batch_bytes <= self.light_bytes() || waiting_bytes < self.allowance_bytes
-    }
-
-    /// Of a request that may not wait, so much from its lightest callers still may. It is less than could come alone.
-    pub fn spared_bytes(&self) -> usize {
-        self.light_bytes() / 4
+    /// How long batches should queue. Each round must find a round's worth waiting, or the disk would idle.
+    pub fn target_wait(&self) -> Duration {
+        self.longest_round() * 4 / 3
     }
 
     /// A leader has proposed so many `bytes`, up to the entry at `index`.

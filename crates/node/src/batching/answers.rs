@@ -13,7 +13,9 @@ use indexmap::IndexMap;
 use smallvec::SmallVec;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{HEARTBEAT, REQUEST_TIMEOUT};
-use tidelog_protocol::wire::{Ack, Acks, NewRoutes, NodeFrame, Response, Routes, Timetable, WriteAcks};
+use tidelog_protocol::wire::{
+    Ack, Acks, Credit, NewRoutes, NodeFrame, Response, Routes, Timetable, WriteAcks,
+};
 use tidelog_protocol::{FastMap, Instant, KeyedHasher, StreamId};
 
 /// A client that lets this much pile up is not reading, and is cut off.
@@ -89,7 +91,7 @@ impl Answers {
             if !are_saved {
                 held.call_for_action();
             }
-            held.add_ack(&ack, acks.is_overloaded);
+            held.add_ack(&ack, acks.credit);
         }
         are_redirects
     }
@@ -180,13 +182,13 @@ impl Answers {
 
 impl Held {
     #[inline]
-    fn add_ack(&mut self, ack: &Ack, is_overloaded: bool) {
+    fn add_ack(&mut self, ack: &Ack, credit: Credit) {
         self.ack_count += 1;
         if let Some(acks) = self.acks.last_mut().filter(|acks| acks.encoded.len() < FULL_FRAME_BYTES) {
             ack.encode_into(&mut acks.encoded);
-            acks.is_overloaded |= is_overloaded;
+            acks.credit = acks.credit.min(credit);
         } else {
-            let mut acks = Acks { encoded: Vec::with_capacity(USUAL_FRAME_BYTES), is_overloaded };
+            let mut acks = Acks { encoded: Vec::with_capacity(USUAL_FRAME_BYTES), credit };
             ack.encode_into(&mut acks.encoded);
             self.acks.push(acks);
         }

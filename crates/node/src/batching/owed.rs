@@ -25,6 +25,8 @@ pub(super) struct Owed {
     count: usize,
     round_trip: Duration,
     acked_at: Instant,
+    /// Acks have lately told of long queues.
+    queues_until: Instant,
     /// Nothing is overdue before this.
     due: Instant,
 }
@@ -50,8 +52,8 @@ struct Unanswered {
 
 impl Default for Owed {
     fn default() -> Self {
-        let (accounts, count, round_trip, acked_at) = Default::default();
-        Self { accounts, count, round_trip, acked_at, due: Instant::NEVER }
+        let (accounts, count, round_trip, acked_at, queues_until) = Default::default();
+        Self { accounts, count, round_trip, acked_at, queues_until, due: Instant::NEVER }
     }
 }
 
@@ -72,6 +74,9 @@ impl Owed {
 
     /// These are on their way to the clients.
     pub fn on_acks(&mut self, now: Instant, acks: &WriteAcks) {
+        if acks.credit.is_cut() {
+            self.queues_until = now + REQUEST_TIMEOUT;
+        }
         let Some(account) = self.accounts.get_mut(&acks.partition).filter(|it| !it.is_empty()) else {
             return;
         };
@@ -112,7 +117,8 @@ impl Owed {
         let timeout = self.timeout(now);
         let overdue = self.give_up(now, &AckStatus::Overdue, |_, waits_since| now - waits_since >= timeout);
         let oldest = self.accounts.values().filter_map(Account::waits_since).min();
-        self.due = oldest.map_or(Instant::NEVER, |since| (since + timeout).max(now + POLL));
+        self.due =
+            oldest.map_or(Instant::NEVER, |since| (since + timeout).clamp(now + POLL, now + DOWN_AFTER));
         overdue
     }
 
@@ -138,6 +144,10 @@ impl Owed {
     /// While acks keep coming, a late one is likely in a long queue. But a new leader must not wait for its producers.
     fn timeout(&self, now: Instant) -> Duration {
         let usual = if now - self.acked_at < REQUEST_TIMEOUT { self.round_trip } else { Duration::ZERO };
+        // A fair queue lets others pass a heavy caller, whose probes would only wait behind its batches.
+        if now < self.queues_until {
+            return RECENT;
+        }
         (usual * 3).clamp(SUSPECT_AFTER, DOWN_AFTER)
     }
 

@@ -27,6 +27,10 @@ use crate::context::{Context, Effect};
 pub(crate) struct Clients {
     me: Member,
     greeted: FastSet<ConnId>,
+    pub note_streams_until: Instant,
+    /// The stream that each last wrote to, by which they share the loop.
+    pub streams: tidelog_protocol::FastMap<ConnId, tidelog_protocol::StreamId>,
+    pub quotas: tidelog_flow::Quotas,
     /// Recent connections, and by when each must have introduced itself.
     newcomers: VecDeque<(Instant, ConnId)>,
     bulletin: Bulletin,
@@ -43,6 +47,9 @@ impl Clients {
         Self {
             me,
             greeted,
+            note_streams_until: Instant(0),
+            streams: Default::default(),
+            quotas: Default::default(),
             newcomers,
             bulletin: Bulletin::new(zone),
             kafka_zones,
@@ -113,6 +120,7 @@ impl Clients {
     pub fn on_closed(&mut self, conn: ConnId) {
         self.members.forget(conn);
         self.greeted.remove(&conn);
+        self.streams.remove(&conn);
         self.bulletin.on_closed(conn);
     }
 

@@ -4,6 +4,7 @@ mod access;
 mod dispatch;
 mod inspect;
 mod migration;
+mod quotas;
 mod recovery;
 mod scouting;
 
@@ -264,6 +265,7 @@ impl Node {
         if now >= self.maintenance_at {
             self.maintenance_at = now + MAINTENANCE_EVERY;
             self.maintain(net);
+            self.review_quotas();
             self.maintain_recovery();
         }
         self.tick_at = self.maintenance_at;

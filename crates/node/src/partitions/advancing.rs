@@ -2,7 +2,7 @@
 
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::{Instant, Intent, PartitionId, TimeOfDay, marks, work};
-use tidelog_replica::{Effect, FULL_ENTRY_BYTES, Outlook, Replica, Signal};
+use tidelog_replica::{Effect, Outlook, Replica, Signal};
 
 use super::Partitions;
 use super::replicas::{Hosted, Visible};
@@ -108,9 +108,9 @@ impl Partitions {
     /// Those that have been held back propose one entry each, in turn, for as long as the disk has room.
     fn share_out_room(&mut self, map: &Map, cx: &mut Context) {
         while cx.pace.room_bytes(cx.now.instant) > 0
-            && let Some(id) = self.replicas.take_next_for_room()
+            && let Some((id, bytes)) = self.replicas.take_next_for_room()
         {
-            self.advance_replica(id, cx.pace.room_bytes(cx.now.instant).min(FULL_ENTRY_BYTES), map, cx);
+            self.advance_replica(id, cx.pace.room_bytes(cx.now.instant).min(bytes), map, cx);
         }
     }
 
@@ -150,6 +150,7 @@ impl Partitions {
             room_bytes,
             is_disk_busy: cx.pace.is_busy(now),
             light_bytes: cx.pace.light_bytes_among(now, replicas.awaiting_room.len()),
+            target_wait: cx.pace.target_wait(),
             ..outlook
         };
         let (unsynced_bytes, waiting_bytes) = (cx.store.unsynced_bytes(), replica.waiting_bytes());
@@ -176,8 +177,6 @@ impl Partitions {
             let last = replica.group.applied().index + replica.group.entries_in_flight();
             let bytes = logged_bytes + cx.store.unsynced_bytes().saturating_sub(unsynced_bytes);
             cx.pace.on_proposed(now, (id, last), bytes);
-            hosted.next_turn =
-                hosted.next_turn.max(replicas.awaiting_room.turn_after(replica.spec().stream, bytes));
         }
         replicas.waiting_bytes += replica.held_bytes();
 

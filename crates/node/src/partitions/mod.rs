@@ -12,7 +12,6 @@ mod released;
 mod replicas;
 mod supply;
 mod tables;
-mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -124,9 +123,14 @@ impl Partitions {
         }
     }
 
-    /// Gives the request back if its replica cannot take it.
-    pub fn submit(&mut self, now: Instant, request: PartitionRequest) -> Option<PartitionRequest> {
-        self.replicas.submit(now, request)
+    /// Queues a request at its replica, and gives back what that must give up in order to hold at most `most_bytes`.
+    pub fn submit(
+        &mut self,
+        now: Instant,
+        request: PartitionRequest,
+        most_bytes: usize,
+    ) -> Vec<PartitionRequest> {
+        self.replicas.submit(now, request, most_bytes)
     }
 
     /// The memory held by requests that wait at any replica.

@@ -6,10 +6,9 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use tidelog_protocol::{FastMap, Instant, NodeId, PartitionId};
+use tidelog_flow::ByStream;
+use tidelog_protocol::{FastMap, Instant, NodeId, PartitionId, StreamId};
 use tidelog_replica::{FULL_ENTRY_BYTES, PartitionRequest, Phase, Replica};
-
-use super::turns::{Turn, Turns};
 
 #[derive(Default)]
 pub(super) struct Replicas {
@@ -18,8 +17,8 @@ pub(super) struct Replicas {
     pub ready: Vec<PartitionId>,
     /// Those that wait for a write to be synced, and which.
     awaiting_disk: Vec<(u64, PartitionId)>,
-    /// Those that wait for room on the disk.
-    pub awaiting_room: Turns,
+    /// Those that wait for room on the disk, each with the bytes that it has asked for.
+    pub awaiting_room: ByStream<StreamId, PartitionId, (PartitionId, usize)>,
     timers: BinaryHeap<Reverse<(Instant, PartitionId)>>,
     /// The memory held by requests that wait at any of them.
     pub waiting_bytes: usize,
@@ -31,8 +30,6 @@ pub(super) struct Hosted {
     pub is_touched: bool,
     awaits_disk: bool,
     awaits_room: bool,
-    /// It gets room no sooner than this.
-    pub next_turn: Turn,
     /// When it next has work.
     due_at: Instant,
     /// Its earliest entry in `timers`, which is no later.
@@ -111,7 +108,7 @@ impl Replicas {
     }
 
     pub fn insert(&mut self, id: PartitionId, replica: Replica) {
-        let (is_ready, awaits_disk, awaits_room, next_turn, is_finalizing, seen) = Default::default();
+        let (is_ready, awaits_disk, awaits_room, is_finalizing, seen) = Default::default();
         let (wake_at, finalize_at) = (Instant::NEVER, Instant::NEVER);
         self.hosted.insert(
             id,
@@ -123,7 +120,6 @@ impl Replicas {
                 due_at: Instant::NEVER,
                 awaits_disk,
                 awaits_room,
-                next_turn,
                 wake_at,
                 finalize_at,
                 is_finalizing,
@@ -135,9 +131,6 @@ impl Replicas {
     pub fn remove(&mut self, id: PartitionId) -> Option<Replica> {
         let replica = self.hosted.remove(&id)?.replica;
         self.waiting_bytes -= replica.held_bytes();
-        if self.hosted.values().all(|it| it.replica.spec().stream != replica.spec().stream) {
-            self.awaiting_room.forget(replica.spec().stream);
-        }
         Some(replica)
     }
 
@@ -147,12 +140,21 @@ impl Replicas {
         lingering.filter(|(_, hosted)| !hosted.replica.is_final()).map(|(id, _)| *id)
     }
 
-    /// Gives the request back if its replica cannot take it.
-    pub fn submit(&mut self, now: Instant, request: PartitionRequest) -> Option<PartitionRequest> {
-        let bytes = request.bytes();
-        let Some(replica) = self.touch(request.partition()) else { return Some(request) };
-        let refused = replica.submit(now, request);
-        self.waiting_bytes += if refused.is_none() { bytes } else { 0 };
+    /// Queues a request, and gives back what its replica must give up in order to hold at most `most_bytes`.
+    pub fn submit(
+        &mut self,
+        now: Instant,
+        request: PartitionRequest,
+        most_bytes: usize,
+    ) -> Vec<PartitionRequest> {
+        let Some(replica) = self.touch(request.partition()).filter(|_| most_bytes > 0) else {
+            return vec![request];
+        };
+        let before = replica.waiting_bytes();
+        replica.submit(now, request);
+        let refused = Vec::from_iter(std::iter::from_fn(|| replica.shed(most_bytes)));
+        let after = replica.waiting_bytes();
+        self.waiting_bytes = self.waiting_bytes + after - before;
         refused
     }
 
@@ -166,14 +168,14 @@ impl Replicas {
     }
 
     pub fn any_awaits_room(&self) -> bool {
-        self.awaiting_room.len() > 0
+        !self.awaiting_room.is_empty()
     }
 
-    /// The one whose turn it is to have room.
-    pub fn take_next_for_room(&mut self) -> Option<PartitionId> {
-        let id = self.awaiting_room.pop(|id| self.hosted.get(&id).map_or(0, Hosted::wanted_bytes))?;
+    /// The one whose turn it is to have room, and how much it asked for. If it has more by now, it must queue again for that.
+    pub fn take_next_for_room(&mut self) -> Option<(PartitionId, usize)> {
+        let (id, bytes) = self.awaiting_room.pop()?;
         self.hosted.entry(id).and_modify(|hosted| hosted.awaits_room = false);
-        Some(id)
+        Some((id, bytes))
     }
 
     /// When a replica next has work.
@@ -215,11 +217,8 @@ impl Replicas {
         }
         let is_held_back = hosted.replica.is_held_back() && !hosted.is_finalizing;
         if is_held_back && !std::mem::replace(&mut hosted.awaits_room, true) {
-            self.awaiting_room.push(
-                (hosted.replica.spec().stream, id),
-                hosted.next_turn,
-                hosted.wanted_bytes(),
-            );
+            let bytes = hosted.wanted_bytes();
+            self.awaiting_room.push((hosted.replica.spec().stream, id), bytes, (id, bytes));
         }
         let wake_at = hosted.replica.wake_at().min(hosted.finalize_at);
         hosted.due_at = wake_at;

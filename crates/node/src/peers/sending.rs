@@ -65,7 +65,7 @@ impl Peers {
         if std::mem::take(&mut self.spoke_raft) {
             self.transport.watermark = store.watermark();
         }
-        self.has_records_to_release = self.transport.release_records(net);
+        self.has_records_to_release = self.transport.release_records(map, net);
         self.transport.seal_bundles(|node| self.detector.zones().is_near(node));
         while let Some((node, has_mail)) = self.transport.next_ready() {
             if let Some(has_mail) = has_mail {

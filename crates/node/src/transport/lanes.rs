@@ -2,14 +2,15 @@
 //!
 //! What a connection has been given leaves in order, so a vote or a light writer's record would wait behind all of it.
 //! It is therefore given only as many records as it has lately carried in a moment. The rest wait here, in a *lane* for
-//! each group and for each partition's requests. Lanes share the link by bytes, and each keeps its order.
+//! each group and for each partition's requests. Streams share the link by bytes, and so do a stream's lanes. Each keeps its order.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidelog_consensus::Appending;
+use tidelog_flow::ByStream;
 use tidelog_protocol::timing::RETRY;
-use tidelog_protocol::{Instant, LogId, PartitionId};
+use tidelog_protocol::{Instant, LogId, PartitionId, StreamId};
 
 use crate::message::PeerMessage;
 
@@ -35,6 +36,10 @@ impl Lane {
             _ => None,
         }
     }
+
+    fn partition(self) -> Option<PartitionId> {
+        if let Self::Group(LogId::Partition(id)) | Self::Requests(id) = self { Some(id) } else { None }
+    }
 }
 
 /// The group and the entries of an append.
@@ -48,13 +53,12 @@ struct Held {
     message: PeerMessage,
 }
 
-/// A fair queue: the message that goes next is the one that would end first if all lanes sent at once.
 #[derive(Default)]
 pub(super) struct Lanes {
-    /// Only those that are not empty, each with its turn.
-    lanes: BTreeMap<Lane, (usize, VecDeque<Held>)>,
-    turns: BTreeSet<(usize, Lane)>,
-    last_turn: usize,
+    /// Each is in `turns` or in `unlisted`, once. One that has been cleared stays until its turn.
+    lanes: BTreeMap<Lane, VecDeque<Held>>,
+    turns: ByStream<Option<StreamId>, Lane, (Option<StreamId>, Lane)>,
+    unlisted: Vec<Lane>,
     bytes: usize,
 }
 
@@ -64,17 +68,20 @@ impl Lanes {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.lanes.is_empty()
+        self.bytes == 0
     }
 
     /// When the first message in `lane` came, if there is one.
     pub fn waiting_since(&self, lane: Lane) -> Option<Instant> {
-        Some(self.lanes.get(&lane)?.1.front()?.since)
+        Some(self.lanes.get(&lane)?.front()?.since)
     }
 
     /// A leader that goes back in its log will send what follows again, so those appends are dropped.
     pub fn push(&mut self, now: Instant, lane: Lane, bytes: usize, message: PeerMessage) {
-        let (turn, queue) = self.lanes.entry(lane).or_insert((self.last_turn + bytes, VecDeque::new()));
+        let queue = self.lanes.entry(lane).or_insert_with(|| {
+            self.unlisted.push(lane);
+            VecDeque::new()
+        });
         if let Some((_, new)) = appending(&message) {
             queue.retain(|held| {
                 let is_kept = appending(&held.message).is_none_or(|(_, old)| old.after < new.after);
@@ -83,33 +90,43 @@ impl Lanes {
             });
         }
         queue.push_back(Held { since: now, bytes, message });
-        self.turns.insert((*turn, lane));
         self.bytes += bytes;
     }
 
     /// The size of the message that goes next.
     pub fn next_bytes(&self) -> usize {
-        self.turns.first().and_then(|(_, lane)| self.lanes[lane].1.front()).map_or(0, |held| held.bytes)
+        self.turns.first().and_then(|(_, lane)| self.lanes[lane].front()).map_or(0, |held| held.bytes)
+    }
+
+    /// Gives the lanes that have begun to wait their places. Call it before `pop`.
+    pub fn list(&mut self, stream_of: impl Fn(PartitionId) -> Option<StreamId>) {
+        for lane in std::mem::take(&mut self.unlisted) {
+            self.queue_or_forget((lane.partition().and_then(&stream_of), lane));
+        }
+    }
+
+    fn queue_or_forget(&mut self, caller @ (_, lane): (Option<StreamId>, Lane)) {
+        match self.lanes[&lane].front() {
+            Some(next) => self.turns.push(caller, next.bytes, caller),
+            None => _ = self.lanes.remove(&lane),
+        }
     }
 
     pub fn pop(&mut self) -> Option<PeerMessage> {
-        let (turn, lane) = self.turns.pop_first()?;
-        let (next_turn, queue) = self.lanes.get_mut(&lane)?;
-        let Held { bytes, message, .. } = queue.pop_front()?;
-        (self.last_turn, self.bytes) = (turn, self.bytes - bytes);
-        if let Some(next) = queue.front() {
-            *next_turn = turn + next.bytes;
-            self.turns.insert((*next_turn, lane));
-        } else {
-            self.lanes.remove(&lane);
+        loop {
+            let caller @ (_, lane) = self.turns.pop()?;
+            let held = self.lanes.get_mut(&lane)?.pop_front();
+            self.queue_or_forget(caller);
+            if let Some(Held { bytes, message, .. }) = held {
+                self.bytes -= bytes;
+                return Some(message);
+            }
         }
-        Some(message)
     }
 
     pub fn clear(&mut self, lane: Lane) {
-        if let Some((turn, queue)) = self.lanes.remove(&lane) {
-            self.turns.remove(&(turn, lane));
-            self.bytes -= queue.iter().map(|held| held.bytes).sum::<usize>();
+        if let Some(queue) = self.lanes.get_mut(&lane) {
+            self.bytes -= queue.drain(..).map(|held| held.bytes).sum::<usize>();
         }
     }
 }
@@ -147,6 +164,7 @@ mod tests {
         for (number, (lane, bytes)) in (0..).zip([(1, 1000), (1, 10), (1, 1000), (2, 1500), (3, 100)]) {
             lanes.push(at(0), Lane::Requests(PartitionId(lane)), bytes, PeerMessage::WantMap(number));
         }
+        lanes.list(|_| None);
         let number = |message| if let PeerMessage::WantMap(number) = message { number } else { u64::MAX };
         let order: Vec<_> = std::iter::from_fn(|| lanes.pop()).map(number).collect();
         assert_eq!((order, lanes.bytes(), lanes.is_empty()), (vec![4, 0, 1, 3, 2], 0, true));

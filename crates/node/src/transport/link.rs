@@ -191,7 +191,8 @@ impl Link {
     }
 
     /// Moves as much from the lanes to the outbox as there is room for. Returns whether that was anything.
-    pub fn release(&mut self, now: Instant) -> bool {
+    pub fn release(&mut self, now: Instant, map: &tidelog_control::Map) -> bool {
+        self.lanes.list(|partition| map.stream_of(partition));
         let before = self.lanes.bytes();
         while self.has_room_for_records(now)
             && (!self.thinness.awaits_echo() || self.lanes.next_bytes() < LARGE_APPEND_BYTES)

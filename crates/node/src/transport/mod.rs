@@ -142,10 +142,10 @@ impl Transport {
         self.waiting_bytes
     }
 
-    /// Whether the requests for `partition` have waited so long for the link to `node` that no more should join them.
-    pub fn is_backed_up(&self, node: NodeId, partition: PartitionId) -> bool {
-        let since = self.links.get(&node).and_then(|link| link.waiting_since(Lane::Requests(partition)));
-        since.is_some_and(|since| self.now - since >= BACKOFF)
+    /// How long the oldest request for `partition` has waited for the link to `node`.
+    pub fn queued_for(&self, node: NodeId, partition: PartitionId) -> std::time::Duration {
+        let link = self.loaded.get(&node).and_then(|node| self.links.get(node));
+        self.now - link.and_then(|link| link.waiting_since(Lane::Requests(partition))).unwrap_or(self.now)
     }
 
     /// Bulky messages go to a peer one at a time, since Raft's must wait behind them.
@@ -166,13 +166,13 @@ impl Transport {
     }
 
     /// Lists the links that have room for records which were waiting. Returns whether more may follow in the next turn.
-    pub fn release_records(&mut self, net: &dyn Network) -> bool {
+    pub fn release_records(&mut self, map: &tidelog_control::Map, net: &dyn Network) -> bool {
         let (mut released, mut has_more) = (Vec::new(), false);
         self.loaded.retain(|node| {
             let Some(link) = self.links.get_mut(node) else { return false };
             self.waiting_bytes -= link.waiting_bytes();
             link.observe(self.now, net);
-            if link.release(self.now) {
+            if link.release(self.now, map) {
                 released.push(*node);
                 has_more |= link.holds_records();
             }

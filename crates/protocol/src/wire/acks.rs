@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{Ack, AckStatus, Tag, Writes};
+use super::{Ack, AckStatus, Credit, Tag, Writes};
 use crate::codec::{self, Malformed, byte_string, for_varint, take_varint};
 use crate::net::ConnId;
 use crate::{Offset, PartitionId};
@@ -17,8 +17,8 @@ pub struct Acks {
     /// The encoded acks, end to end.
     #[serde(with = "byte_string")]
     pub encoded: Vec<u8>,
-    /// A node on their way is short of processor time. If they are late, keep less in flight.
-    pub is_overloaded: bool,
+    /// How much the client may send in place of what they settle.
+    pub credit: Credit,
 }
 
 impl Acks {
@@ -56,15 +56,15 @@ pub struct WriteAcks {
     /// Where the records of the last ack end, if that was pushed here.
     #[serde(skip)]
     next_offset: Option<Offset>,
-    /// See [`Acks::is_overloaded`].
-    pub is_overloaded: bool,
+    /// See [`Acks::credit`].
+    pub credit: Credit,
 }
 
 impl WriteAcks {
     /// None yet, and room for so many.
     pub fn with_capacity(partition: PartitionId, count: usize) -> Self {
         let encoded = SmallVec::with_capacity(count * USUAL_ACK_BYTES);
-        Self { partition, encoded, next_offset: None, is_overloaded: false }
+        Self { partition, encoded, next_offset: None, credit: Credit::AMPLE }
     }
 
     /// The same status for all of `writes`.

@@ -103,6 +103,8 @@ pub enum AdminChange {
     DeleteThisStream(String, crate::StreamId),
     /// The same for [`Kinesis`](Self::Kinesis).
     KinesisOfThisStream(String, crate::StreamId, KinesisChange),
+    /// Changes a credential's quota.
+    ChangeQuota(CredentialId, crate::QuotaChange),
 }
 
 /// New settings, and those that they were made from.

@@ -12,6 +12,7 @@ mod acks;
 mod admin;
 mod call;
 mod consent;
+mod credit;
 mod doubt;
 mod greeting;
 mod group;
@@ -37,6 +38,7 @@ pub use acks::*;
 pub use admin::*;
 pub use call::*;
 pub use consent::{Act, Consent};
+pub use credit::Credit;
 pub use doubt::*;
 pub use greeting::*;
 pub use group::*;
@@ -109,6 +111,9 @@ pub enum NodeFrame {
     Invitation(Contact),
     /// No node is in the zone that the client was given. These are some of the zones that there are.
     NoSuchZone(Vec<String>),
+    /// The client's credential has overdrawn its quota. It should send no records for this long, and then as many as this
+    /// credit gives for those that it had in flight.
+    Throttled(Duration, Credit),
     /// It follows the acks of a node that has a batch interval.
     Timetable(Timetable),
     /// It follows the acks of batches whose epoch was old.

@@ -212,17 +212,26 @@ impl Writes {
         BatchesOfWrites(&self.encoded)
     }
 
-    /// The batches of some connections, byte for byte. A client may have spelt its numbers at more length than we would.
-    pub fn only(&self, is_in: impl Fn(ConnId) -> bool) -> Self {
-        let (mut rest, mut encoded) = (&self.encoded[..], Vec::new());
+    /// Each connection's batches, byte for byte, in memory of their own. A client may have spelt its numbers at more length than we would.
+    pub fn by_conn(mut self) -> Vec<(ConnId, Self)> {
+        let (mut rest, mut batches) = (&self.encoded[..], Vec::new());
         while let (start, Ok(conn)) = (rest, take_varint(&mut rest))
             && Batch::take(&mut rest).is_ok()
         {
-            if is_in(ConnId(conn)) {
-                encoded.extend_from_slice(&start[..start.len() - rest.len()]);
-            }
+            batches.push((ConnId(conn), &start[..start.len() - rest.len()]));
         }
-        Self { partition: self.partition, encoded: encoded.into() }
+        if let Some(&(only, _)) =
+            batches.first().filter(|(first, _)| batches.iter().all(|(it, _)| it == first))
+        {
+            self.unshare();
+            return vec![(only, self)];
+        }
+        batches.sort_by_key(|(conn, _)| *conn);
+        let join = |of_one: &[(ConnId, &[u8])]| {
+            let encoded = Vec::from_iter(of_one.iter().map(|(_, batch)| *batch)).concat().into();
+            (of_one[0].0, Self { partition: self.partition, encoded })
+        };
+        batches.chunk_by(|a, b| a.0 == b.0).map(join).collect()
     }
 
     /// Whether it only asks what became of earlier batches.

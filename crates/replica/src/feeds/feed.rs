@@ -106,13 +106,21 @@ impl Feed {
     }
 
     /// Has its readers' parcels made ahead, if the fresh blocks are worth a task and fit in `room_bytes`.
-    pub fn prepare_push(&mut self, room_bytes: &mut usize, packing: &Packing, net: &dyn Network) {
+    pub fn prepare_push(
+        &mut self,
+        now: Instant,
+        room_bytes: &mut usize,
+        packing: &Packing,
+        net: &dyn Network,
+    ) {
         let bytes = self.fresh.iter().map(Block::record_bytes).sum();
         if work::is_worth_sharing(bytes) && bytes <= *room_bytes {
             *room_bytes -= bytes;
             let offsets = self.fresh[0].first_offset()..self.fresh[self.fresh.len() - 1].end_offset();
-            let ready =
-                self.subscribers.values().filter(|it| offsets.contains(&it.next) && it.can_take_more(net));
+            let ready = self
+                .subscribers
+                .values()
+                .filter(|it| offsets.contains(&it.next) && it.can_take_more(now, net));
             let (orders, packing) = (ready.map(|it| it.order(net)), packing.fork(self.stream));
             let (blocks, parcels) = (std::mem::take(&mut self.fresh), std::mem::take(&mut self.parcels));
             self.preparing = Some(parcels.prepare((blocks, bytes), orders, packing));
@@ -204,8 +212,9 @@ impl Feed {
                 None => again_at = again_at.min(give_up_at).min(subscriber.progress_due_at()),
             }
         }
-        let is_waiting =
-            |it: &&mut Subscriber| is_released && it.reading || matches!(supply, Supply::Fetching);
+        let is_waiting = |it: &&mut Subscriber| {
+            it.reading && (is_released || it.limited_payer().is_some()) || matches!(supply, Supply::Fetching)
+        };
         for subscriber in self.subscribers.values_mut().filter(is_waiting) {
             again_at = again_at.min(subscriber.keep_alive(now, net));
         }
@@ -249,7 +258,10 @@ fn catch_up(
         // The page that is read will begin at `next`, so the last one must end there.
         subscriber.tell_progress(now, net);
         subscriber.reading = true;
-        reads.push(kind, subscriber.key);
+        match subscriber.limited_payer() {
+            Some(payer) => reads.throttled.push(payer, kind, subscriber.key),
+            None => reads.push(kind, subscriber.key),
+        }
     }
     Instant::NEVER
 }

@@ -74,7 +74,9 @@ impl<'a> Fresh<'a> {
         (prepared, scratch): (&mut Parcels, &mut Scratch),
         net: &mut dyn Network,
     ) -> Result<(), Malformed> {
-        while self.offsets.contains(&subscriber.next) && subscriber.can_take_more(net) && !self.is_spent(net)
+        while self.offsets.contains(&subscriber.next)
+            && subscriber.can_take_more(now, net)
+            && !self.is_spent(net)
         {
             let order = subscriber.order(net);
             let sent_bytes = if let Some(framed) = prepared.take(&order) {

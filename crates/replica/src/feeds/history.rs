@@ -88,6 +88,7 @@ mod tests {
 
     #[test]
     fn commits_that_are_slow_anyway_hold_no_reader_back() {
-        assert_eq!([reads_a_second(|_| 5), reads_a_second(|_| 200)], [4000; 2]);
+        let [quick, slow] = [5, 200].map(|wait_ms| reads_a_second(|_| wait_ms));
+        assert!(quick > 3900 && slow == quick, "{quick} and {slow} of 4,000");
     }
 }

@@ -15,6 +15,7 @@ mod reads;
 mod subscriber;
 #[cfg(test)]
 mod tests;
+mod throttled;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -33,6 +34,7 @@ pub use self::following::Headway;
 use self::packing::Packing;
 use self::reads::Reads;
 use self::subscriber::{Key, Subscriber};
+use self::throttled::Payer;
 
 const MAX_SUBSCRIPTIONS: usize = 250_000;
 /// One stream may have this many times what is left. Rights go by stream, so one's readers cannot shut out another's.
@@ -151,6 +153,13 @@ impl Feeds {
         (subscriber.is_far, subscriber.stream) = (is_far, stream);
         self.feeds.entry(request.partition).or_insert_with(|| Feed::new(stream)).add(subscriber);
         self.look_at(request.partition, now);
+    }
+
+    /// Counts what a subscription is sent against a credential's quota.
+    pub fn charge_to(&mut self, conn: ConnId, id: SubscriptionId, payer: Payer) {
+        if let Some((_, subscriber)) = self.find((conn, id)) {
+            subscriber.payer = Some(payer);
+        }
     }
 
     /// Lets a subscription send more.
@@ -282,6 +291,12 @@ impl Feeds {
         if net.pressure() >= Pressure::Full {
             return self.wake_at().min(now + UNCLOG_TIME);
         }
+        while let Some((kind, key)) = self.reads.throttled.pop(now) {
+            if let Some((_, subscriber)) = self.find(key) {
+                subscriber.prepay(now, net.pressure());
+                self.reads.push(kind, key);
+            }
+        }
         let mut clogged = BTreeSet::new();
         self.reads.start(now, |key| {
             let partition = *self.partition_of.get(&key)?;
@@ -296,7 +311,7 @@ impl Feeds {
             Some(source.read(partition, range, from, limits, subscriber.sieve()))
         });
         clogged.into_iter().for_each(|partition| self.look_at(partition, now));
-        self.wake_at().min(self.reads.wake_at())
+        self.wake_at().min(self.reads.wake_at()).min(self.reads.throttled.wake_at(now))
     }
 
     fn prepare_pushes(&mut self, now: Instant, net: &dyn Network) {
@@ -305,7 +320,7 @@ impl Feeds {
             self.due.iter().take_while(|(at, _)| *at <= now && net.pressure() == Pressure::Low)
         {
             if let Some(feed) = self.feeds.get_mut(partition) {
-                feed.prepare_push(&mut room_bytes, &self.scratch.packing, net);
+                feed.prepare_push(now, &mut room_bytes, &self.scratch.packing, net);
             }
         }
     }

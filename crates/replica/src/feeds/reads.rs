@@ -11,6 +11,7 @@ use tidelog_protocol::{FastMap, Instant, StreamId};
 
 use super::history::HistoryPace;
 use super::subscriber::Key;
+use super::throttled::Throttled;
 
 /// Reads in flight.
 const MAX_LIVE_READS: usize = 16;
@@ -18,7 +19,7 @@ const MAX_HISTORY_READS: usize = 4;
 /// These wait for the object store, which has limits of its own, and take no turn at the disk.
 const MAX_RELEASED_READS: usize = 4096;
 /// What a read counts for in the fair queue. Its size is not known until it is over.
-const READ_BYTES: usize = 64 << 10;
+pub(super) const READ_BYTES: usize = 64 << 10;
 
 /// Where a read waits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +34,7 @@ pub(super) struct Reads {
     pub live: VecDeque<Key>,
     pub history: ByStream<Option<StreamId>, ConnId, Key>,
     released: VecDeque<Key>,
+    pub throttled: Throttled,
     pub pace: HistoryPace,
     live_in_flight: FastMap<u64, Key>,
     history_in_flight: FastMap<u64, Key>,

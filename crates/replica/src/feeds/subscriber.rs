@@ -12,6 +12,7 @@ use super::anchor_check::AnchorCheck;
 use super::fresh::Order;
 use super::packing::Packing;
 use super::preparing::Framed;
+use super::throttled::Payer;
 
 /// How soon a reader hears that the partition has moved on without a record for it.
 const PROGRESS_EVERY: Duration = Duration::from_millis(250);
@@ -24,6 +25,8 @@ const BYTES_UNDER_PRESSURE: usize = 16 << 10;
 /// A reader is live while it lags by no more than this time, or else by no more than this many records.
 const LIVE_LAG: Duration = RECENT;
 const LIVE_LAG_RECORDS: u64 = 2048;
+/// Under a quota a page has a part of a second's bytes, so that a credential's subscriptions soon have their turns.
+const PAGES_A_SECOND_OF_QUOTA: u64 = 16;
 
 pub(super) type Key = (ConnId, SubscriptionId);
 
@@ -44,6 +47,9 @@ pub(super) struct Subscriber {
     resumes_after: Timestamp,
     credit: i64,
     demand: Demand,
+    pub payer: Option<Payer>,
+    /// What its read has been charged, until the size of the page is known.
+    prepaid_bytes: u32,
     /// It is in another zone.
     pub is_far: bool,
     /// Its feed's.
@@ -86,6 +92,8 @@ impl Subscriber {
             resumes_after: request.anchor.saved_at,
             credit: request.credit.into(),
             demand: Demand::OnFirstCredit,
+            payer: None,
+            prepaid_bytes: 0,
             is_far: false,
             stream: None,
             reading: false,
@@ -131,19 +139,49 @@ impl Subscriber {
         self.demand == Demand::Idle
     }
 
+    fn meter(&self) -> Option<&tidelog_flow::Meter> {
+        self.payer.as_ref().map(|(_, meters)| &meters.read)
+    }
+
+    /// Its payer, if that has a quota for reading.
+    pub fn limited_payer(&self) -> Option<&Payer> {
+        self.payer.as_ref().filter(|(_, meters)| meters.read.bytes_per_s().is_some())
+    }
+
+    fn usable_credit(&self) -> i64 {
+        let quota = self.meter().and_then(|meter| meter.bytes_per_s());
+        quota.map_or(self.credit, |rate| self.credit.min(rate.get().div_ceil(PAGES_A_SECOND_OF_QUOTA) as i64))
+    }
+
+    /// Charges its quota for a full page, so that reads which begin together cannot overdraw that by much.
+    pub fn prepay(&mut self, now: Instant, pressure: Pressure) {
+        self.refund();
+        self.prepaid_bytes = self.allowance(pressure) as u32;
+        self.meter().inspect(|meter| meter.spend(now, self.prepaid_bytes as usize));
+    }
+
+    fn refund(&mut self) {
+        let bytes = std::mem::take(&mut self.prepaid_bytes) as usize;
+        self.meter().inspect(|meter| meter.refund(bytes));
+    }
+
     /// How large its next page may be.
     pub fn allowance(&self, pressure: Pressure) -> usize {
-        self.credit.clamp(0, page_limit(pressure) as i64) as usize
+        self.usable_credit().clamp(0, page_limit(pressure) as i64) as usize
     }
 
     /// How large its next parcel may be. That cannot end inside a block, and a full block is a little larger than a page.
     pub fn parcel_allowance(&self, pressure: Pressure) -> usize {
-        self.credit.clamp(0, (page_limit(pressure) * 3 / 2) as i64) as usize
+        self.usable_credit().clamp(0, (page_limit(pressure) * 3 / 2) as i64) as usize
     }
 
     /// Whether fresh records may be pushed to it now.
-    pub fn can_take_more(&self, net: &dyn Network) -> bool {
-        !self.reading && self.check == AnchorCheck::Over && self.credit > 0 && !self.is_clogged(net)
+    pub fn can_take_more(&self, now: Instant, net: &dyn Network) -> bool {
+        !self.reading
+            && self.check == AnchorCheck::Over
+            && self.credit > 0
+            && !self.is_clogged(net)
+            && self.meter().is_none_or(|meter| meter.debt(now).is_zero())
     }
 
     pub fn is_clogged(&self, net: &dyn Network) -> bool {
@@ -193,6 +231,7 @@ impl Subscriber {
     /// Says whether what has been read `from` there should be sent. Thousands of its connection's reads may have waited for
     /// the object store together.
     pub fn end_read(&mut self, from: Offset, net: &dyn Network) -> bool {
+        self.refund();
         let has_room = !self.is_clogged(net) && net.pressure() < Pressure::Overfull;
         std::mem::take(&mut self.reading) && from == self.next && has_room
     }
@@ -304,6 +343,7 @@ impl Subscriber {
     fn on_sent(&mut self, now: Instant, next: Offset, credit: usize) {
         (self.next, self.told, self.told_at) = (next, next, Some(now));
         self.credit -= credit as i64;
+        self.meter().inspect(|meter| meter.spend(now, credit));
     }
 
     /// When it should be told how far it has got, if it does not know.

@@ -3,7 +3,6 @@
 mod adopting;
 mod applying;
 mod ending;
-mod overtaking;
 mod proposing;
 mod questions;
 mod queue;
@@ -19,6 +18,8 @@ use tidelog_protocol::{Digest, Ending, HashRange, Instant, Intent, IntentId, Log
 
 use self::applying::Applying;
 pub use self::proposing::{Backlog, FULL_ENTRY_BYTES};
+use self::queue::FairBacklog;
+pub use self::queue::MAX_WAITING_BYTES;
 use crate::appender::Appender;
 use crate::gap::Gap;
 use crate::inheritance::Inheritance;
@@ -53,6 +54,8 @@ pub struct Replica {
     lead: Option<Lead>,
     /// Requests, and since when each has waited.
     waiting: VecDeque<(Instant, PartitionRequest)>,
+    backlog: FairBacklog,
+    /// The memory of both.
     waiting_bytes: usize,
     /// Some were still waiting after they were last served.
     has_leftovers: bool,
@@ -62,8 +65,6 @@ pub struct Replica {
     propose_at: Instant,
     /// They would have gone already, if the node's disk had room.
     is_held_back: bool,
-    /// They were lately too many to look through. None is then kept beyond the hold time, even if the queue moves.
-    may_hide_light_callers: bool,
     /// The ending that the map has published, once this log is known to reach it.
     published: Option<Ending>,
     /// It was open and in no reshard when it was last advanced, and has applied only records since.
@@ -88,12 +89,12 @@ impl Replica {
             state,
             lead: None,
             waiting: VecDeque::new(),
+            backlog: FairBacklog::default(),
             waiting_bytes: 0,
             has_leftovers: false,
             hold_time: REQUEST_TIMEOUT,
             propose_at: Instant::NEVER,
             is_held_back: false,
-            may_hide_light_callers: false,
             published: None,
             is_settled: false,
             room_for_receipts: usize::MAX,
@@ -189,7 +190,7 @@ impl Replica {
         };
         self.is_settled
             && self.group.is_steady()
-            && self.waiting.is_empty()
+            && self.waiting_bytes == 0
             && self.lead.as_ref().is_none_or(is_idle)
     }
 
@@ -249,7 +250,7 @@ impl Replica {
 
     /// When [`advance`](Self::advance) next has work, if nothing else happens.
     pub fn wake_at(&self) -> Instant {
-        let requests = self.waiting.front().map_or(Instant::NEVER, |(since, _)| *since + self.hold_time);
+        let requests = self.waiting_since().map_or(Instant::NEVER, |since| since + self.hold_time);
         let resharding = self.lead.as_ref().map_or(Instant::NEVER, |lead| lead.resharding.wake_at());
         let gathering = self.lead.as_ref().and_then(|it| Some(it.gathering.as_ref()?.wake_at()));
         self.group

@@ -1,8 +1,11 @@
 //! Taking requests from the queue: into the log, on to the leader, or back.
 
+use std::time::Duration;
+
 use tidelog_consensus::Surroundings;
-use tidelog_protocol::Instant;
-use tidelog_protocol::timing::REQUEST_TIMEOUT;
+use tidelog_protocol::timing::{REQUEST_TIMEOUT, RETRY};
+use tidelog_protocol::wire::Credit;
+use tidelog_protocol::{Instant, marks};
 use tidelog_storage::SLOW_SYNC;
 
 use super::{Lead, Replica};
@@ -11,6 +14,8 @@ use crate::{Effect, Outlook, PartitionRequest, Phase, Task};
 /// A backlog of entries takes two syncs, and each may queue behind another. A queue that stands still for no longer
 /// than that shows a slow disk, and no overload.
 const SYNCS_A_COMMIT: u32 = 4;
+/// How long a partition may wait for its turn at the disk before its queue is refused.
+const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
 /// An entry takes no more batches once it is this large.
 pub const FULL_ENTRY_BYTES: usize = 256 << 10;
 /// Batches gather while this many entries are in flight, so entries grow with the load.
@@ -69,21 +74,25 @@ impl Replica {
         } else {
             self.begin_confirming();
             let mut room_bytes = outlook.room_bytes;
-            while room_bytes > 0 && self.takes_writes() && self.has_room_for_an_entry(around) {
-                if self.is_braked() {
-                    self.bring_light_forward(outlook.light_bytes.min(self.full_entry_bytes() / 2));
-                }
-                let bytes =
-                    self.propose_entry(room_bytes.min(self.full_entry_bytes()), outlook, around, effects);
-                room_bytes = room_bytes.saturating_sub(bytes);
-                // A queue that moves is worth waiting in. Refusing one batch has all later ones sent again.
-                if !(self.is_slowed(outlook) && self.may_hide_light_callers) {
-                    self.waiting.front_mut().into_iter().for_each(|(since, _)| *since = now);
-                }
+            if self.is_braked() {
+                self.begin_backlog();
             }
-            if self.takes_writes() && !self.waiting.is_empty() && (room_bytes == 0 || outlook.is_disk_busy) {
+            while room_bytes > 0 && self.takes_writes() && self.has_room_for_an_entry(around) {
+                let enough_bytes = room_bytes.min(self.full_entry_bytes());
+                let have_queued = self.take_turns(now, enough_bytes) > 0;
+                let bytes = self.propose_entry((enough_bytes, have_queued), outlook, around, effects);
+                room_bytes = room_bytes.saturating_sub(bytes);
+                self.waiting.front_mut().into_iter().for_each(|(since, _)| *since = now);
+            }
+            if self.takes_writes() && self.waiting_bytes > 0 && (room_bytes == 0 || outlook.is_disk_busy) {
+                self.begin_backlog();
                 self.serve_light_callers(outlook, around, effects);
                 self.is_held_back = room_bytes == 0 && self.has_room_for_an_entry(around);
+            } else if self.waiting_bytes >= FULL_ENTRY_BYTES
+                && self.takes_writes()
+                && self.waiting.iter().take(2).any(|(since, _)| now - *since >= RETRY)
+            {
+                self.begin_backlog();
             }
         }
         self.mind_strays(now, effects);
@@ -98,27 +107,26 @@ impl Replica {
         if self.takes_writes() {
             self.hold_time = REQUEST_TIMEOUT.max(around.peers.sync_time(me).saturating_mul(SYNCS_A_COMMIT));
         }
-        self.refuse_overdue(now, outlook, effects);
+        if self.is_held_back {
+            self.hold_time = self.hold_time.max(LONGEST_WAIT_FOR_ROOM);
+        }
+        self.refuse_overdue(now, effects);
         self.unshare_leftovers();
-        assert_eq!(self.waiting.is_empty(), self.waiting_bytes == 0, "what waits is counted once");
+        assert_eq!(self.waiting_since().is_none(), self.waiting_bytes == 0, "what waits is counted once");
         self.propose_at = self.gathering_ends(around).filter(|at| *at > now).unwrap_or(Instant::NEVER);
     }
 
     /// When the waiting batches stop gathering, even if no entry has committed by then. To miss a slow sync
     /// costs more than a small entry does.
     fn gathering_ends(&self, around: &Surroundings<'_>) -> Option<Instant> {
-        let (since, _) = self.waiting.front()?;
+        let since = self.waiting_since()?;
         let sync_time = around.peers.sync_time(around.store.node());
-        (sync_time >= SLOW_SYNC).then(|| *since + sync_time / 2)
+        (sync_time >= SLOW_SYNC).then(|| since + sync_time / 2)
     }
 
     /// Whether its writes are being slowed, so that a state transfer can catch up.
     fn is_braked(&self) -> bool {
         self.lead.as_ref().is_some_and(|lead| lead.resharding.most_entries.is_some())
-    }
-
-    pub(super) fn is_slowed(&self, outlook: Outlook<'_>) -> bool {
-        outlook.is_disk_busy || self.is_braked()
     }
 
     /// One entry must not by itself outrun a state transfer.
@@ -142,11 +150,11 @@ impl Replica {
         };
         let Some(lead) = &self.lead else { return false };
         lead.has_room_for_answers()
-            && !self.waiting.is_empty()
+            && self.waiting_bytes > 0
             && self.entries_in_flight() < limit.min(lead.resharding.most_entries.unwrap_or(limit))
     }
 
-    /// They have one entry in flight at a time, so what they add to the disk's queue is bounded too.
+    /// Small requests whose turn it is need no room. They have one entry in flight at a time, which bounds what they add to the disk's queue.
     fn serve_light_callers(
         &mut self,
         outlook: Outlook<'_>,
@@ -156,10 +164,12 @@ impl Replica {
         let (applied, before) = (self.group.applied().index, self.entries_in_flight());
         let may_go = |lead: &Lead| lead.overtaken_at <= applied && lead.has_room_for_answers();
         if self.lead.as_ref().is_some_and(may_go)
-            && let count @ 1.. = self.bring_light_forward(outlook.light_bytes)
+            && let bytes @ 1.. = self.take_light_turns(around.now.instant, outlook.light_bytes)
         {
-            let bytes = self.waiting.iter().take(count).map(|(_, request)| request.bytes()).sum();
-            self.propose_entry(bytes, outlook, around, effects);
+            if !self.backlog.is_empty() {
+                marks::reached("light caller went ahead of a busy disk's queue");
+            }
+            self.propose_entry((bytes, true), outlook, around, effects);
             let after = self.entries_in_flight();
             if let Some(lead) = self.lead.as_mut().filter(|_| after > before) {
                 lead.overtaken_at = applied + after;
@@ -168,9 +178,10 @@ impl Replica {
     }
 
     /// Turns requests at the front of the queue into one entry, until they make `enough_bytes`. Gives their size.
+    /// Only if they `have_queued` in a backlog does their wait cost credit. One for an election or a reshard is no sign of overload.
     fn propose_entry(
         &mut self,
-        enough_bytes: usize,
+        (enough_bytes, have_queued): (usize, bool),
         outlook: Outlook<'_>,
         around: &mut Surroundings<'_>,
         effects: &mut Vec<Effect>,
@@ -185,17 +196,23 @@ impl Replica {
         }
         self.waiting_bytes -= bytes;
         let record_bytes = bytes - count * size_of::<PartitionRequest>();
+        let credit_of =
+            |(since, _): &(Instant, _)| Credit::after(around.now.instant - *since, outlook.target_wait);
+        let credits =
+            Vec::from_iter(self.waiting.range(..if have_queued { count } else { 0 }).map(credit_of));
         let requests = self.waiting.drain(..count).map(|(_, request)| request).collect();
         lead.appender.finish((requests, since), &self.state, |appender, requests| {
             let mut draft =
                 appender.draft((&self.spec, &self.state), record_bytes, &outlook, around.now.wall);
-            for request in requests {
+            for (place, request) in requests.iter().enumerate() {
                 let Task::Write(writes) = &request.task else {
                     lead.confirming.push_back((self.group.confirm_leadership(), request.clone()));
                     continue;
                 };
+                let earlier = draft.requests();
                 let refusals =
                     appender.add(&mut draft, (request.caller, writes), (&self.spec, &self.state), around);
+                credits.get(place).inspect(|credit| draft.grant(earlier, **credit));
                 effects.extend(refusals.map(|acks| Effect::Answer(request.caller, acks.into())));
             }
             draft

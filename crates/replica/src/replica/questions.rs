@@ -52,7 +52,7 @@ impl Replica {
                     effects.push(Effect::Answer(request.caller, NodeFrame::Reply(*id, Ok(response)).into()));
                 }
                 _ if self.is_final() => effects.push(Effect::Redirect(request)),
-                _ => effects.extend(self.submit(now, request).map(|it| Effect::Answer(it.caller, it.busy()))),
+                _ => self.submit(now, request),
             }
         }
     }

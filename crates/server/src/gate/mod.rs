@@ -4,6 +4,7 @@
 //! frame goes straight through.
 
 mod allowance;
+mod quota;
 mod rules;
 
 use std::collections::VecDeque;
@@ -21,6 +22,7 @@ use tidelog_security::{ClusterKey, Secret};
 use crate::net::Service;
 use crate::places::FEW;
 use allowance::Allowance;
+use quota::WriteQuota;
 use rules::{Bearer, CUT_OFF};
 
 /// For how long a node that hears from no other goes on honouring credentials.
@@ -89,7 +91,11 @@ impl Gate {
         let (mut refusals, is_cut_off) = (Vec::new(), self.is_cut_off(now));
         let (map, allowance) = (self.node.map(), self.allowances.entry(id).or_default());
         let is_map_old = !self.has_joined || self.node.is_map_catching_up();
+        let is_metered = matches!(frame, ClientFrame::Produce(_) | ClientFrame::ProducePacked(_))
+            && self.node.quota_of(id).write_bytes_per_s.is_some();
+        let quota = is_metered.then(|| WriteQuota { meters: self.node.meters_of(id), now: now.instant });
         let mut bearer = Bearer {
+            quota: quota.as_ref(),
             map,
             is_map_old,
             is_cut_off,
@@ -99,6 +105,7 @@ impl Gate {
             has_changed_batches: false,
         };
         let (allowed, is_unchanged) = (bearer.screen(frame, &mut refusals), !bearer.has_changed_batches);
+        refusals.extend(quota.and_then(|it| it.notice()));
         refusals.iter().for_each(|refusal| net.send(conn, refusal));
         if let Some(ClientFrame::Call(call, request)) = &allowed
             && let Request::Bootstrap(bootstrap)
@@ -216,6 +223,10 @@ impl Service for Gate {
 
     fn crosses_zones(&self, conn: ConnId) -> bool {
         self.node.crosses_zones(conn)
+    }
+
+    fn stream_of_client(&mut self, conn: ConnId) -> Option<tidelog_protocol::StreamId> {
+        self.node.stream_of_client(conn)
     }
 
     fn restrict(&mut self, now: Now, conn: ConnId, id: CredentialId, net: &mut dyn Network) {

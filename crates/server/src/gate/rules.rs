@@ -25,6 +25,7 @@ pub(super) struct Bearer<'a> {
     pub is_cut_off: bool,
     pub id: CredentialId,
     pub allowance: &'a mut Allowance,
+    pub quota: Option<&'a super::WriteQuota>,
     pub now: Instant,
     /// The frame's batches cannot be passed on as they came.
     pub has_changed_batches: bool,
@@ -93,7 +94,7 @@ impl<'a> Bearer<'a> {
         if may_be_redirected && !self.allowance.spend(self.now, || redirect_bytes(self.map, batch)) {
             return Err(AckStatus::Busy);
         }
-        Ok(())
+        if self.quota.is_none_or(|quota| quota.admits(batch)) { Ok(()) } else { Err(AckStatus::Busy) }
     }
 
     fn admit_call(&mut self, request: &mut Request) -> Result<(), Refusal> {

@@ -123,6 +123,11 @@ impl Figures {
             ("saved_bytes", "The size of those records", node.bytes_saved),
             ("saved_compressed_bytes", "Their size as stored and replicated", node.packed_bytes_saved),
             ("redirects", "Writes refused because their partition had ended", node.redirects),
+            (
+                "credit_cuts",
+                "Answers that slowed its producers because their writes had queued",
+                node.credit_cuts,
+            ),
             ("busy_refusals", "Writes refused because a queue or the disk was full", node.busy),
             ("elections_won", "Times that this node became a partition's leader", node.elections_won),
             ("metadata_requests", "Reports and calls served for the metadata group", node.metadata_requests),

@@ -89,6 +89,11 @@ pub(crate) trait Service: Endpoint {
         false
     }
 
+    /// The stream by which a client shares the loop with others.
+    fn stream_of_client(&mut self, _conn: ConnId) -> Option<tidelog_protocol::StreamId> {
+        None
+    }
+
     /// From its greeting on, the client on `conn` may do only what this credential allows.
     fn restrict(&mut self, now: Now, conn: ConnId, id: CredentialId, net: &mut dyn Network);
 }

@@ -1,6 +1,6 @@
 //! Reading what has arrived, fairly.
 //!
-//! Every node is heard in every turn. Clients share a budget in rotation, so a firehose delays a trickle by one
+//! Every node is heard in every turn. Clients share a budget in a [fair line](tidelog_flow::Line), so a firehose delays a trickle by one
 //! slice, and under overload the queue forms in the clients' own sockets while replication and heartbeats go on.
 //! [Large frames](super::large_frames) are finished one after another. Clients that wait are [told so](Reassurance).
 
@@ -75,8 +75,8 @@ impl Sockets {
             }
         };
         let (turn_bytes, mut spent_bytes) = (budget.of(CLIENT_BYTES_PER_TURN), 0);
-        for _ in 0..waiting {
-            let Some(conn) = self.table.readable_clients.pop_front() else { break };
+        self.table.readable_clients.begin_turn(|conn| service.stream_of_client(conn));
+        while let Some(conn) = self.table.readable_clients.pop() {
             spent_bytes += self.hear(now, conn, budget.of(slice_bytes), service).max(READ_COST_BYTES);
             if spent_bytes >= if large_frames > 0 { turn_bytes / 2 } else { turn_bytes } {
                 break;

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Registry, Token};
+use tidelog_flow::Line;
 use tidelog_protocol::net::{ConnId, Network, Pressure};
 use tidelog_protocol::wire::NodeFrame;
 use tidelog_protocol::{Address, CredentialId, FastMap, Instant, frame};
@@ -32,7 +33,7 @@ pub(super) struct Table {
     pub open: FastMap<ConnId, Connection>,
     /// Nodes have a queue of their own, so that no crowd of clients can delay a heartbeat.
     pub readable_nodes: VecDeque<ConnId>,
-    pub readable_clients: VecDeque<ConnId>,
+    pub readable_clients: Line,
     pub large_frames: LargeFrames,
     /// Strangers that are about to greet. They cannot be told that the node is busy, and some are nodes, so they do not
     /// wait behind the clients. Nor behind new handshakes, or the work on their own would be wasted.
@@ -67,7 +68,7 @@ impl Table {
             last_id: 0,
             open: FastMap::default(),
             readable_nodes: VecDeque::new(),
-            readable_clients: VecDeque::new(),
+            readable_clients: Line::default(),
             large_frames: LargeFrames::default(),
             greetings: VecDeque::new(),
             handshakes: VecDeque::new(),
@@ -140,8 +141,10 @@ impl Table {
 
     /// Whether anything is left over for the next turn.
     pub fn has_work(&self) -> bool {
-        let queues = [&self.readable_nodes, &self.readable_clients, &self.greetings, &self.handshakes];
-        !self.failed.is_empty() || self.large_frames.len() > 0 || queues.iter().any(|queue| !queue.is_empty())
+        let queues = [&self.readable_nodes, &self.greetings, &self.handshakes];
+        !self.failed.is_empty()
+            || self.readable_clients.len() + self.large_frames.len() > 0
+            || queues.iter().any(|queue| !queue.is_empty())
     }
 
     pub fn queue_read(&mut self, conn: ConnId) {
@@ -152,7 +155,7 @@ impl Table {
                 Party::Client if let Some(since) = connection.large_frame_since => {
                     self.large_frames.push(since, conn)
                 }
-                Party::Client => self.readable_clients.push_back(conn),
+                Party::Client => self.readable_clients.push(conn),
                 Party::Stranger(_) if connection.awaits_hello() => self.handshakes.push_front(conn),
                 Party::Stranger(_) => self.greetings.push_back(conn),
             }
@@ -161,7 +164,7 @@ impl Table {
 
     /// Tells the clients that have long waited to be read that the node is alive.
     pub fn reassure_all(&mut self, now: Instant) {
-        let waiting: Vec<_> = self.readable_clients.iter().copied().chain(self.large_frames.iter()).collect();
+        let waiting: Vec<_> = self.readable_clients.iter().chain(self.large_frames.iter()).collect();
         waiting.into_iter().for_each(|conn| self.reassure(now, conn));
     }
 

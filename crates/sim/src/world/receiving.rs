@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use tidelog_flow::Line;
 use tidelog_node::{LONG_TURN, Node, Reassurance};
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::{Instant, Now, Random};
@@ -53,7 +54,7 @@ impl Costs {
 pub(super) struct Unread {
     sockets: BTreeMap<ConnId, (VecDeque<Arrival>, Reassurance)>,
     /// Those of them that are not empty.
-    line: VecDeque<ConnId>,
+    line: Line,
     reassure_at: Instant,
 }
 
@@ -64,13 +65,19 @@ impl Unread {
 
     fn push(&mut self, arrival: Arrival) {
         let (arrivals, _) = self.sockets.entry(arrival.conn()).or_default();
-        self.line.extend(arrivals.is_empty().then_some(arrival.conn()));
+        if arrivals.is_empty() {
+            self.line.push(arrival.conn());
+        }
         arrivals.push_back(arrival);
     }
 
     /// One read of the first client in line, which then goes to the back.
-    fn next_slice(&mut self) -> Option<Vec<Arrival>> {
-        let (conn, mut slice, mut bytes) = (self.line.pop_front()?, Vec::new(), 0);
+    fn next_slice(&mut self, node: &mut Node) -> Option<Vec<Arrival>> {
+        let conn = self.line.pop().or_else(|| {
+            self.line.begin_turn(|conn| node.stream_of_client(conn));
+            self.line.pop()
+        })?;
+        let (mut slice, mut bytes) = (Vec::new(), 0);
         let (arrivals, reassurance) = self.sockets.get_mut(&conn)?;
         while let Some(arrival) = arrivals.pop_front_if(|_| bytes < SLICE_BYTES) {
             bytes += if let Arrival::Frame(_, frame) = &arrival { frame.len() } else { 0 };
@@ -79,7 +86,7 @@ impl Unread {
         if arrivals.is_empty() {
             reassurance.on_served()
         } else {
-            self.line.push_back(conn)
+            self.line.push(conn)
         }
         Some(slice)
     }
@@ -89,9 +96,9 @@ impl Unread {
             return;
         }
         self.reassure_at = now + Reassurance::EVERY;
-        for conn in &self.line {
-            let Some((_, reassurance)) = self.sockets.get_mut(conn) else { continue };
-            reassurance.on_waiting(now, self.line.len()).iter().for_each(|word| net.send(*conn, word));
+        for conn in self.line.iter() {
+            let Some((_, reassurance)) = self.sockets.get_mut(&conn) else { continue };
+            reassurance.on_waiting(now, self.line.len()).iter().for_each(|word| net.send(conn, word));
         }
     }
 }
@@ -127,9 +134,12 @@ impl Receiving<'_, '_> {
             }
         }
         let limit = LONG_TURN.max(took + LEAST_FOR_CLIENTS);
+        if reads_clients {
+            unread.line.begin_turn(|conn| self.node.stream_of_client(conn));
+        }
         while reads_clients
             && took < limit
-            && let Some(slice) = unread.next_slice()
+            && let Some(slice) = unread.next_slice(self.node)
         {
             took += self.costs.per_call;
             for arrival in slice {

@@ -496,10 +496,9 @@ fn a_backlog_from_slow_syncs_is_soon_saved_by_nodes_with_time_to_spare() {
     a_backlog_is_saved_once_syncs_are_quick(ms(400), Duration::ZERO);
 }
 
-/// The load takes over half of their time, and the backlog is more than they can take in within 5 s.
+/// The load takes over half of their time, so they have none for batches that are sent again.
 #[test]
-#[should_panic(expected = "the backlog takes over 5 s")]
-fn known_issue_a_backlog_from_slow_syncs_waits_for_busy_processors() {
+fn a_backlog_from_slow_syncs_is_soon_saved_by_busy_processors() {
     a_backlog_is_saved_once_syncs_are_quick(ms(800), Duration::from_nanos(100));
 }
 
@@ -525,24 +524,34 @@ fn known_issue_a_death_in_a_large_fleets_flood_can_hold_a_small_write() {
 /// Their batches are on both sides of what is spared, so a later one can be taken when an earlier one was refused.
 #[test]
 fn kafka_producers_keep_their_order_while_only_light_batches_are_taken() {
-    at_full_size(3, 2).with_slots(8).reaches_by_chance("light caller was spared").play(|s| {
-        s.nodes().for_each(|node| s.throttle_disk(node, 2000));
-        for padding_bytes in [0, 300, 1000, 3000, 6000, 12_000] {
-            for conduct in [Conduct::Overtaking, Conduct::InOrder] {
-                for id in [None, s.issue_producer_id()] {
-                    let (pause, timeout) = (ms(10), secs(2));
-                    s.add_slot_producer(Sending { id, pause, timeout, loss: 0.0, padding_bytes, conduct });
+    at_full_size(3, 2)
+        .with_slots(8)
+        .reaches_by_chance("light caller went ahead of a busy disk's queue")
+        .play(|s| {
+            s.nodes().for_each(|node| s.throttle_disk(node, 2000));
+            for padding_bytes in [0, 300, 1000, 3000, 6000, 12_000] {
+                for conduct in [Conduct::Overtaking, Conduct::InOrder] {
+                    for id in [None, s.issue_producer_id()] {
+                        let (pause, timeout) = (ms(10), secs(2));
+                        s.add_slot_producer(Sending {
+                            id,
+                            pause,
+                            timeout,
+                            loss: 0.0,
+                            padding_bytes,
+                            conduct,
+                        });
+                    }
                 }
             }
-        }
-        s.wait(secs(6));
-        let leader = s.leader(P1);
-        s.kill_silently(leader);
-        s.wait(secs(4));
-        s.split(P2);
-        s.wait(secs(4));
-        s.nodes().for_each(|node| s.repair_disk(node));
-    });
+            s.wait(secs(6));
+            let leader = s.leader(P1);
+            s.kill_silently(leader);
+            s.wait(secs(4));
+            s.split(P2);
+            s.wait(secs(4));
+            s.nodes().for_each(|node| s.repair_disk(node));
+        });
 }
 
 /// Its producer sends 20 kB a second, and each of the others 30 kB. This ends at the first seed that shows it.

@@ -336,7 +336,13 @@ fn votes_take_half_a_second_to_come_back() {
 fn known_issue_two_nodes_that_reach_only_each_other_honour_a_revoked_credential() {
     Scenario::of(5, 1).play(|s| {
         let (id, grants) = (CredentialId(1), vec![Grant { right: Right::Consume, stream: None }]);
-        s.administer(AdminChange::Issue(Credential { id, name: "reader".into(), grants, revoked: false }));
+        s.administer(AdminChange::Issue(Credential {
+            id,
+            name: "reader".into(),
+            grants,
+            revoked: false,
+            quota: Default::default(),
+        }));
         s.wait(secs(1));
         let voters = s.members::<3>(METADATA);
         let pair = Vec::from_iter(s.nodes().filter(|node| !voters.contains(node)));

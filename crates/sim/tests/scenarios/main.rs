@@ -45,6 +45,7 @@ mod gaps;
 mod given_up_history;
 mod giving_up;
 mod giving_up_late;
+mod goodput;
 mod groups;
 mod health;
 mod heirs;

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::wire::{Ack, AckStatus, Acks, Refusal, Routes};
+use tidelog_protocol::wire::{Ack, AckStatus, Acks, Credit, Refusal, Routes};
 use tidelog_protocol::{Instant, marks, prefetch};
 
 use super::producer::StreamLookup;
@@ -12,11 +12,11 @@ use crate::Reason;
 
 impl<T> Pool<T> {
     pub(super) fn on_acks(&mut self, now: Instant, conn: ConnId, acks: Acks, net: &mut dyn Network) {
-        let is_overloaded = acks.is_overloaded;
+        let credit = acks.credit;
         self.buffer.holes.now = now;
         self.timetable.on_acks(acks.iter().nth(1).is_some(), self.queues.flowing_bytes());
         if acks.iter().any(|ack| matches!(ack.status, AckStatus::Committed { .. })) {
-            self.endpoints.on_saved(now, conn, is_overloaded);
+            self.endpoints.on_saved(now, conn, !credit.is_ample());
         }
         let (mut acks, mut lot) = (acks.iter(), SmallVec::<[Ack; LOOKAHEAD]>::new());
         loop {
@@ -27,7 +27,7 @@ impl<T> Pool<T> {
             self.prefetch_for(&lot);
             for Ack { tag, status } in lot.drain(..) {
                 if let Some(slot) = self.queues.find(tag) {
-                    self.on_ack(now, (conn, is_overloaded), slot, status, net);
+                    self.on_ack(now, (conn, credit), slot, status, net);
                 }
             }
         }
@@ -45,7 +45,7 @@ impl<T> Pool<T> {
     fn on_ack(
         &mut self,
         now: Instant,
-        (conn, is_overloaded): (ConnId, bool),
+        (conn, credit): (ConnId, Credit),
         slot: Slot,
         status: AckStatus,
         net: &mut dyn Network,
@@ -79,7 +79,7 @@ impl<T> Pool<T> {
                 queue.decide(now, next_seq, &placement, &mut self.buffer);
                 if let Some(waited) = waited {
                     let acked = bytes.saturating_sub(queue.flowing_bytes());
-                    self.flow.on_ack(now, waited, is_overloaded, acked, in_flight);
+                    self.flow.on_ack(now, waited, credit, acked, in_flight);
                 }
                 if queue.is_empty() {
                     self.producers[owner].rest(slot, &mut self.queues);
@@ -125,7 +125,7 @@ impl<T> Pool<T> {
             AckStatus::Busy => {
                 self.stats.busy += 1;
                 if queue.flowing_bytes() > 0 {
-                    self.flow.on_congestion(queue.flowing_bytes(), in_flight);
+                    self.flow.on_refused(queue.flowing_bytes(), in_flight);
                 }
                 queue.on_refused(now, true, self.endpoints.random());
                 self.queues.open_breaker(slot);

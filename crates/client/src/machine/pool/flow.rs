@@ -1,28 +1,18 @@
-//! Flow control: one congestion window for a pool, and the round trip that it has measured.
+//! Flow control: the [credit](Credit) that the nodes have granted a pool, and the round trip that it has measured.
 //!
-//! What does not fit in the window waits in the pool, where it costs the cluster nothing, makes batches
-//! larger, and cannot be lost. Bytes that meet congestion shrink the window, and all others grow it.
-//!
-//! Congestion is a full queue, or an ack that is late *and* has passed an overloaded node. Lateness alone is
-//! not: a slow disk or a far zone needs more in flight, and not less.
+//! The *window* is that credit, used or not. What does not fit in it waits in the pool, where it costs the cluster nothing,
+//! makes batches larger, and cannot be lost. The pool draws no conclusion from lateness alone: a slow disk or a far zone needs
+//! more in flight, and only the nodes can tell those from a queue.
 
 use std::time::Duration;
 
-use tidelog_protocol::timing::{ACK_TIMEOUT, POLL, REQUEST_TIMEOUT};
+use tidelog_protocol::timing::{ACK_TIMEOUT, POLL, RECENT, REQUEST_TIMEOUT};
+use tidelog_protocol::wire::Credit;
 use tidelog_protocol::{Instant, marks};
 
-/// About sixteen small records.
+/// About sixteen small records. A pool gets this much in each round trip beyond its grants, so pools that are cut alike
+/// come to have equal windows.
 const MIN_WINDOW_BYTES: usize = 2 << 10;
-/// Batches grow with a backlog, until one fills the least window. A pool would then serve one partition in each round
-/// trip, and the rest would wait for as many round trips as there are partitions. So this many queues may have a batch
-/// in flight whatever the window, within an allowance.
-const MIN_QUEUES_IN_FLIGHT: usize = 16;
-const MAX_ALLOWANCE_BYTES: usize = MIN_QUEUES_IN_FLIGHT * MIN_WINDOW_BYTES;
-/// An ack that takes longer halves the allowance. If it were fixed, a crowd of pools could keep more in flight than
-/// starved nodes work off in a request's timeout, and nothing would be saved.
-const VERY_LATE: Duration = ACK_TIMEOUT.saturating_mul(2);
-/// Under overload the window grows by one byte for so many that are acknowledged in time.
-const ACKED_FOR_A_WINDOW_BYTE: usize = 4;
 /// A frame is sent once it is this big. One more batch still leaves it well under a node's limit.
 const MAX_FRAME_BYTES: usize = 256 << 10;
 /// Frames grow again by one byte for so many that are acknowledged.
@@ -35,7 +25,11 @@ const AVERAGED_OVER: u32 = 16;
 pub(super) struct Flow {
     window_bytes: usize,
     max_window_bytes: usize,
-    allowance_bytes: usize,
+    /// What was in flight after the last send, and what the acks since then have left of that.
+    used_bytes: usize,
+    left_bytes: usize,
+    /// While its quota is overdrawn: until when, and its credit for afterwards.
+    throttled: Option<(Instant, Credit)>,
     frame_bytes: usize,
     /// What has been acknowledged on the present connection.
     acked_bytes: usize,
@@ -50,7 +44,9 @@ impl Flow {
         Self {
             window_bytes,
             max_window_bytes: window_bytes,
-            allowance_bytes: MIN_WINDOW_BYTES,
+            used_bytes: 0,
+            left_bytes: 0,
+            throttled: None,
             frame_bytes: MAX_FRAME_BYTES,
             acked_bytes: 0,
             round_trip: Duration::ZERO,
@@ -58,23 +54,41 @@ impl Flow {
         }
     }
 
-    /// How many bytes may be in flight before a queue that has none there must wait, while so many `queues` have some.
-    pub fn window_beside(&self, queues: usize) -> usize {
-        let least_bytes = if queues < MIN_QUEUES_IN_FLIGHT { self.allowance_bytes } else { 0 };
-        self.window_bytes.max(least_bytes.min(self.max_window_bytes))
+    /// If one batch can fill the window: how much may join so many `bytes`, and leave it open for that.
+    pub fn room_for_small(&self, bytes: usize) -> Option<usize> {
+        self.window_bytes.checked_sub(bytes + 1).filter(|_| self.window_bytes < MAX_FRAME_BYTES)
     }
 
-    /// If one batch can fill the window: how much may join so many `bytes` of so many `queues`, and leave it open for that.
-    pub fn room_for_small(&self, bytes: usize, queues: usize) -> Option<usize> {
-        let applies = self.window_bytes < MAX_FRAME_BYTES && queues + 1 < MIN_QUEUES_IN_FLIGHT;
-        self.window_beside(queues).checked_sub(bytes + 1).filter(|_| applies)
+    /// A batch takes no more records once it is this big.
+    pub fn batch_bytes(&self) -> usize {
+        if self.window_bytes < self.max_window_bytes {
+            self.frame_bytes.min(self.window_bytes)
+        } else {
+            self.frame_bytes
+        }
     }
 
     pub fn window_bytes(&self) -> usize {
-        self.window_bytes
+        if self.throttled.is_some() { 0 } else { self.window_bytes }
     }
 
-    /// A batch or a frame takes no more once it is this big.
+    /// Shuts the window for a `pause`. It is cut short if it is long, since the quota may be raised meanwhile.
+    pub fn on_throttled(&mut self, now: Instant, pause: Duration, credit: Credit, in_flight: usize) {
+        if self.throttled.replace((now + pause.min(RECENT), credit)).is_none() {
+            self.window_bytes = self.window_bytes.min(in_flight);
+        }
+    }
+
+    /// Opens the window again if such a pause is over. Otherwise it says when that will be.
+    pub fn end_pause(&mut self, now: Instant) -> Instant {
+        if let Some((_, credit)) = self.throttled.take_if(|(until, _)| *until <= now) {
+            self.window_bytes =
+                self.max_window_bytes.min(credit.for_bytes(self.window_bytes) + MIN_WINDOW_BYTES);
+        }
+        self.throttled.map_or(Instant::NEVER, |(until, _)| until)
+    }
+
+    /// A frame takes no more once it is this big.
     pub fn frame_bytes(&self) -> usize {
         self.frame_bytes
     }
@@ -93,39 +107,39 @@ impl Flow {
     }
 
     /// So many `bytes` were acknowledged after they had `waited`, while so many were `in_flight`.
-    pub fn on_ack(
-        &mut self,
-        now: Instant,
-        waited: Duration,
-        is_overloaded: bool,
-        bytes: usize,
-        in_flight: usize,
-    ) {
+    pub fn on_ack(&mut self, now: Instant, waited: Duration, credit: Credit, bytes: usize, in_flight: usize) {
         self.round_trip = (self.round_trip * (AVERAGED_OVER - 1) + waited) / AVERAGED_OVER;
         (self.acked_at, self.acked_bytes) = (now, self.acked_bytes.saturating_add(bytes));
         self.frame_bytes = MAX_FRAME_BYTES.min(self.frame_bytes + bytes / ACKED_FOR_A_FRAME_BYTE);
-        let growth_bytes = bytes / ACKED_FOR_A_WINDOW_BYTE;
-        self.allowance_bytes = if waited > VERY_LATE {
-            MIN_WINDOW_BYTES.max(self.allowance_bytes / 2)
-        } else {
-            MAX_ALLOWANCE_BYTES.min(self.allowance_bytes + growth_bytes)
-        };
-        if !is_overloaded {
+        if credit.is_ample() {
             // A longer wait was for an outage, and says nothing of the next.
             self.round_trip = self.round_trip.min(REQUEST_TIMEOUT);
-            self.window_bytes = self.max_window_bytes.min(self.window_bytes + bytes);
-        } else if waited > ACK_TIMEOUT * 4 / 5 {
-            marks::reached("pool throttled itself");
-            self.on_congestion(2 * bytes, in_flight);
-        } else {
-            // A node may be overloaded for hours, and by others.
-            self.window_bytes = self.max_window_bytes.min(self.window_bytes + growth_bytes);
         }
+        let credit =
+            if credit == Credit::UNTIMED { Credit::after(waited, Credit::UNTIMED_TARGET) } else { credit };
+        self.renew(bytes, credit.for_bytes(bytes), in_flight);
     }
 
-    /// So many `bytes` have met congestion, while so many were `in_flight`.
-    pub fn on_congestion(&mut self, bytes: usize, in_flight: usize) {
-        self.window_bytes = MIN_WINDOW_BYTES.max(self.window_bytes.min(in_flight).saturating_sub(bytes / 2));
+    /// So many `bytes` have met a full queue, while so many were `in_flight`.
+    pub fn on_refused(&mut self, bytes: usize, in_flight: usize) {
+        self.renew(bytes, bytes / 2, in_flight);
+    }
+
+    /// Of the bytes `in_flight`, so many are settled, and `granted_bytes` take their place.
+    fn renew(&mut self, bytes: usize, granted_bytes: usize, in_flight: usize) {
+        if in_flight > std::mem::replace(&mut self.left_bytes, in_flight.saturating_sub(bytes)) {
+            self.used_bytes = in_flight;
+        }
+        if granted_bytes < bytes {
+            marks::reached("pool throttled itself");
+            // Credit that is not in use lapses, or a cut would not be felt until that was gone.
+            self.window_bytes = self.window_bytes.min(self.used_bytes);
+        } else if self.window_bytes == self.max_window_bytes || self.throttled.is_some() {
+            return;
+        }
+        let free_bytes = MIN_WINDOW_BYTES * bytes / self.used_bytes.max(bytes).max(1);
+        let window_bytes = (self.window_bytes + granted_bytes + free_bytes).saturating_sub(bytes);
+        self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, self.max_window_bytes);
     }
 
     /// How long an ack may take before it is asked for. While others keep coming, it is likely in a queue that moves.
@@ -141,21 +155,21 @@ mod tests {
     const LATE: Duration = Duration::from_millis(400);
 
     #[test]
-    fn lateness_shrinks_the_window_only_when_a_node_is_overloaded() {
-        let mut flow = Flow::new(6 << 20);
-        flow.on_ack(Instant(0), LATE, false, 1000, 50_000);
+    fn the_window_follows_the_credit_and_not_the_lateness() {
+        let (mut flow, half) = (Flow::new(6 << 20), Credit::after(LATE * 4, LATE));
+        flow.on_ack(Instant(0), LATE, Credit::AMPLE, 1000, 1000);
         assert_eq!(flow.window_bytes(), 1 << 20);
-        flow.on_ack(Instant(0), LATE, true, 1000, 50_000);
-        assert_eq!(flow.window_bytes(), 49_000);
-        flow.on_ack(Instant(0), LATE, false, 1000, 49_000);
-        assert_eq!(flow.window_bytes(), 50_000);
+        (1..=8).rev().for_each(|left| flow.on_ack(Instant(0), LATE, half, 8000, left * 8000));
+        assert_eq!(flow.window_bytes(), 32_000 + MIN_WINDOW_BYTES);
+        flow.on_ack(Instant(0), LATE, Credit::AMPLE, 30_000, 30_000);
+        assert_eq!(flow.window_bytes(), 62_000 + 2 * MIN_WINDOW_BYTES);
     }
 
     #[test]
     fn frames_are_cut_to_a_part_of_what_the_last_connection_carried() {
         let mut flow = Flow::new(6 << 20);
         let frames = [10 << 20, 80_000, 0].map(|acked_bytes| {
-            flow.on_ack(Instant(0), LATE, false, acked_bytes, acked_bytes);
+            flow.on_ack(Instant(0), LATE, Credit::AMPLE, acked_bytes, acked_bytes);
             flow.on_connection_lost();
             flow.frame_bytes()
         });
@@ -165,7 +179,7 @@ mod tests {
     #[test]
     fn slow_acks_lengthen_the_timeout_until_they_stop() {
         let mut flow = Flow::new(6 << 20);
-        (0..100).for_each(|_| flow.on_ack(Instant(0), LATE, false, 1, 1));
+        (0..100).for_each(|_| flow.on_ack(Instant(0), LATE, Credit::AMPLE, 1, 1));
         assert!(flow.ack_timeout(Instant(0)) > LATE * 2);
         assert_eq!(flow.ack_timeout(Instant(0) + Duration::from_secs(2)), ACK_TIMEOUT);
     }

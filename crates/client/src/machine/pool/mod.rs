@@ -360,6 +360,9 @@ impl<T> Endpoint for Pool<T> {
                 self.timetable.on_told(now.instant, told, self.endpoints.slack(now.instant, conn))
             }
             Some(NodeFrame::NewRoutes(routes)) => self.pushed.add(now.instant, routes),
+            Some(NodeFrame::Throttled(pause, credit)) => {
+                self.flow.on_throttled(now.instant, pause, credit, self.queues.flowing_bytes())
+            }
             Some(NodeFrame::Denied(why)) => self.on_denied(&why),
             _ => {}
         }
@@ -394,7 +397,7 @@ impl<T> Endpoint for Pool<T> {
         // While records only linger, the entry node owes nothing, and pinging it would cost more than lingering saves.
         let only_lingers = now < self.send_at && self.queues.flowing_bytes() == 0;
         let is_waiting = !self.queues.is_empty() && !only_lingers;
-        let mut wake = self.endpoints.tend(now, is_waiting, net);
+        let mut wake = self.endpoints.tend(now, is_waiting, net).min(self.flow.end_pause(now));
         if let Some(conn) = self.endpoints.entry_conn() {
             if self.entry.replace(conn).is_some_and(|last| last != conn) && is_waiting {
                 self.flow.on_connection_lost();

@@ -34,8 +34,6 @@ pub(super) struct Queues<T> {
     first_due: Instant,
     /// What counts against the window.
     flowing_bytes: usize,
-    /// How many queues have a share of that.
-    flowing_queues: usize,
 }
 
 #[derive(Debug)]
@@ -54,10 +52,9 @@ struct Entry<T> {
 
 impl<T> Queues<T> {
     pub fn new() -> Self {
-        let (entries, free, ready, rerouted, probing, breakers, flowing_bytes, flowing_queues) =
-            Default::default();
+        let (entries, free, ready, rerouted, probing, breakers, flowing_bytes) = Default::default();
         let first_due = Instant::NEVER;
-        Self { entries, free, ready, rerouted, probing, breakers, first_due, flowing_bytes, flowing_queues }
+        Self { entries, free, ready, rerouted, probing, breakers, first_due, flowing_bytes }
     }
 
     pub fn len(&self) -> usize {
@@ -102,7 +99,6 @@ impl<T> Queues<T> {
         self.free.push(slot);
         self.end_reroute(slot);
         let entry = &mut self.entries[slot as usize];
-        self.flowing_queues -= usize::from(entry.flowing_bytes > 0);
         self.flowing_bytes -= std::mem::take(&mut entry.flowing_bytes);
         (entry.generation, entry.is_stopped) = (entry.generation.wrapping_add(1), false);
         if self.breakers.is_tried_by(partition, slot) {
@@ -171,8 +167,6 @@ impl<T> Queues<T> {
         }
         self.first_due = self.first_due.min(queue.due());
         let flowing_bytes = if entry.is_stopped { 0 } else { queue.flowing_bytes() };
-        self.flowing_queues += usize::from(flowing_bytes > 0);
-        self.flowing_queues -= usize::from(entry.flowing_bytes > 0);
         self.flowing_bytes += flowing_bytes;
         self.flowing_bytes -= std::mem::replace(&mut entry.flowing_bytes, flowing_bytes);
     }
@@ -218,11 +212,7 @@ impl<T> Queues<T> {
         }
         loop {
             let slot = self.first_in_line()?;
-            let window_bytes = match self.entries[slot as usize].flowing_bytes {
-                0 => flow.window_beside(self.flowing_queues),
-                _ => flow.window_bytes(),
-            };
-            if self.flowing_bytes >= window_bytes {
+            if self.flowing_bytes >= flow.window_bytes() {
                 return None;
             }
             if let Some(small) = self.take_small_before(slot, flow) {
@@ -245,7 +235,7 @@ impl<T> Queues<T> {
     /// In a narrow window a backlog sends one large batch in each round trip, and a light producer would wait for one of every
     /// partition. So queues that have little go ahead of such a batch, as long as they leave it room to follow.
     fn take_small_before(&mut self, first: Slot, flow: &Flow) -> Option<Slot> {
-        let room_bytes = flow.room_for_small(self.flowing_bytes, self.flowing_queues)?;
+        let room_bytes = flow.room_for_small(self.flowing_bytes)?;
         let fits = |slot: Slot, bytes| {
             self.entries[slot as usize].queue.as_ref().is_none_or(|it| it.has_at_most(bytes))
         };

@@ -106,7 +106,7 @@ impl<T> Pool<T> {
         records.clear();
         let Numbering { first_seq, unsettled, fresh, follows_holes } = queue.next_batch(
             now,
-            (records, self.flow.frame_bytes()),
+            (records, self.flow.batch_bytes()),
             &self.buffer.holes,
             self.endpoints.random(),
         );

@@ -298,7 +298,7 @@ impl<T> SlotWriter<T> {
 
     fn on_acks(&mut self, now: Instant, conn: ConnId, acks: Acks, net: &mut dyn Network) {
         if acks.iter().any(|ack| matches!(ack.status, AckStatus::Committed { .. })) {
-            self.endpoints.on_saved(now, conn, acks.is_overloaded);
+            self.endpoints.on_saved(now, conn, !acks.credit.is_ample());
         }
         for Ack { tag, status } in acks.iter() {
             self.on_ack(now, conn, Subject::of(tag), status, net);

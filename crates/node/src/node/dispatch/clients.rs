@@ -82,7 +82,10 @@ impl Node {
                     (conn, self.clients.is_in_another_zone(conn)),
                     (&subscription, stream),
                     net,
-                )
+                );
+                if let Some(payer) = payer.0.map(|id| (id, self.meters_of(id))) {
+                    self.partitions.feeds_mut().charge_to(conn, subscription.id, payer);
+                }
             }
             Ok(ClientFrame::Credit(id, bytes)) => feeds.credit(now, conn, id, bytes),
             Ok(ClientFrame::Unsubscribe(id)) => feeds.unsubscribe(conn, id),

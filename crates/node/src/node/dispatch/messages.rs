@@ -19,9 +19,10 @@ impl Node {
                 self.route(request);
             }
             PeerMessage::BurstEnd(end) => self.batcher.on_burst_end(from, end),
-            PeerMessage::Answer(caller, answer) => {
-                match &answer {
+            PeerMessage::Answer(caller, mut answer) => {
+                match &mut answer {
                     Answer::Acks(acks) => {
+                        self.grant_for_link(from, acks);
                         self.learn_from_acks(from, acks);
                         self.scout_if_relay_fails(from, caller, acks);
                     }

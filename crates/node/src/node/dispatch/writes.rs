@@ -2,9 +2,9 @@
 
 use tidelog_control::Standing;
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::wire::{AckStatus, Caller, WriteAcks, Writes};
+use tidelog_protocol::wire::{AckStatus, Batches, Caller, Credit, WriteAcks, Writes};
 use tidelog_protocol::{LogId, NodeId, Timestamp, codec, marks};
-use tidelog_replica::{Answer, PartitionRequest, Task};
+use tidelog_replica::{Answer, MAX_WAITING_BYTES, PartitionRequest, Task};
 
 use crate::batching::{Leg, Traffic};
 use crate::message::PeerMessage;
@@ -26,6 +26,12 @@ impl Node {
         self.cx.counters.batches += self
             .batcher
             .hold_writes(conn, batches, may_wait, |it| (!map.is_foreign(it)).then(|| map.epoch(it)))?;
+        if self.cx.now.instant < self.clients.note_streams_until
+            && let Some(Ok((batch, _))) = Batches::walk(batches).next()
+            && map.stream(batch.stream).is_some()
+        {
+            self.clients.streams.insert(conn, batch.stream);
+        }
         Ok(())
     }
 
@@ -117,8 +123,7 @@ impl Node {
                 relay
             }
         };
-        let is_backed_up = self.cx.peers.transport().is_backed_up(to, request.partition());
-        if !self.cx.peers.has_room_to_relay(to) || (is_backed_up && !request.is_question()) {
+        if !self.cx.peers.has_room_to_relay(to) {
             return self.push_back_on(&request);
         }
         if request.caller.node == self.cx.me && !request.is_question() {
@@ -151,7 +156,6 @@ impl Node {
             cx.peers
                 .post(caller.relay.unwrap_or(caller.node), PeerMessage::Leader(LogId::Partition(id), cx.me));
         }
-        let mut may_wait = true;
         let has_room = match &request.task {
             // Left in silence for as long as slow disks take, the producer would move to another node, and miss its acks.
             Task::Write(writes)
@@ -162,22 +166,14 @@ impl Node {
             }
             Task::Write(writes) if !request.is_probe() => {
                 let (bytes, waiting_bytes) = (writes.encoded.len(), self.partitions.waiting_bytes());
-                may_wait = cx.pace.may_wait(cx.now.instant, bytes, replica.waiting_bytes());
                 self.admission.may_lead(bytes, replica.backlog(bytes), waiting_bytes, (&cx.store).into())
             }
             _ => true,
         };
-        let (taken, refused) = match (has_room, may_wait) {
-            (true, true) => (Some(request), None),
-            // Its entry node has joined many callers' batches, and a light one must not be refused for its company.
-            (true, false) => request.light_and_heavy(cx.pace.spared_bytes()),
-            (false, _) => (None, Some(request)),
-        };
-        if taken.is_some() && refused.is_some() {
-            marks::reached("light caller was spared");
-        }
-        let overflow = taken.and_then(|request| self.partitions.submit(cx.now.instant, request));
-        overflow.iter().chain(&refused).for_each(|request| self.push_back_on(request));
+        // Without memory for more, a request can only take the place of a greedier caller's.
+        let most_bytes = if has_room { MAX_WAITING_BYTES } else { replica.waiting_bytes() };
+        let refused = self.partitions.submit(cx.now.instant, request, most_bytes);
+        refused.iter().for_each(|request| self.push_back_on(request));
     }
 
     fn push_back_on(&mut self, request: &PartitionRequest) {
@@ -191,7 +187,10 @@ impl Node {
         let (cx, mut is_saved) = (&mut self.cx, false);
         if let Answer::Acks(acks) = &mut answer {
             is_saved = acks.are_saved();
-            acks.is_overloaded |= is_saved && cx.is_overloaded;
+            cx.counters.credit_cuts += u64::from(acks.credit.is_cut() && caller.node == cx.me);
+            if is_saved && cx.is_overloaded {
+                acks.credit = acks.credit.min(Credit::UNTIMED);
+            }
         }
         if caller.node == cx.me {
             return match answer {
@@ -210,6 +209,21 @@ impl Node {
         } else if cx.peers.enqueue(to, message) {
             self.batcher.hold_direct_ack(to);
         }
+    }
+
+    /// The acks of requests that queue for the link to `from` get less credit.
+    pub(super) fn grant_for_link(&self, from: NodeId, acks: &mut WriteAcks) {
+        let queued = self.cx.peers.transport().queued_for(from, acks.partition);
+        if !queued.is_zero() {
+            acks.credit = acks.credit.min(Credit::after(queued, self.cx.pace.target_wait()));
+        }
+    }
+
+    /// The stream by which a client shares the loop. The shell asks only while it keeps clients waiting, and only then do
+    /// writes pay for noting it.
+    pub fn stream_of_client(&mut self, conn: ConnId) -> Option<tidelog_protocol::StreamId> {
+        self.clients.note_streams_until = self.cx.now.instant + tidelog_protocol::timing::RECENT;
+        self.clients.streams.get(&conn).copied()
     }
 
     pub(super) fn learn_from_acks(&mut self, from: NodeId, acks: &WriteAcks) {

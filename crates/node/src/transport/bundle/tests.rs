@@ -87,7 +87,8 @@ proptest! {
         let opened = open(&bytes, |message| got.push(message));
         prop_assert!(opened.is_ok() || got.is_empty());
         for (_, writes) in got.iter().filter_map(writes_in) {
-            prop_assert_eq!(&writes.only(|_| true), writes);
+            let whole = writes.clone().by_conn().into_iter().map(|(_, part)| part.encoded.len());
+            prop_assert_eq!(whole.sum::<usize>(), writes.encoded.len());
         }
     }
 }

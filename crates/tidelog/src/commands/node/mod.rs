@@ -192,7 +192,7 @@ fn kafka(service: Arc<tidelog_kafka::Service>) -> KafkaService {
             None if writing.is_stopping() => Err(TooLate::Stopping),
             None => Err(TooLate::Stale),
         });
-        let paused = node.clone();
+        let (paused, metered) = (node.clone(), node.clone());
         let (gate, watched) = (node.clone(), node.clone());
         let until_stopping = Box::pin(node.clone().until_stopping());
         let standing = Standing {
@@ -200,6 +200,7 @@ fn kafka(service: Arc<tidelog_kafka::Service>) -> KafkaService {
             has_hung_up,
             patience,
             has_just_paused: Arc::new(move || paused.has_just_paused()),
+            meters_of: Box::new(move |id| metered.meters_of(id)),
             is_cut_off: Box::new(move || watched.is_cut_off()),
         };
         let brokers = Box::new(move || Box::pin(node.clone().brokers()) as _);

@@ -5,6 +5,7 @@ pub(crate) mod kafka;
 mod memory;
 mod places;
 mod process;
+mod quotas;
 mod restoring;
 mod retries;
 mod revocation;
