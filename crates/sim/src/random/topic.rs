@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use tidelog_protocol::wire::{AdminChange, CallId, Reshard};
-use tidelog_protocol::{Instant, KeyHash, Random, StreamSettings};
+use tidelog_protocol::{Instant, KeyHash, Random, StreamSettings, Version};
 
 use crate::dice::{Dice, ms, secs};
 use crate::{Checked, Conduct, Host, Sending, World};
@@ -102,7 +102,10 @@ impl Topic {
             padding_bytes: random.magnitude(1, 256) as usize,
             conduct,
         };
-        let resends = self.has_vans && !world.checker.clocks.do_keys_expire() && self.conduct.chance(0.5);
+        // An older build takes no numbered readings through Kafka's API, and its blocks can have no holes.
+        let is_current = world.map().version() >= Version::FOURTH;
+        let resends =
+            self.has_vans && is_current && !world.checker.clocks.do_keys_expire() && self.conduct.chance(0.5);
         self.clients.push(if resends {
             world.add_resending_gateway(sending)
         } else {

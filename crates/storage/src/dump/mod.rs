@@ -4,7 +4,7 @@ mod gaps;
 
 use std::ops::Range;
 
-use tidelog_block::Outline;
+use tidelog_block::{Header, Outline};
 use tidelog_protocol::{Offset, PartitionId};
 
 use self::gaps::Gaps;
@@ -25,6 +25,8 @@ pub struct Dumped {
     pub records: u64,
     /// How many offsets are known to have had a record that could not be read.
     pub missing_records: u64,
+    /// How many offsets are known never to have had one, or to have lost it to compaction.
+    pub holes: u64,
     /// How many entries were left in shared files that are gone, damaged or cannot be told from others.
     pub missing_entries: u64,
     /// It begins with bytes that are of no chunk, though every file begins with one.
@@ -91,7 +93,8 @@ pub(crate) fn dump_records<E>(
         print(&lines)
     };
     let take = |place: Range<u64>, found: Found<'_>| {
-        dumped.lacks_start |= dumped.records + dumped.missing_entries == 0 && place.start > end;
+        dumped.lacks_start |=
+            dumped.records + dumped.holes + dumped.missing_entries == 0 && place.start > end;
         let blocks = match found {
             Found::Blocks(blocks) => blocks,
             Found::Records(records) => Vec::from_iter(records.iter().map(|it| it.block())),
@@ -126,7 +129,8 @@ pub(crate) fn dump_records<E>(
     if footer.is_some() || may_begin_with_a_stub(&read(None, end, STUB_AND_HOLE_BYTES)?) {
         gaps.fill_last(end..size, read_shared, |it| give(&mut dumped, it))?;
     }
-    dumped.expected_records = footer.as_ref().map(|footer| footer.ending.offset.saturating_sub(footer.start));
+    dumped.expected_records =
+        footer.as_ref().map(|footer| footer.ending.offset.saturating_sub(footer.start + dumped.holes));
     dumped.lacks_end = dumped.expected_records.is_none() && end < size;
     Ok(dumped)
 }
@@ -191,10 +195,29 @@ impl Dumped {
     fn add(&mut self, partition: PartitionId, bytes: &[u8], lines: &mut Vec<u8>) {
         let offsets = Outline::of(bytes).ok().map(|it| it.offsets);
         let Some(offsets) = offsets.filter(|it| it.start >= self.next) else { return };
-        let first = if self.records + self.missing_records == 0 { offsets.start } else { self.next };
+        let first = if self.next == 0 { offsets.start } else { self.next };
         let records = append_lines_to_replay(partition, bytes, lines);
-        self.missing_records += offsets.end - first - records;
+        // What stands in for a damaged block has no slots, and says nothing of holes.
+        let header = Header::parse(bytes).ok().filter(|it| it.slots.is_some());
+        let holes = header.map_or(0, |it| (offsets.end - offsets.start).saturating_sub(it.count() as u64));
+        self.missing_records += offsets.end - first - records - holes;
+        self.holes += holes;
         self.records += records;
         self.next = offsets.end;
     }
+}
+
+#[test]
+fn a_repeats_hole_is_not_a_missing_record() {
+    use tidelog_block::{Batch, Draft, Packer, Sampling};
+    use tidelog_protocol::{Partitioner, Slots, Timestamp};
+
+    let mut dumped = Dumped::default();
+    for offset in [0, 3, 10] {
+        let mut draft = Draft::new(offset, Timestamp(1), Slots::new(1, Partitioner::Murmur2));
+        draft.begin_batch(Batch { offset, slot_offset: offset, span: 3, ..Batch::default() }).unwrap();
+        let block = Packer::default().block(draft, &mut Sampling::default());
+        dumped.add(PartitionId(1), block.bytes(), &mut Vec::new());
+    }
+    assert_eq!((dumped.holes, dumped.missing_records), (9, 4));
 }
