@@ -58,6 +58,14 @@ So the guilty batch is cut out, and the rest keep their first sequence number. T
 
 The first script for first readings killed the leader, and never reached its mark: the simulator's failover took under the batches' 30 ms. It pauses the leader now.
 The checker called a resent batch "stored twice", since without an id it takes new offsets. It now demands that those are holes.
+I expected clients to show the refusal's message. Java does, and tells the named record from the others. franz-go and confluent-kafka gave only `INVALID_RECORD`.
+`tidelog dump` took every offset for a record, and called an intact file with holes damaged.
+
+## Searches
+
+The random search was run with a topic and resending gateways in every seed: the three chances in `sim/src/random/topic.rs` were 1, 1 and 0.8.
+Ten of its first 279 seeds panicked. In the one that was traced, nodes posed as an older build, whose flat blocks can have no holes. The workload now waits for the migration, and that panic has not come back.
+A second run was cut off after four minutes, with one failure. In seed 493 at 66676842, every disk is put back from a backup, and two partitions are sealed by force where the checker allows no cause. That is not traced.
 
 ## What is left
 
