@@ -219,6 +219,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Earlier runs](earlier-runs.md): the figures of earlier commits
 - [The node as parts that own their state](parts-of-a-node.md)
 - [Timeouts in one place, and zones that are far apart](timeouts.md)
+- [Failover in half a second, and none for a busy node](quick-failover.md)
 - [Nodes that stutter](stuttering-nodes.md)
 - [The wire format: postcard, and by hand for what every record pays](wire-format.md)
 - [Beside Kafka, like for like](beside-kafka.md)
@@ -386,6 +387,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Foreign files passed for ours](bugs/foreign-files-passed-for-ours.md)
   - [Four hangs in the clients](bugs/small-hangs-in-the-clients.md)
   - [Full disks stopped a range for good](bugs/full-disks-stopped-a-range-for-good.md)
+  - [A zone with full disks set off hundreds of rolls](bugs/a-full-zone-set-off-hundreds-of-rolls.md)
   - [Groups that nobody used stopped the members of one in use](bugs/leftover-groups-stopped-live-ones.md)
   - [Handshakes and small requests took a node far past `--memory`](bugs/handshakes-and-small-requests-filled-memory.md)
   - [A long first request was taken for a handshake](bugs/a-long-first-request-was-taken-for-a-handshake.md)

@@ -10,7 +10,7 @@
 - A leader that was probing a follower repeated its entry while the first copy still waited.
 
 **Fix.**
-- Bytes count as a sign of life, and their receiver says that it hears them: [`arrival.rs`](../../crates/node/src/health/arrival.rs).
+- Bytes count as a sign of life, and their receiver says that it hears them: `arrival.rs`.
 - A connection is given only as many records as it has taken in the last 0.1 to 0.2 s, or 128 kB. The rest wait in a fair queue, with a lane for each group and for each partition's
   requests: [`lanes.rs`](../../crates/node/src/transport/lanes.rs). Other messages pass them. `TCP_NOTSENT_LOWAT` keeps the kernel from making a second queue.
 - An append is not sent again while its first copy waits. A node whose lane of requests is half a second long tells producers to slow down.
@@ -63,7 +63,7 @@ where deposing each leader in turn would save nothing at all.
 
 None was kept. A follower has to know how wide its other links are, and nothing tells it while they are idle.
 
-So it now [measures that](../../crates/node/src/health/gauge.rs). When a peer is excused, it times 64 kB of padding to a third, and the excuse lasts no more than 32 times that.
+So it now measures that. When a peer is excused, it times 64 kB of padding to a third, and the excuse lasts no more than 32 times that.
 Test: `a_second_leader_whose_links_trickle_is_not_excused_by_the_first`, which was expected to fail. It and the tests of links that are all thin passed on 20 seeds each. It was not tried on real processes.
 
 **Cost.** Two new messages, from cluster version 3 on. A node sends the padding at most once in 30 s, and on a link of 1 Mbit/s it takes half a second.
@@ -74,3 +74,7 @@ A second reader found that this test showed it on only two seeds in over a hundr
 
 Only a partition's leader stays for congestion. The controller hands over when it cannot use the object store, and that is not for balance, so it is no longer dropped. That has no test.
 `leaders_are_not_moved_for_balance_over_congested_links` tests the rule itself, which no test had reached.
+
+## Since then
+
+Votes have [a connection of their own](../quick-failover.md). The padding and the excuses are gone, and their scenarios pass without them.

@@ -67,6 +67,15 @@ impl Message {
         matches!(self.0, Body::CommitNotice(_))
     }
 
+    /// Whether an election waits for it. It may overtake the group's other messages. A refusal may not, since the entries that
+    /// the candidate lacks can be just ahead of it.
+    pub fn decides_an_election(&self) -> bool {
+        matches!(
+            self.0,
+            Body::Raft(_, Raft::AskVote { .. } | Raft::Vote { granted: true, .. } | Raft::TakeOver)
+        )
+    }
+
     /// Whether it carries a snapshot, which may be of any size.
     pub fn is_snapshot(&self) -> bool {
         matches!(self.0, Body::Raft(_, Raft::Snapshot(..)))

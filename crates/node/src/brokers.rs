@@ -49,11 +49,13 @@ pub(crate) fn is_isolated(map: &Map, cx: &Context) -> bool {
 }
 
 /// While most voters are out of reach, it keeps trying them and its witnesses. Otherwise it would forget that they are lost.
-/// Those that it has yet to try do not wait until it `is_maintenance`.
+/// Those that it has yet to try do not wait until it `is_maintenance`, but are not dialled while it is overloaded.
 pub(crate) fn check_isolation(map: &Map, cx: &mut Context, is_maintenance: bool) {
     let health = cx.peers.health();
     if !health.reaches_most_voters() {
-        let all = cx.router.witnesses(health).chain(map.voters().iter().copied());
+        let witnesses =
+            cx.router.witnesses(health).filter(|node| !health.is_overloaded() || health.knows(*node));
+        let all = witnesses.chain(map.voters().iter().copied());
         let suspects: Vec<_> = all.filter(|node| is_maintenance || !health.knows(*node)).collect();
         suspects.into_iter().for_each(|node| cx.peers.check(node));
     }

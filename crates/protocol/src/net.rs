@@ -41,6 +41,11 @@ pub trait Network {
     /// The bytes written to the connection that the network has not taken yet.
     fn backlog(&self, conn: ConnId) -> usize;
 
+    /// All the bytes that have come on the connection, those of an unfinished frame included.
+    fn received_bytes(&self, _conn: ConnId) -> u64 {
+        0
+    }
+
     /// How much all clients together have yet to take.
     fn pressure(&self) -> Pressure {
         Pressure::Low

@@ -115,6 +115,7 @@ pub fn run(
     let (version, http) = (env!("CARGO_PKG_VERSION"), http.as_ref().map(Address::as_str));
     let kafka = kafka.as_ref().map(Address::as_str);
     tracing::info!(version, %listen, %advertise, http, kafka, tls, dir = %dir.display(), "started");
+    sockets.start_deputy(&clock).context("cannot start the deputy's thread")?;
     let node_loop = NodeLoop {
         clock,
         sockets,

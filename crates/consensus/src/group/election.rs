@@ -246,6 +246,11 @@ impl Group {
             }
             self.give_way_to(candidate, last, now, peers);
             self.help_candidate(candidate, last, now, peers);
+            // The candidate has lost its leader too, and cannot win without this log. So nobody's turn is worth waiting for.
+            let is_willing = !around.reluctant && !peers.is_slow(self.me) && !self.has_just_voted();
+            if last < self.last() && is_willing && self.raw.raft.state != StateRole::Candidate {
+                self.campaign_at = self.campaign_at.min(now.max(self.stands_aside_until));
+            }
         } else {
             // An election is under way, so think afresh about when to start another.
             self.campaign_at = Instant::NEVER;

@@ -77,12 +77,13 @@ impl Group {
             && self.members.voters.iter().any(|voter| *voter != self.me && peers.is_reachable(*voter))
     }
 
-    /// Gives up on a successor that has had its time, and looks for one if this node would rather not lead.
+    /// Gives up on a successor that is down or has had its time, and looks for one if this node would rather not lead.
     pub(super) fn mind_leader_transfer(&mut self, around: &Surroundings<'_>) {
         let now = around.now.instant;
+        let is_lost = self.raw.raft.lead_transferee.is_some_and(|it| !around.peers.is_reachable(NodeId(it)));
         let transfer = &mut self.tenure().leader_transfer;
         transfer.has_failed &= now < transfer.not_before;
-        if transfer.until.is_some_and(|until| now >= until) {
+        if is_lost || transfer.until.is_some_and(|until| now >= until) {
             marks::reached("leadership transfer timed out");
             self.raw.raft.abort_leader_transfer();
             // If the group has gone on without this replica, only the answer to a heartbeat will say so.

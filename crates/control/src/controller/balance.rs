@@ -1,7 +1,8 @@
 //! Evening out replicas and leaders, after nodes have joined or restarted.
 //!
 //! Every move narrows a difference that is wider than the thing moved, so moves come to an end. Each pauses a
-//! partition's writes for several syncs, so none is made merely for balance while its disks are slow.
+//! partition's writes for several syncs, so none is made merely for balance while its disks are slow, and no leader is
+//! moved for it while the cluster is overloaded.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -111,6 +112,10 @@ fn move_leader(
     partition: &Partition,
 ) -> Option<(PartitionId, NodeId, NodeId)> {
     let from = placer.host(survey.loads.get(partition.id)?.leader?)?;
+    // Its partitions are about to roll, and a move would put that off.
+    if survey.liveness.has_just_filled(survey.now, survey.map, from.id) {
+        return None;
+    }
     let is_ready = |id| {
         let heard = survey.liveness.latest(survey.now, survey.map, id);
         survey.is_steady(id)
@@ -124,6 +129,7 @@ fn move_leader(
         .min_by_key(|to| to.leads)?;
     let is_worthwhile = from.fitness != Fitness::Fit
         || (is_cheap_to_move(survey, partition)
+            && !survey.liveness.quarantine.is_overloaded()
             && !may_be_slow_to_elect(survey, partition)
             && !survey.agenda.has_failed_leader_transfer(survey.now, partition.id));
     let (from, to) = (from.id, to.id);

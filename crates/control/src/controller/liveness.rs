@@ -27,6 +27,7 @@ pub(super) enum Fitness {
     Draining,
     /// Silent or stopping, and probably back soon. It keeps what it has.
     Down,
+    /// Its disk is full, or has only just had room. One that is at its limit goes back and forth.
     Full,
     /// Superseded, or silent for too long.
     Gone,
@@ -68,6 +69,8 @@ pub(super) struct Heard {
     pub long_write_at: Option<Instant>,
     pub overloaded_at: Option<Instant>,
     up_since: Instant,
+    /// The first and the last report of its latest spell with a full disk.
+    full: Option<(Instant, Instant)>,
 }
 
 impl Liveness {
@@ -116,6 +119,9 @@ impl Liveness {
             (report.sync_time >= LONG_WRITE).then_some(now).or(same_boot.and_then(|last| last.long_write_at));
         let overloaded_at =
             report.overloaded.then_some(now).or(same_boot.and_then(|last| last.overloaded_at));
+        let spell = last.and_then(|last| last.full);
+        let began = spell.filter(|(_, last)| now - *last < self.policy.rest).map_or(now, |(first, _)| first);
+        let full = report.disk_full.then_some((began, now)).or(spell);
         self.heard.insert(
             report.member.id,
             Heard {
@@ -127,6 +133,7 @@ impl Liveness {
                 long_write_at,
                 overloaded_at,
                 up_since,
+                full,
             },
         );
     }
@@ -220,6 +227,17 @@ impl Liveness {
         self.heard.get(&id).map_or(Duration::ZERO, |heard| now - heard.up_since)
     }
 
+    /// How long ago a node last said that its disk was full.
+    pub fn time_with_room(&self, now: Instant, id: NodeId) -> Duration {
+        self.heard.get(&id).and_then(|heard| heard.full).map_or(Duration::MAX, |(_, last)| now - last)
+    }
+
+    /// Whether a node's disk has filled so lately that others which filled with it may have yet to say so.
+    pub fn has_just_filled(&self, now: Instant, map: &Map, id: NodeId) -> bool {
+        let spell = self.heard.get(&id).and_then(|heard| heard.full);
+        spell.is_some_and(|(first, _)| now - first < map.report_interval())
+    }
+
     /// How long a node has been down.
     pub fn downtime(&self, now: Instant, map: &Map, id: NodeId) -> Duration {
         let last = self.heard.get(&id).map_or(self.listening_since, |it| it.at.max(self.listening_since));
@@ -235,6 +253,7 @@ impl Liveness {
             Some(heard) if heard.report.disk_full => Fitness::Full,
             Some(_) if node.draining => Fitness::Draining,
             Some(heard) if heard.report.stopping => Fitness::Down,
+            Some(_) if self.time_with_room(now, id) < self.policy.rest => Fitness::Full,
             Some(_) if map.slow().contains(&id) => Fitness::Slow,
             Some(_) => Fitness::Fit,
         }

@@ -76,6 +76,11 @@ use sizing::Sizer;
 use survey::Survey;
 use weight::Weight;
 
+/// A tick looks at every open partition, so it is stretched by one usual tick for each so many.
+const PARTITIONS_A_TICK: usize = 4096;
+/// A longer one would pass for a pause of the controller.
+const MOST_STRETCH: usize = 4;
+
 /// Something for the controller's host to do.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Order {
@@ -118,6 +123,8 @@ pub struct Controller {
     /// Kept for a tick too, and the index of the map that it was found from.
     weight: Option<(u64, Weight)>,
     last_tick: Instant,
+    /// The time from that to the next.
+    tick: Duration,
     /// Since when its own node has been unable to use the object store.
     store_failing_since: Option<Instant>,
 }
@@ -141,6 +148,7 @@ impl Controller {
             placer: None,
             weight: None,
             last_tick: now.instant,
+            tick: policy.tick,
             store_failing_since: None,
             policy,
             random,
@@ -232,8 +240,11 @@ impl Controller {
     pub fn turn(&mut self, now: Now, map: &Map, orders: &mut Vec<Order>) -> Instant {
         self.steady_clock.follow(now.instant, map);
         let elapsed = now.instant - self.last_tick;
-        if elapsed >= self.policy.tick {
-            self.last_tick = now.instant;
+        if elapsed >= self.tick {
+            (self.last_tick, self.tick) = (
+                now.instant,
+                self.policy.tick * (1 + map.count_open() / PARTITIONS_A_TICK).min(MOST_STRETCH) as u32,
+            );
             self.placer = None;
             self.weight.take_if(|(index, _)| *index != map.index());
             self.liveness.tick(now.instant, map, elapsed);
@@ -245,7 +256,7 @@ impl Controller {
                 self.keep_house(now, map, elapsed, orders);
             }
         }
-        self.serve_held(now, map, orders).min(self.last_tick + self.policy.tick)
+        self.serve_held(now, map, orders).min(self.last_tick + self.tick)
     }
 
     /// The time by which keys age. That is the steady time, or below the version that has one, the nodes' clocks together.

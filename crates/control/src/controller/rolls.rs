@@ -107,7 +107,11 @@ fn misplaced(survey: &Survey, partition: &Partition, wanted: usize, supply: &Sup
         replicas.iter().filter(|it| survey.fitness(**it) > fitness).find_map(|it| complaint(survey, *it))
     };
     let is_doubled = |n: usize| !survey.may_join(replicas[n], &replicas[..n], wanted);
-    if replicas.len() != wanted && supply.usable >= wanted {
+    let has_just_filled = |node: &NodeId| survey.liveness.has_just_filled(survey.now, survey.map, *node);
+    // A zone's disks fill together, and the child would be put on the next of them.
+    if replicas.iter().any(has_just_filled) && survey.has_majority(replicas) {
+        None
+    } else if replicas.len() != wanted && supply.usable >= wanted {
         Some(format!("it has {} replicas, and its stream wants {wanted}", replicas.len()))
     } else if fit < wanted.min(supply.fit) {
         complaint_below(Fitness::Fit)

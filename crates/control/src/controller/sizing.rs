@@ -1,7 +1,7 @@
 //! How many nodes the cluster should have, and which it could do without. Someone else starts and stops them.
 //!
 //! The count rises as soon as the load does, and falls only to the most that was lately needed. It goes by records and
-//! not by processor time, since a node that batches is nearly as busy with half the load as with all of it.
+//! connections, and not by processor time, since a node that batches is nearly as busy with half the load as with all of it.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
@@ -20,6 +20,8 @@ use crate::{Map, NodeInfo, Report};
 const FULLEST: f64 = 2.0 / 3.0;
 /// A node's rate is its share of the records of streams that have this many replicas.
 const USUAL_REPLICAS: f64 = 3.0;
+/// A client's connection costs its entry node as much as so many records a second: two sends, at fifteen records each.
+const RECORDS_A_CLIENT: f64 = 30.0;
 
 #[derive(Debug, Default)]
 pub(super) struct Sizer {
@@ -52,6 +54,7 @@ impl Sizer {
         let stored_bytes = stored_bytes(survey, &reports);
         let shares = [
             self.records_per_s / sum(|it| it.capacity.records_per_s),
+            sum(|it| it.clients.into()) * RECORDS_A_CLIENT / sum(|it| it.capacity.records_per_s),
             sum(|it| it.capacity.key_table_share.into()) / reports.len() as f64 / FULLEST,
             stored_bytes / (stored_bytes + sum(|it| it.capacity.free_bytes as f64)) / FULLEST,
         ];

@@ -76,9 +76,11 @@ impl<'a> Survey<'a> {
         node.superseded || node.draining || downtime() >= self.policy.recopy_after
     }
 
-    /// Whether a node is fit, and has been up for long enough that moving work onto it is no gamble.
+    /// Whether a node is fit, and has been up and had room for long enough that moving work onto it is no gamble.
     pub fn is_steady(&self, node: NodeId) -> bool {
-        self.fitness(node) == Fitness::Fit && self.liveness.uptime(self.now, node) >= self.policy.rest
+        self.fitness(node) == Fitness::Fit
+            && self.liveness.uptime(self.now, node) >= self.policy.rest
+            && self.liveness.time_with_room(self.now, node) >= self.policy.rest * 2
     }
 
     pub fn sites(&self) -> &Sites {

@@ -35,6 +35,13 @@ fn the_count_rises_within_seconds_by_whole_zones_and_falls_after_half_a_minute()
 }
 
 #[test]
+fn gateways_that_connect_one_by_one_need_nodes_at_night_too() {
+    let mut cluster = carrying(6, 1000.0);
+    cluster.nodes.iter_mut().for_each(|node| node.clients = 1300);
+    cluster.run_until(5, |it| it.map.wanted_nodes() == 12);
+}
+
+#[test]
 fn neither_an_election_nor_a_stall_nor_a_burst_changes_it() {
     let mut cluster = carrying(6, 90_000.0);
     cluster.fail_over();

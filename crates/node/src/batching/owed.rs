@@ -83,6 +83,9 @@ impl Owed {
         let (before, mut sent_at, mut out_of_turn) = (account.batches.len(), None, Vec::new());
         for (conn, ack) in acks.iter() {
             let AckStatus::Committed { next_seq, .. } = ack.status else {
+                // One that was lost is saved only when it is sent again, and that is no round trip.
+                let was_lost = matches!(ack.status, AckStatus::OutOfOrder { .. });
+                account.straggler.take_if(|it| was_lost && (it.conn, it.tag) == (conn, ack.tag));
                 out_of_turn.push(((conn, ack.tag), u64::MAX));
                 continue;
             };
@@ -243,6 +246,16 @@ mod tests {
         owed.on_acks(at(400), &saved(1, 1));
         owed.on_sent(at(400), &writes(1, 1));
         assert_eq!([1000, 1100].map(|ms| told_at(&mut owed, ms)), [vec![], vec![1]]);
+    }
+
+    #[test]
+    fn a_batch_that_was_lost_and_sent_again_does_not() {
+        let mut owed = owing(&[(1, 0)]);
+        assert_eq!(told_at(&mut owed, 250), [1]);
+        owed.on_acks(at(300), &WriteAcks::all(&writes(1, 0), &AckStatus::OutOfOrder { expected_seq: 0 }));
+        owed.on_acks(at(400), &saved(1, 1));
+        owed.on_sent(at(400), &writes(1, 1));
+        assert_eq!(told_at(&mut owed, 650), [1]);
     }
 
     #[test]

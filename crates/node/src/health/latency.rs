@@ -92,6 +92,10 @@ impl Latency {
     /// timing is enough to keep up an accusation, and one call without any does not clear it.
     pub fn take(&mut self, is_accused: bool) -> Option<Finding> {
         let (least, timings) = (self.least.take(), std::mem::take(&mut self.timings));
+        // Too few timings count towards the next finding if they were all long and the disk is slow, so a quiet link shows that too.
+        if timings < ENOUGH_TIMINGS && least.min(Some(self.disk.write)) > Some(NOTICEABLE_DELAY) {
+            self.timings = timings;
+        }
         let least_before = std::mem::replace(&mut self.least_before, least).filter(|_| is_accused);
         Some(Finding { least: least.or(least_before)?, is_sure: is_accused || timings >= ENOUGH_TIMINGS })
     }

@@ -1,4 +1,4 @@
-//! Whether a peer answers, and how hard to find out.
+//! Whether a peer answers on its main connection, and how hard to find out.
 //!
 //! Pinging every peer quickly would be most of an idle node's work. So a peer is *watched*, and pinged quickly, only
 //! while somebody may be waiting on it:
@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use tidelog_protocol::Instant;
-use tidelog_protocol::timing::{BACKOFF, HEARTBEAT, IDLE_TIMEOUT, RECENT};
+use tidelog_protocol::timing::{BACKOFF, IDLE_TIMEOUT, PING_AFTER, RECENT, RETRY};
 
 use crate::MAINTENANCE_EVERY;
 
@@ -28,6 +28,7 @@ pub(crate) enum Interest {
     Raft,
 }
 
+#[derive(Default)]
 pub(super) struct Liveness {
     /// A peer is presumed up until it has been given the chance to answer and has not.
     pub is_down: bool,
@@ -37,6 +38,7 @@ pub(super) struct Liveness {
     common_group_until: Instant,
     watched_until: Instant,
     is_awaited: bool,
+    was_pinged: bool,
     heard_at: Option<Instant>,
     /// When it last said that it hears us, or when we began to wait for that.
     confirmed_at: Instant,
@@ -52,9 +54,10 @@ impl Liveness {
             common_group_until: now,
             watched_until: now,
             is_awaited: true,
+            was_pinged: false,
             heard_at: None,
             confirmed_at: now,
-            ping_at: now + HEARTBEAT,
+            ping_at: now + PING_AFTER,
         }
     }
 
@@ -79,7 +82,7 @@ impl Liveness {
         if !self.is_watched(now) {
             // On a busy link the answer comes by itself. On a quiet one, a far peer needs all the time.
             let was_quiet = now - self.confirmed_at >= BACKOFF;
-            (self.confirmed_at, self.ping_at) = (now, if was_quiet { now } else { now + HEARTBEAT });
+            (self.confirmed_at, self.ping_at) = (now, if was_quiet { now } else { now + PING_AFTER });
         }
         self.is_awaited = true;
     }
@@ -96,7 +99,7 @@ impl Liveness {
 
     /// Starts the wait for an answer afresh.
     pub fn restart_wait(&mut self, now: Instant) {
-        (self.confirmed_at, self.ping_at) = (now, now + HEARTBEAT);
+        (self.confirmed_at, self.ping_at) = (now, now + PING_AFTER);
     }
 
     pub fn on_heard(&mut self, now: Instant, hears_us: bool) {
@@ -104,6 +107,10 @@ impl Liveness {
         if hears_us {
             self.is_awaited = false;
             self.restart_wait(now);
+            // Pings are all that a quiet link carries, so they are a little further apart until it has work again.
+            if std::mem::take(&mut self.was_pinged) {
+                self.ping_at = self.ping_at + RETRY;
+            }
         }
     }
 
@@ -127,7 +134,7 @@ impl Liveness {
 
     /// Whether it has just shown that the link works both ways.
     pub fn is_confirmed(&self, now: Instant) -> bool {
-        !self.is_awaited && now - self.confirmed_at < BACKOFF
+        !self.is_down && !self.is_awaited && now - self.confirmed_at < BACKOFF
     }
 
     /// How long it has owed the answer to a message.
@@ -145,6 +152,16 @@ impl Liveness {
         now - self.wanted_at.max(self.heard_at.unwrap_or_default()) >= IDLE_TIMEOUT
     }
 
+    /// Brings the next ping forward, unless the peer has only just been heard.
+    pub fn ping_now(&mut self, now: Instant) {
+        self.ping_at = self.ping_at.min(now.max(self.heard_at.unwrap_or_default() + RETRY));
+    }
+
+    /// When the next ping is due, after any that is due now.
+    pub fn next_ping_at(&self, now: Instant) -> Instant {
+        if self.is_watched(now) && now < self.ping_at { self.ping_at } else { Instant::NEVER }
+    }
+
     pub fn needs_ping(&self, now: Instant) -> bool {
         self.is_watched(now) && now >= self.ping_at
     }
@@ -153,7 +170,7 @@ impl Liveness {
     pub fn take_ping(&mut self, now: Instant) -> bool {
         let is_due = self.needs_ping(now);
         if is_due {
-            self.ping_at = now + HEARTBEAT;
+            (self.ping_at, self.was_pinged) = (now + PING_AFTER, true);
         }
         is_due
     }

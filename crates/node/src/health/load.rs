@@ -1,6 +1,6 @@
 //! Whether this node is overloaded: its turns take too long, or it is kept waiting between them.
 //!
-//! A node says nothing while a turn lasts, and one that is silent for long is taken for dead. The same bytes can take
+//! A node answers nothing while a turn lasts, and every write waits for several turns. The same bytes can take
 //! a millisecond or a second, by how small the records are and how much of a core the node gets. So how much a turn
 //! may read follows the clock, and what is left over waits in the sockets.
 

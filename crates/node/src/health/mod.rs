@@ -3,19 +3,20 @@
 //! The [`Detector`] gives one [`Status`] for each peer, and [`Load`] gives one signal of this node's own overload.
 //! Nothing here sends anything, or knows what the answers are used for.
 
-mod arrival;
+mod deputy;
 mod detector;
 mod disk;
-mod gauge;
+mod inflow;
 mod lag;
 mod latency;
 mod liveness;
 mod load;
+mod pings;
 mod zones;
 
-pub(crate) use self::detector::{Action, Detector, Status};
+pub use self::deputy::{Audience, Deputy};
+pub(crate) use self::detector::{Action, Detector, OwnState, Status};
 pub(crate) use self::disk::DiskTimer;
 pub(crate) use self::liveness::Interest;
 pub(crate) use self::load::Load;
 pub use self::load::{LONG_TURN, ReadBudget};
-pub(crate) use gauge::PADDING_BYTES;

@@ -47,11 +47,6 @@ impl Zones {
         self.zone_of(node) == self.own
     }
 
-    /// Whether the two are one node, or are together in another zone.
-    pub(super) fn have_common_way(&self, one: NodeId, other: NodeId) -> bool {
-        one == other || (!self.is_near(one) && self.zone_of(one) == self.zone_of(other))
-    }
-
     /// A node of each zone that can be found lost.
     pub(super) fn one_of_each(&self) -> impl Iterator<Item = NodeId> {
         self.large.values().map(|nodes| nodes[0])

@@ -12,7 +12,7 @@ use super::Heartbeat;
 /// A hello to this node asks whoever has no cluster to follow its own with its seeds.
 pub(crate) const ANY_SEED: NodeId = NodeId(0);
 
-/// This is how any two builds find out whether they can talk, so it is the same in all cluster versions.
+/// This is how any two builds that share a greeting find out whether they can talk, so it changes only with the greeting's version.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
     /// The cluster version, as far as the sender knows it.
@@ -28,6 +28,15 @@ pub(crate) struct Hello {
     pub map_index: u64,
     /// In the answer to a hello of its own id: whether the sender is itself looking for [a copy](crate::recovery::identity).
     pub is_checking_identity: bool,
+    pub channel: Channel,
+}
+
+/// Which of a link's connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Channel {
+    Main,
+    /// See [`PeerMessage::is_control`](super::PeerMessage::is_control).
+    Control,
 }
 
 /// A node's latest watermark, and the address that it had then.

@@ -2,7 +2,7 @@
 //!
 //! The one that dials sends a greeting and a [`Hello`], and the other answers with its own. After that,
 //! each frame is an [`Envelope`] followed by the [`PeerMessage`]s of one turn, whichever groups and clients
-//! they are for. A turn with many records makes several frames.
+//! they are for. A turn with many records makes several frames. An empty frame is the word of a [deputy](crate::Deputy).
 
 mod burst;
 mod controller;
@@ -21,7 +21,7 @@ use tidelog_replica::{Answer, PartitionRequest, Signal, Task};
 pub(crate) use self::burst::{Burst, BurstEnd};
 pub(crate) use self::controller::{ControllerRequest, MapUpdate};
 pub(crate) use self::health::{DiskTimes, Heartbeat, Timing};
-pub(crate) use self::link::{ANY_SEED, Envelope, Fragment, FragmentBody, GIVEN_UP, Hello, Sighting};
+pub(crate) use self::link::{ANY_SEED, Channel, Envelope, Fragment, FragmentBody, GIVEN_UP, Hello, Sighting};
 pub(crate) use self::recovery::{Notices, TableMessage, TablePart};
 
 /// Requests pass an entry node, perhaps a follower or two, and reach the leader. More is a loop.
@@ -81,10 +81,8 @@ pub(crate) enum PeerMessage {
     ZoneCounts(crate::clients::ZoneCounts),
     /// About whether the store has some objects. Since [`Version::SAFEGUARDS`], and before it between builds that speak it.
     Look(tidelog_tiering::Look),
-    /// The sender is timing its link, and wants an answer. Since [`Version::SAFEGUARDS`].
-    Padding(Bytes),
-    /// That answer.
-    PaddingArrived,
+    /// "These have just left my pings unanswered."
+    Verdicts(Vec<NodeId>),
     /// From the controller, which cannot fetch the pages of the map that this call needs. Since [`Version::SAFEGUARDS`].
     Listing(Call, Box<Request>),
     /// On behalf of a node that was given up. Since [`Version::SAFEGUARDS`].
@@ -108,6 +106,15 @@ pub(crate) enum PeerMessage {
 }
 
 impl PeerMessage {
+    /// Whether it takes the control connection, if there is one. It can then overtake any other message, or be overtaken.
+    pub fn is_control(&self) -> bool {
+        match self {
+            Self::Raft(log, message) => *log == LogId::Metadata || message.decides_an_election(),
+            Self::Map(_) | Self::WantMap(_) | Self::Verdicts(_) | Self::Causes(_) => true,
+            _ => false,
+        }
+    }
+
     /// See [`Writes::unshare`].
     pub fn unshare(&mut self) {
         match self {

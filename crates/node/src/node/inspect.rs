@@ -8,7 +8,8 @@ use tidelog_protocol::net::ConnId;
 use tidelog_protocol::{BootId, Brokers, Member, NodeId, PartitionId, UnsupportedVersion, Version};
 
 use super::Node;
-use crate::{Metrics, ReplicaView, brokers, clients};
+use crate::message::Channel;
+use crate::{Audience, Metrics, ReplicaView, brokers, clients};
 
 impl Node {
     /// Its incarnation and its boot.
@@ -64,6 +65,17 @@ impl Node {
     /// Whether `conn` has greeted it as a client.
     pub fn is_client(&self, conn: ConnId) -> bool {
         self.clients.contains(conn)
+    }
+
+    /// Who is on `conn`, once its [deputy](crate::Deputy) may speak there.
+    pub fn audience_on(&self, conn: ConnId) -> Option<Audience> {
+        let peer = || self.cx.peers.transport().peer_on(conn).map(|_| Audience::Peer);
+        self.is_client(conn).then_some(Audience::Client).or_else(peer)
+    }
+
+    /// Whether `conn` is a peer's control connection, which must be read in every turn.
+    pub fn is_control(&self, conn: ConnId) -> bool {
+        matches!(self.cx.peers.transport().channel_on(conn), Some((_, Channel::Control)))
     }
 
     /// Every Raft group with a replica here.

@@ -15,7 +15,7 @@ use rand::SeedableRng;
 use tidelog_archive::Archive;
 use tidelog_consensus::Group;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::timing::{ACK_TIMEOUT, HEARTBEAT};
+use tidelog_protocol::timing::PING_AFTER;
 use tidelog_protocol::{Headroom, Instant, Member, Now, Random, frame};
 use tidelog_storage::{Disk, Done, Fatal, Job, OpenError, SLOW_SYNC, Store};
 
@@ -37,7 +37,7 @@ use crate::partitions::{Files, Partitions};
 use crate::peers::Peers;
 use crate::recovery::suspicion::Suspicion;
 use crate::reporting::Reporter;
-use crate::routing::{Cells, Parking, Router};
+use crate::routing::{Cells, Parking, RecentProbes, Router};
 use crate::version::VersionCheck;
 use crate::{Config, MAINTENANCE_EVERY, ReadBudget, Wait, bootstrap, brokers};
 
@@ -54,6 +54,7 @@ pub struct Node {
     batcher: Batcher,
     arrivals: dispatch::bundles::Arrivals,
     parking: Parking,
+    probes: RecentProbes,
     map: MapCopy,
     partitions: Partitions,
     metadata: MetadataHost,
@@ -65,6 +66,7 @@ pub struct Node {
     /// When a peer was last heard to have no newer map, or else when this node started.
     map_compared_at: Instant,
     was_reluctant: bool,
+    may_be_recovering: bool,
     tick_at: Instant,
     maintenance_at: Instant,
 }
@@ -99,6 +101,7 @@ impl Node {
             batcher: Batcher::new(&config, now),
             arrivals: Default::default(),
             parking: Parking::default(),
+            probes: RecentProbes::default(),
             map,
             partitions: Partitions::new(config.tuning, archive, &store),
             metadata: MetadataHost::new(policy, snapshot_after_bytes),
@@ -134,6 +137,7 @@ impl Node {
                 effects: Default::default(),
             },
             was_reluctant: false,
+            may_be_recovering: true,
             tick_at: now.instant,
             maintenance_at: now.instant,
             config,
@@ -267,9 +271,10 @@ impl Node {
             self.maintain(net);
             self.review_quotas();
             self.maintain_recovery();
+            self.may_be_recovering = true;
         }
         self.tick_at = self.maintenance_at;
-        self.cx.peers.tick(late_by >= ACK_TIMEOUT, net);
+        self.cx.peers.tick(late_by, self.cx.is_overloaded, net);
         self.unpark();
     }
 
@@ -289,11 +294,12 @@ impl Node {
                 cx.peers.close(conn, net);
             }
         }
-        self.weigh_tables();
+        self.weigh_tables(true);
     }
 
-    fn weigh_tables(&mut self) {
-        let table_bytes = self.partitions.weigh_tables(self.admission.budget(), self.map.map(), &mut self.cx);
+    fn weigh_tables(&mut self, afresh: bool) {
+        let table_bytes =
+            self.partitions.weigh_tables(afresh, self.admission.budget(), self.map.map(), &mut self.cx);
         self.admission.on_tables_weighed(table_bytes);
         self.cx.peers.set_budget(self.admission.budget());
     }
@@ -326,6 +332,7 @@ impl Node {
         if self.cx.now.instant >= self.tick_at {
             self.tick(net);
         }
+        self.cx.peers.mind_pings(net);
         self.partitions.follow_store(self.map.map(), &mut self.cx, net);
         self.follow_tiering(net);
         self.heed_word_of_given_up(net);
@@ -373,10 +380,14 @@ impl Node {
         let is_root = self.metadata.is_in_office();
         let map_at = self.map.turn(self.cx.now.instant, self.cx.me, is_root, &mut self.cx.peers);
         self.partitions.advance(self.map.map(), &mut self.cx);
+        self.probes.take_lost().into_iter().for_each(|probe| self.route(probe));
         if self.partitions.tables().have_changed {
-            self.weigh_tables();
+            self.weigh_tables(false);
         }
-        let gives_way = Files::gives_way(&self.cx) && self.groups().any(Group::is_recovering);
+        // To find that none is takes a look at every group, so that is not done again until the next maintenance.
+        self.may_be_recovering =
+            self.may_be_recovering && Files::gives_way(&self.cx) && self.groups().any(Group::is_recovering);
+        let gives_way = self.may_be_recovering;
         let (cx, map) = (&mut self.cx, self.map.map());
         let wake_times = [
             self.shards.turn(self.batcher.requests_arrive_by(), map, cx),
@@ -456,7 +467,7 @@ impl Endpoint for Node {
             || self.cx.is_overloaded
             || self.cx.is_stopping
         {
-            self.tick_at = self.tick_at.min(now.instant + HEARTBEAT / 2);
+            self.tick_at = self.tick_at.min(now.instant + PING_AFTER / 2);
         }
         if self.cx.peers.take_has_records_to_release()
             || self.cx.peers.has_news()
@@ -468,6 +479,7 @@ impl Endpoint for Node {
         }
         let wake_times = [
             self.tick_at,
+            self.cx.peers.health().wake_at(),
             self.reporter.due_at(),
             self.batcher.wake_at(),
             self.partitions.wake_at(now.instant),

@@ -99,7 +99,9 @@ impl Partitions {
             return false;
         }
         hosted.is_ready = false;
-        self.tables.have_changed |= hosted.replica.group.applied() != applied && hosted.reweigh();
+        if hosted.replica.group.applied() != applied {
+            self.tables.reweigh(hosted, map);
+        }
         self.carry_out_effects(id, map, cx);
         self.replicas.schedule(id);
         true
@@ -184,7 +186,7 @@ impl Partitions {
             self.heirs.begin(now, id);
         }
         let seen = Visible::of(replica);
-        self.tables.have_changed |= hosted.reweigh();
+        self.tables.reweigh(hosted, map);
         let (before, should_finalize) =
             (std::mem::replace(&mut hosted.seen, seen), now >= hosted.finalize_at);
         self.carry_out_effects(id, map, cx);

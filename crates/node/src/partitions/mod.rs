@@ -221,9 +221,12 @@ impl Partitions {
         self.tables.on_shortage(now, node, shortage);
     }
 
-    /// Adds up the replicas' tables, and speaks up if they are too large. Returns what they hold.
-    pub fn weigh_tables(&mut self, budget: Budget, map: &Map, cx: &mut Context) -> usize {
-        self.tables.weigh(&self.replicas, budget, map, cx);
+    /// Reviews the totals of the replicas' tables, or adds them up `afresh`, and speaks up if they are too large. Returns what they hold.
+    pub fn weigh_tables(&mut self, afresh: bool, budget: Budget, map: &Map, cx: &mut Context) -> usize {
+        if !afresh && !self.tables.review(budget) {
+            return self.tables.all_bytes;
+        }
+        self.tables.weigh(&mut self.replicas, budget, map, cx);
         let is_over =
             |it: &&Replica| self.tables.room_for_receipts.is_some_and(|room| it.receipt_bytes() > room);
         let over: Vec<_> = self.active().filter(is_over).map(|it| it.spec().id).collect();
@@ -233,7 +236,7 @@ impl Partitions {
             let led = self.active().filter(|it| it.group.leading_term().is_some()).map(|it| it.spec().id);
             led.collect::<Vec<_>>().into_iter().for_each(|id| _ = self.replicas.touch(id));
         }
-        self.active().map(Replica::table_bytes).sum::<usize>() + self.tables.receipt_bytes
+        self.tables.all_bytes
     }
 
     /// The load of those that it leads in the `interval` since the last call, and how long their commits waited.

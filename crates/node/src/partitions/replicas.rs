@@ -10,6 +10,8 @@ use tidelog_flow::ByStream;
 use tidelog_protocol::{FastMap, Instant, NodeId, PartitionId, StreamId};
 use tidelog_replica::{FULL_ENTRY_BYTES, PartitionRequest, Phase, Replica};
 
+use super::tables::Weight;
+
 #[derive(Default)]
 pub(super) struct Replicas {
     pub hosted: FastMap<PartitionId, Hosted>,
@@ -40,15 +42,10 @@ pub(super) struct Hosted {
     pub is_finalizing: bool,
     /// What its readers and the controller last had reason to believe.
     pub seen: Visible,
-    table_bytes: usize,
+    pub weight: Weight,
 }
 
 impl Hosted {
-    /// Returns whether its tables' size has changed since the last call.
-    pub fn reweigh(&mut self) -> bool {
-        std::mem::replace(&mut self.table_bytes, self.replica.table_bytes()) != self.table_bytes
-    }
-
     /// About what it would propose in one turn.
     fn wanted_bytes(&self) -> usize {
         self.replica.waiting_bytes().min(FULL_ENTRY_BYTES)
@@ -113,7 +110,7 @@ impl Replicas {
         self.hosted.insert(
             id,
             Hosted {
-                table_bytes: replica.table_bytes(),
+                weight: Weight::default(),
                 replica,
                 is_ready,
                 is_touched: true,

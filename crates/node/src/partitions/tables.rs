@@ -3,19 +3,57 @@
 //! Nothing may be forgotten early, and a follower must apply whatever was committed. So only leaders can stop a
 //! table growing, and a node that is short of memory tells those that it shares a group with. They refuse new
 //! keys, and ask for a roll, which starts a partition's producer table afresh.
+//!
+//! A node may have thousands of replicas, so a turn only moves running totals. All are weighed once a second, and when a limit is crossed.
 
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::timing::RECENT;
 use tidelog_protocol::{FastMap, Instant, NodeId, StreamId};
 use tidelog_replica::{Phase, Replica};
 
-use super::replicas::Replicas;
+use super::replicas::{Hosted, Replicas};
 use crate::admission::Budget;
 use crate::context::Context;
 use crate::message::{PeerMessage, Shortage};
 
+/// The room for keys or for receipts is shared out anew whenever they have changed by this part of it.
+const STEPS: usize = 64;
+
+/// What one replica adds to the totals.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Weight {
+    key_bytes: usize,
+    producer_bytes: usize,
+    receipt_bytes: usize,
+    all_bytes: usize,
+}
+
+impl Weight {
+    fn of(replica: &Replica, map: &Map) -> Self {
+        let (key_bytes, producer_bytes) = if is_open(replica, map) {
+            (replica.key_table_bytes(), replica.producer_table_bytes())
+        } else {
+            (0, 0)
+        };
+        let receipt_bytes = replica.receipt_bytes();
+        Self { key_bytes, producer_bytes, receipt_bytes, all_bytes: replica.table_bytes() + receipt_bytes }
+    }
+}
+
+/// A parent and its children hold the same keys for a while, and that is no reason to refuse any. But the map may
+/// not hear for long that the children have opened.
+fn is_open(replica: &Replica, map: &Map) -> bool {
+    match map.standing(replica.spec().id) {
+        Standing::Open(_) => !replica.is_final(),
+        Standing::Reserved(..) => *replica.phase() != Phase::Reserved,
+        _ => false,
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Tables {
+    /// What all replicas' tables and receipts hold here.
+    pub all_bytes: usize,
     /// What the open partitions' tables hold here.
     pub key_bytes: usize,
     pub producer_bytes: usize,
@@ -24,9 +62,14 @@ pub(crate) struct Tables {
     pub room_for_receipts: Option<usize>,
     /// What is left of twice the producers' share. Rolls keep them within that, unless there can be none.
     room_for_producers: Option<usize>,
-    /// While they are over their share, what each stream has left of its equal part of a reserve beyond that.
-    reserves: FastMap<StreamId, usize>,
-    /// One has grown or shrunk since they were added up.
+    /// While they are over their share, each stream's equal part of a reserve beyond that.
+    reserve_of_each: Option<usize>,
+    producer_bytes_of: FastMap<StreamId, usize>,
+    shared_out_receipt_bytes: usize,
+    /// Whether the keys and the producers were over their shares at the last review.
+    are_over: (bool, bool),
+    weighed_key_bytes: usize,
+    /// One has grown or shrunk since then.
     pub have_changed: bool,
     /// Of this node and its peers, and when each was last heard of. Each is told again every second, so it needs no
     /// word that it is over.
@@ -51,7 +94,8 @@ impl Tables {
 
     /// By how much one of its tables may grow. Another stream's producers cannot take all of that.
     pub fn room_for_producers(&self, stream: StreamId) -> Option<usize> {
-        self.room_for_producers.max(self.reserves.get(&stream).copied())
+        let left_of = |reserve: usize| Some(reserve.saturating_sub(*self.producer_bytes_of.get(&stream)?));
+        self.room_for_producers.max(self.reserve_of_each.and_then(left_of))
     }
 
     pub fn wants_a_roll(&self, replica: &Replica) -> bool {
@@ -67,37 +111,58 @@ impl Tables {
         self.shortages.keys().any(|node| self.is_short_of_keys(*node))
     }
 
-    /// Adds the tables up, and tells the nodes that share a partition with this one if they are too large.
-    pub(super) fn weigh(&mut self, replicas: &Replicas, budget: Budget, map: &Map, cx: &mut Context) {
-        // A parent and its children hold the same keys for a while, and that is no reason to refuse any. But the map may
-        // not hear for long that the children have opened.
-        let is_open = |it: &&Replica| match map.standing(it.spec().id) {
-            Standing::Open(_) => !it.is_final(),
-            Standing::Reserved(..) => *it.phase() != Phase::Reserved,
-            _ => false,
-        };
-        let open = || replicas.active().filter(is_open);
-        self.key_bytes = open().map(Replica::key_table_bytes).sum();
-        self.producer_bytes = open().map(Replica::producer_table_bytes).sum();
-        let receipts = || replicas.active().map(Replica::receipt_bytes).filter(|bytes| *bytes > 0);
-        self.receipt_bytes = receipts().sum();
-        self.room_for_receipts = Some(room_for_each(receipts().collect(), budget.for_receipts()));
-        self.have_changed = false;
-        self.shortages.retain(|_, (heard_at, _)| cx.now.instant - *heard_at < RECENT);
+    /// Brings the totals up to date with a replica that has just been advanced.
+    pub(super) fn reweigh(&mut self, hosted: &mut Hosted, map: &Map) {
+        if hosted.weight.all_bytes == hosted.replica.table_bytes() + hosted.replica.receipt_bytes() {
+            return;
+        }
+        let after = Weight::of(&hosted.replica, map);
+        let before = std::mem::replace(&mut hosted.weight, after);
+        self.have_changed = true;
+        self.key_bytes = self.key_bytes + after.key_bytes - before.key_bytes;
+        self.producer_bytes = self.producer_bytes + after.producer_bytes - before.producer_bytes;
+        self.receipt_bytes = self.receipt_bytes + after.receipt_bytes - before.receipt_bytes;
+        self.all_bytes = self.all_bytes + after.all_bytes - before.all_bytes;
+        if before.producer_bytes != after.producer_bytes {
+            let of_stream = self.producer_bytes_of.entry(hosted.replica.spec().stream).or_default();
+            *of_stream = *of_stream + after.producer_bytes - before.producer_bytes;
+        }
+    }
 
+    /// Sets the limits that follow from the totals. Returns whether those have moved so far that all must be [weighed](Self::weigh).
+    pub(super) fn review(&mut self, budget: Budget) -> bool {
         let share_bytes = budget.for_producers(self.key_bytes);
         self.room_for_producers = Some((2 * share_bytes).saturating_sub(self.producer_bytes));
-        let is_crowded = self.producer_bytes > share_bytes;
-        self.reserves.clear();
-        if is_crowded {
-            for replica in open() {
-                *self.reserves.entry(replica.spec().stream).or_default() += replica.producer_table_bytes();
+        self.have_changed = false;
+        let are_over = (self.key_bytes >= budget.for_keys(), self.producer_bytes > share_bytes);
+        std::mem::replace(&mut self.are_over, are_over) != are_over
+            || self.key_bytes.abs_diff(self.weighed_key_bytes) > budget.for_keys() / STEPS
+            || self.receipt_bytes.abs_diff(self.shared_out_receipt_bytes) > budget.for_receipts() / STEPS
+    }
+
+    /// Adds the tables up afresh, and tells the nodes that share a partition with this one if they are too large.
+    pub(super) fn weigh(&mut self, replicas: &mut Replicas, budget: Budget, map: &Map, cx: &mut Context) {
+        *self = Self { shortages: std::mem::take(&mut self.shortages), ..Self::default() };
+        self.shortages.retain(|_, (heard_at, _)| cx.now.instant - *heard_at < RECENT);
+        for hosted in replicas.hosted.values_mut() {
+            hosted.weight = Weight::default();
+            if !hosted.is_finalizing {
+                self.reweigh(hosted, map);
             }
-            let part_bytes = budget.reserve_for_producers() / self.reserves.len();
-            self.reserves.values_mut().for_each(|bytes| *bytes = part_bytes.saturating_sub(*bytes));
+        }
+        let receipts = replicas.active().map(Replica::receipt_bytes).filter(|bytes| *bytes > 0);
+        self.room_for_receipts = Some(room_for_each(receipts.collect(), budget.for_receipts()));
+        (self.weighed_key_bytes, self.shared_out_receipt_bytes) = (self.key_bytes, self.receipt_bytes);
+        self.review(budget);
+
+        let (refuses_new_keys, is_crowded) = self.are_over;
+        let open = || replicas.active().filter(|it| is_open(it, map));
+        if is_crowded {
+            open().for_each(|it| _ = self.producer_bytes_of.entry(it.spec().stream).or_default());
+            self.reserve_of_each = Some(budget.reserve_for_producers() / self.producer_bytes_of.len());
         }
         let shortage = Shortage {
-            refuses_new_keys: self.key_bytes >= budget.for_keys(),
+            refuses_new_keys,
             crowding_streams: crowding_streams(open(), self.key_bytes, budget.for_keys()),
             too_many_producers: open().map(Replica::producers).max().filter(|_| is_crowded),
         };

@@ -8,18 +8,10 @@ use tidelog_protocol::{Instant, NodeId};
 use tidelog_storage::Step;
 
 use super::Peers;
-use crate::health::{Action, Detector, Interest, PADDING_BYTES};
+use crate::health::{Action, Detector, Interest, OwnState};
 use crate::message::PeerMessage;
 
 impl Peers {
-    pub fn on_frame_ended(&mut self, from: NodeId, bytes: usize) {
-        self.detector.on_frame_ended(from, bytes);
-    }
-
-    pub fn on_padding_answered(&mut self, from: NodeId) {
-        self.detector.on_padding_answered(from);
-    }
-
     pub fn health(&self) -> &Detector {
         &self.detector
     }
@@ -84,19 +76,39 @@ impl Peers {
         self.detector.is_watching() || self.had_backlog
     }
 
-    pub fn tick(&mut self, has_overslept: bool, net: &mut dyn Network) {
-        if has_overslept {
-            self.detector.on_overslept();
-        }
-        self.transport.tick(|node| self.detector.has_common_group(node), net);
+    /// The node's tick has come, so late.
+    pub fn tick(&mut self, late_by: Duration, is_overloaded: bool, net: &mut dyn Network) {
+        self.transport
+            .tick(|node| self.detector.has_common_group(node) && self.detector.is_reachable(node), net);
         self.had_backlog = self.transport.waiting_bytes() > 0;
-        for (node, action) in self.detector.tick(self.disk.last_known(self.now)) {
+        let own = OwnState { write_time: self.disk.last_known(self.now), late_by, is_overloaded };
+        let actions = self.detector.tick(own, |node| self.transport.received_bytes(node, net));
+        self.obey(actions, net);
+    }
+
+    /// Pings and gives up on peers as is due, and tells the others of that. Call it in each turn.
+    pub fn mind_pings(&mut self, net: &mut dyn Network) {
+        let actions = self.detector.mind_pings();
+        self.obey(actions, net);
+        if let Some((lost, listeners)) = self.detector.take_verdicts() {
+            listeners.into_iter().for_each(|node| self.post(node, PeerMessage::Verdicts(lost.clone())));
+        }
+    }
+
+    /// A peer has found these down.
+    pub fn on_verdicts(&mut self, lost: Vec<NodeId>) {
+        lost.into_iter()
+            .filter(|node| self.detector.on_verdict(*node))
+            .for_each(|node| self.transport.wake(node));
+    }
+
+    fn obey(&mut self, actions: Vec<(NodeId, Action)>, net: &mut dyn Network) {
+        for (node, action) in actions {
             match action {
                 Action::Contact => self.transport.wake(node),
                 Action::Discard => self.transport.discard(node),
                 Action::Disconnect => self.transport.disconnect(node, net),
                 Action::Forget => self.transport.forget(node, net),
-                Action::Pad => self.post(node, PeerMessage::Padding(vec![0; PADDING_BYTES].into())),
             }
         }
         self.follow_transport();

@@ -7,7 +7,7 @@ use tidelog_protocol::wire::Bootstrap;
 use tidelog_protocol::{Address, NodeId, Version, codec};
 
 use super::{PeerEvent, Peers};
-use crate::message::{ANY_SEED, Envelope, Fragment, Hello, PeerMessage};
+use crate::message::{ANY_SEED, Channel, Envelope, Fragment, Hello, PeerMessage};
 use crate::transport::Event;
 
 impl Peers {
@@ -46,10 +46,10 @@ impl Peers {
     }
 
     /// Returns whether what the envelope holds is meant for this boot.
-    pub fn on_envelope(&mut self, from: NodeId, envelope: &Envelope) -> bool {
+    pub fn on_envelope(&mut self, (from, channel): (NodeId, Channel), envelope: &Envelope) -> bool {
         let is_current = self.transport.on_envelope(from, envelope);
         if is_current {
-            self.detector.on_heartbeat(from, &envelope.heartbeat);
+            self.detector.on_heartbeat(from, channel, &envelope.heartbeat);
         }
         if is_current && envelope.heartbeat.ping {
             self.transport.wake(from);
@@ -57,10 +57,14 @@ impl Peers {
         is_current
     }
 
+    pub fn on_deputy(&mut self, from: NodeId) {
+        self.detector.on_deputy(from);
+    }
+
     /// Part of a frame has come on `conn`.
     pub fn on_bytes(&mut self, conn: ConnId) {
-        if let Some(from) = self.transport.peer_on(conn)
-            && self.detector.on_bytes(from)
+        if let Some((from, channel)) = self.transport.channel_on(conn)
+            && self.detector.on_bytes(from, channel)
         {
             self.transport.wake(from);
         }

@@ -10,7 +10,7 @@ use tidelog_storage::Store;
 use super::Peers;
 use crate::admission::Budget;
 use crate::health::Interest;
-use crate::message::PeerMessage;
+use crate::message::{Channel, PeerMessage};
 
 impl Peers {
     /// Has `message` sent at the end of this turn. It is dropped if `to` cannot take it.
@@ -70,7 +70,12 @@ impl Peers {
         while let Some((node, has_mail)) = self.transport.next_ready() {
             if let Some(has_mail) = has_mail {
                 let disk = self.disk.times(self.now, self.detector.is_slow(self.me));
-                if let Some(heartbeat) = self.detector.heartbeat(node, has_mail, disk) {
+                if let Some(has_mail) = self.transport.has_control_mail(node)
+                    && let Some(heartbeat) = self.detector.heartbeat(node, Channel::Control, has_mail, disk)
+                {
+                    self.transport.send_control(node, heartbeat, net);
+                }
+                if let Some(heartbeat) = self.detector.heartbeat(node, Channel::Main, has_mail, disk) {
                     self.transport.send(node, self.detector.zones().is_near(node), heartbeat, net);
                 }
             } else if self.detector.is_wanted(node) {

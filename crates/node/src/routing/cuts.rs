@@ -64,8 +64,9 @@ impl Router {
 
     /// Whether a suspect node may be checked now. When a zone is lost every partition has some, and checking them all would
     /// have each entry node dial the whole cluster. So only as many strangers are dialled in a second as a cell has nodes.
+    /// An overloaded node dials none, since its doubts are likelier due to that, and dials would add to it.
     pub fn may_check(&mut self, now: Instant, node: NodeId, health: &Detector) -> bool {
-        if health.knows(node) || seems_lost(node, health) {
+        if health.knows(node) || seems_lost(node, health) || health.is_overloaded() {
             return health.knows(node);
         }
         let (since, count) = &mut self.strangers_checked;
@@ -84,7 +85,8 @@ impl Router {
 
     /// Whether most of `replicas` are down, and the rest have lately found no leader. Some third node may reach them all.
     pub(super) fn is_on_the_wrong_side(&self, replicas: &[NodeId], health: &Detector) -> bool {
-        let mut within_reach = replicas.iter().filter(|node| health.is_reachable(**node));
+        let mut within_reach =
+            replicas.iter().filter(|node| health.is_reachable(**node) && !health.is_said_to_be_down(**node));
         !self.refusals.is_empty()
             && within_reach.clone().count() <= replicas.len() / 2
             && within_reach.all(|node| self.refusals.contains_key(node))

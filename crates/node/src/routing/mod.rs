@@ -6,6 +6,7 @@
 mod cells;
 mod cuts;
 mod parking;
+mod probes;
 mod scouting;
 #[cfg(test)]
 mod tests;
@@ -19,6 +20,7 @@ use tidelog_replica::PartitionRequest;
 
 pub(crate) use self::cells::Cells;
 pub(crate) use self::parking::Parking;
+pub(crate) use self::probes::RecentProbes;
 use self::scouting::Scouting;
 use crate::health::{Detector, Status};
 use crate::message::MAX_HOPS;
@@ -121,7 +123,9 @@ impl Router {
             {
                 Hop::Relay(relay)
             }
-            Some(OwnReplica { leader: Some(leader), .. }) if leader != self.me => {
+            Some(OwnReplica { leader: Some(leader), .. })
+                if leader != self.me && health.is_reachable(leader) =>
+            {
                 self.forward(Some(leader), request, health)
             }
             Some(OwnReplica { leader: None, is_lost: true }) if request.hops < 2 => {
@@ -160,12 +164,15 @@ impl Router {
         }
     }
 
-    /// One that answers, or failing that one that has yet to be tried. It is kept until it finds no leader either.
+    /// One that answers and has not refused, or failing that one that has yet to be tried. It is kept until it finds no leader either.
     fn any_peer(&mut self, health: &Detector) -> Option<NodeId> {
         let kept =
             self.stand_in.filter(|peer| health.is_connected(*peer) && health.status(*peer) == Status::Up);
+        let unblemished =
+            health.connected().filter(|peer| kept.is_none() && !self.refusals.contains_key(peer));
+        let unblemished = Vec::from_iter(unblemished);
         self.stand_in = kept
-            .or_else(|| self.any_other(&health.connected().collect::<Vec<_>>(), health))
+            .or_else(|| self.any_other(&unblemished, health))
             .or_else(|| self.any_other(&self.nodes.iter().map(|(_, id)| *id).collect::<Vec<_>>(), health));
         self.stand_in
     }

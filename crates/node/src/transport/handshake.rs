@@ -8,7 +8,7 @@ use tidelog_protocol::wire::{Greeting, Role};
 use tidelog_protocol::{Address, BootId, NodeId, marks};
 
 use super::{Conn, Event, Link, Transport};
-use crate::message::{GIVEN_UP, Hello, Sighting};
+use crate::message::{Channel, GIVEN_UP, Hello, Sighting};
 
 impl Transport {
     /// A connection has announced that it comes from a node.
@@ -38,7 +38,7 @@ impl Transport {
     }
 
     pub fn was_dialled(&self, conn: ConnId) -> bool {
-        matches!(self.conns.get(&conn), Some(Conn::Dialled(_)))
+        matches!(self.conns.get(&conn), Some(Conn::Dialled(_) | Conn::DialledControl(_)))
     }
 
     /// Dials `node`, unless that is under way or has just failed. The map cannot change while most voters have moved, so
@@ -77,6 +77,7 @@ impl Transport {
             watermark: to.and_then(|node| self.sighting_of(node)),
             map_index: self.map_index,
             is_checking_identity: false,
+            channel: Channel::Main,
         }
     }
 
@@ -89,6 +90,10 @@ impl Transport {
 
     /// Answers a hello if it is the first word, and establishes the link if its sender belongs here.
     pub fn on_hello(&mut self, conn: ConnId, hello: &Hello, net: &mut dyn Network) {
+        if hello.channel == Channel::Control || matches!(self.conns.get(&conn), Some(Conn::DialledControl(_)))
+        {
+            return self.on_control_hello(conn, hello, net);
+        }
         let node = hello.member.id;
         let is_expected = match self.conns.get(&conn) {
             Some(Conn::Accepted) => {
@@ -155,9 +160,10 @@ impl Transport {
         } else if link.conns.len() == 2 {
             stale.push(link.conns.remove(0));
         }
+        stale.extend(link.conns.is_empty().then(|| link.control.take()).flatten());
         link.conns.push(conn);
         link.failed_dials = Default::default();
-        self.conns.insert(conn, Conn::Established(node));
+        self.conns.insert(conn, Conn::Established(node, Channel::Main));
         stale.into_iter().for_each(|conn| self.close(conn, net));
         self.events.extend((earlier_boot != Some(hello.boot)).then_some(Event::Restarted(node)));
         self.events.push_back(Event::Connected(node));

@@ -9,6 +9,7 @@ use tidelog_protocol::{Address, BootId, Instant, LogId, codec, marks};
 use tidelog_storage::Watermark;
 
 use super::bundle::Bundler;
+use super::control::Control;
 use super::lanes::{Lane, Lanes, Pace, appending};
 use super::outbox::Outbox;
 use super::thin::Thinness;
@@ -24,7 +25,7 @@ pub(super) struct Link {
     pub tries_heard_address: bool,
     pub dialled_address: Option<Address>,
     pub boot: Option<BootId>,
-    /// Usually one. Two, if both sides dialled at once, or if the peer gave up on the first and word of that has not
+    /// Usually one main connection. Two, if both sides dialled at once, or if the peer gave up on the first and word of that has not
     /// arrived. So the newest is sent on.
     pub conns: Vec<ConnId>,
     pub dialling: Option<(ConnId, Instant)>,
@@ -45,6 +46,7 @@ pub(super) struct Link {
     lanes: Lanes,
     pace: Pace,
     pub thinness: Thinness,
+    pub control: Control,
     /// What the network had not taken yet, when last asked.
     pub backlog: usize,
     /// All that has ever been put in the outbox.
@@ -62,7 +64,20 @@ pub(super) struct Link {
 
 impl Link {
     pub fn waiting_bytes(&self) -> usize {
-        self.lanes.bytes() + self.bundler.bytes() + self.outbox.len() + self.backlog
+        self.lanes.bytes()
+            + self.bundler.bytes()
+            + self.outbox.len()
+            + self.backlog
+            + self.control.waiting_bytes()
+    }
+
+    /// How much of that waits for the connection that `message` would take.
+    pub fn bytes_ahead_of(&self, message: &PeerMessage) -> usize {
+        if self.takes_control(message) { self.control.waiting_bytes() } else { self.waiting_bytes() }
+    }
+
+    fn takes_control(&self, message: &PeerMessage) -> bool {
+        message.is_control() && self.control.conn().is_some() && !self.conns.is_empty()
     }
 
     pub fn has_mail(&self) -> bool {
@@ -108,17 +123,25 @@ impl Link {
             self.burst_ends[end.burst as usize] = Some(end);
             return;
         }
+        // What it sent as a leader is of no use once there is an election.
+        if let PeerMessage::Raft(log, raft) = &message
+            && self.holds_records()
+            && ![Purpose::Lead, Purpose::Inquiry].contains(&raft.purpose())
+        {
+            self.lanes.clear(Lane::Group(*log));
+        }
+        if self.takes_control(&message) {
+            self.control.outbox.add(&message);
+            // These must be ahead of the next message, whichever connection that takes.
+            if !matches!(message, PeerMessage::Causes(_)) {
+                return;
+            }
+        }
         let Some(lane) = Lane::of(&message) else { return self.post(now, &message) };
         if let Some((log, new)) = appending(&message)
             && self.appends.iter().any(|(_, group, old)| *group == log && new.repeats(*old))
         {
             return marks::reached("an append was not repeated while it still waited");
-        }
-        // What it sent as a leader is of no use now, and would hold up the election.
-        if self.holds_records()
-            && matches!(&message, PeerMessage::Raft(_, it) if ![Purpose::Lead, Purpose::Inquiry].contains(&it.purpose()))
-        {
-            self.lanes.clear(lane);
         }
         let is_full = self.holds_records() || !self.has_room_for_records(now) || self.thinness.awaits_echo();
         // In a lane, the answer that follows such entries would drop them, each time.

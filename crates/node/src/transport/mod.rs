@@ -4,6 +4,7 @@
 //! peer, and no timetable: it is told whom to dial, when to send and whom to drop.
 
 pub(crate) mod bundle;
+mod control;
 mod direct;
 mod fragments;
 mod handshake;
@@ -26,7 +27,7 @@ pub(crate) use self::direct::Ends;
 pub(crate) use self::fragments::Transfers;
 use self::lanes::Lane;
 use self::link::Link;
-use crate::message::{Envelope, Heartbeat, PeerMessage, Sighting};
+use crate::message::{Channel, Envelope, Heartbeat, PeerMessage, Sighting};
 
 /// What has happened to a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +37,7 @@ pub(crate) enum Event {
     Connected(NodeId),
     /// It is in a boot that has not been seen before.
     Restarted(NodeId),
-    /// It has no connection left, or a dial has failed.
+    /// It has no main connection left, or a dial has failed.
     Disconnected(NodeId),
 }
 
@@ -44,8 +45,9 @@ pub(crate) enum Event {
 enum Conn {
     /// The other side has yet to say hello. If this side dialled a known node, this is whom it expects.
     Dialled(Option<NodeId>),
+    DialledControl(NodeId),
     Accepted,
-    Established(NodeId),
+    Established(NodeId, Channel),
 }
 
 pub(crate) struct Transport {
@@ -124,7 +126,21 @@ impl Transport {
     }
 
     pub fn peer_on(&self, conn: ConnId) -> Option<NodeId> {
-        if let Conn::Established(node) = self.conns.get(&conn)? { Some(*node) } else { None }
+        Some(self.channel_on(conn)?.0)
+    }
+
+    /// The same, and which of that peer's connections it is.
+    pub fn channel_on(&self, conn: ConnId) -> Option<(NodeId, Channel)> {
+        if let Conn::Established(node, channel) = self.conns.get(&conn)? {
+            Some((*node, *channel))
+        } else {
+            None
+        }
+    }
+
+    /// All that has come on the main connections that `node` has now.
+    pub fn received_bytes(&self, node: NodeId, net: &dyn Network) -> u64 {
+        self.links.get(&node).map_or(0, |link| link.conns.iter().map(|conn| net.received_bytes(*conn)).sum())
     }
 
     /// Where `node` last said that it can be dialled.
@@ -156,7 +172,7 @@ impl Transport {
     /// Adds `message` to the next envelope for `to`, unless more than `limit_bytes` are waiting.
     pub fn enqueue(&mut self, to: NodeId, message: PeerMessage, limit_bytes: usize) {
         let link = self.links.entry(to).or_default();
-        if link.waiting_bytes() > limit_bytes {
+        if link.bytes_ahead_of(&message) > limit_bytes {
             return marks::reached("congested link dropped a message");
         }
         self.waiting_bytes -= link.waiting_bytes();
@@ -259,10 +275,12 @@ impl Transport {
     /// Two followers have nothing to say to each other, but each keeps the other's watermark. So each peer that
     /// `has_common_group` is told of a new one now and then.
     pub fn tick(&mut self, has_common_group: impl Fn(NodeId) -> bool, net: &mut dyn Network) {
+        self.mind_control(&has_common_group, net);
         let (mut overdue, mut untold) = (Vec::new(), Vec::new());
         self.waiting_bytes = 0;
         for (&node, link) in &mut self.links {
             link.observe(self.now, net);
+            link.control.observe(net);
             self.waiting_bytes += link.waiting_bytes();
             overdue.extend(link.take_overdue_dial(self.now));
             let is_stale =
@@ -291,10 +309,14 @@ impl Transport {
     }
 
     pub fn forget(&mut self, node: NodeId, net: &mut dyn Network) {
-        let Some(link) = self.links.remove(&node) else { return };
+        let Some(mut link) = self.links.remove(&node) else { return };
         self.ready.retain(|listed| *listed != node);
         let dialled = link.dialling.map(|(conn, _)| conn);
-        link.conns.into_iter().chain(dialled).for_each(|conn| self.close(conn, net));
+        link.conns
+            .into_iter()
+            .chain(dialled)
+            .chain(link.control.take())
+            .for_each(|conn| self.close(conn, net));
     }
 
     pub fn close(&mut self, conn: ConnId, net: &mut dyn Network) {
@@ -303,11 +325,17 @@ impl Transport {
     }
 
     pub fn on_closed(&mut self, conn: ConnId) {
-        if let Some(Conn::Established(node) | Conn::Dialled(Some(node))) = self.conns.remove(&conn)
-            && let Some(link) = self.links.get_mut(&node)
-        {
-            link.on_closed(self.now, conn);
-            self.events.extend(link.conns.is_empty().then_some(Event::Disconnected(node)));
+        match self.conns.remove(&conn) {
+            Some(Conn::Established(node, Channel::Control) | Conn::DialledControl(node)) => {
+                self.links.entry(node).and_modify(|link| link.control.on_closed(conn));
+            }
+            Some(Conn::Established(node, Channel::Main) | Conn::Dialled(Some(node)))
+                if let Some(link) = self.links.get_mut(&node) =>
+            {
+                link.on_closed(self.now, conn);
+                self.events.extend(link.conns.is_empty().then_some(Event::Disconnected(node)));
+            }
+            _ => {}
         }
     }
 }

@@ -39,6 +39,7 @@ fn accept(transport: &mut Transport, cluster: u64, boot: u64, net: &mut Recorder
         watermark,
         map_index,
         is_checking_identity,
+        channel: Channel::Main,
     };
     transport.on_greeted(conn);
     transport.on_hello(conn, &hello, net);

@@ -9,6 +9,8 @@ use tidelog_protocol::timing::{HEARTBEAT, REQUEST_TIMEOUT, RETRY};
 use tidelog_protocol::{FastMap, Instant, NodeId, PartitionId};
 
 const REVIEW_EVERY: Duration = RETRY;
+/// With more partitions than this, reviews are further apart, so that they take no more of the node's time.
+const MOST_REVIEWED: usize = 512;
 /// A follower may lack a committed entry, or a leader, for this long. A healthy sync or election takes far less.
 const MOST_LAG: Duration = HEARTBEAT;
 /// One long turn counts as overload for half of this, and must not move every reader to another zone.
@@ -60,7 +62,7 @@ impl Following {
     ) -> Vec<(PartitionId, Option<NodeId>)> {
         let mut behind = Vec::new();
         if self.wake_at() <= now {
-            self.review_at = now + REVIEW_EVERY;
+            self.review_at = now + REVIEW_EVERY * self.lags.len().div_ceil(MOST_REVIEWED) as u32;
             self.lags.retain(|&partition, lag| {
                 let Some(headway) = headway(partition) else { return false };
                 behind.extend(lag.is_behind(now, headway).then_some((partition, headway.leader)));

@@ -221,6 +221,10 @@ impl Service for Gate {
         self.node.on_accepted(now, conn);
     }
 
+    fn audience_on(&self, conn: ConnId) -> Option<tidelog_node::Audience> {
+        self.node.audience_on(conn)
+    }
+
     fn crosses_zones(&self, conn: ConnId) -> bool {
         self.node.crosses_zones(conn)
     }

@@ -43,6 +43,9 @@ pub(super) struct Connection {
     pub party: Party,
     /// The other end is known to be in another zone.
     pub crosses_zones: bool,
+    /// The deputy may speak on it.
+    pub has_deputy: bool,
+    pub received_bytes: u64,
     pub inbox: Inbox,
     pub outbox: Outbox,
     /// When it was last read from.
@@ -76,6 +79,8 @@ impl Connection {
             transport,
             party,
             crosses_zones: false,
+            has_deputy: false,
+            received_bytes: 0,
             inbox: Inbox::default(),
             outbox: Outbox::default(),
             heard_at: now,

@@ -76,10 +76,16 @@ impl Drill {
                 lines.entry(Arc::as_ptr(&held.line).addr()).or_default().push_back(held);
             }
             let delay = Duration::from_micros(self.delay_us.load(SeqCst));
-            if !self.is_mute.load(SeqCst) {
+            let is_mute = self.is_mute.load(SeqCst);
+            if !is_mute {
                 lines.retain(|_, queue| release(queue, delay));
             }
-            std::thread::sleep(if lines.is_empty() && delay.is_zero() { POLL / 2 } else { POLL / 20 });
+            // Hundreds of nodes may share a machine, and each look costs them a wake-up.
+            std::thread::sleep(if is_mute || lines.is_empty() && delay.is_zero() {
+                POLL * 2
+            } else {
+                POLL / 20
+            });
         }
     }
 }

@@ -11,6 +11,7 @@ mod congestion;
 mod connection;
 mod crowd;
 mod delivery;
+mod deputy;
 mod door;
 pub(crate) mod drill;
 mod large_frames;
@@ -94,6 +95,11 @@ pub(crate) trait Service: Endpoint {
         None
     }
 
+    /// Who is on `conn`, once the deputy may speak there.
+    fn audience_on(&self, _conn: ConnId) -> Option<tidelog_node::Audience> {
+        None
+    }
+
     /// From its greeting on, the client on `conn` may do only what this credential allows.
     fn restrict(&mut self, now: Now, conn: ConnId, id: CredentialId, net: &mut dyn Network);
 }
@@ -143,6 +149,11 @@ impl Sockets {
         })
     }
 
+    /// From now on a long turn is not silent.
+    pub fn start_deputy(&mut self, clock: &Clock) -> io::Result<()> {
+        self.table.deputy.start(clock.clone())
+    }
+
     pub fn network(&mut self) -> &mut dyn Network {
         &mut self.table
     }
@@ -166,6 +177,7 @@ impl Sockets {
             false => due.min(self.door.due()),
         };
         let (timeout, crowd) = (clock.until(due), clients_at.is_none().then(|| self.crowd.registry()));
+        self.table.deputy.expect_turn(due.max(clock.instant()));
         let [has_own, has_clients] = match timeout {
             Some(Duration::ZERO) => [true, crowd.is_some()],
             _ => have_events_within(self.poll.registry(), crowd, timeout)?,
@@ -174,6 +186,7 @@ impl Sockets {
             self.take_events(clock)?;
         }
         let now = clock.now();
+        self.table.deputy.expect_turn(now.instant);
         if has_clients || clients_at.is_some_and(|at| now.instant >= at) {
             self.crowd.drain(|event| self.table.on_event(event))?;
         }

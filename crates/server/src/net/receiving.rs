@@ -145,6 +145,14 @@ impl Sockets {
         if let Err(bad) = fed {
             self.table.turn_away(conn, &NodeFrame::Goodbye(bad.to_string()));
         } else if let Some(connection) = self.table.open.get_mut(&conn) {
+            connection.received_bytes += count as u64;
+            if !connection.has_deputy
+                && let Some((audience, transport)) =
+                    service.audience_on(conn).zip(connection.transport.as_ref())
+            {
+                connection.has_deputy = true;
+                self.table.deputy.enrol(conn, transport, audience);
+            }
             connection.crosses_zones = service.crosses_zones(conn);
             if connection.crosses_zones && party == Party::Client {
                 self.table.traffic.cross_zone_client_bytes += bytes.len() as u64;

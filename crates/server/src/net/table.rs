@@ -18,6 +18,7 @@ use super::Traffic;
 use super::backlogs::Backlogs;
 use super::congestion::{avoid_bbr, keep_queue_short};
 use super::connection::{Connection, Party, Trust};
+use super::deputy::DeputyThread;
 use super::large_frames::LargeFrames;
 use super::outbox::Outbox;
 use super::resolver::Resolver;
@@ -46,6 +47,7 @@ pub(super) struct Table {
     pub failed: BTreeSet<ConnId>,
     pub traffic: Traffic,
     pub backlogs: Backlogs,
+    pub deputy: DeputyThread,
     /// The client whose outbox was handed out last, and may have grown since.
     latest: Option<ConnId>,
     /// Each of a credential's connections holds a clone.
@@ -76,6 +78,7 @@ impl Table {
             failed: BTreeSet::new(),
             traffic: Traffic::default(),
             backlogs: Backlogs::new(backlog_bytes),
+            deputy: DeputyThread::default(),
             latest: None,
             tokens: FastMap::default(),
         }
@@ -199,6 +202,7 @@ impl Table {
         let connection = self.open.remove(&conn)?;
         self.backlogs.replace(connection.counted_bytes, 0);
         self.backlogs.forget(conn);
+        self.deputy.forget(conn);
         Some(connection)
     }
 
@@ -274,6 +278,10 @@ impl Network for Table {
 
     fn backlog(&self, conn: ConnId) -> usize {
         self.open.get(&conn).map_or(0, Connection::backlog)
+    }
+
+    fn received_bytes(&self, conn: ConnId) -> u64 {
+        self.open.get(&conn).map_or(0, |connection| connection.received_bytes)
     }
 
     fn pressure(&self) -> Pressure {

@@ -25,7 +25,7 @@ const ROOMY: Limits = Limits {
 };
 
 /// Sends every frame back, the greeting included. A frame `dial ADDRESS` makes it dial and say hello, and
-/// one that begins with `drop` is only answered.
+/// one that begins with `drop` is only answered. `stall` holds the loop up for a second.
 struct Echo {
     hung_up: Option<ConnId>,
     /// For each connection that ends, whether the other side hung up.
@@ -36,6 +36,10 @@ impl Endpoint for Echo {
     fn on_frame(&mut self, _: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
         let (conn, body) = match body.strip_prefix(b"dial ") {
             Some(address) => (net.dial(&str::from_utf8(address).unwrap().into()), &b"hello"[..]),
+            None if body == b"stall" => {
+                std::thread::sleep(Duration::from_secs(1));
+                (conn, body)
+            }
             None if body.starts_with(b"drop ") => (conn, &b"dropped"[..]),
             None => (conn, body),
         };
@@ -62,6 +66,10 @@ impl Endpoint for Echo {
 impl Service for Echo {
     fn on_accepted(&mut self, _: Now, _: ConnId) {}
 
+    fn audience_on(&self, _: ConnId) -> Option<tidelog_node::Audience> {
+        Some(tidelog_node::Audience::Client)
+    }
+
     fn restrict(&mut self, _: Now, _: ConnId, _: CredentialId, _: &mut dyn Network) {}
 }
 
@@ -79,6 +87,7 @@ fn serve_on(listener: TcpListener, limits: Limits) -> (SocketAddr, Receiver<bool
         let (resolver, writer_threads) =
             (Resolver::new(runtime.handle().clone(), &mailbox), WriterThreads::new(&mailbox));
         let mut sockets = Sockets::new(poll, listener, resolver, writer_threads, limits, None).unwrap();
+        sockets.start_deputy(&clock).unwrap();
         loop {
             let now = sockets.wait(&clock, Instant::NEVER, None).unwrap();
             sockets.receive(now, Default::default(), &mut echo);
@@ -120,6 +129,18 @@ fn greet(address: SocketAddr, role: Role) -> (TcpStream, Vec<u8>) {
     stream.write_all(&framed(&codec::encode(&Greeting::from(role)))).unwrap();
     let answer = read_frame(&mut stream);
     (stream, answer)
+}
+
+#[test]
+fn the_deputy_answers_for_a_loop_that_is_held_up() {
+    let (mut stream, _) = greet(serve(ROOMY).0, Role::Client);
+    stream.write_all(&framed(b"stall")).unwrap();
+    for _ in 0..10 {
+        std::thread::sleep(Duration::from_millis(50));
+        stream.write_all(&framed(b"ping")).unwrap();
+    }
+    assert!(matches!(codec::decode(&read_any_frame(&mut stream)), Ok(NodeFrame::Busy(_))));
+    assert_eq!([read_frame(&mut stream), read_frame(&mut stream)], [&b"stall"[..], b"ping"]);
 }
 
 #[test]

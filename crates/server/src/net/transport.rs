@@ -22,6 +22,19 @@ const MAX_PIECES_A_WRITE: usize = 256;
 pub(super) struct Transport {
     socket: Socket,
     session: Option<Arc<Mutex<Session>>>,
+    /// Whoever writes holds this.
+    stream_state: Arc<Mutex<StreamState>>,
+}
+
+/// Where the last write left the stream of frames.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum StreamState {
+    BetweenFrames,
+    /// It also begins so, since the first word is the loop's.
+    #[default]
+    Unfinished,
+    /// The deputy's write met an error, which no later call would.
+    Broken,
 }
 
 /// Where every connection's reads land.
@@ -47,7 +60,19 @@ impl Transport {
     ) -> io::Result<Self> {
         socket.set_nodelay(true)?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
-        Ok(Self { socket: Socket::new(socket), session: session.map(|it| Arc::new(Mutex::new(it))) })
+        Ok(Self {
+            socket: Socket::new(socket),
+            session: session.map(|it| Arc::new(Mutex::new(it))),
+            stream_state: Arc::default(),
+        })
+    }
+
+    pub fn stream(&self) -> &TcpStream {
+        self.socket.stream()
+    }
+
+    fn stream_state(&self) -> MutexGuard<'_, StreamState> {
+        self.stream_state.lock().expect("nothing panics under this lock")
     }
 
     fn session(&self) -> Option<MutexGuard<'_, Session>> {
@@ -71,6 +96,9 @@ impl Transport {
     /// that would only say so. The end of the stream is an error.
     pub fn read<'a>(&mut self, buffers: &'a mut ReadBuffers, limit: usize) -> io::Result<Received<'a>> {
         let count = match (&self.socket).read(&mut buffers.wire[..limit]) {
+            Ok(0) if *self.stream_state() == StreamState::Broken => {
+                return Err(ErrorKind::ConnectionReset.into());
+            }
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             result => zero_if_blocked(result)?,
         };
@@ -97,13 +125,31 @@ impl Transport {
 
     /// Sends from `outbox` until that is empty, the socket is full, or the handshake has to wait.
     pub fn drain(&self, outbox: &mut Outbox) -> io::Result<Sent> {
-        let before = outbox.len();
+        let (before, mut state) = (outbox.len(), self.stream_state());
+        if *state == StreamState::Broken {
+            return Err(ErrorKind::ConnectionReset.into());
+        }
         loop {
             let sent = self.write(outbox.pieces())?;
             outbox.advance(sent.bytes);
             if sent.blocked || sent.bytes == 0 || outbox.len() == 0 {
+                if before > 0 {
+                    *state =
+                        if outbox.len() == 0 { StreamState::BetweenFrames } else { StreamState::Unfinished };
+                }
                 return Ok(Sent { bytes: before - outbox.len(), ..sent });
             }
+        }
+    }
+
+    /// Sends a short `frame` from another thread, unless one is under way. The socket must have room. If it takes only a part
+    /// all the same, the connection is over.
+    pub fn interject(&self, frame: &[u8]) {
+        if let Ok(mut state) = self.stream_state.try_lock()
+            && *state == StreamState::BetweenFrames
+            && !self.write([frame].into_iter()).is_ok_and(|sent| [0, frame.len()].contains(&sent.bytes))
+        {
+            *state = StreamState::Broken;
         }
     }
 

@@ -271,6 +271,19 @@ impl Sockets<'_> {
         self.net.port(self.host).written_to.iter().map(|pipe| pipe.0).collect::<FastSet<_>>().len()
     }
 
+    /// The connections that have arrivals, some of them many times.
+    pub fn unread_conns(&self) -> impl Iterator<Item = ConnId> {
+        let inbox = self.net.ports.get(self.host).into_iter().flat_map(|port| &port.inbox);
+        inbox.filter_map(|(pipe, _)| self.net.pipes[pipe.reverse().0].conn)
+    }
+
+    /// Puts the arrivals of some connections ahead of all others.
+    pub fn prefer(&mut self, is_preferred: impl Fn(ConnId) -> bool) {
+        let Net { ports, pipes, .. } = &mut *self.net;
+        let inbox = ports.of(self.host).inbox.make_contiguous();
+        inbox.sort_by_cached_key(|(pipe, _)| !pipes[pipe.reverse().0].conn.is_some_and(&is_preferred));
+    }
+
     /// The next arrival, which goes on filling its sender's window until it is read.
     pub fn next_unread(&mut self) -> Option<Arrival> {
         loop {
@@ -282,7 +295,7 @@ impl Sockets<'_> {
             let Some(conn) = own.conn else { continue };
             return Some(match segment {
                 Segment::Connect => Arrival::Accepted(conn),
-                Segment::Bytes => Arrival::Bytes(conn),
+                Segment::Bytes(_) => Arrival::Bytes(conn),
                 Segment::Frame(frame) => Arrival::Frame(conn, frame),
                 Segment::End(closing) => {
                     own.conn = None;
@@ -333,6 +346,11 @@ impl Network for Sockets<'_> {
 
     fn backlog(&self, conn: ConnId) -> usize {
         self.pipe(conn).map_or(0, |pipe| self.net.pipes[pipe.0].outbox.len())
+    }
+
+    fn received_bytes(&self, conn: ConnId) -> u64 {
+        let arrived = self.pipe(conn).map(|pipe| self.net.pipes[pipe.reverse().0].arrived_bytes);
+        arrived.map_or(0, |(whole, part)| (whole + part) as u64)
     }
 
     fn close(&mut self, conn: ConnId) {

@@ -26,8 +26,8 @@ impl PipeId {
 /// What travels through a pipe.
 pub(super) enum Segment {
     Connect,
-    /// Some of the next frame.
-    Bytes,
+    /// So much of the next frame in all.
+    Bytes(usize),
     /// Header and body.
     Frame(Vec<u8>),
     End(Closing),
@@ -52,6 +52,8 @@ pub(super) struct Pipe {
     pub in_flight: VecDeque<(Instant, Segment)>,
     /// Taken by the network and not yet read by the receiver. The window bounds it.
     pub unread_bytes: usize,
+    /// What has arrived in whole frames, and of the next.
+    pub arrived_bytes: (usize, usize),
     pub frames_sent: u64,
     /// How long to wait before trying a blocked segment again. Zero while segments get through.
     pub backoff: Duration,
@@ -69,6 +71,7 @@ impl Pipe {
             outbox: Vec::new(),
             in_flight: VecDeque::new(),
             unread_bytes: 0,
+            arrived_bytes: (0, 0),
             frames_sent: 0,
             backoff: Duration::ZERO,
             stalled_until: Instant(0),

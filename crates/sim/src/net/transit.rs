@@ -115,7 +115,8 @@ impl Net {
         let (begins_at, takes) = (unhindered.max(behind), link.time_to_send(bytes));
         let is_from_node = pipe.from.is_node();
         let parts = (1..).map(|n| BYTES_EVERY * n).take_while(|after| is_from_node && *after < takes);
-        pipe.in_flight.extend(parts.map(|after| (begins_at + after, Segment::Bytes)));
+        let part = |after: Duration| Segment::Bytes((bytes as f64 * after.div_duration_f64(takes)) as usize);
+        pipe.in_flight.extend(parts.map(|after| (begins_at + after, part(after))));
         pipe.in_flight.push_back((begins_at + takes, segment));
         pipe.unread_bytes += bytes;
         self.schedule(id, self.now);
@@ -201,6 +202,12 @@ impl Net {
     }
 
     fn deliver(&mut self, id: PipeId, segment: Segment) {
+        let arrived = &mut self.pipes[id.0].arrived_bytes;
+        match &segment {
+            Segment::Bytes(part) => arrived.1 = *part,
+            Segment::Frame(frame) => *arrived = (arrived.0 + frame.len(), 0),
+            Segment::Connect | Segment::End(_) => {}
+        }
         let to = self.pipes[id.reverse().0].from;
         self.port(to).inbox.push_back((id, segment));
         self.to_wake.push(to);

@@ -72,7 +72,8 @@ impl Net {
         let (sender, ends) = (&self.pipes[pipe.0], [pipe, pipe.reverse()].map(|it| self.pipes[it.0].from));
         // The dialler begins with a greeting and a hello, and the other side with a hello.
         let is_past_handshake = sender.frames_sent > if pipe.is_the_diallers() { 2 } else { 1 };
-        let is_watched = is_past_handshake && self.snares.iter().any(|snare| snare.is_set);
+        let is_envelope = is_past_handshake && frame.len() > frame::HEADER_BYTES;
+        let is_watched = is_envelope && self.snares.iter().any(|snare| snare.is_set);
         let (true, [Host::Node(from), Host::Node(to)]) = (is_watched, ends) else { return frame };
 
         let parts = PeerFrame::parse(&frame[frame::HEADER_BYTES..]).expect("a node has just written it");

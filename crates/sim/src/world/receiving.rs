@@ -63,6 +63,10 @@ impl Unread {
         self.line.is_empty()
     }
 
+    pub fn conns(&self) -> impl Iterator<Item = ConnId> {
+        self.sockets.iter().filter(|(_, socket)| !socket.0.is_empty()).map(|(conn, _)| *conn)
+    }
+
     fn push(&mut self, arrival: Arrival) {
         let (arrivals, _) = self.sockets.entry(arrival.conn()).or_default();
         if arrivals.is_empty() {
@@ -119,6 +123,10 @@ impl Receiving<'_, '_> {
         let (mut took, mut is_whole) = (Duration::ZERO, true);
         if self.is_cut_short() {
             return Ok(took);
+        }
+        // A real turn reads some of every peer's connection, however long the others' queues are.
+        if !self.costs.per_byte.is_zero() {
+            self.sockets.prefer(|conn| self.node.is_control(conn));
         }
         while took < LONG_TURN
             && let Some(arrival) = self.sockets.next_unread()

@@ -1,11 +1,11 @@
 //! A machine that runs a node: its disk, and the threads that would do the node's disk work.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_node::{Config, DuplicateNode, Node, Wait};
-use tidelog_protocol::net::Endpoint;
+use tidelog_node::{Config, Deputy, DuplicateNode, Node, Wait};
+use tidelog_protocol::net::{Endpoint, Network};
 use tidelog_protocol::{Instant, NodeId, Random};
 use tidelog_storage::{Done, Fatal, Job, Lane, MemoryDisk};
 
@@ -16,6 +16,7 @@ use super::{DiskSpeed, World, hand_over};
 use crate::agenda::Agenda;
 use crate::clients::Moment;
 use crate::dice::Dice;
+use crate::net::Sockets;
 use crate::objects::ObjectStore;
 use crate::{Checked, Host, ReplicaState, require};
 
@@ -56,7 +57,10 @@ pub(super) struct Process {
     pub replicas: Vec<ReplicaState>,
     pub is_stopping: bool,
     map_index: u64,
+    turn_began_at: Instant,
     turn_ends_at: Instant,
+    deputy: Deputy,
+    deputy_looks_at: Instant,
     wait: Wait,
     unread: Unread,
     /// Each job, by when it ends. It runs then, all at once.
@@ -113,9 +117,27 @@ impl Process {
             unread,
             jobs,
             busy_until,
+            turn_began_at: Instant(0),
+            deputy: Deputy::default(),
+            deputy_looks_at: Instant(0),
             draining: VecDeque::new(),
             store_jobs: StoreJobs::default(),
         }
+    }
+
+    /// Call this while a turn lasts. It says when to be called again, or else when the turn ends.
+    fn let_deputy_speak(&mut self, now: Instant, sockets: &mut Sockets<'_>) -> Instant {
+        let away = now - self.turn_began_at;
+        if Deputy::SPEAKS.contains(&away) && now >= self.deputy_looks_at {
+            self.deputy_looks_at = now + Deputy::EVERY;
+            let unread = BTreeSet::from_iter(sockets.unread_conns().chain(self.unread.conns()));
+            let unread = unread.into_iter().filter_map(|conn| Some((conn, self.node.audience_on(conn)?)));
+            for (conn, word) in self.deputy.words(now, away, &Vec::from_iter(unread)) {
+                sockets.send_bytes(conn, word.into());
+            }
+        }
+        let look_at = self.deputy_looks_at.max(self.turn_began_at + Deputy::SPEAKS.start);
+        if look_at > now { look_at.min(self.turn_ends_at) } else { self.turn_ends_at }
     }
 
     fn begin_jobs(&mut self, now: Instant, speed: DiskSpeed, meter: Meter, random: &mut Random) {
@@ -208,8 +230,8 @@ impl World {
         }
         let Some(process) = &mut server.process else { return Ok(Instant::NEVER) };
         if moment.real < process.turn_ends_at {
-            let free_at = process.turn_ends_at;
-            self.wake_at(host, free_at);
+            let look_at = process.let_deputy_speak(moment.real, &mut self.net.sockets(host));
+            self.wake_at(host, look_at);
             return Ok(Instant::NEVER);
         }
         if server.stalled_until <= moment.real
@@ -231,14 +253,15 @@ impl World {
         let wake_at = server.meter.run(|| process.node.turn(moment.local, &mut sockets));
         took += costs.of_writes(&mut sockets);
         drop(sockets);
-        process.wait = process.node.on_turn_ended(took);
-        process.turn_ends_at = moment.real + took.max(process.wait.not_before - moment.local.instant);
         process.begin_jobs(
             moment.real,
             self.setup.disk_speed.slower_by(server.disk_handicap),
             server.meter,
             &mut self.random,
         );
+        process.wait = process.node.on_turn_ended(took);
+        process.turn_began_at = moment.real;
+        process.turn_ends_at = moment.real + took.max(process.wait.not_before - moment.local.instant);
         let drained_at = process.draining.front().map_or(Instant::NEVER, |(at, _)| *at);
         let next_job = process.jobs.next_at().min(drained_at).max(server.stalled_until);
         let store = server.own_store.as_ref().unwrap_or(&self.objects);

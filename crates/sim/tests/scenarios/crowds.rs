@@ -98,10 +98,9 @@ fn a_backlog_from_an_outage_is_saved_with_few_probes() {
     });
 }
 
-/// A simulated node hears its peers only behind the dials that came earlier, so it loses its leaders too.
+/// Control connections are read ahead of the dials, so no node loses its leaders.
 #[test]
-#[should_panic(expected = "the backlog takes")]
-fn known_issue_dials_after_an_outage_hold_up_the_backlog() {
+fn dials_after_an_outage_do_not_hold_up_the_backlog() {
     Scenario::of(3, 16).play(|s| {
         let (seconds, _) = outage(s);
         s.expect(

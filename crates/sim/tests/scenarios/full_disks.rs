@@ -77,3 +77,20 @@ fn an_object_store_makes_room_on_full_disks() {
         s.saved(write);
     });
 }
+
+/// `journal/bugs/a-full-zone-set-off-hundreds-of-rolls.md`
+#[test]
+fn a_zone_whose_disks_fill_for_a_while_rolls_each_partition_out_once_and_back_once() {
+    const PARTITIONS: u32 = 12;
+    Scenario::of(9, PARTITIONS).in_zones(3).with_store().play(|s| {
+        save_plenty(s);
+        let (mut fleet, zone) = (Fleet::start(s, 2, 0), [1, 4, 7]);
+        let before = s.map().intents_begun();
+        zone.iter().for_each(|node| s.fill_disk(*node, LITTLE));
+        fleet.send_for(s, secs(12));
+        zone.iter().for_each(|node| s.repair_disk(*node));
+        fleet.send_for(s, secs(12));
+        let rolls = s.map().intents_begun() - before;
+        s.expect(Promise::Overload, rolls <= u64::from(2 * PARTITIONS), format_args!("{rolls} rolls"));
+    });
+}

@@ -31,6 +31,7 @@ mod doubt;
 mod doubt_left;
 mod drains;
 mod emptied_stores;
+mod failover;
 mod far_zones;
 mod fewer_replicas;
 mod first_node;

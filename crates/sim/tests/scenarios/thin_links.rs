@@ -248,7 +248,6 @@ fn each_leader_in_a_zone_whose_link_trickles_is_replaced() {
     });
 }
 
-/// Timing a node's own link tells the second from the first, but only their zone tells the third.
 #[test]
 fn a_third_leader_in_a_zone_whose_link_trickles_is_replaced() {
     Scenario::of(9, 64).in_zones(3).play(|s| {
@@ -276,10 +275,8 @@ fn a_second_leader_whose_links_trickle_is_not_excused_by_the_first() {
     });
 }
 
-/// Its followers have just timed their links against the second. Most seeds show it, and it ends at the first.
 #[test]
-#[should_panic(expected = "a write waits for a leader whose links trickle")]
-fn known_issue_a_third_leader_whose_links_trickle_is_excused_for_a_while() {
+fn a_third_leader_whose_links_trickle_is_replaced() {
     Scenario::of(7, 64).on_seeds(20).play(|s| {
         let thin = three_leaders_apart(s);
         let vans = vans_led_by(s, thin);

@@ -101,6 +101,11 @@ impl Directory {
         self.seeds.len() + self.contacts.iter().filter(|it| !self.is_seed(&it.address)).count()
     }
 
+    /// Whether it knows of two nodes, at less cost than [`len`](Self::len).
+    pub fn has_several(&self) -> bool {
+        self.seeds.len().max(self.contacts.len()) > 1
+    }
+
     pub fn addresses(&self) -> impl Iterator<Item = &Address> {
         self.seeds.iter().chain(self.contacts.iter().map(|it| &it.address))
     }

@@ -3,6 +3,9 @@
 //! A paused or cut-off node closes nothing, so only silence gives it away. Any bytes are a sign of life. An idle
 //! connection costs nothing: it is pinged only while somebody waits on it. A node that has said that it is busy is not
 //! pinged for as long as it has asked.
+//!
+//! An entry node that has been prompt is given up sooner. A move costs another node a handshake, so any sign of
+//! a busy node or a poor network brings the long timeout back.
 
 use std::time::Duration;
 
@@ -12,7 +15,10 @@ use tidelog_protocol::wire::{ClientFrame, ClientZone, Greeting, NodeFrame, Reque
 use tidelog_protocol::{Address, FastMap, Instant};
 
 use super::home::IDENTITY_CALL;
-use crate::machine::timing::{FAILURE_MEMORY, PING_TIMEOUT, SLOW_AFTER};
+use crate::machine::timing::{FAILURE_MEMORY, PING_TIMEOUT, QUICK_PING_TIMEOUT, SLOW_AFTER};
+
+/// A ping that is lost on the way is sent again by TCP, which takes about so many round trips.
+const TRIPS_A_LOSS: u32 = 3;
 
 /// What a connection is for. Each has its own, so that no heartbeat waits behind a megabyte of pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +57,9 @@ pub(super) struct Link {
     /// When its node last said anything but that.
     pub answered_at: Instant,
     watch: Watch,
+    /// It gets the whole of `ping_timeout` until then.
+    patient_until: Instant,
+    has_pinged_twice: bool,
     round_trip: Duration,
     /// When the frame that is still arriving began to.
     frame_began_at: Option<Instant>,
@@ -66,11 +75,11 @@ enum Watch {
 impl Link {
     pub fn ping(&mut self, now: Instant, net: &mut dyn Network) {
         net.send(self.conn, &ClientFrame::Ping);
-        self.watch = Watch::PingedAt(now);
+        (self.watch, self.has_pinged_twice) = (Watch::PingedAt(now), false);
     }
 
     /// When it will have been silent for too long, or else needs a ping.
-    fn watch(&mut self, now: Instant, slack: Duration, net: &mut dyn Network) -> Instant {
+    fn watch(&mut self, now: Instant, slack: Duration, may_move: bool, net: &mut dyn Network) -> Instant {
         match self.watch {
             _ if self.users == 0 && self.has_spoken || self.purpose == Purpose::Timing => {
                 self.watch = Watch::Idle
@@ -82,8 +91,22 @@ impl Link {
         match self.watch {
             Watch::Idle => Instant::NEVER,
             Watch::QuietSince(since) => self.busy_until.max(since + SLOW_AFTER),
+            Watch::PingedAt(at) if may_move && self.is_prompt_entry_node(at) => {
+                let timeout = self.ping_timeout.min(QUICK_PING_TIMEOUT + self.round_trip * TRIPS_A_LOSS);
+                // The first may have been read just as a long turn began, and the node's deputy speaks only where bytes wait.
+                if now >= at + timeout / 2 && !std::mem::replace(&mut self.has_pinged_twice, true) {
+                    net.send(self.conn, &ClientFrame::Ping);
+                }
+                at + if self.has_pinged_twice { timeout + self.round_trip + slack } else { timeout / 2 }
+            }
             Watch::PingedAt(at) => at + self.ping_timeout + self.round_trip + slack,
         }
+    }
+
+    fn is_prompt_entry_node(&self, at: Instant) -> bool {
+        self.purpose == Purpose::Entry
+            && self.has_spoken
+            && at >= self.patient_until.max(self.busy_until + RECENT)
     }
 
     /// Keeps it open in case its node speaks, and waits for that no longer.
@@ -100,6 +123,8 @@ pub(super) struct Links {
     pub zone: Option<ClientZone>,
     /// Connections share the client's own network, so one that is congested may be starving the others.
     pub congested_until: Instant,
+    /// A client that has just left a silent node gives the next one longer, in case the fault is its own network's.
+    patient_until: Instant,
     /// The nodes whose last dial was slow, as it is when they are far or their names are slow to find: until when that
     /// is remembered, and how long to wait for them.
     slow_dials: FastMap<Address, (Instant, Duration)>,
@@ -141,6 +166,8 @@ impl Links {
             busy_until: Instant(0),
             answered_at: Instant(0),
             watch: Watch::Idle,
+            patient_until: self.patient_until,
+            has_pinged_twice: false,
             round_trip: Duration::ZERO,
             frame_began_at: None,
         })
@@ -247,6 +274,17 @@ impl Links {
             (NodeFrame::Busy(silence), _) => link.busy_until = now + *silence.min(BUSY_FOR.end()),
             _ => {}
         }
+        match link.watch {
+            Watch::PingedAt(at) if now - at > link.round_trip + RETRY => {
+                link.patient_until = now + FAILURE_MEMORY
+            }
+            Watch::QuietSince(at)
+                if now - at > link.round_trip + RETRY * 2 && matches!(frame, NodeFrame::Acks(_)) =>
+            {
+                link.patient_until = link.patient_until.max(now + RECENT)
+            }
+            _ => {}
+        }
         if !matches!(frame, NodeFrame::Busy(_)) {
             link.answered_at = now;
         }
@@ -264,10 +302,14 @@ impl Links {
     }
 
     /// Pings as is due. It gives when it next needs to, and a connection that is silent or has had its time.
-    pub fn tend(&mut self, now: Instant, net: &mut dyn Network) -> (Instant, Option<ConnId>) {
+    /// The client `may_move` if it knows another entry node.
+    pub fn tend(&mut self, now: Instant, may_move: bool, net: &mut dyn Network) -> (Instant, Option<ConnId>) {
         let (slack, mut wake, mut silent) = (self.congestion_slack(now), Instant::NEVER, None);
         for link in &mut self.open {
-            let due = link.watch(now, slack, net).min(link.close_at);
+            let due = link.watch(now, slack, may_move, net).min(link.close_at);
+            if due <= now && link.close_at > now {
+                self.patient_until = now + RECENT;
+            }
             silent = silent.or((due <= now).then_some(link.conn));
             wake = wake.min(due);
         }

@@ -1,8 +1,11 @@
 use std::collections::BTreeMap;
 
 use rand::SeedableRng;
-use tidelog_protocol::wire::{Contact, Members};
+use tidelog_protocol::wire::{ClientFrame, Contact, Members, NO_ROOM, NodeFrame, Refusal, Response};
+use tidelog_protocol::{PartitionId, codec};
 
+use super::entry::MEMBERS_CALL;
+use super::home::IDENTITY_CALL;
 use super::*;
 
 const P1: PartitionId = PartitionId(1);

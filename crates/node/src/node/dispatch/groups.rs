@@ -45,6 +45,7 @@ impl Node {
             } else {
                 self.cx.pace.on_peer_lost(self.cx.now.instant, peer);
                 self.batcher.on_peer_lost(peer);
+                self.probes.on_peer_lost(self.cx.now.instant, peer);
             }
             let tell = |group: &mut Group| {
                 if let PeerEvent::Restarted(_) = event {

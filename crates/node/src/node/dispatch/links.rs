@@ -5,13 +5,14 @@ use tidelog_protocol::{NodeId, codec};
 
 use super::bundles::Origin;
 use crate::bootstrap;
-use crate::message::{ANY_SEED, Envelope, Hello};
+use crate::message::{ANY_SEED, Channel, Envelope, Hello};
 use crate::node::Node;
 
 impl Node {
     pub(in crate::node) fn on_peer_frame(&mut self, conn: ConnId, body: &[u8], net: &mut dyn Network) {
-        let understood = match self.cx.peers.transport().peer_on(conn) {
-            Some(from) => self.on_envelope((conn, from), body, net),
+        let understood = match self.cx.peers.transport().channel_on(conn) {
+            Some((from, _)) if body.is_empty() => return self.cx.peers.on_deputy(from),
+            Some((from, channel)) => self.on_envelope((conn, from, channel), body, net),
             None if self.seed_check.awaits_seeds(conn) => codec::decode(body).map(|seeds| {
                 self.seed_check.on_seeds(self.cx.now.instant, conn, seeds);
                 self.cx.peers.close(conn, net)
@@ -53,16 +54,15 @@ impl Node {
 
     fn on_envelope(
         &mut self,
-        (conn, from): (ConnId, NodeId),
+        (conn, from, channel): (ConnId, NodeId, Channel),
         mut body: &[u8],
         net: &mut dyn Network,
     ) -> Result<(), codec::Malformed> {
         if !self.cx.learn_version(codec::take(&mut { body })?) {
             return Ok(());
         }
-        self.cx.peers.on_frame_ended(from, body.len());
         let envelope = codec::take::<Envelope>(&mut body)?;
-        if self.cx.peers.on_envelope(from, &envelope) {
+        if self.cx.peers.on_envelope((from, channel), &envelope) {
             let kinship = self.judge_envelope(from, &envelope);
             let ends = self.cx.peers.transport().ends(from, &envelope);
             self.on_contents(Origin { conn, from, ends, kinship }, body, net)?;

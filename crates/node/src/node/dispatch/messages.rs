@@ -95,8 +95,7 @@ impl Node {
             PeerMessage::WantHistory(id) => self.cx.store.read_history(from, id),
             PeerMessage::History(id, history) => self.recovery.on_history((id, history)),
             PeerMessage::Look(look) => self.cx.tiering.on_look((from, self.cx.me), look, self.map.map()),
-            PeerMessage::Padding(_) => self.cx.peers.post(from, PeerMessage::PaddingArrived),
-            PeerMessage::PaddingArrived => self.cx.peers.on_padding_answered(from),
+            PeerMessage::Verdicts(lost) => self.cx.peers.on_verdicts(lost),
             // The transport has expanded those that came in an envelope, and they mean nothing elsewhere.
             PeerMessage::DirectWrites(_) | PeerMessage::DirectAcks(_) | PeerMessage::Bundle => {}
         }

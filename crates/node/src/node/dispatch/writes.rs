@@ -102,6 +102,9 @@ impl Node {
     }
 
     pub(in crate::node) fn take_hop(&mut self, hop: Hop, mut request: PartitionRequest) {
+        if let Hop::Forward(to) | Hop::Relay(to) = hop {
+            self.probes.on_sent(self.cx.now.instant, to, &request);
+        }
         let to = match hop {
             Hop::Nowhere => return self.cx.answer(request.caller, request.unavailable()),
             Hop::Here => {

@@ -1,0 +1,124 @@
+//! What the detector hears from peers, and what it tells them.
+
+use tidelog_protocol::timing::RECENT;
+use tidelog_protocol::{NodeId, marks};
+
+use super::Detector;
+use crate::health::Interest;
+use crate::message::{Channel, DiskTimes, Heartbeat};
+
+impl Detector {
+    pub fn on_connected(&mut self, node: NodeId) {
+        self.peers.entry(node).and_modify(|peer| peer.has_connection = true);
+        self.on_heartbeat(
+            node,
+            Channel::Main,
+            &Heartbeat { hears_you: true, ping: true, ..Heartbeat::default() },
+        );
+    }
+
+    /// The last main connection to `node` has closed, or a dial has failed. Returns whether it is down now.
+    pub fn on_disconnected(&mut self, node: NodeId) -> bool {
+        self.peers.entry(node).and_modify(|peer| (peer.has_connection, peer.pings) = Default::default());
+        if self.is_wanted(node) {
+            self.set_down(node, true);
+        }
+        !self.is_reachable(node)
+    }
+
+    /// Either connection shows that a peer is alive. Only the main one brings it back up, since work needs that.
+    pub fn on_heartbeat(&mut self, node: NodeId, channel: Channel, heartbeat: &Heartbeat) {
+        let Some(peer) = self.peers.get_mut(&node) else { return };
+        peer.owes_pong[channel as usize] |= heartbeat.ping;
+        peer.lag.accuses_me = heartbeat.finds_you_lagging;
+        heartbeat.timing.iter().for_each(|timing| peer.latency.on_timing(self.now, timing));
+        if peer.pings.is_accused {
+            self.verdicts_doubted_until = self.now + RECENT;
+            self.said_to_be_down.clear();
+        }
+        if heartbeat.hears_you {
+            peer.pings.on_answer(self.now);
+        }
+        if channel == Channel::Control {
+            return;
+        }
+        peer.liveness.on_heard(self.now, heartbeat.hears_you);
+        peer.inflow.on_frame();
+        if heartbeat.hears_you {
+            self.zones.on_heard(node);
+        }
+        if heartbeat.hears_you && peer.liveness.is_down {
+            self.set_down(node, false);
+        }
+    }
+
+    /// Part of a frame has come from `node`. Its heartbeats and pings wait behind that, so the bytes stand in for both.
+    /// Returns whether it is due an answer.
+    pub fn on_bytes(&mut self, node: NodeId, channel: Channel) -> bool {
+        let Some(peer) = self.peers.get_mut(&node) else { return false };
+        peer.pings.on_answer(self.now);
+        if channel == Channel::Main {
+            peer.liveness.on_heard(self.now, true);
+            peer.owes_pong[channel as usize] |= peer.inflow.on_bytes(self.now);
+        }
+        peer.owes_pong[channel as usize]
+    }
+
+    /// The [deputy](crate::Deputy) of `node` has spoken. It does so only where this node's bytes have arrived, so the link works both ways.
+    pub fn on_deputy(&mut self, node: NodeId) {
+        let Some(peer) = self.peers.get_mut(&node) else { return };
+        peer.liveness.on_heard(self.now, true);
+        peer.pings.on_deputy(self.now);
+        peer.busy_at = self.now;
+    }
+
+    /// A peer has found `node` down. Only its link may be at fault, so no group goes by that. If this node has a link of its own, it
+    /// pings at once, and returns true.
+    /// Otherwise it avoids `node` for a while, and so need not dial it to find out.
+    pub fn on_verdict(&mut self, node: NodeId) -> bool {
+        let is_connected = self.is_connected(node);
+        if is_connected {
+            self.want(node, Interest::Message);
+            self.peers.entry(node).and_modify(|peer| {
+                peer.liveness.ping_now(self.now);
+                peer.pings.is_accused = true;
+            });
+        } else if node != self.me && self.now >= self.verdicts_doubted_until {
+            marks::reached("a node was avoided on a peer's word");
+            self.said_to_be_down.insert(node, self.now + RECENT);
+        }
+        is_connected
+    }
+
+    /// The peers that have just fallen silent, and the peers at work with this node that should be told so.
+    pub fn take_verdicts(&mut self) -> Option<(Vec<NodeId>, Vec<NodeId>)> {
+        let lost = Some(std::mem::take(&mut self.verdicts)).filter(|lost| !lost.is_empty())?;
+        Some((lost, self.connected().filter(|node| self.is_wanted(*node)).collect()))
+    }
+
+    /// The heartbeat to send `node` on `channel` now, if one is due or there `is_mail` for it to ride on. Call it for the
+    /// control connection first, if there is one.
+    pub fn heartbeat(
+        &mut self,
+        node: NodeId,
+        channel: Channel,
+        is_mail: bool,
+        disk: DiskTimes,
+    ) -> Option<Heartbeat> {
+        let (peer, is_main) = (self.peers.get_mut(&node)?, channel == Channel::Main);
+        let is_first_ping = is_main && peer.liveness.take_ping(self.now);
+        if is_first_ping {
+            peer.pings.on_sent(self.now);
+            self.ping_due_at = self.ping_due_at.min(peer.ping_timeout_at(self.now, self.strain));
+        }
+        let ping = is_first_ping | std::mem::take(&mut peer.owes_repeat);
+        let is_pong = std::mem::take(&mut peer.owes_pong[channel as usize]);
+        (ping | is_pong | is_mail).then(|| Heartbeat {
+            hears_you: peer.liveness.is_heard(self.now) || is_pong,
+            finds_you_lagging: peer.lag.is_lagging(),
+            ping,
+            // Slowness is judged by the way that records take.
+            timing: if is_main { peer.latency.timing_to_send(self.now, disk) } else { None },
+        })
+    }
+}

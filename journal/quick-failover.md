@@ -1,0 +1,92 @@
+# Failover in half a second, and none for a busy node
+
+## The problem
+
+A paused or cut-off node held writes for 0.85 to 1.3 s, and a crash for up to 0.35 s. Silence counted as death only after 0.7 s, since a healthy node could be silent too:
+its pings waited behind records, and its loop said nothing during a long turn. Even 0.7 s was too short for a starved cluster, which had bursts of elections.
+
+## The design
+
+1. **A control connection** between peers that share a group carries requests for votes, granted votes, the metadata group, the map, and repeats of a ping.
+   The first ping stays on the main connection, so a healthy link sends no more than before, and a main connection that is stuck alone is still found and dialled again.
+2. **Three unanswered pings are a failure.** Each gets as long as the slowest recent answer, or this node's own latest tick, and 50 ms at least.
+3. **A deputy thread** answers for a loop that has been away from its sockets for 50 ms to 2 s. It writes only where bytes lie unread, so it also shows that the link works both ways.
+4. **Verdicts are shared** with the peers that a node is at work with. One counts as a lost ping, and a node that has no link to the accused avoids it without dialling.
+5. **A client leaves a silent entry node after 0.35 s,** unless that has lately been busy or late.
+6. **Four races that each cost a timeout** are closed: see below.
+
+Three things relied on the order of one link. The causes of a branch must precede a group's messages, so they go on both connections.
+A refused vote must follow the entries that the candidate lacks, so it stays on the main one. News of a partition should precede its first election, and both now take the control connection.
+
+Votes go first to the disk only in that records wait in front of the log, and votes do not. We did not reorder the write-ahead log: promises and watermarks rely on the order of its writes.
+
+## Results in the simulator
+
+Nine nodes and 18 gateways. This is the longest wait of any write, clients' moves included, as the median and the worst of the runs, in ms.
+
+| fault | runs | before | after |
+|---|---|---|---|
+| a leader crashes | 8 | 22, 134 | 22, 24 |
+| it crashes inside a merge | 48 | 22, 254 | 11, 50 |
+| it is paused there | 48 | 914, 927 | 357, 494 |
+| it is cut off there | 48 | 914, 929 | 356, **503** |
+| the controller's zone falls silent | 8 | 927, 929 | 445, 485 |
+| the same among 240 nodes, with 60 gateways | 8 | 1,659, 2,459 | 883, 943 |
+| among 999 | 1 | 1,893 | 1,797 |
+
+Among 240 a node made 21 to 28 dials meanwhile, where it had made 38 to 46. Among 999 the count stayed at about 37, and the longest waits began after the elections were over.
+We suspect dials into the lost zone, which still get 0.7 s, and have not traced them. Sharing verdicts adds a third to a half to the packets of that second.
+
+In `long_turns_start_no_election_and_move_no_client`, six nodes have turns of a second. They asked for 206 votes, and clients dialled 108 times. Now both counts are zero.
+
+## The races
+
+Once detection took 0.3 s, most runs were over in 0.36 s, and a few were not. Traces showed why.
+
+| wait | cause | fix |
+|---|---|---|
+| 250 ms more | A write was routed in the very turn in which its leader was found down, by a replica that had yet to hear so. It was dropped | routing asks the detector too |
+| 250 ms more, by reading | A probe was passed to the dead leader by a node whose own verdict came a moment later | [recent probes](../crates/node/src/routing/probes.rs) are routed again |
+| 150 to 400 ms more, by reading | The follower with the longer log had asked for votes too early, and waited for its retry | it campaigns when a shorter log asks |
+| up to 500 ms | The controller had just told a leader to hand over to the dead node | a handover ends when its successor is down |
+
+We measured only the first by itself. It took the worst of 48 crashes from 254 ms to the figure above.
+
+## What failed on the way
+
+- **A new connection first had to earn the short timeout,** for 3 s. A client that had just been invited to its zone then waited 0.65 s. Now only one that has just left a silent node is patient.
+- **The deputy's word counted only if the node's last envelope said that it heard us.** On a quiet link that is false, and one long turn still started an election.
+- **The deputy spoke to clients only after 100 ms.** Four of 600 then moved at the start of a flood. It now speaks after 50 ms, and late acks make a client patient.
+- **Shared verdicts made a partial cut worse.** With 40 of 120 nodes cut from 40 others, the median of the longest waits was 4.2 s, and a quarter were over 5 s.
+  An entry node no longer checked the replicas that it had heard were down, and so never concluded that it was on the wrong side. A verdict now counts for that too,
+  and all hearsay is dropped when an accused node answers.
+- **A quick election hid a way out.** An entry node whose only peer was cut off too had found a third node while it searched for the controller. It now tries a stranger once every peer has refused.
+- **Leaders with full links were deposed,** now that votes got through, and 3 of 40 floods of thin links then missed their limits. A long round trip is now lag only on a link that carries little.
+- **A slow disk went unnoticed** in one scenario. It had been found by the chance of three pings in one report. Too few timings of a slow disk now count towards the next report.
+- **We deleted the rule of one large frame at a time on a thin link.** A light writer then waited 5.5 s, since its own records still queue behind frames. So `thin.rs` stays.
+
+## What was deleted
+
+The padding that timed a node's own links, and the excuses that slow peers made for each other, are gone. A link now trickles if it carries under 400 kbit/s while a frame is unfinished.
+That also replaces a third trickling leader, which was a known issue. The cost is that where every link is under that rate, each leader in turn is deposed over a large record.
+
+Lag, zones, laggards, quarantine and the client's rules for slow holders stay. They judge slowness, which a control connection does not show.
+
+## 240 nodes on one machine
+
+A stress test had 240 nodes on six full cores save under half for 30 s after a zone was cut off. The simulator, whose nodes do not share processors, shows nothing like it.
+So we ran 240 real nodes on three cores at 1,000 records a second, with the build before this change. They saved a fifth after the cut, and there were two causes.
+
+- **The tool that cuts the network took 39% of the cores before any fault.** Its thread in each node read a file 200 times a second, and up to 2,000 times in a node that was cut off. It now does so 50 times.
+- **Doubts made dials, and dials made doubts.** Dials rose from 150 a second to 7,500, and the connections' ends from 10,000 to 71,000, while nearly every node was overloaded.
+  An overloaded node now checks no strangers and shares no verdicts, and its timeouts grow with its own lateness.
+
+The real run has not been repeated with all of those.
+
+## 16,384 partitions
+
+Six nodes on three cores were offered 10,000 records a second. They saved about 3,000, with 65 to 170 changes of leader a second. Half of their time went on weighing every replica's tables whenever one grew.
+
+Tables now have running totals. The controller's tick and the review of followers that have readers stretch with the number of partitions, and no leader is moved for balance in an overloaded cluster.
+With all of those, the same run saved everything, with no error. We did not measure them apart. Delivery p99 was 0.6 to 2.4 s, since the cores were still full.
+A node whose start is in doubt still looks at every group in each turn, until that doubt ends.
