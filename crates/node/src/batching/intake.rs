@@ -17,7 +17,7 @@ const FULL_WRITES_BYTES: usize = 256 << 10;
 /// The same for all partitions together.
 const FULL_BYTES: usize = 2 << 20;
 /// Room that a buffer does not use is counted nowhere.
-const MOST_USUAL_BYTES: usize = 4 << 10;
+const MOST_USUAL_BYTES: usize = 8 << 10;
 
 #[derive(Default)]
 pub(super) struct Intake {

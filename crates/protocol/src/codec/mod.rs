@@ -70,9 +70,25 @@ pub fn take_varint(bytes: &mut &[u8]) -> Result<u64, Malformed> {
         [low, middle, high @ ..0x80, ref rest @ ..] => {
             (u64::from(low & 0x7f) | u64::from(middle & 0x7f) << 7 | u64::from(high) << 14, rest)
         }
-        _ => return take(bytes),
+        _ => take_long_varint(bytes)?,
     };
     Ok(number)
+}
+
+/// Every batch has one, in its stream's id.
+#[inline]
+fn take_long_varint(mut bytes: &[u8]) -> Result<(u64, &[u8]), Malformed> {
+    let word = bytes.first_chunk().map_or(u64::MAX, |it| u64::from_le_bytes(*it));
+    let ends = !word & 0x8080_8080_8080_8080;
+    if ends == 0 {
+        return Ok((take(&mut bytes)?, bytes));
+    }
+    // Each step closes the gaps within pairs of groups of bits.
+    let bits = word & (ends ^ (ends - 1));
+    let bits = bits & 0x007f_007f_007f_007f | (bits & 0x7f00_7f00_7f00_7f00) >> 1;
+    let bits = bits & 0x0000_3fff_0000_3fff | (bits & 0x3fff_0000_3fff_0000) >> 2;
+    let bits = bits & 0x0000_0000_0fff_ffff | (bits & 0x0fff_ffff_0000_0000) >> 4;
+    Ok((bits, &bytes[ends.trailing_zeros() as usize / 8 + 1..]))
 }
 
 /// Takes an unsigned and a signed number, as stored records have for their offsets and times.

@@ -7,7 +7,7 @@ const MOST_SKIPPED: usize = 64;
 /// Of values that do, about one byte in so many is packed with both codecs.
 const COMPARED_ONE_IN: usize = 64;
 /// Bytes cost more than time. So the stencil codec's frame may be larger than zstd's by only one part in so many.
-const TOLERATED_PARTS: usize = 16;
+const TOLERATED_PARTS: usize = 8;
 /// The stencil codec takes six times a frame's size while it packs.
 const MOST_STENCIL_BYTES: usize = 512 << 10;
 

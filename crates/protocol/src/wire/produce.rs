@@ -212,6 +212,15 @@ impl Writes {
         BatchesOfWrites(&self.encoded)
     }
 
+    /// Loads it into the cache before a walk through its batches, unless those are large. The walk then reads little of it.
+    #[inline]
+    pub fn warm_heads(&self) {
+        const LARGE_BATCH_BYTES: usize = 1 << 10;
+        if self.iter().next().is_some_and(|(_, batch)| batch.records.len() < LARGE_BATCH_BYTES) {
+            crate::warm(&self.encoded);
+        }
+    }
+
     /// Each connection's batches, byte for byte, in memory of their own. A client may have spelt its numbers at more length than we would.
     pub fn by_conn(mut self) -> Vec<(ConnId, Self)> {
         let (mut rest, mut batches) = (&self.encoded[..], Vec::new());

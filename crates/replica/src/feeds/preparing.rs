@@ -34,7 +34,6 @@ pub(super) struct Framed {
 }
 
 pub(super) struct Prepared {
-    /// They keep what has been unpacked of them.
     pub blocks: Vec<Block>,
     pub parcels: Parcels,
     pub packing: Packing,
@@ -44,7 +43,7 @@ impl Parcels {
     /// The `blocks` have so many `bytes` of records.
     pub fn prepare(
         mut self,
-        (blocks, bytes): (Vec<Block>, usize),
+        (mut blocks, bytes): (Vec<Block>, usize),
         orders: impl Iterator<Item = Order>,
         packing: Packing,
     ) -> Task<Prepared> {
@@ -54,6 +53,10 @@ impl Parcels {
             let mut scratch = Scratch { parts: PARTS.take(), packing };
             Fresh::new(&blocks).inspect(|fresh| self.make(fresh, MOST_COPIES * bytes, &mut scratch));
             PARTS.set(scratch.parts);
+            // This thread's next task then gets the same memory, which is in its cache.
+            if self.0.len() < MOST_ORDERS && self.0.iter().all(|(_, framed)| framed.is_some()) {
+                blocks.iter_mut().for_each(Block::forget_unpacked);
+            }
             Prepared { blocks, parcels: self, packing: scratch.packing }
         })
     }
