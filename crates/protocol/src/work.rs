@@ -1,7 +1,7 @@
 //! Work that a node's loop shares with other threads.
 //!
-//! A [`Task`] owns all that it needs, and whoever makes one joins it within the same turn. So a state machine cannot tell which
-//! thread ran it, or when, and behaves alike with any number of workers. The simulator and the clients have none.
+//! A [`Task`] owns all that it needs, and whoever makes one joins it at a point of its own choosing, in the same turn or the next. So a state
+//! machine cannot tell which thread ran it, or when, and behaves alike with any number of workers. The simulator and the clients have none.
 //!
 //! Waking a thread costs about as much as packing 10 KiB. So a small task runs at once, and a worker is woken only for a queue.
 
@@ -18,6 +18,16 @@ thread_local!(static QUEUE: OnceCell<Arc<Queue>> = const { OnceCell::new() });
 /// Whether work on so many bytes of records is worth a [`Task`].
 pub fn is_worth_sharing(bytes: usize) -> bool {
     bytes >= LEAST_SHARED_BYTES
+}
+
+/// Whether so many `tasks`, of so many `bytes` in all, would be begun before they are joined.
+pub fn wakes_a_worker(tasks: usize, bytes: usize) -> bool {
+    workers_for(tasks, bytes) > 0
+}
+
+/// A lone task is likely to be joined at once.
+fn workers_for(tasks: usize, bytes: usize) -> usize {
+    (bytes / BYTES_A_WORKER).min(tasks.saturating_sub(1))
 }
 
 /// The result of a function, which may still be running on another thread.
@@ -78,7 +88,7 @@ impl<T: Send> Runnable for Mutex<Stage<T>> {
     }
 }
 
-/// The tasks that nobody has begun. Those who make them bound it, since each is joined in the turn that made it.
+/// The tasks that nobody has begun. Those who make them bound it, since each is joined by the next turn.
 #[derive(Default)]
 pub struct Queue {
     state: Mutex<State>,
@@ -131,9 +141,7 @@ impl Queue {
         let mut state = lock(&self.state);
         state.tasks.push_back((bytes, task));
         state.bytes += bytes;
-        // A lone task is likely to be joined at once.
-        let wanted = (state.bytes / BYTES_A_WORKER).min(state.tasks.len() - 1).min(state.workers);
-        if state.busy < wanted {
+        if state.busy < workers_for(state.tasks.len(), state.bytes).min(state.workers) {
             (state.busy, state.calls) = (state.busy + 1, state.calls + 1);
             drop(state);
             self.has_calls.notify_one();

@@ -28,7 +28,7 @@ pub(super) struct Feed {
     subscribers: BTreeMap<Key, Subscriber>,
     /// The blocks committed since the last push.
     fresh: Vec<Block>,
-    /// The task that has those, from the start of the feeds' turn until this one is served.
+    /// The task that has the first of those, until the next push.
     preparing: Option<Task<Prepared>>,
     parcels: Parcels,
     /// Since when nothing more can be expected from the replica.
@@ -105,16 +105,17 @@ impl Feed {
         self.fresh.push(block);
     }
 
-    /// Has its readers' parcels made ahead, if the fresh blocks are worth a task and fit in `room_bytes`.
+    /// Has its readers' parcels made ahead, if the fresh blocks are worth a task and fit in `room_bytes`. Says whether so.
     pub fn prepare_push(
         &mut self,
         now: Instant,
         room_bytes: &mut usize,
         packing: &Packing,
         net: &dyn Network,
-    ) {
+    ) -> bool {
         let bytes = self.fresh.iter().map(Block::record_bytes).sum();
-        if work::is_worth_sharing(bytes) && bytes <= *room_bytes {
+        let begins = self.preparing.is_none() && work::is_worth_sharing(bytes) && bytes <= *room_bytes;
+        if begins {
             *room_bytes -= bytes;
             let offsets = self.fresh[0].first_offset()..self.fresh[self.fresh.len() - 1].end_offset();
             let ready = self
@@ -125,6 +126,7 @@ impl Feed {
             let (blocks, parcels) = (std::mem::take(&mut self.fresh), std::mem::take(&mut self.parcels));
             self.preparing = Some(parcels.prepare((blocks, bytes), orders, packing));
         }
+        begins
     }
 
     pub fn warn_of_repeats(&mut self, net: &mut dyn Network) {
@@ -224,7 +226,8 @@ impl Feed {
     /// Sends the fresh blocks to the subscribers that have reached them. Each is sent its part before the next one's is made,
     /// so a connection with many subscriptions is soon seen to be clogged.
     fn push_fresh(&mut self, now: Instant, scratch: &mut Scratch, net: &mut dyn Network) {
-        if let Some(prepared) = self.preparing.take().map(Task::join) {
+        if let Some(mut prepared) = self.preparing.take().map(Task::join) {
+            prepared.blocks.append(&mut self.fresh);
             (self.fresh, self.parcels) = (prepared.blocks, prepared.parcels);
             scratch.packing.merge(prepared.packing);
         }

@@ -21,9 +21,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use tidelog_block::Block;
 use tidelog_protocol::net::{ConnId, Network, Pressure};
 use tidelog_protocol::wire::{NodeFrame, Parcel, Push, Subscription, SubscriptionId, Succession};
+use tidelog_protocol::work;
 use tidelog_protocol::{
     Anchor, FastMap, HashRange, Headroom, Instant, NodeId, Offset, Page, PartitionId, StreamId,
 };
@@ -314,13 +316,25 @@ impl Feeds {
         self.wake_at().min(self.reads.wake_at()).min(self.reads.throttled.wake_at(now))
     }
 
+    /// Large pushes are put off until the next turn. This one's appends and acks then leave while the parcels are made.
     fn prepare_pushes(&mut self, now: Instant, net: &dyn Network) {
-        let mut room_bytes = self.headroom.of_limit(preparing::MOST_BYTES_A_TURN);
-        for (_, partition) in
-            self.due.iter().take_while(|(at, _)| *at <= now && net.pressure() == Pressure::Low)
-        {
-            if let Some(feed) = self.feeds.get_mut(partition) {
-                feed.prepare_push(now, &mut room_bytes, &self.scratch.packing, net);
+        let most_bytes = match net.pressure() {
+            Pressure::Low => self.headroom.of_limit(preparing::MOST_BYTES_A_TURN),
+            _ => return,
+        };
+        let (mut room_bytes, mut begun) = (most_bytes, SmallVec::<[_; 64]>::new());
+        for &(_, partition) in self.due.iter().take_while(|(at, _)| *at <= now) {
+            let feed = self.feeds.get_mut(&partition);
+            if feed.is_some_and(|feed| feed.prepare_push(now, &mut room_bytes, &self.scratch.packing, net)) {
+                begun.push(partition);
+            }
+        }
+        if work::wakes_a_worker(begun.len(), most_bytes - room_bytes) {
+            tidelog_protocol::marks::reached("pushes were put off while their parcels were made");
+            for partition in begun {
+                let Some(feed) = self.feeds.get_mut(&partition) else { continue };
+                self.due.remove(&(std::mem::replace(&mut feed.due_at, Instant::NEVER), partition));
+                self.look_at(partition, Instant(now.0 + 1));
             }
         }
     }

@@ -19,7 +19,9 @@ const MAX_WRITER_THREADS: usize = 4;
 /// A send costs as much as this many more bytes in it.
 const SEND_BYTES: usize = 16 << 10;
 /// Less [`work`] than this is not worth waking a thread for.
-const LEAST_WORK: usize = 32 * SEND_BYTES;
+const LEAST_WORK: usize = 12 * SEND_BYTES;
+/// One more thread is woken for each so much.
+const WORK_A_THREAD: usize = 64 * SEND_BYTES;
 
 /// A connection and the bytes for it, while a writer thread has them.
 pub(super) struct WriteJob {
@@ -83,7 +85,7 @@ impl WriterThreads {
     /// Shares the jobs out evenly, by their work.
     pub(super) fn dispatch(&mut self, mut write_jobs: Vec<WriteJob>) -> io::Result<()> {
         let mut work_left: usize = write_jobs.iter().map(WriteJob::work).sum();
-        let writer_threads = work_left.div_ceil(2 * LEAST_WORK).min(self.limit);
+        let writer_threads = work_left.div_ceil(WORK_A_THREAD).min(self.limit);
         while self.queues.len() < writer_threads {
             self.queues.push(start(self.returns.clone(), self.waker.clone())?);
         }

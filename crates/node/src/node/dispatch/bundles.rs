@@ -1,6 +1,6 @@
 //! Peers' large bundles are opened in tasks, while the node reads on. Their writes are taken in before its next turn.
 //!
-//! Requests keep their order. Raft's messages and answers may overtake them, as they do on the sender's side.
+//! Requests keep their order. Raft's messages, answers and groups' calls may overtake them, as they do on the sender's side.
 
 use std::collections::VecDeque;
 
@@ -68,7 +68,7 @@ impl Node {
         let message = origin.ends.expand(message);
         match &message {
             _ if self.arrivals.queue.is_empty() => {}
-            PeerMessage::Raft(..) | PeerMessage::Answer(..) => {}
+            PeerMessage::Raft(..) | PeerMessage::Answer(..) | PeerMessage::GroupCall(..) => {}
             PeerMessage::PartitionRequest(request) => {
                 marks::reached("a request waited for a bundle to be opened");
                 let bytes = request.bytes();
