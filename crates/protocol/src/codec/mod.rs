@@ -167,6 +167,13 @@ mod tests {
 
     proptest! {
         #[test]
+        fn a_varint_is_taken_as_postcard_takes_it(mut bytes in prop::collection::vec(any::<u8>(), 0..14), long in 0..12usize) {
+            bytes.iter_mut().take(long).for_each(|byte| *byte |= 0x80);
+            let (mut ours, mut theirs) = (&bytes[..], &bytes[..]);
+            prop_assert_eq!((take_varint(&mut ours), ours), (take::<u64>(&mut theirs), theirs));
+        }
+
+        #[test]
         fn steps_are_taken_as_postcard_wrote_them(numbers: (u64, i64), shifts in (0..64, 0..64)) {
             let steps = (numbers.0 >> shifts.0, numbers.1 >> shifts.1);
             let bytes = encode(&(steps, 7u8));

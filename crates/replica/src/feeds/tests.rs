@@ -181,3 +181,37 @@ fn only_what_crosses_zones_and_shrinks_is_compressed_for_its_reader() {
         assert!((80..105).contains(&percent(sent_for(|n| noise[n * 60..][..60].into(), true, is_fresh))));
     }
 }
+
+#[test]
+fn a_parcel_that_was_made_ahead_is_not_sent_once_its_reader_wants_other_hashes() {
+    let (mut feeds, mut net, value) = (Feeds::default(), Narrow::default(), noise(30_000));
+    let block = |first| block_of(first, [1, u64::MAX].map(|hash| Record::new(KeyHash(hash), b"", &value)));
+    let (id, range) = (SubscriptionId(0), HashRange::new(KeyHash(0), KeyHash(9)).unwrap());
+    let wanted = Subscription {
+        id,
+        partition: PartitionId(1),
+        range,
+        from: 0,
+        credit: u32::MAX,
+        anchor: Anchor::NONE,
+        sieve: None,
+    };
+    feeds.subscribe(NOW, (ConnId(1), false), (&wanted, Some(StreamId(1))), &mut net);
+    subscribe(&mut feeds, (2, 0), 1, &mut net);
+    subscribe(&mut feeds, (3, 0), 2, &mut net);
+    [1, 2].into_iter().for_each(|id| feeds.on_committed(NOW, PartitionId(id), block(0)));
+    let later = feeds.turn(NOW, &mut Partition(2, Vec::new()), &mut net);
+    assert_eq!((later, net.bytes()), (Instant(1), 0), "large pushes wait for the next turn, and no longer");
+
+    subscribe(&mut feeds, (1, 0), 1, &mut net);
+    [1, 2].into_iter().for_each(|id| feeds.on_committed(later, PartitionId(id), block(2)));
+    feeds.turn(later, &mut Partition(4, Vec::new()), &mut net);
+    for conn in [1, 2, 3].map(ConnId) {
+        let (mut sent, mut offsets) = (&net.0[&conn][..], Vec::new());
+        while let Some(body) = frame::take(&mut sent, usize::MAX).unwrap() {
+            let Ok(NodeFrame::Push(_, Push::Parcel(parcel))) = codec::decode(body) else { continue };
+            offsets.extend(open_parcel(&parcel, HashRange::ALL).unwrap().iter().map(|it| it.unwrap().offset));
+        }
+        assert_eq!(offsets, [0, 1, 2, 3], "{conn:?}");
+    }
+}

@@ -155,3 +155,29 @@ fn writes_that_cross_zones_are_compressed_and_outlive_their_leader() {
         });
     }
 }
+
+/// Each interval brings every partition enough for its bundle, its block and its parcels to be tasks.
+#[test]
+fn records_that_pass_through_tasks_outlive_a_roll_and_their_leader() {
+    let scenario = Scenario::of(3, 8).in_zones(3).with_batch_interval(ms(16));
+    let scenario = scenario.reaches("a bundle was opened in a task");
+    let scenario = scenario.reaches("several partitions' blocks were packed side by side");
+    scenario.reaches("pushes were put off while their parcels were made").play(|s| {
+        let (consumer, leader) = (s.read(ReaderOptions::default()), s.leader(P1));
+        let producers = s.add_gateway(&[STREAM; 4], Default::default(), Some((leader + 1) % 3));
+        let mut writes = Vec::new();
+        for round in 0..16 {
+            for (van, producer) in (0..80).zip(producers.iter().cycle()) {
+                let reading = Reading { padding_bytes: 4000 + round % 2, ..Van(van).into() };
+                writes.extend(s.write(*producer, reading, None));
+            }
+            s.wait(ms(17));
+            match round {
+                6 => _ = s.roll(P2),
+                10 => s.kill(leader),
+                _ => {}
+            }
+        }
+        writes.into_iter().for_each(|write| s.delivered(consumer, write));
+    });
+}

@@ -51,6 +51,7 @@ impl Node {
             match Item::take(&mut rest)? {
                 Item::Message(message) => self.on_arrival(origin, message, net),
                 Item::Bundle { encoded, writes_bytes } if work::is_worth_sharing(writes_bytes) => {
+                    marks::reached("a bundle was opened in a task");
                     let encoded = encoded.to_vec();
                     let task = Task::spawn(writes_bytes, move || {
                         let mut messages = Vec::new();
@@ -70,7 +71,6 @@ impl Node {
             _ if self.arrivals.queue.is_empty() => {}
             PeerMessage::Raft(..) | PeerMessage::Answer(..) | PeerMessage::GroupCall(..) => {}
             PeerMessage::PartitionRequest(request) => {
-                marks::reached("a request waited for a bundle to be opened");
                 let bytes = request.bytes();
                 return self.put_off(origin, Arrival::Message(message), bytes, net);
             }
