@@ -5,11 +5,16 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tidelog_protocol::{KeyHash, Offset, Record, SavedRecord, Slots, Timestamp, codec, compression};
+use tidelog_protocol::{
+    KeyHash, Offset, Record, SavedRecord, Slots, Timestamp, codec, compression, prefetch,
+};
 
 use crate::block::Unpacked;
 use crate::draft::{DraftBatch, Entry, Tally};
 use crate::{Block, Codec, Draft, Frame, Header, MAX_BATCH_BYTES, MAX_FRAME_BYTES, Sampling};
+
+/// Sorted values lie all over memory that another thread has written, so they are asked for so many ahead.
+const VALUES_AHEAD: usize = 6;
 
 /// Makes blocks, with its thread's compressor.
 pub struct Packer {
@@ -154,7 +159,7 @@ impl Packer {
 
     fn put_records<'a>(
         &mut self,
-        records: impl Iterator<Item = &'a Entry<'a>>,
+        records: impl Iterator<Item = &'a Entry<'a>> + Clone,
         tally: Tally,
         out: &mut Output<'_>,
     ) -> Codec {
@@ -162,7 +167,10 @@ impl Packer {
         let mut gathered = Vec::new();
         let plain = if is_tried { &mut gathered } else { &mut *out.bytes };
         plain.reserve(tally.plain_bytes);
+        let mut ahead = records.clone().map(|it| prefetch(it.value));
+        ahead.by_ref().take(VALUES_AHEAD).for_each(drop);
         for Entry { front: Range { start, end }, value, .. } in records {
+            ahead.next();
             plain.extend_from_slice(&out.fronts[*start as usize..*end as usize]);
             plain.extend_from_slice(value);
         }

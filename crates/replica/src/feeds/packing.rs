@@ -17,6 +17,8 @@ pub(super) struct Packing {
     packed: Vec<u8>,
     /// A subscription to history may get only one page, which is too few to learn from.
     samplings: FastMap<Option<StreamId>, Sampling>,
+    /// What a stream begins with. A fork that packs nothing must not take its old knowledge back to the others.
+    first_sampling: Sampling,
 }
 
 impl Packing {
@@ -26,8 +28,7 @@ impl Packing {
 
     /// One for a task that serves readers of `stream`. What it learns comes back with [`merge`](Self::merge).
     pub fn fork(&self, stream: Option<StreamId>) -> Self {
-        let samplings = self.samplings.get(&stream).map(|it| (stream, *it)).into_iter().collect();
-        Self { samplings, ..Self::default() }
+        Self { first_sampling: self.samplings.get(&stream).copied().unwrap_or_default(), ..Self::default() }
     }
 
     pub fn merge(&mut self, fork: Self) {
@@ -42,7 +43,7 @@ impl Packing {
 
     /// `plain` compressed, if there is time and it shrinks.
     pub fn pack(&mut self, plain: &[u8], stream: Option<StreamId>) -> Option<&[u8]> {
-        let sampling = self.samplings.entry(stream).or_default();
+        let sampling = self.samplings.entry(stream).or_insert(self.first_sampling);
         if self.bytes_this_turn >= MOST_BYTES_A_TURN
             || plain.len() > Parcel::MAX_CREDIT
             || !sampling.should_try(plain.len())
@@ -53,4 +54,17 @@ impl Packing {
         self.packed.clear();
         compression::compress_sampled(plain, sampling, &mut self.packed).then_some(&self.packed)
     }
+}
+
+#[test]
+fn noise_is_seldom_tried_though_each_turn_has_a_task_that_packs_nothing() {
+    let (mut packing, noise, mut tries) = (Packing::default(), super::tests::noise(1000), 0);
+    for _ in 0..640 {
+        let [mut far, near] = [(); 2].map(|()| packing.fork(None));
+        assert!(far.pack(&noise, None).is_none());
+        tries += far.bytes_this_turn / noise.len();
+        [far, near].into_iter().for_each(|fork| packing.merge(fork));
+        packing.end_turn();
+    }
+    assert!((10..20).contains(&tries), "{tries}");
 }

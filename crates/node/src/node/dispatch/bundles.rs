@@ -8,7 +8,7 @@ use tidelog_control::Kinship;
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::work::{self, Task};
-use tidelog_protocol::{NodeId, marks};
+use tidelog_protocol::{NodeId, marks, prefetch};
 
 use crate::message::PeerMessage;
 use crate::node::Node;
@@ -97,6 +97,11 @@ impl Node {
                 Arrival::Message(message) => self.on_message_of(from, kinship, message),
                 Arrival::Bundle(task) => match task.join() {
                     Ok(all) => {
+                        // Routing looks at the head of each, which another thread has written.
+                        all.iter()
+                            .flat_map(PeerMessage::records)
+                            .filter_map(|it| it.first_chunk::<48>())
+                            .for_each(prefetch);
                         all.into_iter().for_each(|it| self.on_message_of(from, kinship, ends.expand(it)))
                     }
                     Err(Malformed) => self.close_unreadable(conn, net),
