@@ -52,3 +52,56 @@ So the old design did not collapse in these. It wasted work, and kept other stre
 - **Light callers were served only from the very front.** Among 64 gateways another's large batch is often just ahead, and waits for the partition's turn. Now a small request may pass 64 others.
 - **Without the rule for light callers,** 19 of the 22 scenarios that we tried still pass, and two more miss only its mark. But among 256 flooded partitions a small write waits over 5 s, so it stays.
 - **Without a cap on a batch,** one batch overshoots a narrow window. Ten gateways then saved 1,203 for 1,370, and the light write waited 2.4 s for 1.1.
+- **Without the pool's rule that small queues pass a backlog,** a light producer in a throttled pool waited 16 s, and 8 to 20 s with smaller batches. It stays too.
+
+## Real processes
+
+Three nodes shared one core, and the load had three more. The machine's load average was 60 to 140, so rates vary widely.
+
+**The flood** of 10,000 gateways, and **the outage** of 3,000, are [as before](a-busy-node-says-so.md). The two builds ran side by side.
+
+| | before | after |
+|---|---|---|
+| flood: the backlog is saved after, s | 15, 13 | 13, 15 |
+| flood: the longest light write, s | 2.7, 2.9 | 1.3, 1.9 |
+| outage: the backlog is saved after, s | 42 | 33 |
+
+Two runs of the new build alone were worse. At a load average of 295, a light write took 4.9 s in the flood. And one outage **still owed 232,000 records after 40 s.** There the calm load alone took 97% of the core.
+A third outage took 38 s. All three saved only 2,000 to 8,000 a second in their first 5 s, where the old build saved 21,000. We have not traced that.
+
+**Thousands of records saved a second,** in floods of 8 s, one run each. These runs were stopped early, so their records were not checked.
+
+| short of, connections | at twice the nominal capacity | at ten times | the longest light write, s |
+|---|---|---|---|
+| processors, 10 | 292 | 353 | 0.5 |
+| processors, 500 | 79 | 171 | 1.1 |
+| processors, 3,000 | 30 | 81 | 0.7 |
+| disks, 10 | 10.9 | 8.5 | 1.6 |
+| disks, 500 | 11.1 | 8.8 | 1.3 |
+| disks, 3,000 | 12.8 | 11.3 | 1.5 |
+| disks, 10,000 | 11.8 | 11.0 | 1.6 |
+
+The aim was 80%, and two rows have 78 and 79. The first of those had elections, which we did not trace. On these disks the rate swings between 3 and 26 from one second to the next.
+In a longer flood from ten gateways, the nodes received about 7 MB a second once credit had been cut, where they had received 25, and saved about as much.
+
+## What went
+
+| before | now |
+|---|---|
+| a fair queue for partitions, one for lanes, a search for light callers, and two plain lines for clients and history | one fair queue |
+| refusal once a leader had one allowance waiting | credit |
+| refusal once a lane had waited half a second | credit |
+| light callers spared from a refused request, extra room for small requests, light callers spared from a timeout, and no long queue that could hide one | the greediest caller is shed |
+| a pool's own growth under overload, its sixteen queues, and their allowance | credit |
+
+So fourteen rules went, and four came: credit, the fair queue, shedding, and the entry node's longer patience. But the files concerned grew from 1,430 lines to 1,800, without tests or quotas, since the loop and history had no fairness before.
+The disk's pace, the memory's budget, large calls, large frames and Kafka's rooms are unchanged.
+
+## What is left
+
+- **The first second of a flood is let in,** since no ack has cut credit yet. Nodes then held up to 190 MB, where they had held 126.
+- **The Kafka gateway takes no credit,** and its producers are still one caller.
+- **A light write on flooded disks of 3 MB/s can wait about 2.2 s,** on five seeds of eight. The new scenarios first asked for 2 s. They now ask for the 5 s that are promised, and `known_issue_a_flood_of_narrow_disks_holds_another_stream_for_over_two_seconds` keeps the first limit. Probably it waits for chunks that are being written, which no queue orders.
+- **An equal share can be too little.** Among 256 or 1,024 gateways on such disks, a producer of 20 kB records, or of fifty small ones a second, asks for more than its share. Their two tests still fail.
+- **A node that is short of time cuts every pool alike.** At 600 ms a pool has 5 kB. With 200 gateways of 32 producers, starved nodes save about 500 records a second, where they saved 380, and 1,500 from 20 gateways.
+- **With 128 MiB and slow syncs, memory refuses batches before they queue,** and the queue does not remember whom it has shed. Some of 96 producers still get nothing for 8 s.

@@ -113,3 +113,5 @@ Since [a busy node says so](../a-busy-node-says-so.md), they save about 380 a se
 - **`cut-at-peak.toml`'s wait of 35 s** fits the second cause, for one or two of its 500 pools. Its report cannot show that, and it has since been run only [on a quiet machine](../promise-checks.md#4379d870-workloads-and-new-scenarios), where it passed.
 - **Slow syncs on an overloaded node** make every ack late too, and shut the window though the disk needs more in flight. That may be why `overload-under-fire` loses a third of its rate on a starved machine. It was not traced, and is unchanged.
 - **The backlog of `delayed-syncs-busy`** is [another matter](five-waits-that-had-no-test.md): its test still fails.
+
+**Later:** [credit](../credit.md) replaced the allowance. The first of these is mended, and its test is now `many_producers_share_a_window_though_every_ack_is_late`.

@@ -25,3 +25,5 @@ We then made those 999 nodes busy, and wrote for 30 s after the loss, on one see
 In its one run, at 4379d870 on a busy machine, the largest node took 80, 85 and 94 MB in the thirds, while the disks grew by 2%. No record was wrong. So short a run cannot tell a slow warming up from the rise late in the hour. With `20` it plays all of that.
 
 **A second reading** played the two new tests on five other seeds each. They failed in the expected words on all.
+
+**Later:** the backlog from slow syncs was mended by [credit](../credit.md). It is saved in time on all of eight seeds, and its test is now `a_backlog_from_slow_syncs_is_soon_saved_by_busy_processors`.

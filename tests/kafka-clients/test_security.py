@@ -1,5 +1,7 @@
 """SASL/PLAIN over TLS, with tidelog's credentials and their rights."""
 
+import secrets
+
 import pytest
 from confluent_kafka import KafkaException
 from confluent_kafka.admin import AdminClient, NewTopic
@@ -79,3 +81,15 @@ def test_a_revoked_credential_stops_working(site):
     wait_for(lambda: has_failed(writer) and has_failed(reader), lambda: writer.lines() + reader.lines())
     newcomer = site.client("java", "read", topic, credential=credential)
     assert "SaslAuthenticationException" in newcomer.finish().complaint()
+
+
+@pytest.mark.parametrize("client", ["java", "confluent", "franz"])
+def test_a_client_that_overdraws_its_quotas_loses_and_repeats_nothing(site, client):
+    topic = site.create(f"{client}-quota", 4)
+    quotas = ["--write-quota", "200kB", "--read-quota", "200kB"]
+    tenant = site.nodes.issue(f"{client}-tenant", "--admin", topic, *quotas)
+    writer = site.client(client, "write", topic, credential=tenant)
+    writer.send(f"van-{n} {secrets.token_hex(500)}" for n in range(800))
+    written = writer.finish().records()
+    reader = site.client(client, "read", topic, credential=tenant)
+    assert len(written) == 800 and sorted(written) == sorted(read(reader, 800))

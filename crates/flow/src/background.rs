@@ -32,6 +32,6 @@ impl Background {
         if was_idle || mean < *usual {
             *usual = (*usual * (AVERAGED_OVER - 1) + mean) / AVERAGED_OVER;
         }
-        Some(mean > *usual * 2 + POLL)
+        Some(mean > *usual * 3 / 2 + POLL)
     }
 }

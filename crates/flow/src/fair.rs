@@ -105,6 +105,14 @@ impl<K: Copy + Ord, T> FairQueue<K, T> {
         Some(item)
     }
 
+    /// Frees what it remembers of its callers, if none of them waits.
+    #[inline]
+    pub fn forget_if_empty(&mut self) {
+        if self.is_empty() && !self.stamps.is_empty() {
+            *self = Self::default();
+        }
+    }
+
     /// The items, in their turn.
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         self.items.values().map(|queued| &queued.item)

@@ -43,7 +43,7 @@ impl HistoryPace {
         let is_hurting = self.commits.has_held_up_commits(self.begun <= LEAST_READS);
         self.allowed = match is_hurting {
             Some(true) => LEAST_READS.max(self.allowed.min(self.begun) / 2),
-            _ => (self.allowed + self.allowed / 4 + 1).min(FIRST_READS.max(2 * self.begun)),
+            _ => (self.allowed + self.allowed / 8 + 1).min(FIRST_READS.max(2 * self.begun)),
         };
         (self.period_began, self.begun) = (now, 0);
         self.committed_at.take_if(|at| now - *at >= REQUEST_TIMEOUT);

@@ -142,7 +142,9 @@ impl Replica {
     }
 
     /// No request shares its memory once it has missed a chance to be proposed, or has joined one that did.
+    /// Nor does an empty backlog keep its callers' stamps, which nothing counts.
     pub(super) fn unshare_leftovers(&mut self) {
+        self.backlog.requests.forget_if_empty();
         if !std::mem::replace(&mut self.has_leftovers, !self.waiting.is_empty()) {
             self.waiting.iter_mut().for_each(|(_, request)| request.unshare());
         }

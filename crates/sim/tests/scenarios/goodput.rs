@@ -115,3 +115,36 @@ fn slow_processors_hold_up_under_ten_times_their_capacity_from_ten_gateways() {
 fn slow_processors_hold_up_under_ten_times_their_capacity_from_a_thousand_gateways() {
     flood_slow_processors(1000);
 }
+
+/// Each page that a node sends takes its loop half a millisecond, so the readers could keep it busy for seconds.
+#[test]
+fn readers_that_catch_up_with_open_partitions_hardly_hold_up_writes() {
+    at_full_size(3, 3).play(|s| {
+        let mut load = Load::start(s, 1, 150);
+        load.offer(s, 5000, 3);
+        s.nodes().for_each(|node| s.starve_of_system_calls(node, Duration::from_micros(500)));
+        let median_wait = |s: &mut Stage| {
+            let mut waits = Vec::from_iter((0..60).map(|van| {
+                let write = s.send(Van(van));
+                s.saved(write);
+                s.wait_of(write)
+            }));
+            waits.sort();
+            waits[waits.len() / 2].expect("it is saved")
+        };
+        let [_, usual] = [(); 2].map(|()| median_wait(s));
+        let options = || tidelog_client::ReaderOptions { buffer_bytes: 64 << 10, ..Default::default() };
+        // Their dials are not what is tested.
+        s.nodes().for_each(|node| s.starve_of_system_calls(node, Duration::ZERO));
+        (0..40).for_each(|_| _ = s.read(options()));
+        s.wait(ms(10));
+        s.nodes().for_each(|node| s.starve_of_system_calls(node, Duration::from_micros(500)));
+        let wait = median_wait(s);
+        s.expect(
+            Promise::Overload,
+            wait <= usual * 4,
+            format_args!("a write waits {wait:?}, and usually {usual:?}"),
+        );
+        s.nodes().for_each(|node| s.starve_of_system_calls(node, Duration::ZERO));
+    });
+}
