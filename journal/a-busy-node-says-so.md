@@ -95,7 +95,7 @@ We had three guesses at why the outage's backlog drained slowly: repeated probes
 | with 6 | not within 60 | 24,659 | 12,000 |
 | with 6 and 7 | 43 | 21,008 | 4,900 |
 
-We had set that scenario's limit at 40 s before we first ran it. It still misses that, which is kept as a known issue.
+We had set that scenario's limit at 40 s before we first ran it. It missed that until [the control connection](quick-failover.md) came.
 
 The real runs were one each, at a load average of 100 to 200, so their times say little. Only 63fe131b was built with LTO. Only the last has 7. With that build the flood's backlog was saved after 5 s, with light writes of 1.6 s.
 

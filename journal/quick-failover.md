@@ -13,7 +13,7 @@ its pings waited behind records, and its loop said nothing during a long turn. E
 3. **A deputy thread** answers for a loop that has been away from its sockets for 50 ms to 2 s. It writes only where bytes lie unread, so it also shows that the link works both ways.
 4. **Verdicts are shared** with the peers that a node is at work with. One counts as a lost ping, and a node that has no link to the accused avoids it without dialling.
 5. **A client leaves a silent entry node after 0.35 s,** unless that has lately been busy or late.
-6. **Four races that each cost a timeout** are closed: see below.
+6. **Five races that each cost a timeout** are closed: see below.
 
 Three things relied on the order of one link. The causes of a branch must precede a group's messages, so they go on both connections.
 A refused vote must follow the entries that the candidate lacks, so it stays on the main one. News of a partition should precede its first election, and both now take the control connection.
@@ -34,10 +34,28 @@ Nine nodes and 18 gateways. This is the longest wait of any write, clients' move
 | the same among 240 nodes, with 60 gateways | 8 | 1,659, 2,459 | 883, 943 |
 | among 999 | 1 | 1,893 | 1,797 |
 
+These figures are from before the last of the races below was closed. Since then all 48 cuts have been within 500 ms.
+
 Among 240 a node made 21 to 28 dials meanwhile, where it had made 38 to 46. Among 999 the count stayed at about 37, and the longest waits began after the elections were over.
 We suspect dials into the lost zone, which still get 0.7 s, and have not traced them. Sharing verdicts adds a third to a half to the packets of that second.
 
 In `long_turns_start_no_election_and_move_no_client`, six nodes have turns of a second. They asked for 206 votes, and clients dialled 108 times. Now both counts are zero.
+
+## Results with real nodes
+
+These are the three `-at-peak` workloads at a tenth of their rate, on a shared machine at a load average near 100. Each cell is one run of four faults, and gives the time until writes were back, in ms.
+No run lost, doubled or reordered a record. We have not run them at their full rate.
+
+| fault | target | dedf5cee | after |
+|---|---|---|---|
+| crash | 150 | 58, 85, 149, 367 | 95, 104, 115, **292** |
+| pause | 500 | 1,021 to 1,158 | **623 to 715** |
+| cut | 500 | 846 to 1,024 | 362 to 380 |
+
+At a twentieth of the rate, with 50 clients and 12 faults, the longest such time for any event was 481 ms with pauses, and **301** ms with crashes.
+So real crashes show no gain that we can tell from noise. We have traced neither miss. The slow pauses fit clients that had lately had late acks, and so waited 0.65 s.
+
+Records for each CPU-second changed by -13%, +8% and +5% in the three pairs. The builds differ by other changes too, so that shows only that there is no large cost.
 
 ## The races
 
@@ -49,6 +67,7 @@ Once detection took 0.3 s, most runs were over in 0.36 s, and a few were not. Tr
 | 250 ms more, by reading | A probe was passed to the dead leader by a node whose own verdict came a moment later | [recent probes](../crates/node/src/routing/probes.rs) are routed again |
 | 150 to 400 ms more, by reading | The follower with the longer log had asked for votes too early, and waited for its retry | it campaigns when a shorter log asks |
 | up to 500 ms | The controller had just told a leader to hand over to the dead node | a handover ends when its successor is down |
+| about 130 ms more | A batch that was lost with the old leader, and sent again, was timed from its first sending. That lengthened the entry node's timeout | such a straggler no longer lengthens it |
 
 We measured only the first by itself. It took the worst of 48 crashes from 254 ms to the figure above.
 
@@ -81,7 +100,11 @@ So we ran 240 real nodes on three cores at 1,000 records a second, with the buil
 - **Doubts made dials, and dials made doubts.** Dials rose from 150 a second to 7,500, and the connections' ends from 10,000 to 71,000, while nearly every node was overloaded.
   An overloaded node now checks no strangers and shares no verdicts, and its timeouts grow with its own lateness.
 
-The real run has not been repeated with all of those.
+A build that had the control connection, but not those rules for overloaded nodes, collapsed too.
+
+With the final build we ran 240 nodes once, on six full cores at 3,000 records a second. They saved 1,737 in the second after the cut, and over nine tenths of the load in the first 15 s, with five changes of leader.
+**The dials are not cured.** They stayed at 2,400 to 5,700 a second, and the connections' ends rose from 9,400 to 48,000 in 21 s. We did not count the cut-off nodes' dials apart from the others'.
+In the last 4 s the nodes got only 4.6 cores, and saved 1,230 a second. The run ended there, so its records were not checked.
 
 ## 16,384 partitions
 

@@ -18,6 +18,8 @@ And the first to have room again took a replica of everything, which was then ro
 | before | 24 to 40 |
 | after, on eight seeds | 24 |
 
+In one run on nine real nodes with 48 partitions, the lineage ended 2 deep. It had been 25.
+
 **Test.** `a_zone_whose_disks_fill_for_a_while_rolls_each_partition_out_once_and_back_once`.
 
 **Cost.** A partition has one replica fewer for half a second longer, and `status` is healthy up to 6 s later after a disk has been cleared. A disk that fills again every few seconds still draws rolls each time.
