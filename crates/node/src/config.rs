@@ -32,6 +32,7 @@ pub struct Config {
     /// How long a busy node's writes wait to be sent together. Longer saves CPU and packets, and zero serves each at once.
     pub batch_interval: Duration,
     /// A crowd's interval is lengthened by up to three quarters, while that and the time to save its writes fit in this.
+    /// With zero it is never lengthened, not even for a node that is short of time.
     pub batch_budget: Duration,
     /// So many busy connections call for the whole interval. Half as many get half, and under a quarter get none.
     pub connections_for_batching: usize,
@@ -67,7 +68,7 @@ impl Config {
             memory_bytes: 512 << 20,
             records_per_s: 20_000.0,
             batch_interval: Duration::from_millis(16),
-            batch_budget: Duration::from_millis(34),
+            batch_budget: Duration::from_millis(36),
             connections_for_batching: 160,
             hop_cost: 12,
             cipher: None,

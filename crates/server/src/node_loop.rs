@@ -64,7 +64,6 @@ impl NodeLoop {
     pub fn run(mut self) -> Result<()> {
         let (mut due, mut wait, mut jobs) = (Instant(0), Wait::default(), Vec::new());
         loop {
-            std::thread::sleep(wait.not_before - self.clock.instant());
             let now =
                 self.sockets.wait(&self.clock, due.min(self.stop_by), wait.clients_at).context(WAITING)?;
             due = self.turn(now, &mut jobs)?;

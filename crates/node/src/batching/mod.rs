@@ -44,7 +44,6 @@ const FULL_PROPOSALS_BYTES: usize = 4 << 20;
 const FULL_LOG_BYTES: usize = 1 << 20;
 /// After a redirect or a reshard, clients are read at each of so many beats.
 const BEATS_OF_REREADING: u32 = 2;
-const NAPS_A_BEAT: u32 = 12;
 
 /// What may wait for its link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,8 +64,6 @@ pub(crate) enum Leg {
 /// What whoever runs the node should wait for after a turn.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Wait {
-    /// It should begin no turn before this, whatever arrives.
-    pub not_before: Instant,
     /// Clients' sockets should be read in the first turn from this time on, and need not be watched meanwhile.
     pub clients_at: Option<Instant>,
 }
@@ -178,6 +175,10 @@ impl Batcher {
         self.demand.on_client_frame(self.now, conn);
     }
 
+    pub fn on_turn_ended(&mut self, took: Duration) {
+        self.schedule.on_turn_ended(took);
+    }
+
     pub fn on_clients_read(&mut self, at: Instant) {
         self.clients_read_at = at;
     }
@@ -199,7 +200,13 @@ impl Batcher {
                         [&mut self.writes_due_at, &mut self.group_calls.due_at, &mut self.links[0].due_at];
                     due.into_iter().filter(|at| **at < self.schedule.ends_at()).for_each(|at| *at = self.now);
                 }
-                Step::Relaying => self.links[Leg::WithinCell as usize].due_at = self.now,
+                Step::Relaying => {
+                    self.links[Leg::WithinCell as usize].due_at = self.now;
+                    // If this node is the last, all wait for its writes. They leave before it makes its own entries.
+                    if self.schedule.has_promised() && !self.schedule.is_rushed() {
+                        return;
+                    }
+                }
                 Step::Proposing => self.proposals.due_at = self.now,
                 Step::Logging | Step::Over => {}
             }
@@ -318,7 +325,12 @@ impl Batcher {
 
     /// Other nodes' requests are on their way until then, at the latest.
     pub fn requests_arrive_by(&self) -> Instant {
-        if self.schedule.has_ended(Step::Proposing) { self.now } else { self.schedule.step_ends_at() }
+        let next_turn = self.now + Duration::from_micros(1);
+        if self.schedule.has_ended(Step::Proposing) {
+            self.now
+        } else {
+            self.schedule.step_ends_at().max(next_turn)
+        }
     }
 
     /// Whether the log's next write should wait for more of this interval's entries.
@@ -368,18 +380,21 @@ impl Batcher {
         self.acked_peers.due_at = self.acked_peers.due_at.min(self.now + self.schedule.beat());
     }
 
-    /// Lets the direct acks go once every partition that was given proposals `has_committed` them.
-    pub fn follow_commits(&mut self, has_committed: impl Fn(PartitionId) -> bool) {
+    /// Notes which of the partitions that were given proposals `has_committed` them. Returns whether the last just has, and
+    /// peers wait to hear of it.
+    pub fn follow_commits(&mut self, has_committed: impl Fn(PartitionId) -> bool) -> bool {
+        let was_waiting = !self.uncommitted.is_empty();
         while self.uncommitted.pop_if(|id| has_committed(*id)).is_some() {}
+        was_waiting && self.uncommitted.is_empty() && self.schedule.has_promised()
+    }
+
+    pub fn take_links(&mut self) -> impl Iterator<Item = NodeId> {
         if self.uncommitted.is_empty() {
             self.acked_peers.release(self.now);
             if self.owed.is_empty() {
                 self.schedule.on_all_saved();
             }
         }
-    }
-
-    pub fn take_links(&mut self) -> impl Iterator<Item = NodeId> {
         let mut acked_peers = self.acked_peers.take_if_due(self.now);
         acked_peers.retain(|node| !self.links[Leg::WithinCell as usize].items.contains(node));
         self.links.iter_mut().flat_map(|links| links.take_if_due(self.now)).chain(acked_peers)
@@ -466,11 +481,7 @@ impl Batcher {
 
     pub fn wait(&self) -> Wait {
         let reread_at = if self.now < self.reread_until { self.schedule.next_beat() } else { Instant::NEVER };
-        let clients_at = self.polls_clients().then(|| self.schedule.read_due().min(reread_at));
-        // While several bursts are yet to come, each is not worth a turn of its own.
-        let nap =
-            if self.schedule.awaited() > 2 { self.schedule.beat() / NAPS_A_BEAT } else { Duration::ZERO };
-        Wait { not_before: if nap.is_zero() { Instant(0) } else { self.now + nap }, clients_at }
+        Wait { clients_at: self.polls_clients().then(|| self.schedule.read_due().min(reread_at)) }
     }
 
     /// Clients are polled for as long as that finds anything, and otherwise they wake the node.

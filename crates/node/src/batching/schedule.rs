@@ -226,6 +226,10 @@ impl Schedule {
         self.step.input().map_or(0, |burst| self.senders[burst as usize].awaited(self.span_us.start))
     }
 
+    pub fn is_rushed(&self) -> bool {
+        self.is_rushed
+    }
+
     pub fn has_ended(&self, step: Step) -> bool {
         self.step > step
     }
@@ -235,7 +239,7 @@ impl Schedule {
         if self.interval.is_zero() {
             return;
         }
-        self.stretch.on_heard(self.now, from, end.longest_interval);
+        self.stretch.on_heard(self.now, from, end.wish);
         // A peer that is always too late, as one in a far zone may be, is not waited for.
         let is_in_time = end.began_us > self.span_us.start
             || end.began_us == self.span_us.start && self.now <= self.limits[end.burst as usize];
@@ -263,11 +267,15 @@ impl Schedule {
                     began_us: self.span_us.start,
                     sent_after_us: after_us(self.clock.reading_at(self.now)),
                     again_after_us: is_promised.then(|| after_us(self.span_us.end)),
-                    longest_interval: self.stretch.own(),
+                    wish: self.stretch.own(),
                 };
                 tell(to, end);
             });
         }
+    }
+
+    pub fn on_turn_ended(&mut self, took: Duration) {
+        self.stretch.on_turn_ended(took);
     }
 
     /// All that this node has passed on or proposed is saved.
@@ -282,7 +290,8 @@ impl Schedule {
         self.step_ends_at().min(if self.has_promised() { self.ends_at() } else { Instant::NEVER })
     }
 
-    fn has_promised(&self) -> bool {
+    /// Whether it is busy enough for peers to wait for its bursts.
+    pub fn has_promised(&self) -> bool {
         !self.interval.is_zero() && self.receivers.iter().any(Receivers::has_promised)
     }
 }

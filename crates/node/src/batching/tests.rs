@@ -5,6 +5,7 @@ use tidelog_protocol::{MemberId, StreamId, Timestamp};
 use tidelog_replica::Task;
 
 use super::*;
+use crate::message::IntervalWish;
 use crate::testing::{Recorder, at, batch, caller, ms, write};
 
 const ME: NodeId = NodeId(1);
@@ -43,8 +44,8 @@ fn busy(hops: u32) -> Batcher {
 
 /// It was sent as its interval began, and promises another.
 fn end_of(burst: Burst, began_at: u64) -> BurstEnd {
-    let (began_us, longest_interval) = (shared_us(began_at), ms(20));
-    BurstEnd { burst, began_us, sent_after_us: 0, again_after_us: Some(20_000), longest_interval }
+    let (began_us, wish) = (shared_us(began_at), IntervalWish::default());
+    BurstEnd { burst, began_us, sent_after_us: 0, again_after_us: Some(20_000), wish }
 }
 
 /// Both peers have promised this burst in the interval that begins at 127 ms.
@@ -213,13 +214,26 @@ fn a_crowds_interval_is_what_the_budget_leaves_after_the_slowest_nodes_pass() {
     let interval_with = |(pass_ms, peer_affords_ms): (u64, u64)| {
         let mut stretch = stretch::Stretch::new(ms(16), ms(32));
         (0..200).for_each(|number| stretch.on_pass(ms(if number % 20 == 0 { 100 } else { pass_ms })));
-        stretch.on_heard(at(0), PEER, ms(peer_affords_ms));
+        stretch.on_heard(at(0), PEER, IntervalWish { affords: ms(peer_affords_ms), needs: ms(16) });
         [at(100), at(2000)].map(|now| stretch.agreed(now).as_millis())
     };
     assert_eq!(
         [(1, 28), (9, 28), (1, 20), (30, 28)].map(interval_with),
         [[28, 28], [22, 22], [20, 28], [16, 16]]
     );
+}
+
+#[test]
+fn a_full_loop_gets_a_longer_interval_unless_the_operator_has_set_one() {
+    let interval_with = |(busy_ms, budget_ms): (u64, u64)| {
+        let mut stretch = stretch::Stretch::new(ms(16), ms(budget_ms));
+        for _ in 0..50 {
+            stretch.on_turn_ended(ms(busy_ms));
+            stretch.on_pass(ms(30));
+        }
+        stretch.agreed(at(0)).as_millis()
+    };
+    assert_eq!([(8, 36), (11, 36), (16, 36), (16, 0)].map(interval_with), [16, 20, 22, 16]);
 }
 
 #[test]

@@ -27,6 +27,14 @@ pub(crate) struct BurstEnd {
     pub sent_after_us: u32,
     /// The interval's length, if the sender promises another such message in the next one.
     pub again_after_us: Option<u32>,
-    /// The longest interval that the sender can afford.
-    pub longest_interval: Duration,
+    pub wish: IntervalWish,
+}
+
+/// What a node asks of the batch interval's length.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct IntervalWish {
+    /// With a shorter one, its loop would be too busy.
+    pub needs: Duration,
+    /// With a longer one, its clients' records would wait too long.
+    pub affords: Duration,
 }

@@ -18,7 +18,7 @@ use tidelog_protocol::wire::{Call, Caller, GroupRequest, Request, WriteAcks, Wri
 use tidelog_protocol::{Ending, LogId, NodeId, PartitionId, TimeOfDay};
 use tidelog_replica::{Answer, PartitionRequest, Signal, Task};
 
-pub(crate) use self::burst::{Burst, BurstEnd};
+pub(crate) use self::burst::{Burst, BurstEnd, IntervalWish};
 pub(crate) use self::controller::{ControllerRequest, MapUpdate};
 pub(crate) use self::health::{DiskTimes, Heartbeat, Timing};
 pub(crate) use self::link::{ANY_SEED, Channel, Envelope, Fragment, FragmentBody, GIVEN_UP, Hello, Sighting};

@@ -226,6 +226,7 @@ impl Node {
         if self.load.on_turn(self.cx.now.instant, took) {
             self.cx.peers.excuse_disk(took);
         }
+        self.batcher.on_turn_ended(took);
         self.batcher.wait()
     }
 
@@ -388,10 +389,14 @@ impl Node {
         self.may_be_recovering =
             self.may_be_recovering && Files::gives_way(&self.cx) && self.groups().any(Group::is_recovering);
         let gives_way = self.may_be_recovering;
+        let has_committed =
+            |id| self.partitions.replica(id).is_none_or(|it| it.group.entries_in_flight() == 0);
+        let owes_notices = self.batcher.follow_commits(has_committed);
         let (cx, map) = (&mut self.cx, self.map.map());
         let wake_times = [
             self.shards.turn(self.batcher.requests_arrive_by(), map, cx),
-            self.partitions.feed_readers(map, cx, net),
+            // Twice as many readers wait for the commit notices as for the pages here, so those leave first.
+            if owes_notices { cx.now.instant } else { self.partitions.feed_readers(map, cx, net) },
             self.partitions.files_mut().turn(gives_way, map, cx),
             self.partitions.compare_logs(map, cx),
             self.clients.turn(map, cx),
@@ -407,9 +412,6 @@ impl Node {
             .into_iter()
             .for_each(|conn| self.dismiss(conn, "read your answers", net));
         self.cx.peers.take_notified().for_each(|node| self.batcher.hold_direct_ack(node));
-        self.batcher.follow_commits(|id| {
-            self.partitions.replica(id).is_none_or(|it| it.group.entries_in_flight() == 0)
-        });
         self.batcher.take_links().for_each(|node| self.cx.peers.flush_soon(node));
         let followers = self.cx.peers.take_followers().into_iter();
         self.batcher.end_bursts(followers, |node, end| self.cx.peers.post(node, PeerMessage::BurstEnd(end)));

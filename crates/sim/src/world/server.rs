@@ -261,7 +261,7 @@ impl World {
         );
         process.wait = process.node.on_turn_ended(took);
         process.turn_began_at = moment.real;
-        process.turn_ends_at = moment.real + took.max(process.wait.not_before - moment.local.instant);
+        process.turn_ends_at = moment.real + took;
         let drained_at = process.draining.front().map_or(Instant::NEVER, |(at, _)| *at);
         let next_job = process.jobs.next_at().min(drained_at).max(server.stalled_until);
         let store = server.own_store.as_ref().unwrap_or(&self.objects);

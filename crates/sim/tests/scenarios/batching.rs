@@ -181,3 +181,24 @@ fn records_that_pass_through_tasks_outlive_a_roll_and_their_leader() {
         writes.into_iter().for_each(|write| s.delivered(consumer, write));
     });
 }
+
+/// The second reading would reach the child first, since the first is still on its way to the parent.
+#[test]
+fn a_producer_that_is_pushed_new_routes_keeps_a_key_behind_its_record_at_the_parent() {
+    let scenario = Scenario::of(5, 2).reaches("producer took in routes that were pushed");
+    scenario.play(|s| {
+        let (entry_node, van, other_van) = (s.outsider(P1), s.van_in(P1), s.van_in(P2));
+        s.write_through(entry_node);
+        s.save(van);
+        let (delay, first) = (s.hold(requests(P1)), s.send(van));
+        s.rolled(P1);
+        s.wait(ms(20));
+        s.save(other_van);
+        s.wait(ms(5));
+        s.assume(s.answer(first).is_none());
+        let second = s.send(van);
+        s.wait(ms(20));
+        s.release(delay);
+        [first, second].into_iter().for_each(|write| _ = s.saved(write));
+    });
+}

@@ -128,6 +128,30 @@ fn a_reader_leaves_a_follower_whose_disk_stalls() {
 }
 
 #[test]
+fn a_replica_serves_what_the_others_have_synced_and_gets_it_again_after_a_power_cut() {
+    for is_leader in [false, true] {
+        let scenario = three_zones().reaches("records were applied before their replica had synced them");
+        scenario.variant(format!("leader: {is_leader}")).play(|s| {
+            let (leader, follower) = beside_a_follower(s);
+            let near = if is_leader { leader } else { follower };
+            s.start_clients_beside(near);
+            let reader = settled_reader(s, near);
+            s.stall_disk(near, ms(400));
+            is_delivered_within(s, reader, PROMPT);
+            let write = s.send(Van(1));
+            s.delivered(reader, write);
+            let latecomer = s.read(ReaderOptions::default());
+            let has_read = s.comes_true(ms(100), |world| world.output(latecomer).contains(&write));
+            s.expect(Promise::Recovery, has_read, "a new reader waited for the disk");
+            s.cut_power(near);
+            s.start(near);
+            let last = s.send(Van(1));
+            [reader, latecomer].into_iter().for_each(|reader| s.delivered(reader, last));
+        });
+    }
+}
+
+#[test]
 fn a_reader_does_not_come_back_to_a_follower_that_is_still_behind() {
     three_zones().reaches("a holder failed a reader's trial").play(|s| {
         let (leader, near) = beside_a_follower(s);
