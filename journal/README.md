@@ -226,6 +226,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [What a future for each record costs](a-future-for-each-record.md)
 - [Stretching the batch interval](stretching-the-interval.md)
 - [Replication that pays for each peer](paying-for-each-peer.md)
+- [Steps that end when their inputs have come](steps-that-end-on-arrival.md)
 - [The real peak with packed blocks: the loops are full](the-real-peak-with-packed-blocks.md)
 - [Did packed blocks make small writes dearer?](small-writes-after-packing.md)
 - [Late bursts fed themselves](late-bursts.md)

@@ -24,7 +24,7 @@ would put 16 ms on exactly the records that set the p99.
 
 ## What we chose
 
-A leader waits for the peers that sent it a burst in the last interval, until they have all been heard or 3/5 of the interval has gone ([`senders.rs`](../crates/node/src/batching/senders.rs)). When
+A leader waits for the peers that sent it a burst in the last interval, until they have all been heard or 3/5 of the interval has gone (`senders.rs`, since [replaced](steps-that-end-on-arrival.md)). When
 nobody is late it costs nothing. A peer that is dead, or always late, is waited for once. It adds no timer: the limit is a step that the schedule already had. It does add one threshold, four requests, because a peer with a
 trickle often has nothing to send, and cannot be told from one that is late. It is not used behind relays, where late bursts already wait for the next step.
 

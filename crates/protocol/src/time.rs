@@ -85,7 +85,7 @@ impl Add<Duration> for TimeOfDay {
     }
 }
 
-/// Both clocks, read together. Batch intervals take their phase from the difference, so `wall` is never read after `instant`.
+/// Both clocks, read together. `wall` is never read after `instant`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
     /// For timeouts.
