@@ -188,7 +188,11 @@ impl Schedule {
             return (self.usual * 3 / 2, self.usual * 3 / 2 / BEATS);
         }
         match [1, 2, 4].into_iter().find(|divisor| connections * *divisor as usize >= self.full_connections) {
-            Some(1) => (self.stretch.agreed(self.now), self.usual / BEATS),
+            Some(1) => {
+                // A full loop's steps take longer, so its peers must wait longer for them.
+                let [interval, needed] = self.stretch.agreed(self.now);
+                (interval, needed / BEATS)
+            }
             Some(divisor) => (self.usual / divisor, self.usual / divisor / BEATS),
             None => (Duration::ZERO, Duration::ZERO),
         }

@@ -20,11 +20,11 @@ const OVERRUNS: usize = 3;
 const NOTCHES: u32 = 8;
 const MOST_NOTCHES: u32 = 14;
 /// A loop that is full of work on records gains little from a longer interval, and its passes grow with that.
-const MOST_NOTCHES_NEEDED: u32 = 11;
+const MOST_NOTCHES_NEEDED: u32 = 12;
 /// What is afforded falls at once, and rises by so much in one review.
 const NOTCHES_A_RISE: u32 = 2;
 /// The part of an interval that the loop should work for. In the rest it waits for peers and disks.
-const BUSY_PERCENT: u32 = 55;
+const BUSY_PERCENT: u32 = 65;
 
 pub(super) struct Stretch {
     usual: Duration,
@@ -52,15 +52,15 @@ impl Stretch {
         self.heard.insert(from, (wish, now));
     }
 
-    /// What suits the nodes that have been heard from lately.
-    pub fn agreed(&mut self, now: Instant) -> Duration {
+    /// The interval that suits the nodes which have been heard from lately, and how much of it any needs.
+    pub fn agreed(&mut self, now: Instant) -> [Duration; 2] {
         self.heard.retain(|_, (_, at)| now - *at < REQUEST_TIMEOUT);
         let all = self.heard.values().fold(self.own, |all, (wish, _)| IntervalWish {
             needs: all.needs.max(wish.needs),
             affords: all.affords.min(wish.affords),
         });
         let most = if self.budget.is_zero() { self.usual } else { self.usual * MOST_NOTCHES / NOTCHES };
-        all.affords.max(all.needs).clamp(self.usual, most)
+        [all.affords.max(all.needs), all.needs].map(|length| length.clamp(self.usual, most))
     }
 
     /// A longer interval would save this node too little.

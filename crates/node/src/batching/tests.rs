@@ -215,7 +215,7 @@ fn a_crowds_interval_is_what_the_budget_leaves_after_the_slowest_nodes_pass() {
         let mut stretch = stretch::Stretch::new(ms(16), ms(32));
         (0..200).for_each(|number| stretch.on_pass(ms(if number % 20 == 0 { 100 } else { pass_ms })));
         stretch.on_heard(at(0), PEER, IntervalWish { affords: ms(peer_affords_ms), needs: ms(16) });
-        [at(100), at(2000)].map(|now| stretch.agreed(now).as_millis())
+        [at(100), at(2000)].map(|now| stretch.agreed(now)[0].as_millis())
     };
     assert_eq!(
         [(1, 28), (9, 28), (1, 20), (30, 28)].map(interval_with),
@@ -231,9 +231,9 @@ fn a_full_loop_gets_a_longer_interval_unless_the_operator_has_set_one() {
             stretch.on_turn_ended(ms(busy_ms));
             stretch.on_pass(ms(30));
         }
-        stretch.agreed(at(0)).as_millis()
+        stretch.agreed(at(0))[0].as_millis()
     };
-    assert_eq!([(8, 36), (11, 36), (16, 36), (16, 0)].map(interval_with), [16, 20, 22, 16]);
+    assert_eq!([(8, 36), (13, 36), (16, 36), (16, 0)].map(interval_with), [16, 20, 24, 16]);
 }
 
 #[test]
