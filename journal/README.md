@@ -144,6 +144,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 
 - [The block: sorted, framed and compressed once](the-block.md)
 - [The leader packs the block, and old partitions roll](the-leader-packs-the-block.md)
+- [A quicker codec for templated records](the-stencil-codec.md)
 - [One way to the disk](one-way-to-the-disk.md)
 - [A partition's file of packed blocks](chunks-of-packed-blocks.md)
 - [Counting the bill: readings, and bytes across zones](counting-the-bill.md)
@@ -156,6 +157,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Reading old entries without stopping the node](reading-back.md)
 - [Bulk writes: the disk was quicker than we thought](huge-pages-for-the-disk.md)
 - [One loop for a node, or partitions spread over cores](cores.md)
+- [Sharing a turn with worker threads](sharing-a-turn.md)
 - [Compression: measured, and left out](compression.md)
 - Bugs:
   - **[The cluster called itself healthy with damaged files, and records were lost](bugs/healthy-with-damaged-files.md)**
