@@ -17,7 +17,6 @@ from .crashes import LONG_S
 from .kafka import WITH_KAFKA
 from .settings import _produce
 
-AT_ONCE_S = 5
 
 
 def _brokers(s):
@@ -40,7 +39,7 @@ def kafka_questions(s):
     saw = ask("codecs")
     s.expect("KA6", saw["records"] == saw["sent"], "nulls are kept, and all four codecs work", saw["records"][:5])
     saw = ask("transaction")
-    s.expect("KA12", saw.get("seconds", AT_ONCE_S) < AT_ONCE_S, "a transaction is refused at once", saw)
+    s.expect("KA12", "error" in saw, "a transaction is refused by default", saw)
     s.expect("KA12", (saw := ask("seek_by_time")) == {"offset": 5}, "a seek by time finds its record", saw)
     s.expect("KA7", (saw := ask("commit_from_outside")) == {"offset": 1}, "only members may commit", saw)
 

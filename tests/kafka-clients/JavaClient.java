@@ -27,9 +27,6 @@ public class JavaClient {
 
     static void write(String topic, Properties settings) {
         try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
-            if (settings.containsKey("transactional.id")) {
-                producer.initTransactions();
-            }
             new BufferedReader(new InputStreamReader(System.in)).lines().forEach(line -> {
                 var words = line.split(" ");
                 producer.send(new ProducerRecord<>(topic, words[0], words[1]), (saved, error) -> System.out.println(

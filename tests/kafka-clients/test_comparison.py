@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from comparison import apache, cluster, groups, reads, rights, topics, writes  # noqa: F401
+from comparison import apache, cluster, groups, reads, rights, topics, transactions, writes  # noqa: F401
 from comparison.codec import Message, is_among, schema
 from comparison.differences import Difference, compare, listed
 from comparison.side import CASES, Case, Side, System

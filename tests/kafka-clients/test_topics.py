@@ -5,7 +5,7 @@ import contextlib
 from pathlib import Path
 
 import pytest
-from confluent_kafka import KafkaException, Producer
+from confluent_kafka import KafkaException
 from confluent_kafka.admin import (
     AdminClient,
     AlterConfigOpType,
@@ -106,14 +106,6 @@ def test_what_cannot_be_done_is_refused_with_kafkas_errors(site):
     assert refusal(admin.delete_topics(["no-slots"])) == "TOPIC_EXCEPTION"
     assert refusal(admin.create_partitions([NewPartitions("fixed", 3)])) == "INVALID_PARTITIONS"
     assert "no-slots" not in admin.list_topics(timeout=60).topics
-
-
-def test_transactions_are_refused_at_once(site):
-    settings = {"transactional.id": "t"}
-    with pytest.raises(KafkaException, match="TRANSACTIONAL_ID_AUTHORIZATION_FAILED"):
-        Producer(site.settings() | settings).init_transactions(60)
-    java = site.client("java", "write", "any", settings).finish()
-    assert "TransactionalIdAuthorizationException" in java.complaint()
 
 
 def test_other_calls_are_refused_at_once(site):

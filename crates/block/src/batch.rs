@@ -1,8 +1,8 @@
 //! A topic's batches, which a block's header lists so that tables and fetches need not unpack anything.
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::Offset;
 use tidelog_protocol::codec::{self, Malformed};
+use tidelog_protocol::{Offset, Outcome, TransactionId, TransactionPart};
 
 /// Consecutive offsets of one slot: a Kafka producer's batch, a transaction's marker, or a run of native records.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,11 +24,11 @@ pub struct Batch {
 /// Who sent a Kafka batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Producer {
-    /// Its id.
+    /// Its id, or in a transaction's batch the [`TransactionId`].
     pub id: u64,
     /// Its epoch.
     pub epoch: u16,
-    /// The number of the batch's first record. In a marker, it is the coordinator's epoch.
+    /// The number of the batch's first record.
     pub sequence: u32,
 }
 
@@ -38,17 +38,37 @@ pub enum BatchKind {
     /// Records that count as soon as they are saved.
     #[default]
     Plain,
-    /// Records that count once their producer's next marker commits them.
+    /// Records that count once their transaction's marker commits them.
     Transactional,
-    /// The marker that commits a transaction. It has no record.
+    /// The marker that commits a transaction. Its record is empty.
     Commit,
-    /// The marker that aborts one. It has no record.
+    /// The marker that aborts one.
     Abort,
 }
 
 impl Batch {
-    pub(crate) fn may_have_records(&self) -> bool {
-        matches!(self.kind, BatchKind::Plain | BatchKind::Transactional)
+    /// What its records say of their transaction.
+    #[inline]
+    pub fn transaction(&self) -> Option<TransactionPart> {
+        let outcome = match self.kind {
+            BatchKind::Plain => return None,
+            BatchKind::Transactional => None,
+            BatchKind::Commit => Some(Outcome::Committed),
+            BatchKind::Abort => Some(Outcome::Aborted),
+        };
+        Some(TransactionPart::new(TransactionId(self.producer?.id), outcome))
+    }
+
+    /// The same batch, with this part in a transaction.
+    #[must_use]
+    pub fn in_transaction(self, part: TransactionPart) -> Self {
+        let kind = match part.outcome() {
+            None => BatchKind::Transactional,
+            Some(Outcome::Committed) => BatchKind::Commit,
+            Some(Outcome::Aborted) => BatchKind::Abort,
+        };
+        let (epoch, sequence) = self.producer.map_or((0, 0), |it| (it.epoch, it.sequence));
+        Self { kind, producer: Some(Producer { id: part.id().0, epoch, sequence }), ..self }
     }
 
     /// One past its last offset in the partition, if it is a possible batch.
@@ -80,7 +100,7 @@ impl Batch {
         let offset = first_offset.checked_add(offset).ok_or(Malformed)?;
         let slot_offset = before.base_for(slot).wrapping_add(slot_offset);
         let batch = Self { slot, offset, slot_offset, span, producer, kind };
-        let is_sound = batch.end().is_some() && count <= span && (count == 0 || batch.may_have_records());
+        let is_sound = batch.end().is_some() && count <= span;
         if is_sound { Ok((batch, count)) } else { Err(Malformed) }
     }
 }

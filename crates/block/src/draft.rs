@@ -116,7 +116,8 @@ impl<'a> Draft<'a> {
         self.next_record = self.next_record.max(end);
     }
 
-    /// Adds a record. In a topic it joins the last batch if that spans its offset, and is otherwise a native record.
+    /// Adds a record. In a topic it joins the last batch if that spans its offset, and takes its transaction from that.
+    /// Otherwise it keeps its own, and shares a batch without a producer with its like.
     #[inline]
     pub fn push(&mut self, saved: &SavedRecord<'a>) -> Result<(), Refusal> {
         let SavedRecord { offset, saved_at, ref record } = *saved;
@@ -125,8 +126,9 @@ impl<'a> Draft<'a> {
             (true, None, None) => (Base::of_block(self.offsets.start, Offset::MAX, self.saved.0), None),
             (true, Some(slots), Some(slot_offset)) => {
                 let slot = slots.of_hash(record.hash);
+                let alone = Batch { slot, offset, slot_offset, span: 1, ..Batch::default() };
                 let (index, home) =
-                    self.home_of(Batch { slot, offset, slot_offset, span: 1, ..Batch::default() })?;
+                    self.home_of(record.transaction.map_or(alone, |part| alone.in_transaction(part)))?;
                 (Base::of_batch(&home.batch, slots, self.saved.0), Some((index, home)))
             }
             _ => return Err(Refusal::Misplaced),
@@ -146,7 +148,7 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    /// Adds a marker, or a batch whose records are [pushed](Self::push) next.
+    /// Adds a batch whose records are [pushed](Self::push) next.
     pub fn begin_batch(&mut self, batch: Batch) -> Result<(), Refusal> {
         self.batches.push(self.new_batch(batch)?);
         (self.next_record, self.offsets.end) = (batch.offset, batch.offset + u64::from(batch.span));
@@ -169,7 +171,7 @@ impl<'a> Draft<'a> {
             tally = tally.and(entry.tally());
             created = Some(TimeSpan::with(created, record.created_at.unwrap_or(self.saved.0)));
         });
-        if decoded.is_err() || tally.count != batch.span as usize || !batch.may_have_records() {
+        if decoded.is_err() || tally.count != batch.span as usize {
             return Err(Refusal::Malformed);
         }
         self.count_in(tally, tally.plain_bytes.max(bytes.len()))?;
@@ -215,8 +217,9 @@ impl<'a> Draft<'a> {
             let (index, distance) = (self.batches.len() - 1, alone.offset - batch.offset);
             let is_in_step = batch.slot == alone.slot
                 && alone.slot_offset.checked_sub(distance) == Some(batch.slot_offset);
-            let reaches = distance < u64::from(batch.span) + u64::from(*grows) && alone.end().is_some();
-            if is_in_step && reaches && batch.may_have_records() {
+            let grows = *grows && batch.transaction() == alone.transaction();
+            let reaches = distance < u64::from(batch.span) + u64::from(grows) && alone.end().is_some();
+            if is_in_step && reaches {
                 let batch = Batch { span: batch.span.max(distance as u32 + 1), ..*batch };
                 return Ok((index, DraftBatch { batch, ..self.batches[index].clone() }));
             }

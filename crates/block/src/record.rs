@@ -3,7 +3,9 @@
 //! It depends on the header and on no other record, so any run of a frame's records can be sent on as a slice.
 
 use tidelog_protocol::codec::{Malformed, put_varint, take_field, take_varint};
-use tidelog_protocol::{HashFunction, Headers, KeyHash, Offset, Record, SavedRecord, Slots, Timestamp};
+use tidelog_protocol::{
+    HashFunction, Headers, KeyHash, Offset, Record, SavedRecord, Slots, Timestamp, TransactionPart,
+};
 
 use crate::Batch;
 
@@ -24,16 +26,23 @@ pub(crate) struct Base {
     saved_at: Timestamp,
     /// The slot, and the first offset in it.
     slot: Option<(Slots, u32, u64)>,
+    transaction: Option<TransactionPart>,
 }
 
 impl Base {
     pub fn of_block(offset: Offset, end: Offset, saved_at: Timestamp) -> Self {
-        Self { offset, span: end - offset, saved_at, slot: None }
+        Self { offset, span: end - offset, saved_at, slot: None, transaction: None }
     }
 
     pub fn of_batch(batch: &Batch, slots: Slots, saved_at: Timestamp) -> Self {
         let slot = Some((slots, batch.slot, batch.slot_offset));
-        Self { offset: batch.offset, span: batch.span.into(), saved_at, slot }
+        Self {
+            offset: batch.offset,
+            span: batch.span.into(),
+            saved_at,
+            slot,
+            transaction: batch.transaction(),
+        }
     }
 
     /// For one that has come without its header. None of its offsets may overflow.
@@ -98,6 +107,7 @@ impl Base {
             created_at: created_at.map(|it| from_step(it, self.saved_at)),
             headers,
             slot_offset: self.slot.map(|(.., first)| first + distance),
+            transaction: self.transaction,
             ..Record::new(hash.unwrap_or_else(|| self.usual_hash(key)), key, take_field(bytes)?)
         };
         let saved_at = from_step(saved_at.unwrap_or(0), self.saved_at);

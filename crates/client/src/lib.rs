@@ -36,6 +36,7 @@ mod shares;
 mod slot_reader;
 mod slot_writer;
 mod tally;
+mod transactions;
 mod write;
 
 pub use admin::Admin;
@@ -63,4 +64,5 @@ pub use slot_writer::{Appending, SlotClaim, SlotWriter};
 pub use tidelog_protocol as protocol;
 pub use tidelog_protocol::wire::Sequence;
 pub use tidelog_security::{Credentials, Proof};
+pub use transactions::TransactionScreen;
 pub use write::{Outcome, Reason, Receipt, Write};

@@ -95,6 +95,16 @@ impl SlotReader {
         self.driver.peek(|it| fetches.iter().map(|fetch| it.reader.end(fetch.slot, ticket)).collect())
     }
 
+    /// The same for where their first open transactions begin. That is the end of a slot which has none.
+    pub fn stable_ends(&self, fetches: &[Fetch], ticket: EndsTicket) -> Vec<Option<u64>> {
+        self.driver.peek(|it| fetches.iter().map(|fetch| it.reader.stable_end(fetch.slot, ticket)).collect())
+    }
+
+    /// Has it give the records of open and aborted transactions too, or as at first only committed ones.
+    pub fn read_uncommitted(&self, wanted: bool) {
+        self.driver.with(|it, _| it.reader.read_uncommitted(wanted));
+    }
+
     /// What is at each of these places. It waits out any outage. A slot's end is one that its leader has just confirmed.
     pub async fn offsets(&self, places: &[(u32, Mark)]) -> Vec<Result<Found, Error>> {
         self.offsets_within(places, Duration::MAX).await.into_iter().flatten().collect()

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use tidelog_protocol::timing::ACK_TIMEOUT;
 use tidelog_protocol::wire::kafka_group::Action;
+use tidelog_protocol::wire::kafka_transaction::Notice;
 use tidelog_protocol::wire::{
-    Call, Caller, Commits, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, MAX_NAME_BYTES,
-    Probe, Refusal, Shards, Tenure,
+    Call, CallId, Caller, Commits, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat,
+    MAX_NAME_BYTES, Probe, Refusal, Shards, Tenure,
 };
-use tidelog_protocol::{Instant, MemberId, StreamId};
+use tidelog_protocol::{Instant, MemberId, Now, StreamId, TransactionId};
 
 use crate::crowds;
 use crate::growth::{Growth, Partitions};
@@ -21,6 +22,7 @@ use crate::kafka::{self, Timers};
 use crate::liveness::{Liveness, SLACK};
 use crate::queue::{MAX_ENTRY_WEIGHT, Queue, Waiting, ranges_in};
 use crate::shard::{Command, CoordinatorShard, Effect, Step};
+use crate::transactions::{self, Addressee, Chore, Courier, Receipt, Whereabouts};
 
 /// However many members there are, the log gets at most one entry in this time, or as much work in smaller ones.
 const BETWEEN_ENTRIES: Duration = Duration::from_millis(20);
@@ -36,6 +38,8 @@ pub enum Order {
     Reply(Call, Result<GroupResponse, Refusal>),
     /// Send a member [`NodeFrame::Rebalance`](tidelog_protocol::wire::NodeFrame::Rebalance).
     Rebalance(Caller),
+    /// Send a transaction's participant this notice, and give [`Coordinator::on_receipt`] any answer.
+    Notify(CallId, Addressee, Notice),
 }
 
 /// Serves one shard, on its leader. It is made anew at each election, once all earlier entries are
@@ -57,6 +61,7 @@ pub struct Coordinator {
     check_at: Instant,
     room_kib: Option<u32>,
     growth: Growth,
+    courier: Courier,
 }
 
 impl Coordinator {
@@ -74,6 +79,7 @@ impl Coordinator {
             check_at: now,
             room_kib: None,
             growth: Growth::default(),
+            courier: Courier::new(now, &shard.transactions),
         }
     }
 
@@ -109,6 +115,12 @@ impl Coordinator {
                 self.check_at = self.check_at.min(now + ACK_TIMEOUT);
                 self.kafka_timers.on_heard(now, group, &member.id);
             }
+        }
+        if let GroupRequest::Transaction(request) = &request {
+            if let Err(error) = transactions::vet(request) {
+                return orders.push(Order::Reply(call, Ok(GroupResponse::Transaction(Err(error)))));
+            }
+            self.propose_from = self.propose_from.min(self.commit_from);
         }
         if let Err(refusal) = self.vet(&request) {
             return orders.push(Order::Reply(call, Err(refusal)));
@@ -152,6 +164,11 @@ impl Coordinator {
     ) {
         let calls = self.proposed.take().unwrap_or_default();
         for (number, (call, step)) in calls.into_iter().zip(&command.0).enumerate() {
+            if let Step::Chore(Chore::TimeOut(name, _)) = step {
+                self.courier.follow(now, name, &shard.transactions);
+            } else if let Step::Inherit(..) | Step::RaiseFences(_) = step {
+                self.courier.follow_all(now, &shard.transactions);
+            }
             let (Some(call), Step::Request(request)) = (call, step) else { continue };
             match request {
                 GroupRequest::Change(key, GroupChange::Heartbeat(heartbeat)) if heartbeat.leaving => {
@@ -176,9 +193,48 @@ impl Coordinator {
                 GroupRequest::Describe(key) if shard.may_have_lost(key) => key.as_perhaps_lost(),
                 _ => refusal,
             });
-            orders.push(Order::Reply(call, answer));
+            let answer = match (request, answer) {
+                (GroupRequest::Transaction(request), Ok(GroupResponse::Transaction(Ok(answer)))) => {
+                    let unheld = self.courier.on_done(now, (call, request), answer, &shard.transactions);
+                    unheld.map(|answer| Ok(GroupResponse::Transaction(Ok(answer))))
+                }
+                (_, answer) => Some(answer),
+            };
+            orders.extend(answer.map(|answer| Order::Reply(call, answer)));
         }
         self.notify_heirs(shard, command, orders);
+    }
+
+    /// Does what is due for transactions, and says when something next is. Call it just before [`turn`](Self::turn).
+    pub fn tend_transactions(
+        &mut self,
+        now: Now,
+        shard: &CoordinatorShard,
+        locate: impl Fn(StreamId, u32) -> Whereabouts,
+        orders: &mut Vec<Order>,
+    ) -> Instant {
+        let room = self.room_kib.map_or(usize::MAX, |kib| (kib as usize) << 10);
+        self.courier.turn(now, (&shard.transactions, room), &locate, orders);
+        for chore in self.courier.take_chores(now.instant, !self.waiting.is_empty()) {
+            self.waiting.push(None, Step::Chore(chore));
+        }
+        self.courier.wake_at(&shard.transactions)
+    }
+
+    /// Takes the answer to an [`Order::Notify`].
+    pub fn on_receipt(&mut self, now: Instant, call: CallId, receipt: Receipt, shard: &CoordinatorShard) {
+        self.courier.on_receipt(now, call, receipt, &shard.transactions);
+    }
+
+    /// Has these topics, each with so many slots, abort this shard's transactions from before a loss. The present
+    /// history's begin at `first`.
+    pub fn abort_orphans(
+        &mut self,
+        now: Instant,
+        first: TransactionId,
+        topics: impl Iterator<Item = (StreamId, u32)>,
+    ) {
+        self.courier.abort_orphans(now, first, topics);
     }
 
     /// Does what is due, and says when something next is. `partitions_of` counts a stream's partitions.

@@ -4,7 +4,7 @@
 //! [`Coordinator`] lives on that group's leader. It gathers requests into log entries, answers them
 //! once they are applied, and notices members that have gone quiet or whose [`MemberConnections`] have closed.
 //!
-//! Nothing here knows where partitions lie, so a reshard moves no key between members. Kafka's groups live in the same shards.
+//! Nothing here knows where partitions lie, so a reshard moves no key between members. Kafka's groups and transactions live in the same shards.
 
 mod connections;
 mod coordinator;
@@ -17,6 +17,7 @@ mod liveness;
 mod queue;
 mod shard;
 mod shares;
+mod transactions;
 
 pub use connections::MemberConnections;
 pub use coordinator::{Coordinator, Order};
@@ -24,3 +25,4 @@ pub use deletions::DeletedGroups;
 pub use growth::Partitions;
 pub use kafka::Consumers as KafkaConsumers;
 pub use shard::{Command, CoordinatorShard, Effect};
+pub use transactions::{Addressee, Receipt, Transactions, Whereabouts};

@@ -123,6 +123,7 @@ fn line_of(step: &Step) -> LineId {
         Step::Request(GroupRequest::Kafka(_, rights, _) | GroupRequest::ListKafka(_, rights)) => {
             LineId::Kafka(tenant_of(rights))
         }
+        Step::Request(GroupRequest::Transaction(request)) => LineId::Kafka(tenant_of(&request.rights)),
         _ => step.subject().0.map_or(LineId::Other, |key| LineId::Stream(key.stream)),
     }
 }
@@ -135,7 +136,7 @@ pub(crate) fn ranges_in(request: &GroupRequest) -> usize {
     let change = match request {
         GroupRequest::Change(_, change) => change,
         GroupRequest::List(_) | GroupRequest::Describe(_) => return 0,
-        GroupRequest::ListKafka(..) | GroupRequest::Kafka(..) => {
+        GroupRequest::ListKafka(..) | GroupRequest::Kafka(..) | GroupRequest::Transaction(_) => {
             return codec::encoded_bytes(request) / BYTES_PER_RUN;
         }
     };

@@ -13,6 +13,7 @@ use tidelog_protocol::{MemberId, StreamId};
 use crate::deletions::DeletedGroups;
 use crate::group::Group;
 use crate::kafka::{KafkaGroups, Timeout};
+use crate::transactions::{Chore, Transactions};
 
 const MAX_GROUPS: usize = 10_000;
 const MAX_MEMBERS: usize = 20_000;
@@ -57,6 +58,8 @@ pub(crate) enum Step {
     RaiseFences(u64),
     /// The maker or a member of the Kafka group of this name may consume these streams, so the group asks for no others.
     NoteRights(String, Vec<String>),
+    /// The coordinator does something to transactions by itself.
+    Chore(Chore),
 }
 
 /// How an entry is applied. Every build must apply an old entry as the first one did.
@@ -88,7 +91,13 @@ impl Step {
             Self::Expire(key, member) => (Some(key), Some(*member)),
             Self::Disconnect(key, lifeline) => (Some(key), Some(lifeline.member)),
             Self::Request(GroupRequest::Change(key, _) | GroupRequest::Describe(key)) => (Some(key), None),
-            Self::Request(GroupRequest::List(_) | GroupRequest::ListKafka(..) | GroupRequest::Kafka(..))
+            Self::Request(
+                GroupRequest::List(_)
+                | GroupRequest::ListKafka(..)
+                | GroupRequest::Kafka(..)
+                | GroupRequest::Transaction(_),
+            )
+            | Self::Chore(_)
             | Self::Forget(_)
             | Self::ForgetKeepingRights(_)
             | Self::Inherit(..)
@@ -102,7 +111,7 @@ impl Step {
     }
 }
 
-/// Which steps of a [`Command`] were refused, and the answer to each.
+/// Which steps of a [`Command`] were refused or have changed a transaction, and the answer to each.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Effect(pub(crate) BTreeMap<usize, Result<GroupResponse, Refusal>>);
 
@@ -125,6 +134,9 @@ pub struct CoordinatorShard {
     /// has these after the deleted groups.
     #[serde(skip)]
     pub refused: VecDeque<(Nonce, Result<GroupResponse, Refusal>)>,
+    /// A snapshot has these after the refusals, if the shard has ever had any.
+    #[serde(skip)]
+    pub transactions: Transactions,
 }
 
 impl CoordinatorShard {
@@ -147,6 +159,15 @@ impl CoordinatorShard {
                 Step::Request(GroupRequest::Kafka(name, rights, action)) => {
                     let error = self.kafka_step((number, rules, room), name, rights, action).err()?;
                     Ok(GroupResponse::Kafka(Err(error)))
+                }
+                Step::Request(GroupRequest::Transaction(request)) => {
+                    self.transactions.number_from(self.first_fence);
+                    let place = (self.ticket(number), room.unwrap_or(usize::MAX));
+                    Ok(GroupResponse::Transaction(self.transactions.apply(
+                        place,
+                        request,
+                        &mut self.kafka,
+                    )?))
                 }
                 _ => Err(self.measured_step(step, rules, room).err()?),
             };
@@ -248,8 +269,16 @@ impl CoordinatorShard {
             }
             GroupRequest::Change(..) => GroupResponse::Done,
             GroupRequest::ListKafka(_, rights) => GroupResponse::Kafka(Ok(self.kafka.list(rights, shards.0))),
-            GroupRequest::Kafka(name, _, action) => {
-                GroupResponse::Kafka(self.kafka.answer(self.ticket(number), name, action))
+            GroupRequest::Kafka(name, _, action) => GroupResponse::Kafka(
+                match (&**action, self.kafka.answer(self.ticket(number), name, action)) {
+                    (Action::FetchStable(_), Ok(kafka_group::Answer::Offsets(offsets))) => Ok(
+                        kafka_group::Answer::StableOffsets(offsets, self.transactions.staged.unstable(name)),
+                    ),
+                    (_, answer) => answer,
+                },
+            ),
+            GroupRequest::Transaction(request) => {
+                GroupResponse::Transaction(self.transactions.answer(request, shards.0))
             }
         })
     }
@@ -284,6 +313,9 @@ impl CoordinatorShard {
             Step::Request(GroupRequest::ListKafka(..)) => self.kafka.overhead_of_list() / BYTES_PER_RUN,
             Step::Request(GroupRequest::Kafka(name, _, action)) => {
                 self.kafka.overhead_of(name, action) / BYTES_PER_RUN
+            }
+            Step::Request(GroupRequest::Transaction(request)) => {
+                self.transactions.overhead_of(request) / BYTES_PER_RUN
             }
             _ => group.map_or(0, Group::overhead),
         }
@@ -351,6 +383,7 @@ impl CoordinatorShard {
         match step {
             Step::Request(GroupRequest::Change(key, change)) => return self.change(key, change, rules),
             Step::Request(_) | Step::Safeguards | Step::Room(_) | Step::RefuseForGood => {}
+            Step::Chore(chore) => self.transactions.do_chore(chore),
             Step::TimeOut(name, timeout) => self.kafka.time_out(name, timeout),
             Step::NoteRights(name, streams) => self.kafka.note_rights(name, streams),
             Step::Expire(key, member) => drop(self.groups.get_mut(key).map(|group| group.dismiss(*member))),
@@ -360,11 +393,15 @@ impl CoordinatorShard {
             }
             Step::RaiseFences(first_fence) => {
                 let rise = first_fence.saturating_sub(self.first_fence);
+                if rise > 0 {
+                    self.transactions.begin_history();
+                }
                 (self.first_fence, self.index) = (self.first_fence + rise, self.index + rise);
             }
             Step::Inherit(..) if self.first_fence > 0 => {}
             Step::Inherit(first_fence, commits) => {
                 (self.first_fence, self.index) = (*first_fence, first_fence + self.index);
+                self.transactions.begin_history();
                 commits.kafka.iter().for_each(|(name, offsets)| self.kafka.inherit(name, offsets));
                 for (key, next) in &commits.native {
                     let create = GroupRequest::Change(key.clone(), GroupChange::Create(next.clone()));

@@ -57,6 +57,7 @@ impl From<AppendError> for Error {
             // Clients take it for success.
             AppendError::AlreadyStored => ResponseError::DuplicateSequenceNumber,
             AppendError::StaleEpoch => ResponseError::InvalidProducerEpoch,
+            AppendError::NotInTransaction => ResponseError::InvalidTxnState,
             AppendError::TimedOut => ResponseError::RequestTimedOut,
             AppendError::StreamDeleted => ResponseError::UnknownTopicOrPartition,
             AppendError::Denied(_) => ResponseError::TopicAuthorizationFailed,

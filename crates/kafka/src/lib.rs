@@ -12,6 +12,7 @@
 //! | `produce` | how batches are stored once and in order, with a producer id or without |
 //! | `fetch` | how records are read, and offsets looked for |
 //! | `groups` | consumer groups |
+//! | `transactions` | what transactional producers ask of their coordinator |
 //! | `clients` | which library a client is, and what that does where the protocol leaves it open |
 //! | `brokers` | which nodes a client is sent to, and how it hears that one is lost |
 //! | `settings` | what Kafka calls a stream's settings |
@@ -37,6 +38,7 @@ mod session;
 mod settings;
 mod share;
 mod topic;
+mod transactions;
 mod transfer;
 mod turns;
 mod wire;

@@ -18,6 +18,7 @@
 
 mod arrivals;
 mod calls;
+mod committed;
 mod encoding;
 mod error;
 mod events;

@@ -10,6 +10,7 @@ use tidelog_protocol::wire::{End, Kin};
 use tidelog_protocol::{Located, PartitionId, Stream, StreamId};
 
 use crate::calls::Calls;
+use crate::committed::Screens;
 use crate::error::Result;
 use crate::log_search::LogSearches;
 use crate::pages::Pages;
@@ -31,6 +32,7 @@ pub(crate) struct Session {
     /// Held while all streams, or all of one's shards, are in memory for a short answer.
     pub whole_listing: tokio::sync::Mutex<()>,
     pub pages: Pages,
+    pub screens: Screens,
     pub calls: Calls,
     pub log_searches: LogSearches,
     pub requests: Room,
@@ -66,6 +68,7 @@ impl Session {
             own_node: client.clone().pinned().admin(),
             whole_listing: Default::default(),
             pages: Pages::new(&client),
+            screens: Screens::new(client.clone()),
             calls: Calls::default(),
             log_searches: LogSearches::new(client.admin()),
             requests,

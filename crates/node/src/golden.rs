@@ -42,6 +42,7 @@ fn golden_formats_of_metadata() {
         .layout::<CoordinatorShard>("a coordinator shard's snapshot")
         .layout::<tidelog_groups::KafkaConsumers>("what may follow a Kafka group, from version 4 on")
         .layout::<DeletedGroups>("what may follow a coordinator shard's snapshot")
+        .layout::<tidelog_groups::Transactions>("what may follow a coordinator shard's refusals")
         .layout::<BTreeMap<NodeId, Sighting>>("the note of peers' watermarks")
         .layout::<Doubt>("the note of the logs in doubt")
         .layout::<Misgivings>("the note of losses and of nodes that were given up")

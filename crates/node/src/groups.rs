@@ -1,5 +1,7 @@
 //! The shards of the consumer groups' state, and the coordinator that runs wherever one is led.
 
+mod notices;
+
 use std::time::Duration;
 
 use tidelog_consensus::{Group, Replicated, Transition};
@@ -7,7 +9,7 @@ use tidelog_control::{COORDINATOR_SHARDS, Inheritance, Map};
 use tidelog_groups::{Coordinator, Order, Partitions};
 use tidelog_protocol::wire::kafka_group::Action;
 use tidelog_protocol::wire::{Call, GroupRequest, NodeFrame, Refusal, Response, Shards};
-use tidelog_protocol::{Instant, LogId, NodeId, marks};
+use tidelog_protocol::{Instant, LogId, NodeId, Now, TransactionId, marks};
 
 use crate::context::{self, Context};
 
@@ -17,6 +19,8 @@ use crate::shard_state::ShardState;
 
 /// One of these is each shard's room. Its state is in snapshots and catalogues too, and a node may have all four shards.
 const PARTS_OF_THE_MEMORY: usize = 64;
+
+const _: () = assert!(COORDINATOR_SHARDS <= TransactionId::MAX_SHARDS);
 
 /// This node's part in each shard. Most nodes have none, and only pass requests on.
 pub(crate) struct CoordinatorShards {
@@ -114,6 +118,14 @@ impl Shard {
                 let mut coordinator = Coordinator::new(cx.now.instant, shard, Shards(COORDINATOR_SHARDS));
                 coordinator.set_room(room_bytes);
                 self.first_fence = *first_fence;
+                if *first_fence > 0 {
+                    let topics = map.streams().filter_map(|it| Some((it.id, it.hash.slots()?.count())));
+                    coordinator.abort_orphans(
+                        cx.now.instant,
+                        TransactionId::new(number, *first_fence),
+                        topics,
+                    );
+                }
                 if shard.first_fence() < *first_fence {
                     self.orders.push(match shard.first_fence() {
                         0 => coordinator.inherit(*first_fence, commits.of_shard(number, COORDINATOR_SHARDS)),
@@ -133,7 +145,7 @@ impl Shard {
     }
 
     /// It forgets a deleted stream's groups only if it `may_forget`, since a backup may yet bring that back.
-    fn coordinate(&mut self, now: Instant, map: &Map, may_forget: bool) -> Instant {
+    fn coordinate(&mut self, now: Now, map: &Map, may_forget: bool) -> Instant {
         let Some((coordinator, replica)) = self.membership.office_mut() else { return Instant::NEVER };
         let count =
             |id, sealed_too| map.stream(id).map_or(0, |it| map.count_partitions(&it.name, sealed_too));
@@ -141,7 +153,9 @@ impl Shard {
             (!(may_forget && map.has_deleted(id)))
                 .then(|| Partitions { open: count(id, false), all: count(id, true) })
         };
-        coordinator.turn(now, &replica.state().0, partitions_of, &mut self.orders)
+        let (shard, locate) = (&replica.state().0, |stream, slot| notices::locate(stream, slot, map));
+        let due = coordinator.tend_transactions(now, shard, locate, &mut self.orders);
+        due.min(coordinator.turn(now.instant, shard, partitions_of, &mut self.orders))
     }
 
     /// Returns whether anything was proposed.
@@ -151,6 +165,7 @@ impl Shard {
             match order {
                 Order::Reply(call, answer) => cx.reply(call, answer.map(Response::Group)),
                 Order::Rebalance(caller) => cx.answer(caller, NodeFrame::Rebalance),
+                Order::Notify(call, to, notice) => notices::send(call, to, notice, cx),
                 Order::Propose(command) => {
                     self.membership.propose(command);
                     has_proposed = true;
@@ -163,7 +178,7 @@ impl Shard {
 
 impl CoordinatorShards {
     /// Gives `request` to its shard's coordinator, or moves it one step closer.
-    pub fn ask(&mut self, hops: u8, call: Call, request: GroupRequest, map: &Map, cx: &mut Context) {
+    pub fn ask(&mut self, hops: u8, call: Call, mut request: GroupRequest, map: &Map, cx: &mut Context) {
         // The caller's map is behind. Its commit would be acknowledged, and then forgotten with the stream.
         if let GroupRequest::Kafka(_, _, action) = &request
             && let Action::Commit(_, _, offsets) = &**action
@@ -179,6 +194,9 @@ impl CoordinatorShards {
         if let Some((coordinator, _)) = shard.membership.office_mut() {
             if hops > 1 {
                 cx.peers.post(call.caller.node, PeerMessage::Leader(log, cx.me));
+            }
+            if let GroupRequest::Transaction(request) = &mut request {
+                (request.shard, request.at) = (number, cx.now.wall);
             }
             coordinator.on_request(cx.now.instant, call, request, &mut shard.orders);
             if coordinator.is_held_up(cx.now.instant) {
@@ -227,7 +245,7 @@ impl CoordinatorShards {
             wake_at = wake_at.min(if now < arrived_at {
                 arrived_at
             } else {
-                shard.coordinate(now, map, may_forget)
+                shard.coordinate(cx.now, map, may_forget)
             });
             if shard.carry_out_orders(cx) {
                 // Its entry leaves with the partitions' entries, and shares their followers' syncs.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidelog_consensus::StateMachine;
 use tidelog_groups::{Command, CoordinatorShard, Effect};
 
-/// Its snapshot is the shard, then its deleted groups and then its refusals, as far as it has any. It has none below the
+/// Its snapshot is the shard, then its deleted groups, its refusals and its transactions, as far as it has any. It has none below the
 /// safeguards.
 #[derive(Default)]
 pub(crate) struct ShardState(pub CoordinatorShard);
@@ -28,6 +28,9 @@ impl StateMachine for ShardState {
 impl Serialize for ShardState {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match (self.0.deleted.is_empty(), self.0.refused.is_empty()) {
+            _ if !self.0.transactions.is_unused() => {
+                (&self.0, &self.0.deleted, &self.0.refused, &self.0.transactions).serialize(serializer)
+            }
             (true, true) => self.0.serialize(serializer),
             (false, true) => (&self.0, &self.0.deleted).serialize(serializer),
             (_, false) => (&self.0, &self.0.deleted, &self.0.refused).serialize(serializer),
@@ -37,7 +40,7 @@ impl Serialize for ShardState {
 
 impl<'de> Deserialize<'de> for ShardState {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(3, Parts)
+        deserializer.deserialize_tuple(4, Parts)
     }
 }
 
@@ -56,6 +59,7 @@ impl<'de> Visitor<'de> for Parts {
         // The codec tells of the end of its bytes only by an error.
         shard.deleted = parts.next_element().ok().flatten().unwrap_or_default();
         shard.refused = parts.next_element().ok().flatten().unwrap_or_default();
+        shard.transactions = parts.next_element().ok().flatten().unwrap_or_default();
         Ok(ShardState(shard))
     }
 }

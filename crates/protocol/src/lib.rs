@@ -35,6 +35,7 @@ mod sieve;
 mod slots;
 mod stream;
 mod time;
+mod transaction;
 mod version;
 
 pub use access::{Credential, CredentialId, Grant, Hidden, Quota, QuotaChange, Right};
@@ -65,6 +66,7 @@ pub use sieve::{KeyPlaces, Sieve};
 pub use slots::{LastLoss, Partitioner, Slots};
 pub use stream::{AddedSettings, Autoscale, Retention, Stream, StreamSettings};
 pub use time::{Instant, Now, TimeOfDay, Timestamp};
+pub use transaction::{Outcome, TransactionId, TransactionPart};
 pub use version::{UnsupportedVersion, Version, Versions};
 
 /// The only source of randomness in a state machine. Whoever runs the machine seeds it.

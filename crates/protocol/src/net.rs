@@ -12,6 +12,8 @@ pub struct ConnId(pub u64);
 impl ConnId {
     /// In place of a connection, where there is more than one.
     pub const SEVERAL: Self = Self(u64::MAX);
+    /// In place of a connection, for what the node's own transaction coordinators ask.
+    pub const COORDINATOR: Self = Self(u64::MAX - 1);
 }
 
 /// What a state machine may ask of the network. Nothing here blocks or fails on the spot: every

@@ -3,12 +3,12 @@
 //! ```text
 //! hash: 8 bytes | flags: 1 byte | key_seq: varint, if flagged | key: length, bytes | value: length, bytes
 //! and then, each if flagged:
-//! created at: varint, 0 if there is none or else the time plus 1 | headers: length, bytes
+//! created at: varint, 0 if there is none or else the time plus 1 | in a transaction: 1, varint | headers: length, bytes
 //! slot offset: varint
 //! ```
 
 use crate::codec::{self, Malformed, take_field, take_varint};
-use crate::{Headers, KeyHash, Timestamp};
+use crate::{Headers, KeyHash, Timestamp, TransactionPart};
 
 /// The longest key.
 pub const MAX_KEY_BYTES: usize = 64 << 10;
@@ -25,6 +25,8 @@ const NULL_KEY: u8 = 16;
 const NULL_VALUE: u8 = 32;
 const HAS_TIME_OR_HEADERS: u8 = 64;
 const HAS_SLOT_OFFSET: u8 = 128;
+/// In place of the headers' length, which cannot be this since a header takes two bytes.
+const TRANSACTION_FOLLOWS: u8 = 1;
 const FLAGS_AT: usize = size_of::<KeyHash>();
 
 /// The [receipts](Record::slot_offset) of one call differ only in their remainder by this.
@@ -67,6 +69,8 @@ pub struct Record<'a> {
     /// On a record's way to the leader it may hold a *receipt* instead, which is not stored: a number that every attempt at
     /// that record has, whoever sends it. Only from [`Version::SAFEGUARDS`](crate::Version::SAFEGUARDS) on.
     pub slot_offset: Option<u64>,
+    /// Its part in a Kafka transaction. Only the leader sets it. Readers hand out no marker, and no record that is not committed.
+    pub transaction: Option<TransactionPart>,
 }
 
 impl<'a> Record<'a> {
@@ -88,6 +92,7 @@ impl<'a> Record<'a> {
             created_at: None,
             headers: Headers::NONE,
             slot_offset: None,
+            transaction: None,
         }
     }
 
@@ -108,7 +113,10 @@ impl<'a> Record<'a> {
             | flag(MAY_BE_STORED, self.may_be_stored)
             | flag(NULL_KEY, self.null_key)
             | flag(NULL_VALUE, self.null_value)
-            | flag(HAS_TIME_OR_HEADERS, self.created_at.is_some() || !self.headers.is_empty())
+            | flag(
+                HAS_TIME_OR_HEADERS,
+                self.created_at.is_some() || !self.headers.is_empty() || self.transaction.is_some(),
+            )
             | flag(HAS_SLOT_OFFSET, self.slot_offset.is_some());
         out.extend_from_slice(&self.hash.0.to_le_bytes());
         out.push(flags);
@@ -121,6 +129,9 @@ impl<'a> Record<'a> {
         }
         if flags & HAS_TIME_OR_HEADERS != 0 {
             codec::put_varint(self.created_at.map_or(0, |time| time.0.saturating_add(1)), out);
+            if let Some(part) = self.transaction {
+                codec::encode_into(&(TRANSACTION_FOLLOWS, part), out);
+            }
             codec::put_varint(self.headers.encoded().len() as u64, out);
             out.extend_from_slice(self.headers.encoded());
         }
@@ -181,7 +192,7 @@ impl<'a> Record<'a> {
             ..Self::new(hash, key, value)
         };
         if flags & (HAS_TIME_OR_HEADERS | HAS_SLOT_OFFSET) != 0 {
-            (record.created_at, record.headers, record.slot_offset, rest) =
+            (record.created_at, record.transaction, record.headers, record.slot_offset, rest) =
                 take_rest(flags, value.len(), rest)?;
         }
         *bytes = rest;
@@ -199,27 +210,35 @@ impl<'a> Record<'a> {
                 codec::take::<u64>(&mut rest).ok()?;
             }
             take_field(&mut rest).and_then(|_| take_field(&mut rest)).ok()?;
-            take_varint(&mut rest).and_then(|_| take_field(&mut rest)).ok()
+            take_varint(&mut rest).ok()?;
+            if rest.first() == Some(&TRANSACTION_FOLLOWS) {
+                codec::take::<(u8, TransactionPart)>(&mut rest).ok()?;
+            }
+            take_field(&mut rest).ok()
         };
         encoded().map_or(0, Headers::count_in)
     }
 }
 
-/// A record's time, headers and slot offset, and the bytes that follow them.
-type Rest<'a> = (Option<Timestamp>, Headers<'a>, Option<u64>, &'a [u8]);
+/// A record's time, transaction, headers and slot offset, and the bytes that follow them.
+type Rest<'a> = (Option<Timestamp>, Option<TransactionPart>, Headers<'a>, Option<u64>, &'a [u8]);
 
 /// It is kept out of line, so that the loops over records which have none of this stay small.
 #[cold]
 #[inline(never)]
 fn take_rest(flags: u8, value_bytes: usize, mut bytes: &[u8]) -> Result<Rest<'_>, Malformed> {
-    let (mut created_at, mut headers) = (None, Headers::NONE);
+    let (mut created_at, mut transaction, mut headers) = (None, None, Headers::NONE);
     if flags & HAS_TIME_OR_HEADERS != 0 {
         created_at = take_varint(&mut bytes)?.checked_sub(1).map(Timestamp);
+        if let [TRANSACTION_FOLLOWS, rest @ ..] = bytes {
+            bytes = rest;
+            transaction = Some(codec::take(&mut bytes)?);
+        }
         headers = Headers::parse(take_field(&mut bytes)?)?;
     }
     let slot_offset = (flags & HAS_SLOT_OFFSET != 0).then(|| take_varint(&mut bytes)).transpose()?;
     let is_short = value_bytes + headers.encoded().len() <= MAX_VALUE_BYTES;
-    if is_short { Ok((created_at, headers, slot_offset, bytes)) } else { Err(Malformed) }
+    if is_short { Ok((created_at, transaction, headers, slot_offset, bytes)) } else { Err(Malformed) }
 }
 
 /// Walks records laid end to end, giving each with its encoding. It ends after the first error.

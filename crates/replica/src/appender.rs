@@ -4,6 +4,8 @@
 //! state plus this leader's own entries, and it holds because a log commits as a prefix: if an entry
 //! commits, so has everything that it was judged against.
 
+mod notices;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
@@ -561,6 +563,9 @@ fn check(batch: &Batch<'_>, spec: &Spec) -> Result<(), &'static str> {
         // Anywhere else, that field has a receipt.
         if record.slot_offset.is_some() && (batch.slot.is_some() || record.key_seq.is_some()) {
             return Err("only the leader gives a record its slot offset");
+        }
+        if record.transaction.is_some() {
+            return Err("only the leader gives a record its transaction");
         }
         if record.explicit_hash && record.key_seq.is_some() {
             return Err("a record with an explicit hash cannot have a key_seq");

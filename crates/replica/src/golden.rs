@@ -36,6 +36,7 @@ fn golden_formats() {
         .layout::<crate::slots::Checks>("the end of a row that has its slot's top bit set")
         .layout::<crate::slots::Proofs>("the end of a row that has its slot's second bit set")
         .layout::<crate::slots::SlotSafeguards>("the end of a slot that has its next offset's top bit set")
+        .layout::<crate::slots::Ledger>("what follows that, if its second bit is set too")
         .bytes("a key table's row", &keys.encoded())
         .bytes("a key table in a snapshot", &codec::encode(&with_every_form(&keys)))
         .bytes("a piece's rows with a receipt", &Piece::rows_with(&receipt, keys.encoded()))

@@ -38,7 +38,7 @@ pub use load::Load;
 pub use rebuilt::Rebuilt;
 pub use receipts::find_receipts;
 pub use replica::{Backlog, FULL_ENTRY_BYTES, MAX_WAITING_BYTES, Replica};
-pub use request::{Answer, Effect, PartitionRequest, Question, Task};
+pub use request::{Answer, Effect, PartitionRequest, Question, SlotNotice, Task};
 pub use signal::Signal;
 pub use spec::{Heir, Outlook, Spec, Tuning};
 pub use state::Phase;

@@ -42,6 +42,21 @@ pub enum Question {
     SlotJumps,
     /// Where its log has the records that came with these receipts.
     Receipts(tidelog_protocol::wire::ReceiptSearch),
+    /// Where its slots end, and what they know of the transactions that have records from this offset on.
+    SlotLedgers(tidelog_protocol::Offset),
+    /// That it has saved this. Unlike the others it goes through the log, and is answered with an ack.
+    Notice(Box<SlotNotice>),
+}
+
+/// What a transaction's coordinator tells some of a partition's slots.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SlotNotice {
+    /// Their topic.
+    pub stream: StreamId,
+    /// The slots.
+    pub slots: Vec<u32>,
+    /// What each is told.
+    pub notice: tidelog_protocol::wire::kafka_transaction::Notice,
 }
 
 impl PartitionRequest {
@@ -66,6 +81,11 @@ impl PartitionRequest {
     /// Whether it is a probe, or any other request without records.
     pub fn is_question(&self) -> bool {
         self.is_probe() || matches!(self.task, Task::Ask(..))
+    }
+
+    /// Whether a leader needs only to be confirmed to answer it, and no entry.
+    pub fn only_reads(&self) -> bool {
+        !matches!(self.task, Task::Write(_) | Task::Ask(.., Question::Notice(_)))
     }
 
     /// How many batches it has, or one if it is a question.

@@ -18,7 +18,7 @@ mod run;
 pub mod trace;
 mod world;
 
-pub use clients::{Application, Conduct, KAFKA_GROUP, KafkaProtocol, Progress, Sending};
+pub use clients::{Application, Conduct, KAFKA_GROUP, KafkaProtocol, Progress, Sending, Transacting};
 pub use dice::{ms, secs};
 pub use host::Host;
 pub use net::{Catch, Closing, Conditions, Letter, Packets, Trap};

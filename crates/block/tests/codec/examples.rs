@@ -4,7 +4,8 @@ use rand::{RngCore, SeedableRng};
 use tidelog_block::{Batch, BatchKind, Codec, Draft, Header, Packer, Producer, Refusal, Unpacker};
 use tidelog_block::{MAX_BATCH_BYTES, MAX_BLOCK_BYTES};
 use tidelog_protocol::{
-    HashFunction, HashRange, HeaderBuf, Partitioner, Random, Record, SavedRecord, Slots, Timestamp, codec,
+    HashFunction, HashRange, HeaderBuf, Partitioner, Random, Record, SavedRecord, Slots, Timestamp,
+    TransactionId, TransactionPart, codec,
 };
 
 use crate::model::{decode_verbatim, pack};
@@ -116,6 +117,7 @@ fn a_stored_block_with_every_field_keeps_its_meaning() {
         key_seq: Some(9),
         created_at: Some(Timestamp(NOW.0 - 700)),
         headers: headers.as_headers(),
+        transaction: Some(TransactionPart::new(TransactionId(300), None)),
         ..full.record
     };
     let records = [full, in_slot(1004, 0, 30, b"native"), in_slot(1005, 3, 0, b"verbatim")];

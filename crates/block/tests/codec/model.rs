@@ -86,11 +86,10 @@ impl Case {
             let (slot, offset) = (arrival.slot % slot_ends.len() as u32, draft.next_offset());
             let slot_offset = slot_ends[slot as usize] + arrival.jump;
             let kafka = arrival.kafka.filter(|_| self.slots.is_some());
-            let is_marker = matches!(kafka, Some((BatchKind::Commit | BatchKind::Abort, _)));
-            let verbatim = arrival.verbatim.as_deref().filter(|_| kafka.is_some() && !is_marker);
+            let verbatim = arrival.verbatim.as_deref().filter(|_| kafka.is_some());
             let unless_verbatim = |number| if verbatim.is_some() { 0 } else { number };
             let (mut span, mut records) = (0, Vec::new());
-            for sample in arrival.samples.iter().filter(|_| !is_marker) {
+            for sample in &arrival.samples {
                 span += unless_verbatim(sample.holes);
                 let mut record = sample.record();
                 if let Some(slots) = self.slots {
@@ -106,6 +105,7 @@ impl Case {
             span = (span + unless_verbatim(arrival.last_holes)).max(1);
             if let Some((kind, producer)) = kafka {
                 let batch = Batch { slot, offset, slot_offset, span: span as u32, producer, kind };
+                records.iter_mut().for_each(|it| it.record.transaction = batch.transaction());
                 match verbatim {
                     Some(bytes) => draft.push_verbatim(batch, bytes, decode_verbatim).unwrap(),
                     None => draft.begin_batch(batch).unwrap(),

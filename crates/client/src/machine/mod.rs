@@ -23,4 +23,5 @@ pub use slots::{
     AppendError, BatchSender, EndsTicket, Fetch, FetchError, Fetched, Found, Mark, Misnumbered, SearchId,
     SlotBatch, SlotReader, SlotWriter, TooLarge,
 };
+pub(crate) use slots::{Doubt, Verdict, Verdicts};
 pub use stakes::Stakes;

@@ -317,6 +317,7 @@ impl Cluster {
             match order {
                 Order::Propose(command) => self.committing.push_back((now + COMMIT_TAKES, command)),
                 _ if self.random.random_bool(self.relay_mishaps) => {}
+                Order::Notify(..) => unreachable!("there are no transactions"),
                 Order::Rebalance(caller) => self.outgoing.push((caller.conn, NodeFrame::Rebalance)),
                 Order::Reply(call, answer) => {
                     self.outgoing

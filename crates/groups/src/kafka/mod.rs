@@ -9,6 +9,7 @@ mod consumers;
 mod group;
 mod membership;
 mod offsets;
+mod staging;
 mod subscription;
 mod takers;
 mod timers;
@@ -158,6 +159,7 @@ impl KafkaGroups {
             | Action::AwaitJoin(_)
             | Action::Heartbeat(_)
             | Action::Fetch(_)
+            | Action::FetchStable(_)
             | Action::Describe => Ok(()),
         }
     }
@@ -269,7 +271,7 @@ impl KafkaGroups {
             Action::AwaitJoin(member) => members()?.answer_join(member),
             Action::Sync(speaker, _) => members()?.answer_sync(speaker, ticket),
             Action::Heartbeat(speaker) => members()?.answer_heartbeat(speaker),
-            Action::Fetch(slots) => {
+            Action::Fetch(slots) | Action::FetchStable(slots) => {
                 Ok(Answer::Offsets(group.map(|it| it.offsets.fetch(slots.as_ref())).unwrap_or_default()))
             }
             Action::Describe => Ok(group.ok_or(Error::GroupNotFound)?.describe()),
@@ -301,7 +303,7 @@ impl KafkaGroups {
     /// About how many bytes `action` walks or is answered with, besides its own.
     pub fn overhead_of(&self, name: &str, action: &Action) -> usize {
         self.groups.get(name).map_or(0, |Group { members, consumers, offsets, .. }| match action {
-            Action::Fetch(slots) => offsets.bytes_of(slots.as_ref()),
+            Action::Fetch(slots) | Action::FetchStable(slots) => offsets.bytes_of(slots.as_ref()),
             Action::Describe => members.bytes() + consumers.bytes(),
             Action::Join(_)
             | Action::JoinComparingTopics(_)

@@ -75,6 +75,10 @@ impl GroupOffsets {
         Ok(())
     }
 
+    pub fn stamp_of(&self, topic: &str, slot: u32) -> Option<Stamp> {
+        self.topics.get(topic)?.slots.get(&slot).map(|(stamp, _)| *stamp)
+    }
+
     pub fn delete(&mut self, slots: &Slots) {
         for (name, slots) in slots {
             if let Some(topic) = self.topics.get_mut(name) {

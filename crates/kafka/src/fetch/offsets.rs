@@ -22,13 +22,15 @@ const TOPICS_AT_ONCE: usize = 16;
 
 /// Clients ask again only for the slots that have failed, so one that is slow or down holds up no other for long.
 pub(crate) async fn list(cx: &Context, request: ListOffsetsRequest) -> ListOffsetsResponse {
-    let topics = stream::iter(request.topics).map(|topic| answer(cx, topic)).buffer_unordered(TOPICS_AT_ONCE);
+    let latest = if request.isolation_level == 0 { Mark::Latest } else { Mark::Stable };
+    let topics =
+        stream::iter(request.topics).map(|topic| answer(cx, topic, latest)).buffer_unordered(TOPICS_AT_ONCE);
     ListOffsetsResponse::default().with_topics(topics.collect().await)
 }
 
-async fn answer(cx: &Context, topic: ListOffsetsTopic) -> ListOffsetsTopicResponse {
+async fn answer(cx: &Context, topic: ListOffsetsTopic, latest: Mark) -> ListOffsetsTopicResponse {
     let failed = |error| (epochs::NONE, vec![Err(error); topic.partitions.len()]);
-    let (epoch, found) = search(cx, &topic).await.unwrap_or_else(failed);
+    let (epoch, found) = search(cx, &topic, latest).await.unwrap_or_else(failed);
     // Only later versions have a place for it.
     let epoch = if cx.version >= 4 { epoch } else { epochs::NONE };
     let slots =
@@ -40,6 +42,7 @@ async fn answer(cx: &Context, topic: ListOffsetsTopic) -> ListOffsetsTopicRespon
 async fn search(
     cx: &Context,
     ListOffsetsTopic { name, partitions, .. }: &ListOffsetsTopic,
+    latest: Mark,
 ) -> Result<(i32, Vec<Result<Found>>)> {
     let topic = cx.session.topic(name).await?;
     let twice = repeated(partitions.iter().map(|it| it.partition_index));
@@ -49,7 +52,7 @@ async fn search(
         false if it.current_leader_epoch > epochs::of(topic.stream.id) => {
             Err(ResponseError::FencedLeaderEpoch.into())
         }
-        false => place(it, topic.slots),
+        false => place(it, topic.slots, latest),
     };
     let asked: Vec<_> = partitions.iter().map(vet).collect();
     let places: Vec<_> = asked.iter().flatten().copied().collect();
@@ -59,11 +62,11 @@ async fn search(
     Ok((epochs::of(topic.stream.id), found.collect()))
 }
 
-fn place(asked: &ListOffsetsPartition, slots: Slots) -> Result<(u32, Mark)> {
+fn place(asked: &ListOffsetsPartition, slots: Slots, latest: Mark) -> Result<(u32, Mark)> {
     let slot = u32::try_from(asked.partition_index).ok().filter(|slot| *slot < slots.count());
     let mark = match asked.timestamp {
         0.. => Mark::Time(Timestamp(asked.timestamp as u64)),
-        LATEST => Mark::Latest,
+        LATEST => latest,
         EARLIEST => Mark::Earliest,
         // Later versions can ask for the record with the highest timestamp, and librdkafka does so in any.
         _ => return Err(UnsupportedVersion.into()),

@@ -94,6 +94,8 @@ pub(crate) struct Served {
     pub slots: FastMap<u32, Instant>,
     /// A fetch has since waited beyond its time for records that the leaders said were there, and got none.
     pub has_waited_in_vain: bool,
+    /// The last fetch asked for the records of open and aborted transactions too.
+    pub reads_uncommitted: bool,
 }
 
 impl ReaderRooms {

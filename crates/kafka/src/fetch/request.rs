@@ -32,7 +32,14 @@ use crate::{PATIENCE, lock, records};
 const MAX_ANSWER_BYTES: usize = 4 << 20;
 
 /// For each topic, where each slot ends, if that is known.
-type Ends = Vec<Vec<Option<u64>>>;
+type Ends = Vec<Vec<Option<End>>>;
+
+#[derive(Clone, Copy)]
+struct End {
+    high_watermark: u64,
+    /// Where its first open transaction begins, or else the same.
+    stable: u64,
+}
 
 /// What is asked of one topic.
 struct Wanted {
@@ -61,6 +68,12 @@ pub(crate) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
     named.sort_by_cached_key(|(topic, ..)| cx.connection.fetch.readers.last_turn(topic.as_ref().ok()?));
     let mut topics: Vec<_> =
         named.into_iter().map(|(topic, name, partitions)| Wanted::new(cx, topic, name, partitions)).collect();
+    let is_uncommitted = request.isolation_level == 0;
+    for reader in topics.iter().flat_map(|topic| &topic.reader) {
+        if std::mem::replace(&mut reader.served().reads_uncommitted, is_uncommitted) != is_uncommitted {
+            reader.read_uncommitted(is_uncommitted);
+        }
+    }
     topics.sort_by_cached_key(|topic| topic.reader.as_ref().map(|reader| reader.served().at));
     if let Some(topic) =
         topics.iter_mut().find(|it| !it.fetches.is_empty()).filter(|_| should_refuse_fetch(cx))
@@ -120,7 +133,7 @@ pub(crate) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
     let answers = (topics.into_iter().zip(found).zip(ends))
         .map(|((topic, found), ends)| topic.answer(cx, found, ends, &mut limit));
     let mut answers: Vec<_> = answers.collect();
-    // Only a consumer that reads committed records is given this list, which is always empty.
+    // Only a consumer that reads committed records is given this list. It is empty, since aborted records are left out here.
     let slots = answers.iter_mut().flat_map(|topic| &mut topic.partitions);
     slots.for_each(|slot| slot.aborted_transactions = (request.isolation_level != 0).then(Vec::new));
     // KafkaJS heeds only an answer's first error.
@@ -167,7 +180,9 @@ async fn wait_for_saved_records(topics: &[Wanted], is_all_served: bool, may_wait
     }
     let ends = confirm_ends(topics, may_wait).await;
     let owing = topics.iter().zip(&ends).filter_map(|(Wanted { reader, fetches, .. }, ends)| {
-        let owes = fetches.iter().zip(ends).any(|(fetch, end)| *end > Some(fetch.offset));
+        let is_uncommitted = reader.as_ref()?.served().reads_uncommitted;
+        let readable = |end: End| if is_uncommitted { end.high_watermark } else { end.stable };
+        let owes = fetches.iter().zip(ends).any(|(fetch, end)| end.map(readable) > Some(fetch.offset));
         reader.as_ref().filter(|it| owes && is_all_served && !it.served().has_waited_in_vain)
     });
     let owing = Vec::from_iter(owing);
@@ -201,10 +216,12 @@ async fn confirm_ends(topics: &[Wanted], is_idle: bool) -> Ends {
             () = wait_for_any(topics) => {}
         }
     }
-    asked
-        .iter()
-        .map(|it| it.map_or_else(Vec::new, |(it, fetches, ticket)| it.ends(fetches, ticket)))
-        .collect()
+    // A later answer may come between the two looks, and no stable offset may lie beyond its end.
+    let ends_of = |(reader, fetches, ticket): (&Arc<OpenReader>, &Vec<Fetch>, _)| {
+        let both = reader.stable_ends(fetches, ticket).into_iter().zip(reader.ends(fetches, ticket));
+        both.map(|(stable, end)| Some(End { high_watermark: end?, stable: stable? })).collect()
+    };
+    asked.iter().map(|it| it.map_or_else(Vec::new, ends_of)).collect()
 }
 
 /// What each topic's slots have now, and the size of it all.
@@ -259,7 +276,7 @@ impl Wanted {
         self,
         cx: &Context,
         found: Vec<Result<Fetched, FetchError>>,
-        ends: Vec<Option<u64>>,
+        ends: Vec<Option<End>>,
         limit: &mut Limit,
     ) -> FetchableTopicResponse {
         let Self { name, stream, has_key_seq_header, reader, fetches, refused } = self;
@@ -314,14 +331,14 @@ fn check(partition: &FetchPartition, slots: Slots) -> Result<Fetch, ResponseErro
 fn describe(
     fetch: &Fetch,
     found: Result<Fetched, FetchError>,
-    end: Option<u64>,
+    end: Option<End>,
     (form, limit): (Form, Limit),
 ) -> (PartitionData, Option<u64>) {
     let slot = fetch.slot as i32;
     let error = match found {
-        Ok(_) if end.is_some_and(|end| end < fetch.offset) => ResponseError::OffsetOutOfRange,
+        Ok(_) if end.is_some_and(|end| end.high_watermark < fetch.offset) => ResponseError::OffsetOutOfRange,
         Ok(fetched) => {
-            let end = end.map_or(-1, |end| end as i64);
+            let (end, stable) = end.map_or((-1, -1), |end| (end.high_watermark as i64, end.stable as i64));
             let (batch, next) = fetched.gap_end.map_or_else(
                 || records::encode(fetched.iter(), fetched.bytes(), form, limit),
                 |next| records::encode_gap(next, form.epoch, limit),
@@ -329,7 +346,7 @@ fn describe(
             let data = PartitionData::default()
                 .with_partition_index(slot)
                 .with_high_watermark(end)
-                .with_last_stable_offset(end)
+                .with_last_stable_offset(stable)
                 .with_records(Some(batch.into()));
             return (data, next);
         }

@@ -82,7 +82,8 @@ impl Searches {
         if unsure.iter().any(|index| places[*index].1 == Mark::Earliest) {
             searcher.reader.want_jumps();
         }
-        let ends: Vec<_> = unsure.iter().map(|index| (places[*index].0, Mark::Latest)).collect();
+        let end_for = |(slot, mark)| (slot, if mark == Mark::Stable { mark } else { Mark::Latest });
+        let ends: Vec<_> = unsure.iter().map(|index| end_for(places[*index])).collect();
         for (index, end) in unsure.into_iter().zip(searcher.reader.offsets_within(&ends, PATIENCE).await) {
             let (slot, mark) = places[index];
             all[index] = all[index].clone().and_then(|found| {
@@ -163,7 +164,7 @@ impl Searcher {
 fn key(stream: StreamId, slot: u32, mark: Mark) -> Key {
     let kind = match mark {
         Mark::Earliest => 0,
-        Mark::Latest => 1,
+        Mark::Latest | Mark::Stable => 1,
         Mark::Time(_) | Mark::Offset(_) => 2,
     };
     (stream, slot, kind)

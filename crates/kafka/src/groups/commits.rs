@@ -170,7 +170,7 @@ async fn commit(
     OffsetCommitResponse::default().with_topics(topics)
 }
 
-fn add(
+pub(crate) fn add(
     Topic { stream, slots, .. }: &Topic,
     partition: &OffsetCommitRequestPartition,
     of_another: Option<Result<()>>,

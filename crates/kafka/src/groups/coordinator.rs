@@ -1,4 +1,4 @@
-//! Naming a group's coordinator.
+//! Naming the coordinator of a group or a transactional id.
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::find_coordinator_response::Coordinator;
@@ -6,6 +6,7 @@ use kafka_protocol::messages::{FindCoordinatorRequest, FindCoordinatorResponse};
 
 use super::workers;
 use crate::context::Context;
+use crate::transactions;
 
 const GROUP_KEY: i8 = 0;
 const TRANSACTION_KEY: i8 = 1;
@@ -19,7 +20,10 @@ pub(crate) async fn find_coordinator(
         nobody.with_error_code(error.code()).with_error_message(Some(why.into()))
     };
     let found = match request.key_type {
-        GROUP_KEY => {
+        TRANSACTION_KEY if !transactions::are_served() => {
+            refusal(ResponseError::UnsupportedVersion, transactions::REFUSAL)
+        }
+        GROUP_KEY | TRANSACTION_KEY => {
             let entry_node = match workers::cluster(cx).await {
                 Some(cluster) => cluster.entry_node().clone(),
                 None => cx.located_cluster().await.entry_node().clone(),
@@ -28,10 +32,6 @@ pub(crate) async fn find_coordinator(
                 .with_node_id(entry_node.id)
                 .with_host(entry_node.host)
                 .with_port(entry_node.port)
-        }
-        // It is the one error that a transactional producer does not retry.
-        TRANSACTION_KEY => {
-            refusal(ResponseError::TransactionalIdAuthorizationFailed, "tidelog has no transactions")
         }
         _ => refusal(ResponseError::InvalidRequest, "tidelog has no share groups"),
     };

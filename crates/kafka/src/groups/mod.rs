@@ -30,7 +30,7 @@ const ANSWER_GROWTH: usize = 4;
 /// What a group, a topic, an offset or a member takes then, however short it was.
 const ITEM_BYTES: usize = 160;
 /// Every client sends the request again, on the same connection.
-const TRY_AGAIN: ResponseError = ResponseError::CoordinatorLoadInProgress;
+pub(crate) const TRY_AGAIN: ResponseError = ResponseError::CoordinatorLoadInProgress;
 
 type Result<T> = std::result::Result<T, ResponseError>;
 
@@ -43,7 +43,9 @@ async fn ask(cx: &Context, group: &str, action: Action) -> Result<Answer> {
     let answer = answer.map_err(kafka_error)?;
     let bytes = codec::encoded_bytes(&answer);
     match &answer {
-        Answer::Offsets(topics) => hold_items(cx, bytes, topics.values().map(|it| 1 + it.slots.len()).sum())?,
+        Answer::Offsets(topics) | Answer::StableOffsets(topics, _) => {
+            hold_items(cx, bytes, topics.values().map(|it| 1 + it.slots.len()).sum())?
+        }
         Answer::Description(_, members) => hold_items(cx, bytes, members.len())?,
         Answer::Consumers(group) => {
             hold_items(cx, bytes, group.members.iter().map(|it| 1 + 3 * it.subscription.topics.len()).sum())?
@@ -54,7 +56,7 @@ async fn ask(cx: &Context, group: &str, action: Action) -> Result<Answer> {
 }
 
 /// For an answer of which one request may collect thousands, so that none is too small to count.
-fn hold_items(cx: &Context, encoded_bytes: usize, items: usize) -> Result<()> {
+pub(crate) fn hold_items(cx: &Context, encoded_bytes: usize, items: usize) -> Result<()> {
     let bytes = encoded_bytes * ANSWER_GROWTH + (1 + items) * ITEM_BYTES;
     let space = cx.session.rooms.group_answers.try_reserve_or(bytes, &cx.connection.room).ok_or(TRY_AGAIN)?;
     lock(&cx.spaces).push(space);
@@ -81,7 +83,7 @@ fn name(id: &str, instance: Option<&str>) -> MemberName {
     MemberName { id: member_ids::split(id).0.into(), instance: instance.map(String::from) }
 }
 
-fn speaker(id: &str, instance: Option<&str>, generation: i32) -> Speaker {
+pub(crate) fn speaker(id: &str, instance: Option<&str>, generation: i32) -> Speaker {
     Speaker { name: name(id, instance), generation }
 }
 
@@ -89,7 +91,7 @@ fn code<T>(result: &Result<T>) -> i16 {
     result.as_ref().err().map_or(0, ResponseError::code)
 }
 
-fn kafka_error(error: Error) -> ResponseError {
+pub(crate) fn kafka_error(error: Error) -> ResponseError {
     match error {
         Error::Superseded => TRY_AGAIN,
         Error::UnknownMember => ResponseError::UnknownMemberId,
@@ -109,7 +111,7 @@ fn kafka_error(error: Error) -> ResponseError {
     }
 }
 
-fn trouble(error: ClientError) -> ResponseError {
+pub(crate) fn trouble(error: ClientError) -> ResponseError {
     match error {
         ClientError::Refused(Refusal::Denied(_)) => ResponseError::GroupAuthorizationFailed,
         // This node has yet to hear that a topic was deleted, and perhaps made again.

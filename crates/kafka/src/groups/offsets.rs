@@ -38,7 +38,7 @@ pub(crate) async fn fetch(cx: &Context, request: OffsetFetchRequest) -> OffsetFe
     if cx.version < 8 {
         let wanted =
             request.topics.map(|all| all.into_iter().map(|it| (it.name, it.partition_indexes)).collect());
-        let group = fetch_group(cx, &request.group_id, wanted).await;
+        let group = fetch_group(cx, &request.group_id, wanted, request.require_stable).await;
         return response
             .with_error_code(group.error_code)
             .with_topics(group.topics.into_iter().map(older).collect());
@@ -46,15 +46,24 @@ pub(crate) async fn fetch(cx: &Context, request: OffsetFetchRequest) -> OffsetFe
     for group in request.groups {
         let wanted =
             group.topics.map(|all| all.into_iter().map(|it| (it.name, it.partition_indexes)).collect());
-        response.groups.push(fetch_group(cx, &group.group_id, wanted).await.with_group_id(group.group_id));
+        response.groups.push(
+            fetch_group(cx, &group.group_id, wanted, request.require_stable)
+                .await
+                .with_group_id(group.group_id),
+        );
     }
     response
 }
 
 /// An error is given for each partition as well, since the oldest clients look nowhere else.
-async fn fetch_group(cx: &Context, group: &str, wanted: Wanted) -> OffsetFetchResponseGroup {
-    let found = current_offsets(cx, group, wanted.as_deref().map(slots)).await;
-    let (error_code, offsets) = (code(&found), found.unwrap_or_default());
+async fn fetch_group(
+    cx: &Context,
+    group: &str,
+    wanted: Wanted,
+    must_be_stable: bool,
+) -> OffsetFetchResponseGroup {
+    let found = current_offsets(cx, group, wanted.as_deref().map(slots), must_be_stable).await;
+    let (error_code, (offsets, unstable)) = (code(&found), found.unwrap_or_default());
     if offsets.values().any(|topic| !topic.slots.is_empty()) {
         lock(&cx.connection.groups).uses_offsets = true;
     }
@@ -71,7 +80,11 @@ async fn fetch_group(cx: &Context, group: &str, wanted: Wanted) -> OffsetFetchRe
     let topics = wanted.iter().map(|(name, partitions)| {
         let error_code = if denied.contains(name) { DENIED.code() } else { error_code };
         let partitions = partitions.iter().filter(|index| answered.insert((name, **index))).map(|&index| {
-            let topic = offsets.get(name.as_str());
+            let is_unstable =
+                error_code == 0 && unstable.get(name.as_str()).is_some_and(|it| it.contains(&(index as u32)));
+            let error_code =
+                if is_unstable { ResponseError::UnstableOffsetCommit.code() } else { error_code };
+            let topic = offsets.get(name.as_str()).filter(|_| !is_unstable);
             let stored = topic.and_then(|topic| topic.slots.get(&index.try_into().ok()?));
             let epoch = stored
                 .and(topic)
@@ -103,10 +116,19 @@ async fn denied_among(cx: &Context, topics: BTreeSet<TopicName>) -> BTreeSet<Top
 }
 
 /// The coordinator forgets a deleted topic's offsets only after a moment. Meanwhile a consumer of its namesake would
-/// skip records, so the metadata group is asked which stream has each name.
-async fn current_offsets(cx: &Context, group: &str, slots: Option<Slots>) -> Result<Offsets> {
-    let Answer::Offsets(stored) = ask(cx, group, Action::Fetch(slots)).await? else {
-        return Err(ResponseError::UnknownServerError);
+/// skip records, so the metadata group is asked which stream has each name. If they `must_be_stable`, it also gives the slots
+/// whose offsets a transaction may be about to change.
+async fn current_offsets(
+    cx: &Context,
+    group: &str,
+    slots: Option<Slots>,
+    must_be_stable: bool,
+) -> Result<(Offsets, Slots)> {
+    let action = if must_be_stable { Action::FetchStable } else { Action::Fetch };
+    let (stored, unstable) = match ask(cx, group, action(slots)).await? {
+        Answer::Offsets(stored) => (stored, Slots::new()),
+        Answer::StableOffsets(stored, unstable) => (stored, unstable),
+        _ => return Err(ResponseError::UnknownServerError),
     };
     let mut current = Offsets::new();
     for (name, topic) in stored {
@@ -116,7 +138,7 @@ async fn current_offsets(cx: &Context, group: &str, slots: Option<Slots>) -> Res
             Err(error) => return Err(trouble(error)),
         }
     }
-    Ok(current)
+    Ok((current, unstable))
 }
 
 fn slots(wanted: &[(TopicName, Vec<i32>)]) -> Slots {

@@ -14,7 +14,7 @@ use super::sender::Sender;
 use crate::brokers::departures::should_refuse_batch;
 use crate::brokers::redials;
 use crate::context::Context;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::lock;
 use crate::records::Batch;
 use crate::session::Session;
@@ -107,6 +107,10 @@ async fn append(
 ) -> Result<Queued> {
     let mut ours = SlotBatch::new(topic.slots, slot).ok_or(ResponseError::UnknownTopicOrPartition)?;
     let theirs = theirs.as_ref().map_err(|error| *error)?;
+    if theirs.is_transactional && topic.has_key_seq_header {
+        let why = "a topic that has the key_seq header takes no transactions, since an abort could not take a number back";
+        return Err(Error::new(ResponseError::InvalidRecord, why));
+    }
     let producer = theirs.sequence.map(|it| it.producer);
     let copied = theirs.for_each(|record| copy(record, topic, &mut ours));
     let on_refused = || producer.into_iter().for_each(|it| session.final_refusals.on_refused(it));

@@ -21,6 +21,7 @@ use crate::arrival::{Answer, Arrival, Pending};
 use crate::brokers::departures::should_put_off_refusal;
 use crate::clients::kafkajs::requests as kafkajs;
 use crate::clients::table::Quirk;
+use crate::transactions::batches::Writer;
 
 /// A request that waits keeps this much of its `client.id`, which is more than any real one has.
 const LONGEST_KEPT_ID: usize = 256;
@@ -47,8 +48,9 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         write => write.ok(),
     };
     moves::on_write(&mut cx, &request);
+    let transactional = Writer::of(&request);
     let written = std::mem::take(&mut request.topic_data);
-    let judged = Box::pin(kafkajs::judge(&cx, &written)).await;
+    let judged = Box::pin(kafkajs::judge(&cx, if transactional.is_some() { &[] } else { &written })).await;
     let will_retry_unchanged = request.acks != 0 && cx.client_has(Quirk::RetriesUnchanged);
     let sender = Sender {
         is_listening: judged.is_listening,
@@ -67,12 +69,11 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     for (place, data) in written.iter().enumerate() {
         let sender =
             Sender { keyless: judged.requests.as_ref().ok().and_then(|it| *it.get(place)?), ..sender };
-        let topic = match (&request.transactional_id, request.acks) {
+        let topic = match request.acks {
             _ if let Err(refusal) = &judged.requests => Err(refusal.clone()),
-            (Some(_), _) => Err(ResponseError::TransactionalIdAuthorizationFailed.into()),
-            (None, _) if cx.write.is_none() => Err(ResponseError::NotLeaderOrFollower.into()),
-            (None, -1..=1) => cx.session.topic(&data.name).await,
-            (None, _) => Err(ResponseError::InvalidRequiredAcks.into()),
+            _ if cx.write.is_none() => Err(ResponseError::NotLeaderOrFollower.into()),
+            -1..=1 => cx.session.topic(&data.name).await,
+            _ => Err(ResponseError::InvalidRequiredAcks.into()),
         };
         let mut slots = Vec::with_capacity(data.partition_data.len());
         for slot in &data.partition_data {
@@ -105,6 +106,9 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
                 topic.partition_responses.push(verdicts.answer(index, queued, &cx).await);
             }
             response.responses.push(topic);
+        }
+        if let Some(writer) = &transactional {
+            Box::pin(writer.explain_refusals(&cx, &mut response)).await;
         }
         let slots = response.responses.iter_mut().flat_map(|topic| &mut topic.partition_responses);
         let refused: Vec<_> = slots.filter(|it| is_refusal_for_good(it.error_code)).collect();

@@ -12,8 +12,9 @@ use super::{CHECKSUM_END, HEADER_BYTES, LENGTH_END, MAGIC};
 const CODEC: i16 = 7;
 /// The id is followed by an epoch, a number and a count.
 const PRODUCER_AT: usize = HEADER_BYTES - 18;
-/// A transaction's records, or the marker that ends one.
-const TRANSACTIONAL: i16 = 3 << 4;
+const TRANSACTIONAL: i16 = 1 << 4;
+/// A marker, which no producer may write.
+const CONTROL: i16 = 1 << 5;
 
 /// What a topic allows of a batch.
 #[derive(Clone, Copy, Debug)]
@@ -35,6 +36,8 @@ impl Bounds {
 pub(crate) struct Batch<'a> {
     /// An idempotent producer's batches have one.
     pub sequence: Option<Sequence>,
+    /// It is part of its producer's open transaction.
+    pub is_transactional: bool,
     /// Its header gives the latest time of its records.
     pub has_latest_time: bool,
     pub(super) base_timestamp: i64,
@@ -61,8 +64,9 @@ impl<'a> Batch<'a> {
         let (base_timestamp, max_timestamp) = (header.get_i64(), header.get_i64());
         let (producer, epoch, first, count) =
             (header.get_i64(), header.get_i16(), header.get_i32(), header.get_i32());
-        if attributes & TRANSACTIONAL != 0 {
-            return Err(ResponseError::TransactionalIdAuthorizationFailed);
+        let is_transactional = attributes & TRANSACTIONAL != 0;
+        if attributes & CONTROL != 0 || is_transactional && producer < 0 {
+            return Err(InvalidRecord);
         }
         if count < 1 || last_offset_delta != count - 1 {
             return Err(InvalidRecord);
@@ -74,6 +78,7 @@ impl<'a> Batch<'a> {
         };
         Ok(Self {
             sequence,
+            is_transactional,
             has_latest_time: max_timestamp >= 0,
             base_timestamp,
             count,
@@ -92,6 +97,12 @@ impl<'a> Batch<'a> {
     /// By its header alone.
     pub fn lacks_a_producer_id(bytes: &[u8]) -> bool {
         bytes.get(PRODUCER_AT).is_some_and(|it| it.cast_signed() < 0)
+    }
+
+    /// Its producer's id and epoch, by its header alone.
+    pub fn producer_of(bytes: &[u8]) -> Option<(u64, u16)> {
+        let mut rest = bytes.get(PRODUCER_AT..HEADER_BYTES)?;
+        Some((rest.get_u64(), rest.get_u16()))
     }
 
     /// Its records have no hashes yet.

@@ -19,7 +19,7 @@ use kafka_protocol::protocol::Request;
 use crate::arrival::{Answer, Arrival, Pending, at_once, despite_hang_up};
 use crate::error::Error;
 use crate::wire::Label;
-use crate::{fetch, groups, lock, produce};
+use crate::{fetch, groups, lock, produce, transactions};
 
 const PRODUCE: i16 = ApiKey::Produce as i16;
 const LIST_OFFSETS: i16 = ApiKey::ListOffsets as i16;
@@ -79,6 +79,13 @@ handlers! {
     OffsetDeleteRequest 0..=0 => groups::offsets::delete,
     DescribeGroupsRequest 0..=6 => groups::admin::describe,
     DeleteGroupsRequest 0..=2 => groups::admin::delete,
+    AddPartitionsToTxnRequest 0..=3 => transactions::producers::add_slots,
+    AddOffsetsToTxnRequest 0..=4 => transactions::producers::add_group,
+    EndTxnRequest 0..=4 => transactions::producers::end,
+    TxnOffsetCommitRequest 0..=4 => transactions::offsets::commit,
+    ListTransactionsRequest 0..=1 => transactions::admin::list,
+    DescribeTransactionsRequest 0..=0 => transactions::admin::describe,
+    DescribeProducersRequest 0..=0 => transactions::admin::describe_producers,
     SaslHandshakeRequest 0..=1 => late_sasl::handshake,
     SaslAuthenticateRequest 0..=2 => late_sasl::authenticate,
 }
@@ -143,8 +150,9 @@ pub(crate) fn versions(label: Label) -> Result<Vec<u8>> {
     let describe = |&(key, min, max)| {
         ApiVersion::default().with_api_key(key).with_min_version(min).with_max_version(max)
     };
-    let response =
-        ApiVersionsResponse::default().with_api_keys(AT_ONCE.iter().chain(IN_TURN).map(describe).collect());
+    let response = ApiVersionsResponse::default().with_api_keys(
+        AT_ONCE.iter().chain(IN_TURN).filter(|it| !transactions::is_withheld(it.0)).map(describe).collect(),
+    );
     match label.version {
         0..=LATEST_API_VERSIONS => label.encode(&response),
         _ => Label { version: 0, ..label }

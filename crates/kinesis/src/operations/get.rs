@@ -96,8 +96,13 @@ impl ShardIterator {
             (pages, space) = shard.read(offsets, max_bytes as u32).await?;
             *lock(&context.space) = Some(space);
         }
-        let read: Vec<_> = pages.iter().flat_map(Page::iter).map_while(|it| it.ok()).take(limit).collect();
-        let wanted = read.iter().skip_while(|saved| saved.saved_at < self.not_before);
+        let mut read: Vec<_> =
+            pages.iter().flat_map(Page::iter).map_while(|it| it.ok()).take(limit).collect();
+        let counts =
+            context.session.screens.counts((&self.stream, self.of_stream, self.partition), &read).await?;
+        read.truncate(counts.len());
+        let counted = read.iter().zip(counts).filter_map(|(saved, counts)| counts.then_some(saved));
+        let wanted = counted.skip_while(|saved| saved.saved_at < self.not_before);
         let records: Vec<_> =
             wanted.map(|saved| Record::new(self.partition, self.of_stream, saved)).collect();
 

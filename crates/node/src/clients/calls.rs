@@ -69,6 +69,9 @@ impl Clients {
                 ask_leader(call, partition, Question::Receipts(search), cx)
             }
             Request::SlotJumps(partition) => ask_leader(call, partition, Question::SlotJumps, cx),
+            Request::SlotLedgers(partition, from) => {
+                ask_leader(call, partition, Question::SlotLedgers(from), cx)
+            }
             Request::SlotEnds(partition) => ask_leader(call, partition, Question::SlotEnds, cx),
             Request::LastKeySeq { ref stream, ref key } => {
                 match map.stream_named(stream).and_then(|it| map.open_at(it.id, it.hash.hash(key))) {

@@ -47,9 +47,15 @@ impl Partitions {
             {
                 return cx.answer(request.caller, NodeFrame::Reply(*call, Err(refusal)));
             }
-            Task::Ask(call, _, Question::End | Question::SlotEnds | Question::SlotJumps)
-                if released::is_released(id, map) =>
-            {
+            Task::Ask(
+                call,
+                _,
+                Question::End
+                | Question::SlotEnds
+                | Question::SlotJumps
+                | Question::SlotLedgers(_)
+                | Question::Notice(_),
+            ) if released::is_released(id, map) => {
                 let Ok((_, succession)) = released::succession(id, map, &mut cx.tiering) else {
                     return cx.answer(request.caller, request.unavailable());
                 };
@@ -58,7 +64,15 @@ impl Partitions {
                     NodeFrame::Reply(*call, Ok(Response::End(End::Sealed(succession)))),
                 );
             }
-            Task::Ask(call, _, Question::End | Question::SlotEnds | Question::SlotJumps) => {
+            Task::Ask(
+                call,
+                _,
+                Question::End
+                | Question::SlotEnds
+                | Question::SlotJumps
+                | Question::SlotLedgers(_)
+                | Question::Notice(_),
+            ) => {
                 let end = succession(id, self.replicas.get(id), map)
                     .map(|(_, succession)| Response::End(End::Sealed(succession)));
                 let end = end.ok_or_else(|| Refusal::NotFound(format!("partition {id} no longer exists")));

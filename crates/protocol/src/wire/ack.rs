@@ -132,6 +132,8 @@ pub enum AckStatus {
         /// The key's next number. It has none if the record [may not be its first](crate::Record::may_be_stored).
         expected: Option<u64>,
     },
+    /// The batch is transactional, and its slot has no open transaction of its producer.
+    NotInTransaction,
     /// A topic does not take these keys from native producers, for this reason, and none of the batch was stored. It may
     /// have more such keys. Only a batch that [asks for it](super::Batch::wants_refused_keys) gets this.
     KeysRefused(Vec<KeyHash>, String),

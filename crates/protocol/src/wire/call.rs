@@ -146,6 +146,8 @@ pub enum Request {
     /// The zone of the Kafka client whose address and `client.id` have this checksum. Every node gives the same answer. A client
     /// that is new to the cluster is placed in this node's zone, unless that is crowded.
     KafkaZone(u64),
+    /// As [`SlotEnds`](Self::SlotEnds), with what the slots know of the transactions that have records from this native offset on.
+    SlotLedgers(PartitionId, crate::Offset),
     /// What each node that is up has sent across zones, and saved, by its last report.
     ByteCounts,
 }
@@ -228,6 +230,8 @@ pub enum Response {
     HasLatelyLostGroups(bool),
     /// The zone, if the cluster has zones to choose between.
     KafkaZone(Option<String>),
+    /// The ends, the offset that was asked about, and each ledger that is not empty after its slot.
+    SlotLedgers(SlotEnds, crate::Offset, Vec<(u32, super::SlotLedger)>),
     /// Each node's.
     ByteCounts(Vec<(Address, super::ByteCounts)>),
     /// What one step has found.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::kafka_group::{self, Action, Offsets, Rights};
-use super::{Nonce, Refusal};
+use super::{Nonce, Refusal, kafka_transaction};
 use crate::{HashRange, MemberId, Offset, RangeMap, StreamId, codec};
 
 /// How long after *sending* a heartbeat that was accepted a member may go on delivering.
@@ -38,6 +38,8 @@ pub enum GroupRequest {
     ListKafka(u32, Rights),
     /// Something for the Kafka group of this name. It is answered with [`GroupResponse::Kafka`].
     Kafka(String, Rights, Box<Action>),
+    /// Something about Kafka's transactions. It is answered with [`GroupResponse::Transaction`].
+    Transaction(Box<kafka_transaction::Request>),
 }
 
 impl GroupRequest {
@@ -47,6 +49,8 @@ impl GroupRequest {
             Self::List(shard) | Self::ListKafka(shard, _) => shard % shards.max(1),
             Self::Describe(key) | Self::Change(key, _) => key.shard(shards),
             Self::Kafka(name, ..) => shard_of(name, shards),
+            Self::Transaction(it) if it.action == kafka_transaction::Action::List => it.shard % shards.max(1),
+            Self::Transaction(it) => shard_of(&it.name, shards),
         }
     }
 }
@@ -202,6 +206,8 @@ pub enum GroupResponse {
     Description(GroupState),
     /// What came of a request about Kafka groups.
     Kafka(Result<kafka_group::Answer, kafka_group::Error>),
+    /// What came of one about transactions.
+    Transaction(Result<kafka_transaction::Answer, kafka_transaction::Error>),
 }
 
 /// How many shards the groups' state has.

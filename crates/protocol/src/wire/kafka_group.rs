@@ -49,6 +49,8 @@ pub enum Action {
     Beat(Beat),
     /// The topics that the subscription of the member with this id stands for, after its beat with this stamp.
     Resolve(String, Stamp, Topics),
+    /// As [`Self::Fetch`], but answered with [`Answer::StableOffsets`].
+    FetchStable(Option<Slots>),
 }
 
 /// The names of the streams on which the caller has the right that its action needs. A secured node fills this in,
@@ -173,6 +175,8 @@ pub enum Answer {
     Assigned(Assigned),
     /// A group of such members.
     Consumers(ConsumerGroup),
+    /// Those that there are, and the slots whose offsets a transaction may be about to change.
+    StableOffsets(Offsets, Slots),
 }
 
 /// A generation, as one of its members is told of it.

@@ -6,6 +6,7 @@
 
 pub mod kafka_consumers;
 pub mod kafka_group;
+pub mod kafka_transaction;
 
 mod ack;
 mod acks;

@@ -24,7 +24,7 @@ impl Replica {
                 lead.confirming.pop_front_if(|(round, _)| self.group.is_confirmed(*round))
         {
             match &request.task {
-                Task::Ask(_, _, Question::LastKeySeq(_) | Question::SlotJumps)
+                Task::Ask(_, _, Question::LastKeySeq(_) | Question::SlotJumps | Question::SlotLedgers(_))
                     if self.state.is_adopting(&self.spec) =>
                 {
                     effects.push(Effect::Answer(request.caller, request.unavailable()))
@@ -45,6 +45,15 @@ impl Replica {
                             self.state.slots.ends(self.state.next_offset),
                             self.state.slots.jumps(),
                         ),
+                        &Question::SlotLedgers(from) => {
+                            let slots = &self.state.slots;
+                            Response::SlotLedgers(
+                                slots.ends(self.state.next_offset),
+                                from,
+                                slots.ledgers(from),
+                            )
+                        }
+                        Question::Notice(_) => unreachable!("a notice goes in an entry"),
                         Question::LastKeySeq(key) => {
                             Response::LastKeySeq(self.state.keys.get(key).map(|span| span.last))
                         }
@@ -65,7 +74,7 @@ impl Replica {
     pub(super) fn begin_confirming(&mut self) {
         while self.may_tell_end()
             && let Some(lead) = self.lead.as_mut().filter(|lead| lead.has_room_for_answers())
-            && let Some((_, request)) = self.waiting.pop_front_if(|(_, it)| matches!(it.task, Task::Ask(..)))
+            && let Some((_, request)) = self.waiting.pop_front_if(|(_, it)| it.only_reads())
         {
             self.waiting_bytes -= request.bytes();
             lead.confirming.push_back((self.group.confirm_leadership(), request));

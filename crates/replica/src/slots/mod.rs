@@ -7,6 +7,7 @@
 //! - [`key_seqs`] judges a batch's numbered readings.
 //! - [`after_loss`] refuses what may have been read before a loss.
 //! - [`placer`] keeps a key out of a second slot, through a leader's [`claims`] and its [`gathering`].
+//! - [`ledger`] is what it knows of transactions.
 //! - [`slot`] is all that is kept for one.
 //! - [`rows`] keeps rows in little memory.
 //! - [`table`] is the replicated state, which children inherit.
@@ -22,6 +23,7 @@ mod gathering;
 mod key_seqs;
 #[cfg(test)]
 mod kinds;
+mod ledger;
 mod placer;
 mod row;
 mod rows;
@@ -37,4 +39,4 @@ pub(crate) use slot::SlotSafeguards;
 pub(crate) use stamper::{Drafting, Stamper};
 pub(crate) use table::{SlotAdvances, SlotChecks, SlotRows, SlotTable};
 #[cfg(test)]
-pub(crate) use {row::Proofs, row::sample_of_a_packed_row, sums::Checks};
+pub(crate) use {ledger::Ledger, row::Proofs, row::sample_of_a_packed_row, sums::Checks};

@@ -7,6 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidelog_protocol::wire::Jump;
 
 use super::after_loss::Refused;
+use super::ledger::Ledger;
 use super::placer::Placer;
 use super::row::take;
 
@@ -27,17 +28,25 @@ pub(super) struct Slot {
     pub lost_below: u64,
     /// This very partition has raised that, so it covers all its ancestors. No child takes this over.
     pub has_noted_a_gap: bool,
+    /// `None` until a transaction has used it.
+    pub ledger: Option<Box<Ledger>>,
 }
 
 /// What follows a slot's numbers if the first has its top bit set. Any other is just as it was before the safeguards.
 pub(crate) type SlotSafeguards = (Placer, Vec<Jump>, Refused, u64, bool);
 const HAS_SAFEGUARDS: u64 = 1 << 63;
+/// With this one too, its ledger follows those.
+const HAS_LEDGER: u64 = 1 << 62;
 
 impl Slot {
     /// Takes in a parent's copy. Everything in it only rises, so order does not matter.
     pub fn inherit(&mut self, theirs: &Self) {
         (self.next, self.forgotten) = (self.next.max(theirs.next), self.forgotten.max(theirs.forgotten));
         self.lost_below = self.lost_below.max(theirs.lost_below);
+        let version = |slot: &Self| slot.ledger.as_ref().map(|ledger| ledger.version);
+        if version(theirs) > version(self) {
+            self.ledger.clone_from(&theirs.ledger);
+        }
         self.placer.inherit(&theirs.placer);
         self.refused.inherit(&theirs.refused);
         theirs.jumps.iter().for_each(|jump| self.note(*jump));
@@ -75,8 +84,11 @@ impl Slot {
 
 impl Serialize for Slot {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { next, forgotten, placer, jumps, refused, lost_below, has_noted_a_gap } = self;
-        if *placer == Placer::default()
+        let Self { next, forgotten, placer, jumps, refused, lost_below, has_noted_a_gap, ledger } = self;
+        let safeguards = (placer, jumps, refused, lost_below, has_noted_a_gap);
+        if let Some(ledger) = ledger {
+            (next | HAS_SAFEGUARDS | HAS_LEDGER, forgotten, (safeguards, ledger)).serialize(serializer)
+        } else if *placer == Placer::default()
             && jumps.is_empty()
             && *refused == Refused::default()
             && *lost_below == 0
@@ -84,8 +96,7 @@ impl Serialize for Slot {
         {
             (next, forgotten).serialize(serializer)
         } else {
-            (next | HAS_SAFEGUARDS, forgotten, (placer, jumps, refused, lost_below, has_noted_a_gap))
-                .serialize(serializer)
+            (next | HAS_SAFEGUARDS, forgotten, safeguards).serialize(serializer)
         }
     }
 }
@@ -107,10 +118,15 @@ impl<'de> Visitor<'de> for Fields {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Slot, A::Error> {
         let (next, forgotten): (u64, u64) = (take(&mut fields)?, take(&mut fields)?);
-        let (placer, jumps, refused, lost_below, has_noted_a_gap): SlotSafeguards =
-            if next & HAS_SAFEGUARDS == 0 { Default::default() } else { take(&mut fields)? };
+        let (safeguards, ledger) = match (next & HAS_SAFEGUARDS != 0, next & HAS_LEDGER != 0) {
+            (false, _) => Default::default(),
+            (true, false) => (take(&mut fields)?, None),
+            (true, true) => take(&mut fields).map(|(safeguards, ledger)| (safeguards, Some(ledger)))?,
+        };
+        let (placer, jumps, refused, lost_below, has_noted_a_gap): SlotSafeguards = safeguards;
         Ok(Slot {
-            next: next & !HAS_SAFEGUARDS,
+            next: next & !(HAS_SAFEGUARDS | HAS_LEDGER),
+            ledger,
             forgotten,
             placer,
             jumps,

@@ -4,12 +4,13 @@ use tidelog_protocol::wire::{
     AckStatus, Batch, Caution, Habit, Look, Sequence, SlotAppend, SlotCall, SlotHeader, SlotTask, Times,
     Writers,
 };
-use tidelog_protocol::{FastMap, Record, Records, Slots, Timestamp, marks};
+use tidelog_protocol::{FastMap, Record, Records, Slots, Timestamp, TransactionPart, marks};
 
 use super::after_loss::{AfterLoss, Attempt};
 use super::checks::{Check, Contents, Logged, Proof, Taken};
 use super::claims::Claims;
 use super::copies::Request;
+use super::ledger::Ledgers;
 use super::placer::Change;
 use super::row::{Claim, Decision, Placed, Row, RowKey};
 use super::table::{SlotAdvances, SlotChecks, SlotTable};
@@ -31,6 +32,7 @@ pub(crate) struct Stamper {
     draft: SlotAdvances,
     checks: SlotChecks,
     pub claims: Claims,
+    pub ledgers: Ledgers,
     after_loss: AfterLoss,
 }
 
@@ -142,6 +144,12 @@ impl Stamper {
         }
         let slots = slots_of(spec)?;
         let (slot, count, numbered) = measure(batch, slots).map_err(|why| AckStatus::Invalid(why.into()))?;
+        let transaction = append.caution.is_transactional.then(|| match numbered {
+            0 => self.ledgers.admit(slot, sequence, table),
+            // The key table could not take an aborted number back.
+            _ => Err(AckStatus::Invalid("a record of a transaction cannot have a key_seq".into())),
+        });
+        let transaction = transaction.transpose()?;
         let row = |owner| self.row((slot as u16, sequence.producer, owner), table);
         // Whoever goes on from a row that has no owner gets a copy of it.
         let known = row(owner).or_else(|| row(0));
@@ -306,13 +314,17 @@ impl Stamper {
         let status = if left_out > 0 { AckStatus::MayBeStored } else { committed(slot_offset, next) };
         let Sequence { producer: id, epoch, first } = sequence.after(left_out);
         let producer = sequence.is_issued().then_some(tidelog_block::Producer { id, epoch, sequence: first });
-        let batch = tidelog_block::Batch {
+        let mut batch = tidelog_block::Batch {
             slot,
             slot_offset,
             span: count - left_out,
             producer,
             ..Default::default()
         };
+        if let Some(transaction) = transaction.filter(|_| is_new) {
+            self.ledgers.on_stored(slot, (sequence.producer, slot_offset), table);
+            batch = batch.in_transaction(TransactionPart::new(transaction, None));
+        }
         Ok(Placement { status, is_new, left_out, batch })
     }
 
@@ -358,6 +370,7 @@ impl Stamper {
             (*end, *is_in_draft) = (*next, false);
         }
         self.checks.placers.extend(self.claims.take_changes());
+        self.checks.placers.extend(self.ledgers.take_changes());
         (advances, std::mem::take(&mut self.checks))
     }
 

@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::{Jump, Sequence, SlotEnds};
+use tidelog_protocol::wire::{Jump, Sequence, SlotEnds, SlotLedger};
 use tidelog_protocol::{HashRange, KeyHash, Offset, Timestamp, marks};
 
 use super::after_loss::Refused;
@@ -33,6 +33,7 @@ pub(crate) struct SlotTable {
 struct Summary {
     listed_keys: usize,
     refused_bytes: usize,
+    ledger_bytes: usize,
     is_guarded: bool,
 }
 
@@ -124,7 +125,26 @@ impl SlotTable {
 
     /// The ends of its slots, when the partition ends at `offset`.
     pub fn ends(&self, offset: Offset) -> SlotEnds {
-        SlotEnds { offset, first_slot: self.first_slot, next: self.slots.iter().map(|it| it.next).collect() }
+        let undecided = |slot| Some((slot, self.slot(slot).ledger.as_ref()?.first_undecided()?));
+        SlotEnds {
+            offset,
+            first_slot: self.first_slot,
+            next: self.slots.iter().map(|it| it.next).collect(),
+            undecided: self.numbers().filter_map(undecided).collect(),
+        }
+    }
+
+    /// What its slots know of the transactions that have records from the offset `from` on, if that is anything.
+    pub fn ledgers(&self, from: Offset) -> Vec<(u32, SlotLedger)> {
+        let tell = |slot: &Slot| SlotLedger {
+            jumped_to: slot.jumps.last().map_or(0, |jump| jump.to),
+            lost_below: slot.lost_below,
+            ..slot.ledger.as_ref().map(|ledger| ledger.tell(from)).unwrap_or_default()
+        };
+        self.numbers()
+            .zip(self.slots.iter().map(tell))
+            .filter(|(_, it)| *it != SlotLedger::default())
+            .collect()
     }
 
     pub fn apply(&mut self, SlotAdvances { ends, batches }: SlotAdvances, checks: SlotChecks) {
@@ -137,6 +157,9 @@ impl SlotTable {
             match (change.slot(), change) {
                 (Some(slot), Change::Refuse(refusal)) => self.slot_mut(slot).refused.note(refusal),
                 (Some(slot), Change::Ended(_, end)) => self.slot_mut(slot).note_end(end),
+                (Some(slot), Change::Ledger(_, event)) => {
+                    self.slot_mut(slot).ledger.get_or_insert_default().apply(event)
+                }
                 (Some(slot), _) => self.slot_mut(slot).placer.apply(change),
                 (None, _) => self.slots.iter_mut().for_each(|slot| slot.placer.apply(change)),
             }
@@ -205,7 +228,10 @@ impl SlotTable {
             // What was refused after an earlier loss says nothing of what was in flight at this one.
             slot.refused = Refused::default();
         }
-        self.slots.iter_mut().filter(|_| is_last).for_each(|slot| slot.note(Jump { from: 0, to: start }));
+        for slot in self.slots.iter_mut().filter(|_| is_last) {
+            slot.note(Jump { from: 0, to: start });
+            slot.ledger.iter_mut().for_each(|ledger| ledger.abort_after_a_jump());
+        }
         self.summary.take();
     }
 
@@ -247,6 +273,7 @@ impl SlotTable {
     fn summary(&self) -> &Summary {
         self.summary.get_or_init(|| Summary {
             listed_keys: self.slots.iter().map(|it| it.placer.count_listed()).sum(),
+            ledger_bytes: self.slots.iter().flat_map(|it| &it.ledger).map(|it| it.memory_bytes()).sum(),
             refused_bytes: self.slots.iter().map(|it| it.refused.memory_bytes()).sum(),
             is_guarded: self
                 .slots
@@ -318,5 +345,6 @@ impl SlotTable {
             + size_of_val(self.changes())
             + self.summary().listed_keys * LISTED_KEY_BYTES
             + self.summary().refused_bytes
+            + self.summary().ledger_bytes
     }
 }

@@ -5,6 +5,7 @@
 
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::wire::kafka_group::{Action, Rights};
+use tidelog_protocol::wire::kafka_transaction as transaction;
 use tidelog_protocol::wire::{
     Ack, AckStatus, Acks, AdminChange, AdminRequest, Batch, Batches, ClaimStep, ClientFrame, GroupChange,
     GroupRequest, NodeFrame, Push, Refusal, Request, SlotCall, SlotTask,
@@ -109,6 +110,10 @@ impl<'a> Bearer<'a> {
         match request {
             Request::Admin(AdminRequest::Change(.., by)) => *by = Some(self.id),
             Request::Group(GroupRequest::ListKafka(_, rights)) => *rights = self.rights(&[Right::Consume])?,
+            Request::Group(GroupRequest::Transaction(it)) => {
+                let is_for_a_group = matches!(it.action, transaction::Action::Stage(..));
+                it.rights = self.rights(&[if is_for_a_group { Right::Consume } else { Right::Produce }])?
+            }
             Request::Group(GroupRequest::Kafka(_, rights, action)) => {
                 *rights = self.rights(&[right_for(action)])?
             }
@@ -172,7 +177,10 @@ impl<'a> Bearer<'a> {
             Request::Partition(stream, _) | Request::Kin(stream, _) => {
                 self.on_name(Right::Consume, Some(stream))
             }
-            Request::End(partition) | Request::SlotEnds(partition) | Request::SlotJumps(partition) => self
+            Request::End(partition)
+            | Request::SlotEnds(partition)
+            | Request::SlotJumps(partition)
+            | Request::SlotLedgers(partition, _) => self
                 .on_partition(Right::Produce, *partition)
                 .or_else(|_| self.on_partition(Right::Consume, *partition)),
             Request::FindReceipts(partition, _) => self.on_partition(Right::Produce, *partition),
@@ -188,6 +196,7 @@ impl<'a> Bearer<'a> {
             {
                 offsets.keys().try_for_each(|topic| self.on_name(Right::Consume, Some(topic)))
             }
+            Request::Group(GroupRequest::Transaction(it)) => self.may_transact(&it.action),
             Request::Group(GroupRequest::Kafka(..) | GroupRequest::ListKafka(..)) => {
                 self.credential().map(drop)
             }
@@ -229,6 +238,19 @@ impl<'a> Bearer<'a> {
             | Request::PrepareStore(_)
             | Request::PrepareStoreWithGaps(_)
             | Request::PrepareStoreWithPrefixes(_) => self.on_name(Right::Admin, None),
+        }
+    }
+
+    fn may_transact(&self, action: &transaction::Action) -> Result<(), Refusal> {
+        match action {
+            transaction::Action::Add(.., more) => more.topics.iter().try_for_each(|(stream, (name, _))| {
+                self.on_stream(Right::Produce, *stream)
+                    .and_then(|()| self.on_name(Right::Produce, Some(name)))
+            }),
+            transaction::Action::Stage(.., offsets) => {
+                offsets.keys().try_for_each(|topic| self.on_name(Right::Consume, Some(topic)))
+            }
+            _ => self.credential().map(drop),
         }
     }
 

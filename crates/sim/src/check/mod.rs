@@ -27,6 +27,7 @@ mod resent;
 mod saved;
 mod sealed;
 mod topic;
+pub(crate) mod transactions;
 
 use tidelog_control::Map;
 use tidelog_protocol::wire::Restored;
@@ -52,6 +53,7 @@ pub(crate) struct Checker {
     pub inherited: Option<(WriteId, Restored)>,
     pub kafka: kafka_groups::KafkaCommits,
     pub topic: topic::Topic,
+    pub transactions: transactions::Transactions,
     /// A scenario has gone beyond the promises on purpose, to see what the nodes make of that.
     pub allows_forks: bool,
     /// Snapshots of every node have passed for a loss of power, so one partition has had two logs.

@@ -407,7 +407,7 @@ impl Checker {
         let before = before.filter(|it| !self.topic.readings.are_sent() || timestamp(*it).is_some());
         let is_right = match mark {
             Mark::Earliest => before.is_none(),
-            Mark::Latest => before.is_none_or(|before| before < self.topic.known_end(slot)),
+            Mark::Latest | Mark::Stable => before.is_none_or(|before| before < self.topic.known_end(slot)),
             Mark::Time(time) => {
                 found.timestamp.is_none_or(|it| it >= time) && before.and_then(timestamp) < Some(time)
             }

@@ -16,10 +16,11 @@ pub(crate) use self::gateway::Gateway;
 pub(crate) use self::kafka_member::KafkaMember;
 pub use self::kafka_member::{KAFKA_GROUP, KafkaProtocol};
 pub(crate) use self::operator::Operator;
-pub use self::topic::{Conduct, Sending};
 pub(crate) use self::topic::{
-    NativeProducer, RenumberingProducer, ResendingGateway, SlotConsumer, SlotProducer, TopicClient,
+    CommittedReader, NativeProducer, RenumberingProducer, ResendingGateway, SlotConsumer, SlotProducer,
+    TopicClient, Transactor,
 };
+pub use self::topic::{Conduct, Sending, Transacting};
 pub use self::worker::Application;
 pub(crate) use self::worker::Worker;
 use crate::Checked;

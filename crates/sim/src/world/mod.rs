@@ -17,6 +17,7 @@ mod restoring;
 mod server;
 mod setup;
 mod topic;
+mod transactions;
 mod traps;
 mod workers;
 

@@ -112,7 +112,7 @@ impl World {
         Host::TopicClient(self.topic_clients.len())
     }
 
-    fn add_topic_client(&mut self, client: impl TopicClient + 'static) -> Host {
+    pub(super) fn add_topic_client(&mut self, client: impl TopicClient + 'static) -> Host {
         let host = self.next_topic_host();
         self.topic_clients.push(Box::new(client));
         self.begin_process(host);
@@ -155,6 +155,7 @@ impl World {
 
     /// Demands that the producers are answered, and that the consumers and a new one read all that there is.
     pub fn settle_topic(&mut self) -> Checked {
+        self.settle_transactions()?;
         if self.checker.topic.stream.is_none() {
             return Ok(());
         }
@@ -174,7 +175,7 @@ impl World {
     /// A consumer with a buffer of a few kilobytes, on a slow link, may need longer than the others. It gets that
     /// only for as long as it is given [`LEAST_TRICKLE`] records in every second. So may one that has read
     /// [`MANY_RECORDS`] through such a bottleneck, at [`LEAST_RATE`].
-    fn finish_topic_clients(&mut self) -> Checked {
+    pub(super) fn finish_topic_clients(&mut self) -> Checked {
         for index in 0..self.topic_clients.len() {
             self.topic_clients[index].finish();
             self.wake(Host::TopicClient(index));

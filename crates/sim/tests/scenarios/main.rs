@@ -97,6 +97,7 @@ mod superseded_logs;
 mod thin_holders;
 mod thin_links;
 mod topics;
+mod transactions;
 mod untimely_give_ups;
 mod upgrades;
 mod votes_and_zones;

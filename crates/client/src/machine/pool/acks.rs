@@ -165,6 +165,7 @@ impl<T> Pool<T> {
             | AckStatus::NoRoomForProducer
             | AckStatus::Unclaimed
             | AckStatus::Contested
+            | AckStatus::NotInTransaction
             | AckStatus::Misnumbered { .. }
             | AckStatus::Lapsed(_)
             | AckStatus::MayBeStored => {

@@ -26,6 +26,9 @@ use crate::machine::{Endpoints, Score};
 /// of rounds, since a good holder that has lost its leader keeps a reader waiting in each.
 const GOOD_ONLY_FOR: Duration = HEARTBEAT.saturating_mul(2);
 
+/// Pages that have transactions are joined only up to this size, since all that follows an undecided record is copied to wait.
+const MOST_JOINED_UNDECIDED_BYTES: usize = 64 << 10;
+
 /// What a feed needs from the rest of the reader to take its turn.
 pub(super) struct Supplies<'a> {
     pub now: Instant,
@@ -47,6 +50,8 @@ pub(super) struct Feed {
     pub queued: bool,
     /// All its holders have failed it since it was last looked up.
     pub needs_lookup: bool,
+    /// Its next record is of a transaction that is undecided.
+    pub is_held: bool,
     pages: VecDeque<Records>,
     buffered_bytes: usize,
     fetched_to: Offset,
@@ -109,6 +114,7 @@ impl Feed {
             ready: false,
             queued: false,
             needs_lookup: false,
+            is_held: false,
             pages: VecDeque::new(),
             buffered_bytes: 0,
             fetched_to: from,
@@ -145,7 +151,23 @@ impl Feed {
 
     /// Whether it has a page to give, or has given its last.
     pub fn has_news(&self) -> bool {
-        !self.pages.is_empty() || matches!(self.source, Source::Finished)
+        !self.is_held && (!self.pages.is_empty() || matches!(self.source, Source::Finished))
+    }
+
+    /// Takes back the end of the page that it has just given, and gives no more while it [is held](Self::is_held).
+    pub fn hold(&mut self, rest: Records) {
+        self.buffered_bytes += rest.bytes();
+        self.pages.push_front(rest);
+        self.is_held = true;
+    }
+
+    /// Whether more pages can come, even if it gives none.
+    pub fn expects_more(&self) -> bool {
+        matches!(self.source, Source::Subscribed(Subscribed { credit: 1.., .. }))
+    }
+
+    pub fn latest_page(&self) -> Option<&Records> {
+        self.pages.back()
     }
 
     /// Gives the pages that are waiting as one, up to `most` records. A live partition sends a page for each commit,
@@ -160,7 +182,9 @@ impl Feed {
         }
         let mut records = self.pages.pop_front()?;
         while let Some(later) = self.pages.pop_front_if(|later| {
-            later.span().start == records.span().end && later.len() <= most - records.len()
+            later.span().start == records.span().end
+                && later.len() <= most - records.len()
+                && !(records.has_transactions && records.bytes() >= MOST_JOINED_UNDECIDED_BYTES)
         }) {
             records.append(later);
         }

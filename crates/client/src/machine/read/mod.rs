@@ -5,10 +5,12 @@
 //! - [`endings`] and [`strays`] stop a reader whose place is of another history.
 //! - [`feed`] gets one partition's pages, through [`subscriptions`]. [`quiet`] finds those that are given none, and
 //!   [`homing`] brings them back to the reader's zone.
+//! - [`committed`] holds back the records of Kafka's transactions until those have committed.
 //! - [`walk`] keeps the right feeds going, within one buffer. A group's member has one too.
 
 #![allow(rustdoc::private_intra_doc_links, reason = "the module is private, and this is its map")]
 
+mod committed;
 mod endings;
 mod feed;
 mod filter;
@@ -158,6 +160,7 @@ impl Reader {
         {
             let mut walk = Walk::new(&bounds.stream, self.options.eager, self.options.buffer_bytes)
                 .sifting(self.filter.sieve(&bounds.stream))
+                .only_committed(&bounds.stream)
                 .checking_ends()
                 .noting_gaps();
             walk.adopt(self.options.range, &bounds.start, &mut self.endpoints);

@@ -18,6 +18,8 @@ pub struct Records {
     pub(super) anchor: Anchor,
     pub(super) latest: Timestamp,
     key_seqs_may_repeat: bool,
+    /// Some of them may be of a transaction, or markers.
+    pub(super) has_transactions: bool,
 }
 
 impl Records {
@@ -56,15 +58,27 @@ impl Records {
     /// Checks that `page` decodes, and holds only records of `range`.
     pub(super) fn check(partition: PartitionId, range: HashRange, page: Page) -> Result<Self, Malformed> {
         let (mut len, mut last, mut latest) = (0, (0, Timestamp(0)), Timestamp(0));
+        let mut has_transactions = false;
         for saved in page.iter() {
             let SavedRecord { offset, saved_at, record } = saved?;
             if !range.contains(record.hash) {
                 return Err(Malformed);
             }
             (len, last, latest) = (len + 1, (offset + 1, saved_at), latest.max(saved_at));
+            has_transactions |= record.transaction.is_some();
         }
         let anchor = Anchor::new(last.0, last.1).max(Anchor::new(page.next, page.last_saved_at));
-        Ok(Self { partition, range, page, more: Vec::new(), len, anchor, latest, key_seqs_may_repeat: false })
+        Ok(Self {
+            partition,
+            range,
+            page,
+            more: Vec::new(),
+            len,
+            anchor,
+            latest,
+            key_seqs_may_repeat: false,
+            has_transactions,
+        })
     }
 
     pub(super) fn with_repeats(self, key_seqs_may_repeat: bool) -> Self {
@@ -85,6 +99,7 @@ impl Records {
     /// Takes in the records that begin where these end.
     pub(super) fn append(&mut self, later: Self) {
         self.len += later.len;
+        self.has_transactions |= later.has_transactions;
         (self.anchor, self.latest) = (self.anchor.max(later.anchor), self.latest.max(later.latest));
         self.more.push(later.page);
         self.more.extend(later.more);
@@ -131,13 +146,26 @@ impl Records {
     }
 
     pub(super) fn only(self, is_wanted: impl Fn(&SavedRecord<'_>) -> bool) -> Self {
-        let (mut page, mut encoded, mut len) = (PageWriter::new(self.page.from, 0), Vec::new(), 0);
-        for saved in self.iter().filter(is_wanted) {
-            encoded.clear();
-            saved.record.encode_into(&mut encoded);
-            page.push(saved.offset, saved.saved_at, &encoded);
-            len += 1;
+        self.sift(self.page.from, |saved| Some(is_wanted(saved)))
+    }
+
+    /// The wanted ones from the offset `from` on. They end just before the first of which `is_wanted` cannot say.
+    pub(super) fn sift(
+        &self,
+        from: Offset,
+        mut is_wanted: impl FnMut(&SavedRecord<'_>) -> Option<bool>,
+    ) -> Self {
+        let (mut page, mut len, mut anchor) = (PageWriter::new(from, 0), 0, Anchor::NONE);
+        for saved in self.iter().filter(|saved| saved.offset >= from) {
+            let Some(is_wanted) = is_wanted(&saved) else {
+                return Self { page: page.finish(saved.offset), more: Vec::new(), len, anchor, ..*self };
+            };
+            if is_wanted {
+                page.push_saved(&saved);
+                len += 1;
+            }
+            anchor = Anchor::new(saved.offset + 1, saved.saved_at);
         }
-        Self { page: page.finish(self.span().end), more: Vec::new(), len, ..self }
+        Self { page: page.finish(self.span().end), more: Vec::new(), len, ..*self }
     }
 }

@@ -14,6 +14,7 @@ use tidelog_protocol::{
     prefetch_room,
 };
 
+use super::committed::Committed;
 use super::feed::{Feed, Supplies};
 use super::gaps::{Gap, Gaps};
 use super::lookups::Lookups;
@@ -24,6 +25,7 @@ use super::subscriptions::Subscriptions;
 use super::{Records, Waiting};
 use crate::Error;
 use crate::machine::Endpoints;
+use crate::machine::slots::Verdicts;
 
 /// How many sealed partitions are read at once. Open ones all are, or their keys would wait for ever.
 const MAX_HISTORY_FEEDS: usize = 16;
@@ -51,6 +53,9 @@ pub(crate) struct Walk {
     quiet: QuietTails,
     spares: Spares,
     unlisted: Option<PartitionId>,
+    /// Its topic, if it is to hand out only committed records and has yet to meet a transaction. It then gets `committed`.
+    unscreened: Option<Box<Stream>>,
+    committed: Option<Box<Committed>>,
     buffer_bytes: usize,
     buffered_bytes: usize,
     max_ahead_feeds: usize,
@@ -76,6 +81,8 @@ impl Walk {
             quiet: QuietTails::default(),
             spares: Spares::default(),
             unlisted: None,
+            unscreened: None,
+            committed: None,
             buffer_bytes,
             buffered_bytes: 0,
             max_ahead_feeds: (buffer_bytes / BUFFER_BYTES_PER_AHEAD_FEED).clamp(1, MAX_AHEAD_FEEDS),
@@ -91,6 +98,11 @@ impl Walk {
     /// and numbers its subscriptions above `id`.
     pub fn for_probes(self, id: u64) -> Self {
         Self { subscriptions: Subscriptions::above(id), max_ahead_feeds: 0, ..self }
+    }
+
+    /// For a walk that hands out no marker, and no record of a transaction that is open or aborted.
+    pub fn only_committed(self, stream: &Stream) -> Self {
+        Self { unscreened: stream.hash.slots().map(|_| stream.clone().into()), ..self }
     }
 
     /// Lets nodes leave out the records that do not pass the sieve.
@@ -199,7 +211,9 @@ impl Walk {
 
     /// Whether a call of [`poll`](Self::poll) that gave nothing has left work for a turn.
     pub fn wants_turn(&self) -> bool {
-        self.must_replan || self.sweep_at == AT_ONCE
+        self.must_replan
+            || self.sweep_at == AT_ONCE
+            || self.committed.as_ref().is_some_and(|it| it.verdicts.wants_turn())
     }
 
     pub fn waiting_for(&self, endpoints: &Endpoints) -> Option<Waiting> {
@@ -208,7 +222,15 @@ impl Walk {
         }
         let failing = self.feeds.iter().find(|(_, feed)| feed.ready && feed.failing_since().is_some());
         let Some((&Leg { partition, range }, _)) = failing else {
-            return self.position.unplaced().next().map(|_| Waiting::Cluster(endpoints.trouble().into()));
+            let open = self.committed.as_ref().and_then(|it| it.held_slot());
+            let open = open.map(|slot| format!("a Kafka transaction in slot {slot} has yet to end"));
+            return self
+                .position
+                .unplaced()
+                .next()
+                .map(|_| endpoints.trouble().into())
+                .or(open)
+                .map(Waiting::Cluster);
         };
         let holders = self.position.known(partition)?.holders.iter().map(|holder| holder.address.clone());
         Some(Waiting::Partition { partition, range, holders: holders.collect() })
@@ -238,6 +260,10 @@ impl Walk {
                 self.must_replan = true;
                 continue;
             };
+            let page = match self.committed.as_mut().filter(|_| page.has_transactions) {
+                Some(committed) => committed.screen((leg, feed), page),
+                None => page,
+            };
             self.buffered_bytes = others_bytes + feed.buffered_bytes();
             feed.queued = false;
             enqueue(&mut self.queue, leg, feed);
@@ -261,6 +287,7 @@ impl Walk {
         net: &mut dyn Network,
     ) -> Option<NodeFrame> {
         if let Some((id, parcel, bytes)) = Parcel::in_frame(body).filter(|_| !self.is_early(conn, endpoints))
+            && !Verdicts::is_scouts(id)
         {
             self.prefetch();
             let frame =
@@ -283,6 +310,11 @@ impl Walk {
         endpoints: &mut Endpoints,
         net: &mut dyn Network,
     ) {
+        let frame = match &mut self.committed {
+            Some(committed) => committed.verdicts.on_frame(now, conn, frame, endpoints, net),
+            None => Some(frame),
+        };
+        let Some(frame) = frame else { return };
         if self.is_early(conn, endpoints) {
             return self.early.push((conn, frame));
         }
@@ -340,6 +372,7 @@ impl Walk {
 
     pub fn on_connections_changed(&mut self, endpoints: &Endpoints) {
         self.must_replan |= self.subscriptions.forget_lost(endpoints);
+        self.committed.iter_mut().for_each(|it| it.verdicts.on_connections_changed(endpoints));
         self.sweep_at = AT_ONCE;
     }
 
@@ -389,6 +422,10 @@ impl Walk {
         let gaps = self.position.gaps.as_mut();
         let due =
             gaps.map_or(Instant::NEVER, |it| it.turn(now, &self.stream_name, endpoints)).min(self.sweep_at);
+        let on_released = |leg, feed: &mut Feed| enqueue(&mut self.queue, leg, feed);
+        let committed =
+            self.committed.as_mut().map(|it| it.turn(now, &mut self.feeds, (endpoints, net), on_released));
+        let due = due.min(committed.unwrap_or(Ok(Instant::NEVER))?);
         self.position.gaps.as_ref().and_then(|it| it.mismatch.clone()).map_or(Ok(()), Err)?;
         Ok(if self.feeds.is_empty() && !self.quiet.is_asking() { due } else { due.min(self.quiet.due()) })
     }
@@ -452,6 +489,14 @@ impl Walk {
             }
         }
         self.buffered_bytes += feed.buffered_bytes() - buffered_before;
+        if let Some(page) =
+            feed.latest_page().filter(|it| it.has_transactions && feed.buffered_bytes() > buffered_before)
+        {
+            if let Some(stream) = self.unscreened.take() {
+                self.committed = Committed::new(&stream).map(Box::new);
+            }
+            self.committed.iter_mut().for_each(|it| it.note_markers(page));
+        }
         enqueue(&mut self.queue, leg, feed);
         Ok(())
     }
@@ -547,6 +592,7 @@ impl Walk {
     fn start_afresh(&mut self, range: HashRange, endpoints: &mut Endpoints) {
         self.lookups.cancel_all(endpoints);
         self.drop_feeds(|leg, _| leg.range.overlaps(range));
+        self.committed.iter_mut().for_each(|it| it.forget(range));
         self.replan();
     }
 

@@ -84,6 +84,9 @@ pub enum AppendError {
     /// The slot has had a later epoch of its producer.
     #[error("the slot has had a later epoch of this producer")]
     StaleEpoch,
+    /// It is transactional, and its slot has no open transaction of its producer.
+    #[error("the slot is not part of an open transaction of this producer")]
+    NotInTransaction,
     /// None of it is stored, because of one record's `key_seq`.
     #[error(transparent)]
     Misnumbered(Box<Misnumbered>),

@@ -1,6 +1,6 @@
 //! The records of one slot that have been read ahead of its consumer.
 //!
-//! A slot offset may have no record: a repeated `key_seq`, a transaction's marker and compaction each leave a *hole*. Nodes
+//! A slot offset may have no record: a repeated `key_seq` and compaction each leave a *hole*. Nodes
 //! send nothing for one. A later record shows it, and at the slot's end only a leader's word on where that is.
 
 use std::collections::VecDeque;
@@ -8,9 +8,11 @@ use std::ops::Range;
 
 use tidelog_protocol::timing::BACKOFF;
 use tidelog_protocol::wire::Jump;
-use tidelog_protocol::{Instant, Offset, Page, PageWriter, SavedRecord};
+use tidelog_protocol::{Instant, Offset, Page, PageWriter, SavedRecord, Slots};
 
 use super::ends::SlotEnd;
+use super::isolation::{Hidden, Isolation};
+use super::verdicts::Doubt;
 use super::{FetchError, SearchId};
 
 /// A fetch takes whole runs, so it can overshoot its limit by this much and a record. The gateway cuts it to size.
@@ -58,9 +60,12 @@ pub(super) struct Cursor {
     pub looked_at: Offset,
     /// No record that it still needs has a native offset below this.
     pub nothing_below: Offset,
+    /// Its topic's slots, if its consumer reads only committed records.
+    committed_in: Option<Slots>,
+    pub isolation: Isolation,
 }
 
-/// Records of one slot, with rising slot offsets. Any offset between two of them has no record.
+/// Records of one slot, with rising slot offsets. Any offset between two of them has no record that the consumer may have.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Fetched {
     /// If it is empty and the next offsets have no records, the slot offset to go on from. Those are holes, or a jump.
@@ -68,13 +73,15 @@ pub struct Fetched {
     from: u64,
     to: Option<u64>,
     pages: Vec<Page>,
+    hidden: Hidden,
 }
 
 impl Fetched {
     /// The records. The first may be above the slot offset that was asked for.
     pub fn iter(&self) -> impl Iterator<Item = SavedRecord<'_>> {
         let records = self.pages.iter().flat_map(|page| page.iter().map_while(Result::ok));
-        records.filter(|saved| saved.record.slot_offset >= Some(self.from))
+        let records = records.take_while(|saved| saved.record.slot_offset < self.to);
+        records.filter(|saved| saved.record.slot_offset >= Some(self.from) && !self.hidden.has(saved))
     }
 
     /// The slot offset to go on from, if it has moved.
@@ -94,7 +101,7 @@ impl Fetched {
 }
 
 impl Cursor {
-    pub fn new(now: Instant, offset: u64) -> Self {
+    pub fn new(now: Instant, offset: u64, committed_in: Option<Slots>) -> Self {
         let (runs, open, handed_to, unread_bytes) = Default::default();
         Self {
             source: Source::Unknown,
@@ -112,7 +119,14 @@ impl Cursor {
             gap_due_at: now,
             looked_at: 0,
             nothing_below: 0,
+            committed_in,
+            isolation: Isolation::default(),
         }
+    }
+
+    /// Drops all that it has and knows, but for its offset.
+    pub fn reset(&mut self) {
+        *self = Self::new(self.fetched_at, self.offsets.start, self.committed_in);
     }
 
     /// Moves on to `offset`. Returns false if it does not reach that far, or has gone past it.
@@ -141,13 +155,21 @@ impl Cursor {
 
     /// Whether a fetch would give records, a gap or an error.
     pub fn has_news(&self) -> bool {
-        self.has_records()
-            || self.gap_end().is_some() && self.gap_due_at <= self.fetched_at
+        (self.has_stable_records() || self.gap_end().is_some()) && self.gap_due_at <= self.fetched_at
             || matches!(self.source, Source::Failed(_))
     }
 
+    /// Whether the very next record is of a transaction that is undecided.
+    pub fn is_held(&self) -> bool {
+        self.isolation.stable() <= self.offsets.start
+    }
+
+    pub fn has_stable_records(&self) -> bool {
+        self.has_records() && !self.is_held()
+    }
+
     fn gap_end(&self) -> Option<u64> {
-        (!self.has_records() && !self.offsets.is_empty()).then_some(self.offsets.end)
+        (!self.has_records() && !self.offsets.is_empty() && !self.is_held()).then_some(self.offsets.end)
     }
 
     /// Reaches over the holes below an end of the slot, once all that its partition had by then has been read.
@@ -172,7 +194,13 @@ impl Cursor {
         if self.open.as_ref().is_some_and(|(_, page, _)| page.bytes() >= RUN_BYTES) {
             self.close_run();
         }
-        self.looked_at = saved.offset;
+        (self.looked_at, self.gap_due_at) = (saved.offset, self.fetched_at);
+        if saved.record.transaction.is_some() {
+            self.isolation.is_in_use = true;
+            if let Some((doubt, outcome)) = self.committed_in.and_then(|slots| Doubt::of(saved, slots)) {
+                self.isolation.on_record(doubt, outcome);
+            }
+        }
         scratch.clear();
         saved.record.encode_into(scratch);
         let (run, page, next) = self.open.get_or_insert_with(|| {
@@ -188,17 +216,41 @@ impl Cursor {
     /// Its first records, up to the run that reaches `max_bytes`.
     pub fn fetch(&mut self, max_bytes: usize) -> Fetched {
         self.close_run();
+        let (from, stable) = (self.offsets.start, self.isolation.stable());
+        let hidden = self.isolation.hidden_from(from);
+        let is_all_hidden = self.isolation.is_in_use && !self.drop_hidden_runs(&hidden);
         let (mut pages, mut bytes, mut next) = (Vec::new(), 0, None);
         for (run, page) in &self.runs {
-            if bytes >= max_bytes {
+            if bytes >= max_bytes || run.start.max(from) >= stable || is_all_hidden {
                 break;
             }
-            (bytes, next) = (bytes + page.bytes.len(), Some(run.end));
+            (bytes, next) = (bytes + page.bytes.len(), Some(run.end.min(stable)));
             pages.push(page.clone());
         }
         next.into_iter().for_each(|next| self.hand_out_to(next));
-        let gap_end = self.gap_end().inspect(|_| self.gap_due_at = self.fetched_at + BACKOFF);
-        Fetched { gap_end, from: self.offsets.start, to: next, pages }
+        let up_to_stable = (is_all_hidden && self.has_stable_records()).then_some(stable);
+        let gap_end =
+            self.gap_end().or(up_to_stable).inspect(|_| self.gap_due_at = self.fetched_at + BACKOFF);
+        Fetched { gap_end, from, to: next, pages, hidden }
+    }
+
+    /// Makes holes of its first runs, as far as all their records are decided and `hidden`. Says whether it then has one to give.
+    fn drop_hidden_runs(&mut self, hidden: &Hidden) -> bool {
+        let stable = Some(self.offsets.start)..Some(self.isolation.stable());
+        while let Some((run, page)) = self.runs.front() {
+            if page
+                .iter()
+                .flatten()
+                .any(|saved| stable.contains(&saved.record.slot_offset) && !hidden.has(&saved))
+            {
+                return true;
+            } else if Some(run.end) > stable.end {
+                break;
+            }
+            self.hand_out_to(run.end);
+            self.runs.pop_front();
+        }
+        false
     }
 
     /// Drops its records. The walk that was reading for it had got to `next`.
@@ -209,6 +261,7 @@ impl Cursor {
         self.nothing_below = first_dropped.unwrap_or(self.nothing_below);
         (self.runs, self.unread_bytes, self.handed_to) = Default::default();
         self.offsets.end = self.offsets.start;
+        self.isolation.on_dropped(self.offsets.start);
     }
 
     fn hand_out_to(&mut self, offset: u64) {
@@ -234,7 +287,7 @@ mod tests {
     use super::*;
 
     fn cursor_with(slot_offsets: &[u64]) -> Cursor {
-        let mut cursor = Cursor::new(Instant(0), 0);
+        let mut cursor = Cursor::new(Instant(0), 0, None);
         for &number in slot_offsets {
             let record = Record { slot_offset: Some(number), ..Record::new(KeyHash(0), b"van", b"") };
             cursor

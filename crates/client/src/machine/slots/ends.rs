@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidelog_protocol::timing::RETRY;
-use tidelog_protocol::wire::{CallId, End, Jump, Refusal, Request, Response, Routes, SlotEnds};
+use tidelog_protocol::wire::{CallId, End, Jump, Refusal, Request, Response, Routes, SlotEnds, SlotLedger};
 use tidelog_protocol::{FastMap, Instant, Offset, PartitionId, Slots, Stream};
 
 use super::routing::Routing;
@@ -20,13 +20,17 @@ pub(super) struct SlotEnd {
     pub slot_offset: u64,
     /// Where its partition ended at that moment.
     pub offset: Offset,
+    /// No record below this slot offset was of an open transaction.
+    pub stable: u64,
+    /// Its [ledger](Ends::ledger) speaks for the records from this native offset on.
+    pub ledger_from: Offset,
     call: Ticket,
 }
 
 #[cfg(test)]
 impl SlotEnd {
     pub fn at(slot_offset: u64, offset: Offset) -> Self {
-        Self { slot_offset, offset, call: Ticket::default() }
+        Self { slot_offset, offset, stable: slot_offset, ledger_from: offset, call: Ticket::default() }
     }
 }
 
@@ -44,6 +48,9 @@ pub(super) struct Ends {
     /// The calls after this one ask for jumps too. None does until a search needs them.
     jumps_after: Option<Ticket>,
     jumps: FastMap<u32, Vec<Jump>>,
+    /// If there is one, calls ask for the slots' ledgers from this offset on.
+    ledgers_from: Option<Offset>,
+    ledgers: FastMap<u32, SlotLedger>,
     /// From zero to the topic's [first offset](Stream::first_offset), if that is higher. It is every slot's first jump.
     origin: Option<Jump>,
     /// Something has happened since it last chose what to ask.
@@ -62,6 +69,8 @@ impl Ends {
             wanted,
             known,
             jumps_after: None,
+            ledgers_from: None,
+            ledgers: FastMap::default(),
             jumps,
             origin: Some(Jump { from: 0, to: stream.first_offset() }).filter(|it| it.to > 0),
             has_news,
@@ -85,6 +94,23 @@ impl Ends {
     /// Asks for the slots' jumps with their ends from now on.
     pub fn want_jumps(&mut self) {
         self.jumps_after.get_or_insert(self.calls);
+    }
+
+    /// Asks for the slot's ledger too, as far as it is about records from the native offset `from` on.
+    pub fn want_ledger(&mut self, slot: u32, from: Offset) {
+        self.ledgers_from = Some(from);
+        self.want(slot);
+    }
+
+    /// The one that came with the slot's [latest](Self::latest) end, unless it was empty.
+    pub fn ledger(&self, slot: u32) -> Option<&SlotLedger> {
+        self.ledgers.get(&slot)
+    }
+
+    /// Forgets the ledgers that have open transactions, and their slots' ends.
+    pub fn forget_open_ledgers(&mut self) {
+        self.known.retain(|slot, _| self.ledgers.get(slot).is_none_or(|it| it.open.is_empty()));
+        self.ledgers.retain(|_, it| it.open.is_empty());
     }
 
     /// No record of the topic has a lower offset, native or in its slot.
@@ -151,8 +177,12 @@ impl Ends {
         {
             self.open.entry(partition).or_insert_with(|| {
                 self.calls.0 += 1;
-                let request = if self.jumps_after.is_some() { Request::SlotJumps } else { Request::SlotEnds };
-                (endpoints.call(request(partition)), self.calls, now)
+                let request = match (self.ledgers_from, self.jumps_after) {
+                    (Some(from), _) => Request::SlotLedgers(partition, from),
+                    (None, Some(_)) => Request::SlotJumps(partition),
+                    (None, None) => Request::SlotEnds(partition),
+                };
+                (endpoints.call(request), self.calls, now)
             });
         }
     }
@@ -165,14 +195,15 @@ impl Ends {
             self.open.remove(&partition);
             self.has_news = true;
             match answer {
-                Ok(Response::SlotEnds(ends)) => self.on_ends(call, ends),
+                Ok(Response::SlotEnds(ends)) => self.on_ends(call, ends, (Offset::MAX, Vec::new())),
+                Ok(Response::SlotLedgers(ends, from, ledgers)) => self.on_ends(call, ends, (from, ledgers)),
                 Ok(Response::SlotJumps(ends, jumps)) => {
                     for same in jumps.chunk_by(|a, b| a.0 == b.0) {
                         let later =
                             same.iter().map(|(_, it)| Jump { from: it.from.max(self.first_offset()), ..*it });
                         self.jumps.insert(same[0].0, self.origin.into_iter().chain(later).collect());
                     }
-                    self.on_ends(call, ends)
+                    self.on_ends(call, ends, (Offset::MAX, Vec::new()))
                 }
                 Ok(Response::End(End::Sealed(succession))) => {
                     let children = succession.children.iter().map(|it| (it.partition.range, it.partition.id));
@@ -195,12 +226,26 @@ impl Ends {
         Err(error)
     }
 
-    fn on_ends(&mut self, call: Ticket, SlotEnds { offset, first_slot, next }: SlotEnds) {
+    fn on_ends(
+        &mut self,
+        call: Ticket,
+        SlotEnds { offset, first_slot, next, undecided }: SlotEnds,
+        (ledger_from, ledgers): (Offset, Vec<(u32, SlotLedger)>),
+    ) {
+        let (mut undecided, mut ledgers) = (undecided.into_iter().peekable(), ledgers.into_iter().peekable());
         for (slot, slot_offset) in (first_slot..self.slots.count()).zip(next) {
-            let end = SlotEnd { slot_offset, offset, call };
+            let stable = undecided.next_if(|it| it.0 == slot).map_or(slot_offset, |(_, first)| first);
+            let (end, ledger) = (
+                SlotEnd { slot_offset, offset, stable, ledger_from, call },
+                ledgers.next_if(|it| it.0 == slot),
+            );
             let known = self.known.entry(slot).or_insert(end);
-            if call > known.call {
+            if call >= known.call {
                 *known = end;
+                match ledger {
+                    Some((_, ledger)) => self.ledgers.insert(slot, ledger),
+                    None => self.ledgers.remove(&slot),
+                };
             }
         }
     }

@@ -5,6 +5,7 @@
 //! - [`reader`] serves fetches by slot offset, from a [`cursor`] for each slot. [`overtaking`] keeps a backlog in one from
 //!   holding up the others.
 //! - [`search`] finds the native offset at which a slot offset or a time falls, below the [`ends`] that leaders give.
+//! - [`isolation`] keeps uncommitted records in a cursor. [`verdicts`] finds out how a transaction has ended, for any reader.
 //! - [`routing`] knows which partition has each slot.
 
 #![allow(rustdoc::private_intra_doc_links, reason = "the module is private, and this is its map")]
@@ -15,12 +16,14 @@ mod cursor;
 mod ends;
 mod failed_readings;
 mod holes;
+mod isolation;
 mod overtaking;
 mod queue;
 mod reader;
 mod routing;
 mod search;
 mod searches;
+mod verdicts;
 mod writer;
 
 pub use batch::{AppendError, BatchSender, Misnumbered, SlotBatch, TooLarge};
@@ -29,4 +32,5 @@ pub use ends::Ticket as EndsTicket;
 pub use reader::{Fetch, FetchError, SlotReader};
 pub use search::{Found, Mark};
 pub use searches::SearchId;
+pub(crate) use verdicts::{Doubt, Verdict, Verdicts};
 pub use writer::SlotWriter;

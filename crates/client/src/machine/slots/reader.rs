@@ -16,6 +16,7 @@ use super::ends::{Ends, Ticket};
 use super::overtaking::Overtaking;
 use super::search::Place;
 use super::searches::Searches;
+use super::verdicts::Verdicts;
 use super::{Fetched, Found, Mark, SearchId};
 use crate::Error;
 use crate::machine::Endpoints;
@@ -60,6 +61,9 @@ pub struct SlotReader {
     walk: Walk,
     overtaking: Overtaking,
     cursors: FastMap<u32, Cursor>,
+    verdicts: Verdicts,
+    /// It gives the records of transactions that are open or aborted too.
+    reads_uncommitted: bool,
     /// The walk holds about this much, and the cursors as much again.
     buffer_bytes: usize,
     /// How many times the cursors have been aimed.
@@ -84,11 +88,27 @@ impl SlotReader {
             walk,
             overtaking: Overtaking::new(stream, slots, buffer_bytes / 8),
             cursors,
+            verdicts: Verdicts::new(stream, slots),
+            reads_uncommitted: false,
             buffer_bytes,
             fetches: 0,
             wants_turn: false,
             resting_until: None,
         })
+    }
+
+    /// Has it give the records of open and aborted transactions too, or as at first only committed ones.
+    pub fn read_uncommitted(&mut self, wanted: bool) {
+        if std::mem::replace(&mut self.reads_uncommitted, wanted) == wanted || self.cursors.is_empty() {
+            return;
+        }
+        for cursor in std::mem::take(&mut self.cursors).into_values() {
+            if let Source::Searching(id) = cursor.source {
+                self.searches.cancel(id, &mut self.endpoints);
+            }
+        }
+        self.walk.abandon(HashRange::ALL, &mut self.endpoints);
+        self.overtaking.stop(&mut self.endpoints);
     }
 
     /// Begins to look for a place.
@@ -170,7 +190,7 @@ impl SlotReader {
                 return Ok(Fetched::default());
             };
             if let Source::Failed(error) = &cursor.source
-                && !cursor.has_records()
+                && !cursor.has_stable_records()
             {
                 let error = error.clone();
                 self.cursors.remove(&slot);
@@ -194,6 +214,11 @@ impl SlotReader {
         self.ends.get(slot, ticket).map(|end| end.slot_offset)
     }
 
+    /// The same for where its first open transaction begins. That is its end if it has none.
+    pub fn stable_end(&self, slot: u32, ticket: Ticket) -> Option<u64> {
+        self.ends.get(slot, ticket).map(|end| end.stable)
+    }
+
     /// Whether the slot's partition has left such a question unanswered for so long.
     pub fn is_end_overdue(&self, now: Instant, slot: u32, patience: Duration) -> bool {
         slot >= self.slots.count() || self.ends.owed_since(slot).is_some_and(|since| now - since >= patience)
@@ -215,14 +240,19 @@ impl SlotReader {
 
     /// Whether a call has left work that should not wait for the next frame or timer.
     pub fn wants_turn(&self) -> bool {
-        self.wants_turn || self.walk.wants_turn() || self.overtaking.walk.wants_turn()
+        self.wants_turn
+            || self.walk.wants_turn()
+            || self.overtaking.walk.wants_turn()
+            || self.verdicts.wants_turn()
     }
 
     fn aim(&mut self, now: Instant, &Fetch { slot, offset, .. }: &Fetch) {
-        let cursor = self.cursors.entry(slot).or_insert_with(|| Cursor::new(now, offset));
+        let new = || Cursor::new(now, offset, (!self.reads_uncommitted).then_some(self.slots));
+        let cursor = self.cursors.entry(slot).or_insert_with(new);
         cursor.fetched_at = now;
         if !cursor.advance_to(offset) {
-            match std::mem::replace(cursor, Cursor::new(now, offset)).source {
+            self.verdicts.want_nothing_of(slot);
+            match std::mem::replace(cursor, new()).source {
                 Source::Searching(id) => self.searches.cancel(id, &mut self.endpoints),
                 Source::Walk => self.walk.abandon(self.slots.range(slot), &mut self.endpoints),
                 _ => {}
@@ -264,7 +294,7 @@ impl SlotReader {
             cursor.source = Source::Unknown;
         }
         let from = match cursor.source {
-            _ if self.resting_until.is_some() => return,
+            _ if self.resting_until.is_some() || cursor.is_held() => return,
             Source::Unknown if !cursor.has_records() => {
                 cursor.offsets.end = offset;
                 let id = self.searches.begin(slot, Mark::Offset(offset), &mut self.ends);
@@ -297,6 +327,28 @@ impl SlotReader {
 
     /// Deals the walk's records out until the cursors have `max_bytes` that are unread. Returns whether it ran out first.
     fn deal(&mut self, max_bytes: usize) -> bool {
+        let has_run_out = self.deal_records(max_bytes);
+        self.settle_doubts();
+        has_run_out
+    }
+
+    /// A cursor usually meets a transaction's marker by itself. It has others find out only if it has stopped reading, or is far behind.
+    fn settle_doubts(&mut self) {
+        for (slot, cursor) in self.cursors.iter_mut().filter(|(_, it)| it.isolation.is_in_use) {
+            cursor.isolation.consult(&self.verdicts, cursor.offsets.end);
+            let stable = self.ends.latest(*slot).map_or(0, |end| end.stable);
+            let doubt = cursor
+                .isolation
+                .first_undecided()
+                .filter(|_| cursor.is_held() && cursor.last_fetch == self.fetches);
+            match doubt.filter(|doubt| cursor.source != Source::Walk || doubt.slot_offset < stable) {
+                Some(doubt) => self.verdicts.want(doubt, true),
+                None => self.verdicts.want_nothing_of(*slot),
+            }
+        }
+    }
+
+    fn deal_records(&mut self, max_bytes: usize) -> bool {
         let (mut bytes, mut scratch) = (self.unread_bytes(), Vec::new());
         // Records that overtake have room of their own, since the backlog's keep the rest full.
         let room_bytes = (max_bytes + self.buffer_bytes).saturating_sub(bytes);
@@ -323,7 +375,18 @@ impl SlotReader {
                 cursor.park(self.walk.next().lowest(range));
                 self.walk.abandon(range, &mut self.endpoints);
             } else if cursor.has_records() {
-                *cursor = Cursor::new(cursor.fetched_at, cursor.offsets.start);
+                cursor.reset();
+            }
+        }
+    }
+
+    /// If the records have expired, a search will say so.
+    fn on_verdicts_failed(&mut self, error: &Error) {
+        for (slot, cursor) in self.cursors.iter_mut().filter(|(_, cursor)| cursor.is_held()) {
+            self.walk.abandon(self.slots.range(*slot), &mut self.endpoints);
+            cursor.reset();
+            if !matches!(error, Error::Expired { .. }) {
+                cursor.source = Source::Failed(FetchError::Failed(error.clone()));
             }
         }
     }
@@ -372,6 +435,7 @@ impl Endpoint for SlotReader {
 
     fn on_frame(&mut self, Now { instant: now, .. }: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
         if let Some(frame) = self.endpoints.receive(now, conn, body, net)
+            && let Some(frame) = self.verdicts.on_frame(now, conn, frame, &mut self.endpoints, net)
             && let Some(frame) = self.searches.on_frame(now, conn, frame, &mut self.endpoints, net)
         {
             let walk = if Overtaking::wants(&frame) { &mut self.overtaking.walk } else { &mut self.walk };
@@ -390,6 +454,7 @@ impl Endpoint for SlotReader {
             self.walk.on_connections_changed(&self.endpoints);
             self.overtaking.walk.on_connections_changed(&self.endpoints);
             self.searches.on_connections_changed(&self.endpoints);
+            self.verdicts.on_connections_changed(&self.endpoints);
         }
         let ends_due = self.ends.advance(now, &mut self.endpoints).unwrap_or_else(|error| {
             self.searches.fail_unbounded(&error);
@@ -401,6 +466,11 @@ impl Endpoint for SlotReader {
             now
         });
         let walk_due = walk_due.min(self.overtaking.turn(now, &mut self.endpoints, net));
+        let verdicts_due = self.verdicts.turn(now, &mut self.endpoints, net).unwrap_or_else(|error| {
+            self.on_verdicts_failed(&error);
+            now
+        });
+        let walk_due = walk_due.min(verdicts_due);
         let rest_due = self.resting_until.unwrap_or(Instant::NEVER);
         rest_due.min(ends_due).min(searches_due).min(walk_due).min(self.endpoints.tend_reads(now, net))
     }

@@ -29,6 +29,8 @@ pub enum Mark {
     Earliest,
     /// After every record that has been saved so far.
     Latest,
+    /// Its first record of a transaction that is still open, or else the same. It is found without a timestamp.
+    Stable,
     /// Its first record with this [timestamp](Found::timestamp) or a later one. A record that was saved over a second before
     /// this time may be passed over.
     Time(Timestamp),
@@ -86,7 +88,8 @@ pub(super) struct Search {
 impl Search {
     pub fn new(slot: u32, mark: Mark, end: SlotEnd, ends: &Ends) -> Self {
         let past_jumps = if let Mark::Offset(wanted) = mark { ends.past_jumps(slot, wanted) } else { None };
-        Self { past_jumps, ..Self::below(slot, mark, ends.first_offset()..end.slot_offset, end.offset) }
+        let slot_end = if mark == Mark::Stable { end.stable } else { end.slot_offset };
+        Self { past_jumps, ..Self::below(slot, mark, ends.first_offset()..slot_end, end.offset) }
     }
 
     /// In a slot that has had `slot_offsets`, and ends at the native offset `end`.
@@ -183,7 +186,7 @@ impl Search {
         let slot_offset = saved.record.slot_offset.unwrap_or(0);
         let timestamp = saved.record.created_at.unwrap_or(saved.saved_at);
         let is_before = match self.mark {
-            Mark::Earliest | Mark::Latest => false,
+            Mark::Earliest | Mark::Latest | Mark::Stable => false,
             Mark::Time(time) => timestamp < time,
             Mark::Offset(wanted) => slot_offset < wanted,
         };

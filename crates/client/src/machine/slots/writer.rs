@@ -291,6 +291,11 @@ impl<T> SlotWriter<T> {
         topic.routing.partition(self.queues.get(topic.queues.get(&slot)?)?.hash)
     }
 
+    /// For calls that are to share its connection.
+    pub fn endpoints(&mut self) -> &mut Endpoints {
+        &mut self.endpoints
+    }
+
     /// Whether callers should wait before they submit more.
     pub fn is_full(&self) -> bool {
         self.outcomes.held_bytes >= self.buffer_bytes
@@ -360,6 +365,9 @@ impl<T> SlotWriter<T> {
             (AckStatus::Behind, Some(serial)) => settle(queue, serial, Err(AppendError::Behind)),
             (AckStatus::StaleEpoch, Some(serial)) => settle(queue, serial, Err(AppendError::StaleEpoch)),
             (AckStatus::NoRoomForProducer, Some(serial)) => settle(queue, serial, Err(AppendError::NoRoom)),
+            (AckStatus::NotInTransaction, Some(serial)) => {
+                settle(queue, serial, Err(AppendError::NotInTransaction))
+            }
             (AckStatus::Unclaimed, Some(serial)) => settle(queue, serial, Err(AppendError::Unclaimed)),
             (AckStatus::Contested, Some(serial)) => settle(queue, serial, Err(AppendError::Contested)),
             (AckStatus::MayBeStored, Some(serial)) => settle(queue, serial, Err(AppendError::MayBeStored)),
@@ -399,6 +407,7 @@ impl<T> SlotWriter<T> {
                 | AckStatus::NoRoomForProducer
                 | AckStatus::Unclaimed
                 | AckStatus::Contested
+                | AckStatus::NotInTransaction
                 | AckStatus::Misnumbered { .. }
                 | AckStatus::Lapsed(_)
                 | AckStatus::MayBeStored,

@@ -62,6 +62,22 @@ pub(crate) fn append(
         &cx.client_id,
     );
     let habits = library.habits();
+    if theirs.is_transactional {
+        let connection = lock(&connection.idempotent.epoch_bumps).connection();
+        let caution = Caution { connection, ..crate::transactions::batches::caution(habits) };
+        ours.caution = caution;
+        let appending = session.writer.append(&topic.stream, ours, Some(sequence), PATIENCE);
+        return Ok(Numbered {
+            appending,
+            slot,
+            sequence,
+            library,
+            since: Instant::now(),
+            print: None,
+            caution,
+            sums: None,
+        });
+    }
     let print = habits.has(Habit::RenumbersRetries).then(|| {
         let mut all = Fingerprints::default();
         ours.records().for_each(|it| all.add(&it));

@@ -10,19 +10,14 @@ use crate::lock;
 
 /// As in Kafka, a producer that asks again is given a new id.
 pub(crate) async fn init_producer_id(cx: &Context, request: InitProducerIdRequest) -> InitProducerIdResponse {
-    let issued =
-        match request.transactional_id {
-            // Of the errors that would fit, this is the one that no client retries.
-            Some(_) => Err(ResponseError::TransactionalIdAuthorizationFailed),
-            None => cx.session.writer.producer_id_with(&cx.connection.idempotent.spare_ids).await.map_err(
-                |error| match error {
-                    tidelog_client::Error::Refused(Refusal::Denied(_)) => {
-                        ResponseError::ClusterAuthorizationFailed
-                    }
-                    _ => ResponseError::CoordinatorLoadInProgress,
-                },
-            ),
-        };
+    if let Some(id) = &request.transactional_id {
+        return Box::pin(crate::transactions::producers::init(cx, id, &request)).await;
+    }
+    let issued = cx.session.writer.producer_id_with(&cx.connection.idempotent.spare_ids).await;
+    let issued = issued.map_err(|error| match error {
+        tidelog_client::Error::Refused(Refusal::Denied(_)) => ResponseError::ClusterAuthorizationFailed,
+        _ => ResponseError::CoordinatorLoadInProgress,
+    });
     lock(&cx.connection.client.keyless).new_producer = issued.ok();
     lock(&cx.connection.client.keyless).first_of = issued.ok();
     let response = InitProducerIdResponse::default();

@@ -198,6 +198,9 @@ impl Node {
         if caller.node == cx.me {
             return match answer {
                 _ if caller.boot != cx.store.boot() => {}
+                _ if caller.conn == ConnId::COORDINATOR => {
+                    self.shards.on_notices_answered(cx.now.instant, answer, self.map.map())
+                }
                 Answer::Frame(_) if caller.conn == ConnId::SEVERAL => {}
                 Answer::Frame(frame) => self.batcher.hold_answer(caller.conn, *frame),
                 Answer::Acks(acks) => self.batcher.hold_acks(acks),

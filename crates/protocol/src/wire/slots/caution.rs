@@ -26,6 +26,8 @@ pub struct Caution {
     pub may_ignore_answers: bool,
     /// Its request is for several topics. If its leader moves just then, its producer sends that to both nodes, one after the other.
     pub may_be_sent_twice: bool,
+    /// It is stored only as part of its producer's open transaction.
+    pub is_transactional: bool,
     /// Stands for its producer's connection, for as long as every batch there has had a definite answer. Zero is unknown.
     pub connection: u32,
     /// Stands for all that its request has for the topic, if its producer may spread that over other slots at its next try. The

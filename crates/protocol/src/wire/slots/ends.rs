@@ -13,6 +13,8 @@ pub struct SlotEnds {
     pub first_slot: u32,
     /// The next slot offset of each, from that one on.
     pub next: Vec<u64>,
+    /// The slots that have records of an open transaction, ascending, each with the slot offset of the first.
+    pub undecided: Vec<(u32, u64)>,
 }
 
 /// Slot offsets that a forced seal or a restore has passed over. No record that was kept has one.

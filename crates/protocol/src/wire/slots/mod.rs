@@ -5,6 +5,7 @@ mod claims;
 mod ends;
 mod habits;
 mod header;
+mod ledger;
 mod looks;
 mod sequence;
 
@@ -13,5 +14,6 @@ pub use claims::*;
 pub use ends::*;
 pub use habits::*;
 pub use header::*;
+pub use ledger::*;
 pub use looks::*;
 pub use sequence::*;

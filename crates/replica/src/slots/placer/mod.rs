@@ -81,6 +81,8 @@ pub(super) enum Change {
     Accept(RowKey, Request),
     /// A producer's [turn](super::turns) begins. Nor is that.
     Begin(RowKey, u64),
+    /// A slot's [ledger](super::ledger) changes. Nor is that.
+    Ledger(u32, super::ledger::Event),
 }
 
 /// One slot's part.
@@ -117,6 +119,7 @@ impl Change {
             | Self::Land(slot, _)
             | Self::Overflow(slot)
             | Self::Ended(slot, _)
+            | Self::Ledger(slot, _)
             | Self::Spill(slot) => Some(slot),
         }
     }
@@ -139,7 +142,11 @@ impl Placer {
             Change::Overflow(_) => (self.landed, self.has_overflowed) = (BTreeSet::new(), true),
             Change::Spill(_) => self.has_spilled = true,
             Change::Loss(epoch) => self.last_loss = self.last_loss.max(epoch),
-            Change::Refuse(_) | Change::Ended(..) | Change::Accept(..) | Change::Begin(..) => {}
+            Change::Refuse(_)
+            | Change::Ended(..)
+            | Change::Accept(..)
+            | Change::Begin(..)
+            | Change::Ledger(..) => {}
         }
     }
 

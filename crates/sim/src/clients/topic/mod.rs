@@ -1,19 +1,24 @@
 //! The clients of the one topic. Each acts by itself, on dice of its own, until it is told to finish.
 
+mod committed;
 mod consumer;
 mod native;
 mod producer;
 mod renumbering;
 mod resending;
+mod transactor;
 
 use tidelog_client::machine::Endpoints;
 
+pub(crate) use self::committed::CommittedReader;
 pub(crate) use self::consumer::SlotConsumer;
 pub(crate) use self::native::NativeProducer;
 pub(crate) use self::producer::SlotProducer;
 pub use self::producer::{Conduct, Sending};
 pub(crate) use self::renumbering::RenumberingProducer;
 pub(crate) use self::resending::ResendingGateway;
+pub use self::transactor::Transacting;
+pub(crate) use self::transactor::Transactor;
 use super::Client;
 use crate::check::Checker;
 

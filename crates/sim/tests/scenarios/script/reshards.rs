@@ -119,7 +119,10 @@ impl Stage {
 
     #[track_caller]
     fn begin(&mut self, coordinator: PartitionId, reshard: wire::Reshard) -> Reshard {
-        self.change(AdminChange::Reshard(STREAM.into(), reshard));
+        let has_it = |stream| self.map().open_partitions(stream).any(|it| it.id == coordinator);
+        let stream =
+            self.map().streams().find(|it| has_it(it.id)).map_or(STREAM.into(), |it| it.name.clone());
+        self.change(AdminChange::Reshard(stream, reshard));
         self.until(format_args!("{reshard:?} is planned"), |world| {
             world.map().intent_of(coordinator).is_some()
         });

@@ -1,0 +1,279 @@
+//! Finds out how a record's transaction has ended, for a reader that cannot wait to meet its marker.
+//!
+//! The slot's present leader knows which transactions are open, and lists the latest aborts. For a record from before that
+//! list, a *scout* reads on through the slot until it finds the marker. So no table has to grow with history.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::timing::{ACK_TIMEOUT, POLL, RECENT, REQUEST_TIMEOUT};
+use tidelog_protocol::wire::{NodeFrame, SlotLedger, SubscriptionId};
+use tidelog_protocol::{
+    FastMap, HashRange, Instant, Offset, Outcome, RangeMap, SavedRecord, Slots, Stream, TransactionId, marks,
+};
+
+use super::ends::Ends;
+use crate::Error;
+use crate::machine::Endpoints;
+use crate::machine::read::Walk;
+
+/// Above those of any other walk on the same connections.
+const FIRST_SUBSCRIPTION: u64 = 1 << 63;
+const SCOUT_BUFFER_BYTES: usize = 1 << 20;
+/// A slot that is scouted only along with others is given up once it has so many markers that nobody has asked about.
+const MOST_UNWANTED_MARKERS: usize = 1024;
+/// A reader that is likely to meet the marker by itself asks only this often, in case that has been lost.
+const PATIENCE: Duration = REQUEST_TIMEOUT;
+
+/// A record of a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Doubt {
+    pub transaction: TransactionId,
+    pub slot: u32,
+    pub slot_offset: u64,
+    pub offset: Offset,
+}
+
+/// What is known of a [`Doubt`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    Decided(Outcome),
+    /// It was open when the leader last answered.
+    Open,
+    /// The leader has yet to be asked.
+    Unknown,
+    /// It has ended, but only the log says how.
+    Unlisted,
+}
+
+#[derive(Debug)]
+pub(crate) struct Verdicts {
+    slots: Slots,
+    ends: Ends,
+    wanted: BTreeMap<u32, Wanted>,
+    scout: Walk,
+    scouted: BTreeMap<u32, Scouted>,
+    /// The scout stops if it has not been needed by then.
+    scouting_until: Instant,
+    wants_turn: bool,
+}
+
+#[derive(Debug)]
+struct Wanted {
+    doubt: Doubt,
+    is_urgent: bool,
+    /// Since when, and when the leader is next asked. A turn sets them.
+    times: Option<(Instant, Instant)>,
+}
+
+/// Every marker of one slot from a native offset on, as far as the scout has got.
+#[derive(Debug)]
+struct Scouted {
+    from: Offset,
+    markers: FastMap<TransactionId, (Outcome, Offset)>,
+}
+
+impl Doubt {
+    /// With its outcome if it is a marker. `None` if it is of no transaction.
+    #[inline]
+    pub fn of(saved: &SavedRecord<'_>, slots: Slots) -> Option<(Self, Option<Outcome>)> {
+        let (part, slot_offset) = saved.record.transaction.zip(saved.record.slot_offset)?;
+        let slot = slots.of_hash(saved.record.hash);
+        Some((Self { transaction: part.id(), slot, slot_offset, offset: saved.offset }, part.outcome()))
+    }
+}
+
+impl Verdict {
+    pub fn outcome(self) -> Option<Outcome> {
+        if let Self::Decided(outcome) = self { Some(outcome) } else { None }
+    }
+}
+
+impl Verdicts {
+    pub fn new(stream: &Stream, slots: Slots) -> Self {
+        Self {
+            slots,
+            ends: Ends::new(stream, slots),
+            wanted: BTreeMap::new(),
+            scout: Walk::new(stream, true, SCOUT_BUFFER_BYTES).for_probes(FIRST_SUBSCRIPTION),
+            scouted: BTreeMap::new(),
+            scouting_until: Instant::NEVER,
+            wants_turn: false,
+        }
+    }
+
+    pub fn of(&self, Doubt { transaction, slot, slot_offset, offset }: Doubt) -> Verdict {
+        let scouted = self.scouted.get(&slot);
+        if let Some((outcome, _)) = scouted.and_then(|it| it.markers.get(&transaction)) {
+            return Verdict::Decided(*outcome);
+        }
+        let empty = SlotLedger::default();
+        let Some(end) = self.ends.latest(slot) else { return Verdict::Unknown };
+        let ledger = self.ends.ledger(slot).unwrap_or(&empty);
+        if ledger.open.iter().any(|it| it.id == transaction) {
+            return Verdict::Open;
+        } else if !(end.ledger_from..end.offset).contains(&offset) {
+            return Verdict::Unknown;
+        } else if ledger.aborted.binary_search(&transaction).is_ok() {
+            return Verdict::Decided(Outcome::Aborted);
+        } else if offset >= ledger.listed_from.max(ledger.jumped_to) {
+            return Verdict::Decided(Outcome::Committed);
+        }
+
+        // A loss aborts what is open, and writes no marker. Otherwise only compaction removes one, and only a commit's.
+        let is_before_a_jump = offset < ledger.jumped_to;
+        let last_place = if is_before_a_jump { ledger.jumped_to } else { end.offset };
+        let has_no_marker =
+            scouted.is_some_and(|it| it.from <= offset) && self.scouted_to(slot) >= last_place;
+        match has_no_marker {
+            false => Verdict::Unlisted,
+            true if is_before_a_jump || slot_offset < ledger.lost_below => Verdict::Decided(Outcome::Aborted),
+            true => Verdict::Decided(Outcome::Committed),
+        }
+    }
+
+    /// Goes on finding out about this record, and no longer about any other of its slot. Unless it `is_urgent`, its reader
+    /// may yet come to the marker.
+    pub fn want(&mut self, doubt: Doubt, is_urgent: bool) {
+        if self.wanted.get(&doubt.slot).is_none_or(|it| it.doubt != doubt || is_urgent && !it.is_urgent) {
+            self.wanted.insert(doubt.slot, Wanted { doubt, is_urgent, times: None });
+            self.wants_turn = true;
+        }
+    }
+
+    pub fn want_nothing_of(&mut self, slot: u32) {
+        self.wanted.remove(&slot);
+    }
+
+    /// Forgets what leaders have said of slots that had open transactions. So [`Verdict::Open`] is then no older than this.
+    pub fn forget_open(&mut self) {
+        self.wanted.clear();
+        self.ends.forget_open_ledgers();
+    }
+
+    pub fn wants_turn(&self) -> bool {
+        self.wants_turn || self.scout.wants_turn()
+    }
+
+    pub fn is_scouts(id: SubscriptionId) -> bool {
+        id.0 >= FIRST_SUBSCRIPTION
+    }
+
+    /// Takes in a frame if it is the scout's, and otherwise gives it back.
+    pub fn on_frame(
+        &mut self,
+        now: Instant,
+        conn: ConnId,
+        frame: NodeFrame,
+        endpoints: &mut Endpoints,
+        net: &mut dyn Network,
+    ) -> Option<NodeFrame> {
+        if !matches!(frame, NodeFrame::Push(id, _) if Self::is_scouts(id)) {
+            return Some(frame);
+        }
+        self.scout.on_frame(now, conn, frame, endpoints, net);
+        None
+    }
+
+    pub fn on_connections_changed(&mut self, endpoints: &Endpoints) {
+        self.scout.on_connections_changed(endpoints);
+    }
+
+    /// Does what is due, and says when something next is. After an error, nothing is wanted.
+    pub fn turn(
+        &mut self,
+        now: Instant,
+        endpoints: &mut Endpoints,
+        net: &mut dyn Network,
+    ) -> Result<Instant, Error> {
+        self.wants_turn = false;
+        let due =
+            self.ask_leaders(now, endpoints).and_then(|due| Ok(due.min(self.scout(now, endpoints, net)?)));
+        due.inspect_err(|_| {
+            self.wanted.clear();
+            self.stop_scouting(endpoints);
+        })
+    }
+
+    fn ask_leaders(&mut self, now: Instant, endpoints: &mut Endpoints) -> Result<Instant, Error> {
+        self.ends.advance(now, endpoints)?;
+        let (mut wanted, mut due) = (std::mem::take(&mut self.wanted), Instant::NEVER);
+        wanted.retain(|_, it| self.of(it.doubt).outcome().is_none());
+        let from = wanted.values().map(|it| it.doubt.offset).min().unwrap_or(0);
+        for Wanted { doubt, is_urgent, times } in wanted.values_mut() {
+            if self.of(*doubt) == Verdict::Unlisted {
+                continue;
+            }
+            let (since, ask_at) = times.get_or_insert((now, if *is_urgent { now } else { now + PATIENCE }));
+            if *ask_at <= now {
+                self.ends.want_ledger(doubt.slot, from);
+                *ask_at = now
+                    + if *is_urgent { ((now - *since) / 2).clamp(2 * POLL, ACK_TIMEOUT) } else { PATIENCE };
+            }
+            due = due.min(*ask_at);
+        }
+        self.wanted = wanted;
+        Ok(due.min(self.ends.advance(now, endpoints)?))
+    }
+
+    fn scout(
+        &mut self,
+        now: Instant,
+        endpoints: &mut Endpoints,
+        net: &mut dyn Network,
+    ) -> Result<Instant, Error> {
+        let doubts = self.wanted.values().map(|it| it.doubt);
+        let mut unlisted = Vec::from_iter(doubts.filter(|it| self.of(*it) == Verdict::Unlisted));
+        if !unlisted.is_empty() {
+            self.scouting_until = now + RECENT;
+        } else if self.scouting_until <= now {
+            self.stop_scouting(endpoints);
+        }
+        unlisted.iter().for_each(|doubt| self.aim_scout(*doubt, endpoints));
+        let due = self.scout.turn_beside_others(now, endpoints, net)?;
+        while !unlisted.is_empty()
+            && let Some(records) = self.scout.poll()
+        {
+            for (marker, outcome) in records.iter().filter_map(|saved| Doubt::of(&saved, self.slots)) {
+                if let Some((scouted, outcome)) = self.scouted.get_mut(&marker.slot).zip(outcome) {
+                    scouted.markers.insert(marker.transaction, (outcome, marker.offset));
+                }
+            }
+            unlisted.retain(|it| self.of(*it) == Verdict::Unlisted);
+        }
+        let is_unwanted = |slot: &u32, it: &mut Scouted| {
+            it.markers.len() > MOST_UNWANTED_MARKERS && !self.wanted.contains_key(slot)
+        };
+        for (slot, _) in self.scouted.extract_if(.., is_unwanted) {
+            self.scout.abandon(self.slots.range(slot), endpoints);
+        }
+        Ok(if self.scout.wants_turn() { now } else { due.min(self.scouting_until) })
+    }
+
+    fn aim_scout(&mut self, Doubt { slot, offset, .. }: Doubt, endpoints: &mut Endpoints) {
+        let scouted_to = self.scouted_to(slot);
+        match self.scouted.get_mut(&slot).filter(|it| (it.from..=scouted_to).contains(&offset)) {
+            Some(scouted) if scouted.from == offset => {}
+            Some(scouted) => {
+                scouted.from = offset;
+                scouted.markers.retain(|_, (_, at)| *at >= offset);
+            }
+            None => {
+                marks::reached("a reader scouted for a transaction's marker");
+                self.scouted.insert(slot, Scouted { from: offset, markers: FastMap::default() });
+                self.scout.adopt(self.slots.range(slot), &RangeMap::filled(offset), endpoints);
+            }
+        }
+    }
+
+    fn scouted_to(&self, slot: u32) -> Offset {
+        self.scout.next().lowest(self.slots.range(slot))
+    }
+
+    fn stop_scouting(&mut self, endpoints: &mut Endpoints) {
+        self.scouted.clear();
+        self.scout.abandon(HashRange::ALL, endpoints);
+        self.scouting_until = Instant::NEVER;
+    }
+}

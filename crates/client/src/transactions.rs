@@ -1,0 +1,148 @@
+//! Kafka's transactions, for the gateways: asking their coordinators, and telling which records count.
+
+use std::collections::BTreeMap;
+use std::task::Poll;
+
+use tidelog_protocol::net::{ConnId, Endpoint, Network};
+use tidelog_protocol::wire::kafka_transaction::{self, Action, Answer, Summary};
+use tidelog_protocol::wire::{GroupRequest, GroupResponse};
+use tidelog_protocol::{Instant, Now, Outcome, SavedRecord, Slots, Stream};
+
+use crate::machine::{Doubt, Endpoints, Verdict, Verdicts};
+use crate::{Admin, Client, Driver, Error};
+
+impl Admin {
+    /// Asks anything of the coordinator of a transactional id, or of a group. The inner result is that one's answer.
+    pub async fn ask_about_transaction(
+        &self,
+        name: &str,
+        action: Action,
+    ) -> Result<Result<Answer, kafka_transaction::Error>, Error> {
+        self.ask_shard(kafka_transaction::Request::new(name, action)).await
+    }
+
+    /// Every transactional id that is open to these credentials.
+    pub async fn transactional_ids(&self) -> Result<Vec<(String, Summary)>, Error> {
+        let mut all = Vec::new();
+        for shard in 0.. {
+            let request =
+                kafka_transaction::Request { shard, ..kafka_transaction::Request::new("", Action::List) };
+            let Ok(Answer::Listing(ids, shards)) = self.ask_shard(request).await? else {
+                return Err(Error::Protocol);
+            };
+            all.extend(ids);
+            if shard + 1 >= shards {
+                break;
+            }
+        }
+        Ok(all)
+    }
+
+    async fn ask_shard(
+        &self,
+        request: kafka_transaction::Request,
+    ) -> Result<Result<Answer, kafka_transaction::Error>, Error> {
+        match self.ask_group(GroupRequest::Transaction(request.into())).await? {
+            GroupResponse::Transaction(answer) => Ok(answer),
+            _ => Err(Error::Protocol),
+        }
+    }
+}
+
+/// Tells which of a topic's records count, for a gateway that reads pages by itself. A [`Reader`](crate::Reader) needs none.
+#[derive(Debug)]
+pub struct TransactionScreen {
+    slots: Slots,
+    driver: Driver<Asking>,
+}
+
+#[derive(Debug)]
+struct Asking {
+    endpoints: Endpoints,
+    verdicts: Verdicts,
+    failure: Option<Error>,
+}
+
+impl Client {
+    /// One with connections of its own, unless the stream is not a topic.
+    ///
+    /// # Panics
+    /// Outside a tokio runtime.
+    pub fn transaction_screen(&self, topic: &Stream) -> Option<TransactionScreen> {
+        let slots = topic.hash.slots()?;
+        let asking =
+            Asking { endpoints: self.endpoints(), verdicts: Verdicts::new(topic, slots), failure: None };
+        Some(TransactionScreen { slots, driver: Driver::spawn(self, asking) })
+    }
+}
+
+impl TransactionScreen {
+    /// For each of a partition's `records` up to the first whose transaction is open, whether it counts. Markers and aborted
+    /// records do not. It waits out any outage.
+    pub async fn counts(&mut self, records: &[SavedRecord<'_>]) -> Result<Vec<bool>, Error> {
+        self.driver.with(|it, _| it.verdicts.forget_open());
+        let doubts = Vec::from_iter(records.iter().map(|saved| Doubt::of(saved, self.slots)));
+        let markers = doubts
+            .iter()
+            .flatten()
+            .filter_map(|(it, outcome)| Some(((it.slot, it.transaction), (*outcome)?)));
+        let (mut outcomes, mut counts) = (BTreeMap::from_iter(markers), Vec::new());
+        for found in doubts {
+            let Some((doubt, None)) = found else {
+                counts.push(found.is_none());
+                continue;
+            };
+            let known = outcomes.get(&(doubt.slot, doubt.transaction)).copied();
+            let Some(outcome) = (if known.is_some() { known } else { self.outcome_of(doubt).await? }) else {
+                break;
+            };
+            outcomes.insert((doubt.slot, doubt.transaction), outcome);
+            counts.push(outcome == Outcome::Committed);
+        }
+        Ok(counts)
+    }
+
+    async fn outcome_of(&self, doubt: Doubt) -> Result<Option<Outcome>, Error> {
+        let poll = |Asking { verdicts, failure, .. }: &mut Asking, _| {
+            failure.take().map_or(Ok(()), Err)?;
+            match verdicts.of(doubt) {
+                Verdict::Unknown | Verdict::Unlisted => {
+                    verdicts.want(doubt, true);
+                    Poll::Pending
+                }
+                verdict => {
+                    verdicts.want_nothing_of(doubt.slot);
+                    Poll::Ready(Ok(verdict.outcome()))
+                }
+            }
+        };
+        self.driver.poll(poll, |it, _| it.verdicts.wants_turn()).await
+    }
+}
+
+impl Endpoint for Asking {
+    fn on_bytes(&mut self, now: Now, conn: ConnId) {
+        self.endpoints.on_bytes(now, conn);
+    }
+
+    fn on_frame(&mut self, Now { instant: now, .. }: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
+        if let Some(frame) = self.endpoints.receive(now, conn, body, net) {
+            self.verdicts.on_frame(now, conn, frame, &mut self.endpoints, net);
+        }
+    }
+
+    fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
+        self.endpoints.on_closed(now, conn, net);
+    }
+
+    fn turn(&mut self, Now { instant: now, .. }: Now, net: &mut dyn Network) -> Instant {
+        if self.endpoints.take_changed() {
+            self.verdicts.on_connections_changed(&self.endpoints);
+        }
+        let due = self.verdicts.turn(now, &mut self.endpoints, net).unwrap_or_else(|error| {
+            self.failure = Some(error);
+            now
+        });
+        due.min(self.endpoints.tend_reads(now, net))
+    }
+}

@@ -1,0 +1,61 @@
+//! Committing a group's offsets as part of a transaction.
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::offset_commit_request::OffsetCommitRequestPartition;
+use kafka_protocol::messages::txn_offset_commit_response::{
+    TxnOffsetCommitResponsePartition, TxnOffsetCommitResponseTopic,
+};
+use kafka_protocol::messages::{TxnOffsetCommitRequest, TxnOffsetCommitResponse};
+use tidelog_protocol::wire::kafka_group::Offsets;
+use tidelog_protocol::wire::kafka_transaction::Action;
+
+use super::{change, code, producer};
+use crate::context::Context;
+use crate::groups::{commits, speaker};
+
+pub(crate) async fn commit(cx: &Context, request: TxnOffsetCommitRequest) -> TxnOffsetCommitResponse {
+    let (mut offsets, mut topics) = (Offsets::new(), Vec::new());
+    for wanted in &request.topics {
+        let topic = cx.topic(&wanted.name).await;
+        let partitions = wanted.partitions.iter().map(|it| {
+            let plain = OffsetCommitRequestPartition::default()
+                .with_partition_index(it.partition_index)
+                .with_committed_offset(it.committed_offset)
+                .with_committed_metadata(it.committed_metadata.clone());
+            let added = topic
+                .as_ref()
+                .map_err(|error| *error)
+                .and_then(|topic| commits::add(topic, &plain, None, &mut offsets));
+            TxnOffsetCommitResponsePartition::default()
+                .with_partition_index(it.partition_index)
+                .with_error_code(code(cx, 0, &added))
+        });
+        topics.push(
+            TxnOffsetCommitResponseTopic::default()
+                .with_name(wanted.name.clone())
+                .with_partitions(partitions.collect()),
+        );
+    }
+    if offsets.is_empty() {
+        return TxnOffsetCommitResponse::default().with_topics(topics);
+    }
+
+    let (generation, instance) =
+        (request.generation_id_or_member_epoch, request.group_instance_id.as_deref());
+    let names_a_member = generation >= 0 || !request.member_id.is_empty() || instance.is_some();
+    let member = names_a_member.then(|| speaker(&request.member_id, instance, generation));
+    let producer = producer(request.producer_id, request.producer_epoch);
+    let stage = |stamp| Action::Stage(stamp, producer, member.clone(), offsets.clone());
+    let staged = Box::pin(change(cx, (&request.group_id, |it| &mut it.staging_stamps), stage)).await;
+    let staged = staged.map_err(|error| match error {
+        ResponseError::TransactionalIdAuthorizationFailed => ResponseError::GroupAuthorizationFailed,
+        ResponseError::StaleMemberEpoch | ResponseError::FencedMemberEpoch => {
+            ResponseError::IllegalGeneration
+        }
+        ResponseError::GroupMaxSizeReached => ResponseError::InvalidCommitOffsetSize,
+        error => error,
+    });
+    let sound = topics.iter_mut().flat_map(|topic| &mut topic.partitions).filter(|it| it.error_code == 0);
+    sound.for_each(|it| it.error_code = code(cx, i16::MAX, &staged));
+    TxnOffsetCommitResponse::default().with_topics(topics)
+}

@@ -1,0 +1,123 @@
+//! What a transactional producer asks of its coordinator: to start, to add to its transaction, and to end that.
+
+use std::time::Duration;
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::add_partitions_to_txn_response::{
+    AddPartitionsToTxnPartitionResult, AddPartitionsToTxnTopicResult,
+};
+use kafka_protocol::messages::{
+    AddOffsetsToTxnRequest, AddOffsetsToTxnResponse, AddPartitionsToTxnRequest, AddPartitionsToTxnResponse,
+    EndTxnRequest, EndTxnResponse, InitProducerIdRequest, InitProducerIdResponse, ProducerId,
+};
+use tidelog_protocol::Outcome;
+use tidelog_protocol::wire::Nonce;
+use tidelog_protocol::wire::kafka_group::Stamp;
+use tidelog_protocol::wire::kafka_transaction::{Action, Answer, Init, Participants};
+
+use super::{Result, ask, code, producer, trouble};
+use crate::context::Context;
+use crate::topic::Topic;
+
+async fn change(cx: &Context, id: &str, action: impl Fn(Stamp) -> Action) -> Result<Answer> {
+    Box::pin(super::change(cx, (id, |it| &mut it.transaction_stamps), action)).await
+}
+
+pub(crate) async fn init(cx: &Context, id: &str, request: &InitProducerIdRequest) -> InitProducerIdResponse {
+    let starting = async {
+        let former = match (request.producer_id.0, request.producer_epoch) {
+            _ if !super::are_served() => return Err(ResponseError::UnsupportedVersion),
+            (-1, -1) => None,
+            (0.., 0..) => Some(producer(request.producer_id, request.producer_epoch)),
+            _ => return Err(ResponseError::InvalidRequest),
+        };
+        let spare_id =
+            cx.session.writer.producer_id_with(&cx.connection.idempotent.spare_ids).await.map_err(trouble)?;
+        let timeout = Duration::from_millis(request.transaction_timeout_ms.max(0) as u64);
+        let init = Init { nonce: Nonce(rand::random()), spare_id, former, timeout };
+        change(cx, id, |stamp| Action::Init(stamp, init)).await
+    };
+    let response = InitProducerIdResponse::default();
+    match starting.await {
+        Ok(Answer::Producer(it)) => {
+            response.with_producer_id(ProducerId(it.id as i64)).with_producer_epoch(it.epoch as i16)
+        }
+        other => {
+            let failure = other.and(Result::<()>::Err(ResponseError::UnknownServerError));
+            response.with_producer_epoch(-1).with_error_code(code(cx, 4, &failure))
+        }
+    }
+}
+
+/// As in Kafka, it adds all the slots or none.
+pub(crate) async fn add_slots(
+    cx: &Context,
+    request: AddPartitionsToTxnRequest,
+) -> AddPartitionsToTxnResponse {
+    let (mut more, mut topics) = (Participants::default(), Vec::new());
+    for wanted in request.v3_and_below_topics {
+        let topic = cx.topic(&wanted.name).await;
+        let results = wanted.partitions.iter().map(|&index| {
+            let added =
+                topic.as_ref().map_err(|error| *error).and_then(|topic| add_slot(topic, index, &mut more));
+            AddPartitionsToTxnPartitionResult::default()
+                .with_partition_index(index)
+                .with_partition_error_code(match added {
+                    Err(ResponseError::RequestTimedOut) => ResponseError::CoordinatorNotAvailable.code(),
+                    added => code(cx, 0, &added),
+                })
+        });
+        let results = results.collect();
+        topics.push(
+            AddPartitionsToTxnTopicResult::default()
+                .with_name(wanted.name)
+                .with_results_by_partition(results),
+        );
+    }
+
+    let id = &request.v3_and_below_transactional_id;
+    let producer = producer(request.v3_and_below_producer_id, request.v3_and_below_producer_epoch);
+    let mut added =
+        match topics.iter().flat_map(|it| &it.results_by_partition).all(|it| it.partition_error_code == 0) {
+            true if !more.topics.is_empty() => {
+                change(cx, id, |stamp| Action::Add(stamp, producer, more.clone())).await
+            }
+            _ => Err(ResponseError::OperationNotAttempted),
+        };
+    // A caller that may use the id has been refused for one of the topics.
+    if added == Err(ResponseError::TransactionalIdAuthorizationFailed)
+        && ask(cx, id, Action::Describe).await.is_ok()
+    {
+        added = Err(ResponseError::TopicAuthorizationFailed);
+    }
+    let sound = topics
+        .iter_mut()
+        .flat_map(|it| &mut it.results_by_partition)
+        .filter(|it| it.partition_error_code == 0);
+    sound.for_each(|it| it.partition_error_code = code(cx, 2, &added));
+    AddPartitionsToTxnResponse::default().with_results_by_topic_v3_and_below(topics)
+}
+
+fn add_slot(Topic { stream, slots, .. }: &Topic, index: i32, more: &mut Participants) -> Result<()> {
+    let slot = u32::try_from(index)
+        .ok()
+        .filter(|it| *it < slots.count())
+        .ok_or(ResponseError::UnknownTopicOrPartition)?;
+    more.topics.entry(stream.id).or_insert_with(|| (stream.name.clone(), [].into())).1.insert(slot);
+    Ok(())
+}
+
+pub(crate) async fn add_group(cx: &Context, request: AddOffsetsToTxnRequest) -> AddOffsetsToTxnResponse {
+    let producer = producer(request.producer_id, request.producer_epoch);
+    let more = Participants { groups: [request.group_id.to_string()].into(), ..Participants::default() };
+    let added =
+        change(cx, &request.transactional_id, |stamp| Action::Add(stamp, producer, more.clone())).await;
+    AddOffsetsToTxnResponse::default().with_error_code(code(cx, 2, &added))
+}
+
+pub(crate) async fn end(cx: &Context, request: EndTxnRequest) -> EndTxnResponse {
+    let producer = producer(request.producer_id, request.producer_epoch);
+    let outcome = if request.committed { Outcome::Committed } else { Outcome::Aborted };
+    let ended = change(cx, &request.transactional_id, |stamp| Action::End(stamp, producer, outcome)).await;
+    EndTxnResponse::default().with_error_code(code(cx, 2, &ended))
+}

@@ -1,0 +1,78 @@
+//! Carrying a transaction coordinator's notices to partitions and groups, and their answers back.
+//!
+//! They travel as the questions of a client on [`ConnId::COORDINATOR`], so they are routed and redirected as those are, and
+//! need no credit.
+
+use tidelog_control::Map;
+use tidelog_groups::{Addressee, Receipt, Whereabouts};
+use tidelog_protocol::net::ConnId;
+use tidelog_protocol::wire::kafka_transaction::{Action, Notice, Request};
+use tidelog_protocol::wire::{
+    Ack, AckStatus, Call, CallId, End, GroupRequest, GroupResponse, NodeFrame, Response, Tag,
+};
+use tidelog_protocol::{Instant, Located, StreamId, TransactionId};
+use tidelog_replica::{Answer, PartitionRequest, Question, SlotNotice, Task};
+
+use super::CoordinatorShards;
+use crate::clients::caller_on;
+use crate::context::{Context, Effect};
+
+pub(super) fn locate(stream: StreamId, slot: u32, map: &Map) -> Whereabouts {
+    match map.stream(stream).map(|it| it.hash.slots().filter(|slots| slot < slots.count())) {
+        Some(Some(slots)) => map
+            .open_at(stream, slots.range(slot).first())
+            .map_or(Whereabouts::Unknown, |it| Whereabouts::At(it.id)),
+        None if !map.has_deleted(stream) => Whereabouts::Unknown,
+        _ => Whereabouts::Gone,
+    }
+}
+
+pub(super) fn send(id: CallId, to: Addressee, notice: Notice, cx: &mut Context) {
+    let caller = caller_on(ConnId::COORDINATOR, cx);
+    cx.effects.push_back(match to {
+        Addressee::Slots(stream, partition, slots) => {
+            let question = Question::Notice(Box::new(SlotNotice { stream, slots, notice }));
+            Effect::Route(PartitionRequest { caller, hops: 0, task: Task::Ask(id, partition, question) })
+        }
+        Addressee::Group(group) => {
+            let request = GroupRequest::Transaction(Request::new(&group, Action::Notify(notice)).into());
+            Effect::AskCoordinator(Call { caller, id }, request.into())
+        }
+    });
+}
+
+impl CoordinatorShards {
+    pub fn on_notices_answered(&mut self, now: Instant, answer: Answer, map: &Map) {
+        let frame = match answer {
+            Answer::Frame(frame) => *frame,
+            Answer::Acks(acks) => {
+                for (_, Ack { tag: Tag(high, low), status }) in acks.iter() {
+                    let is_saved = matches!(status, AckStatus::Committed { .. });
+                    let call = CallId(u64::from(high) << 32 | u64::from(low));
+                    self.on_receipt(now, call, if is_saved { Receipt::Saved } else { Receipt::Failed });
+                }
+                return;
+            }
+        };
+        let NodeFrame::Reply(call, reply) = frame else { return };
+        let slots_of = |Located { partition, .. }: &Located| {
+            Some((map.stream(partition.stream)?.hash.slots()?.within(partition.range), partition.id))
+        };
+        let receipt = match reply {
+            Ok(Response::Group(GroupResponse::Transaction(Ok(_)))) => Receipt::Saved,
+            Ok(Response::End(End::Sealed(it))) => {
+                Receipt::Sealed(it.children.iter().filter_map(slots_of).collect())
+            }
+            _ => Receipt::Failed,
+        };
+        self.on_receipt(now, call, receipt);
+    }
+
+    /// A call names its shard as a transaction's id does.
+    fn on_receipt(&mut self, now: Instant, call: CallId, receipt: Receipt) {
+        let shard = self.shards.get_mut(TransactionId(call.0).shard() as usize);
+        if let Some((coordinator, replica)) = shard.and_then(|shard| shard.membership.office_mut()) {
+            coordinator.on_receipt(now, call, receipt, &replica.state().0);
+        }
+    }
+}

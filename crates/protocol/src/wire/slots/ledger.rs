@@ -1,0 +1,32 @@
+//! What a slot's leader tells readers about its transactions.
+
+use serde::{Deserialize, Serialize};
+
+use crate::wire::kafka_transaction::Producer;
+use crate::{Offset, TransactionId};
+
+/// One slot's transactions, at the moment of the [`SlotEnds`](super::SlotEnds) that this came with.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotLedger {
+    /// Those that are open.
+    pub open: Vec<OpenTransaction>,
+    /// The aborted ones, ascending. It has all whose markers lie at or above both `listed_from` and the offset that was asked about.
+    pub aborted: Vec<TransactionId>,
+    /// Only the log says how a transaction ended below this native offset.
+    pub listed_from: Offset,
+    /// Where the slot went on after its latest jump. Whatever was open before that is aborted, and has no marker.
+    pub jumped_to: Offset,
+    /// A marker below this slot offset may have been in a partition that has been given up.
+    pub lost_below: u64,
+}
+
+/// A transaction that a slot takes writes of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenTransaction {
+    /// Its id.
+    pub id: TransactionId,
+    /// Its producer.
+    pub producer: Producer,
+    /// The slot offset of its first record, if it has any.
+    pub first: Option<u64>,
+}

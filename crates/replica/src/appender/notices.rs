@@ -1,0 +1,62 @@
+//! Putting a transaction coordinator's notice in the draft: its changes to the slots' ledgers, and its markers.
+
+use tidelog_consensus::Surroundings;
+use tidelog_protocol::Record;
+use tidelog_protocol::wire::{AckStatus, CallId, Caller, Tag, WriteAcks};
+
+use super::{Appender, Draft, MAX_SENT_BYTES};
+use crate::state::State;
+use crate::{SlotNotice, Spec};
+
+/// What a marker counts as, among the records as they were sent.
+const MARKER_BYTES: usize = 16;
+
+impl Appender {
+    /// Its ack waits for the draft, and has the call's id for a tag.
+    pub fn add_notice(
+        &mut self,
+        draft: &mut Draft<'_>,
+        (caller, CallId(call), notice): (Caller, CallId, &SlotNotice),
+        (spec, state): (&Spec, &State),
+        around: &mut Surroundings<'_>,
+    ) {
+        let status = match self.hear(draft, notice, (spec, state), around) {
+            Some(()) => {
+                AckStatus::Committed { first_seq: 0, next_seq: 0, first_offset: 0, skipped: Vec::new() }
+            }
+            None => AckStatus::Busy,
+        };
+        let mut acks = WriteAcks::with_capacity(spec.id, 1);
+        acks.push(caller.conn, Tag((call >> 32) as u32, call as u32), status);
+        draft.acks.push((caller, acks));
+    }
+
+    /// `None` if some of the slots have not taken it in. It will then be sent again.
+    fn hear(
+        &mut self,
+        draft: &mut Draft<'_>,
+        &SlotNotice { stream, slots: ref told, notice }: &SlotNotice,
+        (spec, state): (&Spec, &State),
+        around: &mut Surroundings<'_>,
+    ) -> Option<()> {
+        let slots = spec.hash.slots().filter(|_| stream == spec.stream && !draft.awaits_migration)?;
+        let own = spec.slots_within(spec.range);
+        for &slot in told {
+            let ledgers = &mut self.stamper.ledgers;
+            let fits = draft.sent_bytes < MAX_SENT_BYTES / 2;
+            (fits && own.contains(&slot) && ledgers.has_room((slots, slot), notice, &state.slots))
+                .then_some(())?;
+            for part in ledgers.hear((slots, slot), notice, draft.block.next_offset(), &state.slots) {
+                let marker = Record {
+                    explicit_hash: true,
+                    null_key: true,
+                    null_value: true,
+                    transaction: Some(part),
+                    ..Record::new(slots.place(slot, &[]), &[], &[])
+                };
+                self.push(draft, (&marker, MARKER_BYTES), (spec, state), around);
+            }
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,132 @@
+//! A leader's judgement of coordinators' notices, and of transactional batches.
+
+use tidelog_protocol::wire::kafka_transaction::{News, Notice, Producer};
+use tidelog_protocol::wire::{AckStatus, Sequence};
+use tidelog_protocol::{FastMap, Offset, Outcome, Slots, TransactionId, TransactionPart, marks};
+
+use super::{Event, Ledger};
+use crate::slots::SlotTable;
+use crate::slots::placer::Change;
+
+/// A topic's slots share these equally. Every piece of a state transfer has whole ledgers, so they must stay small.
+const LISTED_ABORTS: u32 = 1 << 14;
+const ENTRIES: u32 = 1 << 19;
+/// However few slots there are.
+const MOST_LISTED_ABORTS_A_SLOT: u32 = 128;
+const MOST_ENTRIES_A_SLOT: u32 = 1 << 14;
+
+/// The ledgers as they will be once this leader's entries are applied. It lives for one term, in which nothing else changes them.
+#[derive(Default)]
+pub(crate) struct Ledgers {
+    ahead: FastMap<u32, Ledger>,
+    /// What the draft does to them.
+    events: Vec<(u32, Event)>,
+}
+
+impl Ledgers {
+    /// The transaction that a batch belongs to.
+    pub fn admit(
+        &self,
+        slot: u32,
+        sequence: Sequence,
+        table: &SlotTable,
+    ) -> Result<TransactionId, AckStatus> {
+        match self.get(slot, table).and_then(|ledger| ledger.entries.get(&sequence.producer)) {
+            Some(entry) if entry.is_open && entry.epoch == sequence.epoch => Ok(entry.transaction),
+            Some(entry) if entry.epoch > sequence.epoch => Err(AckStatus::StaleEpoch),
+            _ => {
+                marks::reached("a batch came outside its transaction");
+                Err(AckStatus::NotInTransaction)
+            }
+        }
+    }
+
+    /// A batch that was admitted is in the draft, at this slot offset.
+    pub fn on_stored(&mut self, slot: u32, (producer, slot_offset): (u64, u64), table: &SlotTable) {
+        if self.get(slot, table).is_some_and(|ledger| ledger.entries[&producer].first.is_none()) {
+            self.note(slot, Event::Write(producer, slot_offset), table);
+        }
+    }
+
+    /// Takes in a notice, and gives the markers that must be the draft's next records, from `offset` on.
+    pub fn hear(
+        &mut self,
+        (slots, slot): (Slots, u32),
+        Notice { floor, news }: Notice,
+        offset: Offset,
+        table: &SlotTable,
+    ) -> Vec<TransactionPart> {
+        let empty = Ledger::default();
+        let Some(ledger) = self.get(slot, table).or(news.map(|_| &empty)) else { return Vec::new() };
+        let has_risen = floor > ledger.floor_of(floor);
+        let news = news.filter(|news| ledger.is_news(*news));
+        // A coordinator tells of a producer's transactions one after another. So if it goes on to the next, or raises its
+        // floor, while one is open here, it has lost that one with its history.
+        let ending = ledger.entries.iter().filter(|(_, entry)| entry.is_open).filter_map(|(&id, entry)| {
+            let outcome = match news.filter(|news| news.producer.id == id) {
+                Some(news) if news.transaction == entry.transaction => news.outcome?,
+                later if later.is_some() || entry.is_below(floor) => {
+                    marks::reached("a slot aborted a transaction that its coordinator had lost");
+                    Outcome::Aborted
+                }
+                _ => return None,
+            };
+            Some((id, *entry, outcome))
+        });
+
+        let mut markers = Vec::new();
+        for ((id, entry, outcome), offset) in Vec::from_iter(ending).into_iter().zip(offset..) {
+            if news.is_none_or(|news| news.producer.id != id) {
+                self.note(slot, Event::End(entry.transaction, Producer { id, epoch: entry.epoch }), table);
+            }
+            if outcome == Outcome::Aborted && entry.first.is_some() {
+                let most = (LISTED_ABORTS / slots.count()).clamp(1, MOST_LISTED_ABORTS_A_SLOT);
+                self.note(slot, Event::List(entry.transaction, offset, most as u16), table);
+            }
+            markers.push(TransactionPart::new(entry.transaction, Some(outcome)));
+        }
+        if let Some(News { transaction, producer, outcome }) = news {
+            let event = if outcome.is_some() { Event::End } else { Event::Begin };
+            self.note(slot, event(transaction, producer), table);
+        }
+        if has_risen {
+            self.note(slot, Event::Floor(floor), table);
+        }
+        markers
+    }
+
+    /// Whether the slot can take in this notice. Only a beginning is ever refused.
+    pub fn has_room(&self, (slots, slot): (Slots, u32), notice: Notice, table: &SlotTable) -> bool {
+        let most = (ENTRIES / slots.count()).min(MOST_ENTRIES_A_SLOT) as usize;
+        match (self.get(slot, table), notice.news) {
+            (Some(Ledger { entries, .. }), Some(News { producer, outcome: None, .. })) => {
+                entries.len() < most
+                    || entries.contains_key(&producer.id)
+                    || entries.values().any(|entry| entry.is_below(notice.floor))
+            }
+            _ => true,
+        }
+    }
+
+    pub(in crate::slots) fn take_changes(&mut self) -> impl Iterator<Item = Change> {
+        self.events.drain(..).map(|(slot, event)| Change::Ledger(slot, event))
+    }
+
+    fn get<'a>(&'a self, slot: u32, table: &'a SlotTable) -> Option<&'a Ledger> {
+        self.ahead.get(&slot).or(table.slot(slot).ledger.as_deref())
+    }
+
+    fn note(&mut self, slot: u32, event: Event, table: &SlotTable) {
+        let committed = || table.slot(slot).ledger.as_deref().cloned().unwrap_or_default();
+        self.ahead.entry(slot).or_insert_with(committed).apply(event);
+        self.events.push((slot, event));
+    }
+}
+
+impl Ledger {
+    /// A notice that comes twice, or after a later one, must not open a transaction again.
+    fn is_news(&self, News { transaction, producer, outcome }: News) -> bool {
+        let known = self.entries.get(&producer.id).map(|entry| (entry.transaction, !entry.is_open));
+        transaction >= self.floor_of(transaction) && known < Some((transaction, outcome.is_some()))
+    }
+}

@@ -1,0 +1,57 @@
+//! Kafka's transactions: no reader sees one that is not committed, and every reader sees the whole of one that is.
+
+use std::collections::BTreeSet;
+
+use tidelog_protocol::Stream;
+
+use crate::{Checked, require};
+
+/// A record's slot and slot offset.
+pub(crate) type Place = (u32, u64);
+
+#[derive(Default)]
+pub(crate) struct Transactions {
+    /// They have a topic of their own.
+    pub topic: Option<Stream>,
+    /// By their numbers. Each record's value begins with that, and each commits an offset for the slot of that number.
+    pub all: Vec<Transaction>,
+    /// A loss may have torn those below this number.
+    pub whole_from: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Transaction {
+    /// Those that were acknowledged. A producer commits only once all have been.
+    pub records: BTreeSet<Place>,
+    pub was_asked_to_commit: bool,
+    /// Its producer has been told so, or somebody has seen a part of it.
+    pub is_committed: bool,
+}
+
+impl Transactions {
+    /// Somebody has been given this record of a transaction, or else its offset.
+    pub fn on_seen(&mut self, number: usize, record: Option<Place>) -> Checked {
+        let transaction = &mut self.all[number];
+        require!(
+            Saved,
+            transaction.was_asked_to_commit,
+            "{record:?} of uncommitted transaction {number} was read"
+        );
+        let is_own = record.is_none_or(|it| transaction.records.contains(&it));
+        require!(Order, is_own, "transaction {number} has a second copy of a record, at {record:?}");
+        transaction.is_committed = true;
+        Ok(())
+    }
+
+    pub fn committed(&self) -> impl Iterator<Item = usize> {
+        (self.whole_from..self.all.len()).filter(|number| self.all[*number].is_committed)
+    }
+
+    /// A committed record that is not among those `seen`.
+    pub fn missing_from(&self, seen: &BTreeSet<Place>) -> Option<String> {
+        self.committed().find_map(|number| {
+            let place = self.all[number].records.difference(seen).next()?;
+            Some(format!("a reader lacks {place:?} of committed transaction {number}"))
+        })
+    }
+}

@@ -1,0 +1,147 @@
+//! Reads the transactions' topic from its start, as one of Kafka's `read_committed` consumers or as a native reader.
+
+use std::collections::BTreeSet;
+use std::task::Poll;
+
+use tidelog_client::machine::{Endpoints, Fetch, Reader, ReaderOptions, SlotReader, Start};
+use tidelog_protocol::net::{Endpoint, Network};
+use tidelog_protocol::{Instant, SavedRecord, Slots, Stream};
+
+use super::TopicClient;
+use crate::check::Checker;
+use crate::check::transactions::Place;
+use crate::clients::{Client, Moment};
+use crate::dice::ms;
+use crate::{Checked, broken, require};
+
+pub(crate) struct CommittedReader {
+    machine: Machine,
+    topic: Stream,
+    buffer_bytes: usize,
+    seen: Seen,
+    /// When a fetch next asks where the slots end.
+    ask_at: Instant,
+}
+
+enum Machine {
+    Kafka(Box<SlotReader>, Vec<Fetch>),
+    Native(Box<Reader>, Start),
+}
+
+struct Seen(Slots, BTreeSet<Place>);
+
+impl CommittedReader {
+    pub fn start(endpoints: Endpoints, topic: Stream, is_native: bool, buffer_bytes: usize) -> Self {
+        let slots = topic.hash.slots().expect("it is a topic");
+        let fetches = (0..slots.count()).map(|slot| Fetch { slot, offset: 0, max_bytes: buffer_bytes / 4 });
+        let machine = match is_native {
+            true => Machine::native(endpoints, &topic, buffer_bytes, Start::Earliest),
+            false => Machine::kafka(endpoints, &topic, buffer_bytes, fetches.collect()),
+        };
+        Self { machine, topic, buffer_bytes, seen: Seen(slots, BTreeSet::new()), ask_at: Instant(0) }
+    }
+
+    fn read(&mut self, now: Instant, checker: &mut Checker) -> Checked {
+        match &mut self.machine {
+            Machine::Kafka(reader, fetches) => {
+                if self.ask_at <= now {
+                    reader.ask_ends(fetches);
+                    self.ask_at = now + ms(500);
+                }
+                while reader.is_ready(now, fetches) {
+                    for (found, fetch) in
+                        reader.fetch(now, fetches, usize::MAX).into_iter().zip(&mut *fetches)
+                    {
+                        let Ok(fetched) = found else { broken!(Sanity, "{fetch:?} has failed: {found:?}") };
+                        fetched.iter().try_for_each(|saved| self.seen.add(&saved, checker))?;
+                        fetch.offset = fetched.next_offset().unwrap_or(fetch.offset);
+                    }
+                }
+            }
+            Machine::Native(reader, _) => {
+                self.ask_at = Instant::NEVER;
+                while let Poll::Ready(polled) = reader.poll() {
+                    let Ok(Some(records)) = polled else {
+                        broken!(Sanity, "a reader has failed: {polled:?}")
+                    };
+                    records.iter().try_for_each(|saved| self.seen.add(&saved, checker))?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Machine {
+    fn kafka(endpoints: Endpoints, topic: &Stream, buffer_bytes: usize, fetches: Vec<Fetch>) -> Self {
+        Self::Kafka(SlotReader::new(endpoints, topic, buffer_bytes).expect("it is a topic").into(), fetches)
+    }
+
+    fn native(endpoints: Endpoints, topic: &Stream, buffer_bytes: usize, start: Start) -> Self {
+        let options = ReaderOptions { start: start.clone(), buffer_bytes, ..ReaderOptions::default() };
+        Self::Native(Reader::new(endpoints, &topic.name, options).into(), start)
+    }
+}
+
+impl Seen {
+    fn add(&mut self, SavedRecord { record, .. }: &SavedRecord<'_>, checker: &mut Checker) -> Checked {
+        let place = (self.0.of_hash(record.hash), record.slot_offset.unwrap_or(0));
+        let Some(number) = record.value.first_chunk() else {
+            broken!(Saved, "the marker at {place:?} was read")
+        };
+        require!(
+            Order,
+            self.1.range(place..(place.0 + 1, 0)).next().is_none(),
+            "{place:?} was read out of order"
+        );
+        self.1.insert(place);
+        checker.transactions.on_seen(u64::from_le_bytes(*number) as usize, Some(place))
+    }
+}
+
+impl Client for CommittedReader {
+    fn endpoint(&mut self) -> &mut dyn Endpoint {
+        match &mut self.machine {
+            Machine::Kafka(reader, _) => &mut **reader,
+            Machine::Native(reader, _) => &mut **reader,
+        }
+    }
+
+    fn turn(&mut self, moment: Moment, net: &mut dyn Network, checker: &mut Checker) -> Checked<Instant> {
+        let (now, due) = (moment.local.instant, self.endpoint().turn(moment.local, net));
+        self.read(now, checker)?;
+        let wants_turn = match &self.machine {
+            Machine::Kafka(reader, _) => reader.wants_turn(),
+            Machine::Native(reader, _) => reader.wants_turn(),
+        };
+        Ok(if wants_turn { now } else { due.min(self.ask_at) })
+    }
+}
+
+impl TopicClient for CommittedReader {
+    fn reconnect(&mut self, endpoints: Endpoints) {
+        self.machine = match &self.machine {
+            Machine::Kafka(_, fetches) => {
+                Machine::kafka(endpoints, &self.topic, self.buffer_bytes, fetches.clone())
+            }
+            Machine::Native(reader, start) => {
+                let start = reader.checkpoint().map_or(start.clone(), Start::Checkpoint);
+                Machine::native(endpoints, &self.topic, self.buffer_bytes, start)
+            }
+        };
+    }
+
+    fn finish(&mut self) {}
+
+    fn records_read(&self) -> u64 {
+        self.seen.1.len() as u64
+    }
+
+    fn has_tiny_buffer(&self) -> bool {
+        self.buffer_bytes < 32 << 10
+    }
+
+    fn lag(&self, checker: &Checker) -> Option<String> {
+        checker.transactions.missing_from(&self.seen.1)
+    }
+}

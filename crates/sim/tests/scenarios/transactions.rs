@@ -1,0 +1,163 @@
+//! Kafka's transactions. Every script ends with the checks of `check/transactions.rs`.
+
+use tidelog_protocol::wire::GroupRequest;
+use tidelog_protocol::wire::kafka_transaction::{Action, Request};
+use tidelog_protocol::{LogId, PartitionId, StreamSettings};
+use tidelog_sim::{Transacting, World};
+
+use crate::crashes::Kind;
+use crate::script::*;
+
+const BRISK: Transacting =
+    Transacting { id: "brisk", pause: ms(5), timeout: secs(20), aborts: 0.3, stalls: 0.0, value_bytes: 8 };
+/// One of its transactions does not fit a small reader's buffer.
+const BULKY: Transacting = Transacting { id: "bulky", pause: ms(40), value_bytes: 6 << 10, ..BRISK };
+const SMALL_BUFFER_BYTES: usize = 4 << 10;
+
+impl Stage {
+    fn transactions_topic(&mut self, shape: (u32, u32)) -> Vec<PartitionId> {
+        let settings = StreamSettings { local_retention: secs(0), ..StreamSettings::default() };
+        self.create_transactions_topic(shape, settings).expect("the topic is made")
+    }
+
+    #[track_caller]
+    fn commit_transactions(&mut self, count: usize) {
+        for _ in 0..count {
+            let before = self.transactions_committed();
+            self.until("a transaction commits", |world| world.transactions_committed() > before);
+        }
+    }
+}
+
+fn coordinator_of(conduct: Transacting) -> LogId {
+    let request = GroupRequest::Transaction(Request::new(conduct.id, Action::Describe).into());
+    LogId::CoordinatorShard(request.shard(tidelog_control::COORDINATOR_SHARDS))
+}
+
+#[test]
+fn transactions_stay_whole_through_a_crash_at_each_step_of_a_reshard() {
+    let steps =
+        [Kind::Split, Kind::Merge].into_iter().flat_map(|kind| kind.steps().map(move |step| (kind, step)));
+    for ((kind, step), victims) in
+        steps.zip(["the parent", "the coordinator", "everyone"].into_iter().cycle())
+    {
+        let scenario = Scenario::of(4, 1).with_nodes(|node| node.tuning.piece_bytes = 512);
+        scenario.variant(format!("{victims} at {step:?} of a {kind:?}")).play(|s| {
+            let parents = s.transactions_topic((4, 2));
+            let producer = s.add_transactor(BRISK);
+            s.add_transactor(BULKY);
+            let readers = s.add_committed_readers(SMALL_BUFFER_BYTES);
+            s.commit_transactions(3);
+            let nodes = match victims {
+                "the parent" => vec![s.leader(parents[0])],
+                "the coordinator" => vec![s.leader(coordinator_of(BRISK))],
+                _ => Vec::from_iter(0..4),
+            };
+
+            let reshard = if matches!(kind, Kind::Split) {
+                s.split(parents[0])
+            } else {
+                s.merge(parents[0], parents[1])
+            };
+            s.reach(&reshard, step);
+            nodes.iter().for_each(|node| s.cut_power(*node));
+            s.wait(secs(1));
+            nodes.into_iter().for_each(|node| s.start(node));
+            s.ends(&reshard);
+            readers.into_iter().chain([producer]).for_each(|host| s.restart_slot_gateway(host));
+            s.commit_transactions(5);
+        });
+    }
+}
+
+#[test]
+fn a_transaction_spans_reshards_that_do_not_wait_for_it() {
+    Scenario::of(3, 1).reaches("a reader waited for a transaction").play(|s| {
+        let parents = s.transactions_topic((4, 2));
+        let producers = ["a", "b", "c", "d"].map(|id| s.add_transactor(Transacting { id, ..BULKY }));
+        s.add_committed_readers(SMALL_BUFFER_BYTES);
+        s.commit_transactions(6);
+        producers.into_iter().for_each(|host| s.pause(host));
+
+        let merge = s.merge(parents[0], parents[1]);
+        s.succeeds(&merge);
+        let split = s.split(merge.child());
+        s.succeeds(&split);
+        s.finalized(merge.child());
+        s.add_committed_readers(1 << 20);
+        s.wait(secs(2));
+        producers.into_iter().for_each(|host| s.resume(host));
+        s.commit_transactions(6);
+    });
+}
+
+#[test]
+fn rivals_and_timeouts_fence_a_producer_while_its_coordinator_fails() {
+    let scenario = Scenario::of(3, 1).with_nodes(|node| node.tuning.snapshot_after_bytes = 2 << 10);
+    let scenario = scenario.reaches("a transaction timed out").reaches("a transactional producer was fenced");
+    scenario
+        .reaches("a transaction's request came after a later one")
+        .reaches("a batch came outside its transaction")
+        .play(|s| {
+            s.transactions_topic((4, 2));
+            s.add_transactor(BRISK);
+            s.add_transactor(BRISK);
+            s.add_transactor(Transacting { id: "stalling", timeout: ms(500), stalls: 0.5, ..BRISK });
+            s.add_committed_readers(64 << 10);
+            for round in 0..6 {
+                s.commit_transactions(10);
+                // The steps of a transaction take a few milliseconds each.
+                s.wait(ms(3 * round));
+                let node = s.leader(coordinator_of(BRISK));
+                if round % 2 == 0 {
+                    s.cut_power(node);
+                    s.wait(secs(1));
+                    s.start(node);
+                } else {
+                    s.pause(Host::Node(node));
+                    s.wait(secs(2));
+                    s.resume(Host::Node(node));
+                }
+            }
+            s.commit_transactions(10);
+        });
+}
+
+#[test]
+fn readers_find_the_aborts_that_no_ledger_lists_any_more_in_the_object_store() {
+    Scenario::of(3, 1).with_store().reaches("a reader scouted for a transaction's marker").play(|s| {
+        let first = s.transactions_topic((2, 1))[0];
+        s.add_transactor(Transacting { pause: ms(1), aborts: 0.9, ..BRISK });
+        s.add_transactor(BULKY);
+        let mut open = first;
+        for _ in 0..4 {
+            s.commit_transactions(25);
+            open = s.rolled(open);
+        }
+        crate::object_store::until_released(s, first);
+        s.add_committed_readers(SMALL_BUFFER_BYTES);
+    });
+}
+
+#[test]
+fn a_forced_seal_aborts_what_is_open_and_holds_no_reader_up() {
+    Scenario::of(7, 1).losing_records().play(|s| {
+        let partition = s.transactions_topic((2, 1))[0];
+        let members: [usize; 3] = s.members(partition);
+        let voters = s.nodes_of(s.map().voters());
+        let lost = Vec::from_iter(members.into_iter().filter(|it| !voters.contains(it)).take(2));
+        let others: [usize; 3] = s.members(P1);
+        s.assume(lost.len() == 2 && lost.iter().any(|it| !others.contains(it)));
+        ["a", "b", "c"].into_iter().for_each(|id| _ = s.add_transactor(Transacting { id, ..BULKY }));
+        s.add_committed_readers(SMALL_BUFFER_BYTES);
+        s.commit_transactions(10);
+
+        lost.iter().for_each(|node| s.kill(*node));
+        s.wait(secs(14));
+        s.administer(tidelog_protocol::wire::AdminChange::ForceSeal(World::TRANSACTIONS.into(), partition));
+        s.write_transactions_off();
+        s.add_committed_readers(SMALL_BUFFER_BYTES);
+        s.commit_transactions(10);
+        lost.into_iter().for_each(|node| s.start(node));
+    });
+}

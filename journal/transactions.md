@@ -1,0 +1,32 @@
+# Transactions over partitions that move
+
+Streams and Flink bill in exactly-once mode, and both died at the start. Only the chosen options were built.
+
+## How a reader learns a record's fate
+
+| option | |
+|---|---|
+| children inherit all aborted ranges | The table grows for ever in a topic without retention, and a lost table shows aborted records |
+| readers always read ahead to the marker | A transaction that outgrows the buffer is read twice, and Kinesis keeps no state between calls |
+| **records carry their transaction's id, a slot lists its latest aborts, and a scout finds older markers** | Bounded, and the log alone is enough |
+
+A marker is a record, so pages, parcels and objects carry it with no code of their own. The gateway filters for Kafka's consumers too.
+
+## How a slot knows that a write is allowed
+
+Kafka's broker asks the coordinator. Here the coordinator opens the transaction in each slot before it answers, so a write costs no call, and none can open a transaction that
+the coordinator does not know. Each notice carries its shard's oldest unfinished id, by which slots forget ended transactions without a clock.
+Requests have [tickets](kafka-groups.md), since our own calls repeat, and a late `EndTxn` would end the next transaction.
+
+## What was run
+
+- Five scenarios, with power cuts at each step of a split and a merge, rivals, timeouts, late copies, the object store and a forced seal.
+- Streams and Flink, once each, with every node and three workers killed, and reshards. Every key's totals were exact through Java, librdkafka, a native reader and Kinesis.
+- A chain of Java, librdkafka and franz-go under the same faults. **It stalled in four of six runs.**
+
+In the three stalls that were traced, librdkafka 2.16 had found its new transaction coordinator and had its `AddOffsetsToTxn` answered, or stood at the same call. It never returned from
+`send_offsets_to_transaction`, and its handle of the dead broker stayed "terminating". It seems to keep that broker as the group's cached coordinator after the metadata has dropped it.
+That was not tried against Apache Kafka. A first guess, that franz-go kept dialling the dead node, was wrong: it had nothing to copy.
+So transactions are off by default. The likely cure is to go on showing such a client the dead broker's id at another node's address, as `brokers/forwarding.rs` does for idle ones.
+
+Throughput has not been measured. A transaction waits for three commits in turn beyond its writes: two to add slots, and one to decide.

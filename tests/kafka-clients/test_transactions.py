@@ -1,0 +1,186 @@
+"""Transactions, with real clients and frameworks, while nodes and workers are killed and topics reshard.
+
+A copier is run as `PROGRAM SERVERS SOURCE TARGET`. It copies each record with its group's offsets in a
+transaction, aborts every fourth, and prints `committed` or `aborted`. It exits at any error.
+"""
+
+import sys
+import time
+from collections.abc import Callable
+from typing import Any
+
+import pytest
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
+from nodes import Nodes
+from programs import HERE, JAVA, TOOLS, Program, Site, read
+from upheaval import Traffic, check_exactly_once, reshard
+
+COPIERS = {
+    "java": [*JAVA, "Copier"],
+    "confluent": [sys.executable, HERE / "confluent_copier.py"],
+    "franz": [TOOLS / "franz-copier"],
+}
+FLINK = TOOLS.parent / "flink"
+
+
+def natively(nodes: Nodes, topic: str) -> list[tuple[str, str]]:
+    lines = nodes.json("consume", topic, "--until-end")
+    return [(it["key"], it["value"]) for it in lines if "checkpoint" not in it]
+
+
+def through_kinesis(nodes: Nodes, topic: str) -> list[tuple[str, str]]:
+    kinesis, records = nodes.kinesis(), []
+    for shard in kinesis.list_shards(StreamName=topic)["Shards"]:
+        start = dict(StreamName=topic, ShardId=shard["ShardId"], ShardIteratorType="TRIM_HORIZON")
+        iterator = kinesis.get_shard_iterator(**start)["ShardIterator"]
+        while iterator:
+            page = kinesis.get_records(ShardIterator=iterator, Limit=700)
+            records += [(it["PartitionKey"], it["Data"].decode()) for it in page["Records"]]
+            iterator = page["MillisBehindLatest"] and page.get("NextShardIterator")
+    return records
+
+
+def live_through_faults(site: Site, topics: list[str], restart: Callable[[int], None]) -> None:
+    """Each key's numbers go into the first topic, and must come out of the last once and in order."""
+    traffic = Traffic(site, topics[0])
+    live = site.client("java", "read", topics[-1], {"isolation.level": "read_committed"})
+    for node in range(3):
+        read(live, len(live.lines()) + 1)
+        site.nodes.kill(node)
+        time.sleep(2)
+        site.nodes.up()
+        for topic in topics:
+            reshard(site.nodes, topic)
+        read(live, len(live.lines()) + 1)
+        restart(node)
+    sent = traffic.finish()
+    check_exactly_once(read(live, len(sent)), sent)
+    check_exactly_once(read(site.client("confluent", "read", topics[-1]), len(sent)), sent)
+    assert sorted(natively(site.nodes, topics[-1])) == sorted(sent)
+    assert sorted(through_kinesis(site.nodes, topics[-1])) == sorted(sent)
+
+
+@pytest.mark.xfail(reason="librdkafka can hang once its group's coordinator has died", strict=False)
+def test_known_issue_a_chain_of_three_clients_copies_each_record_once(site: Site) -> None:
+    topics = [site.create(name, 16, partitions=2) for name in ["to-copy", *COPIERS]]
+
+    def start(link: int) -> Program:
+        source, target = topics[link : link + 2]
+        return site.start(target, *COPIERS[target], site.bootstrap, source, target)
+
+    def restart(link: int) -> None:
+        assert all("aborted" in it.lines() for it in copiers[link:])
+        copiers[link].end()
+        copiers[link] = start(link)
+
+    copiers = [start(link) for link in range(3)]
+    live_through_faults(site, topics, restart)
+
+
+def test_streams_counts_each_record_once(site: Site) -> None:
+    topics = [site.create(name, 16, partitions=2) for name in ["for-streams", "from-streams"]]
+
+    def start(run: int) -> Program:
+        return site.start("streams", *JAVA, "Totals", site.bootstrap, *topics, site.folder / str(run))
+
+    def restart(run: int) -> None:
+        for own in site.nodes.json("stream", "list"):
+            if own["name"].startswith("from-streams-"):
+                ids = [it["id"] for it in site.nodes.json("stream", "describe", own["name"])[0]["partitions"]]
+                site.nodes.tidelog("partition", "merge", own["name"], *ids[:2])
+        workers.pop(0).end()
+        workers.append(start(2 + run))
+
+    workers = [start(0), start(1)]
+    live_through_faults(site, topics, restart)
+
+
+@pytest.mark.skipif(not FLINK.exists(), reason="it needs 80 MB of jars: run the script once with FLINK=1")
+def test_flink_counts_each_record_once(site: Site) -> None:
+    topics = [site.create(name, 16, partitions=2) for name in ["for-flink", "from-flink"]]
+    java = ["java", "-Xmx1g", "-XX:TieredStopAtLevel=1", "-cp", f"{FLINK}/jars/*:{FLINK}"]
+
+    def restart(_: int) -> None:
+        for job in jobs:
+            job.end()
+        jobs.append(site.start("flink", *java, "FlinkTotals", site.bootstrap, *topics, site.folder / "saved"))
+
+    jobs: list[Program] = []
+    restart(0)
+    live_through_faults(site, topics, restart)
+
+
+def begin(site: Site, topic: str, value: str, credential: Any = None, **settings: Any) -> Producer:
+    """A producer whose id is the topic's name, with one record in an open transaction."""
+    producer = Producer(site.settings("confluent", credential) | {"transactional.id": topic} | settings)
+    producer.init_transactions(60)
+    producer.begin_transaction()
+    producer.produce(topic, value, "van")
+    producer.flush(60)
+    return producer
+
+
+def test_a_new_producer_fences_the_old_one_and_aborts_its_transaction(site: Site) -> None:
+    topic = site.create("fenced", 1)
+    zombie = begin(site, topic, "zombie")
+    consumer = Consumer(site.settings() | {"group.id": "ends"})
+    assert consumer.get_watermark_offsets(TopicPartition(topic, 0), 60) == (0, 0)
+    assert through_kinesis(site.nodes, topic) == []
+
+    begin(site, topic, "live").commit_transaction(60)
+    with pytest.raises(KafkaException, match="FENCED"):
+        zombie.commit_transaction(60)
+    assert natively(site.nodes, topic) == through_kinesis(site.nodes, topic) == [("van", "live")]
+    uncommitted = site.client("confluent", "read", topic, {"isolation.level": "read_uncommitted"})
+    assert [(it.offset, it.value) for it in read(uncommitted, 2)] == [(0, "zombie"), (2, "live")]
+    consumer.close()
+
+
+def test_a_transaction_that_times_out_lets_later_records_and_offsets_out(site: Site) -> None:
+    topic = site.create("timed-out", 1)
+    consumer = Consumer(site.settings() | {"group.id": topic})
+    producer = begin(site, topic, "slow", **{"transaction.timeout.ms": 4000})
+    producer.send_offsets_to_transaction([TopicPartition(topic, 0, 7)], consumer.consumer_group_metadata())
+    site.nodes.tidelog("produce", topic, "--json", input='{"key": "other", "value": "plain"}')
+    assert consumer.committed([TopicPartition(topic, 0)], 60)[0].offset < 0
+    assert natively(site.nodes, topic) == [("other", "plain")]
+    with pytest.raises(KafkaException, match="FENCED"):
+        producer.commit_transaction(60)
+    consumer.close()
+
+
+def test_kafkas_tool_lists_describes_and_ends_a_transaction(site: Site) -> None:
+    topic = site.create("listed", 1)
+    producer = begin(site, topic, "stuck")
+
+    def ask(*args: str) -> list[list[str]]:
+        return [line.split() for line in site.tool("TransactionsCommand", *args)[1:]]
+
+    [(_, _, producer_id, state)] = [it for it in ask("list") if it[0] == topic]
+    assert state == "Ongoing"
+    assert ask("describe", "--transactional-id", topic)[0][-1] == f"{topic}-0"
+    [described] = ask("describe-producers", "--topic", topic, "--partition", "0")
+    assert (described[0], described[-1]) == (producer_id, "0")
+    ask("forceTerminateTransaction", "--transactionalId", topic)
+    assert natively(site.nodes, topic) == []
+    del producer
+
+
+def test_an_id_is_closed_to_whoever_may_not_write_its_topics(secured_site: Site) -> None:
+    site = secured_site
+    own, other = site.create("own", 1), site.create("other", 1)
+    writer, stranger = (site.nodes.issue(f"{it}-writer", "--produce", it) for it in (own, other))
+    reader = site.nodes.issue("reader", "--consume", own, "--produce", other)
+    producer = begin(site, own, "mine", writer)
+    with pytest.raises(KafkaException, match="TRANSACTIONAL_ID_AUTHORIZATION_FAILED"):
+        begin(site, other, "theirs", stranger, **{"transactional.id": own})
+    with pytest.raises(KafkaException, match="TOPIC_AUTHORIZATION_FAILED"):
+        begin(site, own, "theirs", reader, **{"transactional.id": "new"}).commit_transaction(60)
+    producer.commit_transaction(60)
+
+    producer.begin_transaction()
+    consumer = Consumer(site.settings() | {"group.id": "closed"})
+    with pytest.raises(KafkaException, match="GROUP_AUTHORIZATION_FAILED"):
+        producer.send_offsets_to_transaction([TopicPartition(own, 0, 1)], consumer.consumer_group_metadata())
+    assert natively(site.nodes, own) == [("van", "mine")]
+    consumer.close()
