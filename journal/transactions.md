@@ -29,4 +29,6 @@ In the three stalls that were traced, librdkafka 2.16 had found its new transact
 That was not tried against Apache Kafka. A first guess, that franz-go kept dialling the dead node, was wrong: it had nothing to copy.
 So transactions are off by default. The likely cure is to go on showing such a client the dead broker's id at another node's address, as `brokers/forwarding.rs` does for idle ones.
 
-Throughput has not been measured. A transaction waits for three commits in turn beyond its writes: two to add slots, and one to decide.
+One `kafka-producer-perf-test` sent 1.5 million records of 100 bytes to 16 slots, alternately without transactions and with one every 100 ms. It reached 489, 571 and 757 thousand a second without,
+and 478, 644 and 731 with. That was a development build on a busy machine, with its data in memory, so the noise exceeds the difference, and real disks will cost more.
+A transaction waits for three commits in turn beyond its writes: two to add slots, and one to decide.
