@@ -27,7 +27,8 @@ Requests have [tickets](kafka-groups.md), since our own calls repeat, and a late
 In the three stalls that were traced, librdkafka 2.16 had found its new transaction coordinator and had its `AddOffsetsToTxn` answered, or stood at the same call. It never returned from
 `send_offsets_to_transaction`, and its handle of the dead broker stayed "terminating". It seems to keep that broker as the group's cached coordinator after the metadata has dropped it.
 That was not tried against Apache Kafka. A first guess, that franz-go kept dialling the dead node, was wrong: it had nothing to copy.
-So transactions are off by default. The likely cure is to go on showing such a client the dead broker's id at another node's address, as `brokers/forwarding.rs` does for idle ones.
+We leave a dead broker out at once, to end librdkafka's pause before a redial. Now a node that has served a client's transactions [never does](../crates/kafka/src/transactions/forwarding.rs), and shows that id at another's address.
+The chain then passed six runs of six. A node that has not met the client still drops it. To do this for every librdkafka would let producers without an id overtake themselves.
 
 One `kafka-producer-perf-test` sent 1.5 million records of 100 bytes to 16 slots, alternately without transactions and with one every 100 ms. It reached 489, 571 and 757 thousand a second without,
 and 478, 644 and 731 with. That was a development build on a busy machine, with its data in memory, so the noise exceeds the difference, and real disks will cost more.

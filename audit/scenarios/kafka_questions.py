@@ -39,7 +39,7 @@ def kafka_questions(s):
     saw = ask("codecs")
     s.expect("KA6", saw["records"] == saw["sent"], "nulls are kept, and all four codecs work", saw["records"][:5])
     saw = ask("transaction")
-    s.expect("KA12", "error" in saw, "a transaction is refused by default", saw)
+    s.expect("KA12", saw == {}, "a transactional producer starts", saw)
     s.expect("KA12", (saw := ask("seek_by_time")) == {"offset": 5}, "a seek by time finds its record", saw)
     s.expect("KA7", (saw := ask("commit_from_outside")) == {"offset": 1}, "only members may commit", saw)
 

@@ -1,12 +1,8 @@
 """Clusters. A file's tests share them, so each uses topics of its own, and leaves every node up."""
 
-import os
-
 import pytest
 from nodes import Nodes, SecuredNodes
 from programs import Site
-
-os.environ["TIDELOG_KAFKA_TRANSACTIONS"] = "1"
 
 
 @pytest.fixture(scope="module")

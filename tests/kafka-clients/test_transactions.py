@@ -60,8 +60,7 @@ def live_through_faults(site: Site, topics: list[str], restart: Callable[[int], 
     assert sorted(through_kinesis(site.nodes, topics[-1])) == sorted(sent)
 
 
-@pytest.mark.xfail(reason="librdkafka can hang once its group's coordinator has died", strict=False)
-def test_known_issue_a_chain_of_three_clients_copies_each_record_once(site: Site) -> None:
+def test_a_chain_of_three_clients_copies_each_record_once(site: Site) -> None:
     topics = [site.create(name, 16, partitions=2) for name in ["to-copy", *COPIERS]]
 
     def start(link: int) -> Program:

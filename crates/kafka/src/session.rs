@@ -21,6 +21,7 @@ use crate::produce::idempotent::out_of_order::FinalRefusals;
 use crate::room::Rooms;
 use crate::share::Share;
 use crate::topic::{Topic, check_name};
+use crate::transactions::forwarding::TransactionalClients;
 
 /// With more topics than this in use, some are looked up again.
 const MAX_TOPICS: usize = 4096;
@@ -35,6 +36,7 @@ pub(crate) struct Session {
     pub in_pieces: tokio::sync::Mutex<()>,
     pub claims: Claims,
     pub departures: Departures,
+    pub transactional_clients: TransactionalClients,
     pub probes: Arc<Probes>,
     pub resets: Resets,
     pub readers: ReaderSupply,
@@ -66,6 +68,7 @@ impl Session {
             in_pieces: Default::default(),
             claims: Claims::default(),
             departures: Departures::default(),
+            transactional_clients: TransactionalClients::default(),
             probes,
             resets: Resets::default(),
             readers: ReaderSupply::new(client, readers),

@@ -19,10 +19,10 @@ pub(crate) async fn find_coordinator(
         let nobody = Coordinator::default().with_node_id((-1).into()).with_port(-1);
         nobody.with_error_code(error.code()).with_error_message(Some(why.into()))
     };
+    if request.key_type == TRANSACTION_KEY {
+        transactions::forwarding::note_client(cx);
+    }
     let found = match request.key_type {
-        TRANSACTION_KEY if !transactions::are_served() => {
-            refusal(ResponseError::UnsupportedVersion, transactions::REFUSAL)
-        }
         GROUP_KEY | TRANSACTION_KEY => {
             let entry_node = match workers::cluster(cx).await {
                 Some(cluster) => cluster.entry_node().clone(),

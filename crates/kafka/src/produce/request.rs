@@ -48,7 +48,7 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         write => write.ok(),
     };
     moves::on_write(&mut cx, &request);
-    let transactional = Writer::of(&request);
+    let transactional = Writer::of(&request).inspect(|_| crate::transactions::forwarding::note_client(&cx));
     let written = std::mem::take(&mut request.topic_data);
     let judged = Box::pin(kafkajs::judge(&cx, if transactional.is_some() { &[] } else { &written })).await;
     let will_retry_unchanged = request.acks != 0 && cx.client_has(Quirk::RetriesUnchanged);

@@ -62,10 +62,12 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
     }
     lock(&cx.connection.groups).lister = Some(cluster.lister);
     let names_topics = request.topics.as_ref().is_some_and(|named| !named.is_empty());
+    let kept = crate::transactions::forwarding::forwarded(cx, &cluster).inspect(|_| cluster.unusable.clear());
     let idle = still_listed(cx, std::mem::take(&mut cluster.unusable), names_topics);
-    let forwarded = match forwarding::is_wanted(cx, &request) {
-        true => forwarding::forwarded(cx, &cluster).await,
-        false => Vec::new(),
+    let keeps_all = kept.is_some();
+    let forwarded = match kept {
+        None if forwarding::is_wanted(cx, &request) => forwarding::forwarded(cx, &cluster).await,
+        kept => kept.unwrap_or_default(),
     };
     let found = match request.topics.filter(|named| cx.version > 0 || !named.is_empty()) {
         Some(named) => find(cx, &cluster, named, request.allow_auto_topic_creation).await,
@@ -73,7 +75,7 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
     };
     let slots: usize = found.iter().flatten().map(|topic| topic.slots.count() as usize).sum();
     cx.reserve(&cx.session.rooms.answers, slots * SLOT_BYTES).await;
-    let left_out = redials::left_out(cx, &cluster).await;
+    let left_out = if keeps_all { Vec::new() } else { redials::left_out(cx, &cluster).await };
     let topics =
         found.into_iter().map(|it| it.map_or_else(|refusal| refusal, |topic| describe(&cluster, &topic)));
     let broker = |Broker { id, host, port, rack }| {

@@ -150,9 +150,8 @@ pub(crate) fn versions(label: Label) -> Result<Vec<u8>> {
     let describe = |&(key, min, max)| {
         ApiVersion::default().with_api_key(key).with_min_version(min).with_max_version(max)
     };
-    let response = ApiVersionsResponse::default().with_api_keys(
-        AT_ONCE.iter().chain(IN_TURN).filter(|it| !transactions::is_withheld(it.0)).map(describe).collect(),
-    );
+    let response =
+        ApiVersionsResponse::default().with_api_keys(AT_ONCE.iter().chain(IN_TURN).map(describe).collect());
     match label.version {
         0..=LATEST_API_VERSIONS => label.encode(&response),
         _ => Label { version: 0, ..label }

@@ -4,10 +4,9 @@
 
 pub(crate) mod admin;
 pub(crate) mod batches;
+pub(crate) mod forwarding;
 pub(crate) mod offsets;
 pub(crate) mod producers;
-
-use std::sync::LazyLock;
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::ProducerId;
@@ -25,31 +24,6 @@ use crate::{PATIENCE, lock};
 
 type Result<T> = std::result::Result<T, ResponseError>;
 
-pub(crate) const REFUSAL: &str = "transactions are off: start every node with TIDELOG_KAFKA_TRANSACTIONS=1";
-
-/// They let Streams and Flink run exactly once. They are off because librdkafka's producer can hang when its group's coordinator
-/// dies. Turn them on for other clients, and for good once that is mended: see journal/transactions.md.
-pub(crate) fn are_served() -> bool {
-    static IS_SET: LazyLock<bool> =
-        LazyLock::new(|| std::env::var_os("TIDELOG_KAFKA_TRANSACTIONS").is_some_and(|it| it == "1"));
-    *IS_SET
-}
-
-/// Whether the request with this key is left out of the list that clients are given.
-pub(crate) fn is_withheld(key: i16) -> bool {
-    use kafka_protocol::messages::ApiKey::*;
-    let own = [
-        AddPartitionsToTxn,
-        AddOffsetsToTxn,
-        EndTxn,
-        TxnOffsetCommit,
-        ListTransactions,
-        DescribeTransactions,
-        DescribeProducers,
-    ];
-    !are_served() && own.into_iter().any(|it| it as i16 == key)
-}
-
 async fn ask(cx: &Context, name: &str, action: Action) -> Result<Answer> {
     Box::pin(cx.session.admin.ask_about_transaction(name, action))
         .await
@@ -63,6 +37,7 @@ async fn change(
     (name, stamps): (&str, fn(&mut GroupState) -> &mut Stamps),
     action: impl Fn(Stamp) -> Action,
 ) -> Result<Answer> {
+    forwarding::note_client(cx);
     let deadline = Instant::now() + PATIENCE;
     let take_ticket = || async {
         // Its client may have gone on elsewhere, and a new ticket would make this request the later.

@@ -26,7 +26,6 @@ async fn change(cx: &Context, id: &str, action: impl Fn(Stamp) -> Action) -> Res
 pub(crate) async fn init(cx: &Context, id: &str, request: &InitProducerIdRequest) -> InitProducerIdResponse {
     let starting = async {
         let former = match (request.producer_id.0, request.producer_epoch) {
-            _ if !super::are_served() => return Err(ResponseError::UnsupportedVersion),
             (-1, -1) => None,
             (0.., 0..) => Some(producer(request.producer_id, request.producer_epoch)),
             _ => return Err(ResponseError::InvalidRequest),

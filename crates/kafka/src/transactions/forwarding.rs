@@ -1,0 +1,45 @@
+//! Keeping a transactional librdkafka from waiting for ever on a broker that it has dropped.
+//!
+//! It drops any broker that an answer to Metadata leaves out, but keeps that one as a group's cached coordinator. So such a
+//! client is shown every broker that cannot be used, at the address of one that can. Its batches are numbered, so they may go anywhere.
+
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use tidelog_protocol::FastMap;
+
+use crate::brokers::{Broker, Cluster, checksum};
+use crate::clients::table::Quirk;
+use crate::context::Context;
+use crate::lock;
+
+const MEMORY: Duration = Duration::from_hours(1);
+const MOST_CLIENTS: usize = 4096;
+
+/// The clients that have lately used transactions through this node, by their addresses and ids. Any of a client's connections
+/// may be the one that asks for the brokers.
+#[derive(Default)]
+pub(crate) struct TransactionalClients(Mutex<FastMap<u64, Instant>>);
+
+pub(crate) fn note_client(cx: &Context) {
+    if cx.client_has(Quirk::KeepsLeadersThatHaveGone) {
+        let mut clients = lock(&cx.session.transactional_clients.0);
+        if clients.len() >= MOST_CLIENTS {
+            clients.clear();
+        }
+        clients.insert(checksum(cx.connection.peer, &cx.client_id), Instant::now());
+    }
+}
+
+/// The brokers that cannot be used, each under its own id at a stand-in's address, if this is such a client. No
+/// broker may then be [left out](crate::brokers::redials).
+pub(crate) fn forwarded(cx: &Context, cluster: &Cluster) -> Option<Vec<Broker>> {
+    // Another producer on its host may have the same id, and would overtake itself if it has no producer id.
+    let may_need_them = cx.client_has(Quirk::KeepsLeadersThatHaveGone)
+        && lock(&cx.connection.prompts).may_repeat != Some(false);
+    let client = may_need_them.then(|| checksum(cx.connection.peer, &cx.client_id))?;
+    lock(&cx.session.transactional_clients.0).get(&client).filter(|at| at.elapsed() < MEMORY)?;
+    // A client asks every id for its groups, and would get each group twice from the lister.
+    let stand_in = cluster.brokers.iter().min_by_key(|it| it.id == cluster.lister)?;
+    Some(cluster.unusable.iter().map(|(it, _)| Broker { id: it.id, ..stand_in.clone() }).collect())
+}
