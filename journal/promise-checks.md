@@ -93,6 +93,40 @@ A promise becomes held when no known issue or exception takes from it. The table
 | 151 | a damaged object of the right size is not listed |
 | 155 | a node whose seeds lead to no cluster honours a revoked `admin.toml` |
 
+## 509322da to e3edce50: the stencil codec, key tables, failover, transactions and compaction
+
+This covers what changed since dedf5cee, and is not the whole audit. It had 52 runs on tmpfs, at load averages of up to 1,235. Two were of dedf5cee, to compare.
+They saved 6.2 million records through 3,693 reshards, with kills, pauses, cuts, losses of power, and slow, old, empty and damaged disks. The audit's 33 had seeds 6101 and 6102.
+The rest were played in its harness, and are not in the repository. Transactions and compaction were checked before they landed, on their branches and on a trial merge of both with d339a6c1.
+**No run showed a saved record lost, a native or idempotent one doubled or reordered, or an aborted one read.** Of the runs, 15 failed.
+
+| promise | verdict | how it was checked |
+|---|---|---|
+| 1 to 9, 13, 14, 18 to 20, 23, 24, 28, 31 to 36, 39, 40, 46, 47, 55, 58, 75, 80, 81 | held | Also with losses of power while replicas had applied more than they had synced, stalls of 0.2 to 0.9 s, and resets of single connections between nodes |
+| the stencil codec gives back what it took | held | 11 million round trips, and 33 million damaged frames, with no panic |
+| 21, 22, 25, and `key_seq` through Kafka | held | Numbers that pass 2³¹, 2³² and 2⁶³, expiry, and three librdkafka gateways that relay the same readings |
+| 153 | held | Folders, stores and salvages of cec5bfce and dedf5cee, and an upgrade from each under load, with crashes |
+| a transaction is read whole or not at all, and a commit is kept | held | 5,653 commits and 3,629 aborts of Java, librdkafka and franz-go, with frozen producers that came back, late requests and lost answers. Their readers and native ones agreed. Copiers copied each record once |
+| compaction keeps each key's latest committed record | held | Three runs, against an uncompacted twin topic. One had damage and a salvage |
+| `DeleteRecords` deletes no more than it is asked to | held | 62 deletions in two runs |
+| 131 | **broken** | librdkafka's false error, below |
+| all replicas' sealed files have the same bytes | **broken** | The order of keys' rows, below |
+| 12, 83, 104, 124 | **broken** on starved cores | Below. These are known issues |
+| 10, 54 | **in doubt** | `full-disks`, below |
+
+| failed runs | what happened | outcome |
+|---|---|---|
+| 8 with resends or aborts | A librdkafka consumer that has run for a while gets `MSG_SIZE_TOO_LARGE`, though it misses no record. On one node, 30 lone resends give 14 errors. It seems to take a fetch that has only an empty batch for a truncated one. | Not mended at 26767fbf. A control batch in place of the empty one may mend it. One of these runs also failed on a header that the script had not expected. |
+| 1 upgrade from cec5bfce | Two sealed files differed between replicas. Both had the same records. In the one whose table was compared, a key whose numbers had passed 2³² had its row in another place. | Not mended. Whether that hinders a repair in place was not tried. |
+| `kafka-stale-requests`, `kafka-kills-and-pauses`, `kafka-reset-connections-as-advised`, `kafka-planned-stops` | Writes took up to 55 s, at a load average of 560, with eight clusters on 11 shared cores. In the last, producers without an id also had 380 records doubled and 178 reordered. | To tell load from a regression, each was played again at a load average of 59. None waited over 2 s, or doubled a record. The failures stand. |
+| `full-disks` | Six records were saved about 3 s after every node's quota became 0. None was lost. Such a node says that it has room again once a second, for a few milliseconds. | Not traced further. dedf5cee says the same, and passed its one run. |
+| 1 | The script asked for more partitions than slots. | It never began. |
+
+Reading the diffs found that compaction would have made an aborted record plain, if its transaction had stayed open for an hour, as through a long stop. That was mended on its branch. A run with such a stop then showed no aborted record.
+
+**Not checked:** all other promises, quotas and fairness, the failover's half second, transactions through a forced seal or a restore that loses records, Streams and Flink, partitions that compaction absorbs,
+the Rust and Python libraries, Kinesis, and real disks.
+
 ## afb4f33e to 3c0f39fd: packed blocks, one way to the disk, and zones
 
 This covers what changed since 63fe131b, and is not the whole audit. It had 130 runs of release builds, on tmpfs, at load averages of up to 268. Four were of 63fe131b, to compare.
