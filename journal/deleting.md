@@ -15,6 +15,8 @@ It takes its map only from nodes of its own cluster. While that map may have gon
 |---|---|---|
 | A deleted stream | `DeleteStream`, by id, with a credential that is judged as it is applied | Nothing takes its place. |
 | History past retention | `ExpireUnder`, which names the retention that it was judged by | An age must have passed by the nodes' clocks and by [elapsed time](bugs/wrong-clocks-together-deleted-records.md). A size limit [leaves at least that much](bugs/a-size-limit-emptied-a-stream.md). |
+| Superseded records, and partitions that are absorbed | `Compact(Commit)`, under the settings that [the round](compaction.md) was planned by | Every holder has reported the new file, its object has been read back, and all that the round read is unchanged and archived. |
+| A partition whose slots have all been deleted to its end | `DeleteRecords`, and then `ExpireUnder` | Nothing takes its place. |
 | A holder's file, after a move or fewer replicas | `MoveFiles`, which never goes below the count | Each holder that stays has reported the file since it was given it, with nothing unchecked. |
 | All holders' files | `Release`, of an archived partition only | The leader has [just found the object](bugs/files-were-released-for-an-object-that-the-store-lacked.md), in the store that has its own catalogue, and has reread all of it. Most holders can use that store. |
 | Partitions' entries in the map | `EndPage` | The page has been read back, from a store that has the catalogues. |

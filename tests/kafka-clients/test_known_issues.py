@@ -6,7 +6,6 @@ import time
 import pytest
 from by_hand import Connection, batch
 from confluent_kafka import Producer
-from confluent_kafka.admin import AdminClient, NewTopic
 from programs import wait_for
 from test_answers import values
 from test_failover import is_open, paused
@@ -222,18 +221,3 @@ def test_two_producers_do_not_put_one_key_in_two_slots(site):
         connection.produce(topic, batch("reading", key="van-7"), slot)
     if len(stored := values(site, topic)) > 1:
         raise WrongLog(stored)
-
-
-@known_issue("the setting is accepted so that Connect and Streams start, and nothing is compacted")
-def test_a_topic_that_says_it_is_compacted_is(site):
-    admin, configs = AdminClient(site.settings()), {"cleanup.policy": "compact"}
-    admin.create_topics([NewTopic("compacted", 1, config=configs)])["compacted"].result(60)
-    connection = Connection(site.nodes)
-    for value in ["old", "new"]:
-        wait_for(
-            lambda v=value: connection.produce("compacted", batch(v, key="k"))[0] == 0, lambda: "refused"
-        )
-    partition = site.nodes.json("stream", "describe", "compacted")[0]["partitions"][0]["id"]
-    site.nodes.tidelog("partition", "roll", "compacted", partition)
-    time.sleep(2)
-    expect(site, "compacted", ["new"])

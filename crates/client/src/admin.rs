@@ -109,6 +109,14 @@ impl Admin {
         Ok(status)
     }
 
+    /// What one copy of a stream's records takes before compression, by the hashes of its partitions, which may overlap.
+    pub async fn sizes(&self, stream: &str) -> Result<Vec<(tidelog_protocol::HashRange, u64)>, Error> {
+        let AdminResponse::Sizes(sizes) = self.ask(AdminRequest::Sizes(stream.into())).await? else {
+            return Err(Error::Protocol);
+        };
+        Ok(sizes)
+    }
+
     /// Those of the [streams](Self::streams) that the caller may write or read. It needs no right on all of them.
     pub async fn usable_streams(&self) -> Result<Vec<Stream>, Error> {
         let request = AdminRequest::ListUsableStreams(tidelog_protocol::wire::kafka_group::Rights::All);

@@ -152,6 +152,14 @@ impl SlotReader {
 }
 
 impl Search {
+    /// As [`outcome`](Self::outcome), with a native offset below which the slot has only earlier records.
+    pub async fn place(mut self) -> Result<(Found, tidelog_protocol::Offset), Error> {
+        let id = self.id.expect("an outcome is given once");
+        let place = self.reader.until(|reader, _| reader.take_place(id)).await;
+        self.id = None;
+        place
+    }
+
     /// What it finds. Cancelling this loses nothing.
     ///
     /// # Panics

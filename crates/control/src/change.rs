@@ -97,6 +97,8 @@ pub enum Change {
     /// Raises a map from an older build to this version, whatever its nodes last registered. It is its leader's first change, so it
     /// does the work of a [`Branch`](Self::Branch) too, or of [`Elected`](Self::Elected) if that has no causes.
     Migrate(Version, crate::Branch),
+    /// Moves a round of compaction on.
+    Compact(crate::RoundStep),
 }
 
 impl Change {
@@ -221,6 +223,8 @@ pub enum Edit {
     GiveUpObject(Box<tidelog_protocol::Partition>),
     /// Changes a credential's quota.
     ChangeQuota(CredentialId, tidelog_protocol::QuotaChange),
+    /// Raises the starts of some of a topic's slots.
+    DeleteRecords(StreamId, Vec<tidelog_protocol::wire::SlotCut>),
 }
 
 /// Where a sealed partition is to end instead.

@@ -13,10 +13,11 @@ mod controller;
 mod map;
 mod policy;
 mod report;
+mod round;
 
 pub use change::{Applied, Archival, Change, Cut, Edit, ForcedSeal, NewStream, Plan, Registration};
 pub use controller::{Controller, Order, answer_from_map};
-pub use map::Additions;
+pub use map::{Additions, Generation, Later};
 pub use map::{Ancestors, COORDINATOR_SHARDS, Map, NodeInfo, Safeguards, Standing, Superseded, Testator};
 pub use map::{
     Attempt, Folder, Inheritance, JUMP, MapPage, Object, Paged, Pages, Salvaged, Unloaded, Upload,
@@ -27,3 +28,4 @@ pub use report::{
     AT_ODDS_ON_THE_STORE, Capacity, Holding, Lack, MAX_LACKING, MAX_SAMPLE, NOTICEABLE_DELAY,
     OUTVOTED_ON_THE_STORE, PartitionReport, Remains, Report, STRAYS_FROM_THE_STORE, Survivor, Wait,
 };
+pub use round::{Draft, Filtered, Outcome, Round, RoundId, RoundProgress, RoundStep, Sealed, Target};

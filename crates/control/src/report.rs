@@ -92,6 +92,8 @@ pub struct Report {
     pub remains: Vec<Remains>,
     /// Its uploads that are over, each with its object if it worked, until the map has ended them.
     pub uploads: Vec<(Attempt, Option<Object>)>,
+    /// How far it has got with its part in each round of compaction, once that is done.
+    pub rounds: Vec<(crate::RoundId, crate::RoundProgress)>,
     /// Why it cannot use the object store.
     pub store_error: Option<String>,
     /// Some objects that the map names, and that it has found missing or damaged.

@@ -50,6 +50,8 @@ pub struct Config {
     pub archive: tidelog_archive::Options,
     /// How it writes and reads objects.
     pub tiering: tidelog_tiering::Options,
+    /// How it compacts topics.
+    pub compaction: tidelog_compaction::Options,
     /// How it controls the cluster, when it leads the metadata group.
     pub control: Policy,
 }
@@ -77,6 +79,7 @@ impl Config {
             storage: tidelog_storage::Options::default(),
             archive: tidelog_archive::Options::default(),
             tiering: tidelog_tiering::Options::default(),
+            compaction: tidelog_compaction::Options::default(),
             control: Policy::default(),
         }
     }
@@ -84,6 +87,12 @@ impl Config {
     /// What the map and the groups' limits go by. A node with less is too small for them to matter.
     pub(crate) fn planned_memory_bytes(&self) -> usize {
         self.memory_bytes.max(128 << 20)
+    }
+
+    /// Its table of keys is shrunk to fit the memory.
+    pub(crate) fn compactor(&self) -> tidelog_compaction::Compactor {
+        let key_bytes = self.compaction.key_bytes.min(self.memory_bytes / 16);
+        tidelog_compaction::Compactor::new(tidelog_compaction::Options { key_bytes, ..self.compaction })
     }
 
     /// Its cache is shrunk to fit the memory.

@@ -64,7 +64,7 @@ pub use record::{
 pub use settings::MAX_PARTITIONS;
 pub use sieve::{KeyPlaces, Sieve};
 pub use slots::{LastLoss, Partitioner, Slots};
-pub use stream::{AddedSettings, Autoscale, Retention, Stream, StreamSettings};
+pub use stream::{AddedSettings, Autoscale, Compaction, Retention, Stream, StreamSettings};
 pub use time::{Instant, Now, TimeOfDay, Timestamp};
 pub use transaction::{Outcome, TransactionId, TransactionPart};
 pub use version::{UnsupportedVersion, Version, Versions};

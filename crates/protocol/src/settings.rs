@@ -17,6 +17,9 @@ impl StreamSettings {
         require(retention.age.is_none_or(|age| !age.is_zero()) && retention.bytes != Some(0), || {
             "a retention of zero would delete everything: leave it out to keep everything".into()
         })?;
+        require((0.0..=1.0).contains(&self.added.compaction.dirty_ratio), || {
+            "the dirty ratio must be from 0 to 1".into()
+        })?;
         let are_short = tags.iter().all(|(key, value)| key.len() + value.len() <= MAX_TAG_BYTES);
         require(are_short && tags.len() <= MAX_TAGS, || {
             format!("a stream has at most {MAX_TAGS} tags, each of at most {MAX_TAG_BYTES} bytes")

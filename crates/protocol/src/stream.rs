@@ -1,5 +1,6 @@
 //! Streams and their settings.
 
+mod compaction;
 mod stored;
 
 use std::collections::BTreeMap;
@@ -7,6 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::compaction::Compaction;
 use crate::{HashFunction, KinesisState, StreamId, Timestamp};
 
 /// A named log, whose open partitions tile the hash space.
@@ -40,6 +42,11 @@ impl Stream {
         self.settings.added.first_offset
     }
 
+    /// The slot offset below which a topic's records have been deleted on request, or zero.
+    pub fn slot_start(&self, slot: u32) -> u64 {
+        self.settings.added.slot_starts.get(&slot).copied().unwrap_or(0)
+    }
+
     /// Whether a stream may be called `name`, and if not, what the rule is. It is Kinesis's rule too.
     pub fn check_name(name: &str) -> Result<(), &'static str> {
         let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "_-.".contains(c));
@@ -71,7 +78,7 @@ pub struct StreamSettings {
     /// Labels for people and tools.
     pub tags: BTreeMap<String, String>,
     /// The settings that came with cluster version 4.
-    pub added: AddedSettings,
+    pub added: Box<AddedSettings>,
 }
 
 /// The settings that came with cluster version 4. A stream from before then has the defaults.
@@ -79,6 +86,10 @@ pub struct StreamSettings {
 pub struct AddedSettings {
     /// See [`Stream::first_offset`]. The map sets it when the stream is made, and ignores what a client gives.
     pub first_offset: crate::Offset,
+    /// Whether and when a topic is compacted.
+    pub compaction: Compaction,
+    /// See [`Stream::slot_start`]. Only the map sets these too.
+    pub slot_starts: BTreeMap<u32, u64>,
 }
 
 impl Stream {
@@ -111,6 +122,7 @@ impl StreamSettings {
         is_less(self.retention.age, other.retention.age)
             || is_less(self.retention.bytes, other.retention.bytes)
             || is_less(self.key_expiry, other.key_expiry)
+            || self.added.compaction.is_on && !other.added.compaction.is_on
     }
 }
 
@@ -125,7 +137,7 @@ impl Default for StreamSettings {
             local_retention: Duration::from_hours(4),
             key_expiry: None,
             tags: BTreeMap::new(),
-            added: AddedSettings::default(),
+            added: Box::default(),
         }
     }
 }

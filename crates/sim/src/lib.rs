@@ -32,3 +32,4 @@ pub use world::{Damage, DiskSpeed, Producer, Restoration, Setup, World};
 pub type Answer = tidelog_check::Answer<tidelog_client::Reason>;
 type History = tidelog_check::History<tidelog_client::Reason>;
 type Write = tidelog_check::Write<tidelog_client::Reason>;
+pub use check::compaction::Changelog;

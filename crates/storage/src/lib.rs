@@ -56,10 +56,10 @@ pub use lane::Lane;
 pub use log::{Absent, Log};
 pub use object::{Export, Layout, OldForm, Selection};
 pub use options::Options;
-pub use segment::{Part, Progress, Repair};
+pub use segment::{DraftFile, DraftWriter, Part, Progress, Repair, TableKind};
 pub use store::{
     Accepted, COPIED_NOTE, Compared, Comparison, Counters, Depth, Done, Event, Glance, History, IntactStart,
-    Job, Kept, Matches, Preview, Proof, Replayer, Scrubbed, Step, Store, Upkeep, Verdict,
+    Job, Kept, Matches, Pending, Preview, Proof, Replayer, Scrubbed, Step, Store, Upkeep, Verdict,
 };
 
 /// The version of everything that this crate writes. No build reads another, so formats now change by cluster version.

@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `uploads` | writes the objects that the map asks this node for, and reads them back |
 //! | `reads` | serves readers and producers from objects, through a bounded cache |
+//! | `generations` | reads and writes objects for compaction |
 //! | `pages` | fetches the pages of the map that questions need |
 //! | `cataloguer` | on the metadata leader, writes the map to the store, and has `sweep` delete what it does not name |
 //! | `presence` | on that leader, looks for each object before it counts as archived, and rereads it before its files go |
@@ -26,6 +27,7 @@ mod bucket;
 mod catalogue;
 mod cataloguer;
 mod claim;
+mod generations;
 #[cfg(test)]
 mod golden;
 mod job;

@@ -97,6 +97,7 @@ impl Sweep<'_> {
                 map.bootstrap().is_some_and(|ours| ours.cluster != cluster) && self.is_older(name).await?
             }
             Name::Data(_, attempt) | Name::Page(attempt) if map.keeps(attempt) => false,
+            Name::Data(_, attempt) if map.is_compacting(attempt) => false,
             // Every restore from now on has this map or a later one, and so no use for it.
             Name::Data(id, attempt) if salvage::may_have_drawn(map, attempt) => {
                 map.standing(id) == Standing::Gone

@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidelog_control::{Archival, Attempt, Change, Map, MapPage, OUTVOTED_ON_THE_STORE, Object};
 use tidelog_protocol::wire::{AfterGaps, Bootstrap, Call, Commits, Refusal, Response, Restored, StorePlan};
-use tidelog_protocol::{ClusterId, HashRange, Instant, NodeId, Now, Page, PartitionId};
-use tidelog_storage::{Part, Store};
+use tidelog_protocol::{ClusterId, Ending, HashRange, Instant, NodeId, Now, Offset, Page, PartitionId};
+use tidelog_storage::{Export, Part, Pending, Store, TableKind, Unavailable};
 
 use crate::bad_objects::{BadObjects, Failed, MAX_BAD_OBJECTS};
 use crate::cataloguer::{self, Cataloguer, Tenure};
@@ -97,6 +97,8 @@ enum Outcome {
     /// Of the cataloguer of this tenure.
     Led(Tenure, cataloguer::Outcome),
     Prepared(Call, Result<Option<Restored>, Error>),
+    /// Gives a [`Pending`] its result.
+    Settled(Box<dyn FnOnce() + Send>),
 }
 
 /// See the [crate's introduction](crate).
@@ -215,6 +217,49 @@ impl Tiering {
             Outcome::Part(id, part, bucket.get(&stored.name().to_string(), Some(span)).await)
         };
         self.jobs.spawn(fetch).aim_at(url);
+    }
+
+    /// An object's records from an offset on, to the end of their chunk. They pass through no cache.
+    pub fn read_chunk(&mut self, stored: Stored, from: Offset) -> Pending<Vec<Page>> {
+        let options = self.options;
+        self.offload(async move |bucket| {
+            crate::generations::read_chunk(&*bucket, stored, from, &options).await
+        })
+    }
+
+    /// A few pieces of one of an object's tables. There are none beyond the table's end.
+    pub fn read_table(&mut self, stored: Stored, kind: TableKind, first: usize) -> Pending<Vec<Bytes>> {
+        let options = self.options;
+        self.offload(async move |bucket| {
+            crate::generations::read_table(&*bucket, stored, (kind, first), &options).await
+        })
+    }
+
+    /// Writes the object of a partition's next generation, and reads it back.
+    pub fn upload_draft(
+        &mut self,
+        name: (PartitionId, Attempt),
+        ending: Ending,
+        export: impl FnOnce(usize) -> Result<Export, Unavailable> + Send + 'static,
+    ) -> Pending<Object> {
+        let chunk_bytes = self.options.chunk_bytes;
+        self.offload(async move |bucket| {
+            crate::generations::upload(&*bucket, name, ending, export(chunk_bytes)).await
+        })
+    }
+
+    fn offload<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send + 'static>(
+        &mut self,
+        work: impl FnOnce(Arc<dyn Bucket>) -> F + Send + 'static,
+    ) -> Pending<T> {
+        let (pending, settle) = Pending::new();
+        self.jobs.spawn_blocking(async move |bucket| {
+            let result = work(bucket)
+                .await
+                .inspect_err(|error| tracing::warn!(%error, "the object store has failed compaction"));
+            Outcome::Settled(Box::new(|| settle(result.or(Err(Unavailable)))))
+        });
+        pending
     }
 
     /// Takes a step that the controller wants, and proposes as much of it as the store shows to be safe. Unless it
@@ -377,6 +422,7 @@ impl Tiering {
                 }
                 self.events.extend(cataloguer.proposals.drain(..).map(Event::Propose));
             }
+            Outcome::Settled(settle) => settle(),
             Outcome::Prepared(call, result) => {
                 self.is_preparing = false;
                 let answer =

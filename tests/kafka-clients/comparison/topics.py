@@ -197,3 +197,68 @@ def alter_configs(side: Side) -> None:
         "none": [],
     }.items():
         side.ask(label, Resources=resources, ValidateOnly=True)
+
+
+@case("AlterConfigs")
+def replace_configs(side: Side) -> None:
+    name = side.topic(2, configs={"retention.bytes": "5000000", "segment.ms": "600000"}).name
+
+    def change(*configs: str, topic: str = name) -> Message:
+        return dict(ResourceType=TOPIC, ResourceName=topic, Configs=[entry(it) for it in configs])
+
+    for label, resources in {
+        "a trial": [change("retention.ms=5000")],
+        "a bad value": [change("retention.ms=soon")],
+        "an unknown config": [change("no.such.config=1")],
+        "lags that cross": [change("min.compaction.lag.ms=2000", "max.compaction.lag.ms=1000")],
+        "a config twice": [change("retention.ms=5000", "retention.ms=6000")],
+        "an unknown topic": [change("retention.ms=5000", topic="unknown")],
+        "none": [],
+    }.items():
+        side.ask(label, Resources=resources, ValidateOnly=True)
+    names = ["retention.bytes", "segment.ms", "cleanup.policy", "delete.retention.ms"]
+    question = dict(Resources=[resource(name, names)])
+    before = side.check("after trials", "DescribeConfigs", 1, **question)
+    side.ask("replacing", Resources=[change("cleanup.policy=compact", "delete.retention.ms=5000")])
+    side.note("after replacing", side.prepare("DescribeConfigs", 1, lambda it: it != before, **question))
+
+
+@case("DeleteRecords")
+def delete_records(side: Side) -> None:
+    name = side.topic(2, configs=FOR_EVER).name
+    for _ in range(5):
+        write(side, name, 0, ONE)
+
+    def delete(label: str, offset: int, slot: int = 0, topic: str = name) -> None:
+        slots = [dict(PartitionIndex=slot, Offset=offset)]
+        side.ask(label, Topics=[dict(Name=topic, Partitions=slots)], TimeoutMs=60_000)
+
+    def find(label: str, time: int) -> None:
+        slots = [dict(PartitionIndex=0, Timestamp=time)]
+        side.check(label, "ListOffsets", 1, ReplicaId=-1, Topics=[dict(Name=name, Partitions=slots)])
+
+    delete("the start", 3)
+    find("the earliest offset", EARLIEST)
+    find("the earliest time", 0)
+    slots = [dict(Partition=0, FetchOffset=2, PartitionMaxBytes=1 << 20)]
+    fetched = side.call("Fetch", 11, Topics=[dict(Topic=name, Partitions=slots)])
+    side.note("a deleted record", dict(Errors=list(values_of("ErrorCode", fetched))))
+    delete("less than before", 1)
+    delete("beyond the end", 6)
+    delete("a negative offset", -2)
+    delete("an unknown slot", 0, slot=2)
+    delete("an unknown topic", 0, topic="unknown")
+    delete("a compacted topic", 0, topic=side.topic(1, "-compact", {"cleanup.policy": "compact"}).name)
+    delete("an empty slot", -1, slot=1)
+    delete("everything", -1)
+    find("the start of nothing", EARLIEST)
+    find("the time of nothing", 0)
+    find("the end of nothing", LATEST)
+
+
+@case("DescribeLogDirs")
+def describe_folders(side: Side) -> None:
+    name = side.topic(2).name
+    side.ask("empty slots", Topics=[dict(Topic=name, Partitions=[0, 1, 2])])
+    side.ask("an unknown topic", Topics=[dict(Topic="unknown", Partitions=[0])])
+    side.ask("none", Topics=[])

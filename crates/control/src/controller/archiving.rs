@@ -341,6 +341,11 @@ fn page_length(survey: &Survey, lineage: &Lineage) -> Option<usize> {
     let next = map.entry(lineage.sealed().nth(count)?)?;
     let is_parted = next.partition.children == oldest[count - 1].partition.children;
     let are_released = oldest.iter().all(|entry| entry.is_released()) && (!is_parted || next.is_released());
+    // A page never changes, so it takes only partitions in which compaction has nothing left to do.
+    let mut paged = oldest[..count].iter().chain(is_parted.then_some(&next));
+    if lineage.stream.settings.added.compaction.is_on && paged.any(|entry| entry.bytes() > 0) {
+        return None;
+    }
     are_released.then_some(count + usize::from(is_parted))
 }
 

@@ -32,6 +32,7 @@ pub(super) fn edit(
                 format!("a topic of {} slots cannot have {partitions} partitions", hash.max_partitions())
             })?;
             settings.check()?;
+            check_compaction(hash, &settings)?;
             check_replicas(map, settings.replicas)?;
             let replicas = placer.place_run(
                 survey,
@@ -43,10 +44,12 @@ pub(super) fn edit(
         }
         AdminChange::ConfigureStream(name, settings) => {
             let stream = named(name)?;
+            check_compaction(stream.hash, &settings)?;
             check_change(map, &stream.settings, &settings)?;
             Ok(Edit::ConfigureStream(stream.id, settings))
         }
         AdminChange::AmendStream(name, amendment) => {
+            check_compaction(named(name.clone())?.hash, &amendment.to)?;
             require(named(name)?.id == amendment.stream, || "the stream has just been deleted".into())?;
             amendment.from.check()?;
             check_change(map, &amendment.from, &amendment.to)?;
@@ -91,6 +94,11 @@ pub(super) fn edit(
         AdminChange::UseStore(url) => Ok(Edit::UseStore(url)),
         AdminChange::TakeOverStore => Ok(Edit::TakeOverStore),
         AdminChange::OldKeysClaimed(topic, epoch, writers) => Ok(Edit::OldKeysClaimed(topic, epoch, writers)),
+        AdminChange::DeleteRecords(name, id, cuts) => {
+            let slots = named(still_naming(map, name, id)?)?.hash.slots().map_or(0, |it| it.count());
+            require(cuts.len() <= slots as usize, || format!("the stream has {slots} slots"))?;
+            Ok(Edit::DeleteRecords(id, cuts))
+        }
         AdminChange::Upgrade(version) => upgrade(survey, version),
     }
 }
@@ -184,6 +192,12 @@ fn check_replicas(map: &Map, replicas: u8) -> Result<(), Refusal> {
             "{replicas} replicas need {replicas} nodes, and the cluster has {nodes}: \
              add nodes, or pass --replicas {nodes}"
         )
+    })
+}
+
+fn check_compaction(hash: tidelog_protocol::HashFunction, settings: &StreamSettings) -> Result<(), Refusal> {
+    require(hash.slots().is_some() || !settings.added.compaction.is_on, || {
+        "only a topic can be compacted: make the stream with --slots".into()
     })
 }
 

@@ -18,6 +18,7 @@
 //! | [`backlog`] | quiet partitions sealed, so that they reach that store too |
 //! | [`ageing`] | elapsed time counted, so that no wall clock can hurry a deletion |
 //! | [`retention`] | old history deleted |
+//! | [`compaction`] | superseded records dropped from topics |
 //! | [`deletions`] | deleted streams' names freed |
 //! | [`sizing`] | as many nodes as the load asks for |
 //! | [`recovery`] | forced seals finished, and no offset used twice where disks have gone back in time |
@@ -30,6 +31,7 @@ mod backlog;
 mod balance;
 mod census;
 mod clock;
+mod compaction;
 mod copies;
 mod deletions;
 mod edits;
@@ -116,6 +118,7 @@ pub struct Controller {
     census: Census,
     recovery: Recovery,
     copier: Copier,
+    compactor: compaction::Compactor,
     sizer: Sizer,
     steady_clock: SteadyClock,
     /// Kept for a tick, so that a burst of requests pays for one.
@@ -143,6 +146,7 @@ impl Controller {
             census: Census::default(),
             recovery: Recovery::default(),
             copier: Copier::default(),
+            compactor: Default::default(),
             sizer: Sizer::default(),
             steady_clock: SteadyClock::default(),
             placer: None,
@@ -381,6 +385,8 @@ impl Controller {
             changes.extend(self.recovery.finish_seals(&survey, placer));
             changes.extend(retention::changes(&survey));
             changes.extend(archiving::changes(&survey));
+            let steady_time = self.steady_clock.read(now.instant, map);
+            changes.extend(steady_time.into_iter().flat_map(|it| self.compactor.changes(&survey, it.latest)));
         }
         let forgettable = self.liveness.forgettable(now.instant, map);
         changes.extend(forgettable.filter(|id| !deletions::waits_for(&survey, *id)).map(Change::Forget));

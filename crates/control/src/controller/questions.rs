@@ -28,6 +28,7 @@ pub fn answer_from_map(map: &Map, request: &AdminRequest) -> Option<Result<Respo
         | AdminRequest::ListCredentials
         | AdminRequest::ListUnreadTopics
         | AdminRequest::AssessForceSeal(..)
+        | AdminRequest::Sizes(_)
         | AdminRequest::SafeToStop(_) => {
             return None;
         }
@@ -95,4 +96,16 @@ fn partition(map: &Map, survey: Option<&Survey>, entry: &Entry) -> PartitionStat
         bytes_per_s: load.bytes_per_s,
         ..status
     }
+}
+
+pub(super) fn sizes(survey: &Survey, name: &str) -> Result<AdminResponse, Refusal> {
+    let lineage = survey.map.stream_named(name).and_then(|it| survey.map.lineage_of(it.id));
+    let lineage = lineage.ok_or_else(|| Refusal::UnknownStream(name.into()))?;
+    let paged = lineage.pages.iter().map(|page| page.bytes).sum::<u64>();
+    let mut sizes = std::collections::BTreeMap::from([(tidelog_protocol::HashRange::ALL, paged)]);
+    for entry in lineage.all().filter_map(|id| survey.map.entry(id)) {
+        let load = survey.loads.get(entry.partition.id).filter(|_| entry.partition.ending.is_none());
+        *sizes.entry(entry.partition.range).or_default() += load.map_or(entry.bytes(), |it| it.total_bytes);
+    }
+    Ok(AdminResponse::Sizes(sizes.into_iter().collect()))
 }

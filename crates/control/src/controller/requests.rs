@@ -148,6 +148,7 @@ impl Controller {
             AdminRequest::Describe { stream, lineage } => {
                 Some(questions::describe(map, Some(&survey), stream, *lineage))
             }
+            AdminRequest::Sizes(stream) => Some(questions::sizes(&survey, stream)),
             AdminRequest::ListCredentials => Some(Ok(questions::credentials(map))),
             AdminRequest::Claim(_) => Some(Err(questions::not_secured())),
             AdminRequest::AssessForceSeal(stream, id) => {

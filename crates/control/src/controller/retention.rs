@@ -17,7 +17,10 @@ use crate::{Change, Map};
 const EXPIRIES_PER_TICK: usize = 1024;
 
 pub(super) fn changes(survey: &Survey) -> Vec<Change> {
-    let limited = survey.map.lineages().filter(|it| it.stream.settings.retention != Retention::default());
+    let limited = survey.map.lineages().filter(|it| {
+        it.stream.settings.retention != Retention::default()
+            || !it.stream.settings.added.slot_starts.is_empty()
+    });
     limited
         .filter(|it| !survey.map.keeps_records_for_a_read(it.stream.id))
         .filter_map(|lineage| {
@@ -44,6 +47,7 @@ fn newest_expired(survey: &Survey, lineage: &Lineage) -> Option<PartitionId> {
         let age = survey.time.earliest - sealed_at;
         let is_too_big = max_bytes.is_some_and(|max| bytes >= max.saturating_add(size));
         let is_surplus = max_age.is_some_and(|max| age.min(steady_age(survey.map, id)) >= max) || is_too_big;
+        let is_surplus = is_surplus || is_vacant(survey.map, lineage, id);
         bytes = bytes.saturating_sub(size);
         // One that a fast clock has dated goes with the next, which was sealed after it.
         let is_misdated = sealed_at > survey.time.latest;
@@ -64,6 +68,18 @@ fn newest_expired(survey: &Survey, lineage: &Lineage) -> Option<PartitionId> {
         }
     }
     newest
+}
+
+/// Whether all the records of a partition, or of the page that ends with it, have been deleted on request.
+fn is_vacant(map: &Map, lineage: &Lineage, id: PartitionId) -> bool {
+    let stream = lineage.stream.id;
+    match map.entry(id).map(|entry| &entry.partition) {
+        Some(it) => it.ending.is_some_and(|end| map.is_vacant(stream, it.range, end.offset)),
+        None => {
+            let mut pages = lineage.pages.iter().filter(|page| page.last == id);
+            pages.any(|page| page.ends.iter().all(|(run, end)| map.is_vacant(stream, run, *end)))
+        }
+    }
 }
 
 /// Whether a restore would take some partition's keys from `id`, or from its page. If that has no records, nothing is gained by its going.

@@ -66,6 +66,7 @@ pub(super) fn wishes(survey: &Survey, placer: &Placer, is_frugal: bool) -> Vec<W
                 Some(reason) => repairs.push(wish(reason)),
                 None => cuts.extend(
                     outgrown(survey, entry, settings, lineage.open().len())
+                        .or_else(|| super::compaction::reason_to_roll(survey, entry, settings))
                         .or_else(|| outlives_its_keys(survey, entry, next_to_expire))
                         .map(wish),
                 ),

@@ -65,6 +65,7 @@ impl Map {
             Change::Elected(stamp) => self.note_leader(parent, *stamp),
             Change::Branch(branch) => self.branch(parent, branch),
             Change::Migrate(version, opening) => self.migrate(parent, *version, opening),
+            Change::Compact(step) => self.compact(step, &mut applied),
             Change::DeletionHeard(stream) => _ = self.safeguards.deletions.remove(stream),
         }
         self.forget_kept_terms();
@@ -143,6 +144,7 @@ impl Map {
                 self.note_read(*topic, *epoch, *writers);
                 Ok(())
             }
+            Ok(Edit::DeleteRecords(id, cuts)) => self.delete_records(*id, cuts),
             Ok(Edit::Upgrade(version)) => self.upgrade(*version),
             Ok(Edit::Kinesis(id, change, at)) => self.change_kinesis(*id, change, *at),
             Ok(Edit::Condemn(id)) => self.condemn(*id, nonce, applied),
@@ -187,6 +189,7 @@ impl Map {
         }
         let start = if hash.slots().is_some() { self.take_first_offset(&name, at) } else { 0 };
         settings.added.first_offset = start;
+        settings.added.slot_starts.clear();
         self.last_stream = self.next_stream_id();
         let stream = self.last_stream;
         self.names.insert(name.clone(), stream);
@@ -211,9 +214,9 @@ impl Map {
     fn configure_stream(&mut self, id: StreamId, settings: &StreamSettings) -> Result<(), Refusal> {
         let Lineage { stream, .. } = self.streams.get_mut(&id).ok_or_else(just_deleted)?;
         stream.had_key_expiry |= stream.settings.key_expiry.is_some();
-        let first_offset = stream.first_offset();
-        stream.settings = settings.clone();
-        stream.settings.added.first_offset = first_offset;
+        let kept = std::mem::replace(&mut stream.settings, settings.clone()).added;
+        stream.settings.added.first_offset = kept.first_offset;
+        stream.settings.added.slot_starts = kept.slot_starts;
         Ok(())
     }
 
@@ -253,6 +256,8 @@ impl Map {
         self.safeguards.heirs.last_loss.remove(&id);
         self.safeguards.heirs.gaps.remove(&id);
         self.safeguards.old_topics.remove(&id);
+        self.additions.later.compactions.forget_stream(id);
+        self.additions.later.vacancies.remove(&id);
         self.forget_traces(id);
         for id in lineage.all() {
             self.remove(id, applied);
@@ -294,6 +299,7 @@ impl Map {
         let partition = entry.partition;
         self.roster.unplace(id, &partition.replicas);
         self.moving.remove(&id);
+        self.additions.later.compactions.forget(id);
         self.forget_forcing(id, applied);
         applied.touched.push(id);
         Some(partition)

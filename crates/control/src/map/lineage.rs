@@ -144,7 +144,14 @@ impl Lineage {
         }
     }
 
-    /// Gives a sealed partition an earlier ending.
+    /// Drops a sealed partition whose records another now has.
+    pub(super) fn take_out(&mut self, partition: &Partition) {
+        self.sealed.retain(|id| *id != partition.id);
+        self.spans.remove(self.place_of(partition.id));
+        self.sealed_bytes = self.sealed_bytes.saturating_sub(partition.ending.map_or(0, |it| it.bytes));
+    }
+
+    /// Gives a sealed partition another ending.
     pub(super) fn shorten(&mut self, id: PartitionId, was: Ending, ending: Ending) {
         let place = self.place_of(id);
         self.spans[place].end = ending.offset;

@@ -12,6 +12,7 @@ mod ages;
 mod answers;
 mod apply;
 mod archive;
+mod compaction;
 mod deletions;
 mod files;
 mod for_clients;
@@ -26,6 +27,7 @@ mod recovery;
 mod reshard;
 mod roster;
 mod safeguards;
+mod slot_starts;
 mod stamps;
 mod stream_ids;
 mod traces;
@@ -42,12 +44,13 @@ use tidelog_protocol::{
     StreamId, Timestamp, Version,
 };
 
-pub use additions::Additions;
+pub use additions::{Additions, Later};
 pub(crate) use answers::Answer;
 use answers::Answers;
 pub use apply::COORDINATOR_SHARDS;
 use archive::Archive;
 pub use archive::{Attempt, Object, Upload};
+pub use compaction::Generation;
 pub(crate) use deletions::Deletion;
 use keyring::Keyring;
 pub(crate) use lineage::Lineage;

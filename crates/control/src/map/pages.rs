@@ -283,6 +283,8 @@ impl Map {
                 Vec::from_iter(summary.ids.iter().filter_map(|id| self.partitions.remove(&PartitionId(id))));
             lineage.add_page(summary, paging.count);
             for Partition { id, stream, ending, .. } in paged.into_iter().map(|entry| entry.partition) {
+                let ending = self.generation(id).map(|it| it.sealed_as).or(ending);
+                self.additions.later.compactions.forget(id);
                 if let Some(ending) = ending.filter(|_| self.is_condemned(id)) {
                     self.note_kept_ending(id, stream, ending);
                 }

@@ -15,6 +15,7 @@ use crate::error::{Result, for_consumer};
 use crate::fetch::epochs;
 use crate::lock;
 use crate::requests::repeated;
+use crate::topic::Topic;
 
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
@@ -59,7 +60,26 @@ async fn search(
     places.iter().for_each(|(slot, _)| lock(&cx.connection.fetch.positions).on_search(name, *slot));
     let mut found = cx.connection.fetch.searches.find(&cx.session, &topic, &places).await?.into_iter();
     let found = asked.into_iter().map(|it| it.and_then(|_| found.next().expect("each place has an outcome")));
-    Ok((epochs::of(topic.stream.id), found.collect()))
+    let mut kept = Vec::with_capacity(partitions.len());
+    for (asked, found) in partitions.iter().zip(Vec::from_iter(found)) {
+        kept.push(past_the_deleted(cx, &topic, asked, found).await);
+    }
+    Ok((epochs::of(topic.stream.id), kept))
+}
+
+/// What is found among records that have been deleted on request gives way to the slot's start.
+async fn past_the_deleted(
+    cx: &Context,
+    topic: &Topic,
+    asked: &ListOffsetsPartition,
+    found: Result<Found>,
+) -> Result<Found> {
+    let (slot, found) = (asked.partition_index as u32, found?);
+    let start = topic.stream.slot_start(slot);
+    if found.offset >= start || asked.timestamp < 0 {
+        return Ok(Found { offset: found.offset.max(start), ..found });
+    }
+    cx.connection.fetch.searches.find(&cx.session, topic, &[(slot, Mark::Offset(start))]).await?.remove(0)
 }
 
 fn place(asked: &ListOffsetsPartition, slots: Slots, latest: Mark) -> Result<(u32, Mark)> {

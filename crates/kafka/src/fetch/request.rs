@@ -257,7 +257,9 @@ impl Wanted {
                 if !seen.insert(fetch.slot) {
                     return Err(ResponseError::InvalidRequest);
                 }
-                epoch_checks::vet(cx, &topic.stream, &fetch, partition.current_leader_epoch).map(|()| fetch)
+                epoch_checks::vet(cx, &topic.stream, &fetch, partition.current_leader_epoch)?;
+                let is_deleted = fetch.offset < topic.stream.slot_start(fetch.slot);
+                if is_deleted { Err(ResponseError::OffsetOutOfRange) } else { Ok(fetch) }
             });
             match fetch {
                 Ok(fetch) => fetches.push(fetch),

@@ -24,11 +24,13 @@ pub(crate) struct Bounds {
     /// Of its records' timestamps.
     pub earliest: i64,
     pub latest: i64,
+    /// Compaction could never drop a record without a key.
+    pub needs_keys: bool,
 }
 
 impl Bounds {
     /// A record has no place for a time before 1970.
-    pub const NONE: Self = Self { bytes: usize::MAX, earliest: 0, latest: i64::MAX };
+    pub const NONE: Self = Self { bytes: usize::MAX, earliest: 0, latest: i64::MAX, needs_keys: false };
 }
 
 /// A batch whose checksum is good.
@@ -121,6 +123,9 @@ impl<'a> Batch<'a> {
             // Minus one is Kafka's "none".
             if timestamp != -1 && !(self.bounds.earliest..=self.bounds.latest).contains(&timestamp) {
                 return Err(ResponseError::InvalidTimestamp.into());
+            }
+            if record.null_key && self.bounds.needs_keys {
+                return Err(InvalidRecord.into());
             }
             take(record)?;
         }

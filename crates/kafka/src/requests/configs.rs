@@ -8,8 +8,9 @@ use kafka_protocol::messages::describe_configs_response::{
 use kafka_protocol::messages::incremental_alter_configs_request::{AlterConfigsResource, AlterableConfig};
 use kafka_protocol::messages::incremental_alter_configs_response::AlterConfigsResourceResponse;
 use kafka_protocol::messages::{
-    DescribeConfigsRequest, DescribeConfigsResponse, IncrementalAlterConfigsRequest,
-    IncrementalAlterConfigsResponse,
+    AlterConfigsRequest, AlterConfigsResponse, DescribeConfigsRequest, DescribeConfigsResponse,
+    IncrementalAlterConfigsRequest, IncrementalAlterConfigsResponse, alter_configs_request,
+    alter_configs_response,
 };
 
 use super::{named_twice, repeated};
@@ -79,21 +80,65 @@ pub(super) async fn alter(
 }
 
 async fn alter_one(cx: &Context, resource: &AlterConfigsResource, is_trial: bool) -> Result<()> {
-    let AlterConfigsResource { resource_type, resource_name: name, configs, .. } = resource;
-    if *resource_type != TOPIC {
+    check(resource.resource_type, resource.configs.iter().map(|it| it.name.as_str()))?;
+    let changes = resource.configs.iter().map(change).collect::<Result<Vec<_>>>()?;
+    amend(cx, &resource.resource_name, is_trial, |settings| settings.change(changes.iter().copied())).await
+}
+
+/// The older request, which names all the configs that a topic is to have.
+pub(super) async fn replace(cx: &Context, request: AlterConfigsRequest) -> AlterConfigsResponse {
+    let mut response = AlterConfigsResponse::default();
+    let twice = repeated(request.resources.iter().map(|it| it.resource_name.clone()));
+    for resource in request.resources {
+        let result = alter_configs_response::AlterConfigsResourceResponse::default()
+            .with_resource_type(resource.resource_type);
+        let outcome = match twice.contains(&resource.resource_name) {
+            true => Err(named_twice()),
+            false => replace_one(cx, &resource, request.validate_only).await,
+        };
+        let result = match outcome {
+            Ok(()) => result.with_error_message(None),
+            Err(error) => result.with_error_code(error.kind.code()).with_error_message(error.message),
+        };
+        response.responses.push(result.with_resource_name(resource.resource_name));
+    }
+    response
+}
+
+async fn replace_one(
+    cx: &Context,
+    resource: &alter_configs_request::AlterConfigsResource,
+    is_trial: bool,
+) -> Result<()> {
+    check(resource.resource_type, resource.configs.iter().map(|it| it.name.as_str()))?;
+    let configs = resource
+        .configs
+        .iter()
+        .map(|it| (it.name.as_str(), it.value.as_deref().map_or(Change::Delete, Change::Set)));
+    let configs = Vec::from_iter(configs);
+    amend(cx, &resource.resource_name, is_trial, |settings| settings.replace(&configs)).await
+}
+
+fn check<'a>(resource_type: i8, names: impl Iterator<Item = &'a str>) -> Result<()> {
+    if resource_type != TOPIC {
         return Err(Error::new(InvalidRequest, "only a topic's configs can be changed"));
     }
-    if !repeated(configs.iter().map(|it| &it.name)).is_empty() {
-        return Err(named_twice());
-    }
-    let changes = configs.iter().map(change).collect::<Result<Vec<_>>>()?;
+    if repeated(names).is_empty() { Ok(()) } else { Err(named_twice()) }
+}
+
+async fn amend(
+    cx: &Context,
+    name: &str,
+    is_trial: bool,
+    change: impl Fn(&mut Settings) -> Result<()>,
+) -> Result<()> {
     if cx.is_late {
         return Err(NotController.into());
     }
     let Settings { stream, slots } = settings(cx, name).await?;
     let edit = |stream| {
         let mut settings = Settings { stream, slots };
-        settings.change(changes.iter().copied())?;
+        change(&mut settings)?;
         Ok(settings.stream)
     };
     if is_trial {

@@ -4,7 +4,9 @@
 //! connection, as it does in Kafka.
 
 mod configs;
+mod delete_records;
 mod late_sasl;
+mod log_dirs;
 mod metadata;
 mod topics;
 
@@ -68,6 +70,9 @@ handlers! {
     CreatePartitionsRequest 0..=3 => topics::add_partitions,
     DescribeConfigsRequest 1..=4 => configs::describe,
     IncrementalAlterConfigsRequest 0..=1 => configs::alter,
+    AlterConfigsRequest 0..=2 => configs::replace,
+    DeleteRecordsRequest 0..=2 => delete_records::delete,
+    DescribeLogDirsRequest 1..=4 => log_dirs::describe,
     FindCoordinatorRequest 0..=6 => groups::coordinator::find_coordinator,
     JoinGroupRequest 0..=9 => groups::members::join,
     SyncGroupRequest 0..=5 => groups::members::sync,

@@ -2,10 +2,18 @@
 
 use std::ops::RangeInclusive;
 
-/// Connect will not start unless it is told `compact`. Nothing is compacted: such a topic keeps every record.
 pub(super) const POLICY: &str = "cleanup.policy";
+/// Earlier releases took the policy `compact` and kept every record. Such a topic goes on doing so until this is set.
+pub(super) const COMPACTS: &str = "tidelog.compaction";
+pub(super) const TOMBSTONE_MS: &str = "delete.retention.ms";
+pub(super) const MIN_LAG_MS: &str = "min.compaction.lag.ms";
+pub(super) const MAX_LAG_MS: &str = "max.compaction.lag.ms";
+pub(super) const DIRTY_RATIO: &str = "min.cleanable.dirty.ratio";
+pub(super) const SEGMENT_MS: &str = "segment.ms";
+pub(super) const SEGMENT_BYTES: &str = "segment.bytes";
 pub(super) const RETENTION_MS: &str = "retention.ms";
 pub(super) const RETENTION_BYTES: &str = "retention.bytes";
+pub(super) const MIN_REPLICAS: &str = "min.insync.replicas";
 pub(super) const BATCH_BYTES: &str = "max.message.bytes";
 pub(super) const MS_BEFORE: &str = "message.timestamp.before.max.ms";
 pub(super) const MS_AFTER: &str = "message.timestamp.after.max.ms";
@@ -36,19 +44,18 @@ impl Kind {
             MS_BEFORE | MS_AFTER => Self::Long(0),
             KEY_SEQ_HEADER => Self::Boolean,
             "message.timestamp.type" => Self::OneOf(&["CreateTime"]),
-            // The rest tune how Kafka stores and copies. Programs set them as a matter of course, so they are ignored.
+            COMPACTS => Self::Boolean,
+            TOMBSTONE_MS | MIN_LAG_MS => Self::Long(0),
+            MAX_LAG_MS | SEGMENT_MS => Self::Long(1),
+            DIRTY_RATIO => Self::Ratio,
+            SEGMENT_BYTES => int(14),
+            // The rest tune how Kafka stores and copies, and no client can tell that they are ignored.
             "compression.type" => Self::OneOf(&["uncompressed", "zstd", "lz4", "snappy", "gzip", "producer"]),
-            "delete.retention.ms"
-            | "file.delete.delay.ms"
-            | "flush.ms"
-            | "min.compaction.lag.ms"
-            | "segment.jitter.ms" => Self::Long(0),
-            "flush.messages" | "max.compaction.lag.ms" | "segment.ms" => Self::Long(1),
+            "file.delete.delay.ms" | "flush.ms" | "segment.jitter.ms" => Self::Long(0),
+            "flush.messages" => Self::Long(1),
             "index.interval.bytes" => int(0),
-            "min.insync.replicas" => int(1),
+            MIN_REPLICAS => int(1),
             "segment.index.bytes" => int(4),
-            "segment.bytes" => int(14),
-            "min.cleanable.dirty.ratio" => Self::Ratio,
             "preallocate" | "unclean.leader.election.enable" => Self::Boolean,
             _ => return None,
         })

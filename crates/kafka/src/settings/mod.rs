@@ -1,20 +1,22 @@
 //! A stream's settings, under the names of Kafka's topic configs.
 
+mod compaction;
 mod known;
 
 use std::time::{Duration, SystemTime};
 
 use kafka_protocol::ResponseError::InvalidConfig;
-use tidelog_protocol::{Retention, Slots, StreamSettings};
+use tidelog_protocol::{Compaction, Retention, Slots, StreamSettings};
 
 use crate::error::{Error, Result};
 use crate::records::Bounds;
 use known::{
-    BATCH_BYTES, Kind, MAX_BATCH_BYTES, MS_AFTER, MS_BEFORE, POLICY, RETENTION_BYTES, RETENTION_MS, items,
+    BATCH_BYTES, COMPACTS, Kind, MAX_BATCH_BYTES, MIN_REPLICAS, MS_AFTER, MS_BEFORE, POLICY, RETENTION_BYTES,
+    RETENTION_MS, items,
 };
 
 /// What one topic's settings take in an answer, before and after that is encoded.
-pub(crate) const DESCRIPTION_BYTES: usize = 2 << 10;
+pub(crate) const DESCRIPTION_BYTES: usize = 4 << 10;
 
 /// A config that only this gateway heeds is kept in a tag of the stream, under its name with this in front.
 const TAG_PREFIX: &str = "kafka.";
@@ -55,6 +57,7 @@ pub(crate) fn bounds(stream: &StreamSettings) -> Bounds {
     let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
     Bounds {
         bytes: number(BATCH_BYTES).map_or(Bounds::NONE.bytes, |it| it as usize),
+        needs_keys: stream.added.compaction.is_on,
         earliest: number(MS_BEFORE).map_or(Bounds::NONE.earliest, |it| now().saturating_sub(it).max(0)),
         latest: number(MS_AFTER).map_or(Bounds::NONE.latest, |it| now().saturating_add(it)),
     }
@@ -70,12 +73,20 @@ impl Settings {
         let mut kept = if self.is_compact() { self.stream.retention } else { Retention::default() };
         self.stream.retention = self.retention();
         self.stream.tags.retain(|tag, _| ![AGE_TAG, BYTES_TAG].contains(&tag.as_str()));
+        let (said_compact, mut switch) = (self.says_compact(), None);
+        self.stream.tags.extend(self.policy().map(|policy| (format!("{TAG_PREFIX}{POLICY}"), policy)));
         for (name, change) in changes {
             kept.age.take_if(|_| name == RETENTION_MS);
             kept.bytes.take_if(|_| name == RETENTION_BYTES);
             let value = self.value_after(name, change).map_err(|why| Error::new(InvalidConfig, why))?;
+            switch = value
+                .as_ref()
+                .filter(|_| name == COMPACTS)
+                .map(|it| it.eq_ignore_ascii_case("true"))
+                .or(switch);
             self.set(name, value);
         }
+        self.switch_compaction(said_compact, switch).map_err(|why| Error::new(InvalidConfig, why))?;
         if self.is_compact() {
             let Retention { age, bytes } = std::mem::replace(&mut self.stream.retention, kept);
             let age =
@@ -86,7 +97,48 @@ impl Settings {
         Ok(())
     }
 
-    fn is_compact(&self) -> bool {
+    /// Every config that is not named goes back to its default, but for tidelog's own, which Kafka's tools do not know.
+    pub fn replace(&mut self, configs: &[(&str, Change<'_>)]) -> Result<()> {
+        let is_named = |name: &str| name.starts_with("tidelog.") || configs.iter().any(|(it, _)| *it == name);
+        let others = Vec::from_iter(self.describe().map(|it| it.name).filter(|name| !is_named(name)));
+        self.change(others.into_iter().map(|name| (name, Change::Delete)).chain(configs.iter().copied()))
+    }
+
+    /// Compaction begins when the policy comes to say `compact`. To say so again begins nothing.
+    fn switch_compaction(
+        &mut self,
+        said_compact: bool,
+        switch: Option<bool>,
+    ) -> std::result::Result<(), String> {
+        let says_compact =
+            tag(&self.stream, POLICY).is_some_and(|policy| items(policy).any(|it| it == "compact"));
+        let compaction = &mut self.stream.added.compaction;
+        compaction.is_on = says_compact && switch.unwrap_or(compaction.is_on || !said_compact);
+        if switch == Some(true) && !says_compact {
+            return Err(format!("`{COMPACTS}` needs a `{POLICY}` that includes compact"));
+        }
+        match compaction.max_lag.is_some_and(|max| max < compaction.min_lag) {
+            true => Err("`max.compaction.lag.ms` must not be below `min.compaction.lag.ms`".into()),
+            false => Ok(()),
+        }
+    }
+
+    /// `stream configure` can switch compaction on, and sets no tag. The stream's retention then still applies.
+    fn policy(&self) -> Option<String> {
+        let tagged = tag(&self.stream, POLICY).cloned();
+        let is_unsaid = self.stream.added.compaction.is_on
+            && !tagged.iter().flat_map(|it| items(it)).any(|it| it == "compact");
+        let implied =
+            if self.stream.retention == Retention::default() { "compact" } else { "compact,delete" };
+        if is_unsaid { Some(implied.into()) } else { tagged }
+    }
+
+    fn says_compact(&self) -> bool {
+        self.policy().is_some_and(|policy| items(&policy).any(|it| it == "compact"))
+    }
+
+    /// Whether its policy lets nothing be deleted but by compaction.
+    pub fn is_compact(&self) -> bool {
         tag(&self.stream, POLICY).is_some_and(|policy| items(policy).all(|it| it == "compact"))
     }
 
@@ -114,12 +166,20 @@ impl Settings {
         let (kind, value) =
             (Kind::of(name).ok_or_else(|| format!("tidelog has no `{name:.64}`"))?, words.join(","));
         kind.check(&value).map_err(|rule| format!("in tidelog, `{name}` must be {rule}"))?;
+        let (replicas, majority) = (self.stream.replicas, self.stream.replicas / 2 + 1);
+        if name == MIN_REPLICAS
+            && value.parse().is_ok_and(|least: u32| least.min(replicas.into()) > majority.into())
+        {
+            return Err(format!(
+                "in tidelog, a write waits for {majority} of {replicas} replicas, so `{name}` cannot be more"
+            ));
+        }
         Ok(Some(value))
     }
 
     /// The value has been checked.
     fn set(&mut self, name: &str, value: Option<String>) {
-        let StreamSettings { retention, tags, .. } = &mut self.stream;
+        let StreamSettings { retention, tags, added, .. } = &mut self.stream;
         let (limit, tag) =
             (value.as_ref().and_then(|it| it.parse::<u64>().ok()), format!("{TAG_PREFIX}{name}"));
         match name {
@@ -133,7 +193,7 @@ impl Settings {
                 tags.remove(&tag);
                 tags.extend(value.map(|it| (tag, it)));
             }
-            _ => {}
+            _ => compaction::set(&mut added.compaction, name, value.as_deref()),
         }
     }
 
@@ -146,8 +206,17 @@ impl Settings {
         };
         let tagged = |name, default| setting(name, tag(&self.stream, name).cloned(), default);
         let Retention { age, bytes } = self.retention();
+        let own = &self.stream.added.compaction;
+        let of_compaction =
+            compaction::values(own).into_iter().zip(compaction::values(&Compaction::default()));
+        let of_compaction = of_compaction.map(move |((name, value), (_, default))| {
+            setting(name, Some(value).filter(|it| *it != default), &default)
+        });
+        // Tools copy the configs that are set to other clusters, so this is shown only where it has something to say.
+        let held_back =
+            (self.says_compact() && !own.is_on).then(|| setting(COMPACTS, Some("false".into()), &true));
         [
-            tagged(POLICY, &"delete"),
+            setting(POLICY, self.policy(), &"delete"),
             setting("compression.type", None, &"uncompressed"),
             tagged(BATCH_BYTES, &MAX_BATCH_BYTES),
             tagged(MS_AFTER, &i64::MAX),
@@ -160,5 +229,7 @@ impl Settings {
         ]
         .into_iter()
         .chain(self.stream.has_key_seq_header().then(|| tagged(known::KEY_SEQ_HEADER, &false)))
+        .chain(of_compaction)
+        .chain(held_back)
     }
 }

@@ -89,6 +89,10 @@ impl Position {
         shard: ShardId,
         context: &Context,
     ) -> Result<Option<ShardIterator>> {
+        // A consumer that had finished a shard would miss the records that it then absorbed.
+        if stream.settings.added.compaction.is_on {
+            return Err(Kind::InvalidArgument.because("a compacted topic's shards are joined as they age, so read it with a Kafka client or a native one"));
+        }
         let partition = Layout::of(stream).partition(shard);
         let found = match View::of(&context.session, &stream.name, partition).await {
             Err(error) if error.kind == Kind::ResourceNotFound => Err(error),

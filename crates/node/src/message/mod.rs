@@ -63,6 +63,8 @@ pub(crate) enum PeerMessage {
     Fragment(Fragment),
     /// About copying or repairing a partition's file.
     Archive(tidelog_archive::Message),
+    /// About the records and drafts that a round of compaction needs.
+    Compaction(Box<tidelog_compaction::Message>),
     /// "My tables have outgrown my memory."
     Shortage(Shortage),
     /// A `PartitionRequest` on its first hop, for the sender's own clients.

@@ -143,6 +143,7 @@ impl Node {
             },
             led,
             lacking: self.partitions.lacking().take(MAX_LACKING).collect(),
+            rounds: self.partitions.round_progress(),
             waits: self.partitions.waiting_heirs(cx.now.instant).take(MAX_LACKING).collect(),
             lacking_count: self.partitions.lacking_count(),
             no_room_for: files.archive().no_room_for().take(MAX_LACKING).collect(),

@@ -103,7 +103,7 @@ impl Node {
             parking: Parking::default(),
             probes: RecentProbes::default(),
             map,
-            partitions: Partitions::new(config.tuning, archive, &store),
+            partitions: Partitions::new(config.tuning, archive, config.compactor(), &store),
             metadata: MetadataHost::new(policy, snapshot_after_bytes),
             shards: CoordinatorShards::new(
                 snapshot_after_bytes,
@@ -399,6 +399,7 @@ impl Node {
             if owes_notices { cx.now.instant } else { self.partitions.feed_readers(map, cx, net) },
             self.partitions.files_mut().turn(gives_way, map, cx),
             self.partitions.compare_logs(map, cx),
+            self.partitions.compact(map, cx),
             self.clients.turn(map, cx),
         ];
         self.carry_out_effects();

@@ -3,6 +3,7 @@
 
 mod advancing;
 mod commit_waits;
+mod compacting;
 mod files;
 mod receipts;
 mod reconcile;
@@ -17,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidelog_archive::Archive;
+use tidelog_compaction::Compactor;
 use tidelog_consensus::{Group, Message};
 use tidelog_control::{Map, PartitionReport, Survivor};
 use tidelog_protocol::net::Network;
@@ -44,6 +46,7 @@ pub(crate) struct Partitions {
     tuning: Tuning,
     replicas: Replicas,
     files: Files,
+    compactor: Compactor,
     feeds: Feeds,
     redirects: Redirects,
     receipt_searches: receipts::ReceiptSearches,
@@ -73,7 +76,12 @@ pub(crate) struct Partitions {
 }
 
 impl Partitions {
-    pub fn new(tuning: Tuning, archive: Archive, store: &tidelog_storage::Store) -> Self {
+    pub fn new(
+        tuning: Tuning,
+        archive: Archive,
+        compactor: Compactor,
+        store: &tidelog_storage::Store,
+    ) -> Self {
         let (replicas, feeds, redirects, tables, effects, remains, spared, synced, last_ticket) =
             Default::default();
         let (files, commit_waits) = (Files::new(archive), CommitWaits::new());
@@ -81,6 +89,7 @@ impl Partitions {
             tuning,
             replicas,
             files,
+            compactor,
             feeds,
             redirects,
             receipt_searches: Default::default(),

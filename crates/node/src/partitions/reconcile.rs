@@ -11,6 +11,7 @@ use tidelog_protocol::{Child, Instant, LogId, Partition, PartitionId, marks};
 use tidelog_replica::{Replica, Spec};
 
 use super::Partitions;
+use super::compacting::installs_first;
 use super::recovery::heirs::{as_heir, heed_waivers};
 use crate::context::{Context, Effect};
 use crate::map_copy::Touched;
@@ -133,7 +134,20 @@ impl Partitions {
             {
                 self.unhost(id, cx)
             }
-            _ if is_placed_here && !has_file && map.is_condemned(id) => self.reconcile_condemned(id, map, cx),
+            // Every holder had the new generation when the map named it, and no log can make that.
+            Standing::Sealed(_)
+                if let Some(generation) = map.generation(id).filter(|_| has_any && !has_file) =>
+            {
+                cx.store.keep_tail(id, Some(generation.sealed_as.position));
+                self.discard(id, cx);
+                return self.reconcile(id, map, cx);
+            }
+            Standing::Sealed(sealed) if is_placed_here && installs_first(sealed, map, &mut cx.store) => {
+                self.files.archive.forget(id)
+            }
+            _ if is_placed_here && !has_file && map.is_condemned(id) && map.generation(id).is_none() => {
+                self.reconcile_condemned(id, map, cx)
+            }
             Standing::Open(_) | Standing::Reserved(..) if is_placed_here && !has_file => {
                 self.host(id, map, cx)
             }

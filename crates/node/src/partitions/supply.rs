@@ -57,6 +57,10 @@ impl Source for Records<'_> {
         if let Some(replica) = self.replicas.get(id) {
             replica.group.want_commits(self.cx.now.instant, &mut self.cx.peers);
         }
+        let has_leader = self.replicas.get(id).is_some_and(|it| it.group.leader().is_some());
+        if !has_leader && super::compacting::may_have_deleted_values(id, self.map, self.cx) {
+            return Supply::Absent;
+        }
         if !self.needs_object(id) {
             return match supply(id, self.cx.me, self.replicas.get(id), self.map, &self.cx.store) {
                 Supply::Absent

@@ -13,7 +13,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::{AddedSettings, Autoscale, Retention};
 
 /// More replicas than any build has allowed.
-const MARK: u8 = u8::MAX;
+const MARK: u8 = u8::MAX - 1;
+/// The first builds of cluster version 4 wrote this mark, and no added setting but the first offset.
+const FIRST_OFFSET_MARK: u8 = u8::MAX;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct StreamSettings {
@@ -40,7 +42,7 @@ impl From<super::StreamSettings> for StreamSettings {
             tags,
             added,
         } = settings;
-        let replicas = Head(replicas, added);
+        let replicas = Head(replicas, *added);
         Self { replicas, autoscale, retention, roll_bytes, roll_age, local_retention, key_expiry, tags }
     }
 }
@@ -60,7 +62,7 @@ impl From<StreamSettings> for super::StreamSettings {
             local_retention,
             key_expiry,
             tags,
-            added,
+            added: added.into(),
         }
     }
 }
@@ -72,7 +74,7 @@ impl Serialize for Head {
     /// Settings that an older build could have had keep their old bytes, since old entries hold digests of those.
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self(replicas, added) = self;
-        match *replicas != MARK && *added == AddedSettings::default() {
+        match *replicas < MARK && *added == AddedSettings::default() {
             true => (replicas,).serialize(serializer),
             false => (MARK, replicas, added).serialize(serializer),
         }
@@ -101,6 +103,11 @@ impl<'de> Visitor<'de> for Parts {
                 let replicas = parts.next_element()?.ok_or_else(too_short)?;
                 Ok(Head(replicas, parts.next_element()?.ok_or_else(too_short)?))
             }
+            FIRST_OFFSET_MARK => {
+                let replicas = parts.next_element()?.ok_or_else(too_short)?;
+                let first_offset = parts.next_element()?.ok_or_else(too_short)?;
+                Ok(Head(replicas, AddedSettings { first_offset, ..AddedSettings::default() }))
+            }
             replicas => Ok(Head(replicas, AddedSettings::default())),
         }
     }
@@ -120,4 +127,14 @@ mod tests {
             assert_eq!(codec::decode::<StreamSettings>(&bytes).unwrap(), settings);
         }
     }
+}
+
+#[test]
+fn settings_with_only_a_first_offset_still_open() {
+    use crate::codec;
+    let mut settings = super::StreamSettings::default();
+    let stored = [&[FIRST_OFFSET_MARK, 3, 7], &codec::encode(&settings)[1..]].concat();
+    settings.added.first_offset = 7;
+    assert_eq!(codec::decode(&stored), Ok(settings.clone()));
+    assert_eq!(codec::decode(&codec::encode(&settings)), Ok(settings));
 }

@@ -44,6 +44,8 @@ pub enum AdminRequest {
     ListUnreadTopics,
     /// As [`Self::ListStreams`], but only those that the caller may write or read. A secured node fills in which those are.
     ListUsableStreams(super::kafka_group::Rights),
+    /// Answered with [`AdminResponse::Sizes`].
+    Sizes(String),
 }
 
 /// A change to the cluster.
@@ -105,6 +107,8 @@ pub enum AdminChange {
     KinesisOfThisStream(String, crate::StreamId, KinesisChange),
     /// Changes a credential's quota.
     ChangeQuota(CredentialId, crate::QuotaChange),
+    /// Deletes the start of some slots of the topic that has this name and id.
+    DeleteRecords(String, crate::StreamId, Vec<SlotCut>),
 }
 
 /// New settings, and those that they were made from.
@@ -154,6 +158,8 @@ pub enum AdminResponse {
     Obstacles(Vec<String>),
     /// Nothing has changed, since the settings are no longer those that were read.
     Outdated,
+    /// What one copy of a stream's records takes before compression, by the hashes of its partitions, which may overlap.
+    Sizes(Vec<(crate::HashRange, u64)>),
 }
 
 /// What forcing a seal would mean for one partition.
@@ -272,4 +278,17 @@ pub struct PartitionStatus {
     pub records_per_s: f64,
     /// Its recent load.
     pub bytes_per_s: f64,
+}
+
+/// A place in a slot: all its records from the slot offset on have at least the native offset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotCut {
+    /// The slot.
+    pub slot: u32,
+    /// The slot offset.
+    pub slot_offset: u64,
+    /// The native offset.
+    pub offset: crate::Offset,
+    /// Whether the records before it are to be deleted. If not, it shows only whether the slot still has any.
+    pub deletes: bool,
 }

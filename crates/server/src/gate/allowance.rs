@@ -59,6 +59,7 @@ pub(super) fn answer_bytes(map: &Map, request: &Request) -> usize {
         Request::Admin(AdminRequest::Describe { stream, lineage }) => {
             DESCRIPTION_BYTES * map.count_partitions(stream, *lineage)
         }
+        Request::Admin(AdminRequest::Sizes(stream)) => ROUTE_BYTES * map.count_partitions(stream, true),
         // The controller looks at every open partition, to say whether the cluster is healthy.
         Request::Admin(AdminRequest::Status) => {
             DESCRIPTION_BYTES * map.nodes().len() + ROUTE_BYTES * map.count_open()

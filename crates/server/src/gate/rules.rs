@@ -162,7 +162,7 @@ impl<'a> Bearer<'a> {
             | Request::Outline(stream)
             | Request::History { stream, .. }
             | Request::LeftOut { stream, .. }
-            | Request::Admin(AdminRequest::Describe { stream, .. }) => self
+            | Request::Admin(AdminRequest::Describe { stream, .. } | AdminRequest::Sizes(stream)) => self
                 .on_name(Right::Produce, Some(stream))
                 .or_else(|_| self.on_name(Right::Consume, Some(stream))),
             Request::Admin(AdminRequest::ListStreams) => {
@@ -213,6 +213,7 @@ impl<'a> Bearer<'a> {
                 | AdminChange::AmendStream(name, _)
                 | AdminChange::DeleteStream(name)
                 | AdminChange::DeleteThisStream(name, _)
+                | AdminChange::DeleteRecords(name, ..)
                 | AdminChange::Kinesis(name, _)
                 | AdminChange::KinesisOfThisStream(name, ..)
                 | AdminChange::Reshard(name, _),

@@ -136,6 +136,9 @@ impl Lineage {
             },
             Standing::Unborn | Standing::Gone => return self.bury(now, id, map),
         };
+        // The other checks are of logs, and of how those ended.
+        let partition =
+            Partition { ending: map.generation(id).map(|it| it.sealed_as).or(partition.ending), ..partition };
         self.born_open.extend(map.was_born_open(&partition).then_some(id));
         let group = partition.replicas.clone();
         let known = self.partitions.entry(id).or_insert_with(|| Known {
@@ -159,7 +162,8 @@ impl Lineage {
             }
             (Fate::Opened, Some(stream)) => {
                 let retention = stream.settings.retention;
-                let has_retention = retention != Default::default();
+                let has_retention =
+                    retention != Default::default() || map.may_have_dropped_partitions(stream.id);
                 require!(Saved, has_retention, "p{id} was deleted from a stream that keeps everything");
                 known.aged_out = retention.age.filter(|_| retention.bytes.is_none()).map(|age| (now, age));
                 Fate::Expired

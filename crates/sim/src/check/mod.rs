@@ -16,6 +16,7 @@
 mod ages;
 mod agreement;
 mod checkpoints;
+pub(crate) mod compaction;
 mod groups;
 mod jumps;
 mod kafka_groups;

@@ -5,6 +5,7 @@
 
 mod clients;
 mod cluster;
+mod compaction;
 mod cpu;
 mod faults;
 mod files;

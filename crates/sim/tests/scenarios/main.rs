@@ -19,6 +19,7 @@ mod busy_disks;
 mod client_zones;
 mod clocks;
 mod clones;
+mod compaction;
 mod consent;
 mod coverage;
 mod crashes;

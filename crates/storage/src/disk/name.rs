@@ -22,6 +22,10 @@ pub enum FileName {
     Sealed(PartitionId),
     /// A sealed partition that is being copied from another node.
     Incoming(PartitionId),
+    /// A partition's next generation that is being written or copied.
+    Compacting(u64),
+    /// One that is whole, with its checksum. It becomes the sealed file once the map names it.
+    Compacted(PartitionId, u64),
     /// A file of records that may be another cluster's: only an operator can tell. It has what the file was, its number,
     /// and how many orphans had those before it.
     Orphan(Orphaned, u64, u32),
@@ -68,6 +72,10 @@ impl FileName {
             _ => {}
         }
         let (kind, number) = text.rsplit_once('-')?;
+        if let Some(partition) = kind.strip_prefix("compacted-") {
+            let name = Self::Compacted(PartitionId(partition.parse().ok()?), number.parse().ok()?);
+            return (name.to_string() == text).then_some(name);
+        }
         let (number, earlier) = number.split_once('.').unwrap_or((number, "0"));
         let (number, earlier): (u64, u32) = (number.parse().ok()?, earlier.parse().ok()?);
         let name = match kind {
@@ -77,6 +85,7 @@ impl FileName {
             "orphan-shared" => Self::Orphan(Orphaned::Shared, number, earlier),
             "orphan-segment" => Self::Orphan(Orphaned::Segment, number, earlier),
             "orphan-wal" => Self::Orphan(Orphaned::Wal, number, earlier),
+            "compacting" => Self::Compacting(number),
             "sorted" => Self::Sorted(number),
             "snapshot" => Self::Snapshot(number),
             "segment" => Self::Segment(PartitionId(number)),
@@ -104,6 +113,8 @@ impl fmt::Display for FileName {
             Self::Segment(partition) => write!(f, "segment-{partition}"),
             Self::Sealed(partition) => write!(f, "sealed-{partition}"),
             Self::Incoming(partition) => write!(f, "incoming-{partition}"),
+            Self::Compacting(number) => write!(f, "compacting-{number}"),
+            Self::Compacted(partition, checksum) => write!(f, "compacted-{partition}-{checksum}"),
             Self::Orphan(kind, number, 0) => match kind {
                 Orphaned::Sealed => write!(f, "orphan-{number}"),
                 Orphaned::Segment => write!(f, "orphan-segment-{number}"),

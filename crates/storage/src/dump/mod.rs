@@ -132,6 +132,15 @@ pub(crate) fn dump_records<E>(
     dumped.expected_records =
         footer.as_ref().map(|footer| footer.ending.offset.saturating_sub(footer.start + dumped.holes));
     dumped.lacks_end = dumped.expected_records.is_none() && end < size;
+    // Compaction and repeats leave offsets without records. If every chunk is intact, those are all that seem to be missing.
+    if let Some(footer) = footer.as_ref().filter(|_| dumped.is_damaged()) {
+        let holds = |it: &crate::region::Chunk| {
+            read(None, it.region.at, it.region.bytes as usize).map(|read| it.region.holds(&read))
+        };
+        if footer.chunks.iter().try_fold(true, |all, chunk| Ok(all && holds(chunk)?))? {
+            (dumped.expected_records, dumped.missing_records) = (Some(dumped.records), 0);
+        }
+    }
     Ok(dumped)
 }
 

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use tidelog_protocol::codec::{self, Malformed};
 use tidelog_protocol::{
     Digest, Ending, HashRange, Offset, Page, PageWriter, PartitionId, ProducerId, Sieve, prefetch,
@@ -12,7 +13,7 @@ use super::summary::{Contents, Summary};
 use super::ties::Ties;
 use crate::piece::{self, CHECKSUM_BYTES};
 use crate::region::Region;
-use crate::segment::{Footer, Index, Pieces, Stored, by_offset};
+use crate::segment::{Footer, Index, Pieces, Stored, TableKind, by_offset};
 use crate::store::count_in;
 
 /// Neighbours by offset lie anywhere in a chunk, so each is asked of memory this many records before it is copied.
@@ -206,6 +207,28 @@ impl Layout {
             keys.extend_from_slice(piece::open(piece, self.footer.id.seed(region.at))?);
         }
         Ok(())
+    }
+
+    /// Where a few of a table's pieces are, from the piece `first` on. It is empty beyond the table's end.
+    pub fn pieces_span(&self, kind: TableKind, first: usize) -> Range<u64> {
+        let pieces = self.footer.table_pieces(kind, first);
+        pieces.first().zip(pieces.last()).map_or(0..0, |(first, last)| first.at..last.end())
+    }
+
+    /// Those pieces, from the bytes of that span.
+    pub fn read_pieces(
+        &self,
+        kind: TableKind,
+        first: usize,
+        mut bytes: &[u8],
+    ) -> Result<Vec<Bytes>, Malformed> {
+        let read = |region: Region| {
+            let piece = bytes.split_off(..region.bytes as usize).ok_or(Malformed)?;
+            let body =
+                piece::open(piece, self.footer.id.seed(region.at)).ok().filter(|_| region.holds(piece));
+            body.map(Bytes::copy_from_slice).ok_or(Malformed)
+        };
+        self.footer.table_pieces(kind, first).into_iter().map(read).collect()
     }
 
     /// Checks every piece of the producer table.

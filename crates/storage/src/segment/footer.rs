@@ -27,6 +27,18 @@ const ANYWHERE: u64 = u64::MAX;
 /// Part of a producer table, in order: how many of each producer's numbers the partition decided.
 pub type ProducerCounts = Vec<(ProducerId, u64)>;
 
+/// A read of a table ends with the piece that takes it to this size.
+const TABLE_BYTES_A_READ: u64 = 256 << 10;
+
+/// One of a sealed partition's two tables.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TableKind {
+    /// How many of each producer's numbers it decided.
+    Producers,
+    /// Its keys' numbers, and a topic's slots.
+    Keys,
+}
+
 /// It names no replicas, since those change and the file does not.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Footer {
@@ -122,6 +134,16 @@ impl Footer {
     pub fn producer_piece(&self, producer: ProducerId) -> Option<Region> {
         let after = self.producers.partition_point(|(first, _)| *first <= producer);
         Some(self.producers[after.checked_sub(1)?].1)
+    }
+
+    /// A few of a table's pieces, from the piece `first` on. There are none beyond its end.
+    pub fn table_pieces(&self, kind: TableKind, first: usize) -> Vec<Region> {
+        let piece = |number| match kind {
+            TableKind::Producers => self.producers.get(number).map(|(_, region): &(_, Region)| *region),
+            TableKind::Keys => self.keys.get(number).copied(),
+        };
+        let limit = piece(first).map_or(0, |it| it.at + TABLE_BYTES_A_READ);
+        (first..usize::MAX).map_while(piece).take_while(|it| it.at < limit).collect()
     }
 
     pub fn memory_bytes(&self) -> usize {

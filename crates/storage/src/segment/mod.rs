@@ -10,6 +10,7 @@
 
 mod buckets;
 mod chunk;
+mod draft;
 mod file;
 mod finder;
 mod footer;
@@ -29,9 +30,10 @@ mod tests;
 mod whole;
 mod write;
 
+pub use draft::{DraftFile, DraftWriter};
 pub use file::{Pieces, SegmentFile};
 pub use finder::{Finder, Gap, LastResort, Read, contains};
-pub use footer::{Footer, ProducerCounts};
+pub use footer::{Footer, ProducerCounts, TableKind};
 pub use fork::ForkCheck;
 pub use order::{Stored, by_offset};
 pub use records::{MAX_CHUNKS_A_READ, read_page};

@@ -74,6 +74,9 @@ impl Store {
 
     /// Whether what was read by way of this footer may be used.
     pub(super) fn is_ours(&mut self, footer: &Footer) -> bool {
+        if self.drafts.is_installing(footer.id) {
+            return false;
+        }
         let Some(expected) = self.endings.expected.get(&footer.id) else {
             self.endings.found.extend(self.has_sealed(footer.id).then_some((footer.id, footer.ending)));
             return true;

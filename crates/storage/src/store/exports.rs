@@ -18,7 +18,8 @@ impl Store {
     ) -> Option<impl FnOnce() -> Result<Export, Unavailable> + use<>> {
         let file = SegmentFile::sealed(&self.shared.disk, partition);
         let (reader, version) = (self.last_resort(partition), self.version());
-        self.has_sealed(partition).then_some(move || Export::of_file(file, reader, chunk_bytes, version))
+        let is_here = self.has_sealed(partition) && !self.drafts.is_installing(partition);
+        is_here.then_some(move || Export::of_file(file, reader, chunk_bytes, version))
     }
 
     /// Reads a few pieces of a sealed file's key table, from the piece `first` on. [`Event::Keys`] answers.

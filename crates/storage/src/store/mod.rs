@@ -2,6 +2,7 @@
 
 mod commands;
 mod comparison;
+mod drafts;
 mod dropped_tails;
 mod endings;
 mod erasing;
@@ -46,7 +47,7 @@ use self::dropped_tails::DroppedTails;
 use self::endings::Endings;
 pub use self::flush::Step;
 pub use self::histories::{History, Verdict};
-pub use self::job::{Done, Job};
+pub use self::job::{Done, Job, Pending};
 use self::missing::Watch;
 pub use self::open::COPIED_NOTE;
 pub use self::proof::Proof;
@@ -183,6 +184,7 @@ pub struct Store {
     without_room: Vec<(PartitionId, Kept)>,
     dropped_tails: DroppedTails,
     endings: Endings,
+    drafts: drafts::Drafts,
     /// The partitions whose segments have been found to be ours since the start.
     own_segments: BTreeSet<PartitionId>,
     watch: Watch,
@@ -353,6 +355,7 @@ impl Store {
             self.start_wal_write();
         }
         self.start_counts();
+        self.start_installs();
         self.start_fetches();
         self.delete_doomed_files();
         self.watch_room();

@@ -94,6 +94,7 @@ impl Store {
             logs: logs.collect(),
             held_removals: Default::default(),
             sealed: salvage.sealed,
+            drafts: Default::default(),
             copying: Default::default(),
             own_segments: Default::default(),
             without_room: Default::default(),
@@ -169,9 +170,11 @@ impl Store {
                 // Those that are not go once the store is running.
                 FileName::Shared(_) => true,
                 FileName::Wal(_) => self.writer.as_ref().is_some_and(|writer| writer.files.has(file)),
+                FileName::Compacted(partition, checksum) => self.drafts.on_found(partition, checksum),
                 FileName::Snapshot(_) => snapshots.contains(&file),
                 FileName::Segment(partition) => self.has_log(LogId::Partition(partition)),
                 FileName::Dropped(_)
+                | FileName::Compacting(_)
                 | FileName::Incoming(_)
                 | FileName::Sorted(_)
                 | FileName::SettingAside(_)

@@ -68,6 +68,15 @@ impl Shelf {
         self.footers.remove(&partition);
     }
 
+    /// A new generation may have another piece where the old one had one.
+    pub fn forget_counts(&mut self, options: &Options) {
+        self.counts = Cache::new(options.cache_bytes / 8);
+    }
+
+    pub fn runs(&self) -> SharedRuns {
+        self.runs.clone()
+    }
+
     /// A job's way to the footer: the one in memory, or else the one on disk.
     pub fn footer_of(
         &mut self,
@@ -220,12 +229,16 @@ impl Store {
 
     pub(super) fn tend_sorted_copies(&mut self) {
         let spare_bytes = if self.is_filling() { 0 } else { self.free_bytes() };
-        let is_kept = |id| self.has_sealed(id) || self.has_log(LogId::Partition(id));
+        let is_kept =
+            |id| self.has_sealed(id) && !self.drafts.is_in_flux(id) || self.has_log(LogId::Partition(id));
         self.shelf.runs.copies.tend(spare_bytes, is_kept).into_iter().for_each(|file| self.delete(file));
     }
 
-    /// Reports a failed read, unless the file was simply removed in the meantime.
+    /// Reports a failed read, unless the file was simply removed or replaced in the meantime.
     pub(super) fn on_damage(&mut self, partition: PartitionId, at: u64) -> Unavailable {
+        if self.drafts.is_in_flux(partition) {
+            return Unavailable;
+        }
         if self.has_sealed(partition) || self.has_log(LogId::Partition(partition)) {
             self.shared.damage.borrow_mut().note(partition, at);
         }

@@ -129,6 +129,7 @@ impl Store {
 
     fn is_current(&self, repair: &Repair) -> bool {
         match repair.is_copy() {
+            _ if self.drafts.is_installing(repair.partition()) => false,
             true => !self.has_sealed(repair.partition()),
             false if self.may_have_been_shortened(repair) => false,
             false => self.file_of(repair.partition()).is_some_and(|file| file.name == repair.file.name),

@@ -71,7 +71,8 @@ impl Store {
     fn start_rewrite(&mut self, partition: PartitionId, from: u64, most: usize) {
         let log = self.logs.get(&LogId::Partition(partition)).filter(|_| !self.has_sealed(partition));
         let is_sealing = log.is_some_and(|log| log.state().sealing.is_some())
-            || self.endings.shortening.contains(&partition);
+            || self.endings.shortening.contains(&partition)
+            || self.drafts.is_installing(partition);
         let Some(file) = self.file_of(partition).filter(|_| !is_sealing) else { return };
         let (serial, first_unretired) = (self.serial_of(partition), self.shared_files.first_unretired);
         // One more than a step takes, to tell whether it got to the end.

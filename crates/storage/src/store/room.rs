@@ -89,6 +89,7 @@ impl Store {
     /// Call this about once a second. It looks at the free space and for missing files, and retries writes that found none.
     pub fn tick(&mut self) {
         self.shelf.tick();
+        self.drafts.tick();
         self.tend_sorted_copies();
         self.shared.read_back.borrow_mut().tick();
         if self.room.measuring {

@@ -75,9 +75,12 @@ pub(super) struct Feed {
 
 #[derive(Debug)]
 enum Source {
-    Wanted { from: Instant },
+    Wanted {
+        from: Instant,
+    },
     Subscribed(Subscribed),
-    Finished,
+    /// At this offset, by its holder's map.
+    Finished(Offset),
 }
 
 #[derive(Debug)]
@@ -151,7 +154,7 @@ impl Feed {
 
     /// Whether it has a page to give, or has given its last.
     pub fn has_news(&self) -> bool {
-        !self.is_held && (!self.pages.is_empty() || matches!(self.source, Source::Finished))
+        !self.is_held && (!self.pages.is_empty() || matches!(self.source, Source::Finished(_)))
     }
 
     /// Takes back the end of the page that it has just given, and gives no more while it [is held](Self::is_held).
@@ -303,10 +306,14 @@ impl Feed {
         }
     }
 
-    pub fn on_finished(&mut self, subscriptions: &mut Subscriptions) {
+    pub fn on_finished(&mut self, end: Offset, subscriptions: &mut Subscriptions) {
         self.homing.end_trial(subscriptions);
-        self.source = Source::Finished;
+        self.source = Source::Finished(end);
         self.recover();
+    }
+
+    pub fn finished_at(&self) -> Option<Offset> {
+        if let Source::Finished(end) = self.source { Some(end) } else { None }
     }
 
     /// Ends its subscription, if it has one. It makes another when there is room.
@@ -327,7 +334,7 @@ impl Feed {
             self.fail(supplies.now);
         }
         match self.source {
-            Source::Finished => Instant::NEVER,
+            Source::Finished(_) => Instant::NEVER,
             Source::Wanted { .. } if !supplies.has_room => Instant::NEVER,
             Source::Wanted { from } if from > supplies.now => from,
             Source::Wanted { .. } => self.try_next_holder(known, supplies),

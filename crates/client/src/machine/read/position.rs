@@ -1,7 +1,7 @@
 //! Where each hash is in the lineage, and so what may be delivered next.
 //!
 //! Every hash has one chain of partitions. Two maps say how far along it the reader is: `next`, the
-//! offset that is its checkpoint, and `at`, the partition that it is in. Both only rise.
+//! offset that is its checkpoint, and `at`, the partition that it is in. Both only rise, unless that partition is absorbed.
 //!
 //! A hash moves in just two ways. It is *placed* by the first page of a listing, which is one node's
 //! whole account of its chain. Or it follows the link from a finished partition to a child. Later pages
@@ -246,6 +246,11 @@ impl Position {
         }
     }
 
+    /// Whether a listing has given the leg's partition more offsets, since a holder finished it at `end`.
+    pub fn has_grown(&self, leg: Leg, end: Offset) -> bool {
+        self.known(leg.partition).is_some_and(|known| known.end > Some(end)) && !self.has_read(leg)
+    }
+
     /// Moves the hashes of a leg that has been delivered to its end on into the children.
     pub fn finish(&mut self, leg: Leg) {
         let Some(children) = self.known(leg.partition).map(|known| known.children.clone()) else { return };
@@ -280,12 +285,29 @@ impl Position {
         let mut oldest = RangeMap::filled(UNPLACED);
         page.partitions.iter().rev().for_each(|it| oldest.set(it.partition.range, it.partition.id));
         self.heed_floor(&page.floor, &oldest, places)?;
+        places.into_iter().for_each(|range| self.leave_the_absorbed(range, &page));
         page.partitions.into_iter().rev().for_each(|located| self.learn(located));
         for (run, partition) in places.into_iter().flat_map(|range| oldest.within(range)) {
             self.enter(run, *partition, None);
         }
         self.forget_finished();
         Ok(())
+    }
+
+    /// Compaction lets a partition absorb those that followed it. Hashes that are in one of these must be placed again.
+    fn leave_the_absorbed(&mut self, range: HashRange, page: &LineagePage) {
+        for Located { partition, .. } in &page.partitions {
+            let Some((ending, common)) = partition.ending.zip(partition.range.intersection(range)) else {
+                continue;
+            };
+            let beyond = self.at.within(common).filter(|(_, at)| partition.id < **at && **at != NOT_READ);
+            let unread =
+                beyond.flat_map(|(run, _)| self.next.within(run)).filter(|(_, next)| **next < ending.offset);
+            for run in Vec::from_iter(unread.map(|(run, _)| run)) {
+                marks::reached("reader's partition had been absorbed");
+                self.at.set(run, UNPLACED);
+            }
+        }
     }
 
     fn heed_floor(

@@ -255,8 +255,10 @@ impl Walk {
             let Some(feed) = self.feeds.get_mut(&leg) else { continue };
             let others_bytes = self.buffered_bytes - feed.buffered_bytes();
             let Some(page) = feed.take_page(most) else {
+                if !feed.finished_at().is_some_and(|end| self.position.has_grown(leg, end)) {
+                    self.position.finish(leg);
+                }
                 self.feeds.remove(&leg);
-                self.position.finish(leg);
                 self.must_replan = true;
                 continue;
             };
@@ -469,7 +471,7 @@ impl Walk {
             Push::KeySeqsMayRepeat => self.key_seqs_may_repeat = true,
             Push::Finished(succession) => {
                 self.subscriptions.forget(id);
-                feed.on_finished(&mut self.subscriptions);
+                feed.on_finished(succession.end, &mut self.subscriptions);
                 self.position.on_succession(leg.partition, succession);
                 self.must_replan = true;
             }

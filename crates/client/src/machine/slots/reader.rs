@@ -132,6 +132,11 @@ impl SlotReader {
         Some(self.searches.take(id)?.map(|place| place.found))
     }
 
+    /// The same, with a native offset below which the slot has only earlier records.
+    pub fn take_place(&mut self, id: SearchId) -> Option<Result<(Found, tidelog_protocol::Offset), Error>> {
+        Some(self.searches.take(id)?.map(|place| (place.found, place.from)))
+    }
+
     /// Ends a search, whether or not it has found anything.
     pub fn cancel(&mut self, id: SearchId) {
         self.searches.cancel(id, &mut self.endpoints);

@@ -183,6 +183,7 @@ impl Map {
         self.streams.entry(*stream).and_modify(|lineage| lineage.shorten(id, was, *ending));
         // Nobody's word that it has the old file counts for the new one.
         entry.holders_since = self.index;
+        self.additions.later.compactions.forget(id);
         self.archive.uploads.remove(&id);
         self.forcing.condemn(id);
         applied.touched.push(id);

@@ -225,6 +225,7 @@ impl Map {
         // Its objects may be in the formats of that version.
         (self.version, self.safeguards) = (old.version, old.safeguards);
         self.additions = old.additions;
+        self.additions.later.compactions.rounds.clear();
         self.safeguards.stamps = std::mem::take(&mut self.safeguards.stamps).for_a_restore();
         (self.safeguards.takeover.asked_at, self.safeguards.takeover.superseded) = (None, None);
         self.safeguards.takeover.stop_keeping();

@@ -161,6 +161,7 @@ impl Cluster {
             quick_peers: Vec::new(),
             remains: Vec::new(),
             uploads: Vec::new(),
+            rounds: Vec::new(),
             store_error: None,
             bad_objects: Vec::new(),
             unreadable: Vec::new(),

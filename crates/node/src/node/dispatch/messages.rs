@@ -87,6 +87,9 @@ impl Node {
                 self.partitions.on_archive_message(&message, &mut self.cx.store);
                 self.partitions.files_mut().on_message(from, message, &mut self.cx.store)
             }
+            PeerMessage::Compaction(message) => {
+                self.partitions.on_compaction_message(from, *message, self.map.map(), &mut self.cx)
+            }
             PeerMessage::Tables(message) => self.partitions.on_table_message(from, message, &mut self.cx),
             PeerMessage::Shortage(shortage) => self.partitions.on_shortage(now, from, shortage),
             PeerMessage::Witness(message) => self.on_witness_message(from, message),

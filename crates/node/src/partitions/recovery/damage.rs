@@ -90,8 +90,9 @@ impl Partitions {
         map: &Map,
         store: &mut Store,
     ) -> bool {
-        let is_due =
-            map.is_condemned(sealed.id) && self.damage.shortened.get(&sealed.id) != sealed.ending.as_ref();
+        let is_due = map.is_condemned(sealed.id)
+            && map.generation(sealed.id).is_none()
+            && self.damage.shortened.get(&sealed.id) != sealed.ending.as_ref();
         let Some(replayer) = is_due.then(|| replayer(sealed, map)).flatten() else { return false };
         store.shorten(sealed, replayer);
         true

@@ -159,8 +159,20 @@ impl Partitions {
                 Some(Ending::empty_at(Offset::MAX))
             }
             _ if self.left_behind.contains(id) || is_skipped() => Some(Ending::empty_at(0)),
+            // A file of any other generation becomes an orphan, with all that it has.
+            Standing::Sealed(_) if let Some(generation) = map.generation(id) => {
+                Some(generation.sealed_as).filter(|_| map.is_condemned(id) && !cx.store.has_sealed(id))
+            }
             Standing::Sealed(partition) if map.is_condemned(id) => partition.ending,
             Standing::Paged => map.kept_ending(id),
+            Standing::Gone
+                if self
+                    .replicas
+                    .get(id)
+                    .is_some_and(|it| map.may_have_dropped_partitions(it.spec().stream)) =>
+            {
+                map.kept_ending(id)
+            }
             Standing::Gone => map.kept_ending(id).or_else(keeps_everything).or_else(has_gone_early),
             _ => None,
         };

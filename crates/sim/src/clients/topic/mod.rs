@@ -1,5 +1,6 @@
 //! The clients of the one topic. Each acts by itself, on dice of its own, until it is told to finish.
 
+mod changelog;
 mod committed;
 mod consumer;
 mod native;
@@ -10,6 +11,7 @@ mod transactor;
 
 use tidelog_client::machine::Endpoints;
 
+pub(crate) use self::changelog::{ChangeWriter, Scanner};
 pub(crate) use self::committed::CommittedReader;
 pub(crate) use self::consumer::SlotConsumer;
 pub(crate) use self::native::NativeProducer;

@@ -57,6 +57,10 @@ pub struct Settings {
     #[arg(long, value_name = "on|off", num_args = 0..=1, require_equals = true, default_missing_value = "on")]
     #[arg(value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true)]
     key_seq_header: Option<bool>,
+    /// Keep only each key's latest record in a topic, as Kafka's cleanup.policy=compact does. What is dropped cannot be
+    /// brought back [default: off]
+    #[arg(long, value_name = "on|off", value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true)]
+    compaction: Option<bool>,
 }
 
 impl Settings {
@@ -70,6 +74,7 @@ impl Settings {
         settings.local_retention = self.local_retention.unwrap_or(settings.local_retention);
         settings.key_expiry = self.key_expiry.unwrap_or(settings.key_expiry);
         self.key_seq_header.into_iter().for_each(|is_on| settings.set_key_seq_header(is_on));
+        settings.added.compaction.is_on = self.compaction.unwrap_or(settings.added.compaction.is_on);
         Ok(settings)
     }
 
@@ -115,7 +120,7 @@ pub fn for_scripts(stream: &Stream) -> Value {
         local_retention,
         key_expiry,
         tags,
-        added: tidelog_protocol::AddedSettings { first_offset: _ },
+        added,
     } = &stream.settings;
     json!({
         "name": stream.name,
@@ -143,6 +148,7 @@ pub fn for_scripts(stream: &Stream) -> Value {
         "local_retention_seconds": local_retention.as_secs_f64(),
         "key_expiry_seconds": key_expiry.map(|age| age.as_secs_f64()),
         "key_seq_header": stream.settings.has_key_seq_header(),
+        "compaction": added.compaction.is_on,
         "tags": tags,
     })
 }

@@ -38,6 +38,7 @@ pub fn body(key: i16, version: i16, random: &mut Random) -> Vec<u8> {
         ApiVersionsRequest MetadataRequest DescribeClusterRequest SaslHandshakeRequest SaslAuthenticateRequest
         ProduceRequest InitProducerIdRequest FetchRequest ListOffsetsRequest OffsetForLeaderEpochRequest
         CreateTopicsRequest DeleteTopicsRequest CreatePartitionsRequest DescribeConfigsRequest IncrementalAlterConfigsRequest
+        AlterConfigsRequest DeleteRecordsRequest DescribeLogDirsRequest
         FindCoordinatorRequest JoinGroupRequest SyncGroupRequest HeartbeatRequest LeaveGroupRequest ConsumerGroupHeartbeatRequest ConsumerGroupDescribeRequest
         OffsetCommitRequest OffsetFetchRequest OffsetDeleteRequest ListGroupsRequest DescribeGroupsRequest DeleteGroupsRequest
     }

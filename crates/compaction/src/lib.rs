@@ -1,0 +1,25 @@
+//! One node's part in compacting topics. The map decides what is compacted, in [rounds](tidelog_control::Round).
+//!
+//! | part | does |
+//! |---|---|
+//! | `pass` | goes through a round's records: first its sources, and then the files to write |
+//! | `judge` | says which records stay, by the `latest` offset of each key and by the markers of `transactions` |
+//! | `worker` | feeds a pass, in jobs, and keeps and uploads its drafts |
+//! | `copier` | copies the drafts that this node is to hold |
+//! | `fetch` | gets either of those its bytes: from this node's disk, another's, or the object store |
+//!
+//! Nothing here does I/O on the node's loop, or reads a clock. Nothing here changes a partition's file either: the node
+//! installs a draft only once its map names it.
+
+mod compactor;
+mod copier;
+mod fetch;
+mod judge;
+mod latest;
+mod message;
+mod pass;
+mod transactions;
+mod worker;
+
+pub use compactor::{Compactor, Options, Surroundings};
+pub use message::{Given, Message, Want};

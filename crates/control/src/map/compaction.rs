@@ -1,0 +1,200 @@
+//! The map's part in [rounds](Round) of compaction.
+//!
+//! A commit gives partitions new endings, whose digests name their next *generations*. By then every holder has the new
+//! file, and the object store has its object. So no generation ever has fewer copies than the one before, and any
+//! catalogue names a whole one. Copies, repairs, uploads and restores go by the ending, and need not know of generations.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::{Ending, Offset, Partition, PartitionId, RangeMap, StreamId, Timestamp, marks};
+
+use super::{Attempt, Map};
+use crate::{Applied, Draft, Filtered, Round, RoundId, RoundStep, Sealed, Target};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Compactions {
+    pub rounds: BTreeMap<RoundId, Round>,
+    clean_below: BTreeMap<StreamId, RangeMap<Offset>>,
+    generations: BTreeMap<PartitionId, Generation>,
+    tombstones: BTreeMap<PartitionId, Tombstones>,
+}
+
+/// What the map keeps of a partition that has been compacted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Generation {
+    /// How its log ended. A node that has been away may still have that log.
+    pub sealed_as: Ending,
+    /// That of the draft which is now its file.
+    pub checksum: u64,
+}
+
+/// A partition may have tombstones below an offset, whose keys have had no earlier record since a steady time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tombstones {
+    pub below: Offset,
+    pub since: Timestamp,
+}
+
+impl Compactions {
+    /// The partition has left the map, or has lost its records.
+    pub fn forget(&mut self, id: PartitionId) {
+        self.generations.remove(&id);
+        self.tombstones.remove(&id);
+    }
+
+    pub fn forget_stream(&mut self, stream: StreamId) {
+        self.clean_below.remove(&stream);
+        self.rounds.retain(|_, round| round.stream != stream);
+    }
+}
+
+impl Map {
+    fn compactions(&mut self) -> &mut Compactions {
+        &mut self.additions.later.compactions
+    }
+
+    /// The rounds of compaction that are under way.
+    pub fn rounds(&self) -> &BTreeMap<RoundId, Round> {
+        &self.additions.later.compactions.rounds
+    }
+
+    /// Present if a partition's file is no longer the one that its log made.
+    pub fn generation(&self, id: PartitionId) -> Option<Generation> {
+        self.additions.later.compactions.generations.get(&id).copied()
+    }
+
+    /// For each hash of a topic that has been compacted, the native offset below which no key has two records, and no
+    /// record is of an aborted transaction.
+    pub fn clean_below(&self, stream: StreamId) -> Option<&RangeMap<Offset>> {
+        self.additions.later.compactions.clean_below.get(&stream)
+    }
+
+    /// Whether a later map may name the objects of this attempt, which is a round's.
+    pub fn is_compacting(&self, attempt: Attempt) -> bool {
+        self.rounds().values().any(|round| round.attempt == Some(attempt))
+    }
+
+    pub(crate) fn tombstones(&self, id: PartitionId) -> Option<Tombstones> {
+        self.additions.later.compactions.tombstones.get(&id).copied()
+    }
+
+    /// Whether `child` follows `parent` by a roll that lost nothing, so that one partition could stand for both.
+    pub(crate) fn may_absorb(&self, parent: &Partition, child: &Partition) -> bool {
+        let is_plain = |it: &Partition| !self.is_condemned(it.id) && !self.may_lack_tables(it.id);
+        parent.children == [child.id]
+            && child.parents == [parent.id]
+            && parent.ending.is_some_and(|ending| ending.offset == child.start)
+            && !self.was_born_open(child)
+            && is_plain(parent)
+            && is_plain(child)
+    }
+
+    pub(super) fn compact(&mut self, step: &RoundStep, applied: &mut Applied) {
+        match step {
+            RoundStep::Begin(round) => self.begin_round(round),
+            RoundStep::Made(id, outcome) => {
+                if let Some(round) = self.compactions().rounds.get_mut(id) {
+                    round.outcome.get_or_insert_with(|| outcome.clone());
+                }
+            }
+            RoundStep::Commit(id, at) => {
+                let round = self.compactions().rounds.remove(id);
+                if let Some(round) = round.filter(|it| self.stands(it)) {
+                    self.commit_round(&round, *at, applied);
+                }
+            }
+            RoundStep::Abandon(id) => _ = self.compactions().rounds.remove(id),
+        }
+    }
+
+    /// Whether all that a round was planned by is unchanged, but for partitions that retention has deleted since.
+    ///
+    /// Beside a store each must be archived. Otherwise a restore could lose a record, and lack those that it superseded.
+    pub(crate) fn stands(&self, round: &Round) -> bool {
+        let is_unchanged = |it: &Sealed| {
+            self.entry(it.id).map_or(self.page_of(it.id).is_none(), |entry| {
+                entry.partition.ending == Some(it.ending) && (entry.is_archived || self.store_url().is_none())
+            })
+        };
+        self.stream(round.stream).is_some_and(|it| it.settings.added.compaction == round.settings)
+            && self.replaced_by().is_none()
+            && !self.keeps_records_for_a_read(round.stream)
+            && round.partitions().all(is_unchanged)
+            && round.targets.iter().all(|it| !it.members.is_empty() && self.roster.is_group(&it.holders))
+    }
+
+    fn begin_round(&mut self, round: &Round) {
+        let others = self.rounds().values().filter(|other| other.stream == round.stream);
+        let busy = BTreeSet::from_iter(others.flat_map(Round::partitions).map(|it| it.id));
+        if self.stands(round)
+            && round.partitions().all(|it| self.entry(it.id).is_some() && !busy.contains(&it.id))
+        {
+            let (id, attempt) =
+                (RoundId(self.index), self.is_archiving().then(|| self.archive.begin_attempt()));
+            self.compactions().rounds.insert(id, Round { attempt, outcome: None, ..round.clone() });
+        }
+    }
+
+    fn commit_round(&mut self, round: &Round, at: Timestamp, applied: &mut Applied) {
+        let is_kept = |it: &Sealed| self.entry(it.id).is_some();
+        let has_expired_in_part =
+            |it: &Target| it.members.iter().any(is_kept) && !it.members.iter().all(is_kept);
+        let outcome = round.outcome.as_ref().filter(|_| !round.targets.iter().any(has_expired_in_part));
+        let Some(outcome) = outcome else { return };
+        marks::reached("a round of compaction was committed");
+        self.elapse(at);
+        // A page that is being written has the partitions as they were.
+        self.archive.paging.take_if(|paging| paging.stream == round.stream);
+        let clean = self.compactions().clean_below.entry(round.stream).or_default();
+        outcome.cleaned.iter().for_each(|(range, end)| clean.raise(*range, *end));
+        let clean = clean.clone();
+        for &Filtered { target, has_tombstones, draft } in &outcome.filtered {
+            let Some(target) = round.targets.get(target).filter(|it| self.entry(it.id()).is_some()) else {
+                continue;
+            };
+            let waiting = target.members.iter().filter_map(|it| self.tombstones(it.id));
+            let waiting =
+                waiting.filter(|it| it.below > target.drops_tombstones_below).min_by_key(|it| it.below);
+            let fresh = Tombstones { below: clean.lowest(target.members[0].range), since: at };
+            let start = self.entry(target.id()).map_or(0, |it| it.partition.start);
+            let note = Some(waiting.unwrap_or(fresh)).filter(|it| has_tombstones && it.below > start);
+            draft.into_iter().for_each(|draft| self.adopt_draft(target, draft, applied));
+            self.compactions().tombstones.remove(&target.id());
+            self.compactions().tombstones.extend(note.map(|note| (target.id(), note)));
+        }
+    }
+
+    fn adopt_draft(&mut self, target: &Target, draft: Draft, applied: &mut Applied) {
+        let (id, was) = (target.id(), target.members[0].ending);
+        target.members[1..].iter().for_each(|member| self.absorb(id, member.id, applied));
+        let Some(entry) = self.partitions.get_mut(&id) else { return };
+        self.archive.forget(entry);
+        // The new object takes the rest of an upload's way, and the sweep keeps the old one until that is over.
+        (entry.partition.ending, entry.object, entry.is_archived) = (Some(draft.ending), draft.object, false);
+        self.archive.on_sealed(entry);
+        self.roster.unplace(id, &std::mem::replace(&mut entry.partition.replicas, target.holders.clone()));
+        self.roster.place(id, &target.holders);
+        (entry.copies, entry.holders_since) = (target.holders.len() as u8, self.index);
+        self.moving.remove(&id);
+        self.streams
+            .entry(entry.partition.stream)
+            .and_modify(|lineage| lineage.shorten(id, was, draft.ending));
+        let sealed_as = self.generation(id).map_or(was, |it| it.sealed_as);
+        self.compactions().generations.insert(id, Generation { sealed_as, checksum: draft.checksum });
+        applied.touched.push(id);
+    }
+
+    /// The earlier partition stays, so a node whose map or file is behind can only send a reader on too soon, to a
+    /// partition that is gone. The reader then asks again. A later one that had not yet grown backwards would skip records.
+    fn absorb(&mut self, first: PartitionId, absorbed: PartitionId, applied: &mut Applied) {
+        let Some(gone) = self.remove(absorbed, applied) else { return };
+        marks::reached("a partition was absorbed by its parent");
+        self.streams.entry(gone.stream).and_modify(|lineage| lineage.take_out(&gone));
+        for child in &gone.children {
+            let parents = self.partitions.get_mut(child).into_iter().flat_map(|it| &mut it.partition.parents);
+            parents.filter(|parent| **parent == absorbed).for_each(|parent| *parent = first);
+        }
+        self.partitions.entry(first).and_modify(|entry| entry.partition.children = gone.children);
+    }
+}

@@ -1,0 +1,111 @@
+//! DeleteRecords: raising the starts of a topic's slots. Kafka Streams trims its repartition topics with it.
+
+use std::collections::BTreeMap;
+
+use futures_util::future::join_all;
+use kafka_protocol::ResponseError::{self, OffsetOutOfRange, RequestTimedOut, UnknownTopicOrPartition};
+use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
+use kafka_protocol::messages::delete_records_response::{
+    DeleteRecordsPartitionResult, DeleteRecordsTopicResult,
+};
+use kafka_protocol::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
+use tidelog_client::{Admin, Mark, SlotReader};
+use tidelog_protocol::timing::REQUEST_TIMEOUT;
+use tidelog_protocol::wire::{AdminChange, Request, Response, SlotCut, SlotEnds};
+use tokio::time::timeout;
+
+use crate::PATIENCE;
+use crate::context::Context;
+use crate::error::Result;
+use crate::settings::Settings;
+use crate::topic::Topic;
+
+const HIGH_WATERMARK: i64 = -1;
+
+pub(super) async fn delete(cx: &Context, request: DeleteRecordsRequest) -> DeleteRecordsResponse {
+    let mut response = DeleteRecordsResponse::default();
+    for topic in request.topics {
+        let starts =
+            cut_topic(cx, &topic).await.unwrap_or_else(|error| vec![Err(error); topic.partitions.len()]);
+        let describe = |(asked, start): (&DeleteRecordsPartition, Result<u64>)| {
+            let result = DeleteRecordsPartitionResult::default().with_partition_index(asked.partition_index);
+            match start {
+                Ok(start) => result.with_low_watermark(start as i64),
+                Err(error) => result.with_low_watermark(-1).with_error_code(error.kind.code()),
+            }
+        };
+        let slots = topic.partitions.iter().zip(starts).map(describe).collect();
+        response
+            .topics
+            .push(DeleteRecordsTopicResult::default().with_name(topic.name).with_partitions(slots));
+    }
+    response
+}
+
+/// Gives each slot's start afterwards.
+async fn cut_topic(
+    cx: &Context,
+    DeleteRecordsTopic { name, partitions, .. }: &DeleteRecordsTopic,
+) -> Result<Vec<Result<u64>>> {
+    // Its sender has given up, and its slots' ends may be far beyond those that it meant.
+    if cx.is_late {
+        return Err(RequestTimedOut.into());
+    }
+    let topic = cx.session.topic_afresh(name).await?;
+    if (Settings { stream: topic.stream.settings.clone(), slots: topic.slots }).is_compact() {
+        return Err(ResponseError::PolicyViolation.into());
+    }
+    let reader = cx.session.readers.for_searches(&topic)?;
+    let find = async |asked| {
+        timeout(PATIENCE, find_cut(cx, &reader, &topic, asked)).await.unwrap_or(Err(RequestTimedOut.into()))
+    };
+    let found = join_all(partitions.iter().map(find)).await;
+    if found.iter().any(Result::is_ok) {
+        let mut cuts = ends(&cx.session.admin, &topic).await;
+        for cut in found.iter().flatten() {
+            let known = cuts.entry(cut.slot).or_insert(*cut);
+            *known = std::cmp::max_by_key(*known, *cut, |it| (it.deletes, it.slot_offset));
+        }
+        let change =
+            AdminChange::DeleteRecords(name.to_string(), topic.stream.id, cuts.into_values().collect());
+        cx.session.admin.change(change).await?;
+    }
+    // The caller's next fetch must meet the new starts.
+    let after = cx.session.topic_afresh(name).await?.stream;
+    Ok(found.into_iter().map(|cut| cut.map(|it| after.slot_start(it.slot).max(it.slot_offset))).collect())
+}
+
+async fn find_cut(
+    cx: &Context,
+    reader: &SlotReader,
+    topic: &Topic,
+    asked: &DeleteRecordsPartition,
+) -> Result<SlotCut> {
+    let slot = u32::try_from(asked.partition_index).ok().filter(|slot| *slot < topic.slots.count());
+    let (slot, _room) = (slot.ok_or(UnknownTopicOrPartition)?, cx.session.readers.room_for_a_search()?);
+    let (end, offset) = reader.search(slot, Mark::Latest).place().await?;
+    let wanted =
+        if asked.offset == HIGH_WATERMARK { Some(end.offset) } else { u64::try_from(asked.offset).ok() };
+    let slot_offset = wanted.filter(|it| *it <= end.offset).ok_or(OffsetOutOfRange)?;
+    let offset = match slot_offset < end.offset {
+        true => reader.search(slot, Mark::Offset(slot_offset)).place().await?.1,
+        false => offset,
+    };
+    Ok(SlotCut { slot, slot_offset, offset, deletes: true })
+}
+
+/// Where each slot ends, as far as that can be had at once. One that has no records must not keep its neighbours' files.
+async fn ends(admin: &Admin, topic: &Topic) -> BTreeMap<u32, SlotCut> {
+    let open = topic.routes.iter().filter_map(|(_, id)| *id);
+    let answers = join_all(open.map(|id| timeout(REQUEST_TIMEOUT, admin.call(Request::SlotEnds(id))))).await;
+    let mut cuts = BTreeMap::new();
+    for answer in answers {
+        let Ok(Ok(Response::SlotEnds(SlotEnds { offset, first_slot, next, .. }))) = answer else { continue };
+        cuts.extend(
+            (first_slot..)
+                .zip(next)
+                .map(|(slot, slot_offset)| (slot, SlotCut { slot, slot_offset, offset, deletes: false })),
+        );
+    }
+    cuts
+}

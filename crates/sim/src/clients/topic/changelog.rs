@@ -1,0 +1,183 @@
+//! The clients of a compacted topic: its one writer, and readers that scan it from its start again and again.
+
+use std::task::Poll;
+use std::time::Duration;
+
+use rand::Rng;
+use tidelog_client::machine::{Endpoints, Reader, ReaderOptions, SlotWriter};
+use tidelog_client::{Sequence, SlotBatch};
+use tidelog_protocol::net::{Endpoint, Network};
+use tidelog_protocol::{Instant, KeyHash, Random, Record};
+
+use super::TopicClient;
+use crate::check::Checker;
+use crate::check::compaction::{Change, Changelog, Scan, value_at};
+use crate::clients::{Client, Moment};
+use crate::dice::{Dice, ms, secs};
+use crate::{Checked, broken};
+
+/// Most changes are to these few keys. Each of the others is to a new one, so that any skipped run of records shows.
+const HOT_KEYS: u32 = 12;
+
+pub(crate) struct ChangeWriter {
+    log: Changelog,
+    writer: SlotWriter<u32>,
+    next_at: Instant,
+    random: Random,
+}
+
+impl ChangeWriter {
+    pub fn start(mut endpoints: Endpoints, log: Changelog) -> Self {
+        Self {
+            log,
+            random: endpoints.random().fork(),
+            writer: SlotWriter::new(endpoints, 1 << 20),
+            next_at: Instant(0),
+        }
+    }
+
+    /// A slot has one batch under way at a time, so each record's offset is known before it is saved.
+    fn add_batch(&mut self, moment: Moment) {
+        let mut sent = self.log.0.borrow_mut();
+        let (number, is_paused) = (self.random.random_range(0..sent.slots.len()), sent.is_paused);
+        let slot = &mut sent.slots[number];
+        if is_paused || slot.saved < slot.changes.len() {
+            return;
+        }
+        for _ in 0..self.random.random_range(1..8) {
+            let key = if self.random.chance(0.1) {
+                HOT_KEYS + slot.changes.len() as u32
+            } else {
+                self.random.random_range(0..HOT_KEYS)
+            };
+            let is_tombstone = self.random.chance(0.15);
+            // A cold key's tombstone stays its latest record.
+            let old = self.random.any_of(slot.changes.iter().map(|it| it.key).filter(|it| *it >= HOT_KEYS));
+            let key = old.filter(|_| is_tombstone && self.random.chance(0.3)).unwrap_or(key);
+            slot.push(Change { key, is_tombstone, sent_at: moment.real });
+        }
+        drop(sent);
+        self.send(moment.local.instant, number as u32);
+    }
+
+    fn send(&mut self, now: Instant, number: u32) {
+        let sent = self.log.0.borrow();
+        let slot = &sent.slots[number as usize];
+        let mut batch = sent
+            .topic
+            .hash
+            .slots()
+            .and_then(|slots| SlotBatch::new(slots, number))
+            .expect("it is the topic's");
+        for (offset, change) in slot.changes.iter().enumerate().skip(slot.saved) {
+            let (key, value) = (
+                change.key.to_le_bytes(),
+                if change.is_tombstone { Vec::new() } else { value_at(number, offset) },
+            );
+            batch
+                .push(Record { null_value: change.is_tombstone, ..Record::new(KeyHash(0), &key, &value) })
+                .expect("it is small");
+        }
+        let sequence = Sequence { producer: 1 << 30, epoch: 0, first: slot.saved as u32 };
+        self.writer.submit(number, &sent.topic, (batch, Some(sequence)), now + secs(3600));
+    }
+}
+
+impl TopicClient for ChangeWriter {
+    fn reconnect(&mut self, _: Endpoints) {
+        unreachable!("no script restarts it");
+    }
+
+    fn finish(&mut self) {}
+
+    fn lag(&self, _: &Checker) -> Option<String> {
+        None
+    }
+}
+
+impl Client for ChangeWriter {
+    fn endpoint(&mut self) -> &mut dyn Endpoint {
+        &mut self.writer
+    }
+
+    fn turn(&mut self, moment: Moment, net: &mut dyn Network, _: &mut Checker) -> Checked<Instant> {
+        if self.next_at <= moment.local.instant {
+            self.next_at = moment.local.instant + self.random.up_to(ms(80));
+            self.add_batch(moment);
+        }
+        let wake_at = self.writer.turn(moment.local, net);
+        while let Some((number, answer)) = self.writer.next_answer() {
+            let slot = &mut self.log.0.borrow_mut().slots[number as usize];
+            match answer {
+                Ok(offset) if offset == slot.saved as u64 => slot.saved = slot.changes.len(),
+                _ => {
+                    broken!(Saved, "the batch for offset {} of slot {number} is told {answer:?}", slot.saved)
+                }
+            }
+        }
+        Ok(wake_at.min(self.next_at))
+    }
+}
+
+/// It reads to the end once, and begins again whenever it is [reconnected](TopicClient::reconnect).
+pub(crate) struct Scanner {
+    log: Changelog,
+    options: ReaderOptions,
+    reader: Reader,
+    scan: Option<Scan>,
+    is_done: bool,
+    /// The longest that it rests after a page.
+    slowness: Duration,
+    busy_until: Instant,
+    random: Random,
+}
+
+impl Scanner {
+    pub fn start(mut endpoints: Endpoints, log: Changelog, slowness: Duration) -> Self {
+        let mut random = endpoints.random().fork();
+        let (eager, buffer_bytes) = (random.chance(0.5), random.magnitude(1 << 10, 64 << 10) as usize);
+        let options = ReaderOptions { until_end: true, eager, buffer_bytes, ..ReaderOptions::default() };
+        let reader = Reader::new(endpoints, &log.0.borrow().topic.name, options.clone());
+        Self { log, options, reader, scan: None, is_done: false, slowness, busy_until: Instant(0), random }
+    }
+}
+
+impl TopicClient for Scanner {
+    fn reconnect(&mut self, endpoints: Endpoints) {
+        self.reader = Reader::new(endpoints, &self.log.0.borrow().topic.name, self.options.clone());
+        (self.scan, self.is_done) = (None, false);
+    }
+
+    fn finish(&mut self) {}
+
+    fn lag(&self, _: &Checker) -> Option<String> {
+        (!self.is_done).then(|| format!("a scan waits for {:?}", self.reader.waiting_for()))
+    }
+}
+
+impl Client for Scanner {
+    fn endpoint(&mut self) -> &mut dyn Endpoint {
+        &mut self.reader
+    }
+
+    fn turn(&mut self, moment: Moment, net: &mut dyn Network, _: &mut Checker) -> Checked<Instant> {
+        let (now, sent) = (moment.local.instant, &mut *self.log.0.borrow_mut());
+        let scan = self.scan.get_or_insert_with(|| Scan::begin(moment.real, sent));
+        let wake_at = self.reader.turn(moment.local, net);
+        while !self.is_done
+            && self.busy_until <= now
+            && let Poll::Ready(next) = self.reader.poll()
+        {
+            match next {
+                Ok(Some(records)) => {
+                    records.iter().try_for_each(|saved| scan.on_record(moment.real, sent, &saved))?
+                }
+                Ok(None) => self.is_done = scan.finish(moment.real, sent).map(|()| true)?,
+                Err(error) => broken!(Checkpoints, "a scan stopped without cause: {error}"),
+            }
+            self.busy_until = now + self.random.up_to(self.slowness);
+        }
+        let rested_at = if self.busy_until > now { self.busy_until } else { Instant::NEVER };
+        Ok(if self.reader.wants_turn() && !self.is_done { now } else { wake_at.min(rested_at) })
+    }
+}

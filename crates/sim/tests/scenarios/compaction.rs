@@ -1,0 +1,435 @@
+//! Compaction keeps each key's latest record at its offset, and frees the rest, whatever fails meanwhile.
+
+use std::time::Duration;
+
+use tidelog_control::{Round, Standing};
+use tidelog_protocol::wire::{self, AdminChange, SlotCut};
+use tidelog_protocol::{
+    Compaction, HashFunction, LogId, PartitionId, Partitioner, Slots, StreamId, StreamSettings,
+};
+use tidelog_sim::{Changelog, Damage, Host, Promise, Restoration, World};
+use tidelog_storage::FileName;
+
+use crate::script::*;
+
+const TOPIC: &str = "positions";
+const COMMITTED: &str = "a round of compaction was committed";
+const EAGER: Compaction = Compaction {
+    is_on: true,
+    tombstone_life: secs(3),
+    min_lag: Duration::ZERO,
+    max_lag: None,
+    dirty_ratio: 0.0,
+    segment_age: ms(800),
+    segment_bytes: 1 << 30,
+};
+
+fn cluster(nodes: usize) -> Scenario {
+    Scenario::of(nodes, 1).with_nodes(|config| {
+        (config.control.rest, config.control.linger, config.control.catalogue_every) =
+            (ms(400), ms(100), ms(400));
+        (config.compaction.block_bytes, config.tiering.chunk_bytes, config.tiering.small_bytes) =
+            (300, 2000, 500);
+    })
+}
+
+struct Topic {
+    id: StreamId,
+    log: Changelog,
+    /// The first is quick.
+    scanners: Vec<Host>,
+}
+
+impl Topic {
+    fn start(s: &mut Stage, compaction: Compaction) -> Self {
+        let mut settings = StreamSettings { local_retention: Duration::ZERO, ..StreamSettings::default() };
+        settings.added.compaction = compaction;
+        let hash = HashFunction::Slots(Slots::new(4, Partitioner::Murmur2).unwrap());
+        s.administer(AdminChange::CreateStream { name: TOPIC.into(), partitions: 2, hash, settings });
+        s.until("the topic is made", |it| it.map().stream_named(TOPIC).is_some());
+        let topic = s.map().stream_named(TOPIC).unwrap().clone();
+        let log = Changelog::of(&topic);
+        s.add_change_writer(&log);
+        let scanners = [0, 100, 700].map(|slowness| s.add_scanner(&log, ms(slowness))).into();
+        Self { id: topic.id, log, scanners }
+    }
+
+    /// Lets time pass, while the scanners read the topic over and over.
+    #[track_caller]
+    fn run(&self, s: &mut Stage, duration: Duration) {
+        for _ in 0..duration.as_millis().div_ceil(250) {
+            for scanner in &self.scanners {
+                if s.scanner_lag(*scanner).is_none() {
+                    s.restart_slot_gateway(*scanner);
+                }
+            }
+            s.wait(ms(250));
+        }
+    }
+
+    /// How many records a scan meets, if one begins and ends in so long.
+    fn scan(&self, s: &mut Stage, duration: Duration) -> Option<usize> {
+        let since = s.now();
+        self.run(s, duration);
+        self.log.scanned_since(since)
+    }
+
+    fn open(&self, world: &World) -> Vec<PartitionId> {
+        world.map().open_partitions(self.id).map(|it| it.id).collect()
+    }
+
+    fn sealed(&self, world: &World) -> Vec<PartitionId> {
+        world.map().history(self.id, None, usize::MAX).unwrap().sealed.into_iter().map(|it| it.0.id).collect()
+    }
+
+    /// Asks for a split or a merge, which a roll may well get ahead of.
+    fn reshard(&self, s: &mut Stage, turn: usize) {
+        let open = self.open(s);
+        let reshard = match open[turn % open.len()..] {
+            [left, right, ..] if turn % 3 == 2 => wire::Reshard::Merge(left, right),
+            _ => wire::Reshard::Split(open[turn % open.len()], None),
+        };
+        s.change(AdminChange::Reshard(TOPIC.into(), reshard));
+    }
+
+    fn configure(&self, s: &mut Stage, change: impl FnOnce(&mut StreamSettings)) {
+        let from = s.map().stream(self.id).unwrap().settings.clone();
+        let mut to = from.clone();
+        change(&mut to);
+        s.administer(AdminChange::AmendStream(
+            TOPIC.into(),
+            Box::new(wire::Amendment { stream: self.id, from, to }),
+        ));
+    }
+
+    /// Stops the writer, and demands that readers, disks and the store come to have each live value, and nothing else.
+    #[track_caller]
+    fn comes_clean(&self, s: &mut Stage) {
+        self.log.set_paused(true);
+        s.until("the last changes are saved", |_| self.log.is_saved());
+        let (since, live) = (s.now(), self.log.live_values().len());
+        s.expect(Promise::Scenario, 2 * live < self.log.sent(), "too few records were superseded");
+        let wanted = if s.map().store_url().is_some() { (0, live as u64) } else { (3 * live as u64, 0) };
+        loop {
+            self.run(s, secs(1));
+            let drafts = Vec::from_iter(s.nodes().flat_map(|node| s.drafts_on(node)));
+            let found = (self.log.scanned_since(since), s.count_stored_records(), drafts);
+            if found == (Some(live), wanted, Vec::new()) {
+                break;
+            }
+            let lag = s.scanner_lag(self.scanners[0]);
+            s.expect(
+                Promise::Recovery,
+                s.now() < since + secs(60),
+                format_args!("{live} are live, but {found:?}; {lag:?}"),
+            );
+        }
+        let have_ended = s.comes_true(secs(120), |it| {
+            self.scanners.iter().all(|scanner| it.scanner_lag(*scanner).is_none())
+        });
+        s.expect(Promise::Recovery, have_ended, "a slow scan never ends");
+    }
+}
+
+#[test]
+fn a_topic_is_compacted_across_splits_merges_and_rolls() {
+    for scenario in [cluster(5), cluster(4).with_store()] {
+        let scenario = scenario.reaches("a partition was absorbed by its parent");
+        scenario.reaches_by_chance("reader's partition had been absorbed").play(|s| {
+            let topic = Topic::start(s, EAGER);
+            for turn in 0..6 {
+                topic.run(s, ms(750));
+                topic.reshard(s, turn);
+            }
+            topic.run(s, secs(12));
+            topic.comes_clean(s);
+        });
+    }
+}
+
+#[test]
+fn rolls_do_not_pile_up_in_the_lineage() {
+    cluster(3).play(|s| {
+        let topic = Topic::start(s, EAGER);
+        topic.run(s, secs(25));
+        let (kept, made) = (topic.sealed(s).len(), s.map().last_partition().0);
+        s.expect(
+            Promise::Recovery,
+            kept <= 16 && made > 40,
+            format_args!("{kept} of {made} partitions are left"),
+        );
+        topic.comes_clean(s);
+    });
+}
+
+#[test]
+fn more_keys_than_fit_in_memory_take_several_rounds() {
+    let scenario = cluster(3).with_nodes(|config| config.compaction.key_bytes = 24 * 24);
+    scenario.reaches("compaction stopped short in a source").play(|s| {
+        let topic = Topic::start(s, Compaction { segment_age: secs(3), ..EAGER });
+        topic.run(s, secs(6));
+        topic.comes_clean(s);
+    });
+}
+
+#[test]
+fn nothing_goes_before_it_is_switched_on_or_within_its_least_lag() {
+    cluster(3).reaches(COMMITTED).play(|s| {
+        let topic = Topic::start(s, Compaction { is_on: false, min_lag: secs(12), ..EAGER });
+        topic.configure(s, |it| it.roll_age = Some(secs(1)));
+        topic.run(s, secs(4));
+        topic.log.set_paused(true);
+        topic.configure(s, |it| it.added.compaction.is_on = true);
+        topic.run(s, secs(4));
+        let scanned = topic.scan(s, secs(1));
+        s.expect(
+            Promise::Saved,
+            scanned == Some(topic.log.sent()),
+            format_args!("a scan has only {scanned:?}"),
+        );
+        topic.comes_clean(s);
+    });
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Moment {
+    Begun,
+    Writing,
+    Drafted,
+    Made,
+    Copying,
+    Committed,
+    Installed,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Victim {
+    Worker,
+    Holder,
+    Controller,
+    All,
+}
+
+/// Runs to that moment of some round that writes a file.
+fn reach(s: &mut Stage, moment: Moment) -> Round {
+    let after = s.map().index();
+    let is_new = |(id, _): &(&tidelog_control::RoundId, &Round)| id.0 > after;
+    s.until("a round begins", |it| it.map().rounds().iter().any(|it| is_new(&it)));
+    let (&id, round) = s.map().rounds().iter().find(is_new).unwrap();
+    let (round, worker) = (round.clone(), s.nodes_of(&[round.worker])[0]);
+    let has = |it: &World, node, is_whole| {
+        it.drafts_on(node).iter().any(|it| matches!(it, FileName::Compacted(..)) == is_whole)
+    };
+    s.until(format_args!("it is {moment:?}"), |it| {
+        let now = it.map().rounds().get(&id);
+        match moment {
+            Moment::Installed => now.is_none() && !has(it, worker, true),
+            _ if now.is_none() => true,
+            Moment::Begun => true,
+            Moment::Writing => has(it, worker, false),
+            Moment::Drafted => has(it, worker, true),
+            Moment::Made => now.is_some_and(|it| it.outcome.is_some()),
+            Moment::Copying => {
+                now.is_some_and(|it| it.outcome.is_some()) && it.nodes().any(|node| has(it, node, false))
+            }
+            Moment::Committed => false,
+        }
+    });
+    round
+}
+
+fn lose_power_at_every_step(with_store: bool, victim: Victim) {
+    let scenario = if with_store { cluster(4).with_store() } else { cluster(4) };
+    scenario.variant(format!("{victim:?}, store: {with_store}")).reaches(COMMITTED).play(|s| {
+        let topic = Topic::start(s, EAGER);
+        let moments = {
+            use Moment::*;
+            [Begun, Writing, Drafted, Made, Copying, Committed, Installed]
+        };
+        for (turn, moment) in moments.into_iter().enumerate() {
+            topic.run(s, secs(1));
+            let round = reach(s, moment);
+            topic.reshard(s, turn);
+            let victims = match victim {
+                Victim::Worker => s.nodes_of(&[round.worker]),
+                Victim::Holder => s.nodes_of(&Vec::from_iter(
+                    round.targets[0].holders.iter().copied().find(|it| *it != round.worker),
+                )),
+                Victim::Controller => Vec::from_iter(s.leader_of(LogId::Metadata)),
+                Victim::All => s.nodes().collect(),
+            };
+            victims.iter().for_each(|node| s.cut_power(*node));
+            topic.run(s, ms(500));
+            victims.iter().for_each(|node| s.start(*node));
+        }
+        topic.comes_clean(s);
+    });
+}
+
+#[test]
+fn a_round_survives_a_loss_of_power_at_every_step() {
+    [Victim::Worker, Victim::Holder, Victim::Controller, Victim::All]
+        .into_iter()
+        .for_each(|it| lose_power_at_every_step(false, it));
+}
+
+#[test]
+fn a_round_in_the_store_survives_a_loss_of_power_at_every_step() {
+    [Victim::Worker, Victim::Holder, Victim::Controller, Victim::All]
+        .into_iter()
+        .for_each(|it| lose_power_at_every_step(true, it));
+}
+
+#[test]
+fn a_round_commits_only_once_every_holder_has_its_draft() {
+    cluster(3).with_store().reaches(COMMITTED).play(|s| {
+        let topic = Topic::start(s, EAGER);
+        topic.run(s, secs(3));
+        let round = reach(s, Moment::Drafted);
+        let (worker, leader) = (s.nodes_of(&[round.worker])[0], s.leader(LogId::Metadata));
+        let slow = s.cast_one(s.nodes().filter(|it| ![worker, leader].contains(it)));
+        let before = s.map().generation(round.targets[0].id());
+        s.stall_disk(slow, secs(8));
+        let has_committed = s.comes_true(secs(7), |it| it.map().generation(round.targets[0].id()) != before);
+        s.expect(
+            Promise::Saved,
+            !has_committed,
+            "a generation has fewer copies than the one that it replaced",
+        );
+        topic.comes_clean(s);
+    });
+}
+
+#[test]
+fn a_compacted_file_is_repaired_and_copied() {
+    cluster(4).reaches("archive: file repaired").reaches("archive: file copied").play(|s| {
+        let topic = Topic::start(s, EAGER);
+        topic.run(s, secs(5));
+        topic.comes_clean(s);
+        let id = topic.sealed(s)[0];
+        let Standing::Sealed(partition) = s.map().standing(id) else { unreachable!("it is listed") };
+        let holders = s.nodes_of(&partition.replicas);
+        s.damage(holders[0], Some(FileName::Sealed(id)), Damage::Garble);
+        s.kill(holders[1]);
+        s.wipe(holders[1]);
+        s.start(holders[1]);
+        topic.run(s, secs(25));
+        s.until_healthy();
+        topic.comes_clean(s);
+    });
+}
+
+#[test]
+fn a_node_that_comes_back_with_old_generations_serves_none_of_them() {
+    cluster(3).reaches("storage: foreign sealed file disowned").play(|s| {
+        let topic = Topic::start(s, EAGER);
+        topic.run(s, secs(4));
+        let backup = s.back_up(2);
+        topic.run(s, secs(8));
+        s.kill(2);
+        s.restore(2, &backup, Restoration::Files);
+        s.start(2);
+        topic.run(s, secs(5));
+        topic.comes_clean(s);
+    });
+}
+
+#[test]
+fn compaction_goes_on_without_a_node_that_is_gone() {
+    cluster(4).with_nodes(|it| (it.control.gone_after, it.control.recopy_after) = (secs(3), secs(4))).play(
+        |s| {
+            let topic = Topic::start(s, EAGER);
+            topic.run(s, secs(2));
+            let round = reach(s, Moment::Made);
+            let away = s.nodes_of(&[round.worker])[0];
+            s.isolate(away);
+            topic.run(s, secs(13));
+            let (scanned, sent) = (topic.scan(s, secs(3)), topic.log.sent());
+            s.expect(
+                Promise::Recovery,
+                scanned.is_some_and(|it| it < sent / 2),
+                format_args!("{scanned:?} of {sent} are left"),
+            );
+            s.reconnect_all();
+            topic.comes_clean(s);
+        },
+    );
+}
+
+#[test]
+fn a_restore_has_every_latest_record_whenever_its_catalogue_was_written() {
+    for moment in [Moment::Drafted, Moment::Committed] {
+        cluster(3).with_store().variant(format!("{moment:?}")).losing_records().reaches(COMMITTED).play(
+            |s| {
+                let mut topic = Topic::start(s, Compaction { min_lag: secs(6), ..EAGER });
+                topic.run(s, secs(6));
+                topic.log.set_paused(true);
+                topic.run(s, secs(4));
+                reach(s, moment);
+                let written = s.last_catalogue();
+                s.until("a catalogue is written", |it| {
+                    matches!(moment, Moment::Drafted) || it.last_catalogue() > written
+                });
+                // The restored cluster owns the store, and deletes objects that the old one's map still names.
+                topic.scanners.iter().for_each(|scanner| s.pause(*scanner));
+                s.restore_beside(3);
+                s.until_healthy();
+                topic.scanners = [0, 100, 700].map(|slowness| s.add_scanner(&topic.log, ms(slowness))).into();
+                let (since, live) = (s.now(), topic.log.live_values().len());
+                while topic.log.scanned_since(since) != Some(live) {
+                    s.expect(
+                        Promise::Recovery,
+                        s.now() < since + secs(60),
+                        "the restored topic is not compacted",
+                    );
+                    topic.run(s, secs(1));
+                }
+            },
+        );
+    }
+}
+
+#[test]
+fn records_that_the_store_lacks_supersede_nothing() {
+    cluster(3).with_store().play(|s| {
+        let topic = Topic::start(s, EAGER);
+        topic.run(s, secs(3));
+        s.hold_store_requests("catalogue", secs(6));
+        let clean = |it: &World| it.map().clean_below(topic.id).cloned().unwrap_or_default();
+        let is_ahead = |it: &World| {
+            it.map().unarchived().filter(|(_, id)| it.map().generation(*id).is_none()).any(|(_, id)| {
+                it.map().rounds().values().any(|round| round.partitions().any(|it| it.id == id))
+                    || matches!(it.map().standing(id), Standing::Sealed(p) if clean(it).lowest(p.range) > p.start)
+            })
+        };
+        let has_run_ahead = s.comes_true(secs(5), is_ahead);
+        s.expect(Promise::Saved, !has_run_ahead, "a round relies on a partition that a restore would lack");
+        s.hold_store_requests("catalogue", Duration::ZERO);
+        topic.comes_clean(s);
+    });
+}
+
+#[test]
+fn a_partition_goes_once_all_its_slots_have_been_deleted_to_its_end() {
+    cluster(3).play(|s| {
+        let topic = Topic::start(s, Compaction { is_on: false, ..EAGER });
+        s.wait(secs(2));
+        topic.log.set_paused(true);
+        let first = topic.open(s)[0];
+        s.administer(AdminChange::Reshard(TOPIC.into(), wire::Reshard::Roll(first)));
+        let Standing::Sealed(sealed) = s.map().standing(first) else { unreachable!("it has rolled") };
+        let end = sealed.ending.unwrap().offset;
+        for (slot, offset, deletes, goes) in
+            [(0, end, true, false), (1, end, false, false), (1, end - 1, true, false), (1, end, true, true)]
+        {
+            let cut = SlotCut { slot, slot_offset: offset, offset, deletes };
+            s.administer(AdminChange::DeleteRecords(TOPIC.into(), topic.id, vec![cut]));
+            let has_gone = s.comes_true(secs(2), |it| it.map().standing(first) == Standing::Gone);
+            s.expect(
+                Promise::Saved,
+                has_gone == goes,
+                format_args!("after {cut:?}, whether it has gone is {has_gone}"),
+            );
+        }
+    });
+}
