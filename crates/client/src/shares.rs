@@ -47,11 +47,11 @@ impl<K: Ord + Clone> Shares<K> {
             let released = self.on_release.notified();
             let moved_at = {
                 let held = self.lock();
-                let (bytes, moved_at) = held.by_key.get(key).copied().unwrap_or((0, Instant::now()));
-                if bytes + held.bytes < crate::headroom().of_limit(self.buffer_bytes) {
+                let (bytes, moved_at) = held.by_key.get(key).copied().unzip();
+                if bytes.unwrap_or(0) + held.bytes < crate::headroom().of_limit(self.buffer_bytes) {
                     return true;
                 }
-                moved_at
+                moved_at.unwrap_or_else(Instant::now)
             };
             if moved_at.elapsed() >= patience {
                 return false;
@@ -69,7 +69,7 @@ impl<K: Ord + Clone> Shares<K> {
     pub fn take(self: &Arc<Self>, key: K, bytes: usize) -> Share<K> {
         let (mut held, bytes) = (self.lock(), bytes.max(1));
         held.bytes += bytes;
-        held.by_key.entry(key.clone()).or_insert((0, Instant::now())).0 += bytes;
+        held.by_key.entry(key.clone()).or_insert_with(|| (0, Instant::now())).0 += bytes;
         Share { shares: self.clone(), key, bytes }
     }
 }

@@ -12,6 +12,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use smallvec::SmallVec;
 use tidelog_client::headroom;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
@@ -56,7 +57,9 @@ struct Pool {
 
 /// Some of a room, until it is dropped.
 #[derive(Default)]
-pub(crate) struct Space(#[expect(dead_code, reason = "it is only dropped")] Vec<OwnedSemaphorePermit>);
+pub(crate) struct Space(
+    #[expect(dead_code, reason = "it is only dropped")] SmallVec<[OwnedSemaphorePermit; 2]>,
+);
 
 impl Rooms {
     pub fn of_node(memory_bytes: usize) -> Self {
@@ -157,7 +160,7 @@ impl Room {
                 self.0.fetch_sub(1, Relaxed);
             }
         }
-        let mut permits = Vec::new();
+        let mut permits = SmallVec::new();
         for (level, Pool { free, waiting, queue, .. }) in self.pools.iter().map(Arc::as_ref).enumerate() {
             waiting.fetch_add(1, Relaxed);
             let (_waiting, _first) = (Waiting(waiting), queue.lock().await);

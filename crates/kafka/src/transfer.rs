@@ -1,8 +1,10 @@
 //! Reading a request and writing an answer, at the pace of a client that may be slow or gone.
 
+use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Mutex;
+use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -95,6 +97,10 @@ impl<'a> Pace<'a> {
 
     async fn step<T>(&mut self, moving: impl Future<Output = io::Result<T>>) -> Result<T> {
         let (mut moving, mut patience) = (pin!(moving), STALLED_AFTER);
+        // A timer would read the clock twice, for a step that seldom waits.
+        if let Poll::Ready(moved) = poll_fn(|cx| Poll::Ready(moving.as_mut().poll(cx))).await {
+            return Ok(moved?);
+        }
         loop {
             let moved = timeout(patience, &mut moving).await;
             ensure!(Instant::now() < self.deadline, "the client is too slow");

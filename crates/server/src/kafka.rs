@@ -240,8 +240,8 @@ pub(crate) fn start(
     node: NodeHandle,
     quotas: (Quotas, std::time::Instant),
 ) -> Result<Port> {
-    // One core is left for the node's loop.
-    let threads = (std::thread::available_parallelism()?.get() - 1).clamp(1, MAX_THREADS);
+    // With many small producers these have twice the work of the node's loop, so no core is kept for that alone.
+    let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(threads).thread_name(THREAD_NAME).enable_all().build()?;
     let socket = runtime.block_on(async { TcpListener::from_std(socket) })?;

@@ -112,6 +112,7 @@ async fn append(
         return Err(Error::new(ResponseError::InvalidRecord, why));
     }
     let producer = theirs.sequence.map(|it| it.producer);
+    ours.reserve(theirs.least_bytes());
     let copied = theirs.for_each(|record| copy(record, topic, &mut ours));
     let on_refused = || producer.into_iter().for_each(|it| session.final_refusals.on_refused(it));
     copied.inspect_err(|_| on_refused())?;

@@ -11,7 +11,7 @@ use tidelog_protocol::timing::REQUEST_TIMEOUT;
 
 use super::claims::Allowance;
 use super::idempotent::numbered;
-use super::plain::claim_again::claim_again;
+use super::plain::claim_again::{claim_again, is_any_refusable};
 use super::plain::moves;
 use super::plain::pieces::queue_pieces;
 use super::sender::{Sender, overtime};
@@ -50,7 +50,7 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     moves::on_write(&mut cx, &request);
     let transactional = Writer::of(&request).inspect(|_| crate::transactions::forwarding::note_client(&cx));
     let written = std::mem::take(&mut request.topic_data);
-    let judged = Box::pin(kafkajs::judge(&cx, if transactional.is_some() { &[] } else { &written })).await;
+    let judged = kafkajs::judge(&cx, if transactional.is_some() { &[] } else { &written }).await;
     let will_retry_unchanged = request.acks != 0 && cx.client_has(Quirk::RetriesUnchanged);
     let sender = Sender {
         is_listening: judged.is_listening,
@@ -83,7 +83,7 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         }
         topics.push((TopicName(data.name.to_string().into()), slots));
     }
-    if request.acks != 0 && !cx.client_has(Quirk::SendsARequestForEachSlot) {
+    if request.acks != 0 && is_any_refusable(&topics) && !cx.client_has(Quirk::SendsARequestForEachSlot) {
         Box::pin(claim_again(&cx, &written, &mut topics, sender)).await;
     }
     let sequences = numbered::sequences_if_acks_are_inferred(&cx, &written);

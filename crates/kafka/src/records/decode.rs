@@ -96,6 +96,11 @@ impl<'a> Batch<'a> {
         Self { bounds, ..self }
     }
 
+    /// About what its records take in tidelog's form, unless they are compressed. It does not rest on the client's count.
+    pub fn least_bytes(&self) -> usize {
+        self.records.len() + self.records.len() / 8 + 32
+    }
+
     /// By its header alone.
     pub fn lacks_a_producer_id(bytes: &[u8]) -> bool {
         bytes.get(PRODUCER_AT).is_some_and(|it| it.cast_signed() < 0)

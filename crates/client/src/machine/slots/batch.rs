@@ -140,6 +140,11 @@ impl SlotBatch {
         })
     }
 
+    /// Makes room for records of about this size in all.
+    pub fn reserve(&mut self, bytes: usize) {
+        self.encoded.reserve(bytes.min(MAX_BATCH_BYTES));
+    }
+
     /// Adds a record's key, value, headers, time and null flags. It goes to this slot wherever its key belongs.
     /// Its `key_seq` is kept too, and one that has that must [belong here](Self::is_home_of).
     pub fn push(&mut self, record: Record<'_>) -> Result<(), TooLarge> {

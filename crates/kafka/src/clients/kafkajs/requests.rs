@@ -95,17 +95,21 @@ impl Judged {
 }
 
 pub(crate) async fn judge(cx: &Context, written: &[TopicProduceData]) -> Judged {
-    let connection = &cx.connection;
-    let mut judged = Judged {
+    let judged = Judged {
         requests: Ok(Vec::new()),
         is_listening: false,
         turn: None,
         is_keyless: false,
         bad: BTreeSet::new(),
     };
-    if cx.write.is_none() || !lock(&connection.client.contests).may_be_kafkajs(cx.version, true) {
+    if cx.write.is_none() || !lock(&cx.connection.client.contests).may_be_kafkajs(cx.version, true) {
         return judged;
     }
+    Box::pin(look_closer(cx, written, judged)).await
+}
+
+async fn look_closer(cx: &Context, written: &[TopicProduceData], mut judged: Judged) -> Judged {
+    let connection = &cx.connection;
     let (mut parts, has_just_paused) = (Vec::new(), (connection.has_just_paused)());
     for data in written {
         match TopicPart::of(cx, data).await {

@@ -62,6 +62,11 @@ pub(crate) async fn claim_again(
     }
 }
 
+pub(crate) fn is_any_refusable(queued: &[(TopicName, Vec<(i32, Parts)>)]) -> bool {
+    let slots = queued.iter().flat_map(|(_, slots)| slots);
+    slots.flat_map(|(_, parts)| parts).flatten().any(|it| fate_if_refusable(it).is_some())
+}
+
 fn fate_if_refusable(queued: &Queued) -> Option<Shared<Appending>> {
     match &queued.wait {
         Wait::Plain(batch) => batch.fate_if_refusable(),
