@@ -256,6 +256,8 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [96 servers, and the real day](a-hundred-machines.md)
 - [The real day, again](the-real-day-again.md)
 - [The real day on twelve machines](twelve-machines.md)
+- [What the heap itself costs a node](the-heaps-cost.md)
+- [What a request through the Kafka port costs](the-kafka-ports-cost.md)
 - [The merges that seemed to hold their range for nine seconds](late-gateways.md)
 - [On 221 machines, beside the floor](on-many-machines.md)
 - [A full cluster must not be made fuller](full-clusters.md)

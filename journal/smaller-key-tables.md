@@ -38,6 +38,7 @@ So three things got slower. A very large table has few bits left for hashes. A s
 ## Starting
 
 A snapshot is now the pages themselves, and the index is built in one pass at its final size. A key's first record counts three times towards the next snapshot, so a growing table takes one at each half again, and not at each trebling.
+With 40 million keys on six cores, writes then waited 3.4 and 3.0 s after all nodes were killed. That is with one record for each key. A table that has had 1.5 more for each since its snapshot must replay those too, which was not measured.
 
 ## Merging while keys are refused
 

@@ -260,3 +260,12 @@ def test_it_is_usable_at_4096_open_and_500_deep(browser, nodes, stream):
         point_at(page, 0.52, 0.1)
         expect(page.locator("#tooltip")).to_contain_text("from a roll of")
         expect(page.locator("#tooltip")).not_to_contain_text(named)
+
+
+def test_it_names_the_busiest_key_as_text(browser, nodes, kinesis, stream):
+    with visit(browser, f"http://{nodes.nodes[0]['http']}/#{stream}") as page:
+        expect(page.locator("#stream")).to_have_value(stream)
+        page.get_by_role("button", name="Count").click()
+        while page.locator("#busiest-note").inner_text() == "Counting…":
+            kinesis.put_record(StreamName=stream, PartitionKey="<b>van-666</b>", Data=b"")
+        expect(page.locator("#busiest td").first).to_have_text("<b>van-666</b>")

@@ -97,6 +97,11 @@ impl Client {
         Self { is_pinned: true, ..self }
     }
 
+    /// The same client, which asks only this node.
+    pub(crate) fn of_node(&self, address: &Address) -> Self {
+        Self { seeds: [address.clone()].into(), ..self.clone().pinned() }
+    }
+
     /// The same client, which shows `observe` each of its sockets once that has connected, to count or to mark its traffic.
     #[must_use]
     pub fn on_connect(

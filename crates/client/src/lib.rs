@@ -11,6 +11,7 @@ pub mod machine;
 
 mod admin;
 mod amend;
+mod busiest;
 mod client;
 mod deputy;
 mod dispatcher;

@@ -3,7 +3,7 @@
 import { Chart } from "./chart.js";
 import { byId, element } from "./format.js";
 import { Lineage } from "./lineage.js";
-import { forgetStream, showCluster, showGroups, showHealth, showNoGroups, showThroughput } from "./panels.js";
+import { forgetStream, showBusiest, showCluster, showGroups, showHealth, showNoGroups, showThroughput } from "./panels.js";
 import { addRecords, clearRecords, showRecordsNote } from "./records.js";
 
 const RETRY_MS = 1000;
@@ -76,6 +76,7 @@ function watch(stream) {
   chart.show(lineage);
   chart.follow(null);
   clearRecords(null);
+  showBusiest(null, "");
   forgetStream();
   setTrouble("stream", null);
   if (stream === null) return;
@@ -141,6 +142,18 @@ function readKey() {
 }
 
 byId("key").oninput = () => (followKey(), readKey());
+byId("count-busiest").onclick = async () => {
+  const { stream, stop } = watched;
+  if (stream === null) return;
+  showBusiest(null, "Counting…");
+  try {
+    const busiest = await ask("busiest", { stream }, stop.signal);
+    const missing = busiest.nodes_left_out.length > 0 ? `, without ${busiest.nodes_left_out.join(", ")}` : "";
+    showBusiest(busiest, `Of ${busiest.records_per_s.toFixed(0)} records/s sent${missing}.`);
+  } catch (error) {
+    if (!stop.signal.aborted) showBusiest(null, error.message);
+  }
+};
 byId("spans").onclick = readKey;
 byId("stream").onchange = ({ target }) => {
   location.hash = target.value;

@@ -94,3 +94,11 @@ function nodeRow({ address, zone, up, draining, controller, leads, open, sealed,
     state ?? wait(waits?.p99),
   );
 }
+
+export function showBusiest(busiest, note) {
+  const rows = [...(busiest?.keys ?? []), ...(busiest?.clients ?? [])].map(({ key, client, records_per_s }) =>
+    row({ title: key ?? client }, key ?? client, client ? "client" : "key", records_per_s.toFixed(0)),
+  );
+  byId("busiest").replaceChildren(...rows);
+  byId("busiest-note").textContent = note;
+}

@@ -8,6 +8,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "this is a shell, and figures are dated by the real clock")]
 
+mod busiest;
 mod cluster;
 mod files;
 mod metrics;
@@ -32,6 +33,7 @@ use tidelog_protocol::wire::{Description, Refusal};
 use tidelog_security::NodeIdentity;
 use tokio::sync::Mutex;
 
+pub use busiest::busiest_as_json;
 pub use metrics::StreamMetrics;
 use recent::Recent;
 
@@ -47,6 +49,7 @@ pub fn routes(client: &Client, identity: Option<&NodeIdentity>) -> Router {
         .route("/dashboard/open", get(stream::open))
         .route("/dashboard/history", get(stream::history))
         .route("/dashboard/groups", get(stream::groups))
+        .route("/dashboard/busiest", get(busiest::serve))
         .route("/dashboard/hash", get(stream::hash))
         .route("/dashboard/records", get(records::serve))
         .route("/safe-to-stop", get(safe_to_stop::serve))
@@ -65,12 +68,22 @@ struct Session {
     groups: Recent<String, Value>,
     /// Held while records are read, so that a credential has one reader at a time.
     reading: Mutex<()>,
+    /// The same for a count of the busiest, which dials every node.
+    counting: Mutex<()>,
 }
 
 impl From<Client> for Session {
     fn from(client: Client) -> Self {
         let (cluster, open, groups) = (Recent::new(), Recent::new(), Recent::new());
-        Self { admin: client.admin(), client, cluster, open, groups, reading: Mutex::default() }
+        Self {
+            admin: client.admin(),
+            client,
+            cluster,
+            open,
+            groups,
+            reading: Mutex::default(),
+            counting: Mutex::default(),
+        }
     }
 }
 

@@ -30,6 +30,7 @@ pub(crate) struct Connection {
     /// See [`Service::auto_creating`](crate::Service::auto_creating).
     pub auto_create_slots: Option<u32>,
     pub find_brokers: FindBrokers,
+    pub census: tidelog_flow::Census,
     pub begin_write: BeginWrite,
     pub has_just_paused: Arc<dyn Fn() -> bool + Send + Sync>,
     pub client: ClientState,

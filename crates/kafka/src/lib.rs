@@ -93,6 +93,8 @@ pub struct Standing {
     pub patience: Arc<OnceLock<Duration>>,
     /// Whether it has just been paused, even briefly.
     pub has_just_paused: Arc<dyn Fn() -> bool + Send + Sync>,
+    /// Where its busiest clients are counted.
+    pub census: tidelog_flow::Census,
     /// Finds the meters of a credential's quota.
     pub meters_of: Box<dyn Fn(CredentialId) -> quota::Metering + Send + Sync>,
     /// Whether it is cut off from most other nodes, and so hangs up on its clients.
@@ -210,6 +212,7 @@ impl Service {
                 peer,
                 auto_create_slots: self.auto_create_slots,
                 find_brokers,
+                census: standing.census.clone(),
                 begin_write,
                 has_just_paused: standing.has_just_paused.clone(),
                 client: ClientState::new(greeting, standing.patience.clone()),

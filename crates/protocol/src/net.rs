@@ -48,6 +48,11 @@ pub trait Network {
         0
     }
 
+    /// What to call the other end when telling a person of it.
+    fn name_of(&self, conn: ConnId) -> String {
+        format!("connection {}", conn.0)
+    }
+
     /// How much all clients together have yet to take.
     fn pressure(&self) -> Pressure {
         Pressure::Low

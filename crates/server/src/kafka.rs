@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
-use tidelog_flow::{Meters, Quotas};
+use tidelog_flow::{Census, Meters, Quotas};
 use tidelog_node::Node;
 use tidelog_protocol::timing::{BACKOFF, POLL, RETRY};
 use tidelog_protocol::wire::GREETING_TIME;
@@ -83,6 +83,8 @@ pub struct KafkaNode {
     writes: Writes,
     /// With when the clock began by which they go.
     quotas: (Quotas, std::time::Instant),
+    /// Where its busiest clients are counted.
+    pub census: Census,
     /// That of the connection that it was given to.
     place: Option<Arc<Place>>,
 }
@@ -238,7 +240,7 @@ pub(crate) fn start(
     identity: Option<&NodeIdentity>,
     service: KafkaService,
     node: NodeHandle,
-    quotas: (Quotas, std::time::Instant),
+    (quotas, census): ((Quotas, std::time::Instant), Census),
 ) -> Result<Port> {
     // With many small producers these have twice the work of the node's loop, so no core is kept for that alone.
     let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
@@ -258,6 +260,7 @@ pub(crate) fn start(
         has_ended: Arc::default(),
         writes: port.writes.clone(),
         quotas,
+        census,
         place: None,
     };
     let places = Places::new(connections, identity.is_some());

@@ -103,7 +103,8 @@ pub fn run(
     }
     salvage::withdraw(&dir, disk.clone()).map_err(blame_dir)?;
     let quotas = tidelog_flow::Quotas::default();
-    let metering = (quotas.clone(), clock.start);
+    let census = tidelog_flow::Census::default();
+    let metering = ((quotas.clone(), clock.start), census.clone());
     let serve_kafka = |socket| {
         kafka::start(socket, connections, identity, kafka_service, NodeHandle(mailbox.clone()), metering)
     };
@@ -112,6 +113,7 @@ pub fn run(
     let mut node = Node::start(config, disk, Random::from_os_rng(), clock.now())
         .map_err(|error| anyhow!("--dir {}: {error}", dir.display()))?;
     node.share_quotas(quotas);
+    node.share_census(census);
     let (version, http) = (env!("CARGO_PKG_VERSION"), http.as_ref().map(Address::as_str));
     let kafka = kafka.as_ref().map(Address::as_str);
     tracing::info!(version, %listen, %advertise, http, kafka, tls, dir = %dir.display(), "started");

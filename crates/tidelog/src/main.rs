@@ -25,7 +25,7 @@ use clap::{CommandFactory, FromArgMatches, Parser};
 
 use commands::{
     bench, certs, cluster, completions, consume, credential, demo, dump, export, group, init, node,
-    partition, produce, salvage, status, stream, upgrade,
+    partition, produce, salvage, status, stream, top, upgrade,
 };
 use usage::Usage;
 
@@ -50,6 +50,8 @@ enum Command {
     Group(group::Args),
     /// Show the nodes, and whether the cluster is healthy
     Status(status::Args),
+    /// Show the keys and clients that send a stream the most
+    Top(top::Args),
     /// Start and stop a cluster on this machine
     Cluster(cluster::Args),
     /// Run a node, or drain one
@@ -83,6 +85,7 @@ impl Command {
             Self::Partition(args) => session::block_on(partition::run(args)),
             Self::Group(args) => session::block_on(group::run(args)),
             Self::Status(args) => session::block_on(status::run(args)),
+            Self::Top(args) => session::block_on(top::run(args)),
             Self::Cluster(args) => cluster::run(args),
             Self::Node(args) => node::run(*args),
             Self::Init(args) => session::block_on(init::run(args)),

@@ -62,6 +62,9 @@ impl Clients {
                 false => cx.ask_controller(ControllerRequest::Call(call, request)),
                 true => cx.reply(call, Ok(Response::HasLatelyLostGroups(true))),
             },
+            Request::Busiest(stream) => {
+                cx.reply(call, Ok(Response::Busiest(self.census.ask(cx.now.instant, stream))))
+            }
             Request::Members => self.bulletin.on_call(call, map, cx),
             Request::KafkaZone(client) => self.kafka_zones.on_call(call, client, map, cx),
             Request::End(partition) => ask_leader(call, partition, Question::End, cx),

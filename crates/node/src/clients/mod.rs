@@ -30,6 +30,7 @@ pub(crate) struct Clients {
     pub note_streams_until: Instant,
     /// The stream that each last wrote to, by which they share the loop.
     pub streams: tidelog_protocol::FastMap<ConnId, tidelog_protocol::StreamId>,
+    pub census: tidelog_flow::Census,
     pub quotas: tidelog_flow::Quotas,
     /// Recent connections, and by when each must have introduced itself.
     newcomers: VecDeque<(Instant, ConnId)>,
@@ -49,6 +50,7 @@ impl Clients {
             greeted,
             note_streams_until: Instant(0),
             streams: Default::default(),
+            census: Default::default(),
             quotas: Default::default(),
             newcomers,
             bulletin: Bulletin::new(zone),

@@ -20,6 +20,11 @@ impl Node {
         meters
     }
 
+    /// Has it count its busiest clients together with the Kafka port.
+    pub fn share_census(&mut self, census: tidelog_flow::Census) {
+        self.clients.census = census;
+    }
+
     /// A credential's quota, as this node's map has it.
     pub fn quota_of(&self, id: CredentialId) -> Quota {
         self.map().credential(id).map(|it| it.quota).unwrap_or_default()

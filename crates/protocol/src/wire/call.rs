@@ -150,6 +150,8 @@ pub enum Request {
     SlotLedgers(PartitionId, crate::Offset),
     /// What each node that is up has sent across zones, and saved, by its last report.
     ByteCounts,
+    /// Who sends this node the most of a stream's records. The first such call starts a count.
+    Busiest(crate::StreamId),
 }
 
 /// What [`Request::FindReceipts`] looks for, and where.
@@ -241,6 +243,8 @@ pub enum Response {
         /// The next step's [`through`](ReceiptSearch::through). It is zero once there is nothing left to search.
         rest: u64,
     },
+    /// The count, once it has ended.
+    Busiest(Option<super::Busiest>),
 }
 
 /// Who a node is.

@@ -233,6 +233,9 @@ impl<'a> Bearer<'a> {
             {
                 Ok(())
             }
+            Request::Busiest(stream) => {
+                self.on_stream(Right::Admin, *stream).and(self.on_stream(Right::Consume, *stream))
+            }
             Request::Waits | Request::GiveUp(_) => self.on_name(Right::Admin, None),
             Request::Admin(_)
             | Request::Bootstrap(_)

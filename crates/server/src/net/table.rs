@@ -284,6 +284,11 @@ impl Network for Table {
         self.open.get(&conn).map_or(0, |connection| connection.received_bytes)
     }
 
+    fn name_of(&self, conn: ConnId) -> String {
+        let peer = self.open.get(&conn).and_then(|it| it.transport.as_ref()?.stream().peer_addr().ok());
+        peer.map_or_else(|| "a client that has gone".into(), |address| address.to_string())
+    }
+
     fn pressure(&self) -> Pressure {
         let latest = self.latest.and_then(|conn| self.open.get(&conn)).filter(|it| it.party == Party::Client);
         self.backlogs.pressure(latest.map_or(0, |it| it.backlog().saturating_sub(it.counted_bytes)))

@@ -17,4 +17,5 @@ pub mod produce;
 pub mod salvage;
 pub mod status;
 pub mod stream;
+pub mod top;
 pub mod upgrade;

@@ -40,5 +40,6 @@ mod stale_entry;
 mod strangers;
 mod streams;
 mod support;
+mod top;
 mod trips;
 mod zones;

@@ -36,7 +36,7 @@ impl Node {
             && !is_held
             && let Some(batches) = ClientFrame::batches_in(body)
         {
-            if batches.and_then(|batches| self.on_batches(conn, &batches)).is_err() {
+            if batches.and_then(|batches| self.on_batches(conn, &batches, net)).is_err() {
                 self.dismiss(conn, "that frame holds a malformed batch", net);
             }
             return;

@@ -19,7 +19,16 @@ const INTERVALS_OF_YOUTH: u32 = 4;
 impl Node {
     /// A record must not wait for two intervals. So one for a partition that has ended is sent back at once, and
     /// nothing waits in a range that is being resharded, where it might be sent back after its wait.
-    pub(super) fn on_batches(&mut self, conn: ConnId, batches: &[u8]) -> Result<(), codec::Malformed> {
+    pub(super) fn on_batches(
+        &mut self,
+        conn: ConnId,
+        batches: &[u8],
+        net: &dyn tidelog_protocol::net::Network,
+    ) -> Result<(), codec::Malformed> {
+        if self.clients.census.is_counting() {
+            let batches = Batches::walk(batches).map_while(Result::ok).map(|(batch, _)| batch);
+            self.clients.census.on_batches(self.cx.now.instant, &net.name_of(conn), batches);
+        }
         let (map, youth) = (self.map.map(), self.batcher.interval() * INTERVALS_OF_YOUTH);
         let is_grown = |opened_at: Timestamp| self.cx.now.wall - opened_at >= youth;
         let may_wait = |partition| map.settled_since(partition).is_some_and(is_grown);

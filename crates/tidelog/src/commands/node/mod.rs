@@ -200,6 +200,7 @@ fn kafka(service: Arc<tidelog_kafka::Service>) -> KafkaService {
             has_hung_up,
             patience,
             has_just_paused: Arc::new(move || paused.has_just_paused()),
+            census: node.census.clone(),
             meters_of: Box::new(move |id| metered.meters_of(id)),
             is_cut_off: Box::new(move || watched.is_cut_off()),
         };

@@ -1,0 +1,25 @@
+//! `tidelog top`
+
+use crate::support::*;
+
+#[test]
+fn top_names_the_key_that_has_most_records_and_its_sender() {
+    let cluster = TestCluster::running(3);
+    cluster.tidelog("stream create s --partitions 3").succeeds();
+    let key = |n: u32| if n % 6 > 0 { 666 } else { n };
+    let lines = String::from_iter((0..6000).map(|n| format!("van-{}\treading\n", key(n))));
+    let top = std::thread::scope(|scope| {
+        let top = scope.spawn(|| cluster.tidelog("top s --json -n 2").run().succeeded());
+        while !top.is_finished() {
+            cluster.tidelog("produce s").input(lines.clone()).succeeds();
+        }
+        serde_json::from_str::<serde_json::Value>(&top.join().unwrap().stdout[0]).unwrap()
+    });
+    let share = top["keys"][0]["records_per_s"].as_f64().unwrap() / top["records_per_s"].as_f64().unwrap();
+    assert!(top["keys"][0]["key"] == "van-666" && (0.6..0.95).contains(&share), "{top}");
+    assert!(
+        top["keys"][2].is_null() && top["clients"][0]["client"].as_str().unwrap().starts_with("127."),
+        "{top}"
+    );
+    assert!(cluster.tidelog("top missing").run().stderr.contains("missing"));
+}
