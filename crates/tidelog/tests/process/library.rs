@@ -110,6 +110,6 @@ async fn a_flush_reorders_nothing_and_reports_what_failed() {
     producer.flush().await.unwrap();
     assert_eq!(read_back(&client).await.len(), 3);
 
-    drop(producer.send(Write::new(&[0; 2000], "the key is too long")).await);
+    drop(producer.send(Write::new(&vec![0; 65_537], "the key is too long")).await);
     assert!(matches!(producer.flush().await, Err(Error::NotSaved { refused: 1, unknown: 0, .. })));
 }
