@@ -35,6 +35,8 @@ These are ns of CPU for each key of 12 bytes, the median of three on a busy mach
 
 So three things got slower. A very large table has few bits left for hashes. A seal must now write out the file's rows, which is 5 ms for 250,000 keys, after the children have opened. And every sweep takes one path.
 
+An independent check found that replicas' sealed files could differ in the order of their rows, after an upgrade, once a key had passed 32 bits. One had moved the row, and another had loaded it wide. A moved row now points to its new place, and is written out from its old one.
+
 ## Starting
 
 A snapshot is now the pages themselves, and the index is built in one pass at its final size. A key's first record counts three times towards the next snapshot, so a growing table takes one at each half again, and not at each trebling.

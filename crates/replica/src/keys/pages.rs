@@ -7,12 +7,13 @@
 //! ```
 //!
 //! Seconds come from sweeps, so a table has few, and a *date* is a position in its list of them. A row that no longer fits the
-//! narrow form is written again at the end, and its old copy is marked as *moved* until the next sweep.
+//! narrow form is written again at the end, and its old copy is marked as *moved* until the next sweep. That has the
+//! new place where its first number was.
 
 use std::ops::Range;
 
 use bytes::{Buf, BufMut};
-use tidelog_protocol::{FastMap, prefetch};
+use tidelog_protocol::{FastMap, FastSet, prefetch};
 
 use super::Row;
 
@@ -83,6 +84,11 @@ impl Pages {
     }
 
     #[inline]
+    fn bytes_from_mut(&mut self, place: usize) -> &mut [u8] {
+        &mut self.pages[place / PAGE_BYTES][place % PAGE_BYTES..]
+    }
+
+    #[inline]
     pub fn warm(&self, place: u32) {
         let row = self.bytes_from(place as usize);
         prefetch(&row[..row.len().min(USUAL_ROW_BYTES)]);
@@ -114,14 +120,25 @@ impl Pages {
     }
 
     /// Hands over every row, and frees each page as it goes, since the table may be much of the node's memory.
-    pub fn drain(self, mut take: impl FnMut(Row<'_>)) {
-        for page in self.pages {
-            let mut rest = &page[..];
-            while !rest.is_empty() {
-                let (length, row) = read(rest, &self.dates);
-                row.into_iter().for_each(&mut take);
-                rest = &rest[length..];
+    ///
+    /// Rows come in the order in which their keys did, whether or not they have moved. A replica that has loaded an older
+    /// release's snapshot has moved none, and its sealed file must be the same as the others'.
+    pub fn drain(mut self, mut take: impl FnMut(Row<'_>)) {
+        let mut taken_early = FastSet::default();
+        for number in 0..self.pages.len() {
+            let start = number * PAGE_BYTES;
+            for (places, row) in self.walk(start..start + self.pages[number].len()) {
+                match row {
+                    Some(_) if !taken_early.is_empty() && taken_early.remove(&(places.start as u32)) => {}
+                    Some(row) => take(row),
+                    None => {
+                        let new_place = (&self.bytes_from(places.start)[size_of::<u16>()..]).get_u32_le();
+                        take(self.row_at(new_place).expect("a wide row never moves"));
+                        taken_early.insert(new_place);
+                    }
+                }
             }
+            self.pages[number] = Vec::new();
         }
     }
 
@@ -134,11 +151,14 @@ impl Pages {
             (self.count, self.encoded_bytes) = (self.count + 1, self.encoded_bytes + row.bytes());
             return self.push(row, date);
         };
-        let mut old = &mut self.pages[place as usize / PAGE_BYTES][place as usize % PAGE_BYTES..];
+        let old = self.bytes_from_mut(place as usize);
         let head = (&*old).get_u16_le();
         if head & WIDE == 0 && date.is_none() {
+            let new_place = self.push(row, None);
+            let mut old = self.bytes_from_mut(place as usize);
             old.put_u16_le(head | MOVED);
-            return self.push(row, None);
+            old.put_u32_le(new_place);
+            return new_place;
         }
         write_numbers(row, date.filter(|_| head & WIDE == 0), old);
         place

@@ -173,3 +173,11 @@ fn an_older_releases_snapshot_is_read() {
     let (table, after): (KeyTable, u8) = codec::decode(&codec::encode(&(9_u32, &rows, 77_u8))).unwrap();
     assert_eq!((table.clock, after, table.into_encoded()), (9, 77, rows));
 }
+
+#[test]
+fn a_row_that_has_moved_keeps_its_place_in_the_sealed_file() {
+    let (mut table, rows) = (KeyTable::default(), [row(b"van-7", 1 << 32, 0), row(b"van-8", 1, 0)].concat());
+    table.inherit(&[row(b"van-7", 1, 0), row(b"van-8", 1, 0)].concat());
+    table.inherit(&rows);
+    assert_eq!(table.into_encoded(), rows);
+}
