@@ -154,3 +154,13 @@ def test_the_example_gateways_store_each_reading_once_through_a_kill_reshards_an
         by_van = sorted(map(str.split, await_lines(consumer, len(taken))), key=lambda it: it[0])
         assert by_van == sorted(map(str.split, taken), key=lambda it: (it[0], int(it[1])))
     assert len(stored(site, topic)) == len(taken)
+
+
+def test_librdkafka_follows_many_lone_repeats_without_an_error(site: Site) -> None:
+    topic = site.create("lone-repeats", 1, "--key-seq-header")
+    consumer, got = consumer_at(site, topic, 0), []
+    for number in [1] * 16 + [2]:
+        produce(site, topic, readings("van", [number]))
+        got += consumer.consume(9, 0.6)
+    got += consumer.consume(1, 30 if len(got) < 2 else 0)
+    assert [(it.error(), it.offset()) for it in got] == [(None, 0), (None, 16)]

@@ -121,6 +121,8 @@ table! {
         AlwaysReadsZstd: Franz | Sarama,
         /// It can be built without gzip, which all the others read, but it has LZ4 in its own source.
         MayLackGzip: Librdkafka,
+        /// It takes a batch without records for one that was cut short, and after ten reports an error, unless it is a control batch.
+        MistakesGapsForLargeRecords: Librdkafka,
         /// The leader epoch that it commits is that of its offset. Sarama sends back whichever it was first told.
         FollowsLeaderEpochs: Librdkafka | Java | Franz,
         /// If Metadata gives it a new leader epoch, it takes that and checks no offset, unless it is fenced.

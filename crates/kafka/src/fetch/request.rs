@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::brokers::departures::should_refuse_fetch;
 use crate::brokers::zone::named_in;
+use crate::clients::table::Quirk;
 use crate::context::Context;
 use crate::error::{Error, for_consumer};
 use crate::fetch::readers::OpenReader;
@@ -144,6 +145,12 @@ pub(crate) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
         && slot.error_code == ResponseError::OffsetOutOfRange.code()
     {
         lock(&cx.connection.fetch.positions).on_told(&topic.topic, slot.partition_index as u32);
+    }
+    if cx.client_has(Quirk::MistakesGapsForLargeRecords) {
+        for batch in answers.iter_mut().flat_map(|topic| &mut topic.partitions).flat_map(|it| &mut it.records)
+        {
+            records::as_control_batch(batch).into_iter().for_each(|control| *batch = control.into());
+        }
     }
     let zone = rack.as_deref().or_else(|| named_in(&cx.client_id));
     if cx.session.zone.as_deref().is_some_and(|own| zone != Some(own)) {

@@ -12,6 +12,9 @@ const MAX_DISTANCE_MS: u64 = 250 * 365 * 24 * 3_600_000;
 /// Their headers are not counted in an answer's room. The consumer asks again for any records that are left.
 const MAX_BATCHES: usize = 64;
 
+/// An attribute of a batch.
+const CONTROL: i16 = 1 << 5;
+
 /// So much of a long batch is compressed first, to see whether the rest is worth it.
 const SAMPLE_BYTES: usize = 8 << 10;
 
@@ -93,6 +96,21 @@ pub(crate) fn encode_gap(next: u64, epoch: i32, limit: Limit) -> (Vec<u8>, Optio
     (batch, Some(next))
 }
 
+/// What [`encode_gap`] has made, as a control batch. Kafka's compaction leaves such ones of markers.
+pub(crate) fn as_control_batch(gap: &[u8]) -> Option<Vec<u8>> {
+    let mut batch = (gap.len() == HEADER_BYTES).then(|| gap.to_vec())?;
+    set_attributes(&mut batch, CONTROL)?;
+    Some(batch)
+}
+
+/// It sets the checksum too.
+fn set_attributes(batch: &mut [u8], attributes: i16) -> Option<()> {
+    let (unchecked, checked) = batch.split_at_mut(CHECKSUM_END);
+    (&mut *checked).put_i16(attributes);
+    *unchecked.last_chunk_mut()? = crc_fast::crc32_iscsi(checked).to_be_bytes();
+    Some(())
+}
+
 /// What [`encode`] has made, compressed, if it is a single batch and that saves an eighth of it.
 pub(crate) fn compress(batch: &[u8], codec: Codec) -> Option<Vec<u8>> {
     let (header, records) = batch.split_at_checked(HEADER_BYTES)?;
@@ -109,10 +127,8 @@ pub(crate) fn compress(batch: &[u8], codec: Codec) -> Option<Vec<u8>> {
     }
     let mut batch = shrink(records)?;
     let length = length(&batch);
-    let (unchecked, checked) = batch.split_at_mut(CHECKSUM_END);
-    (&mut *checked).put_i16(codec as i16);
-    *unchecked[..LENGTH_END].last_chunk_mut()? = length;
-    *unchecked.last_chunk_mut()? = crc_fast::crc32_iscsi(checked).to_be_bytes();
+    *batch[..LENGTH_END].last_chunk_mut()? = length;
+    set_attributes(&mut batch, codec as i16)?;
     Some(batch)
 }
 
