@@ -25,3 +25,10 @@ The workload was `day-readings.toml` with 240 fixed partitions, for 6 s at each 
   With few clients it was busier still, at 80%, since entries are then smaller.
 - From proposal to commit took 12 and 16 ms on average on two nodes, where a round trip and a sync should take 4. So a message waits for the loop at each hop.
 - With three nodes on each, a machine sent 160 to 210 MB/s near its limit, and was half busy.
+
+## The second questions
+
+Since then, packing has moved to worker threads, steps end when their inputs come, and silence is judged in 0.3 s. One 32-core machine is full at 2.5 million a second, so it cannot show:
+
+3. Do twelve machines now carry 3 million, and with how many nodes on each?
+4. How soon are writes back when a zone is cut off at a high rate, and do the other eight keep up?
