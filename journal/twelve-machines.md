@@ -32,3 +32,26 @@ Since then, packing has moved to worker threads, steps end when their inputs com
 
 3. Do twelve machines now carry 3 million, and with how many nodes on each?
 4. How soon are writes back when a zone is cut off at a high rate, and do the other eight keep up?
+
+These runs are of `590ba09c`, built without link-time optimisation, on twelve other such machines with eight for the load. Clocks were left alone. One run each, with no errors.
+
+| records a second | 300,000 | 900,000 | 1,500,000 | 2,100,000 | 3,000,000 |
+|---|---|---|---|---|---|
+| one node a machine | 46 / 83 | 57 / 146 | 68 / 324 | saved 1,710,000 | saved 1,810,000 |
+| two | 46 / 81 | 57 / 107 | 72 / 412 | 96 / 281 | 143 / 913, and saved 2,930,000 |
+
+- **With two nodes on each they nearly carry the rate, for six seconds, and are far from the wait.** A machine then sends 210 to 250 MB/s, which is near what its tunnel allows.
+- One node still does not use its machine: its loop was up to 91% busy while three workers had 12% each.
+- The wait at a tenth of the rate has not moved. We have still not run the floor program beside it.
+- The host withheld 14 to 23% of one machine, and at the full rate a node there was quarantined.
+
+A zone was then cut off for good, at 1,500,000 a second, with two nodes on each machine.
+
+| | before | the 16 s around the cut | the 10 s after |
+|---|---|---|---|
+| saved a second | 1,504,000 | 1,414,000 | 1,622,000 |
+| delivery p50 / p99, ms | 68 / 148 | 111 / 5,439 | 148 / 2,195 |
+| the longest stall, s | 0.1 | **8.3** | 4.5 |
+
+**That misses the aim of 1 s, and the promise of 5 s,** and is not traced. The lost nodes were called down within half a second, so it is not detection. In that same second the controller ordered 69 moves of leaders, some of them to nodes of the lost zone.
+Loops were then about 80% busy, and another node was quarantined 13 s after the cut.
