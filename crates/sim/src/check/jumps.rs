@@ -11,6 +11,8 @@ pub(crate) struct Jumps {
     pub copies: BTreeSet<Address>,
     /// The same, for those that were declared to be backups.
     pub declared: BTreeSet<Address>,
+    /// Those that have had a file damaged since then. That counts only in [a backup](Self::on_backup_of).
+    pub damaged: BTreeSet<Address>,
     /// Since it was last healthy, an operator has let a halted controller go on, or disks that were put back have been shown up.
     pub has_gone_back: bool,
     /// The partitions that a history which was left had ended, or was resharding, until every machine has joined the new one.
@@ -24,6 +26,12 @@ impl Jumps {
         self.takeover_after = Some(map.skipped_partitions().len());
     }
 
+    /// The folders were backed up when the `original` was as it says. One that was in doubt then still is, however it is put back.
+    pub fn on_backup_of(&mut self, original: Self) {
+        self.copies.extend(original.copies);
+        self.declared.extend(original.declared.into_iter().chain(original.damaged));
+    }
+
     /// Call this at each branch once disks have been put back.
     pub fn on_map_of_old_disks(&mut self, map: &Map) {
         self.has_gone_back |= map.has_settled(Cause::ShownUp(0));
@@ -33,6 +41,7 @@ impl Jumps {
     pub fn on_healthy(&mut self, running: &[Address], are_all_back: bool) {
         self.copies.retain(|it| !running.contains(it));
         self.declared.retain(|it| !running.contains(it));
+        self.damaged.retain(|it| !running.contains(it));
         self.has_gone_back = false;
         self.reopened.retain(|_| !are_all_back);
     }

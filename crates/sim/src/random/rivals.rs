@@ -25,7 +25,7 @@ pub(super) fn run_storm(
     let backups: Vec<_> = world.nodes().map(|node| world.back_up(node)).collect();
     // Below version 3, nothing tells a backup from its cluster.
     let (can_tell, catalogue) = (world.map().has_safeguards(), world.last_catalogue());
-    let index = world.map().index();
+    let (index, doubts) = (world.map().index(), world.checker.lineage.jumps.clone());
     storm.run(&mut world, until)?;
     let (mut rival, producer) = if can_tell && random.chance(0.7) {
         // The next catalogue may have been on its way. Until the one after, a clone that nobody declares is a known issue.
@@ -38,7 +38,9 @@ pub(super) fn run_storm(
         }
         marks::reached("sim: a backup was started beside its cluster");
         let how: Vec<_> = backups.iter().map(|_| *random.one_of(&ways)).collect();
-        (world.start_backup_beside(&backups, &how)?, None)
+        let mut backup = world.start_backup_beside(&backups, &how)?;
+        backup.checker.lineage.jumps.on_backup_of(doubts);
+        (backup, None)
     } else {
         marks::reached("sim: a second cluster was given the store");
         let mut second = world.start_second_cluster_beside(random.one_of([1, 3]))?;

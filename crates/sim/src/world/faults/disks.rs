@@ -194,6 +194,7 @@ impl World {
 
     /// Damages `file`, or any one file, whether or not the node is running.
     pub fn damage(&mut self, node: usize, file: Option<FileName>, damage: Damage) {
+        self.checker.lineage.jumps.damaged.insert(self.address_of(node));
         let (disk, random) = (&self.servers[node].disk, &mut self.random);
         let Some(file) = file.or_else(|| disk.any_file(random)) else { return };
         tracing::info!("n{node}'s {file}: {damage:?}");
