@@ -4,6 +4,8 @@ use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize};
 
+use crate::{Record, Slots};
+
 /// Names one transaction. No other in the cluster's history has the same, and each coordinator shard's ids rise.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TransactionId(pub u64);
@@ -36,6 +38,30 @@ pub enum Outcome {
 /// A record's part in a transaction: it is one of the transaction's records, or the *marker* that ends it in one slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TransactionPart(NonZeroU64);
+
+impl Record<'_> {
+    /// The marker that ends a transaction in one slot.
+    pub fn marker(slots: Slots, slot: u32, part: TransactionPart) -> Self {
+        Self {
+            explicit_hash: true,
+            null_key: true,
+            null_value: true,
+            transaction: Some(part),
+            ..Self::new(slots.place(slot, &[]), &[], &[])
+        }
+    }
+
+    /// Stands at a slot's first offset in a partition, if that has no record. Once retention has deleted the partitions before,
+    /// nothing else says where the slot begins. It is the abort marker of an id that is never issued, so every reader passes it.
+    pub fn placeholder(slots: Slots, slot: u32) -> Self {
+        Self::marker(slots, slot, TransactionPart::new(TransactionId(0), Some(Outcome::Aborted)))
+    }
+
+    /// Whether it is a [`placeholder`](Self::placeholder).
+    pub fn is_placeholder(&self) -> bool {
+        self.transaction.is_some_and(|part| part.id() == TransactionId(0))
+    }
+}
 
 impl TransactionPart {
     const ROLE_BITS: u32 = 2;

@@ -334,9 +334,24 @@ impl Appender {
         let drafting = draft.drafting(self.drafts, &numbers_of, around);
         let placement = self.stamper.place(batch, (spec, &state.slots), drafting)?;
         if placement.is_new && placement.batch.span > 0 {
-            let offset = draft.block.next_offset();
-            draft.block.begin_batch(tidelog_block::Batch { offset, ..placement.batch }).expect(FITS);
-            for (record, encoded) in Records(batch.records).flatten().skip(placement.left_out as usize) {
+            let mut records = Records(batch.records).flatten().skip(placement.left_out as usize).peekable();
+            let is_a_repeat = |(record, _): &(Record<'_>, _)| {
+                record.key_seq.is_some_and(|key_seq| Span::admit(numbers_of(record.key), key_seq).is_err())
+            };
+            let mut placed = placement.batch;
+            if self.stamper.may_begin_slot(placed.slot, &state.slots)
+                && let Some((_, encoded)) = records.next_if(is_a_repeat)
+            {
+                marks::reached("a repeat began its slot, and left a placeholder");
+                let placeholder = Record::placeholder(spec.hash.slots().expect("it is a topic"), placed.slot);
+                self.push(draft, (&placeholder, encoded.len()), (spec, state), around);
+                placed = placement.after_its_first();
+            }
+            if placed.span > 0 {
+                let offset = draft.block.next_offset();
+                draft.block.begin_batch(tidelog_block::Batch { offset, ..placed }).expect(FITS);
+            }
+            for (record, encoded) in records {
                 if let Some(key_seq) = record.key_seq {
                     // The stamper has refused any batch with a number that is neither a repeat nor the next.
                     let Ok(span) = Span::admit(self.keys_ahead.get(record.key, &state.keys), key_seq) else {

@@ -47,13 +47,7 @@ impl Appender {
             (fits && own.contains(&slot) && ledgers.has_room((slots, slot), notice, &state.slots))
                 .then_some(())?;
             for part in ledgers.hear((slots, slot), notice, draft.block.next_offset(), &state.slots) {
-                let marker = Record {
-                    explicit_hash: true,
-                    null_key: true,
-                    null_value: true,
-                    transaction: Some(part),
-                    ..Record::new(slots.place(slot, &[]), &[], &[])
-                };
+                let marker = Record::marker(slots, slot, part);
                 self.push(draft, (&marker, MARKER_BYTES), (spec, state), around);
             }
         }

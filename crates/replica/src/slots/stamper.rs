@@ -26,6 +26,8 @@ const MAX_AHEAD_MS: u64 = 1000;
 pub(crate) struct Stamper {
     /// For each of the partition's slots, its next offset, and whether it has records in the draft.
     next: Vec<(u64, bool)>,
+    /// Those offsets, before it had given out any.
+    first: Vec<u64>,
     /// The rows that entries in flight change, each with the last draft that does.
     ahead: FastMap<RowKey, (Row, u64)>,
     /// What the draft does to the table.
@@ -75,6 +77,18 @@ pub(crate) struct Placement {
     pub batch: tidelog_block::Batch,
 }
 
+impl Placement {
+    /// Its [`batch`](Self::batch) without the first offset.
+    pub fn after_its_first(&self) -> tidelog_block::Batch {
+        let mut rest = self.batch;
+        (rest.slot_offset, rest.span) = (rest.slot_offset + 1, rest.span - 1);
+        if let Some(tidelog_block::Producer { id, epoch, sequence }) = &mut rest.producer {
+            *sequence = Sequence { producer: *id, epoch: *epoch, first: *sequence }.after(1).first;
+        }
+        rest
+    }
+}
+
 impl Stamper {
     /// Gives out the next offset of `slot`.
     #[inline]
@@ -86,9 +100,15 @@ impl Stamper {
         slot_offset
     }
 
+    /// Whether the next offset of `slot` may be its first in this partition: it is the first in this term.
+    pub fn may_begin_slot(&mut self, slot: u32, table: &SlotTable) -> bool {
+        self.next_of(slot, table).0 == self.first[(slot - table.numbers().start) as usize]
+    }
+
     fn next_of(&mut self, slot: u32, table: &SlotTable) -> &mut (u64, bool) {
         if self.next.is_empty() {
             self.next.extend(table.numbers().map(|slot| (table.slot(slot).next, false)));
+            self.first.extend(self.next.iter().map(|(next, _)| next));
         }
         &mut self.next[(slot - table.numbers().start) as usize]
     }

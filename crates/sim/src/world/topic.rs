@@ -103,6 +103,21 @@ impl World {
         self.topic_clients.len() - 1
     }
 
+    /// Where each slot is known to end.
+    pub fn slot_ends(&self) -> Vec<u64> {
+        let known = &self.checker.topic;
+        (0..known.slots().count()).map(|slot| known.known_end(slot)).collect()
+    }
+
+    /// Starts a consumer at these offsets, which must never be called out of range.
+    pub fn add_slot_consumer_at(&mut self, offsets: &[u64]) -> Host {
+        let (host, endpoints) = (self.next_topic_host(), self.endpoints(None));
+        let topic = self.checker.topic.stream.as_ref().expect("the topic has been made");
+        let mut consumer = SlotConsumer::start(host, endpoints, topic, 1 << 20, false);
+        consumer.is_in_range = true;
+        self.add_topic_client(consumer.at(|slot| offsets[slot as usize]))
+    }
+
     /// How many records one of the topic's clients has been given.
     pub fn records_read_by(&self, client: usize) -> u64 {
         self.topic_clients[client].records_read()

@@ -1,5 +1,6 @@
 //! Numbered readings through Kafka's gateways. Every script ends with the checks of `check/topic/readings.rs`.
 
+use tidelog_control::Standing;
 use tidelog_protocol::wire::AdminChange;
 use tidelog_sim::Sending;
 
@@ -89,4 +90,25 @@ fn consumers_get_past_partitions_that_have_only_holes_on_nodes_and_in_the_store(
         }
         crate::object_store::until_released(s, P2);
     });
+}
+
+#[test]
+fn a_consumer_is_not_out_of_range_at_repeats_that_follow_what_retention_has_deleted() {
+    for holes_passed in [0, 1] {
+        let scenario = Scenario::of(3, 1).with_slots(2).variant(format!("{holes_passed} holes passed"));
+        scenario.with_stream(|stream| stream.retention.age = Some(secs(8))).play(|s| {
+            s.add_resending_gateway(Sending { pause: ms(2), ..LOSSY });
+            s.wait(secs(1));
+            s.settle_slots();
+            let ends = Vec::from_iter(s.slot_ends().iter().map(|end| end + holes_passed));
+            let open = s.map().open_partitions(s.map().streams().next().unwrap().id).next().unwrap().id;
+            s.rolled(open);
+            s.until("it is deleted", |it| matches!(it.map().standing(open), Standing::Gone));
+            // All that it sends at first are repeats.
+            s.add_resending_gateway(Sending { pause: ms(100), ..LOSSY });
+            s.save_in_every_slot();
+            s.add_slot_consumer_at(&ends);
+            s.settle_slots();
+        });
+    }
 }

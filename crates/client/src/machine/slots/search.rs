@@ -187,7 +187,7 @@ impl Search {
         let timestamp = saved.record.created_at.unwrap_or(saved.saved_at);
         let is_before = match self.mark {
             Mark::Earliest | Mark::Latest | Mark::Stable => false,
-            Mark::Time(time) => timestamp < time,
+            Mark::Time(time) => timestamp < time || saved.record.is_placeholder(),
             Mark::Offset(wanted) => slot_offset < wanted,
         };
         if saved.offset >= self.offsets.end {

@@ -33,6 +33,8 @@ pub(crate) struct SlotConsumer {
     stir_at: Instant,
     /// When it next asks where the slots end, as the real gateway does at each fetch. Only that shows holes at an end.
     ask_at: Instant,
+    /// A script knows that retention has deleted none of its offsets, where the checks cannot tell.
+    pub is_in_range: bool,
     has_failed: bool,
     records_read: u64,
     random: Random,
@@ -68,6 +70,7 @@ impl SlotConsumer {
             searches: Vec::new(),
             stir_at: if is_restless { Instant(0) } else { Instant::NEVER },
             ask_at: Instant(0),
+            is_in_range: false,
             has_failed: false,
             records_read: 0,
             random,
@@ -170,6 +173,11 @@ impl SlotConsumer {
                     (place.offset, place.is_a_guess) = (None, false);
                 }
                 Err(FetchError::OutOfRange) => {
+                    require!(
+                        Checkpoints,
+                        !self.is_in_range,
+                        "offset {offset} of slot {slot} is called out of range"
+                    );
                     checker.on_out_of_range(slot, offset, !place.is_a_guess)?;
                     (place.offset, place.is_a_guess) = (None, false);
                 }
