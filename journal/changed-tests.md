@@ -597,3 +597,36 @@ Tests of a request's size, and of memory that holds records unpacked, still use 
 | seven mutants quote new code | Each removes the same rule, for the same test. They were read, and not run |
 | `known_issue_a_third_leader_whose_links_trickle…` has a seventh node, and chooses its leaders; `cluster_up_restarts_the_dead…` waits for the process to end | As strict. Only their set-ups changed |
 | the outage in `crowds.rs` | It is new. It missed its first limit of 40 s, which stays as a known issue beside the looser test |
+
+## A second reading of the changes since dedf5cee
+
+It covers every test, checker rule, audit script and mutant that lost or changed a line up to 0669e3f5, and the first commit of compaction. The mutants were read, and not run.
+
+| file | verdict |
+|---|---|
+| `scenarios/goodput.rs` | **New, and eased after it failed:** narrow disks went from 32 partitions to 8 and from 2 s to 5 s. Catching up went from 60 readers and 3 ms a call to 40 and 0.5 ms, with free dials. The first loads and limits are back beside those, as plain tests or known issues |
+| `sim/tests/waits.rs` | **New, and eased:** two limits went from 37 to 39 ms with the longer interval. Not restored |
+| `replica/src/keys/tests.rs` | **Weaker in one point:** a sweep may now rebuild the index, and a table's fixed allowance is 200 bytes, not 64. The limit for a key is tighter, 36 bytes for 64, but holds from 20,000 keys, not 1,000 |
+| `slots/stamper.rs` | **Eased with its subject:** rows are smaller, so a full node refuses within ten rounds of reuse, not six |
+| `sim/src/check/topic.rs` | As strict without numbered readings. **With them it is weaker:** skipped offsets are judged at the end, and not in a slot that was cut short. A search is not judged just after a hole |
+| `sim/src/check/lineage.rs` | **Wider for compacted topics and after `DeleteRecords`:** any of their partitions may go. `check/compaction.rs` judges their records |
+| `sim/src/world/cluster.rs` | As strict. It ignores only the new warning about room for keys |
+| `world/receiving.rs`, `world/server.rs`, `net/` | They follow the real node: fair turns, the deputy, no naps. Control connections are read first, so `dials_after_an_outage…` passes partly by a change of the model |
+| `random/topic.rs`, `world/topic.rs`, `clients/`, `script/reshards.rs` | As strict. In three topics of ten, half of the producers now resend |
+| `costs.rs`, `script/scenario.rs` | As strict. They keep the fixed interval that they had |
+| `busy_disks.rs`, `crowds.rs`, `thin_links.rs`, `producer/throttled.rs` | Stricter: four known issues are plain tests, with their loads, limits and seeds. One mark has another name |
+| `producer/world.rs`, `pool/flow.rs` | As strict. Credit replaces the flag for overload |
+| `batching/tests.rs` | The schedule is new, and its times are still exact. Each deleted case has a successor |
+| `health/detector/tests.rs` | Moved, with the same times, and more cases |
+| `partitions/turns.rs`, `replica/overtaking.rs` | Deleted with their subjects. `flow/src/fair.rs` and `replica/queue.rs` test the same rules |
+| `readers/backlog.rs`, `places.rs` | A test of each went, or was renamed, with the code that it tested |
+| `transport/bundle/tests.rs` | As strict. A garbled bundle's batches must still parse to its last byte |
+| `feeds/feed.rs`, `feeds/reads.rs` | The same bounds. A reader far behind now counts as history |
+| `slots/search.rs`, `storage/tests/erasing.rs`, `block/tests/codec/` | More cases: holes, the stencil codec, markers with records |
+| the audit's `five_clients.py` (both), `packed.py`, `watched_syncs.c`, `keys.py` | Stricter. The old checks keep every old topic |
+| `misuse.py`, `fine_print.py`, Python's and Kafka's tests of long keys, `a_refusal_holds_librdkafka.py` | As strict, at the new limit of 64 KiB |
+| `kafka_questions.py`, `test_topics.py`, `JavaClient.java`, `test_known_issues.py` | Transactions are no longer refused, and compaction has tests of its own |
+| Kafka's four applications | The same defaults. The Python one's reader also ends at a slot's EOF, for holes |
+| `tests/mutants/` | Five quote new code for the same rule and test. Eight lost their code to credit, the fair queue and the new detector, and all but three of those have a successor in their place. Two more name another test, so **a run must show that they are still caught** |
+| `tests/golden/` | Stored forms only gain. A credential's flag became an enum whose first two values are the same bytes |
+| the benchmark's checks and `stalls.rs`, `closed_loop/`, `cuts.rs`, the other unit tests | Only names, fields and signatures, or more cases |

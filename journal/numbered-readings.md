@@ -65,10 +65,9 @@ I expected clients to show the refusal's message. Java does, and tells the named
 
 The random search was run with a topic and resending gateways in every seed: the three chances in `sim/src/random/topic.rs` were 1, 1 and 0.8.
 Ten of its first 279 seeds panicked. In the one that was traced, nodes posed as an older build, whose flat blocks can have no holes. The workload now waits for the migration, and that panic has not come back.
-A second run was cut off after four minutes, with one failure. In seed 493 at 66676842, every disk is put back from a backup, and two partitions are sealed by force where the checker allows no cause. That is not traced.
+A second run was cut off after four minutes, with one failure. In seed 493 at 66676842, every disk is put back from a backup, and two partitions are sealed by force where the checker allows no cause. [The checker was wrong](bugs/a-backup-of-a-folder-in-doubt.md).
 
 ## What is left
 
-- Nothing records the slot offset at retention's floor. If the first offsets after it are holes, a consumer at one of them is told that it is out of range. That takes a new fetch by a consumer that is a whole retention behind, or whose slot has had only repeats for that long.
 - A failed first reading is known only to the node that failed it. A client without idempotence that moves and reorders can still have it refused.
 - Java's batch of over 3.5 MiB without an id is stored in pieces, and a gap refuses only its piece.

@@ -1,0 +1,26 @@
+# Holes just after retention's floor were out of range
+
+## The problem
+
+Nothing records a slot's offset at retention's floor. A search takes the first kept record for the slot's start, and calls every lower offset out of range.
+If [repeats](../numbered-readings.md) had left holes before that record, a consumer at one of them was reset though it had missed nothing. With `auto.offset.reset=latest` it then skipped records.
+
+`a_consumer_is_not_out_of_range_at_repeats_that_follow_what_retention_has_deleted` shows it without the fix. It needs two slots: with one, the search begins at the floor and never meets it.
+The random search cannot see it, since its checker does not know a hole's native offset.
+
+## The options
+
+Only the last was built.
+
+| option | why not |
+|---|---|
+| carry the consumer on to the first record | One that really has missed records would not be told |
+| keep each slot's floor in the map | The controller does not know where slots end. It would have to read a table before each deletion |
+| ask a holder for the slot's first batch | A new call, for logs, sealed files and objects |
+| **store a placeholder at the slot's first offset in a partition, if that would be a hole** | A floor is always between partitions. Every reader already passes transactions' markers, so no format changes |
+
+A placeholder is the abort marker of transaction 0, which is never issued. A leader writes one when a slot's first offset in its term is a repeat's, so it needs no replicated state. A seek by time ignores it.
+
+## What is left
+
+Compaction also makes holes. Where it drops a slot's first record in a file of a topic that has a retention, it must leave a placeholder too.
