@@ -627,6 +627,7 @@ It covers every test, checker rule, audit script and mutant that lost or changed
 | `misuse.py`, `fine_print.py`, Python's and Kafka's tests of long keys, `a_refusal_holds_librdkafka.py` | As strict, at the new limit of 64 KiB |
 | `kafka_questions.py`, `test_topics.py`, `JavaClient.java`, `test_known_issues.py` | Transactions are no longer refused, and compaction has tests of its own |
 | Kafka's four applications | The same defaults. The Python one's reader also ends at a slot's EOF, for holes |
-| `tests/mutants/` | Five quote new code for the same rule and test. Eight lost their code to credit, the fair queue and the new detector, and all but three of those have a successor in their place. Two more name another test, so **a run must show that they are still caught** |
+| `tests/mutants/` | Six quote new code for the same rule and test. Seven lost their code to credit, the fair queue and the new detector, and all but three of those have a successor in their place. Two more name another test, so **a run must show that they are still caught** |
+| `scenarios/compaction.rs` | New. Its restore failed, and now pauses the old cluster's readers, whose objects the restored one deletes. It reads the restored cluster with three, not one |
 | `tests/golden/` | Stored forms only gain. A credential's flag became an enum whose first two values are the same bytes |
 | the benchmark's checks and `stalls.rs`, `closed_loop/`, `cuts.rs`, the other unit tests | Only names, fields and signatures, or more cases |

@@ -66,7 +66,11 @@ impl Load {
 }
 
 fn flood_narrow_disks(gateways: usize, light_limit: Duration, seeds: usize) {
-    at_full_size(3, 8).on_seeds(seeds).play(|s| {
+    flood_narrow_disks_of(at_full_size(3, 8).on_seeds(seeds), gateways, light_limit);
+}
+
+fn flood_narrow_disks_of(cluster: Scenario, gateways: usize, light_limit: Duration) {
+    cluster.play(|s| {
         let load = Load::start(s, gateways, 2000);
         s.nodes().for_each(|node| s.throttle_disk(node, 3000));
         load.expect_no_collapse(s, 800, light_limit);
@@ -107,6 +111,19 @@ fn known_issue_a_flood_of_narrow_disks_holds_another_stream_for_over_two_seconds
 }
 
 #[test]
+fn ten_gateways_flood_of_narrow_disks_holds_another_stream_for_two_seconds_at_most() {
+    flood_narrow_disks_of(at_full_size(3, 8), 10, secs(2));
+}
+
+#[test]
+#[should_panic(expected = "a light write waits")]
+fn known_issue_a_flood_of_many_partitions_on_narrow_disks_holds_another_stream() {
+    for gateways in [10, 1000] {
+        flood_narrow_disks_of(at_full_size(3, 32), gateways, secs(2));
+    }
+}
+
+#[test]
 fn slow_processors_hold_up_under_ten_times_their_capacity_from_ten_gateways() {
     flood_slow_processors(10);
 }
@@ -123,15 +140,6 @@ fn readers_that_catch_up_with_open_partitions_hardly_hold_up_writes() {
         let mut load = Load::start(s, 1, 150);
         load.offer(s, 5000, 3);
         s.nodes().for_each(|node| s.starve_of_system_calls(node, Duration::from_micros(500)));
-        let median_wait = |s: &mut Stage| {
-            let mut waits = Vec::from_iter((0..60).map(|van| {
-                let write = s.send(Van(van));
-                s.saved(write);
-                s.wait_of(write)
-            }));
-            waits.sort();
-            waits[waits.len() / 2].expect("it is saved")
-        };
         let [_, usual] = [(); 2].map(|()| median_wait(s));
         let options = || tidelog_client::ReaderOptions { buffer_bytes: 64 << 10, ..Default::default() };
         // Their dials are not what is tested.
@@ -147,4 +155,34 @@ fn readers_that_catch_up_with_open_partitions_hardly_hold_up_writes() {
         );
         s.nodes().for_each(|node| s.starve_of_system_calls(node, Duration::ZERO));
     });
+}
+
+/// Each system call takes 3 ms, those of the readers' dials too.
+#[test]
+#[should_panic(expected = "is not answered within 5 s")]
+fn known_issue_readers_that_dial_and_catch_up_on_starved_nodes_hold_up_writes() {
+    at_full_size(3, 3).play(|s| {
+        Load::start(s, 1, 150).offer(s, 5000, 3);
+        s.nodes().for_each(|node| s.starve_of_system_calls(node, ms(3)));
+        let [_, usual] = [(); 2].map(|()| median_wait(s));
+        let options = || tidelog_client::ReaderOptions { buffer_bytes: 64 << 10, ..Default::default() };
+        (0..60).for_each(|_| _ = s.read(options()));
+        let wait = median_wait(s);
+        s.expect(
+            Promise::Overload,
+            wait <= usual * 4,
+            format_args!("a write waits {wait:?}, and usually {usual:?}"),
+        );
+        s.nodes().for_each(|node| s.starve_of_system_calls(node, Duration::ZERO));
+    });
+}
+
+fn median_wait(s: &mut Stage) -> Duration {
+    let mut waits = Vec::from_iter((0..60).map(|van| {
+        let write = s.send(Van(van));
+        s.saved(write);
+        s.wait_of(write)
+    }));
+    waits.sort();
+    waits[waits.len() / 2].expect("it is saved")
 }
