@@ -21,6 +21,8 @@ Only the last was built.
 
 A placeholder is the abort marker of transaction 0, which is never issued. A leader writes one when a slot's first offset in its term is a repeat's, so it needs no replicated state. A seek by time ignores it.
 
+Compaction also makes holes. Where it drops a slot's first record in a file, it [leaves a placeholder](../../crates/compaction/src/starts.rs) too, if the topic has a retention or has had `DeleteRecords`.
+
 ## What is left
 
-Compaction also makes holes. Where it drops a slot's first record in a file of a topic that has a retention, it must leave a placeholder too.
+A file that was compacted before its topic had either has no placeholders. To write them always would keep every file of a compacted topic from becoming empty.
