@@ -146,10 +146,13 @@ impl Compactor {
                 self.worker = None;
             }
             let Some((&id, round)) = due else { return Instant::NEVER };
-            let slots =
-                map.stream(round.stream).and_then(|it| it.hash.slots()).expect("only a topic has rounds");
-            let (_, worker) =
-                self.worker.get_or_insert_with(|| (id, Worker::new(round, slots, &self.options)));
+            let topic = map.stream(round.stream).and_then(|it| Some((it.hash.slots()?, &it.settings)));
+            let (slots, settings) = topic.expect("only a topic has rounds");
+            let deletes_files =
+                settings.retention != Default::default() || !settings.added.slot_starts.is_empty();
+            let (_, worker) = self
+                .worker
+                .get_or_insert_with(|| (id, Worker::new(round, (slots, deletes_files), &self.options)));
             match worker.run(round, &mut self.limit, around) {
                 Ok(outcome) => self.report(id, RoundProgress::Made(outcome)),
                 Err(Halt::Fail(why)) => self.fail(id, why),

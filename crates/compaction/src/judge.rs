@@ -28,6 +28,8 @@ pub(crate) enum Verdict {
     Keep,
     /// Its transaction is committed, so it need not say that it was in one, and the marker can go in time.
     KeepAsPlain,
+    /// It goes, but it [began its slot](crate::starts) in the file.
+    LeavePlaceholder,
 }
 
 impl Judge {

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `pass` | goes through a round's records: first its sources, and then the files to write |
 //! | `judge` | says which records stay, by the `latest` offset of each key and by the markers of `transactions` |
+//! | `starts` | leaves a placeholder for a slot's first record in a file, if that goes |
 //! | `worker` | feeds a pass, in jobs, and keeps and uploads its drafts |
 //! | `copier` | copies the drafts that this node is to hold |
 //! | `fetch` | gets either of those its bytes: from this node's disk, another's, or the object store |
@@ -18,6 +19,7 @@ mod judge;
 mod latest;
 mod message;
 mod pass;
+mod starts;
 mod transactions;
 mod worker;
 

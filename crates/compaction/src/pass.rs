@@ -13,10 +13,14 @@ use tidelog_storage::{DraftFile, DraftWriter, TableKind, WriteError};
 
 use crate::judge::{Judge, Verdict, is_tombstone};
 use crate::latest::Latest;
+use crate::starts::Starts;
 use crate::{Given, Want};
 
 pub(crate) struct Pass {
     judge: Judge,
+    slots: Slots,
+    /// Retention or `DeleteRecords` may delete the topic's files.
+    deletes_files: bool,
     targets: Vec<Target>,
     steps: VecDeque<Step>,
     /// How far it has looked for markers in each hash. A topic without transactions is never surveyed.
@@ -43,6 +47,7 @@ enum Step {
 }
 
 struct Output {
+    starts: Starts,
     writer: DraftWriter,
     drops_tombstones_below: Offset,
     has_changed: bool,
@@ -68,13 +73,15 @@ pub(crate) struct Closed {
 }
 
 impl Pass {
-    pub fn new(round: &Round, slots: Slots, key_bytes: usize) -> Self {
+    pub fn new(round: &Round, (slots, deletes_files): (Slots, bool), key_bytes: usize) -> Self {
         let dirty = round.sources.iter().map(|(source, from)| source.ending.offset - from).sum();
         let last_saved_at =
             round.sources.iter().map(|(it, _)| it.ending.last_saved_at).max().unwrap_or_default();
         let learning = round.sources.iter().map(|&(source, from)| Step::Learn(source, from));
         Self {
             judge: Judge::new(slots, Latest::new(dirty, key_bytes), last_saved_at),
+            slots,
+            deletes_files,
             targets: round.targets.clone(),
             steps: learning.chain((0..round.targets.len()).map(Step::Open)).collect(),
             surveyed_below: None,
@@ -139,6 +146,7 @@ impl Pass {
             .rev()
             .for_each(|step| self.steps.push_front(step));
         self.output = Some(Output {
+            starts: Starts::new(self.slots, self.deletes_files),
             writer,
             drops_tombstones_below,
             has_changed: members.len() > 1,
@@ -228,10 +236,15 @@ impl Pass {
 impl Output {
     fn filter(&mut self, judge: &Judge, saved: SavedRecord<'_>) -> Result<(), WriteError> {
         let verdict = judge.verdict(&saved, self.drops_tombstones_below);
+        let verdict = self.starts.amend(&saved.record, verdict);
         self.has_changed |= verdict != Verdict::Keep;
-        self.has_tombstones |= verdict != Verdict::Drop && is_tombstone(&saved);
+        self.has_tombstones |=
+            matches!(verdict, Verdict::Keep | Verdict::KeepAsPlain) && is_tombstone(&saved);
         match verdict {
             Verdict::Drop => Ok(()),
+            Verdict::LeavePlaceholder => {
+                self.writer.push(&SavedRecord { record: self.starts.placeholder_for(&saved.record), ..saved })
+            }
             Verdict::Keep => self.writer.push(&saved),
             Verdict::KeepAsPlain => self
                 .writer

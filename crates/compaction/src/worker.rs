@@ -31,8 +31,8 @@ enum Stage {
 }
 
 impl Worker {
-    pub fn new(round: &Round, slots: Slots, options: &Options) -> Self {
-        let pass = Some(Box::new(Pass::new(round, slots, options.key_bytes)));
+    pub fn new(round: &Round, (slots, deletes_files): (Slots, bool), options: &Options) -> Self {
+        let pass = Some(Box::new(Pass::new(round, (slots, deletes_files), options.key_bytes)));
         Self {
             slots,
             block_bytes: options.block_bytes,

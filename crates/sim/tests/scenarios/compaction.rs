@@ -148,6 +148,28 @@ fn a_topic_is_compacted_across_splits_merges_and_rolls() {
 }
 
 #[test]
+fn a_topic_with_a_retention_keeps_a_few_placeholders_that_no_reader_meets() {
+    for (scenario, copies) in [(cluster(3), 3), (cluster(3).with_store(), 1)] {
+        scenario.play(|s| {
+            let topic = Topic::start(s, EAGER);
+            topic.configure(s, |it| it.retention.age = Some(secs(3600)));
+            topic.run(s, secs(6));
+            topic.log.set_paused(true);
+            topic.run(s, secs(15));
+            let (live, scanned) = (topic.log.live_values().len(), topic.scan(s, secs(3)));
+            let (in_files, in_objects) = s.count_stored_records();
+            let placeholders = (in_files + in_objects) as usize / copies - live;
+            let is_right = scanned == Some(live) && (1..=2 * topic.sealed(s).len()).contains(&placeholders);
+            s.expect(
+                Promise::Saved,
+                is_right,
+                format_args!("{scanned:?} of {live}, and {placeholders} placeholders"),
+            );
+        });
+    }
+}
+
+#[test]
 fn rolls_do_not_pile_up_in_the_lineage() {
     cluster(3).play(|s| {
         let topic = Topic::start(s, EAGER);
