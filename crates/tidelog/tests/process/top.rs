@@ -6,7 +6,7 @@ use crate::support::*;
 fn top_names_the_key_that_has_most_records_and_its_sender() {
     let cluster = TestCluster::running(3);
     cluster.tidelog("stream create s --partitions 3").succeeds();
-    let key = |n: u32| if n % 6 > 0 { 666 } else { n };
+    let key = |n: u32| if n.is_multiple_of(6) { n } else { 666 };
     let lines = String::from_iter((0..6000).map(|n| format!("van-{}\treading\n", key(n))));
     let top = std::thread::scope(|scope| {
         let top = scope.spawn(|| cluster.tidelog("top s --json -n 2").run().succeeded());
