@@ -28,7 +28,8 @@ In the three stalls that were traced, librdkafka 2.16 had found its new transact
 `send_offsets_to_transaction`, and its handle of the dead broker stayed "terminating". It seems to keep that broker as the group's cached coordinator after the metadata has dropped it.
 That was not tried against Apache Kafka. A first guess, that franz-go kept dialling the dead node, was wrong: it had nothing to copy.
 We leave a dead broker out at once, to end librdkafka's pause before a redial. Now a node that has served a client's transactions [never does](../crates/kafka/src/transactions/forwarding.rs), and shows that id at another's address.
-The chain then passed six runs of six. A node that has not met the client still drops it. To do this for every librdkafka would let producers without an id overtake themselves.
+The chain then passed six runs. In a seventh, franz-go failed for good with `unknown broker` when its coordinator left the list, so it is shown such ids too. Four more passed, with each node down for 7 s.
+A node that has not met the client still drops it. To do this for every librdkafka would let producers without an id overtake themselves.
 
 One `kafka-producer-perf-test` sent 1.5 million records of 100 bytes to 16 slots, alternately without transactions and with one every 100 ms. It reached 489, 571 and 757 thousand a second without,
 and 478, 644 and 731 with. That was a development build on a busy machine, with its data in memory, so the noise exceeds the difference, and real disks will cost more.

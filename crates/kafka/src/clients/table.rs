@@ -106,6 +106,8 @@ table! {
         KeepsADialPauseForEachBroker: Librdkafka,
         /// If it only asks for offsets, it keeps asking a leader that has gone.
         KeepsLeadersThatHaveGone: Librdkafka,
+        /// Its transactions hang, or fail for good, if the broker that it has for a coordinator is no longer listed.
+        NeedsItsCoordinatorListed: Librdkafka | Franz,
         /// After `NOT_LEADER_OR_FOLLOWER` it moves only that slot, and it has only three retries.
         MovesOnlyTheRefusedSlot: Sarama,
         /// It sends a refused slot nothing until it has asked who leads, which it does every five seconds at most.

@@ -1,6 +1,6 @@
-//! Keeping a transactional librdkafka from waiting for ever on a broker that it has dropped.
+//! Keeping a transactional client from being stuck with a coordinator that it has dropped.
 //!
-//! It drops any broker that an answer to Metadata leaves out, but keeps that one as a group's cached coordinator. So such a
+//! librdkafka and franz-go drop any broker that an answer to Metadata leaves out, but keep it as a cached coordinator. So such a
 //! client is shown every broker that cannot be used, at the address of one that can. Its batches are numbered, so they may go anywhere.
 
 use std::sync::Mutex;
@@ -22,7 +22,7 @@ const MOST_CLIENTS: usize = 4096;
 pub(crate) struct TransactionalClients(Mutex<FastMap<u64, Instant>>);
 
 pub(crate) fn note_client(cx: &Context) {
-    if cx.client_has(Quirk::KeepsLeadersThatHaveGone) {
+    if cx.client_has(Quirk::NeedsItsCoordinatorListed) {
         let mut clients = lock(&cx.session.transactional_clients.0);
         if clients.len() >= MOST_CLIENTS {
             clients.clear();
@@ -35,7 +35,7 @@ pub(crate) fn note_client(cx: &Context) {
 /// broker may then be [left out](crate::brokers::redials).
 pub(crate) fn forwarded(cx: &Context, cluster: &Cluster) -> Option<Vec<Broker>> {
     // Another producer on its host may have the same id, and would overtake itself if it has no producer id.
-    let may_need_them = cx.client_has(Quirk::KeepsLeadersThatHaveGone)
+    let may_need_them = cx.client_has(Quirk::NeedsItsCoordinatorListed)
         && lock(&cx.connection.prompts).may_repeat != Some(false);
     let client = may_need_them.then(|| checksum(cx.connection.peer, &cx.client_id))?;
     lock(&cx.session.transactional_clients.0).get(&client).filter(|at| at.elapsed() < MEMORY)?;

@@ -41,6 +41,8 @@ pub fn body(key: i16, version: i16, random: &mut Random) -> Vec<u8> {
         AlterConfigsRequest DeleteRecordsRequest DescribeLogDirsRequest
         FindCoordinatorRequest JoinGroupRequest SyncGroupRequest HeartbeatRequest LeaveGroupRequest ConsumerGroupHeartbeatRequest ConsumerGroupDescribeRequest
         OffsetCommitRequest OffsetFetchRequest OffsetDeleteRequest ListGroupsRequest DescribeGroupsRequest DeleteGroupsRequest
+        AddPartitionsToTxnRequest AddOffsetsToTxnRequest EndTxnRequest TxnOffsetCommitRequest
+        ListTransactionsRequest DescribeTransactionsRequest DescribeProducersRequest
     }
     inventor.bytes
 }
