@@ -93,7 +93,7 @@ A promise becomes held when no known issue or exception takes from it. The table
 | 151 | a damaged object of the right size is not listed |
 | 155 | a node whose seeds lead to no cluster honours a revoked `admin.toml` |
 
-## 509322da to e3edce50: the stencil codec, key tables, failover, transactions and compaction
+## 509322da to 19d3b872: the stencil codec, key tables, failover, transactions and compaction
 
 This covers what changed since dedf5cee, and is not the whole audit. It had 52 runs on tmpfs, at load averages of up to 1,235. Two were of dedf5cee, to compare.
 They saved 6.2 million records through 3,693 reshards, with kills, pauses, cuts, losses of power, and slow, old, empty and damaged disks. The audit's 33 had seeds 6101 and 6102.
@@ -109,18 +109,21 @@ The rest were played in its harness, and are not in the repository. Transactions
 | a transaction is read whole or not at all, and a commit is kept | held | 5,653 commits and 3,629 aborts of Java, librdkafka and franz-go, with frozen producers that came back, late requests and lost answers. Their readers and native ones agreed. Copiers copied each record once |
 | compaction keeps each key's latest committed record | held | Three runs, against an uncompacted twin topic. One had damage and a salvage |
 | `DeleteRecords` deletes no more than it is asked to | held | 62 deletions in two runs |
-| 131 | **broken** | librdkafka's false error, below |
-| all replicas' sealed files have the same bytes | **broken** | The order of keys' rows, below |
+| 131 | **broken** until 19303221, and by its known issues | librdkafka's false error, below |
+| all replicas' sealed files have the same bytes | **broken** until 2bf29fde | The order of keys' rows, below |
 | 12, 83, 104, 124 | **broken** on starved cores | Below. These are known issues |
 | 10, 54 | **in doubt** | `full-disks`, below |
 
 | failed runs | what happened | outcome |
 |---|---|---|
-| 8 with resends or aborts | A librdkafka consumer that has run for a while gets `MSG_SIZE_TOO_LARGE`, though it misses no record. On one node, 30 lone resends give 14 errors. It seems to take a fetch that has only an empty batch for a truncated one. | Not mended at 26767fbf. A control batch in place of the empty one may mend it. One of these runs also failed on a header that the script had not expected. |
-| 1 upgrade from cec5bfce | Two sealed files differed between replicas. Both had the same records. In the one whose table was compared, a key whose numbers had passed 2³² had its row in another place. | Not mended. Whether that hinders a repair in place was not tried. |
+| 8 with resends or aborts | A librdkafka consumer that has run for a while gets `MSG_SIZE_TOO_LARGE`, though it misses no record. On one node, 30 lone resends give 14 errors. It seems to take a fetch that has only an empty batch for a truncated one. | Fixed in 19303221. One of these runs also failed on a header that the script had not expected. |
+| 1 upgrade from cec5bfce | Two sealed files differed between replicas. Both had the same records. In the one whose table was compared, a key whose numbers had passed 2³² had its row in another place. | 2bf29fde is meant to fix it. One later upgrade passed, which proves little, since so had one before. |
 | `kafka-stale-requests`, `kafka-kills-and-pauses`, `kafka-reset-connections-as-advised`, `kafka-planned-stops` | Writes took up to 55 s, at a load average of 560, with eight clusters on 11 shared cores. In the last, producers without an id also had 380 records doubled and 178 reordered. | To tell load from a regression, each was played again at a load average of 59. None waited over 2 s, or doubled a record. The failures stand. |
 | `full-disks` | Six records were saved about 3 s after every node's quota became 0. None was lost. Such a node says that it has room again once a second, for a few milliseconds. | Not traced further. dedf5cee says the same, and passed its one run. |
 | 1 | The script asked for more partitions than slots. | It never began. |
+
+Two more runs were at 26767fbf, which has transactions and no compaction: one of transactions, and one of numbered readings. Both failed, on `MSG_SIZE_TOO_LARGE` alone. There, 30 lone commits gave that error once too.
+Three at 19d3b872 passed: transactions with compaction, numbered readings with `DeleteRecords`, and an upgrade from cec5bfce. Lone resends, aborts and commits then gave no error. No later commit was checked.
 
 Reading the diffs found that compaction would have made an aborted record plain, if its transaction had stayed open for an hour, as through a long stop. That was mended on its branch. A run with such a stop then showed no aborted record.
 
