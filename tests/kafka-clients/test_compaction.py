@@ -188,7 +188,6 @@ def test_deleted_records_are_hidden_at_once_and_their_files_go_though_some_slots
 
 def test_an_aborted_record_supersedes_nothing(tmp_path: Path) -> None:
     nodes = Nodes(tmp_path / "nodes")
-    nodes.environment["TIDELOG_KAFKA_TRANSACTIONS"] = "1"
     with nodes, Site(nodes, tmp_path) as site:
         create(site, "totals", EAGER)
         producer = Producer(site.settings() | {"transactional.id": "counter"})
