@@ -13,3 +13,8 @@ It costs a needless move if load alone makes one node that slow. A smaller delay
 The mutant "a node is not quarantined for a load that the others have no room for" survived 30 seeds, since its test has every gateway pick one node only about once in a hundred.
 Making them do so put the others at just half busy, which is the rule's very edge. So the rule is now tested on both sides of that, in the controller's closed loop:
 `the_busiest_node_is_emptied_only_if_the_others_have_room_for_its_work`.
+
+## Once silence was judged in 0.3 s
+
+A sudden delay of 300 ms now costs a node its leads. It then reported no commits, so nothing showed a plain fault, and it kept its replicas and clients. The same test found that, on its first seed.
+A node that is accused while it commits nothing, and is no busier than most, now counts as faulty.

@@ -134,7 +134,8 @@ fn accused(up: &[&Report], quarantined: &BTreeSet<NodeId>) -> Vec<NodeId> {
         .collect()
 }
 
-/// The nodes whose disks, turns or commits are slower than any share of the work would make them. A bad link shows in the last.
+/// The nodes whose disks, turns or commits are slower than any share of the work would make them. A bad link shows in the last,
+/// unless it has cost the node every lead. So one that commits nothing, and is no busier than most, has no excuse either.
 fn faulty(up: &[&Report]) -> BTreeSet<NodeId> {
     let outliers = |least: Duration, figure: fn(&Report) -> Option<Duration>| {
         let known: Vec<_> = up.iter().copied().filter(|it| figure(it).is_some()).collect();
@@ -142,9 +143,15 @@ fn faulty(up: &[&Report]) -> BTreeSet<NodeId> {
         known.into_iter().filter(move |it| figure(it) >= Some(limit)).map(|it| it.member.id)
     };
     let quickest_commit = |it: &Report| it.commit_waits.iter().map(|(wait, _)| *wait).min();
+    let (do_most_commit, busy_percent) =
+        (median(up, |it| !it.commit_waits.is_empty()), median(up, |it| it.busy_percent));
+    let is_unburdened = |it: &Report| {
+        it.commit_waits.is_empty() && do_most_commit && !it.overloaded && it.busy_percent <= busy_percent
+    };
     outliers(NOTICEABLE_DELAY * 5, |it| Some(it.sync_time))
         .chain(outliers(ACK_TIMEOUT, |it| Some(it.lateness)))
         .chain(outliers(ACK_TIMEOUT, quickest_commit))
+        .chain(up.iter().filter(|it| is_unburdened(it)).map(|it| it.member.id))
         .collect()
 }
 
