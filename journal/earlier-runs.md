@@ -3,6 +3,39 @@
 The figures of earlier commits, newest first, each on an otherwise idle virtual machine with 32 cores unless said otherwise. The host was not the same one
 each time, so compare only within a table. [Performance](../docs/performance.md) has the present figures.
 
+## Before blocks were packed
+
+These are of 0e689630.
+
+|  | day-readings | numbered-ramp |
+| --- | --- | --- |
+| records saved a second, at the peak | 300,000 / 300,000 / 300,000 | 700,000 / 702,000 / 701,000 |
+| reshard wait p99, ms | 38 / 38 / 37 | 68 / 95 / 64 |
+| delivery p99 in the worst phase, ms | 39 / 40 / 37 | 60 / 92 / 57 |
+| records a server CPU-second | 24,400 / 24,300 / 25,000 | 43,700 / 42,600 / 43,100 |
+| server cores at the peak | 8.5 / 8.5 / 8.1 | 11.4 / 11.3 / 11.2 |
+| generator cores at the peak | 7.4 / 7.2 / 6.8 | 8.2 / 7.9 / 8.1 |
+| bytes written to disk for each saved | 5.2 / 5.1 / 5.2 | 12.3 / 12.4 / 12.6 |
+| bytes across zones for each saved | 6.3 / 6.2 / 6.2 | 7.8 / 7.9 / 7.8 |
+| records lost, doubled or reordered | 0 / 0 / 0 | 0 / 0 / 0 |
+| met its limits | **no** / **no** / **no** | **no** / **no** / **no** |
+
+These are of 0aa344e, f1b8aec and 0f45b46, in turn. In the last one's worst run, the host withheld a core.
+
+|  | day | day, previous version | day, first version |
+| --- | --- | --- | --- |
+| reshard wait p99, ms | 37 / 37 / 37 | 36 / 34 / 35 | 74 / 46 / 56 |
+| delivery p99 in the worst phase, ms | 35 / 35 / 35 | 34 / 32 / 33 | 78 / 54 / 58 |
+| ack p99 in the worst phase, ms | 38 / 38 / 38 | 39 / 35 / 36 | 93 / 58 / 65 |
+| longest stall, ms | 104 / 69 / 66 | 206 / 92 / 126 | 510 / 525 / 512 |
+| records a server CPU-second | 29,500 / 29,000 / 28,600 | 29,500 / 29,300 / 28,900 | 14,800 / 14,500 / 14,600 |
+| server cores at the peak | 7.2 / 7.2 / 7.2 | 6.7 / 7.2 / 7.4 | 9.9 / 10.4 / 10.3 |
+| generator cores at the peak | 6.3 / 6.4 / 6.4 | 7.5 / 7.7 / 8.2 | 11.0 / 11.6 / 11.6 |
+| bytes written to disk for each saved | 6.0 / 6.1 / 6.0 | 7.6 / 7.6 / 7.6 | 8.9 / 8.9 / 8.9 |
+| bytes sent for each saved | 8.2 / 8.2 / 8.2 | 8.6 / 8.6 / 8.6 | 8.8 / 8.9 / 8.8 |
+| largest node, MB | 238 / 245 / 237 | 222 / 214 / 224 | 245 / 236 / 230 |
+| met its limits | yes / yes / yes | yes / yes / yes | **no** / **no** / **no** |
+
 ## Before old entries were read in jobs
 
 These are from `e3ced07` to `432b2a4`. Shared files were on, except in `day`, `triple, written twice` and `crash-at-peak`. The last two columns of the first table alternated, and the earlier version is `f1b8aec`.

@@ -76,7 +76,7 @@ The later build there also has cheaper clients, worker threads and a heap in hug
 
 ## The whole day
 
-Weighted as in the day, the pieces above give about 44,000 records a CPU-second. That is an estimate. Our one whole run had no errors, but its host withheld 2,200 CPU-seconds, and it had 22,800 with a reshard wait of 2.7 s.
+Weighted as in the day, the pieces above give about 44,000 records a CPU-second. That is an estimate. Our one whole run had no errors, but its host withheld 2,200 CPU-seconds, and it had 22,800 with a reshard wait of 2.7 s. [Later runs](timing-the-day-and-its-faults.md) saved 31,700 to 37,700 records a CPU-second.
 
 ## Where the time goes, and the floor
 
