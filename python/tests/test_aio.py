@@ -18,7 +18,7 @@ def test_many_tasks_share_a_producer_with_a_small_buffer(stream):
         async with await client.producer(stream) as producer:
             await asyncio.gather(*(drive(producer, van) for van in vans))
             with pytest.raises(tidelog.RecordRefused):
-                await (await producer.send(bytes(2000), "x"))
+                await (await producer.send(bytes(65_537), "x"))
         async with await client.reader(stream, until_end=True) as reader:
             async for records in reader:
                 for record in records:
