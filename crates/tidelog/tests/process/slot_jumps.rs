@@ -278,8 +278,8 @@ fn files_in(folder: &Path) -> Vec<PathBuf> {
 fn damage_tables(store: &Path, spared: &[PathBuf]) {
     for path in files_in(store).into_iter().filter(|it| !spared.contains(it)) {
         let mut bytes = std::fs::read(&path).unwrap();
-        // The table of slots begins with these.
-        if let Some(place) = bytes.windows(22).position(|it| it == [0xff; 22]) {
+        // The table of slots begins with these. The bytes before it may be the same by chance.
+        if let Some(place) = bytes.windows(22).rposition(|it| it == [0xff; 22]) {
             bytes[place] ^= 1;
             std::fs::write(&path, bytes).unwrap();
         }
