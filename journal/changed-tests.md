@@ -159,7 +159,7 @@ Two other mutants survived their tests, with that fix and [the sixth of five rep
 ## The simulator's Java and librdkafka
 
 They name their own libraries again, so their rules run under its faults. Java raises its epoch when its oldest batch leaves a gap, as the real one does, and librdkafka's records have times. A third habit is franz-go's.
-With times, a forced seal doubts a producer's first batches, as [documented](../docs/kafka.md#after-a-loss), even if it turns out to have lost nothing. One seed in a hundred took that for a failure without cause,
+With times, a forced seal doubts a producer's first batches, as [documented](../docs/kafka-internals.md#after-a-loss), even if it turns out to have lost nothing. One seed in a hundred took that for a failure without cause,
 or demanded the batch of the log. The check now allows it, for records with times in a slot whose map has a loss.
 
 "A batch that is stored has failed at its producer" is asserted again, by `a_stored_batch_that_timed_out_does_not_fail_while_its_producer_keeps_its_epoch`: the same faults, for both libraries, with gateways of both kinds.
@@ -377,7 +377,7 @@ A member no longer makes a group at the end in the week after a loss. So `go_bac
 A second reader rejected its check after a loss, which took `MayBeStored` for any batch with times. It now demands all that docs/kafka.md says: the producer is older than the loss, so are the batch's times unless a clock has been wrong,
 it has had nothing stored in the slot since, and fewer than five have failed. Any other must be in the log. Seed 218 and the first thousand pass.
 
-Across epochs the old assertion, that no stored batch fails, cannot hold: [to acknowledge it was a guess](../docs/kafka.md#what-an-idempotent-producer-is-told). Every run now demands the nearest that can.
+Across epochs the old assertion, that no stored batch fails, cannot hold: [to acknowledge it was a guess](../docs/kafka-internals.md#idempotent-producers). Every run now demands the nearest that can.
 A batch may fail there only if a try of that very batch had no answer, where any that was open would do, and it must then be in the log once.
 
 Four scenarios about forgotten producers and jumps now play franz-go as well as Java. Java begins an epoch at a gap, so five mutants had survived them.
@@ -527,7 +527,7 @@ A reader who wrote none of them read every change that alters or deletes lines o
 | Readers that stop with `OtherHistory`, `GapHasRecords` or `Damaged` | Narrow. The first two are excused only if the reader would have skipped a record. Damage and reused offsets are allowed only in the scenarios about them. |
 | A sole holder's lost object, and the stopping node's port | Each demands the fixed behaviour as exactly as it demanded the old. |
 | The client that has not heard of a node's return, in `test_group_admin.py` | It pauses the node that it killed. The file's other tests still kill it. |
-| Three uses of `is_shard_unlimited` in `groups/tests/shard.rs` | As strict, but **they test a state that no cluster can now be in,** since they turn the shard's own limit off. With it, [some honest members are refused](../docs/operations.md#memory). |
+| Three uses of `is_shard_unlimited` in `groups/tests/shard.rs` | As strict, but **they test a state that no cluster can now be in,** since they turn the shard's own limit off. With it, [some honest members are refused](../docs/memory.md). |
 | The billing example's last places | As strict. It compares places, since two tokens of one place can now differ, and also demands that earlier places fall short. |
 | Seeds 7400025, 7400572, 7400916 and 9100263 | **They prove little,** since changes to the simulator have made them other runs. |
 | Two more mutants | That of a sibling's gap went with its code, and its test stays. **A restore's own jump in the offsets has lost its mutant,** though the rule remains: the clock's floor now hides it. |

@@ -53,4 +53,4 @@ each joined that much later, and a scenario about a quickly replaced voter no lo
 ## What is left
 
 A group of one has no member to do the fencing. And a block-level copy that keeps its address, cut off from the original with only one member in reach,
-cannot be told from an honest restart while a node is dead. [Operations](../docs/operations.md#moving-or-cloning-a-node) says both.
+cannot be told from an honest restart while a node is dead. [Operations](../docs/recovery.md#moving-or-cloning-a-node) says both.

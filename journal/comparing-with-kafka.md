@@ -10,7 +10,7 @@
 | **A live broker, and a codec driven by the schemas in Kafka's jar** | Chosen. The codec is 130 lines, and knows every version of every request |
 
 A case is a function that talks to one system. It is played against both, at each version that tidelog advertises, and the transcripts are compared.
-The list of allowed differences is [the tables in the manual](../docs/kafka.md#every-answer-that-differs), so there is no second list to drift. A row that no longer occurs fails the test too.
+The list of allowed differences is [the tables in the manual](../docs/kafka-differences.md#every-answer-that-differs), so there is no second list to drift. A row that no longer occurs fails the test too.
 The 27 requests take about 80 s on three busy cores.
 
 ## What it found beyond those seven

@@ -57,5 +57,5 @@ Every node has the map, so it looks easy to found the group again from the newes
 - **A ledger has no other copy.** A lagging survivor would move commits back, and give out a fence that is already in use.
 
 A safe command needs a generation in every map index, hello and fence, and the word of every node that is left. That is a change to the whole
-protocol, for a case that five voters make rare. [The operators' page](../docs/operations.md#losing-the-metadata-groups-majority-for-good)
+protocol, for a case that five voters make rare. [The operators' page](../docs/recovery.md#losing-the-metadata-groups-majority-for-good)
 says what to do instead.

@@ -51,4 +51,4 @@ In other places it was too trusting: [an exposed disk could forget that it was e
 ## What is left
 
 A snapshot that is restored unannounced, while every node that could tell is out of reach, still loses the record.
-[Operations](../docs/operations.md#what-cannot-be-detected) says so, and the audit's `documented-loss` does it to real processes.
+[Operations](../docs/recovery.md#what-cannot-be-detected) says so, and the audit's `documented-loss` does it to real processes.

@@ -17,7 +17,7 @@ The verdicts of older runs below counted only what their scenarios saw. These ar
 | not checked (6) | 74, 88, 93, 146, 147, 152 |
 
 Each is in the row of the least that breaks it, going by the README's headings, so many in the second row are broken by disasters too.
-A promise of the brief counts for every API and client. 3 to 7, for one, are in the second row only through Kafka's and Kinesis's clients.
+A promise among the requirements counts for every API and client. 3 to 7, for one, are in the second row only through Kafka's and Kinesis's clients.
 Going back to a backup undoes whatever came after it. That is counted against the promises about records, offsets and readers, and not against those about reshards, settings or commits that were made meanwhile.
 
 - **Not checked:** the audit has nothing for 146, 147 and 152, and little for 74, 88 and 93. What it has held. X22 says only that a container and a unit are untried, which 74 does not name.

@@ -49,5 +49,5 @@ now says so. Where keys can expire, such a record is never stored. It is answere
 of a refusal, when the verdict that was lost was one. It stays so once expiry is switched off, since a child whose parent had forgotten every key would not know it.
 
 **What is left.** While only two nodes are up and their clocks differ, history and keys are kept longer. Two wrong clocks can outvote
-the rest, and a report that was held up looks like a slow clock: [the limits](../../docs/operations.md#what-cannot-be-detected).
+the rest, and a report that was held up looks like a slow clock: [the limits](../../docs/recovery.md#what-cannot-be-detected).
 [From cluster version 3 they cannot](wrong-clocks-together-deleted-records.md).

@@ -1,4 +1,4 @@
-"""The same requests to tidelog and to Apache Kafka. Their answers differ just where docs/kafka.md says."""
+"""The same requests to tidelog and to Apache Kafka. docs/kafka-differences.md lists what differs."""
 
 import dataclasses
 import shutil

@@ -43,7 +43,7 @@ pub enum OpenError {
     /// The folder was written in a format that this build does not know.
     #[error(
         "the data folder has format version {0}. Run the version of tidelog that wrote it. If that is older, copy its streams \
-         to a new cluster with scripts/copy-old-cluster: see docs/deploying.md"
+         to a new cluster with scripts/copy-old-cluster: see docs/upgrading.md"
     )]
     Version(u32),
     /// The folder has been used at a cluster version that this build does not speak.

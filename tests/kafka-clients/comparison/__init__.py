@@ -4,5 +4,5 @@
 - `apache` runs the broker.
 - `side` is one case's conversation with either system.
 - `cluster`, `topics`, `writes`, `reads`, `groups`, `transactions` and `rights` have the cases.
-- `differences` compares two conversations, and reads the list in docs/kafka.md.
+- `differences` compares two conversations, and reads the list in docs/kafka-differences.md.
 """

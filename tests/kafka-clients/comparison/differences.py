@@ -1,4 +1,4 @@
-"""Where two answers differ, and the list in docs/kafka.md of where they may."""
+"""Where two answers differ, and the list in docs/kafka-differences.md of where they may."""
 
 import re
 from collections import Counter
@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 from .codec import Message
 
-PAGE = Path(__file__).parents[3] / "docs/kafka.md"
+PAGE = Path(__file__).parents[3] / "docs/kafka-differences.md"
 HEADING = "## Every answer that differs"
 #: The first of these that an entry has tells it from the others in its list. No client goes by their order.
 NAMES = (

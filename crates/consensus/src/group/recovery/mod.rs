@@ -278,7 +278,7 @@ impl Group {
         if let Some(index) = self.fork_in(after, entries, commit) {
             panic!(
                 "{:?} has forked at entry {index}: another node's disk went back in time, and saved entries may now \
-                 be in this folder alone. See 'What cannot be detected' in docs/operations.md",
+                 be in this folder alone. See 'What cannot be detected' in docs/recovery.md",
                 self.id
             );
         }
