@@ -1,0 +1,112 @@
+//! An entry in the making, and what the map and the node's memory allow in it.
+
+use tidelog_consensus::Surroundings;
+use tidelog_protocol::wire::{Caller, LeaderTime, WriteAcks, Writers};
+use tidelog_protocol::{RangeMap, Timestamp, Version};
+
+use super::Appender;
+use crate::keys::Span;
+use crate::producers::Advances;
+use crate::slots::Drafting;
+use crate::state::{Phase, State};
+use crate::{Outlook, Spec};
+
+/// A draft's room for records is reckoned by these.
+const USUAL_RECORD_BYTES: usize = 192;
+const MAX_LIKELY_RECORDS: usize = 2048;
+
+/// An entry in the making. Its values stay in the requests until it is packed.
+pub(crate) struct Draft<'a> {
+    term_start: LeaderTime,
+    pub(super) block: tidelog_block::Draft<'a>,
+    pub(super) sent_bytes: usize,
+    pub(super) likely_records: usize,
+    pub(super) advances: Advances,
+    pub(super) refuses_new_keys: bool,
+    pub(super) room_for_producers: usize,
+    pub(super) may_forget_keys: bool,
+    pub(super) lossy_hashes: Option<RangeMap<bool>>,
+    forgotten_writers: Writers,
+    is_unread: bool,
+    pub(super) awaits_migration: bool,
+    epoch: u64,
+    /// Written rows.
+    pub(super) receipts: Vec<u8>,
+    pub(super) acks: Vec<(Caller, WriteAcks)>,
+}
+
+impl Draft<'_> {
+    /// How many requests have acks that wait for it.
+    pub fn requests(&self) -> usize {
+        self.acks.len()
+    }
+
+    /// Grants `credit` with the acks of the requests that were added after the first `requests`.
+    pub fn grant(&mut self, requests: usize, credit: tidelog_protocol::wire::Credit) {
+        self.acks[requests..].iter_mut().for_each(|(_, acks)| acks.credit = credit);
+    }
+
+    pub(super) fn drafting<'a>(
+        &self,
+        number: u64,
+        numbers_of: &'a dyn Fn(&[u8]) -> Option<Span>,
+        around: &Surroundings<'_>,
+    ) -> Drafting<'a> {
+        Drafting {
+            number,
+            numbers_of,
+            may_forget_keys: self.may_forget_keys,
+            refuses_new_rows: self.refuses_new_keys,
+            has_safeguards: around.store.version() >= Version::SAFEGUARDS,
+            forgotten_writers: self.forgotten_writers,
+            is_unread: self.is_unread,
+            epoch: self.epoch,
+            wall: around.now.wall,
+            time: LeaderTime { micros: around.now.instant.0, ..self.term_start },
+        }
+    }
+}
+
+impl Appender {
+    /// Begins an entry with room for `bytes` of records.
+    pub fn draft<'a>(
+        &mut self,
+        (spec, state): (&Spec, &State),
+        bytes: usize,
+        outlook: &Outlook<'_>,
+        saved_at: Timestamp,
+    ) -> Draft<'a> {
+        assert!(state.phase == Phase::Open, "only an open partition takes records");
+        self.next_offset = self.next_offset.max(state.next_offset);
+        if self.drafts == 0 {
+            self.unmet = vec![true; state.producers.len()];
+        }
+        if self.unacknowledged() == 0 {
+            assert_eq!(self.next_offset, state.next_offset, "offsets are taken only by entries in flight");
+            assert!(self.ahead.is_empty() && self.keys_ahead.is_empty(), "only entries in flight are ahead");
+        }
+        let mut block = tidelog_block::Draft::new(self.next_offset, saved_at, spec.hash.slots());
+        let likely_records = (bytes / USUAL_RECORD_BYTES).min(MAX_LIKELY_RECORDS);
+        block.reserve(likely_records);
+        Draft {
+            term_start: self.term_start,
+            block,
+            sent_bytes: 0,
+            likely_records,
+            advances: Advances::with_capacity(likely_records.min(state.producers.len())),
+            refuses_new_keys: outlook.refuses_new_keys,
+            room_for_producers: outlook.room_for_producers.unwrap_or(usize::MAX),
+            // The map may be older than the table.
+            may_forget_keys: outlook.key_expiry.is_some()
+                || outlook.had_key_expiry
+                || state.keys.has_been_swept(),
+            lossy_hashes: outlook.lossy_hashes.cloned(),
+            forgotten_writers: outlook.forgotten_writers,
+            is_unread: outlook.is_unread,
+            awaits_migration: outlook.awaits_migration,
+            epoch: outlook.epoch,
+            receipts: Vec::new(),
+            acks: Vec::new(),
+        }
+    }
+}
