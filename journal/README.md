@@ -131,6 +131,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Nine million deliveries a second](nine-million-deliveries.md)
 - [Cheaper clients](cheaper-clients.md)
 - [Readers in their own zone](readers-in-their-zone.md)
+- [A reader is live by its lag](live-by-lag.md)
 - [Parcels: sending readers the block's own bytes](parcels.md)
 - Bugs:
   - [A joining member was told that it had been replaced](bugs/joining-member-told-it-was-replaced.md)
@@ -224,6 +225,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [The node as parts that own their state](parts-of-a-node.md)
 - [Timeouts in one place, and zones that are far apart](timeouts.md)
 - [Failover in half a second, and none for a busy node](quick-failover.md)
+- [A late election on lossy links](bugs/a-late-election-on-lossy-links.md)
 - [Nodes that stutter](stuttering-nodes.md)
 - [The wire format: postcard, and by hand for what every record pays](wire-format.md)
 - [Beside Kafka, like for like](beside-kafka.md)
@@ -243,6 +245,8 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Tables, and the memory limit](tables-and-the-memory-limit.md)
 - [Overload that fed itself](overload.md)
 - [A busy node says so, and owes an answer for each batch](a-busy-node-says-so.md)
+- [Credit, and one fair queue](credit.md)
+- [Quotas](quotas.md)
 - [A short flood left the cluster collapsed](bugs/a-flood-left-the-cluster-collapsed.md)
 - [One slow node](slow-nodes.md)
 - [What an idle node does](calm-links.md)
@@ -281,7 +285,9 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [A plain POST](a-plain-post.md)
 - [Every call of the Kinesis API, late or at a node that is behind](every-call-kinesis.md)
 - [Numbered readings through Kafka's API](numbered-readings.md)
+- [Holes just after retention's floor were out of range](bugs/holes-at-the-floor-were-out-of-range.md)
 - [A Kafka producer's row in 200 bytes](packed-rows.md)
+- [Transactions over partitions that move](transactions.md)
 - [The Kafka listener](kafka-listener.md)
 - [One table of Kafka's client libraries, and a typed header](one-table-of-clients.md)
 - [Comparing every answer with Apache Kafka's](comparing-with-kafka.md)
@@ -647,6 +653,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A resumed process went on as if it had never stopped](bugs/a-resumed-process-went-on-as-it-was.md)
   - [A dropped tail was copied too late, or not at all](bugs/a-dropped-tail-was-copied-too-late.md)
   - [A backup left out records that every copy had](bugs/a-backup-left-out-records-after-an-election.md)
+  - [A backup of a folder that was in doubt](bugs/a-backup-of-a-folder-in-doubt.md)
   - [A dead replica held a partition that had to jump](bugs/a-dead-replica-held-a-partition-that-must-jump.md)
   - [The simulator's checker lost track of a backup's partitions](bugs/the-checker-lost-track-of-a-backup.md)
   - [The simulator's checker blamed a loss for a batch that the log had kept](bugs/the-checker-blamed-a-loss-for-a-kept-batch.md)
