@@ -110,3 +110,14 @@ def test_a_group_has_one_protocol_at_a_time_and_keeps_its_offsets(
     assert "Inconsistent group protocol" in join(topic, [topic], {}).poll(60).error().str()
     with refused("UNKNOWN_MEMBER_ID"):
         commit(join(topic, []), topic, 5)
+
+
+def test_an_empty_group_has_the_type_of_its_last_members(site: Site, join: Callable[..., Consumer]) -> None:
+    topic, admin = site.create("deserted", 1), AdminClient(site.settings())
+    for settings, kind in [(NEW, ConsumerGroupType.CONSUMER), ({}, ConsumerGroupType.CLASSIC)]:
+        member = join(topic, [topic], settings)
+        share([member], 1)
+        commit(member, topic, 0)
+        member.close()
+        wait_for(lambda: not only(admin.describe_consumer_groups([topic])).members, lambda: "it stays")
+        assert only(admin.describe_consumer_groups([topic])).type == kind

@@ -46,11 +46,16 @@ impl Group {
     }
 
     pub fn summary(&self) -> Summary {
-        if self.consumers.is_empty() { self.members.summary() } else { self.consumers.summary() }
+        let is_classic = !self.members.is_empty() || self.consumers == Consumers::default();
+        if is_classic { self.members.summary() } else { self.consumers.summary() }
     }
 
     pub fn describe(&self) -> Answer {
-        if self.consumers.is_empty() { self.members.describe() } else { self.consumers.describe() }
+        match self.consumers.is_empty() {
+            true if self.members.is_empty() => Answer::Description(self.summary(), Vec::new()),
+            true => self.members.describe(),
+            false => self.consumers.describe(),
+        }
     }
 
     pub fn bytes(&self) -> usize {

@@ -130,7 +130,8 @@ impl KafkaGroups {
             }
             Action::Join(join) | Action::JoinComparingTopics(join) => self.change(name, maker, |group| {
                 note_maker(group);
-                group.members.join(join, room, matches!(action, Action::JoinComparingTopics(_)))
+                let joined = group.members.join(join, room, matches!(action, Action::JoinComparingTopics(_)));
+                joined.inspect(|_| group.consumers = Consumers::default())
             }),
             Action::Sync(speaker, assignments) => {
                 self.change(name, maker, |group| group.members.sync(speaker, assignments, room))

@@ -118,7 +118,7 @@ pub(crate) async fn delete(cx: &Context, request: DeleteGroupsRequest) -> Delete
 
 fn state(phase: Phase) -> &'static str {
     match phase {
-        Phase::Empty => "Empty",
+        Phase::Empty | Phase::Deserted => "Empty",
         Phase::PreparingRebalance => "PreparingRebalance",
         Phase::CompletingRebalance => "CompletingRebalance",
         Phase::Stable | Phase::Reconciled => "Stable",
@@ -127,5 +127,9 @@ fn state(phase: Phase) -> &'static str {
 }
 
 fn group_type(phase: Phase) -> &'static str {
-    if matches!(phase, Phase::Reconciling | Phase::Reconciled) { "consumer" } else { "classic" }
+    if matches!(phase, Phase::Reconciling | Phase::Reconciled | Phase::Deserted) {
+        "consumer"
+    } else {
+        "classic"
+    }
 }

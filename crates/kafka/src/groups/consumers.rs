@@ -18,7 +18,7 @@ use tidelog_protocol::wire::kafka_consumers::{
     AWAY, Assigned, Assignor, Beat, Consumer, ConsumerGroup, ConsumerProfile, JOINING, SlotSet, Subscription,
     Topics,
 };
-use tidelog_protocol::wire::kafka_group::{Action, Answer, Stamp};
+use tidelog_protocol::wire::kafka_group::{Action, Answer, Phase, Stamp};
 use tokio::time::timeout;
 use uuid::Uuid;
 
@@ -205,6 +205,11 @@ pub(crate) async fn describe(
     for name in request.group_ids {
         let group = match ask(cx, &name, Action::Describe).await {
             Ok(Answer::Consumers(group)) => describe_group(&cx.cluster().await, group),
+            Ok(Answer::Description(summary, _)) if summary.phase == Phase::Deserted => {
+                DescribedGroup::default()
+                    .with_group_state("Empty".into())
+                    .with_assignor_name(ASSIGNORS[0].0.into())
+            }
             other => DescribedGroup::default()
                 .with_error_code(other.err().unwrap_or(ResponseError::GroupIdNotFound).code()),
         };

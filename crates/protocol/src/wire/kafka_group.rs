@@ -234,6 +234,8 @@ pub enum Phase {
     Reconciling,
     /// None has. Kafka calls this `Stable` too.
     Reconciled,
+    /// It has only offsets, and its last members were of the consumer protocol. Kafka calls this `Empty` too.
+    Deserted,
 }
 
 /// One member of a group.

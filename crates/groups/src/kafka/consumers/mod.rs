@@ -299,7 +299,9 @@ impl Consumers {
     }
 
     pub(super) fn summary(&self) -> Summary {
-        let phase = if self.members.values().all(Member::is_settled) {
+        let phase = if self.is_empty() {
+            Phase::Deserted
+        } else if self.members.values().all(Member::is_settled) {
             Phase::Reconciled
         } else {
             Phase::Reconciling
