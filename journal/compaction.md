@@ -47,9 +47,18 @@ Kinesis's consumers keep a checkpoint for each shard and cannot do either, so th
 `DeleteRecords` could have raised retention's floor, which every reader heeds. But a fetch at a hole just above a floor is out of range, and Streams deletes up to offsets beside its markers.
 So each slot has a start that only the gateway heeds, and retention deletes a partition once all its slots are vacant. The gateway sends every slot's end with the request, or an unused slot would keep its neighbours' files for ever.
 
+## A map and files from different moments
+
+A generation is only an ending, so a holder with any other makes an orphan of it. If all do, the only way on was to give up the partition, and with it every cold key's value, however old.
+
+| option | why not |
+|---|---|
+| The map adopts a holder's ending | A later generation may have absorbed partitions that the map still has, or never had |
+| Do so without an operator | A later generation lacks values that lost records superseded, and an earlier one has deleted keys |
+| **Each holder cuts a draft with just that partition's offsets from its orphans, and `force-seal --keep-to` commits one** | Chosen. Installing and copying it are as for any generation |
+
 ## Left to do
 
 - One node compacts all partitions that splits and merges have linked. A topic with the fleet's whole load would need rounds by slice.
 - Partitions of splits and merges are never absorbed.
-- A map that goes back in time could adopt a holder's later generation, and does not.
-- The random search has no compacted topic. The scenarios have.
+- A holder whose folder is older than the map deletes the files of partitions that have been absorbed since, and the logs of those that have been compacted. If all holders' are, a rescue lacks those.

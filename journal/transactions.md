@@ -34,3 +34,26 @@ A node that has not met the client still drops it. To do this for every librdkaf
 One `kafka-producer-perf-test` sent 1.5 million records of 100 bytes to 16 slots, alternately without transactions and with one every 100 ms. It reached 489, 571 and 757 thousand a second without,
 and 478, 644 and 731 with. That was a development build on a busy machine, with its data in memory, so the noise exceeds the difference, and real disks will cost more.
 A transaction waits for three commits in turn beyond its writes: two to add slots, and one to decide.
+
+## A loss can tear a transaction
+
+A forced seal or a restore takes one slot's part of a committed transaction, and leaves the others. Native readers logged a gap. Kafka's and Kinesis's were told nothing.
+
+| option | |
+|---|---|
+| hide the surviving part too | Nothing says which transactions were in the lost records, and their other parts may have been read long ago |
+| stop a consumer at a jump in a slot that has a ledger | A restore often loses all of a slot's records, and the ledger with them. Each new consumer would stop there for ever, as Streams would whenever it loads a changelog |
+| stop every `read_committed` consumer at any jump | That is librdkafka's default, so it would stop topics that never had a transaction |
+| **the map notes a topic before its first transaction, and a loss closes it to all readers until an operator accepts that** | Chosen. It is one test where nodes supply records, so it covers every API, and no node can serve an heir without knowing of its loss |
+
+The first design also tore transactions that had lost nothing. An heir aborted whatever its ledger had open, and a new history dropped all staged offsets.
+But a commit is answered before its markers are written, so one that waited for a dead partition was aborted there and committed elsewhere. Moving a cluster's folders did the same, with no operator asked.
+Now a jump only fences the transaction, and its coordinator still ends it. One that the coordinator has finished or forgotten is aborted by a floor, which each shard spreads to all slots and groups after a loss.
+
+## librdkafka's hang, from its source
+
+`rd_kafka_coord_req_fsm` takes the group's coordinator from a cache, which keeps a broker's handle after Metadata has dropped it. It waits for that handle to connect, and runs again only when some connection opens or closes.
+Then it asks for the coordinator anew. No list of brokers can prevent that once a node is removed, and a test that removes the coordinator's node hung for eight minutes, in a call with a timeout of 50 s.
+So a node [hangs up](../crates/kafka/src/transactions/waking.rs) on a librdkafka whose offsets do not follow its `AddOffsetsToTxn` within a second.
+
+franz-go does find a new coordinator by itself. Its `unknown broker` is a race: `AddPartitionsToTxn` looks its broker up twice, and a failure of the second is final. We found nothing for a server to do but keep the broker listed, and now every node that takes its transactional writes does.

@@ -4,15 +4,21 @@ A copier is run as `PROGRAM SERVERS SOURCE TARGET`. It copies each record with i
 transaction, aborts every fourth, and prints `committed` or `aborted`. It exits at any error.
 """
 
+import contextlib
+import struct
+import subprocess
 import sys
 import time
 from collections.abc import Callable
+from pathlib import Path
+from threading import Thread
 from typing import Any
 
 import pytest
+from by_hand import Connection, text
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 from nodes import Nodes
-from programs import HERE, JAVA, TOOLS, Program, Site, read
+from programs import HERE, JAVA, TOOLS, Program, Site, read, wait_for
 from upheaval import Traffic, check_exactly_once, reshard
 
 COPIERS = {
@@ -146,6 +152,61 @@ def test_a_transaction_that_times_out_lets_later_records_and_offsets_out(site: S
     with pytest.raises(KafkaException, match="FENCED"):
         producer.commit_transaction(60)
     consumer.close()
+
+
+def test_librdkafka_commits_past_the_last_marker(site: Site) -> None:
+    topic = site.create("no-lag", 1)
+    begin(site, topic, "only").commit_transaction(60)
+    consumer = Consumer(site.settings() | {"group.id": topic, "auto.commit.interval.ms": 100})
+    consumer.assign([TopicPartition(topic, 0, 0)])
+
+    def committed() -> int:
+        consumer.poll(0.1)
+        return consumer.committed([TopicPartition(topic, 0)], 60)[0].offset
+
+    wait_for(lambda: committed() == 2, lambda: f"the group stays at {committed()}", 60)
+    consumer.close()
+
+
+def test_librdkafka_sends_offsets_after_its_coordinator_has_been_removed(tmp_path: Path) -> None:
+    nodes = Nodes(tmp_path / "nodes")
+    nodes.count = 4
+    with nodes, Site(nodes, tmp_path) as site:
+        topic = site.create("removed", 1)
+        consumer = Consumer(site.settings() | {"group.id": topic})
+        group = consumer.consumer_group_metadata()
+        consumer.close()
+        producer = begin(site, topic, "before", **{"client.id": topic})
+        producer.send_offsets_to_transaction([TopicPartition(topic, 0, 1)], group, 60)
+        producer.commit_transaction(60)
+
+        (port,) = struct.unpack(">i", Connection(nodes, client_id=topic).ask(10, 0, text(topic))[-4:])
+        gone = [it["kafka"] for it in nodes.nodes].index(f"127.0.0.1:{port}")
+        nodes.tidelog("node", "drain", nodes.nodes[gone]["listen"])
+        nodes.kill(gone)
+        wait_for(lambda: has_removed(nodes, gone), lambda: "the node stays")
+        wait_for(lambda: len(producer.list_topics(topic, 60).brokers) == 3, lambda: "it is still listed")
+
+        # By the end of this one, none of its connections is about to open or close.
+        producer.begin_transaction()
+        producer.produce(topic, "between", "van")
+        producer.commit_transaction(60)
+        producer.begin_transaction()
+        # A call that hangs heeds no timeout.
+        offsets = [TopicPartition(topic, 0, 2)]
+        sending = Thread(target=producer.send_offsets_to_transaction, args=(offsets, group), daemon=True)
+        sending.start()
+        wait_for(lambda: not sending.is_alive(), lambda: "librdkafka hangs")
+        producer.produce(topic, "after", "van")
+        producer.commit_transaction(60)
+        assert [value for _, value in natively(nodes, topic)] == ["before", "between", "after"]
+
+
+def has_removed(nodes: Nodes, node: int) -> bool:
+    with contextlib.suppress(subprocess.CalledProcessError):
+        nodes.tidelog("node", "remove", nodes.nodes[node]["listen"])
+        return True
+    return False
 
 
 def test_kafkas_tool_lists_describes_and_ends_a_transaction(site: Site) -> None:

@@ -71,6 +71,12 @@ pub enum Error {
         /// The partition. Everything before the damage has been delivered.
         partition: PartitionId,
     },
+    /// The topic has had Kafka's transactions, and since then a forced seal, a restore or another loss.
+    #[error(
+        "the topic cannot be read, since a loss may have left only a part of some of its transactions. \
+         An operator lets readers go on with `tidelog stream accept-torn-transactions`"
+    )]
+    TornTransactions,
     /// The object store will not do for this cluster.
     #[error("{node} cannot use the object store {url}: {why}")]
     BadStore {

@@ -109,13 +109,14 @@ impl Compactor {
 
     /// Deletes the drafts that will never be installed. The map must be newer than the node's start, since an older one may
     /// not have their round yet.
-    pub fn sweep(&mut self, map: &Map, store: &mut Store) {
+    pub fn sweep(&mut self, map: &Map, store: &mut Store, is_being_rescued: impl Fn(PartitionId) -> bool) {
         if std::mem::replace(&mut self.swept_at, (map.index(), store.drafts().len())) == self.swept_at {
             return;
         }
         let is_wanted = |(id, checksum): (PartitionId, u64)| {
             map.should_hold(store.node(), id) && map.generation(id).is_some_and(|it| it.checksum == checksum)
                 || map.rounds().values().flat_map(|round| &round.targets).any(|target| target.id() == id)
+                || is_being_rescued(id)
         };
         let unwanted = Vec::from_iter(store.drafts().iter().copied().filter(|draft| !is_wanted(*draft)));
         unwanted.into_iter().for_each(|(id, checksum)| store.discard_draft(id, checksum));

@@ -99,6 +99,8 @@ pub enum Change {
     Migrate(Version, crate::Branch),
     /// Moves a round of compaction on.
     Compact(crate::RoundStep),
+    /// A transaction is about to begin in this topic, or else in a group.
+    Transacting(Option<StreamId>),
 }
 
 impl Change {
@@ -225,6 +227,10 @@ pub enum Edit {
     ChangeQuota(CredentialId, tidelog_protocol::QuotaChange),
     /// Raises the starts of some of a topic's slots.
     DeleteRecords(StreamId, Vec<tidelog_protocol::wire::SlotCut>),
+    /// Lets a [torn](Map::torn_topics) topic be read again.
+    AcceptTornTransactions(StreamId),
+    /// As [`KeepStart`](Self::KeepStart), but it keeps a holder's draft that has this checksum.
+    KeepDraft(Box<Cut>, u64),
 }
 
 /// Where a sealed partition is to end instead.

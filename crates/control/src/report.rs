@@ -192,6 +192,8 @@ pub enum Holding {
     File,
     /// A log that it is about to make the file from, or something that it is about to be made a holder for.
     Coming,
+    /// A draft with this ending and checksum, which it has made from another generation.
+    Draft(Ending, u64),
 }
 
 impl Survivor {

@@ -226,15 +226,16 @@ impl Coordinator {
         self.courier.on_receipt(now, call, receipt, &shard.transactions);
     }
 
-    /// Has these topics, each with so many slots, abort this shard's transactions from before a loss. The present
-    /// history's begin at `first`.
+    /// Has these topics, each with so many slots, and the shards of these groups abort whatever transactions of this shard a loss
+    /// has left open there for good. The present history's begin at `first`.
     pub fn abort_orphans(
         &mut self,
         now: Instant,
-        first: TransactionId,
+        (first, shard): (TransactionId, &CoordinatorShard),
         topics: impl Iterator<Item = (StreamId, u32)>,
+        groups: Vec<String>,
     ) {
-        self.courier.abort_orphans(now, first, topics);
+        self.courier.abort_orphans(now, (first, &shard.transactions), topics, groups);
     }
 
     /// Does what is due, and says when something next is. `partitions_of` counts a stream's partitions.

@@ -46,6 +46,7 @@ pub(crate) async fn serve(
         tokio::select! {
             biased;
             () = connection.plain.stay.until_over(until_stopping) => {}
+            () = connection.announcer.until_stuck(&session.offsets_due) => {}
             never = connection.fetch.readers.close_unused() => match never {},
             never = connection.fetch.searches.end_unwanted() => match never {},
             never = keep_sweeping(&connection.plain.keeper, IDLE_TIMEOUT) => match never {},

@@ -42,6 +42,7 @@ pub(crate) struct Connection {
     pub key_seq_gaps: Mutex<Gaps>,
     pub fetch: FetchState,
     pub groups: Mutex<GroupState>,
+    pub announcer: crate::transactions::waking::Announcer,
     /// For what is small, when its credential's rooms are full.
     pub room: Room,
 }

@@ -38,6 +38,8 @@ impl From<ClientError> for Error {
             ClientError::Refused(Refusal::Unavailable(_) | Refusal::NoCluster)
             | ClientError::TimedOut { .. } => ResponseError::RequestTimedOut,
             ClientError::BadObject { .. } | ClientError::Damaged { .. } => ResponseError::CorruptMessage,
+            // Clients show this to their application, and stay where they are.
+            ClientError::TornTransactions => ResponseError::PolicyViolation,
             _ => ResponseError::UnknownServerError,
         };
         Self::new(kind, error)

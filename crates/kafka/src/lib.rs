@@ -228,6 +228,7 @@ impl Service {
                 key_seq_gaps: Default::default(),
                 fetch: Default::default(),
                 groups: Default::default(),
+                announcer: Default::default(),
                 room: session.rooms.for_connection(),
             };
             let refused = connection::seldom(async { until_refused(caller?).map(Some).await });

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use tidelog_consensus::{Group, Replicated, Transition};
 use tidelog_control::{COORDINATOR_SHARDS, Inheritance, Map};
-use tidelog_groups::{Coordinator, Order, Partitions};
+use tidelog_groups::{Coordinator, Order, Partitions, Receipt};
 use tidelog_protocol::wire::kafka_group::Action;
 use tidelog_protocol::wire::{Call, GroupRequest, NodeFrame, Refusal, Response, Shards};
-use tidelog_protocol::{Instant, LogId, NodeId, Now, TransactionId, marks};
+use tidelog_protocol::{Instant, LogId, NodeId, Now, PartitionId, TransactionId, marks};
 
 use crate::context::{self, Context};
 
@@ -36,13 +36,20 @@ struct Shard {
     orders: Vec<Order>,
     /// The map's, when its coordinator took office.
     first_fence: u64,
+    /// The map's last heir of transactions, when its coordinator last had orphans aborted.
+    orphans_aborted_for: Option<Option<PartitionId>>,
 }
 
 impl CoordinatorShards {
     pub fn new(snapshot_after_bytes: u64, catalogue_every: Duration, memory_bytes: usize) -> Self {
         let memberships = (0..COORDINATOR_SHARDS)
             .map(|shard| GroupMembership::new(LogId::CoordinatorShard(shard), snapshot_after_bytes));
-        let shards = memberships.map(|membership| Shard { membership, orders: Vec::new(), first_fence: 0 });
+        let shards = memberships.map(|membership| Shard {
+            membership,
+            orders: Vec::new(),
+            first_fence: 0,
+            orphans_aborted_for: None,
+        });
         Self { shards: shards.collect(), catalogue_every, catalogue_at: Instant(0), memory_bytes }
     }
 
@@ -118,14 +125,7 @@ impl Shard {
                 let mut coordinator = Coordinator::new(cx.now.instant, shard, Shards(COORDINATOR_SHARDS));
                 coordinator.set_room(room_bytes);
                 self.first_fence = *first_fence;
-                if *first_fence > 0 {
-                    let topics = map.streams().filter_map(|it| Some((it.id, it.hash.slots()?.count())));
-                    coordinator.abort_orphans(
-                        cx.now.instant,
-                        TransactionId::new(number, *first_fence),
-                        topics,
-                    );
-                }
+                self.orphans_aborted_for = None;
                 if shard.first_fence() < *first_fence {
                     self.orders.push(match shard.first_fence() {
                         0 => coordinator.inherit(*first_fence, commits.of_shard(number, COORDINATOR_SHARDS)),
@@ -158,21 +158,27 @@ impl Shard {
         due.min(coordinator.turn(now.instant, shard, partitions_of, &mut self.orders))
     }
 
-    /// Returns whether anything was proposed.
-    fn carry_out_orders(&mut self, cx: &mut Context) -> bool {
-        let mut has_proposed = false;
+    /// Returns whether it needs another turn at once, as after a proposal.
+    fn carry_out_orders(&mut self, map: &Map, cx: &mut Context) -> bool {
+        let mut is_due = false;
         for order in self.orders.drain(..) {
             match order {
                 Order::Reply(call, answer) => cx.reply(call, answer.map(Response::Group)),
                 Order::Rebalance(caller) => cx.answer(caller, NodeFrame::Rebalance),
+                Order::Notify(call, to, notice) if notices::waits_for_the_map(&to, notice, map, cx) => {
+                    if let Some((coordinator, replica)) = self.membership.office_mut() {
+                        coordinator.on_receipt(cx.now.instant, call, Receipt::Failed, &replica.state().0);
+                    }
+                    is_due = true;
+                }
                 Order::Notify(call, to, notice) => notices::send(call, to, notice, cx),
                 Order::Propose(command) => {
                     self.membership.propose(command);
-                    has_proposed = true;
+                    is_due = true;
                 }
             }
         }
-        has_proposed
+        is_due
     }
 }
 
@@ -242,12 +248,13 @@ impl CoordinatorShards {
             if shard.take_office((number, self.memory_bytes / PARTS_OF_THE_MEMORY), map, cx) {
                 cx.effects.push_back(context::Effect::ReportSoon);
             }
+            shard.abort_orphans(now, number, map);
             wake_at = wake_at.min(if now < arrived_at {
                 arrived_at
             } else {
                 shard.coordinate(cx.now, map, may_forget)
             });
-            if shard.carry_out_orders(cx) {
+            if shard.carry_out_orders(map, cx) {
                 // Its entry leaves with the partitions' entries, and shares their followers' syncs.
                 shard.advance(cx);
                 wake_at = now;

@@ -37,6 +37,9 @@ struct Args {
     /// Have one disaster follow another, with the operator's commands after each.
     #[arg(long)]
     going_back: bool,
+    /// Add Kafka's transactions, and a compacted topic.
+    #[arg(long, conflicts_with = "going_back")]
+    exactly_once: bool,
     /// Report how often each rare branch ran.
     #[arg(long)]
     marks: bool,
@@ -75,13 +78,17 @@ fn main() -> ExitCode {
 
 fn search(args: &Args) -> Tally {
     let (taken, tally) = (AtomicU64::new(0), Mutex::new(Tally::default()));
+    let (play, flag): (fn(u64) -> _, _) = match args {
+        Args { going_back: true, .. } => (random::go_back, " --going-back"),
+        Args { exactly_once: true, .. } => (random::simulate_exactly_once, " --exactly-once"),
+        _ => (random::simulate, ""),
+    };
     let work = || {
         while let Some(nth) = Some(taken.fetch_add(1, Ordering::Relaxed)).filter(|nth| *nth < args.count) {
             let seed = args.seed.wrapping_add(nth);
-            let run =
-                watched(|| if args.going_back { random::go_back(seed) } else { random::simulate(seed) });
+            let run = watched(|| play(seed));
             let mut tally = tally.lock().expect("no thread panics while it counts");
-            report_failure(seed, args.going_back, &run);
+            report_failure(seed, flag, &run);
             tally.add(run);
             if tally.failures >= args.max_failures {
                 taken.store(args.count, Ordering::Relaxed);
@@ -93,14 +100,10 @@ fn search(args: &Args) -> Tally {
     tally.into_inner().expect("no thread panics while it counts")
 }
 
-fn report_failure(seed: u64, is_going_back: bool, run: &Run<Summary>) {
+fn report_failure(seed: u64, flag: &str, run: &Run<Summary>) {
     let Err(violation) = &run.verdict else { return };
     println!("seed {seed} fails at {:.6} s: {violation}", run.ended_at.0 as f64 / 1e6);
-    println!(
-        "  replay: {}{}",
-        random::replay_command(seed),
-        if is_going_back { " --going-back" } else { "" }
-    );
+    println!("  replay: {}{flag}", random::replay_command(seed));
 }
 
 impl Tally {

@@ -1,6 +1,6 @@
 //! A short random search, and proof that its seeds replay.
 
-use tidelog_sim::random::{go_back, replay_command, simulate};
+use tidelog_sim::random::{go_back, replay_command, simulate, simulate_exactly_once};
 use tidelog_sim::watched;
 
 #[test]
@@ -17,6 +17,15 @@ fn nothing_is_used_twice_when_one_disaster_follows_another() {
     for seed in 0..24 {
         if let Err(violation) = watched(|| go_back(seed)).verdict {
             panic!("seed {seed}: {violation}\nreplay: {} --going-back", replay_command(seed));
+        }
+    }
+}
+
+#[test]
+fn transactions_and_compaction_keep_their_promises() {
+    for seed in 0..12 {
+        if let Err(violation) = watched(|| simulate_exactly_once(seed)).verdict {
+            panic!("seed {seed}: {violation}\nreplay: {} --exactly-once", replay_command(seed));
         }
     }
 }

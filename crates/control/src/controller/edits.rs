@@ -99,6 +99,7 @@ pub(super) fn edit(
             require(cuts.len() <= slots as usize, || format!("the stream has {slots} slots"))?;
             Ok(Edit::DeleteRecords(id, cuts))
         }
+        AdminChange::AcceptTornTransactions(name) => Ok(Edit::AcceptTornTransactions(named(name)?.id)),
         AdminChange::Upgrade(version) => upgrade(survey, version),
     }
 }

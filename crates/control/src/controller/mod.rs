@@ -52,6 +52,7 @@ mod spread;
 mod status;
 mod stopping;
 mod survey;
+mod transactions;
 mod voters;
 mod weight;
 

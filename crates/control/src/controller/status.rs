@@ -47,6 +47,7 @@ pub(super) fn cluster(
     status.warnings.extend(Evidence { survey, stop: None }.warning_of_all_disks().map(String::from));
     status.warnings.extend(abridged(super::exposure::warnings(survey)));
     status.warnings.extend(abridged(super::key_room::warnings(survey)));
+    status.warnings.extend(abridged(super::transactions::warnings(map)));
     if let Some(voters) = liveness.voters(now, map, LogId::Metadata) {
         status.voters = voters.iter().filter_map(|id| address(map, *id)).collect();
     }

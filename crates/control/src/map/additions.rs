@@ -7,8 +7,12 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidelog_protocol::PartitionId;
 
+use super::Transacted;
+
 /// No partition has this id. Among the objects that were given up, it says that the [`Later`] fields follow.
 const HAS_LATER: PartitionId = PartitionId(0);
+/// Nor has any this one, which says that [`Transacted`] comes last.
+const HAS_TRANSACTED: PartitionId = PartitionId(u64::MAX);
 
 /// Encoded last, and only from that version on, so a map from an older snapshot or catalogue has the defaults.
 ///
@@ -19,6 +23,7 @@ pub struct Additions {
     /// The partitions in pages whose objects an operator has given up. A page never changes, so it still names those.
     pub(super) given_up_objects: BTreeSet<PartitionId>,
     pub(super) later: Later,
+    pub(super) transacted: Option<Transacted>,
 }
 
 /// The fields that the first builds of that version lacked. New ones go here.
@@ -30,6 +35,10 @@ pub struct Later {
 
 impl Serialize for Additions {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if let Some(transacted) = &self.transacted {
+            let marks = [&HAS_LATER].into_iter().chain(&self.given_up_objects).chain([&HAS_TRANSACTED]);
+            return (&self.used_names, Vec::from_iter(marks), &self.later, transacted).serialize(serializer);
+        }
         if self.later == Later::default() {
             return (&self.used_names, &self.given_up_objects).serialize(serializer);
         }
@@ -40,7 +49,11 @@ impl Serialize for Additions {
 
 impl<'de> Deserialize<'de> for Additions {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_struct("Additions", &["used_names", "given_up_objects", "later"], Fields)
+        deserializer.deserialize_struct(
+            "Additions",
+            &["used_names", "given_up_objects", "later", "transacted"],
+            Fields,
+        )
     }
 }
 
@@ -61,6 +74,10 @@ impl<'de> Visitor<'de> for Fields {
             true => fields.next_element()?.ok_or_else(|| missing(2))?,
             false => Later::default(),
         };
-        Ok(Additions { used_names, given_up_objects, later })
+        let transacted = match given_up_objects.remove(&HAS_TRANSACTED) {
+            true => Some(fields.next_element()?.ok_or_else(|| missing(3))?),
+            false => None,
+        };
+        Ok(Additions { used_names, given_up_objects, later, transacted })
     }
 }

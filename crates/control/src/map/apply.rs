@@ -66,6 +66,7 @@ impl Map {
             Change::Branch(branch) => self.branch(parent, branch),
             Change::Migrate(version, opening) => self.migrate(parent, *version, opening),
             Change::Compact(step) => self.compact(step, &mut applied),
+            Change::Transacting(topic) => self.note_transactions(*topic),
             Change::DeletionHeard(stream) => _ = self.safeguards.deletions.remove(stream),
         }
         self.forget_kept_terms();
@@ -145,6 +146,10 @@ impl Map {
                 Ok(())
             }
             Ok(Edit::DeleteRecords(id, cuts)) => self.delete_records(*id, cuts),
+            Ok(Edit::AcceptTornTransactions(id)) => {
+                self.accept_tears(*id);
+                Ok(())
+            }
             Ok(Edit::Upgrade(version)) => self.upgrade(*version),
             Ok(Edit::Kinesis(id, change, at)) => self.change_kinesis(*id, change, *at),
             Ok(Edit::Condemn(id)) => self.condemn(*id, nonce, applied),
@@ -159,6 +164,10 @@ impl Map {
             Ok(Edit::KeepStart(cut)) => {
                 response = AdminResponse::Resharded(tidelog_protocol::wire::ReshardOutcome::Done(Vec::new()));
                 self.keep_start(cut, applied)
+            }
+            Ok(Edit::KeepDraft(cut, checksum)) => {
+                response = AdminResponse::Resharded(tidelog_protocol::wire::ReshardOutcome::Done(Vec::new()));
+                self.keep_draft(cut, *checksum, applied)
             }
             Ok(Edit::Waive(waits)) => {
                 response = AdminResponse::Resharded(tidelog_protocol::wire::ReshardOutcome::Done(Vec::new()));
@@ -258,6 +267,7 @@ impl Map {
         self.safeguards.old_topics.remove(&id);
         self.additions.later.compactions.forget_stream(id);
         self.additions.later.vacancies.remove(&id);
+        self.forget_transactions(id);
         self.forget_traces(id);
         for id in lineage.all() {
             self.remove(id, applied);

@@ -7,10 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tidelog_protocol::wire::Refusal;
 use tidelog_protocol::{Ending, Offset, Partition, PartitionId, RangeMap, StreamId, Timestamp, marks};
 
 use super::{Attempt, Map};
-use crate::{Applied, Draft, Filtered, Round, RoundId, RoundStep, Sealed, Target};
+use crate::{Applied, Cut, Draft, Filtered, Round, RoundId, RoundStep, Sealed, Target};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Compactions {
@@ -183,6 +184,30 @@ impl Map {
         let sealed_as = self.generation(id).map_or(was, |it| it.sealed_as);
         self.compactions().generations.insert(id, Generation { sealed_as, checksum: draft.checksum });
         applied.touched.push(id);
+    }
+
+    /// No holder has the generation that the map names, so an operator takes what one has made of another.
+    pub(super) fn keep_draft(
+        &mut self,
+        cut: &Cut,
+        checksum: u64,
+        applied: &mut Applied,
+    ) -> Result<(), Refusal> {
+        let id = cut.partition;
+        let sealed_as = self.generation(id).map_or(cut.from, |it| it.sealed_as);
+        self.keep_start(cut, applied)?;
+        marks::reached("a partition was rescued from another generation");
+        self.compactions().generations.insert(id, Generation { sealed_as, checksum });
+        // A later generation lacks what lost records have superseded, and an earlier one is not clean.
+        self.note_gap(id);
+        if let Some(&Partition { stream, range, start, .. }) = self.entry(id).map(|it| &it.partition) {
+            self.compactions()
+                .clean_below
+                .entry(stream)
+                .or_default()
+                .update(range, |it| *it = start.min(*it));
+        }
+        Ok(())
     }
 
     /// The earlier partition stays, so a node whose map or file is behind can only send a reader on too soon, to a

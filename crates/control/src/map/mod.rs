@@ -31,6 +31,7 @@ mod slot_starts;
 mod stamps;
 mod stream_ids;
 mod traces;
+mod transactions;
 mod used_names;
 mod version;
 
@@ -64,6 +65,7 @@ pub use recovery::{
 pub use roster::NodeInfo;
 use roster::Roster;
 pub use safeguards::Safeguards;
+pub use transactions::Transacted;
 use version::OldKeys;
 
 /// Nodes, streams, lineage and intents, as of one index of the metadata group's log.

@@ -68,8 +68,8 @@ pub(crate) struct Courier {
     last_call: u64,
     /// The children of sealed partitions, which the map may not show for as long as the metadata group is down.
     children: BTreeMap<PartitionId, Vec<(Range<u32>, PartitionId)>>,
-    /// The floor that shows the orphans of a lost history for what they are, while that is being spread.
-    first_of_history: TransactionId,
+    /// The floor that shows the orphans of a loss for what they are, while that is being spread.
+    above_orphans: TransactionId,
     /// They wait until then for a request to share an entry with.
     chores: (Vec<Chore>, Instant),
     sweep_at: Instant,
@@ -112,19 +112,22 @@ impl Courier {
         state.ids.with_unfinished().for_each(|name| self.follow(now, name, state));
     }
 
-    /// The cluster has begun a history whose first transaction in this shard is `first`. These topics, with so many slots,
-    /// may have open transactions from before that, which no coordinator remembers.
+    /// After a loss, these topics, with so many slots, and the shards of these groups may have *orphans*: open transactions that this
+    /// shard has finished or forgotten. It numbers none below `first` from now on.
     pub fn abort_orphans(
         &mut self,
         now: Instant,
-        first: TransactionId,
+        (first, state): (TransactionId, &Transactions),
         topics: impl Iterator<Item = (StreamId, u32)>,
+        groups: Vec<String>,
     ) {
         let slots = topics
             .flat_map(|(stream, count)| (0..count).map(move |slot| (Participant::Slot(stream, slot), now)));
-        self.errands
-            .insert(String::new(), Errand { since: now, untold: slots.collect(), ..Errand::default() });
-        self.first_of_history = first;
+        let untold = slots.chain(groups.into_iter().map(|it| (Participant::Group(it), now))).collect();
+        self.errands.insert(String::new(), Errand { since: now, untold, ..Errand::default() });
+        // Their answers would be for a lower floor.
+        self.sent.retain(|_, sent| !sent.name.is_empty());
+        self.above_orphans = first.max(state.ids.next_transaction(first.shard()));
         self.look_at("", now);
     }
 
@@ -264,7 +267,7 @@ impl Courier {
         orders: &mut Vec<Order>,
     ) {
         let Some(errand) = self.errands.get_mut(name).filter(|it| !it.untold.is_empty()) else { return };
-        let (news, floor) = (errand.news, state.ids.oldest_unfinished().unwrap_or(self.first_of_history));
+        let (news, floor) = (errand.news, state.ids.oldest_unfinished().unwrap_or(self.above_orphans));
         let again_at = now + (now - errand.since).clamp(ACK_TIMEOUT, REQUEST_TIMEOUT);
         let (mut slots, mut addressees) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         errand.untold.retain(|participant, at| {
@@ -273,13 +276,16 @@ impl Courier {
             }
             *at = again_at;
             match *participant {
-                _ if news.is_none() && floor < self.first_of_history => {}
+                _ if news.is_none() && floor < self.above_orphans => {}
                 Participant::Group(ref group) => addressees.push(Addressee::Group(group.clone())),
                 Participant::Slot(stream, slot) => match locate(stream, slot) {
                     Whereabouts::At(mapped) => {
                         slots.entry((stream, latest(&self.children, mapped, slot))).or_default().push(slot)
                     }
-                    Whereabouts::Gone => return false,
+                    Whereabouts::Gone => {
+                        errand.told.insert(participant.clone());
+                        return false;
+                    }
                     Whereabouts::Unknown => *at = now + RETRY,
                 },
             }

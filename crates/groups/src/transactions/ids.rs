@@ -132,7 +132,7 @@ impl Ids {
         more: &Participants,
         room: usize,
     ) -> Result<Answer, Error> {
-        let transaction = TransactionId::new(request.shard, self.last_serial + 1);
+        let transaction = self.next_transaction(request.shard);
         // Idle ids may fill the room, so transactions have as much again.
         let is_full =
             self.ids.get(&request.name).is_some_and(|id| self.is_over(room.saturating_mul(2), id.maker));
@@ -265,6 +265,10 @@ impl Ids {
 
     pub fn oldest_unfinished(&self) -> Option<TransactionId> {
         self.unfinished.first().copied()
+    }
+
+    pub fn next_transaction(&self, shard: u32) -> TransactionId {
+        TransactionId::new(shard, self.last_serial + 1)
     }
 
     pub fn describe(&self, request: &Request) -> Result<Answer, Error> {

@@ -113,10 +113,9 @@ impl Transactions {
     }
 
     /// The cluster goes on after a loss, so any shard may have forgotten what it decided.
-    /// Every producer is fenced, and what is undecided is aborted.
+    /// Every producer is fenced, and what is undecided is aborted. Staged offsets wait for their own coordinator, which may have committed.
     pub(crate) fn begin_history(&mut self) {
         self.ids.begin_history();
-        self.staged.abort_all();
     }
 
     /// Gives no transaction a serial number below `first`.

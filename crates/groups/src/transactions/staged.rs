@@ -89,6 +89,9 @@ impl Staged {
         groups: &mut KafkaGroups,
     ) {
         let floor = *self.floors.entry(floor.shard()).and_modify(|it| *it = floor.max(*it)).or_insert(floor);
+        if news.is_none() {
+            self.abort_below(floor);
+        }
         let Some(news) = news.filter(|news| news.transaction >= floor) else { return };
         let new = || Entry {
             news,
@@ -112,12 +115,15 @@ impl Staged {
         (entry.news, entry.used_at) = (news, request.at);
     }
 
-    pub(super) fn abort_all(&mut self) {
-        for entry in self.entries.values_mut().flat_map(BTreeMap::values_mut) {
+    /// Their coordinator will never speak of these again.
+    fn abort_below(&mut self, floor: TransactionId) {
+        let is_below = |id: TransactionId| id.shard() == floor.shard() && id < floor;
+        let entries = self.entries.values_mut().flat_map(BTreeMap::values_mut);
+        for entry in entries.filter(|it| is_below(it.news.transaction)) {
+            self.bytes -= entry.bytes();
             entry.news.outcome.get_or_insert(Outcome::Aborted);
             entry.offsets.clear();
         }
-        self.bytes = 0;
     }
 
     pub(super) fn sweep(&mut self, idle_since: Timestamp) {

@@ -108,6 +108,8 @@ table! {
         KeepsLeadersThatHaveGone: Librdkafka,
         /// Its transactions hang, or fail for good, if the broker that it has for a coordinator is no longer listed.
         NeedsItsCoordinatorListed: Librdkafka | Franz,
+        /// It looks for another only [when a connection opens or closes](crate::transactions::waking).
+        WaitsForADroppedCoordinator: Librdkafka,
         /// After `NOT_LEADER_OR_FOLLOWER` it moves only that slot, and it has only three retries.
         MovesOnlyTheRefusedSlot: Sarama,
         /// It sends a refused slot nothing until it has asked who leads, which it does every five seconds at most.
@@ -123,7 +125,8 @@ table! {
         AlwaysReadsZstd: Franz | Sarama,
         /// It can be built without gzip, which all the others read, but it has LZ4 in its own source.
         MayLackGzip: Librdkafka,
-        /// It takes a batch without records for one that was cut short, and after ten reports an error, unless it is a control batch.
+        /// It takes a batch without records for one that was cut short, and after ten reports an error. Nor does it commit past
+        /// one. So it is given a marker instead.
         MistakesGapsForLargeRecords: Librdkafka,
         /// The leader epoch that it commits is that of its offset. Sarama sends back whichever it was first told.
         FollowsLeaderEpochs: Librdkafka | Java | Franz,

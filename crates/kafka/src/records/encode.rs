@@ -14,6 +14,8 @@ const MAX_BATCHES: usize = 64;
 
 /// An attribute of a batch.
 const CONTROL: i16 = 1 << 5;
+/// A record: its length, no attributes or deltas, a key of version 0 and type 1, a value of version 0 and epoch 0, and no headers.
+const COMMIT_MARKER: [u8; 17] = [32, 0, 0, 0, 8, 0, 0, 0, 1, 12, 0, 0, 0, 0, 0, 0, 0];
 
 /// So much of a long batch is compressed first, to see whether the rest is worth it.
 const SAMPLE_BYTES: usize = 8 << 10;
@@ -96,9 +98,12 @@ pub(crate) fn encode_gap(next: u64, epoch: i32, limit: Limit) -> (Vec<u8>, Optio
     (batch, Some(next))
 }
 
-/// What [`encode_gap`] has made, as a control batch. Kafka's compaction leaves such ones of markers.
+/// What [`encode_gap`] has made, as a commit marker of no producer's.
 pub(crate) fn as_control_batch(gap: &[u8]) -> Option<Vec<u8>> {
     let mut batch = (gap.len() == HEADER_BYTES).then(|| gap.to_vec())?;
+    *batch.last_chunk_mut()? = 1_i32.to_be_bytes();
+    batch.extend(COMMIT_MARKER);
+    *batch[..LENGTH_END].last_chunk_mut()? = ((batch.len() - LENGTH_END) as u32).to_be_bytes();
     set_attributes(&mut batch, CONTROL)?;
     Some(batch)
 }

@@ -30,6 +30,7 @@ impl Writer {
     /// A slot that has no transaction open may have forgotten that it fenced the producer. Or its leader may have been deposed,
     /// and never have heard of the transaction.
     pub async fn explain_refusals(&self, cx: &Context, response: &mut ProduceResponse) {
+        super::forwarding::note_client(cx);
         let refused = ResponseError::InvalidTxnState.code();
         if response.responses.iter().flat_map(|it| &it.partition_responses).all(|it| it.error_code != refused)
         {

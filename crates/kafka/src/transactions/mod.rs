@@ -7,6 +7,7 @@ pub(crate) mod batches;
 pub(crate) mod forwarding;
 pub(crate) mod offsets;
 pub(crate) mod producers;
+pub(crate) mod waking;
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::ProducerId;

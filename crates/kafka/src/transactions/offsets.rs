@@ -9,11 +9,12 @@ use kafka_protocol::messages::{TxnOffsetCommitRequest, TxnOffsetCommitResponse};
 use tidelog_protocol::wire::kafka_group::Offsets;
 use tidelog_protocol::wire::kafka_transaction::Action;
 
-use super::{change, code, producer};
+use super::{change, code, producer, waking};
 use crate::context::Context;
 use crate::groups::{commits, speaker};
 
 pub(crate) async fn commit(cx: &Context, request: TxnOffsetCommitRequest) -> TxnOffsetCommitResponse {
+    waking::on_progress(cx, request.producer_id.0 as u64);
     let (mut offsets, mut topics) = (Offsets::new(), Vec::new());
     for wanted in &request.topics {
         let topic = cx.topic(&wanted.name).await;

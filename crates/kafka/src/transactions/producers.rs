@@ -15,7 +15,7 @@ use tidelog_protocol::wire::Nonce;
 use tidelog_protocol::wire::kafka_group::Stamp;
 use tidelog_protocol::wire::kafka_transaction::{Action, Answer, Init, Participants};
 
-use super::{Result, ask, code, producer, trouble};
+use super::{Result, ask, code, producer, trouble, waking};
 use crate::context::Context;
 use crate::topic::Topic;
 
@@ -111,11 +111,15 @@ pub(crate) async fn add_group(cx: &Context, request: AddOffsetsToTxnRequest) -> 
     let more = Participants { groups: [request.group_id.to_string()].into(), ..Participants::default() };
     let added =
         change(cx, &request.transactional_id, |stamp| Action::Add(stamp, producer, more.clone())).await;
+    if added.is_ok() {
+        waking::expect_offsets(cx, producer.id);
+    }
     AddOffsetsToTxnResponse::default().with_error_code(code(cx, 2, &added))
 }
 
 pub(crate) async fn end(cx: &Context, request: EndTxnRequest) -> EndTxnResponse {
     let producer = producer(request.producer_id, request.producer_epoch);
+    waking::on_progress(cx, producer.id);
     let outcome = if request.committed { Outcome::Committed } else { Outcome::Aborted };
     let ended = change(cx, &request.transactional_id, |stamp| Action::End(stamp, producer, outcome)).await;
     EndTxnResponse::default().with_error_code(code(cx, 2, &ended))

@@ -246,6 +246,10 @@ impl Fetch {
                 );
                 (self.unreadable, self.is_over) = (Some(why), true)
             }
+            Push::Torn => {
+                (self.unreadable, self.is_over) =
+                    (Some(tidelog_client::Error::TornTransactions.to_string()), true)
+            }
             Push::Damaged => {
                 let why =
                     "every copy of the shard's next records is missing or damaged: see `tidelog status`";

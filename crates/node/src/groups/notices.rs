@@ -3,7 +3,7 @@
 //! They travel as the questions of a client on [`ConnId::COORDINATOR`], so they are routed and redirected as those are, and
 //! need no credit.
 
-use tidelog_control::Map;
+use tidelog_control::{COORDINATOR_SHARDS, Map};
 use tidelog_groups::{Addressee, Receipt, Whereabouts};
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::kafka_transaction::{Action, Notice, Request};
@@ -13,9 +13,10 @@ use tidelog_protocol::wire::{
 use tidelog_protocol::{Instant, Located, StreamId, TransactionId};
 use tidelog_replica::{Answer, PartitionRequest, Question, SlotNotice, Task};
 
-use super::CoordinatorShards;
+use super::{CoordinatorShards, Shard};
 use crate::clients::caller_on;
 use crate::context::{Context, Effect};
+use crate::message::ControllerRequest;
 
 pub(super) fn locate(stream: StreamId, slot: u32, map: &Map) -> Whereabouts {
     match map.stream(stream).map(|it| it.hash.slots().filter(|slots| slot < slots.count())) {
@@ -25,6 +26,25 @@ pub(super) fn locate(stream: StreamId, slot: u32, map: &Map) -> Whereabouts {
         None if !map.has_deleted(stream) => Whereabouts::Unknown,
         _ => Whereabouts::Gone,
     }
+}
+
+/// Whether a transaction cannot begin there until the map knows of transactions. It then asks the controller for that.
+pub(super) fn waits_for_the_map(to: &Addressee, notice: Notice, map: &Map, cx: &mut Context) -> bool {
+    let topic = if let Addressee::Slots(stream, ..) = to { Some(*stream) } else { None };
+    let waits = notice.news.is_some_and(|it| it.outcome.is_none()) && !map.knows_of_transactions(topic);
+    if waits {
+        cx.ask_controller(ControllerRequest::Transacting(topic));
+    }
+    waits
+}
+
+/// A group's name for each shard. A floor that is sent to one group holds for its whole shard.
+fn a_group_of_each_shard() -> Vec<String> {
+    let shard_of = |name: &String| {
+        GroupRequest::Transaction(Request::new(name, Action::Describe).into()).shard(COORDINATOR_SHARDS)
+    };
+    let in_shard = |shard| (0..u32::MAX).map(|it| it.to_string()).find(|name| shard_of(name) == shard);
+    (0..COORDINATOR_SHARDS).filter_map(in_shard).collect()
 }
 
 pub(super) fn send(id: CallId, to: Addressee, notice: Notice, cx: &mut Context) {
@@ -39,6 +59,21 @@ pub(super) fn send(id: CallId, to: Addressee, notice: Notice, cx: &mut Context) 
             Effect::AskCoordinator(Call { caller, id }, request.into())
         }
     });
+}
+
+impl Shard {
+    /// Has its coordinator spread a floor once after each loss, and once in each term from then on.
+    pub(super) fn abort_orphans(&mut self, now: Instant, number: u32, map: &Map) {
+        let Some((coordinator, replica)) = self.membership.office_mut() else { return };
+        let last_heir = map.last_heir_of_transactions();
+        let has_had_a_loss = self.first_fence > 0 || last_heir.is_some_and(|it| it.0 > 0);
+        if has_had_a_loss && self.orphans_aborted_for.replace(last_heir) != Some(last_heir) {
+            let topics = map.streams().filter_map(|it| Some((it.id, it.hash.slots()?.count())));
+            let groups = last_heir.map(|_| a_group_of_each_shard()).unwrap_or_default();
+            let first = TransactionId::new(number, self.first_fence);
+            coordinator.abort_orphans(now, (first, &replica.state().0), topics, groups);
+        }
+    }
 }
 
 impl CoordinatorShards {

@@ -31,6 +31,8 @@ pub(crate) enum ControllerRequest {
     HandedOn(NodeId, Vec<PartitionId>),
     /// The answer to [`PeerMessage::WantHolding`](super::PeerMessage::WantHolding).
     Holding((NodeId, BootId), (PartitionId, Ending), tidelog_control::Holding),
+    /// A coordinator waits to begin a transaction in this topic, or else in a group.
+    Transacting(Option<tidelog_protocol::StreamId>),
 }
 
 impl ControllerRequest {

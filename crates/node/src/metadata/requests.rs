@@ -111,6 +111,9 @@ impl MetadataHost {
             ControllerRequest::Holding(run, of, holding) => {
                 office.controller.on_holding(now, run, of, holding)
             }
+            ControllerRequest::Transacting(topic) => {
+                office.controller.on_transacting(now, map, topic, orders)
+            }
             ControllerRequest::Copied(partitions) => office.controller.on_copied(partitions),
             ControllerRequest::HandedOn(node, files) => {
                 let is_news = |id: &_| map.node(node).is_some() && !map.should_hold(node, *id);

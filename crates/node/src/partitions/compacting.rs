@@ -21,7 +21,8 @@ impl Partitions {
         let wake_at = self.with_compactor(map, cx, Compactor::turn);
         cx.effects.extend(self.compactor.take_news().then_some(Effect::ReportSoon));
         if !cx.store.drafts().is_empty() && registered_at(map, &cx.store).is_some() {
-            self.compactor.sweep(map, &mut cx.store);
+            self.rescues.follow(map);
+            self.compactor.sweep(map, &mut cx.store, |id| self.rescues.has(id));
         }
         wake_at
     }

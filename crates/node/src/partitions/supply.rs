@@ -54,6 +54,9 @@ impl Records<'_> {
 
 impl Source for Records<'_> {
     fn supply(&mut self, id: PartitionId) -> Supply {
+        if self.map.is_torn(id) {
+            return Supply::Torn;
+        }
         if let Some(replica) = self.replicas.get(id) {
             replica.group.want_commits(self.cx.now.instant, &mut self.cx.peers);
         }

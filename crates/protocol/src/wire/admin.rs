@@ -109,6 +109,8 @@ pub enum AdminChange {
     ChangeQuota(CredentialId, crate::QuotaChange),
     /// Deletes the start of some slots of the topic that has this name and id.
     DeleteRecords(String, crate::StreamId, Vec<SlotCut>),
+    /// Lets this topic be read again, though a loss may have left it with only a part of some of Kafka's transactions.
+    AcceptTornTransactions(String),
 }
 
 /// New settings, and those that they were made from.

@@ -84,6 +84,8 @@ pub enum Push {
     Parcel(Parcel),
     /// A hint: this follower lags, is cut off from its leader, or is overloaded. It is repeated while that lasts.
     Behind,
+    /// A loss may have torn the topic's transactions, and no operator has accepted that.
+    Torn,
 }
 
 /// What stands for a [`Page`] while it crosses the network. The `tidelog-block` crate writes and opens its bytes.

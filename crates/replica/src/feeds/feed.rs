@@ -156,7 +156,7 @@ impl Feed {
         let is_stuck = matches!(supply, Supply::Coming | Supply::Stranded(_));
         self.stuck_since = is_stuck.then(|| self.stuck_since.unwrap_or(now));
         let offsets = match supply {
-            Supply::Coming | Supply::Absent | Supply::Lost | Supply::Fetching => 0..0,
+            Supply::Coming | Supply::Absent | Supply::Lost | Supply::Torn | Supply::Fetching => 0..0,
             Supply::Open(offsets, _) | Supply::Stranded(offsets) | Supply::BadObject(offsets, _) => {
                 offsets.clone()
             }
@@ -196,6 +196,7 @@ impl Feed {
                 Supply::Fetching => None,
                 Supply::BadObject(_, object) => Some(Push::BadObject(object.clone())),
                 Supply::Lost => Some(Push::Damaged),
+                Supply::Torn => Some(Push::Torn),
                 Supply::Absent => Some(Push::Elsewhere),
                 Supply::Coming | Supply::Stranded(_) => (now >= give_up_at).then_some(Push::Elsewhere),
                 Supply::Open(_, leader) => {

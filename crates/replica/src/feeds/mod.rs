@@ -53,6 +53,8 @@ pub enum Supply {
     Absent,
     /// Nothing, and no other holder that answers can give it a copy.
     Lost,
+    /// Nothing, until an operator accepts that a loss may have torn its topic's transactions.
+    Torn,
     /// These records, and more to come. A follower names its leader.
     Open(Range<Offset>, Option<NodeId>),
     /// These records, but it has no leader to bring it more.

@@ -230,7 +230,7 @@ impl SlotTable {
         }
         for slot in self.slots.iter_mut().filter(|_| is_last) {
             slot.note(Jump { from: 0, to: start });
-            slot.ledger.iter_mut().for_each(|ledger| ledger.abort_after_a_jump());
+            slot.ledger.iter_mut().for_each(|ledger| ledger.fence_after_a_jump());
         }
         self.summary.take();
     }

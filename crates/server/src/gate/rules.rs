@@ -214,6 +214,7 @@ impl<'a> Bearer<'a> {
                 | AdminChange::DeleteStream(name)
                 | AdminChange::DeleteThisStream(name, _)
                 | AdminChange::DeleteRecords(name, ..)
+                | AdminChange::AcceptTornTransactions(name)
                 | AdminChange::Kinesis(name, _)
                 | AdminChange::KinesisOfThisStream(name, ..)
                 | AdminChange::Reshard(name, _),

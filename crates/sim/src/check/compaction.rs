@@ -2,31 +2,38 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tidelog_protocol::{Instant, SavedRecord, Stream};
+use tidelog_protocol::{Instant, Offset, SavedRecord, Stream};
 
+use super::{Fate, Lineage};
 use crate::{Checked, require};
 
-/// All that one writer has sent to a compacted topic. A script and its clients share it, even across a restore.
+/// All that one writer has sent to a compacted topic. A script and its clients share it.
 #[derive(Clone)]
 pub struct Changelog(pub(crate) Rc<RefCell<Sent>>);
 
+#[derive(Clone)]
 pub(crate) struct Sent {
     pub topic: Stream,
     pub slots: Vec<Slot>,
     pub is_paused: bool,
+    /// Offsets may jump and batches fail, so each record has its number for a timestamp.
+    pub outlasts_losses: bool,
     /// When the last finished scan began, and how many records it met.
     pub last_scan: Option<(Instant, usize)>,
 }
 
 #[derive(Clone, Default)]
 pub(crate) struct Slot {
-    /// By slot offset.
+    /// By number. That is the slot offset, until a loss.
     pub changes: Vec<Change>,
-    /// How many of them are known to be saved.
+    /// How many of them have been answered.
     pub saved: usize,
+    /// The writer's epoch, and the number of the first change that it sent in that.
+    pub epoch: (u16, usize),
     /// The place of each key's last one.
     latest: BTreeMap<u32, usize>,
 }
@@ -36,15 +43,31 @@ pub(crate) struct Change {
     pub key: u32,
     pub is_tombstone: bool,
     pub sent_at: Instant,
+    /// Its batch has failed, so it may not be stored.
+    pub has_failed: bool,
+    /// As an ack or a reader has given it.
+    pub slot_offset: Option<u64>,
+    /// As a reader has.
+    pub offset: Option<Offset>,
 }
 
 /// One reader's way through the topic, from its start.
 pub(crate) struct Scan {
     began_at: Instant,
-    /// For each slot: where it ended at the least when the scan began, how far the scan has got, and the keys that have values.
-    slots: Vec<(usize, usize, BTreeMap<u32, usize>)>,
+    slots: Vec<SlotScan>,
     records: usize,
 }
+
+struct SlotScan {
+    /// Where it ended at the least when the scan began.
+    end: usize,
+    next: usize,
+    /// The last change that the scan has met of each key.
+    met: BTreeMap<u32, usize>,
+}
+
+/// A node that is cut off serves old generations for half a tombstone's life, and at least this long.
+const LEAST_TRUST: Duration = Duration::from_secs(10);
 
 pub(crate) fn value_at(slot: u32, offset: usize) -> Vec<u8> {
     format!("change {offset} of slot {slot}").into()
@@ -54,7 +77,26 @@ impl Changelog {
     /// An empty one.
     pub fn of(topic: &Stream) -> Self {
         let slots = vec![Slot::default(); topic.hash.max_partitions() as usize];
-        Self(Rc::new(RefCell::new(Sent { topic: topic.clone(), slots, is_paused: false, last_scan: None })))
+        let (is_paused, outlasts_losses, last_scan) = Default::default();
+        Self(Rc::new(RefCell::new(Sent {
+            topic: topic.clone(),
+            slots,
+            is_paused,
+            outlasts_losses,
+            last_scan,
+        })))
+    }
+
+    /// The same, for a topic that may lose records to retention, a forced seal or a restore. No others may be missing.
+    pub fn outlasting_losses(topic: &Stream) -> Self {
+        let log = Self::of(topic);
+        log.0.borrow_mut().outlasts_losses = true;
+        log
+    }
+
+    /// A copy for a restored cluster, in which the old one's clients count for nothing.
+    pub fn fork(&self) -> Self {
+        Self(Rc::new(RefCell::new(Sent { last_scan: None, ..self.0.borrow().clone() })))
     }
 
     /// Has its writer begin nothing more, or go on.
@@ -93,82 +135,154 @@ impl Changelog {
 }
 
 impl Slot {
-    pub fn push(&mut self, change: Change) {
-        self.latest.insert(change.key, self.changes.len());
-        self.changes.push(change);
+    /// Its writer gives up what is unanswered, and goes on in its next epoch.
+    pub fn give_up(&mut self) {
+        self.changes[self.saved..].iter_mut().for_each(|it| it.has_failed = true);
+        (self.saved, self.epoch) = (self.changes.len(), (self.epoch.0 + 1, self.changes.len()));
+    }
+
+    pub fn push(&mut self, key: u32, is_tombstone: bool, sent_at: Instant) {
+        self.latest.insert(key, self.changes.len());
+        self.changes.push(Change {
+            key,
+            is_tombstone,
+            sent_at,
+            has_failed: false,
+            slot_offset: None,
+            offset: None,
+        });
+    }
+}
+
+impl Change {
+    /// Whether it need not be in a log that lacks these native offsets. No slot offset is above its native one.
+    fn may_be_lost(&self, lost: &[Range<Offset>]) -> bool {
+        self.has_failed
+            || lost
+                .iter()
+                .any(|it| self.offset.map_or(self.slot_offset < Some(it.end), |at| it.contains(&at)))
+    }
+}
+
+impl Sent {
+    /// The native offsets at which a slot has lost its records, by force or to retention.
+    fn lost_offsets(&self, slot: usize, lineage: &Lineage) -> Vec<Range<Offset>> {
+        let Some(slots) = self.topic.hash.slots().filter(|_| self.outlasts_losses) else { return Vec::new() };
+        let (hash, has_retention) =
+            (slots.range(slot as u32).first(), self.topic.settings.retention != Default::default());
+        let own = lineage
+            .iter()
+            .filter(|it| it.partition.stream == self.topic.id && it.partition.range.contains(hash));
+        let own = Vec::from_iter(own.filter(|it| matches!(it.fate, Fate::Opened | Fate::Expired)));
+        // A restored cluster has never heard of what had expired.
+        let mut lost = Vec::from_iter(own.first().filter(|_| has_retention).map(|it| 0..it.partition.start));
+        for (place, known) in own.iter().enumerate() {
+            let (it, next) =
+                (&known.partition, own.get(place + 1).map_or(Offset::MAX, |it| it.partition.start));
+            if has_retention && known.fate == Fate::Expired {
+                lost.push(it.start..next);
+            } else if lineage.may_have_lost(hash, it.id..=it.id) {
+                lost.push(it.ending.map_or(it.start, |end| end.offset)..next);
+            }
+        }
+        lost
     }
 }
 
 impl Scan {
     pub fn begin(now: Instant, sent: &Sent) -> Self {
-        Self {
-            began_at: now,
-            slots: sent.slots.iter().map(|it| (it.saved, 0, BTreeMap::new())).collect(),
-            records: 0,
-        }
+        let slots = sent.slots.iter().map(|it| SlotScan { end: it.saved, next: 0, met: BTreeMap::new() });
+        Self { began_at: now, slots: slots.collect(), records: 0 }
     }
 
     pub fn on_record(
         &mut self,
-        now: Instant,
-        sent: &Sent,
-        SavedRecord { record, .. }: &SavedRecord<'_>,
+        (now, lineage): (Instant, &Lineage),
+        sent: &mut Sent,
+        SavedRecord { record, offset, .. }: &SavedRecord<'_>,
     ) -> Checked {
         let slot = sent.topic.hash.slots().map_or(0, |slots| slots.of_hash(record.hash));
-        let offset = record.slot_offset.map_or(usize::MAX, |it| it as usize);
-        let change = sent.slots[slot as usize].changes.get(offset).filter(|it| {
+        let number = if sent.outlasts_losses { record.created_at.map(|it| it.0) } else { record.slot_offset };
+        let number = number.map_or(usize::MAX, |it| it as usize);
+        let was_sent = sent.slots[slot as usize].changes.get_mut(number).is_some_and(|it| {
             let is_value_right =
-                if it.is_tombstone { record.null_value } else { record.value == value_at(slot, offset) };
-            record.key == it.key.to_le_bytes() && is_value_right
+                if it.is_tombstone { record.null_value } else { record.value == value_at(slot, number) };
+            it.slot_offset = it.slot_offset.or(record.slot_offset);
+            let is_in_place =
+                it.slot_offset == record.slot_offset && it.offset.get_or_insert(*offset) == offset;
+            record.key == it.key.to_le_bytes() && is_value_right && is_in_place
         });
-        require!(
-            Saved,
-            change.is_some(),
-            "slot {slot} has at {offset} a record that was not sent there: {record:?}"
-        );
+        require!(Saved, was_sent, "slot {slot} has at {offset} a record that was not sent there: {record:?}");
+        let slot = slot as usize;
         require!(
             Order,
-            offset >= self.slots[slot as usize].1,
-            "offset {offset} of slot {slot} is read late, or twice"
+            number >= self.slots[slot].next,
+            "change {number} of slot {slot} is read late, or twice"
         );
-        self.pass_to(now, sent, slot as usize, offset)?;
-        let (_, next, values) = &mut self.slots[slot as usize];
-        change.inspect(|it| {
-            _ = if it.is_tombstone { values.remove(&it.key) } else { values.insert(it.key, offset) }
-        });
-        (*next, self.records) = (offset + 1, self.records + 1);
+        self.pass_to((now, lineage), sent, slot, number)?;
+        self.slots[slot].met.insert(sent.slots[slot].changes[number].key, number);
+        (self.slots[slot].next, self.records) = (number + 1, self.records + 1);
         Ok(())
     }
 
-    pub fn finish(&mut self, now: Instant, sent: &mut Sent) -> Checked {
-        (0..self.slots.len()).try_for_each(|slot| self.pass_to(now, sent, slot, self.slots[slot].0))?;
+    pub fn finish(&mut self, (now, lineage): (Instant, &Lineage), sent: &mut Sent) -> Checked {
+        for (slot, scan) in self.slots.iter().enumerate() {
+            self.pass_to((now, lineage), sent, slot, scan.end)?;
+            scan.check_keys(slot, &sent.slots[slot].changes, &sent.lost_offsets(slot, lineage))?;
+        }
         sent.last_scan = sent.last_scan.max(Some((self.began_at, self.records)));
         Ok(())
     }
 
-    fn pass_to(&self, now: Instant, sent: &Sent, slot: usize, end: usize) -> Checked {
+    fn pass_to(&self, (now, lineage): (Instant, &Lineage), sent: &Sent, slot: usize, end: usize) -> Checked {
         let life: Duration = sent.topic.settings.added.compaction.tombstone_life;
-        let (Slot { changes, latest, .. }, (_, next, values)) = (&sent.slots[slot], &self.slots[slot]);
-        for (offset, change) in
+        let staleness = if sent.outlasts_losses { LEAST_TRUST.max(life / 2) } else { Duration::ZERO };
+        let (Slot { changes, latest, .. }, SlotScan { next, met, .. }) =
+            (&sent.slots[slot], &self.slots[slot]);
+        for (number, change) in
             changes.iter().enumerate().take(end).skip(*next).filter(|(at, it)| latest[&it.key] == *at)
         {
+            if change.may_be_lost(&sent.lost_offsets(slot, lineage)) {
+                continue;
+            }
             require!(
                 Saved,
                 change.is_tombstone,
-                "offset {offset} of slot {slot} is its key's latest, and is skipped"
+                "change {number} of slot {slot} is its key's latest, and is skipped"
             );
             require!(
                 Saved,
                 now - change.sent_at >= life,
-                "the tombstone at {offset} of slot {slot} is gone too soon"
+                "the tombstone {number} of slot {slot} is gone too soon"
             );
-            let is_excused = !values.contains_key(&change.key) || now - self.began_at >= life;
+            let has_value = met.get(&change.key).is_some_and(|it| !changes[*it].is_tombstone);
             require!(
                 Saved,
-                is_excused,
-                "a reader has a value, and misses its tombstone at {offset} of slot {slot}"
+                !has_value || now - self.began_at + staleness >= life,
+                "a reader has a value, and misses its tombstone {number} of slot {slot}"
             );
         }
+        Ok(())
+    }
+}
+
+impl SlotScan {
+    /// A record that is lost must have superseded none that is not.
+    fn check_keys(&self, slot: usize, changes: &[Change], lost: &[Range<Offset>]) -> Checked {
+        let mut owed = BTreeMap::new();
+        for (number, change) in changes.iter().enumerate() {
+            if change.is_tombstone || number >= self.end {
+                owed.remove(&change.key);
+            } else if !change.may_be_lost(lost) {
+                owed.insert(change.key, number);
+            }
+        }
+        let missing = owed.iter().find(|(key, number)| self.met.get(key) < Some(number));
+        require!(
+            Saved,
+            missing.is_none(),
+            "slot {slot} has no value as late as its (key, change) {missing:?}"
+        );
         Ok(())
     }
 }

@@ -54,6 +54,8 @@ pub(crate) struct Lineage {
     born_open: BTreeSet<PartitionId>,
     /// Those that a restore condemned, though it told of no loss among their hashes.
     lossless: BTreeSet<PartitionId>,
+    /// Those that have had a second generation.
+    pub compacted: BTreeSet<PartitionId>,
     partitions: BTreeMap<PartitionId, Known>,
     last_id: PartitionId,
     /// The digest of the map at each index.
@@ -136,6 +138,7 @@ impl Lineage {
             },
             Standing::Unborn | Standing::Gone => return self.bury(now, id, map),
         };
+        self.compacted.extend(map.generation(id).map(|_| id));
         // The other checks are of logs, and of how those ended.
         let partition =
             Partition { ending: map.generation(id).map(|it| it.sealed_as).or(partition.ending), ..partition };

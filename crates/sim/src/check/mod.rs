@@ -72,6 +72,7 @@ pub(crate) struct Checker {
 impl Checker {
     /// Some node's map has changed.
     pub fn observe_map(&mut self, now: Instant, map: &Map, store: &ObjectStore) -> Checked {
+        self.transactions.was_torn |= map.torn_topics().next().is_some();
         let checked = self.lineage.observe(now, map, &mut self.stored.pages(&store.state().objects));
         let forced = &self.lineage.without_cause;
         crate::require!(

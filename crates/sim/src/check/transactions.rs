@@ -9,7 +9,7 @@ use crate::{Checked, require};
 /// A record's slot and slot offset.
 pub(crate) type Place = (u32, u64);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Transactions {
     /// They have a topic of their own.
     pub topic: Option<Stream>,
@@ -17,9 +17,13 @@ pub(crate) struct Transactions {
     pub all: Vec<Transaction>,
     /// A loss may have torn those below this number.
     pub whole_from: usize,
+    /// How often a reader has been told that the topic may be torn.
+    pub refusals: usize,
+    /// Some map has said so.
+    pub was_torn: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Transaction {
     /// Those that were acknowledged. A producer commits only once all have been.
     pub records: BTreeSet<Place>,

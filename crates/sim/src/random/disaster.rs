@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use tidelog_protocol::{Random, marks};
 
+use super::ExactlyOnce;
 use super::workload::Workload;
 use crate::dice::{Dice, secs};
 use crate::{Checked, World};
@@ -26,7 +27,7 @@ pub(super) fn draw(old: &mut World, random: &mut Random) -> Checked<Option<bool>
 /// Gives the restored cluster.
 pub(super) fn strike(
     mut old: World,
-    mut workload: Workload,
+    (mut workload, mut exactly_once): (Workload, ExactlyOnce),
     (is_salvaged, are_disks_honest): (bool, bool),
     random: &mut Random,
 ) -> Checked<World> {
@@ -59,6 +60,7 @@ pub(super) fn strike(
     } else {
         "sim: a cluster was restored"
     });
+    exactly_once.go_on_in(&mut heir)?;
     heir.review_restore(|id| is_all_due || archived.contains(&id))?;
     Ok(heir)
 }

@@ -13,6 +13,7 @@
 //! or a [`stray`] node that sees another.
 //!
 //! Another search, [`go_back`], has one disaster follow another, and the operator go on after each.
+//! [`simulate_exactly_once`] is this one with transactions and compaction besides.
 //!
 //! Each seed leaves out a random part of the features and faults. A run that has a little of everything
 //! seldom gets deep into anything.
@@ -22,6 +23,7 @@
 mod assurances;
 mod bad_disks;
 mod disaster;
+mod exactly_once;
 mod going_back;
 mod kafka_group;
 mod lasting;
@@ -41,6 +43,7 @@ use rand::{Rng, SeedableRng};
 use tidelog_protocol::Random;
 
 use self::bad_disks::BadDisks;
+use self::exactly_once::ExactlyOnce;
 pub use self::going_back::go_back;
 use self::kafka_group::KafkaGroup;
 use self::nemesis::Nemesis;
@@ -73,6 +76,15 @@ pub fn replay_command(seed: u64) -> String {
 
 /// Runs one seed.
 pub fn simulate(seed: u64) -> Checked<Summary> {
+    run(seed, false)
+}
+
+/// The same, with a topic that has transactions, a compacted one, or both.
+pub fn simulate_exactly_once(seed: u64) -> Checked<Summary> {
+    run(seed, true)
+}
+
+fn run(seed: u64, is_exactly_once: bool) -> Checked<Summary> {
     let mut random = Random::seed_from_u64(seed);
     let mut setup = Setup::draw(&mut random);
     // The store has dice of its own, so that a seed without one runs as it would if there were no such thing.
@@ -93,6 +105,10 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
         Upgrade::bootstrap(&mut world, (nodes, bootstrap_nodes), Random::seed_from_u64(seed ^ 1 << 60))?;
     let mut workload = Workload::begin(&mut world, random.fork())?;
     let topic = Topic::draw(&mut world, || workload.settings(), Random::seed_from_u64(seed ^ 1 << 61))?;
+    let mut exactly_once = ExactlyOnce::idle(Random::seed_from_u64(seed ^ 1 << 49));
+    if is_exactly_once {
+        exactly_once.begin(&mut world, &mut workload)?;
+    }
     let bad_disks = BadDisks::new(&world, &setup, workload.replicas, &mut random);
     let mut storm = Storm {
         nemesis: Nemesis::new(&mut world, bad_disks, random.fork()),
@@ -101,13 +117,14 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
         stray: Stray::draw(&world, Random::seed_from_u64(seed ^ 1 << 51)),
         workload,
         topic,
+        exactly_once,
         upgrade,
     };
     let longest_storm = if random.chance(0.04) { secs(45) } else { secs(8) };
     let storm_ends_at = world.now() + secs(1) + random.up_to(longest_storm);
     world = rivals::run_storm(world, &mut storm, storm_ends_at, &mut Random::seed_from_u64(seed ^ 1 << 50))?;
     storm.upgrade.finish(&mut world)?;
-    let Storm { nemesis, workload, topic, tuners, mut stray, .. } = storm;
+    let Storm { nemesis, workload, topic, exactly_once, tuners, mut stray, .. } = storm;
     stray.end(&mut world);
     nemesis.bad_disks.clones.iter().for_each(|clone| world.scrap(*clone));
     if setup.store.is_some()
@@ -116,7 +133,12 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
     {
         let are_disks_honest = nemesis.bad_disks.spoilt.is_empty();
         return Ok(summarize(
-            &disaster::strike(world, workload, (is_salvaged, are_disks_honest), &mut store_dice)?,
+            &disaster::strike(
+                world,
+                (workload, exactly_once),
+                (is_salvaged, are_disks_honest),
+                &mut store_dice,
+            )?,
             &nemesis,
         ));
     }
@@ -135,6 +157,7 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
     world.run_until(secs(5), |world| world.nodes().all(|node| !world.is_in_lobby(node)))?;
     lost_disks::give_up(&mut world)?;
     workload::end_drains(&mut world)?;
+    exactly_once.end();
     world.settle()?;
     tuners.check(&world)?;
     let originals: Vec<_> = world.nodes().filter(|node| !nemesis.bad_disks.clones.contains(node)).collect();
@@ -149,6 +172,7 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
     } else if !setup.config.strict_recovery && random.chance(0.5) {
         assurances::test(&mut world, &workload, &mut random)?;
     }
+    exactly_once.review(&mut world)?;
 
     Ok(summarize(&world, &nemesis))
 }

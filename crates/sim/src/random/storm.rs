@@ -2,7 +2,7 @@
 
 use tidelog_protocol::Instant;
 
-use super::{KafkaGroup, Nemesis, Stray, Topic, Tuners, Upgrade, Workload};
+use super::{ExactlyOnce, KafkaGroup, Nemesis, Stray, Topic, Tuners, Upgrade, Workload};
 use crate::{Checked, World};
 
 pub(super) struct Storm {
@@ -10,6 +10,7 @@ pub(super) struct Storm {
     pub workload: Workload,
     pub kafka_group: KafkaGroup,
     pub topic: Topic,
+    pub exactly_once: ExactlyOnce,
     pub upgrade: Upgrade,
     pub tuners: Tuners,
     pub stray: Stray,
@@ -25,8 +26,15 @@ impl Storm {
     }
 
     pub fn next_at(&self) -> Instant {
-        let Self { nemesis, workload, kafka_group, topic, upgrade, tuners, stray } = self;
-        let others = [kafka_group.next_at, topic.next_at, upgrade.next_at, tuners.next_at, stray.next_at];
+        let Self { nemesis, workload, kafka_group, topic, exactly_once, upgrade, tuners, stray } = self;
+        let others = [
+            kafka_group.next_at,
+            topic.next_at,
+            exactly_once.next_at,
+            upgrade.next_at,
+            tuners.next_at,
+            stray.next_at,
+        ];
         others.into_iter().fold(workload.next_at().min(nemesis.next_at()), Instant::min)
     }
 
@@ -35,6 +43,7 @@ impl Storm {
         self.workload.act(world)?;
         self.kafka_group.act(world);
         self.topic.act(world);
+        self.exactly_once.act(world);
         self.upgrade.act(world)?;
         self.tuners.act(world)?;
         self.stray.act(world)

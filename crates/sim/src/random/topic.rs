@@ -85,7 +85,7 @@ impl Topic {
             3 => self.clients.push(world.add_native_producer(self.random.span(ms(20), ms(300)))),
             4 => self.add_consumer(world),
             5 => world.restart_slot_gateway(*self.random.one_of(&self.clients)),
-            _ => self.reshard(world),
+            _ => reshard(world, TOPIC, &mut self.random),
         }
     }
 
@@ -117,25 +117,22 @@ impl Topic {
         let buffer_bytes = self.random.magnitude(4 << 10, 1 << 20) as usize;
         self.clients.push(world.add_slot_consumer(buffer_bytes, self.random.chance(0.7)));
     }
+}
 
-    /// Some of the splits are inside a slot, and must be refused.
-    fn reshard(&mut self, world: &mut World) {
-        let Some(topic) = world.map().stream_named(TOPIC) else { return };
-        let open: Vec<_> = world.map().open_partitions(topic.id).collect();
-        let at = self.random.random_range(0..open.len());
-        let parent = open[at];
-        let hash = KeyHash(self.random.random_range(parent.range.first().0..=parent.range.last().0));
-        let reshard = match (self.random.random_range(0..10), open.get(at + 1)) {
-            (0..4, Some(neighbour)) => Reshard::Merge(parent.id, neighbour.id),
-            (0..8, _) => {
-                let edge = topic.hash.unsplittable(hash).first();
-                Reshard::Split(
-                    parent.id,
-                    self.random.one_of([None, None, Some(edge), Some(edge), Some(hash)]),
-                )
-            }
-            _ => Reshard::Roll(parent.id),
-        };
-        world.change(AdminChange::Reshard(TOPIC.into(), reshard));
-    }
+/// Some of the splits are inside a slot, and must be refused.
+pub(super) fn reshard(world: &mut World, name: &str, random: &mut Random) {
+    let Some(topic) = world.map().stream_named(name) else { return };
+    let open: Vec<_> = world.map().open_partitions(topic.id).collect();
+    let at = random.random_range(0..open.len());
+    let parent = open[at];
+    let hash = KeyHash(random.random_range(parent.range.first().0..=parent.range.last().0));
+    let reshard = match (random.random_range(0..10), open.get(at + 1)) {
+        (0..4, Some(neighbour)) => Reshard::Merge(parent.id, neighbour.id),
+        (0..8, _) => {
+            let edge = topic.hash.unsplittable(hash).first();
+            Reshard::Split(parent.id, random.one_of([None, None, Some(edge), Some(edge), Some(hash)]))
+        }
+        _ => Reshard::Roll(parent.id),
+    };
+    world.change(AdminChange::Reshard(name.into(), reshard));
 }

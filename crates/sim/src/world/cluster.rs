@@ -215,6 +215,7 @@ impl World {
         let deadline = deadline + secs(rounds as u64);
         self.wait_out(deadline, |world| {
             world.restart_originals()?;
+            world.accept_torn_transactions();
             let problems = world.problems()?;
             Ok(problems.into_iter().find(|problem| !world.is_about_an_awaited_voter(problem)))
         })?;

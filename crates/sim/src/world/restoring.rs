@@ -262,13 +262,15 @@ impl World {
         self.check_last_copies()
     }
 
-    /// Whatever records the old cluster put in the store are there still, unless one of the two has deleted their partition.
+    /// Whatever records the old cluster put in the store are there still, unless one of the two has deleted or compacted their partition.
     fn check_last_copies(&self) -> Checked {
         let Some(old) = self.predecessor.as_ref().filter(|_| !self.checker.stored.is_excused) else {
             return Ok(());
         };
         for id in old.checker.stored.without_objects(&self.objects.state().objects, &self.checker.stored) {
-            let was_dropped = old.checker.lineage.has_dropped(id) || self.checker.lineage.has_dropped(id);
+            let was_dropped = [&old.checker.lineage, &self.checker.lineage]
+                .iter()
+                .any(|it| it.has_dropped(id) || it.compacted.contains(&id));
             require!(Saved, was_dropped, "the old cluster uploaded p{id}, and no object has its records now");
         }
         Ok(())

@@ -190,7 +190,7 @@ impl World {
     /// A consumer with a buffer of a few kilobytes, on a slow link, may need longer than the others. It gets that
     /// only for as long as it is given [`LEAST_TRICKLE`] records in every second. So may one that has read
     /// [`MANY_RECORDS`] through such a bottleneck, at [`LEAST_RATE`].
-    pub(super) fn finish_topic_clients(&mut self) -> Checked {
+    pub(crate) fn finish_topic_clients(&mut self) -> Checked {
         for index in 0..self.topic_clients.len() {
             self.topic_clients[index].finish();
             self.wake(Host::TopicClient(index));
@@ -199,6 +199,7 @@ impl World {
         while self.topic_clients.iter().any(|client| client.lag(&self.checker).is_some()) {
             let before: Vec<_> = self.topic_clients.iter().map(|client| client.records_read()).collect();
             self.run_for(if self.now < deadline { ms(200) } else { secs(1) })?;
+            self.accept_torn_transactions();
             let is_overdue = self.now > deadline + ms(200);
             let stuck = self.topic_clients.iter().zip(before).filter(|(it, before)| {
                 let read = it.records_read() - before;

@@ -5,6 +5,7 @@ use tidelog_protocol::wire::{AdminChange, AdminRequest, Nonce, Request};
 use tidelog_protocol::{HashFunction, PartitionId, Partitioner, Slots, Stream, StreamSettings};
 
 use super::World;
+use crate::check::transactions::Transactions;
 use crate::clients::{CommittedReader, Transacting, Transactor};
 use crate::dice::secs;
 use crate::{Checked, Host, broken};
@@ -57,9 +58,38 @@ impl World {
         self.checker.transactions.committed().count()
     }
 
-    /// After a loss, readers need not get the whole of the transactions so far. They must still get none that is aborted.
-    pub fn write_transactions_off(&mut self) {
-        self.checker.transactions.whole_from = self.checker.transactions.all.len();
+    /// How often a reader has been told that the topic may be torn.
+    pub fn refusals_of_torn_transactions(&self) -> usize {
+        self.checker.transactions.refusals
+    }
+
+    /// If the map says that the topic may be torn, an operator accepts that. Only then need readers not get the whole of the
+    /// transactions so far, and they must still get none that is aborted. Those that have stopped are started again.
+    pub fn accept_torn_transactions(&mut self) {
+        if self.map().torn_topics().next().is_some() {
+            self.checker.transactions.whole_from = self.checker.transactions.all.len();
+            self.change(AdminChange::AcceptTornTransactions(Self::TRANSACTIONS.into()));
+        }
+        for index in 0..self.topic_clients.len() {
+            if self.topic_clients[index].is_refused() {
+                self.restart_slot_gateway(Host::TopicClient(index));
+            }
+        }
+    }
+
+    /// In a restored cluster, says whether it has the old one's topic. Its readers are then owed all that the old one committed.
+    pub fn inherit_transactions(&mut self) -> bool {
+        let old = self.old().checker.transactions.clone();
+        let is_restored = old.topic.as_ref().is_some_and(|it| self.map().stream(it.id).is_some());
+        if is_restored {
+            let was_torn = self.checker.transactions.was_torn;
+            self.checker.transactions = Transactions { was_torn, refusals: 0, ..old };
+            // A map from before the first transaction has none of their records.
+            if !was_torn {
+                self.checker.transactions.all.fill(Default::default());
+            }
+        }
+        is_restored
     }
 
     /// Every reader must get all that is committed, and so must new ones.

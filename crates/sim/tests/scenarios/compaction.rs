@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use tidelog_control::{Round, Standing};
-use tidelog_protocol::wire::{self, AdminChange, SlotCut};
+use tidelog_protocol::wire::{self, Act, AdminChange, Consent, SlotCut};
 use tidelog_protocol::{
-    Compaction, HashFunction, LogId, PartitionId, Partitioner, Slots, StreamId, StreamSettings,
+    Compaction, HashFunction, LogId, PartitionId, Partitioner, Retention, Slots, Stream, StreamId,
+    StreamSettings,
 };
 use tidelog_sim::{Changelog, Damage, Host, Promise, Restoration, World};
-use tidelog_storage::FileName;
+use tidelog_storage::{Disk, FileName};
 
 use crate::script::*;
 
@@ -33,6 +34,15 @@ fn cluster(nodes: usize) -> Scenario {
     })
 }
 
+/// Those that have got to the end begin again.
+fn rescan(world: &mut World, scanners: &[Host]) {
+    for scanner in scanners {
+        if world.scanner_lag(*scanner).is_none() {
+            world.restart_slot_gateway(*scanner);
+        }
+    }
+}
+
 struct Topic {
     id: StreamId,
     log: Changelog,
@@ -42,27 +52,35 @@ struct Topic {
 
 impl Topic {
     fn start(s: &mut Stage, compaction: Compaction) -> Self {
-        let mut settings = StreamSettings { local_retention: Duration::ZERO, ..StreamSettings::default() };
+        Self::start_with(s, (compaction, Retention::default()), Changelog::of)
+    }
+
+    fn start_with(
+        s: &mut Stage,
+        (compaction, retention): (Compaction, Retention),
+        log_of: fn(&Stream) -> Changelog,
+    ) -> Self {
+        let mut settings =
+            StreamSettings { local_retention: Duration::ZERO, retention, ..StreamSettings::default() };
         settings.added.compaction = compaction;
         let hash = HashFunction::Slots(Slots::new(4, Partitioner::Murmur2).unwrap());
         s.administer(AdminChange::CreateStream { name: TOPIC.into(), partitions: 2, hash, settings });
         s.until("the topic is made", |it| it.map().stream_named(TOPIC).is_some());
-        let topic = s.map().stream_named(TOPIC).unwrap().clone();
-        let log = Changelog::of(&topic);
+        let log = log_of(s.map().stream_named(TOPIC).unwrap());
+        Self::go_on(s, log)
+    }
+
+    fn go_on(s: &mut Stage, log: Changelog) -> Self {
         s.add_change_writer(&log);
         let scanners = [0, 100, 700].map(|slowness| s.add_scanner(&log, ms(slowness))).into();
-        Self { id: topic.id, log, scanners }
+        Self { id: s.map().stream_named(TOPIC).unwrap().id, log, scanners }
     }
 
     /// Lets time pass, while the scanners read the topic over and over.
     #[track_caller]
     fn run(&self, s: &mut Stage, duration: Duration) {
         for _ in 0..duration.as_millis().div_ceil(250) {
-            for scanner in &self.scanners {
-                if s.scanner_lag(*scanner).is_none() {
-                    s.restart_slot_gateway(*scanner);
-                }
-            }
+            rescan(s, &self.scanners);
             s.wait(ms(250));
         }
     }
@@ -100,6 +118,23 @@ impl Topic {
             TOPIC.into(),
             Box::new(wire::Amendment { stream: self.id, from, to }),
         ));
+    }
+
+    /// Demands that what is written from now on is compacted too, and that a scan then finds all that it is owed.
+    #[track_caller]
+    fn is_compacted_on(&self, s: &mut Stage) {
+        let open = Vec::from_iter(s.map().open_partitions(self.id).map(|it| (it.range, it.start)));
+        let deadline = s.now() + secs(60);
+        while !s
+            .map()
+            .clean_below(self.id)
+            .is_some_and(|it| open.iter().all(|(range, start)| it.lowest(*range) > *start))
+        {
+            s.expect(Promise::Recovery, s.now() < deadline, "compaction has stopped");
+            self.run(s, secs(1));
+        }
+        let scanned = self.scan(s, secs(3));
+        s.expect(Promise::Recovery, scanned.is_some(), "no scan gets to the end");
     }
 
     /// Stops the writer, and demands that readers, disks and the store come to have each live value, and nothing else.
@@ -392,10 +427,11 @@ fn a_restore_has_every_latest_record_whenever_its_catalogue_was_written() {
                 s.until("a catalogue is written", |it| {
                     matches!(moment, Moment::Drafted) || it.last_catalogue() > written
                 });
-                // The restored cluster owns the store, and deletes objects that the old one's map still names.
-                topic.scanners.iter().for_each(|scanner| s.pause(*scanner));
                 s.restore_beside(3);
                 s.until_healthy();
+                // The old cluster's readers go on. They may be told that an object is gone, but must skip nothing.
+                let old_scanners = std::mem::take(&mut topic.scanners);
+                topic.log = topic.log.fork();
                 topic.scanners = [0, 100, 700].map(|slowness| s.add_scanner(&topic.log, ms(slowness))).into();
                 let (since, live) = (s.now(), topic.log.live_values().len());
                 while topic.log.scanned_since(since) != Some(live) {
@@ -404,6 +440,7 @@ fn a_restore_has_every_latest_record_whenever_its_catalogue_was_written() {
                         s.now() < since + secs(60),
                         "the restored topic is not compacted",
                     );
+                    rescan(s.old(), &old_scanners);
                     topic.run(s, secs(1));
                 }
             },
@@ -454,4 +491,115 @@ fn a_partition_goes_once_all_its_slots_have_been_deleted_to_its_end() {
             );
         }
     });
+}
+
+#[test]
+fn compaction_goes_on_across_a_forced_seal_and_drops_nothing_for_what_that_has_lost() {
+    cluster(7).losing_records().reaches("partition sealed by force").play(|s| {
+        let topic = Topic::start_with(s, (EAGER, Retention::default()), Changelog::outlasting_losses);
+        topic.run(s, secs(4));
+        let voters = s.nodes_of(s.map().voters());
+        let others = |it: &tidelog_protocol::Partition| {
+            Vec::from_iter(s.nodes_of(&it.replicas).into_iter().filter(|it| !voters.contains(it)).take(2))
+        };
+        let lost = s.map().open_partitions(topic.id).map(others).max_by_key(Vec::len).unwrap();
+        s.assume(lost.len() == 2);
+        lost.iter().for_each(|node| s.kill(*node));
+        topic.run(s, secs(14));
+        for id in topic.open(s) {
+            s.change(AdminChange::ForceSeal(TOPIC.into(), id));
+        }
+        topic.run(s, secs(3));
+        lost.into_iter().for_each(|node| s.start(node));
+        topic.is_compacted_on(s);
+        s.until_healthy();
+    });
+}
+
+#[test]
+fn a_salvage_loses_no_latest_record_at_any_step_of_a_round() {
+    for moment in [Moment::Drafted, Moment::Copying, Moment::Committed, Moment::Installed] {
+        cluster(3).with_store().variant(format!("{moment:?}")).losing_records().play(|s| {
+            let topic = Topic::start_with(s, (EAGER, Retention::default()), Changelog::outlasting_losses);
+            topic.run(s, secs(5));
+            reach(s, moment);
+            s.nodes().for_each(|node| s.cut_power(node));
+            s.nodes().for_each(|node| s.salvage(node).unwrap());
+            s.restore_beside(3);
+            let losses = &s.restored().unwrap().losses;
+            s.expect(Promise::Saved, losses.iter().all(|it| it.has_majority), format_args!("{losses:?}"));
+            Topic::go_on(s, topic.log.fork()).is_compacted_on(s);
+        });
+    }
+}
+
+#[test]
+fn retention_deletes_old_keys_while_compaction_keeps_the_latest_of_the_others() {
+    for scenario in [cluster(3), cluster(3).with_store()] {
+        scenario.on_seeds(2).play(|s| {
+            let retention = Retention { age: Some(secs(5)), bytes: None };
+            let topic = Topic::start_with(s, (EAGER, retention), Changelog::outlasting_losses);
+            let first = topic.open(s)[0];
+            s.until("the first partition is compacted", |it| it.map().generation(first).is_some());
+            for turn in 0..6 {
+                topic.run(s, ms(1500));
+                topic.reshard(s, turn);
+            }
+            s.expect(
+                Promise::Recovery,
+                s.map().standing(first) == Standing::Gone,
+                "retention deletes nothing",
+            );
+            topic.is_compacted_on(s);
+            topic.log.set_paused(true);
+            topic.run(s, secs(20));
+            let left = s.count_stored_records();
+            s.expect(Promise::Recovery, left == (0, 0), format_args!("{left:?} records have not expired"));
+        });
+    }
+}
+
+/// Every folder gets the sealed files that it had at another moment, as if its holders had been backed up before or after the voters.
+#[test]
+fn a_forced_seal_keeps_the_generations_that_holders_have_if_the_map_is_of_another_moment() {
+    for is_map_older in [true, false] {
+        let scenario = cluster(3).variant(format!("the map is older: {is_map_older}")).losing_records();
+        // What the map shows as absorbed is deleted, so only an older map can have had it.
+        let scenario =
+            scenario.with_nodes(|it| it.control.linger = if is_map_older { ms(100) } else { secs(5) });
+        scenario.reaches("a partition was rescued from another generation").play(|s| {
+            let topic = Topic::start(s, Compaction { min_lag: secs(5), tombstone_life: secs(600), ..EAGER });
+            topic.run(s, secs(4));
+            topic.log.set_paused(true);
+            let [earlier, later] = [secs(3), secs(6)].map(|time| {
+                topic.run(s, time);
+                Vec::from_iter(s.nodes().map(|node| s.back_up(node)))
+            });
+            let (maps, files) = if is_map_older { (earlier, later) } else { (later, earlier) };
+            for (disk, other) in maps.iter().zip(files) {
+                let is_of_records =
+                    |it: &FileName| matches!(it, FileName::Sealed(_) | FileName::Compacted(..));
+                for name in disk.list().unwrap().into_iter().filter(is_of_records) {
+                    match other.size(name).unwrap() {
+                        0 => disk.remove(name).unwrap(),
+                        size => disk.tamper(name, |it| *it = other.read(name, 0, size as usize).unwrap()),
+                    }
+                }
+                disk.sync_folder().unwrap();
+            }
+            s.allow_damage();
+            crate::histories::put_back(s, &maps, Restoration::Files);
+            topic.run(s, secs(15));
+            for _ in 0..8 {
+                for id in topic.sealed(s) {
+                    let consent = Consent { act: Act::KeepTo(0), lost: Default::default(), partitions: None };
+                    s.change(AdminChange::ForceSealAsAgreed(TOPIC.into(), id, Box::new(consent)));
+                }
+                topic.run(s, secs(2));
+            }
+            s.until_healthy();
+            let scanned = topic.scan(s, secs(3));
+            s.expect(Promise::Saved, scanned.is_some(), "the topic cannot be read");
+        });
+    }
 }

@@ -1,9 +1,9 @@
 //! Kafka's transactions. Every script ends with the checks of `check/transactions.rs`.
 
-use tidelog_protocol::wire::GroupRequest;
-use tidelog_protocol::wire::kafka_transaction::{Action, Request};
+use tidelog_protocol::wire::kafka_transaction::{Action, Answer, Request};
+use tidelog_protocol::wire::{self, AdminChange, GroupRequest, GroupResponse, Response};
 use tidelog_protocol::{LogId, PartitionId, StreamSettings};
-use tidelog_sim::{Transacting, World};
+use tidelog_sim::{Promise, Restoration, Transacting, World};
 
 use crate::crashes::Kind;
 use crate::script::*;
@@ -18,6 +18,16 @@ impl Stage {
     fn transactions_topic(&mut self, shape: (u32, u32)) -> Vec<PartitionId> {
         let settings = StreamSettings { local_retention: secs(0), ..StreamSettings::default() };
         self.create_transactions_topic(shape, settings).expect("the topic is made")
+    }
+
+    /// So many must be told that the topic may be torn, and so must the operator, who then accepts that.
+    #[track_caller]
+    fn all_readers_are_refused(&mut self, count: usize) {
+        let are_told = self.comes_true(secs(10), |it| it.refusals_of_torn_transactions() == count);
+        self.expect(Promise::Saved, are_told, "a reader is not told that transactions may be torn");
+        let is_named = self.problems().unwrap().iter().any(|it| it.contains("accept-torn-transactions"));
+        self.expect(Promise::Saved, is_named, "`status` does not name the topic");
+        self.accept_torn_transactions();
     }
 
     #[track_caller]
@@ -124,6 +134,25 @@ fn rivals_and_timeouts_fence_a_producer_while_its_coordinator_fails() {
 }
 
 #[test]
+fn a_transaction_whose_topic_is_deleted_ends_at_its_timeout() {
+    Scenario::of(3, 1).losing_records().reaches("a transaction timed out").play(|s| {
+        s.transactions_topic((2, 1));
+        let producer = s.add_transactor(Transacting { timeout: secs(3), stalls: 1.0, ..BRISK });
+        s.wait(secs(1));
+        s.pause(producer);
+        s.administer(AdminChange::DeleteStream(World::TRANSACTIONS.into()));
+        s.wait(secs(4));
+        let describe = GroupRequest::Transaction(Request::new(BRISK.id, Action::Describe).into());
+        let answer = s.ask(wire::Request::Group(describe)).unwrap();
+        let has_ended = matches!(
+            &answer,
+            Ok(Response::Group(GroupResponse::Transaction(Ok(Answer::Description(it, _))))) if it.began_at.is_none()
+        );
+        s.expect(Promise::Recovery, has_ended, format_args!("{answer:?}"));
+    });
+}
+
+#[test]
 fn readers_find_the_aborts_that_no_ledger_lists_any_more_in_the_object_store() {
     Scenario::of(3, 1).with_store().reaches("a reader scouted for a transaction's marker").play(|s| {
         let first = s.transactions_topic((2, 1))[0];
@@ -140,7 +169,7 @@ fn readers_find_the_aborts_that_no_ledger_lists_any_more_in_the_object_store() {
 }
 
 #[test]
-fn a_forced_seal_aborts_what_is_open_and_holds_no_reader_up() {
+fn a_forced_seal_stops_every_reader_until_it_is_accepted_and_then_holds_none_up() {
     Scenario::of(7, 1).losing_records().play(|s| {
         let partition = s.transactions_topic((2, 1))[0];
         let members: [usize; 3] = s.members(partition);
@@ -154,10 +183,52 @@ fn a_forced_seal_aborts_what_is_open_and_holds_no_reader_up() {
 
         lost.iter().for_each(|node| s.kill(*node));
         s.wait(secs(14));
-        s.administer(tidelog_protocol::wire::AdminChange::ForceSeal(World::TRANSACTIONS.into(), partition));
-        s.write_transactions_off();
+        s.administer(AdminChange::ForceSeal(World::TRANSACTIONS.into(), partition));
         s.add_committed_readers(SMALL_BUFFER_BYTES);
+        s.all_readers_are_refused(4);
         s.commit_transactions(10);
         lost.into_iter().for_each(|node| s.start(node));
+    });
+}
+
+/// The second slot's ledger is lost with all its records, so only the map knows that it had transactions.
+#[test]
+fn a_restore_that_has_only_one_of_two_slots_stops_every_reader_until_it_is_accepted() {
+    Scenario::of(3, 1).with_store().losing_records().play(|s| {
+        let kept = s.transactions_topic((2, 2))[0];
+        s.add_transactor(BRISK);
+        s.commit_transactions(10);
+        s.rolled(kept);
+        crate::object_store::until_released(s, kept);
+        s.nodes().for_each(|node| s.kill(node));
+
+        s.restore_beside(3);
+        s.inherit_transactions();
+        s.add_committed_readers(SMALL_BUFFER_BYTES);
+        s.all_readers_are_refused(2);
+        s.add_transactor(BRISK);
+        s.commit_transactions(5);
+        s.settle_slots();
+    });
+}
+
+/// Folders that are moved lose nothing, and no operator is asked. But every slot jumps, and every shard begins a new history.
+#[test]
+fn a_commit_that_its_participants_have_yet_to_hear_of_outlasts_a_move() {
+    Scenario::of(3, 1).losing_records().reaches("partition sealed by force").play(|s| {
+        s.transactions_topic((4, 2));
+        s.add_transactor(BRISK);
+        s.add_committed_readers(SMALL_BUFFER_BYTES);
+        s.commit_transactions(10);
+        s.nodes().for_each(|node| s.cut_power(node));
+        for node in s.nodes() {
+            let copy = s.back_up(node);
+            s.restore(node, &copy, Restoration::Files);
+            s.start(node);
+        }
+        s.wait(secs(5));
+        s.until_healthy();
+        s.commit_transactions(5);
+        s.settle_slots();
     });
 }

@@ -23,6 +23,7 @@ mod refill;
 mod removal;
 mod repairs;
 mod replay;
+pub(crate) mod rescues;
 mod rewrites;
 mod room;
 mod salvage;

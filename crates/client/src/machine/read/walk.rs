@@ -63,6 +63,8 @@ pub(crate) struct Walk {
     is_listed: bool,
     key_seqs_may_repeat: bool,
     must_replan: bool,
+    /// A holder has said that the topic may not be read, and the next turn fails.
+    is_torn: bool,
     sweep_at: Instant,
 }
 
@@ -90,6 +92,7 @@ impl Walk {
             is_listed: false,
             key_seqs_may_repeat: stream.may_forget_keys(),
             must_replan: false,
+            is_torn: false,
             sweep_at: Instant::NEVER,
         }
     }
@@ -390,6 +393,9 @@ impl Walk {
                 self.on_frame(now, conn, frame, endpoints, net);
             }
         }
+        if std::mem::take(&mut self.is_torn) {
+            return Err(Error::TornTransactions);
+        }
         while let Some((answer, places)) = self.lookups.take_answer(&self.position, endpoints)? {
             match answer {
                 Ok(Response::Lineage(page)) => {
@@ -484,6 +490,10 @@ impl Walk {
                 marks::reached("reader's anchor was contradicted by a holder");
                 let mismatch = Error::OtherHistory { range: leg.range, below: feed.anchor().end };
                 self.position.gaps.as_mut().ok_or(Malformed)?.heed(Err(mismatch));
+            }
+            Push::Torn => {
+                self.subscriptions.forget(id);
+                (self.is_torn, self.must_replan) = (true, true);
             }
             Push::Elsewhere => {
                 self.subscriptions.forget(id);

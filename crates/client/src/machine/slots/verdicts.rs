@@ -121,11 +121,10 @@ impl Verdicts {
             return Verdict::Decided(Outcome::Committed);
         }
 
-        // A loss aborts what is open, and writes no marker. Otherwise only compaction removes one, and only a commit's.
+        // A slot that has lost its ledger writes no marker. Otherwise only compaction removes one, and only a commit's.
         let is_before_a_jump = offset < ledger.jumped_to;
-        let last_place = if is_before_a_jump { ledger.jumped_to } else { end.offset };
         let has_no_marker =
-            scouted.is_some_and(|it| it.from <= offset) && self.scouted_to(slot) >= last_place;
+            scouted.is_some_and(|it| it.from <= offset) && self.scouted_to(slot) >= end.offset;
         match has_no_marker {
             false => Verdict::Unlisted,
             true if is_before_a_jump || slot_offset < ledger.lost_below => Verdict::Decided(Outcome::Aborted),

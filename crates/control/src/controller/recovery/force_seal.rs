@@ -29,7 +29,7 @@ pub(super) fn edit(
     Ok(match act {
         Act::WaiveKeys => Edit::Waive(to_waive(survey, stream, id)?),
         Act::GiveUpHistory | Act::KeepTo(_) => match holdings::best_start(survey, holdings, id) {
-            Some(cut) => Edit::KeepStart(Box::new(cut)),
+            Some(cut) => holdings::keeping(survey, holdings, cut),
             None => {
                 let copies = survey.map.entry(id).map_or(0, |sealed| sealed.copies);
                 Edit::GiveUpHistory(id, placer.place(survey, copies.into(), 0.0))

@@ -12,7 +12,7 @@ use tidelog_protocol::{BootId, Ending, Instant, NodeId, Partition, PartitionId};
 
 use super::replicas::{is_lost, is_replaced};
 use crate::controller::survey::Survey;
-use crate::{Cut, Holding, Standing};
+use crate::{Cut, Edit, Holding, Standing};
 
 /// The partitions that operators have lately asked about.
 #[derive(Debug, Default)]
@@ -105,9 +105,20 @@ pub(super) fn best_start(survey: &Survey, holdings: &Holdings, id: PartitionId) 
         Holding::Start(to, terms) => {
             Some(Cut { partition: id, from: sealed.ending?, to: *to, terms: terms.clone(), source: *node })
         }
+        Holding::Draft(to, _) => {
+            Some(Cut { partition: id, from: sealed.ending?, to: *to, terms: Vec::new(), source: *node })
+        }
         Holding::Nothing | Holding::File | Holding::Coming => None,
     };
-    sealed.replicas.iter().filter_map(cut).max_by_key(|it| it.to.position)
+    sealed.replicas.iter().filter_map(cut).max_by_key(|it| (it.to.offset, it.to.position))
+}
+
+/// The edit that keeps that start.
+pub(super) fn keeping(survey: &Survey, holdings: &Holdings, cut: Cut) -> Edit {
+    match out_of_reach(survey, cut.partition).and_then(|it| holding_of(survey, holdings, it, cut.source)) {
+        Some(Holding::Draft(_, checksum)) => Edit::KeepDraft(Box::new(cut), *checksum),
+        _ => Edit::KeepStart(Box::new(cut)),
+    }
 }
 
 /// What giving up a sealed partition would lose. That waits until every node has answered, or is gone.

@@ -299,6 +299,7 @@ impl Map {
         );
         self.forcing.successors.insert(id);
         self.forget_producers(stream, range);
+        self.note_heir_of_transactions(stream, id);
         applied.touched.push(parent);
         Some(id)
     }

@@ -89,11 +89,12 @@ impl Map {
             self.safeguards.heirs.last_loss.entry(stream).or_default().update(range, |it| it.raise(loss));
             self.safeguards.heirs.lossy.entry(stream).or_default().set(range, true);
             self.note_loss_of_old_keys(stream, epoch);
+            self.tear(stream);
         }
     }
 
     /// A sealed partition has lost its records, which the tables of its descendants go on counting.
-    pub(super) fn note_gap(&mut self, id: PartitionId) {
+    pub(in crate::map) fn note_gap(&mut self, id: PartitionId) {
         if self.has_safeguards()
             && let Some(&Partition { stream, range, .. }) = self.entry(id).map(|entry| &entry.partition)
         {
@@ -103,6 +104,7 @@ impl Map {
 
     pub(super) fn note_gap_in(&mut self, stream: StreamId, range: tidelog_protocol::HashRange) {
         self.safeguards.heirs.gaps.entry(stream).or_default().raise(range, self.last_partition.0);
+        self.tear(stream);
     }
 
     /// Where a stream has had a sealed partition given up, the highest id that there was by then.

@@ -308,6 +308,9 @@ impl Map {
         history.branches.push((parent, index, causes.iter().any(|it| it.is_agreed())));
         self.index = index;
         self.note_leader(parent, *stamp);
+        if causes.iter().any(|cause| !matches!(cause, Cause::Copied(_))) {
+            self.tear_all();
+        }
         self.skip_attempts_through(past(self.last_attempt().0, floor));
         self.jump(self.last_partition.0, |counter, scale| past(counter, floor.saturating_mul(scale)));
     }

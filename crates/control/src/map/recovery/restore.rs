@@ -226,6 +226,7 @@ impl Map {
         (self.version, self.safeguards) = (old.version, old.safeguards);
         self.additions = old.additions;
         self.additions.later.compactions.rounds.clear();
+        self.tear_all();
         self.safeguards.stamps = std::mem::take(&mut self.safeguards.stamps).for_a_restore();
         (self.safeguards.takeover.asked_at, self.safeguards.takeover.superseded) = (None, None);
         self.safeguards.takeover.stop_keeping();

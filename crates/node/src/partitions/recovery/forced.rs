@@ -82,7 +82,10 @@ impl Partitions {
                 _ if self.handed_on().any(|it| it == id) => Holding::Coming,
                 true if self.left_behind.contains(id) => Holding::Nothing,
                 true if cx.store.has_sealed(id) => self.holding_in_file(sealed, ending, map, &mut cx.store),
-                true => self.holding_in_log(sealed, ending, map, cx).unwrap_or(Holding::Nothing),
+                true => self
+                    .holding_in_log(sealed, ending, map, cx)
+                    .or_else(|| self.rescues.holding(sealed, map, &mut cx.store))
+                    .unwrap_or(Holding::Nothing),
                 false => Holding::Nothing,
             };
             cx.ask_controller(ControllerRequest::Holding((cx.me, cx.store.boot()), (id, ending), holding));

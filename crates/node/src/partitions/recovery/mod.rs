@@ -5,3 +5,4 @@ mod forced;
 pub(super) mod forks;
 mod gathering;
 pub(super) mod heirs;
+pub(super) mod rescues;

@@ -78,12 +78,12 @@ impl Ledger {
         }
     }
 
-    /// After a forced seal or a restore, any open transaction may have lost records, or its marker. So each is aborted, and
-    /// its producer is fenced until it begins another.
-    pub(super) fn abort_after_a_jump(&mut self) {
+    /// After a forced seal or a restore, a transaction that is open here may have ended in what was lost, and its producer's next
+    /// batch be of another. So it takes no more. It stays open, since its coordinator may have committed it in other slots.
+    pub(super) fn fence_after_a_jump(&mut self) {
         self.version += 1;
         for entry in self.entries.values_mut().filter(|entry| entry.is_open) {
-            *entry = Entry { epoch: entry.epoch.saturating_add(1), is_open: false, first: None, ..*entry };
+            entry.epoch = u16::MAX;
         }
     }
 

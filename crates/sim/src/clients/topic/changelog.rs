@@ -5,16 +5,16 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidelog_client::machine::{Endpoints, Reader, ReaderOptions, SlotWriter};
-use tidelog_client::{Sequence, SlotBatch};
+use tidelog_client::{AppendError, Error, Sequence, SlotBatch};
 use tidelog_protocol::net::{Endpoint, Network};
-use tidelog_protocol::{Instant, KeyHash, Random, Record};
+use tidelog_protocol::{Instant, KeyHash, Random, Record, Timestamp};
 
 use super::TopicClient;
 use crate::check::Checker;
-use crate::check::compaction::{Change, Changelog, Scan, value_at};
+use crate::check::compaction::{Changelog, Scan, Slot, value_at};
 use crate::clients::{Client, Moment};
 use crate::dice::{Dice, ms, secs};
-use crate::{Checked, broken};
+use crate::{Checked, broken, require};
 
 /// Most changes are to these few keys. Each of the others is to a new one, so that any skipped run of records shows.
 const HOT_KEYS: u32 = 12;
@@ -28,6 +28,8 @@ pub(crate) struct ChangeWriter {
 
 impl ChangeWriter {
     pub fn start(mut endpoints: Endpoints, log: Changelog) -> Self {
+        // An earlier writer was of another cluster.
+        log.0.borrow_mut().slots.iter_mut().filter(|it| !it.changes.is_empty()).for_each(Slot::give_up);
         Self {
             log,
             random: endpoints.random().fork(),
@@ -54,7 +56,7 @@ impl ChangeWriter {
             // A cold key's tombstone stays its latest record.
             let old = self.random.any_of(slot.changes.iter().map(|it| it.key).filter(|it| *it >= HOT_KEYS));
             let key = old.filter(|_| is_tombstone && self.random.chance(0.3)).unwrap_or(key);
-            slot.push(Change { key, is_tombstone, sent_at: moment.real });
+            slot.push(key, is_tombstone, moment.real);
         }
         drop(sent);
         self.send(moment.local.instant, number as u32);
@@ -74,11 +76,17 @@ impl ChangeWriter {
                 change.key.to_le_bytes(),
                 if change.is_tombstone { Vec::new() } else { value_at(number, offset) },
             );
+            let created_at = sent.outlasts_losses.then_some(Timestamp(offset as u64));
             batch
-                .push(Record { null_value: change.is_tombstone, ..Record::new(KeyHash(0), &key, &value) })
+                .push(Record {
+                    null_value: change.is_tombstone,
+                    created_at,
+                    ..Record::new(KeyHash(0), &key, &value)
+                })
                 .expect("it is small");
         }
-        let sequence = Sequence { producer: 1 << 30, epoch: 0, first: slot.saved as u32 };
+        let (epoch, first_of_epoch) = slot.epoch;
+        let sequence = Sequence { producer: 1 << 30, epoch, first: (slot.saved - first_of_epoch) as u32 };
         self.writer.submit(number, &sent.topic, (batch, Some(sequence)), now + secs(3600));
     }
 }
@@ -88,10 +96,12 @@ impl TopicClient for ChangeWriter {
         unreachable!("no script restarts it");
     }
 
-    fn finish(&mut self) {}
+    fn finish(&mut self) {
+        self.log.set_paused(true);
+    }
 
     fn lag(&self, _: &Checker) -> Option<String> {
-        None
+        (!self.log.is_saved()).then(|| "a change is not answered".into())
     }
 }
 
@@ -100,16 +110,25 @@ impl Client for ChangeWriter {
         &mut self.writer
     }
 
-    fn turn(&mut self, moment: Moment, net: &mut dyn Network, _: &mut Checker) -> Checked<Instant> {
+    fn turn(&mut self, moment: Moment, net: &mut dyn Network, checker: &mut Checker) -> Checked<Instant> {
         if self.next_at <= moment.local.instant {
             self.next_at = moment.local.instant + self.random.up_to(ms(80));
             self.add_batch(moment);
         }
         let wake_at = self.writer.turn(moment.local, net);
         while let Some((number, answer)) = self.writer.next_answer() {
-            let slot = &mut self.log.0.borrow_mut().slots[number as usize];
+            let sent = &mut *self.log.0.borrow_mut();
+            let may_have_jumped = sent.outlasts_losses && checker.lineage.may_be_forced(sent.topic.id);
+            let slot = &mut sent.slots[number as usize];
             match answer {
-                Ok(offset) if offset == slot.saved as u64 => slot.saved = slot.changes.len(),
+                Ok(first) if may_have_jumped || first == slot.saved as u64 => {
+                    let mut batch = slot.changes[slot.saved..].iter_mut().zip(first..);
+                    let is_in_place =
+                        batch.all(|(it, offset)| *it.slot_offset.get_or_insert(offset) == offset);
+                    require!(Saved, is_in_place, "the batch at {first} of slot {number} was read elsewhere");
+                    slot.saved = slot.changes.len();
+                }
+                Err(AppendError::MayBeStored | AppendError::Gap) if may_have_jumped => slot.give_up(),
                 _ => {
                     broken!(Saved, "the batch for offset {} of slot {number} is told {answer:?}", slot.saved)
                 }
@@ -148,7 +167,9 @@ impl TopicClient for Scanner {
         (self.scan, self.is_done) = (None, false);
     }
 
-    fn finish(&mut self) {}
+    fn finish(&mut self) {
+        self.slowness = Duration::ZERO;
+    }
 
     fn lag(&self, _: &Checker) -> Option<String> {
         (!self.is_done).then(|| format!("a scan waits for {:?}", self.reader.waiting_for()))
@@ -160,19 +181,30 @@ impl Client for Scanner {
         &mut self.reader
     }
 
-    fn turn(&mut self, moment: Moment, net: &mut dyn Network, _: &mut Checker) -> Checked<Instant> {
+    fn turn(&mut self, moment: Moment, net: &mut dyn Network, checker: &mut Checker) -> Checked<Instant> {
         let (now, sent) = (moment.local.instant, &mut *self.log.0.borrow_mut());
         let scan = self.scan.get_or_insert_with(|| Scan::begin(moment.real, sent));
-        let wake_at = self.reader.turn(moment.local, net);
+        let (wake_at, facts) = (self.reader.turn(moment.local, net), (moment.real, &checker.lineage));
         while !self.is_done
             && self.busy_until <= now
             && let Poll::Ready(next) = self.reader.poll()
         {
             match next {
                 Ok(Some(records)) => {
-                    records.iter().try_for_each(|saved| scan.on_record(moment.real, sent, &saved))?
+                    records.iter().try_for_each(|saved| scan.on_record(facts, sent, &saved))?
                 }
-                Ok(None) => self.is_done = scan.finish(moment.real, sent).map(|()| true)?,
+                Ok(None) => self.is_done = scan.finish(facts, sent).map(|()| true)?,
+                Err(Error::Expired { .. })
+                    if sent.outlasts_losses && sent.topic.settings.retention != Default::default() =>
+                {
+                    self.is_done = true
+                }
+                // A restored cluster has the store, and deletes objects that this one's map still names.
+                Err(Error::BadObject { .. }) if checker.stored.is_excused => self.is_done = true,
+                Err(Error::Refused(it)) if checker.stored.is_excused && it.is_of_a_bad_page() => {
+                    self.is_done = true
+                }
+                Err(Error::Damaged { .. }) if checker.has_ruined_every_copy => self.is_done = true,
                 Err(error) => broken!(Checkpoints, "a scan stopped without cause: {error}"),
             }
             self.busy_until = now + self.random.up_to(self.slowness);

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::task::Poll;
 
 use tidelog_client::machine::{Endpoints, Fetch, Reader, ReaderOptions, SlotReader, Start};
+use tidelog_client::{Error, FetchError};
 use tidelog_protocol::net::{Endpoint, Network};
 use tidelog_protocol::{Instant, SavedRecord, Slots, Stream};
 
@@ -21,6 +22,8 @@ pub(crate) struct CommittedReader {
     seen: Seen,
     /// When a fetch next asks where the slots end.
     ask_at: Instant,
+    /// It has been told that the topic may be torn, and reads on only once it is reconnected.
+    is_refused: bool,
 }
 
 enum Machine {
@@ -38,7 +41,20 @@ impl CommittedReader {
             true => Machine::native(endpoints, &topic, buffer_bytes, Start::Earliest),
             false => Machine::kafka(endpoints, &topic, buffer_bytes, fetches.collect()),
         };
-        Self { machine, topic, buffer_bytes, seen: Seen(slots, BTreeSet::new()), ask_at: Instant(0) }
+        Self {
+            machine,
+            topic,
+            buffer_bytes,
+            seen: Seen(slots, BTreeSet::new()),
+            ask_at: Instant(0),
+            is_refused: false,
+        }
+    }
+
+    fn on_refused(&mut self, checker: &mut Checker) -> Checked {
+        require!(Saved, checker.transactions.was_torn, "a reader is refused a topic that has lost nothing");
+        (self.is_refused, checker.transactions.refusals) = (true, checker.transactions.refusals + 1);
+        Ok(())
     }
 
     fn read(&mut self, now: Instant, checker: &mut Checker) -> Checked {
@@ -52,6 +68,9 @@ impl CommittedReader {
                     for (found, fetch) in
                         reader.fetch(now, fetches, usize::MAX).into_iter().zip(&mut *fetches)
                     {
+                        if found == Err(FetchError::Failed(Error::TornTransactions)) {
+                            return self.on_refused(checker);
+                        }
                         let Ok(fetched) = found else { broken!(Sanity, "{fetch:?} has failed: {found:?}") };
                         fetched.iter().try_for_each(|saved| self.seen.add(&saved, checker))?;
                         fetch.offset = fetched.next_offset().unwrap_or(fetch.offset);
@@ -61,6 +80,9 @@ impl CommittedReader {
             Machine::Native(reader, _) => {
                 self.ask_at = Instant::NEVER;
                 while let Poll::Ready(polled) = reader.poll() {
+                    if matches!(polled, Err(Error::TornTransactions)) {
+                        return self.on_refused(checker);
+                    }
                     let Ok(Some(records)) = polled else {
                         broken!(Sanity, "a reader has failed: {polled:?}")
                     };
@@ -108,6 +130,9 @@ impl Client for CommittedReader {
     }
 
     fn turn(&mut self, moment: Moment, net: &mut dyn Network, checker: &mut Checker) -> Checked<Instant> {
+        if self.is_refused {
+            return Ok(Instant::NEVER);
+        }
         let (now, due) = (moment.local.instant, self.endpoint().turn(moment.local, net));
         self.read(now, checker)?;
         let wants_turn = match &self.machine {
@@ -120,6 +145,7 @@ impl Client for CommittedReader {
 
 impl TopicClient for CommittedReader {
     fn reconnect(&mut self, endpoints: Endpoints) {
+        self.is_refused = false;
         self.machine = match &self.machine {
             Machine::Kafka(_, fetches) => {
                 Machine::kafka(endpoints, &self.topic, self.buffer_bytes, fetches.clone())
@@ -132,6 +158,10 @@ impl TopicClient for CommittedReader {
     }
 
     fn finish(&mut self) {}
+
+    fn is_refused(&self) -> bool {
+        self.is_refused
+    }
 
     fn records_read(&self) -> u64 {
         self.seen.1.len() as u64

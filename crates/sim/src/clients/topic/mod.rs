@@ -31,6 +31,11 @@ pub(crate) trait TopicClient: Client {
     /// It begins nothing more, and sees through what it has begun.
     fn finish(&mut self);
 
+    /// Whether it has stopped at a topic that may be torn.
+    fn is_refused(&self) -> bool {
+        false
+    }
+
     /// How many records it has read and kept.
     fn records_read(&self) -> u64 {
         0

@@ -5,6 +5,7 @@ mod settings;
 
 use anyhow::Result;
 use serde_json::json;
+use tidelog_protocol::wire::AdminChange;
 use tidelog_protocol::{HashFunction, Partitioner, Slots, StreamSettings};
 
 use crate::output;
@@ -66,6 +67,11 @@ enum Action {
         stream: String,
         #[command(flatten)]
         settings: Settings,
+    },
+    /// Let a topic be read again after a loss, which may have left only a part of some of its transactions
+    AcceptTornTransactions {
+        /// The topic's name
+        stream: String,
     },
     /// Delete a stream and all its records, for good
     Delete {
@@ -145,6 +151,10 @@ pub async fn run(Args { action, session }: Args) -> Result<()> {
         Action::Configure { stream, settings } => {
             admin.amend_stream(&stream, |present| anyhow::Ok(settings.applied_to(present)?)).await?;
             done("Configured", stream)
+        }
+        Action::AcceptTornTransactions { stream } => {
+            admin.change(AdminChange::AcceptTornTransactions(stream.clone())).await?;
+            done("Readers may go on in", stream)
         }
         Action::Delete { stream } => {
             admin.delete_stream(&stream).await?;

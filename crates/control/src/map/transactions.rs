@@ -1,0 +1,76 @@
+//! Which topics have had Kafka's transactions, and which of those a loss may have torn.
+//!
+//! A loss can take a committed transaction's records from one slot, or its decision from its coordinator, and leave the rest. What
+//! is lost cannot say so, and its slot's ledger may be lost with it. So the map knows of a topic's transactions before the first
+//! begins, and no node serves a *torn* topic's records until an operator has accepted that.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::{PartitionId, StreamId};
+
+use super::Map;
+
+/// What the map knows of transactions, once the cluster has had any.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Transacted {
+    topics: BTreeSet<StreamId>,
+    torn: BTreeSet<StreamId>,
+    /// The latest partition that a forced seal or a restore has opened in one of the topics.
+    last_heir: PartitionId,
+}
+
+impl Map {
+    /// Whether it knows that transactions write to this topic, or without one, that there are any.
+    pub fn knows_of_transactions(&self, topic: Option<StreamId>) -> bool {
+        self.additions.transacted.as_ref().is_some_and(|it| topic.is_none_or(|id| it.topics.contains(&id)))
+    }
+
+    /// The topics that may have only a part of some transaction, unless an operator has accepted that since.
+    pub fn torn_topics(&self) -> impl Iterator<Item = StreamId> {
+        self.additions.transacted.iter().flat_map(|it| &it.torn).copied()
+    }
+
+    /// Whether a partition is of one of those.
+    pub fn is_torn(&self, id: PartitionId) -> bool {
+        let torn = self.additions.transacted.as_ref().map(|it| &it.torn).filter(|it| !it.is_empty());
+        torn.is_some_and(|torn| self.stream_of(id).is_some_and(|stream| torn.contains(&stream)))
+    }
+
+    /// It rises whenever a slot may have lost the end of a transaction. It is `None` until the cluster has had one.
+    pub fn last_heir_of_transactions(&self) -> Option<PartitionId> {
+        self.additions.transacted.as_ref().map(|it| it.last_heir)
+    }
+
+    pub(super) fn note_transactions(&mut self, topic: Option<StreamId>) {
+        let topic = topic.filter(|id| self.streams.contains_key(id));
+        self.additions.transacted.get_or_insert_default().topics.extend(topic);
+    }
+
+    pub(super) fn note_heir_of_transactions(&mut self, topic: StreamId, heir: PartitionId) {
+        if let Some(it) = self.additions.transacted.as_mut().filter(|it| it.topics.contains(&topic)) {
+            it.last_heir = heir;
+        }
+    }
+
+    /// A stream may have lost records.
+    pub(super) fn tear(&mut self, stream: StreamId) {
+        if let Some(it) = self.additions.transacted.as_mut().filter(|it| it.topics.contains(&stream)) {
+            it.torn.insert(stream);
+        }
+    }
+
+    /// Any coordinator may have lost its decisions.
+    pub(super) fn tear_all(&mut self) {
+        self.additions.transacted.iter_mut().for_each(|it| it.torn.clone_from(&it.topics));
+    }
+
+    pub(super) fn accept_tears(&mut self, topic: StreamId) {
+        self.additions.transacted.iter_mut().for_each(|it| _ = it.torn.remove(&topic));
+    }
+
+    pub(super) fn forget_transactions(&mut self, stream: StreamId) {
+        self.accept_tears(stream);
+        self.additions.transacted.iter_mut().for_each(|it| _ = it.topics.remove(&stream));
+    }
+}

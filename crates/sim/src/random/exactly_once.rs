@@ -1,0 +1,185 @@
+//! Two more topics, as a job of Kafka Streams would have: one with transactions, and a compacted changelog.
+//!
+//! Only [`simulate_exactly_once`](super::simulate_exactly_once) has them, so no other search's seeds change with them.
+
+use std::time::Duration;
+
+use rand::Rng;
+use tidelog_protocol::wire::{AdminChange, AdminRequest, Nonce, Request};
+use tidelog_protocol::{
+    Compaction, HashFunction, Instant, Partitioner, Random, Slots, StreamSettings, Version,
+};
+
+use super::topic::reshard;
+use super::workload::Workload;
+use crate::dice::{Dice, ms, secs};
+use crate::{Changelog, Checked, Host, Transacting, World, broken, require};
+
+const CHANGELOG: &str = "changelog";
+/// Two producers may draw the same, and then keep fencing each other.
+const IDS: [&str; 5] = ["a", "b", "c", "d", "e"];
+const MAX_CLIENTS: usize = 9;
+
+pub(super) struct ExactlyOnce {
+    random: Random,
+    has_transactions: bool,
+    log: Option<Changelog>,
+    /// Those of the transactions.
+    clients: Vec<Host>,
+    scanners: Vec<Host>,
+    pub next_at: Instant,
+}
+
+impl ExactlyOnce {
+    /// It has neither topic, and does nothing.
+    pub fn idle(random: Random) -> Self {
+        let (has_transactions, log, clients, scanners) = Default::default();
+        Self { random, has_transactions, log, clients, scanners, next_at: Instant::NEVER }
+    }
+
+    /// Makes one of the topics, or both, unless the cluster is of an older build.
+    pub fn begin(&mut self, world: &mut World, workload: &mut Workload) -> Checked {
+        if world.map().version() < Version::FOURTH {
+            return Ok(());
+        }
+        let has_changelog;
+        (self.has_transactions, has_changelog) =
+            self.random.one_of([(true, false), (false, true), (true, true)]);
+        self.next_at = world.now();
+        // A slot that forgets a producer may store its retry again.
+        let mut settings = || StreamSettings { key_expiry: None, ..workload.settings() };
+        if self.has_transactions {
+            let mut settings = StreamSettings { retention: Default::default(), ..settings() };
+            settings.added.compaction = Compaction { is_on: self.random.chance(0.4), ..self.compaction() };
+            world.create_transactions_topic(self.shape(), settings)?;
+            self.add_transactor(world);
+            self.add_readers(world);
+        }
+        if has_changelog {
+            let mut settings = settings();
+            settings.added.compaction = self.compaction();
+            self.log = Some(self.create_changelog(world, settings)?);
+            self.add_changelogs_clients(world);
+        }
+        Ok(())
+    }
+
+    pub fn act(&mut self, world: &mut World) {
+        if world.now() < self.next_at {
+            return;
+        }
+        self.next_at = world.now() + self.random.up_to(ms(600));
+        world.accept_torn_transactions();
+        for scanner in &self.scanners {
+            if world.scanner_lag(*scanner).is_none() {
+                world.restart_slot_gateway(*scanner);
+            }
+        }
+        let has_room = self.has_transactions && self.clients.len() < MAX_CLIENTS;
+        match self.random.random_range(0..10) {
+            0 | 1 if has_room => self.add_transactor(world),
+            2 if has_room => self.add_readers(world),
+            3 | 4 if self.has_transactions => world.restart_slot_gateway(*self.random.one_of(&self.clients)),
+            _ => reshard(world, self.random.one_of([World::TRANSACTIONS, CHANGELOG]), &mut self.random),
+        }
+    }
+
+    /// Has the changelog's writer stop, so that its partitions stop rolling.
+    pub fn end(&self) {
+        self.log.iter().for_each(|log| log.set_paused(true));
+    }
+
+    /// Once all has settled, a new scan must find each key's latest record.
+    pub fn review(&self, world: &mut World) -> Checked {
+        let Some(log) = &self.log else { return Ok(()) };
+        world.add_scanner(log, Duration::ZERO);
+        world.finish_topic_clients()
+    }
+
+    /// Both topics must go on in a restored cluster, with all that it does not say is lost.
+    pub fn go_on_in(&mut self, heir: &mut World) -> Checked {
+        let is_restored = |log: &Changelog| heir.map().stream(log.0.borrow().topic.id).is_some();
+        self.log = self.log.take().filter(is_restored).map(|log| log.fork());
+        self.has_transactions = self.has_transactions && heir.inherit_transactions();
+        if self.log.is_none() && !self.has_transactions {
+            return Ok(());
+        }
+        heir.heal()?;
+        self.add_changelogs_clients(heir);
+        if self.has_transactions {
+            self.add_readers(heir);
+            heir.run_for(secs(1))?;
+            heir.accept_torn_transactions();
+            heir.add_transactor(Transacting {
+                timeout: secs(20),
+                aborts: 0.3,
+                stalls: 0.0,
+                ..self.conduct()
+            });
+            let has_committed = heir.run_until(secs(30), |it| it.transactions_committed() > 0)?;
+            require!(Recovery, has_committed, "no transaction commits in a restored cluster");
+        }
+        heir.run_for(self.random.up_to(secs(5)))?;
+        heir.finish_topic_clients()?;
+        self.review(heir)
+    }
+
+    fn shape(&mut self) -> (u32, u32) {
+        let slots = self.random.random_range(1..=6);
+        (slots, self.random.random_range(1..=slots.min(3)))
+    }
+
+    fn compaction(&mut self) -> Compaction {
+        let random = &mut self.random;
+        Compaction {
+            is_on: true,
+            tombstone_life: random.span(ms(500), secs(30)),
+            min_lag: random.one_of([ms(0), ms(0), secs(1)]),
+            max_lag: random.chance(0.2).then(|| random.span(ms(500), secs(5))),
+            dirty_ratio: random.one_of([0.0, 0.1, 0.5]),
+            segment_age: random.span(ms(300), secs(5)),
+            segment_bytes: 1 << 30,
+        }
+    }
+
+    fn create_changelog(&mut self, world: &mut World, settings: StreamSettings) -> Checked<Changelog> {
+        let (slots, partitions) = self.shape();
+        let hash = HashFunction::Slots(Slots::new(slots, Partitioner::Murmur2).expect("it has some slots"));
+        let change = AdminChange::CreateStream { name: CHANGELOG.into(), partitions, hash, settings };
+        let answer =
+            world.ask(Request::Admin(AdminRequest::Change(Nonce(self.random.random()), change, None)))?;
+        world.run_until(secs(5), |world| world.map().stream_named(CHANGELOG).is_some())?;
+        let Some(topic) = world.map().stream_named(CHANGELOG) else {
+            broken!(Sanity, "the changelog is not created: {answer:?}")
+        };
+        Ok(Changelog::outlasting_losses(topic))
+    }
+
+    fn add_changelogs_clients(&mut self, world: &mut World) {
+        let Some(log) = &self.log else { return };
+        world.add_change_writer(log);
+        self.scanners =
+            [ms(0), self.random.span(ms(10), ms(700))].map(|it| world.add_scanner(log, it)).into();
+    }
+
+    fn conduct(&mut self) -> Transacting {
+        let random = &mut self.random;
+        Transacting {
+            id: random.one_of(IDS),
+            pause: random.span(ms(2), ms(200)),
+            timeout: random.span(ms(500), secs(8)),
+            aborts: random.one_of([0.1, 0.3, 0.9]),
+            stalls: random.one_of([0.0, 0.0, 0.1]),
+            value_bytes: random.magnitude(8, 2 << 10) as usize,
+        }
+    }
+
+    fn add_transactor(&mut self, world: &mut World) {
+        let conduct = self.conduct();
+        self.clients.push(world.add_transactor(conduct));
+    }
+
+    fn add_readers(&mut self, world: &mut World) {
+        self.clients.extend(world.add_committed_readers(self.random.magnitude(4 << 10, 1 << 20) as usize));
+    }
+}
