@@ -148,6 +148,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [A quicker codec for templated records](the-stencil-codec.md)
 - [One way to the disk](one-way-to-the-disk.md)
 - [A partition's file of packed blocks](chunks-of-packed-blocks.md)
+- [Transactions over partitions that move](transactions.md)
 - [Compaction in rounds and generations](compaction.md)
 - [Counting the bill: readings, and bytes across zones](counting-the-bill.md)
 - [Clients in their zones](clients-in-their-zones.md)
