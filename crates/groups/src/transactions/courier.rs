@@ -18,6 +18,10 @@ use crate::Order;
 /// A call waits for participants no longer than this, or its caller would take it for lost.
 const LONGEST_HOLD: Duration = ACK_TIMEOUT.saturating_sub(RETRY);
 const BETWEEN_SWEEPS: Duration = Duration::from_secs(10);
+/// Nothing is forgotten until the wall clock has kept pace for this long. Whatever was used meanwhile has been dated by it too.
+const LEAST_STEADINESS: Duration = Duration::from_mins(10);
+/// It has jumped if it is this far from the monotonic one.
+const LEAST_JUMP: Duration = Duration::from_mins(1);
 /// A group remembers a producer for this long after its last transaction.
 const GROUPS_MEMORY: Duration = Duration::from_mins(15);
 
@@ -73,6 +77,8 @@ pub(crate) struct Courier {
     /// They wait until then for a request to share an entry with.
     chores: (Vec<Chore>, Instant),
     sweep_at: Instant,
+    /// The two clocks when it took office, or when the wall clock was last found to have jumped.
+    steady_since: Option<(Instant, Timestamp)>,
 }
 
 #[derive(Debug, Default)]
@@ -244,7 +250,7 @@ impl Courier {
         }
         if self.sweep_at <= now {
             self.sweep_at = now + BETWEEN_SWEEPS;
-            self.sweep(wall, state, room);
+            self.sweep(Now { instant: now, wall }, state, room);
         }
     }
 
@@ -330,8 +336,15 @@ impl Courier {
         }
     }
 
-    fn sweep(&mut self, wall: Timestamp, state: &Transactions, room: usize) {
+    fn sweep(&mut self, Now { instant: now, wall }: Now, state: &Transactions, room: usize) {
         self.children.clear();
+        self.steady_since.take_if(|(then, was)| {
+            let expected = *was + (now - *then);
+            (wall - expected).max(expected - wall) >= LEAST_JUMP
+        });
+        if now - self.steady_since.get_or_insert((now, wall)).0 < LEAST_STEADINESS {
+            return;
+        }
         let idle_since = Timestamp(wall.0.saturating_sub(GROUPS_MEMORY.as_millis() as u64));
         let expired = Some(state.ids.expired(wall, room)).filter(|it| !it.is_empty());
         self.chores.0.extend(expired.map(Chore::Forget));

@@ -140,8 +140,10 @@ impl Lineage {
         };
         self.compacted.extend(map.generation(id).map(|_| id));
         // The other checks are of logs, and of how those ended.
-        let partition =
-            Partition { ending: map.generation(id).map(|it| it.sealed_as).or(partition.ending), ..partition };
+        let is_in_a_page = self.compacted.contains(&id) && map.standing(id) == Standing::Paged;
+        let remembered = self.get(id).filter(|_| is_in_a_page).and_then(|it| it.partition.ending);
+        let ending = map.generation(id).map(|it| it.sealed_as).or(remembered).or(partition.ending);
+        let partition = Partition { ending, ..partition };
         self.born_open.extend(map.was_born_open(&partition).then_some(id));
         let group = partition.replicas.clone();
         let known = self.partitions.entry(id).or_insert_with(|| Known {
