@@ -112,10 +112,11 @@ impl SlotWriter {
         timeout: Duration,
     ) -> Appending {
         let (sender, receiver) = oneshot::channel();
-        self.driver.with(|Dispatcher(it), now| {
+        self.driver.with_turn_if(|Dispatcher(it), now| {
             let target = (topic.id, it.partition_of(topic.id, batch.slot));
             let share = self.shares.take(target, BATCH_BYTES + batch.encoded.len());
-            it.submit((sender, Some(share)), topic, (batch, sequence), now.instant + timeout)
+            it.submit((sender, Some(share)), topic, (batch, sequence), now.instant + timeout);
+            !it.is_gathering()
         });
         Appending(receiver)
     }
@@ -244,8 +245,11 @@ impl SlotWriter {
     /// Waits until the slot's partition may have more of the buffer. It says `false` if that holds its share and has not
     /// answered for `patience`, so that the caller can refuse the batch and go on to those for other partitions.
     pub async fn room_for(&self, topic: &Stream, slot: u32, patience: Duration) -> bool {
+        if self.shares.is_lightly_used() {
+            return true;
+        }
         let partition = self.driver.peek(|Dispatcher(it)| it.partition_of(topic.id, slot));
-        self.shares.room_for(&(topic.id, partition), patience).await
+        Box::pin(self.shares.room_for(&(topic.id, partition), patience)).await
     }
 }
 

@@ -6,6 +6,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use kafka_protocol::messages::ApiKey;
 use kafka_protocol::protocol::Request;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -41,7 +42,9 @@ pub(crate) type Pending = BoxFuture<'static, Result<Answer>>;
 impl Arrival {
     pub async fn decode<R: Request>(self) -> Result<(Context, R)> {
         let Self { label, frame, space, connection, session } = self;
-        let is_late = (connection.begin_write)().is_err_and(|why| why == TooLate::Stale);
+        // Produce asks for itself, once it has had its waits.
+        let is_late = R::KEY != ApiKey::Produce as i16
+            && (connection.begin_write)().is_err_and(|why| why == TooLate::Stale);
         let mut decoded = label.decode::<R>(&frame)?;
         let bytes = decoded.fields * FIELD_BYTES;
         let more_space = match session.rooms.decoded.try_reserve_or(bytes, &connection.room) {
@@ -53,7 +56,7 @@ impl Arrival {
                 space
             }
         };
-        let (Decoded { client_id, request, .. }, spaces) = (decoded, Mutex::new(vec![more_space]));
+        let (Decoded { client_id, request, .. }, spaces) = (decoded, Mutex::new([more_space].into()));
         Ok((
             Context {
                 version: label.version,

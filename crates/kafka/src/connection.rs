@@ -4,12 +4,13 @@
 //! ListOffsets are begun as they are read. librdkafka sends a request for each slot, and could not wait a commit for each.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 
 use anyhow::Result;
-use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
+use tidelog_protocol::prefetch_all;
 use tidelog_protocol::timing::IDLE_TIMEOUT;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite};
 
@@ -19,6 +20,7 @@ use crate::context::Connection;
 use crate::produce::plain::keeping::{keep_sweeping, unheard};
 use crate::room::Rooms;
 use crate::session::Session;
+use crate::task::run_apart;
 use crate::transfer::{receive, send};
 use crate::turns::Turns;
 use crate::wire::{self, Label, MAX_REQUEST_BYTES};
@@ -31,41 +33,42 @@ const WRITE_BYTES: usize = 8 << 10;
 pub(crate) async fn serve(
     connection: Connection,
     session: Arc<Session>,
-    input: impl AsyncBufRead + Unpin,
-    output: impl AsyncWrite + Unpin,
+    input: impl AsyncBufRead + Unpin + Send + 'static,
+    output: impl AsyncWrite + Unpin + Send + 'static,
     Standing { until_stopping, is_cut_off, .. }: Standing,
 ) -> Result<()> {
-    let (connection, turns) = (Arc::new(connection), Turns::default());
+    let connection = Arc::new(connection);
     // Clients send their batches to another node, and perhaps another slot. Once the cut had healed, they would be stored again.
     let _closing = OnDrop(|| {
         if is_cut_off() {
             session.writer.give_up_all();
         }
     });
-    let chores = seldom(async {
+    let requests = Box::pin(read_and_answer(connection.clone(), session.clone(), input, output));
+    let chores = async {
         tokio::select! {
             biased;
-            () = connection.plain.stay.until_over(until_stopping) => {}
-            () = connection.announcer.until_stuck(&session.offsets_due) => {}
+            () = connection.plain.stay.until_over(until_stopping) => Ok(()),
+            () = connection.announcer.until_stuck(&session.offsets_due) => Ok(()),
             never = connection.fetch.readers.close_unused() => match never {},
             never = connection.fetch.searches.end_unwanted() => match never {},
             never = keep_sweeping(&connection.plain.keeper, IDLE_TIMEOUT) => match never {},
         }
-    });
-    let answering = pin!(answer(&turns, output, &session.rooms));
-    let reading = pin!(read(&connection, session.clone(), input, &turns));
-    let ending = tokio::select! {
-        biased;
-        ending = turns.run(answering, reading) => ending,
-        () = chores => Ok(()),
     };
+    let ending =
+        run_apart((requests, &connection), chores, &session.share, connection.fetch.until_first()).await?;
     ending.inspect_err(|_| redials::on_reset(&connection.redial, &session.resets))
 }
 
-/// The same future, but it is polled only when it has itself been woken, and not whenever its task is.
-pub(crate) fn seldom<F: Future>(future: F) -> impl Future<Output = F::Output> {
-    let mut only = FuturesUnordered::from_iter([future]);
-    async move { only.next().await.expect("it has one future") }
+async fn read_and_answer(
+    connection: Arc<Connection>,
+    session: Arc<Session>,
+    mut input: impl AsyncBufRead + Unpin,
+    mut output: impl AsyncWrite + Unpin,
+) -> Result<()> {
+    let turns = Turns::default();
+    let answering = pin!(answer(&turns, &mut output, &session.rooms));
+    turns.run(answering, pin!(read(&connection, &session, &mut input, &turns))).await
 }
 
 struct OnDrop<F: Fn()>(F);
@@ -78,7 +81,7 @@ impl<F: Fn()> Drop for OnDrop<F> {
 
 async fn read(
     connection: &Arc<Connection>,
-    session: Arc<Session>,
+    session: &Arc<Session>,
     mut input: impl AsyncBufRead + Unpin,
     turns: &Turns,
 ) -> Result<()> {
@@ -114,11 +117,14 @@ async fn read(
             connection: connection.clone(),
             session: session.clone(),
         };
+        // It is large and seldom waits. Boxed, it is in memory that the last connection's has just left in the cache.
+        let beginning = Box::pin(requests::begin(arrival));
         turns.push(tokio::select! {
             biased;
             never = watching, if may_be_kafkajs => match never {},
-            pending = unheard(keeper, requests::begin(arrival)) => pending?,
+            pending = unheard(keeper, beginning) => pending?,
         });
+        lock(keeper).sweep();
         connection.plain.stay.set_reading(false);
         more?;
     }
@@ -129,12 +135,23 @@ async fn answer(turns: &Turns, mut output: impl AsyncWrite + Unpin, rooms: &Room
     let mut unsent = Vec::new();
     loop {
         let mut next = turns.next().await;
-        let Answer { frame, context } = match (&mut next).now_or_never() {
-            Some(Ok(answer)) => answer,
-            Some(Err(error)) => return send(&mut output, unsent, rooms).await.and(Err(error)),
-            None => {
-                send(&mut output, std::mem::take(&mut unsent), rooms).await?;
-                next.await?
+        let Answer { frame, context } = match poll_fn(|cx| Poll::Ready(next.as_mut().poll(cx))).await {
+            Poll::Ready(Ok(answer)) => answer,
+            Poll::Ready(Err(error)) => return send(&mut output, unsent, rooms).await.and(Err(error)),
+            Poll::Pending => {
+                // Unless it has had to send, the poll just made has left this task's waker, and need not be repeated.
+                let mut is_polled = unsent.is_empty();
+                if !is_polled {
+                    send(&mut output, std::mem::take(&mut unsent), rooms).await?;
+                }
+                let waiting = poll_fn(|cx| {
+                    if std::mem::take(&mut is_polled) {
+                        return Poll::Pending;
+                    }
+                    prefetch_all(&*next);
+                    next.as_mut().poll(cx)
+                });
+                waiting.await?
             }
         };
         if unsent.is_empty() {

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::protocol::StrBytes;
+use smallvec::SmallVec;
 use tidelog_protocol::Brokers;
 use tidelog_protocol::timing::RETRY;
 
@@ -24,7 +25,7 @@ use crate::session::Session;
 use crate::topic::Topic;
 use crate::{BeginWrite, FindBrokers, lock};
 
-/// What lasts from one of a connection's requests to the next.
+/// What lasts from one of a connection's requests to the next. All of it is [prefetched](crate::task), so what no write needs is boxed.
 pub(crate) struct Connection {
     pub peer: IpAddr,
     /// See [`Service::auto_creating`](crate::Service::auto_creating).
@@ -40,8 +41,8 @@ pub(crate) struct Connection {
     pub idempotent: IdempotentState,
     pub plain: PlainState,
     pub key_seq_gaps: Mutex<Gaps>,
-    pub fetch: FetchState,
-    pub groups: Mutex<GroupState>,
+    pub fetch: Box<FetchState>,
+    pub groups: Box<Mutex<GroupState>>,
     pub announcer: crate::transactions::waking::Announcer,
     /// For what is small, when its credential's rooms are full.
     pub room: Room,
@@ -55,7 +56,7 @@ pub(crate) struct Context {
     pub session: Arc<Session>,
     pub frame: Space,
     /// For the decoded request, and for the answer.
-    pub spaces: Mutex<Vec<Space>>,
+    pub spaces: Mutex<SmallVec<[Space; 1]>>,
     /// It may have lain in a socket through a long pause. Kafka's calls have no id, so its client may have made it elsewhere
     /// since, and then others that it would undo.
     pub is_late: bool,

@@ -5,7 +5,7 @@
 //!
 //! | module | knows |
 //! |---|---|
-//! | `connection`, `turns`, `transfer`, `arrival`, `wire` | how requests arrive and answers leave |
+//! | `connection`, `task`, `turns`, `transfer`, `arrival`, `wire` | how requests arrive and answers leave |
 //! | `records` | how records are batched and compressed |
 //! | `sasl` | who is asking |
 //! | `requests` | which requests are served, and those about topics and brokers |
@@ -37,6 +37,7 @@ mod sasl;
 mod session;
 mod settings;
 mod share;
+mod task;
 mod topic;
 mod transactions;
 mod transfer;
@@ -64,6 +65,7 @@ use clients::table::Software;
 pub use clients::table::{USERS_OF_CRC32, USERS_OF_MURMUR2};
 use context::Connection;
 use fetch::readers::ReaderRooms;
+use fetch::state::FetchState;
 use produce::idempotent::state::IdempotentState;
 use produce::plain::moves;
 use produce::plain::presence::Presence;
@@ -99,6 +101,8 @@ pub struct Standing {
     pub meters_of: Box<dyn Fn(CredentialId) -> quota::Metering + Send + Sync>,
     /// Whether it is cut off from most other nodes, and so hangs up on its clients.
     pub is_cut_off: Box<dyn Fn() -> bool + Send + Sync>,
+    /// Where a connection is served once it has fetched.
+    pub consumer_threads: tokio::runtime::Handle,
 }
 
 /// Why a write must not begin.
@@ -181,8 +185,8 @@ impl Service {
     /// its credential.
     pub async fn serve(
         self: Arc<Self>,
-        input: impl AsyncRead + Unpin,
-        mut output: impl AsyncWrite + Unpin,
+        input: impl AsyncRead + Unpin + Send + 'static,
+        mut output: impl AsyncWrite + Unpin + Send + 'static,
         peer: IpAddr,
         (find_brokers, begin_write, standing): (FindBrokers, BeginWrite, Standing),
         until_refused: impl FnOnce(CredentialId) -> BoxFuture<'static, ()>,
@@ -226,18 +230,17 @@ impl Service {
                     Presence::new(standing.has_hung_up.clone()),
                 ),
                 key_seq_gaps: Default::default(),
-                fetch: Default::default(),
+                fetch: Box::new(FetchState::new(standing.consumer_threads.clone())),
                 groups: Default::default(),
                 announcer: Default::default(),
                 room: session.rooms.for_connection(),
             };
-            let refused = connection::seldom(async { until_refused(caller?).map(Some).await });
-            let share = session.share.clone();
+            let refused = async { until_refused(caller?).map(Some).await };
             let serving = Box::pin(connection::serve(connection, session, input, output, standing));
             tokio::select! {
                 biased;
                 Some(()) = refused => anyhow::bail!("its credential is no longer valid, or has too many connections"),
-                ending = share.run(serving) => ending,
+                ending = serving => ending,
             }
         };
         if let Err(error) = serving.await {

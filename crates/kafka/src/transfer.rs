@@ -45,7 +45,7 @@ pub(crate) async fn receive(
                 break Ok(space);
             }
             drop(space);
-            ensure!(Instant::now() < pace.deadline, "the node has no memory for so large a request");
+            ensure!(!pace.is_overdue(), "the node has no memory for so large a request");
             sleep(BACKOFF).await;
         }
     };
@@ -73,12 +73,18 @@ pub(crate) async fn send(
 
 struct Pace<'a> {
     rooms: &'a Rooms,
-    deadline: Instant,
+    /// It is set by the first wait.
+    deadline: Option<Instant>,
 }
 
 impl<'a> Pace<'a> {
     fn new(rooms: &'a Rooms) -> Self {
-        Self { rooms, deadline: Instant::now() + IDLE_TIMEOUT }
+        Self { rooms, deadline: None }
+    }
+
+    fn is_overdue(&mut self) -> bool {
+        let now = Instant::now();
+        now >= *self.deadline.get_or_insert(now + IDLE_TIMEOUT)
     }
 
     async fn read(
@@ -101,9 +107,10 @@ impl<'a> Pace<'a> {
         if let Poll::Ready(moved) = poll_fn(|cx| Poll::Ready(moving.as_mut().poll(cx))).await {
             return Ok(moved?);
         }
+        self.deadline.get_or_insert_with(|| Instant::now() + IDLE_TIMEOUT);
         loop {
             let moved = timeout(patience, &mut moving).await;
-            ensure!(Instant::now() < self.deadline, "the client is too slow");
+            ensure!(!self.is_overdue(), "the client is too slow");
             if let Ok(moved) = moved {
                 return Ok(moved?);
             }

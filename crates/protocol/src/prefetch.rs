@@ -15,9 +15,9 @@ pub fn prefetch<T: ?Sized>(value: &T) {
 
 /// The same for all of a large value, whose fields will be looked at in no order.
 #[inline]
-pub fn prefetch_all<T>(value: &T) {
+pub fn prefetch_all<T: ?Sized>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<u8>();
-    (0..size_of::<T>())
+    (0..size_of_val(value))
         .step_by(CACHE_LINE_BYTES)
         .for_each(|offset| prefetch_line(start.wrapping_add(offset)));
 }

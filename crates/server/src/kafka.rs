@@ -19,6 +19,7 @@ use tidelog_protocol::{Brokers, CredentialId};
 use tidelog_security::NodeIdentity;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -85,6 +86,8 @@ pub struct KafkaNode {
     quotas: (Quotas, std::time::Instant),
     /// Where its busiest clients are counted.
     pub census: Census,
+    /// Where consumers are served, apart from the producers.
+    pub consumer_threads: Handle,
     /// That of the connection that it was given to.
     place: Option<Arc<Place>>,
 }
@@ -243,9 +246,8 @@ pub(crate) fn start(
     (quotas, census): ((Quotas, std::time::Instant), Census),
 ) -> Result<Port> {
     // With many small producers these have twice the work of the node's loop, so no core is kept for that alone.
-    let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    let runtime = runtime.worker_threads(threads).thread_name(THREAD_NAME).enable_all().build()?;
+    let cores = std::thread::available_parallelism()?.get();
+    let runtime = start_threads(cores)?;
     let socket = runtime.block_on(async { TcpListener::from_std(socket) })?;
     let port = Port {
         standing: watch::Sender::new(Standing::Sound),
@@ -261,6 +263,7 @@ pub(crate) fn start(
         writes: port.writes.clone(),
         quotas,
         census,
+        consumer_threads: start_threads(cores.div_ceil(2))?,
         place: None,
     };
     let places = Places::new(connections, identity.is_some());
@@ -268,9 +271,15 @@ pub(crate) fn start(
     runtime.spawn((service.background)(node.clone()));
     let greeter = Greeter { identity: identity.cloned(), service, node };
     runtime.spawn(serve(socket.local_addr()?, socket, port.standing.subscribe(), places, greeter));
-    // Dropping it would wait for any name look-up that a request has begun.
-    std::mem::forget(runtime);
     Ok(port)
+}
+
+fn start_threads(count: usize) -> Result<Handle> {
+    let mut builder = Builder::new_multi_thread();
+    let runtime =
+        builder.worker_threads(count.min(MAX_THREADS)).thread_name(THREAD_NAME).enable_all().build()?;
+    // Dropping it would wait for any name look-up that a request has begun.
+    Ok(std::mem::ManuallyDrop::new(runtime).handle().clone())
 }
 
 async fn serve(

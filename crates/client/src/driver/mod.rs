@@ -76,6 +76,14 @@ impl<E> Driver<E> {
         result
     }
 
+    /// The same, but the machine gets a turn only if `change` says that it needs one before the time that it has asked for.
+    pub(crate) fn with_turn_if(&self, change: impl FnOnce(&mut E, Now) -> bool) {
+        let (now, mut state) = (now(), self.shared.lock());
+        if change(&mut state.machine, now) {
+            wake(state);
+        }
+    }
+
     /// Looks at the machine without waking it.
     pub fn peek<T>(&self, look: impl FnOnce(&E) -> T) -> T {
         look(&self.shared.lock().machine)

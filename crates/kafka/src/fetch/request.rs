@@ -58,6 +58,7 @@ pub(crate) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
         return FetchResponse::default().with_error_code(ResponseError::FetchSessionIdNotFound.code());
     }
     let deadline = Instant::now() + Duration::from_millis(size(request.max_wait_ms) as u64).min(PATIENCE);
+    cx.connection.fetch.has_fetched.notify_one();
     cx.keep_zone();
     let rack = (1..=ClientZone::MAX_NAME_BYTES)
         .contains(&request.rack_id.len())
@@ -254,6 +255,7 @@ impl Wanted {
     ) -> Self {
         let slots = partitions.iter().map(|it| it.partition as usize);
         let opened = topic.and_then(|topic| {
+            let _there = cx.connection.fetch.threads.enter();
             Ok((cx.connection.fetch.readers.of(&topic, slots, &cx.session.readers)?, topic))
         });
         let (mut fetches, mut refused) = (Vec::with_capacity(partitions.len()), Vec::new());

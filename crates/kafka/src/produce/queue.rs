@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use kafka_protocol::ResponseError;
+use smallvec::SmallVec;
 use tidelog_client::SlotBatch;
 use tidelog_protocol::timing::{REQUEST_TIMEOUT, RETRY};
 
@@ -33,7 +34,7 @@ pub(crate) struct Queued {
 }
 
 pub(crate) enum Wait {
-    Numbered(Box<Numbered>),
+    Numbered(Numbered),
     Plain(plain::Queued),
 }
 
@@ -53,7 +54,10 @@ async fn wait_for_room(session: &Session, (topic, slot): (&Topic, u32), is_unnum
 }
 
 /// One slot's batch, or each of its pieces.
-pub(crate) type Parts = Vec<Result<Queued>>;
+pub(crate) type Parts = SmallVec<[Result<Queued>; 1]>;
+
+/// A request's batches for one topic, each with its slot. Most have one, which then lies in the future that waits for it.
+pub(crate) type QueuedSlots = SmallVec<[(i32, Parts); 1]>;
 
 pub(super) async fn queue(
     cx: &Context,
@@ -84,7 +88,7 @@ pub(super) async fn queue(
         Ok(topic) if should_refuse_batch(cx, (topic.stream.id, slot), sequence) => {
             Err(ResponseError::NotLeaderOrFollower.into())
         }
-        Ok(topic) if is_kept => append_and_keep(cx, (topic, slot), (&theirs, has_room), sender)
+        Ok(topic) if is_kept => Box::pin(append_and_keep(cx, (topic, slot), (&theirs, has_room), sender))
             .await
             .map(|it| Queued { wait: Wait::Plain(it), topic: topic.clone(), slot }),
         Ok(topic) => append(cx, (topic, slot), &theirs, sender).await,
@@ -140,7 +144,7 @@ async fn append(
                 ours,
                 (is_listening, has_several_topics, keyless),
             );
-            Wait::Numbered(Box::new(numbered?))
+            Wait::Numbered(numbered?)
         }
         None => Wait::Plain(plain::append(cx, topic, (ours, has_strays), sender)),
     };

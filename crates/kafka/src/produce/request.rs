@@ -14,6 +14,7 @@ use super::idempotent::numbered;
 use super::plain::claim_again::{claim_again, is_any_refusable};
 use super::plain::moves;
 use super::plain::pieces::queue_pieces;
+use super::queue::QueuedSlots;
 use super::sender::{Sender, overtime};
 use super::verdicts::{Verdicts, describe};
 use crate::TooLate;
@@ -75,7 +76,7 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
             -1..=1 => cx.session.topic(&data.name).await,
             _ => Err(ResponseError::InvalidRequiredAcks.into()),
         };
-        let mut slots = Vec::with_capacity(data.partition_data.len());
+        let mut slots = QueuedSlots::with_capacity(data.partition_data.len());
         for slot in &data.partition_data {
             let spared = judged.spares(place, slot.index).then(|| Err(kafkajs::SPARED.into()));
             let topic = spared.as_ref().filter(|_| topic.is_ok()).unwrap_or(&topic);
@@ -97,13 +98,13 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
 
     Ok(Box::pin(async move {
         if cx.write.is_none() {
-            moves::let_others_see_it_go(&cx).await;
+            Box::pin(moves::let_others_see_it_go(&cx)).await;
         }
         let (mut response, mut verdicts) = (ProduceResponse::default(), Verdicts::default());
-        for (name, slots) in topics {
+        for (name, mut slots) in topics {
             let mut topic = TopicProduceResponse::default().with_name(name);
-            for (index, queued) in slots {
-                topic.partition_responses.push(verdicts.answer(index, queued, &cx).await);
+            for (index, queued) in &mut slots {
+                topic.partition_responses.push(verdicts.answer(*index, queued, &cx).await);
             }
             response.responses.push(topic);
         }

@@ -34,8 +34,8 @@ pub(super) struct Verdicts {
 }
 
 impl Verdicts {
-    /// Waits for one slot's batch.
-    pub async fn answer(&mut self, index: i32, parts: Parts, cx: &Context) -> PartitionProduceResponse {
+    /// Waits for one slot's batch. That stays where it is, since each future that it was moved through would keep room for it.
+    pub async fn answer(&mut self, index: i32, parts: &mut Parts, cx: &Context) -> PartitionProduceResponse {
         let is_whole = parts.len() == 1;
         let mut response = describe(index, self.wait_for_all(parts, cx).await);
         if let Some(record) = self.misnumbered.take().filter(|_| is_whole) {
@@ -46,7 +46,7 @@ impl Verdicts {
     }
 
     /// Other producers' records may have come between a batch's pieces, and then it has no offset.
-    async fn wait_for_all(&mut self, parts: Parts, cx: &Context) -> Result<u64> {
+    async fn wait_for_all(&mut self, parts: &mut Parts, cx: &Context) -> Result<u64> {
         let (mut outcome, mut count) = (None::<Result<u64>>, 0);
         for part in parts {
             let next = self.wait_for(part, cx).await;
@@ -63,19 +63,19 @@ impl Verdicts {
         outcome
     }
 
-    async fn wait_for(&mut self, queued: Result<Queued>, cx: &Context) -> Result<u64> {
+    async fn wait_for(&mut self, queued: &mut Result<Queued>, cx: &Context) -> Result<u64> {
         let session = &cx.session;
-        let Queued { wait, topic, slot } = queued?;
-        let (producer, is_whole) = match &wait {
+        let &mut Queued { ref mut wait, ref topic, slot } = queued.as_mut().map_err(|error| error.clone())?;
+        let (producer, is_whole) = match &*wait {
             Wait::Numbered(batch) => (Some(batch.producer()), true),
             Wait::Plain(batch) => (None, batch.is_whole()),
         };
         let outcome = match wait {
-            Wait::Numbered(batch) => self.numbered.wait_for(*batch, &topic, cx).await?,
-            Wait::Plain(batch) => self.plain.wait_for(batch, cx).await?,
+            Wait::Numbered(batch) => self.numbered.wait_for(batch, topic, cx).await?,
+            Wait::Plain(batch) => Box::pin(self.plain.wait_for(batch.take(), cx)).await?,
         };
         if outcome == Err(AppendError::Unclaimed) {
-            session.claims.on_native_producers(&topic);
+            session.claims.on_native_producers(topic);
             session.forget(&topic.stream.name);
         }
         let (gaps, slot) = (|| lock(&cx.connection.key_seq_gaps), (topic.stream.id, slot));

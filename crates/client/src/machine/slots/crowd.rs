@@ -46,7 +46,11 @@ impl Crowd {
             self.count_ends_at = now + ACK_TIMEOUT;
             self.counted.clear();
         }
-        if self.waiting_bytes >= FULL_BYTES { now } else { self.sent_at + self.gap }
+        if self.is_full() { now } else { self.sent_at + self.gap }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.waiting_bytes >= FULL_BYTES
     }
 
     pub fn on_sent(&mut self, now: Instant) {

@@ -4,9 +4,9 @@
 //! failed here, or is on its way to a deleted topic of the same name, the slot would be left without it. And some producers take
 //! a later batch's ack for an earlier one's too. So the later batch says that it follows another, and such a slot refuses it.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use tidelog_protocol::wire::Sequence;
 use tidelog_protocol::{FastMap, Fingerprint, Instant};
 
@@ -40,7 +40,7 @@ pub(super) struct Holes {
     /// Each producer's first failed batch in each place.
     firsts: FastMap<(Place, u64), Hole>,
     /// Each producer's unsettled batches in each place, in the order in which they came.
-    unsettled: FastMap<(Place, u64), VecDeque<Sequence>>,
+    unsettled: FastMap<(Place, u64), SmallVec<[Sequence; 1]>>,
     /// Counts lives.
     age: u64,
     /// The last age in which there were too many to remember.
@@ -68,14 +68,16 @@ impl Holes {
     /// A claim has no records, and is nobody's.
     pub fn on_queued(&mut self, place: Place, sequence: Sequence, count: u32) {
         if sequence.is_issued() && count > 0 {
-            self.unsettled.entry((place, sequence.producer)).or_default().push_back(sequence);
+            self.unsettled.entry((place, sequence.producer)).or_default().push(sequence);
         }
     }
 
     pub fn on_settled(&mut self, place: Place, sequence: Sequence, count: u32) {
         let key = (place, sequence.producer);
         if let Some(unsettled) = self.unsettled.get_mut(&key).filter(|_| count > 0) {
-            unsettled.iter().position(|it| *it == sequence).and_then(|at| unsettled.remove(at));
+            if let Some(at) = unsettled.iter().position(|it| *it == sequence) {
+                unsettled.remove(at);
+            }
             if unsettled.is_empty() {
                 self.unsettled.remove(&key);
             }
@@ -120,6 +122,8 @@ impl Holes {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use tidelog_protocol::{KeyHash, Partitioner, Record, Slots, StreamId};
 
     use super::super::queue::{Outcomes, Queue};

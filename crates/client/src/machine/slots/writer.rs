@@ -41,6 +41,8 @@ pub struct SlotWriter<T> {
     /// The queues that may have something to send.
     listed: VecDeque<QueueId>,
     crowd: Crowd,
+    /// Its last turn left batches to gather, and asked for another when they are due.
+    has_send_scheduled: bool,
     outcomes: Outcomes<T>,
     buffer_bytes: usize,
     /// No queue has a probe to send before this, and no batch's deadline is before that.
@@ -117,6 +119,7 @@ impl<T> SlotWriter<T> {
             last_queue: 0,
             listed: VecDeque::new(),
             crowd: Crowd::default(),
+            has_send_scheduled: false,
             outcomes: Outcomes { answers: VecDeque::new(), held_bytes: 0, holes: Holes::default() },
             buffer_bytes,
             probe_at: Instant::NEVER,
@@ -294,6 +297,14 @@ impl<T> SlotWriter<T> {
     /// For calls that are to share its connection.
     pub fn endpoints(&mut self) -> &mut Endpoints {
         &mut self.endpoints
+    }
+
+    /// Whether all that has been submitted can wait for the turn that it has asked for.
+    pub fn is_gathering(&self) -> bool {
+        self.has_send_scheduled
+            && !self.crowd.is_full()
+            && self.unresolved.is_empty()
+            && self.outcomes.answers.is_empty()
     }
 
     /// Whether callers should wait before they submit more.
@@ -574,6 +585,7 @@ impl<T> Endpoint for SlotWriter<T> {
     }
 
     fn turn(&mut self, Now { instant: now, .. }: Now, net: &mut dyn Network) -> Instant {
+        self.has_send_scheduled = false;
         self.outcomes.holes.set_time(now);
         self.take_routes();
         let may_sweep = now >= self.may_sweep_at;
@@ -596,6 +608,7 @@ impl<T> Endpoint for SlotWriter<T> {
             self.probe(now, entry, &mut frames, net);
         }
         let mut send_at = self.crowd.send_at(now);
+        self.has_send_scheduled = send_at > now && !self.listed.is_empty();
         if send_at <= now && !self.listed.is_empty() {
             self.send(now, entry, &mut frames, net);
             self.crowd.on_sent(now);

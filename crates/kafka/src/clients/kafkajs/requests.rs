@@ -86,7 +86,7 @@ impl Judged {
             stalls.insist();
         }
         if has_failed || self.is_keyless {
-            stalls.before_answer(turn, || cx.connection.plain.stay.is_reading()).await;
+            Box::pin(stalls.before_answer(turn, || cx.connection.plain.stay.is_reading())).await;
         }
         if !has_failed {
             stalls.on_saved(turn);

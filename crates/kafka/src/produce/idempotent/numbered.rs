@@ -176,12 +176,14 @@ impl Outcomes {
     /// The outer error is one that needs no more thought.
     pub async fn wait_for(
         &mut self,
-        Numbered { appending, slot, sequence, library, since, print, caution, sums }: Numbered,
+        batch: &mut Numbered,
         topic: &Topic,
         Context { session, connection, .. }: &Context,
     ) -> Result<std::result::Result<u64, AppendError>> {
-        let (outcome, slot_id, producer) = (appending.await, (topic.stream.id, slot), sequence.producer);
-        if let Some(sums) = sums {
+        let outcome = (&mut batch.appending).await;
+        let Numbered { slot, sequence, library, since, print, caution, .. } = *batch;
+        let (slot_id, producer) = ((topic.stream.id, slot), sequence.producer);
+        if let Some(sums) = batch.sums.take() {
             lock(&connection.idempotent.equal_records).on_answer((slot_id, sequence), sums, &outcome);
         }
         let fate = match outcome {

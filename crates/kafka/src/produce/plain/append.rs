@@ -31,6 +31,8 @@ enum Wait {
     /// Since when, and its overtime.
     Kept(Kept, Instant, Duration),
     Refused(Error, Kept),
+    /// It is being waited for elsewhere.
+    Taken,
 }
 
 impl Queued {
@@ -41,6 +43,10 @@ impl Queued {
             Wait::Kept(kept, ..) if self.has_strays => kept.fate(),
             _ => None,
         }
+    }
+
+    pub fn take(&mut self) -> Self {
+        std::mem::replace(self, Self { wait: Wait::Taken, has_strays: false })
     }
 
     pub fn is_refused(&self) -> bool {
@@ -55,7 +61,7 @@ impl Queued {
     pub fn into_kept(self) -> Option<Kept> {
         match self.wait {
             Wait::Kept(kept, ..) | Wait::Refused(_, kept) => Some(kept),
-            Wait::Unnumbered(..) => None,
+            Wait::Unnumbered(..) | Wait::Taken => None,
         }
     }
 }
@@ -167,6 +173,7 @@ impl Outcomes {
                 self.expected.push(kept);
                 return Err(error);
             }
+            Wait::Taken => unreachable!("a batch is waited for once"),
         })
     }
 

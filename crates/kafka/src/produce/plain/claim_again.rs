@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use super::pieces::queue_pieces;
 use crate::context::Context;
 use crate::lock;
-use crate::produce::queue::{Parts, Queued, Wait};
+use crate::produce::queue::{Queued, QueuedSlots, Wait};
 use crate::produce::sender::{LONGEST_TIMEOUT, Sender};
 
 /// A batch is refused once when native producers come, and once more if its node has yet to hear of a loss.
@@ -25,7 +25,7 @@ const MAX_CLAIMS: usize = 3;
 pub(crate) async fn claim_again(
     cx: &Context,
     written: &[TopicProduceData],
-    queued: &mut [(TopicName, Vec<(i32, Parts)>)],
+    queued: &mut [(TopicName, QueuedSlots)],
     sender: Sender,
 ) {
     let Context { session, connection, .. } = cx;
@@ -62,7 +62,7 @@ pub(crate) async fn claim_again(
     }
 }
 
-pub(crate) fn is_any_refusable(queued: &[(TopicName, Vec<(i32, Parts)>)]) -> bool {
+pub(crate) fn is_any_refusable(queued: &[(TopicName, QueuedSlots)]) -> bool {
     let slots = queued.iter().flat_map(|(_, slots)| slots);
     slots.flat_map(|(_, parts)| parts).flatten().any(|it| fate_if_refusable(it).is_some())
 }

@@ -2,6 +2,7 @@
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_request::PartitionProduceData;
+use smallvec::smallvec;
 
 use crate::clients::table::Quirk;
 use crate::context::Context;
@@ -23,13 +24,13 @@ pub(crate) async fn queue_pieces(
     let whole = whole.map(|it| place.1.as_ref().map_or(it, |topic| it.within(topic.bounds())));
     let would_split = sender.will_retry_unchanged && cx.client_has(Quirk::SplitsLargeBatches);
     let Some(divisible) = whole.ok().filter(|it| would_split && it.sequence.is_none() && it.count > 1) else {
-        return vec![queue(cx, place, (slot, whole), sender).await];
+        return smallvec![queue(cx, place, (slot, whole), sender).await];
     };
     let mut parts = match divisible.needs_pieces() {
         true => Box::pin(queue_each(cx, place, (slot, divisible), sender))
             .await
-            .unwrap_or_else(|it| vec![Err(it)]),
-        false => vec![queue(cx, place, (slot, whole), sender).await],
+            .unwrap_or_else(|it| smallvec![Err(it)]),
+        false => smallvec![queue(cx, place, (slot, whole), sender).await],
     };
     // It would split it, and later batches would pass it. This error it takes for final.
     let errors = parts.iter_mut().filter_map(|it| it.as_mut().err());

@@ -203,6 +203,7 @@ fn kafka(service: Arc<tidelog_kafka::Service>) -> KafkaService {
             census: node.census.clone(),
             meters_of: Box::new(move |id| metered.meters_of(id)),
             is_cut_off: Box::new(move || watched.is_cut_off()),
+            consumer_threads: node.consumer_threads.clone(),
         };
         let brokers = Box::new(move || Box::pin(node.clone().brokers()) as _);
         Box::pin(service.clone().serve(input, output, peer, (brokers, begin_write, standing), |id| {

@@ -103,7 +103,7 @@ impl Keeper {
         self.has_retried || !self.has_given_up
     }
 
-    fn sweep(&mut self) {
+    pub fn sweep(&mut self) {
         if self.swept_at.elapsed() >= REQUEST_TIMEOUT {
             let now = self.now();
             self.slots.values_mut().for_each(|it| it.retries.expire(now));
@@ -258,14 +258,19 @@ fn has_failed(record: &Queued<Fate>) -> bool {
     matches!(record.batch.1.clone().now_or_never(), Some(Err(_)))
 }
 
-/// Does something during which the connection is not read.
+/// Does something during which the connection is not read. It seldom waits, and otherwise needs no reading of the clock.
 pub(crate) async fn unheard<T>(keeper: &Mutex<Keeper>, work: impl Future<Output = T>) -> T {
-    lock(keeper).hearing.stop(Instant::now());
-    let result = work.await;
-    let mut keeper = lock(keeper);
-    keeper.hearing.start(Instant::now());
-    keeper.sweep();
-    result
+    let (mut work, mut is_deaf) = (std::pin::pin!(work), false);
+    std::future::poll_fn(|cx| {
+        let polled = work.as_mut().poll(cx);
+        match (std::mem::replace(&mut is_deaf, polled.is_pending()), is_deaf) {
+            (false, true) => lock(keeper).hearing.stop(Instant::now()),
+            (true, false) => lock(keeper).hearing.start(Instant::now()),
+            _ => {}
+        }
+        polled
+    })
+    .await
 }
 
 /// A connection that has fallen silent must give its memory back too.
