@@ -89,6 +89,7 @@ impl Appender {
         state.producers.warm(batches.iter().map(|(_, batch)| batch.producer));
         let records = batches.iter().flat_map(|(_, batch)| Records(batch.records).flatten());
         state.keys.warm(records.filter_map(|(record, _)| record.key_seq.and(Some(record.key))));
+        spec.hash.slots().inspect(|slots| state.slots.warm(*slots, batches.iter().map(|(_, batch)| batch)));
         let mut acks = WriteAcks::with_capacity(spec.id, batches.len());
         let mut refusals = WriteAcks::with_capacity(spec.id, 0);
         for (conn, batch) in &batches {

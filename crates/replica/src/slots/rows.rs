@@ -5,9 +5,11 @@ use std::hash::BuildHasher;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use serde::{Deserialize, Serialize, Serializer};
-use tidelog_protocol::KeyedHasher;
+use smallvec::SmallVec;
+use tidelog_protocol::{KeyedHasher, prefetch};
 
 use super::row::{PackedRow, RowKey};
+use crate::places::LOOKUPS_AT_ONCE;
 
 /// A row keeps its place for as long as none is removed.
 #[derive(Debug, Default, Deserialize)]
@@ -28,6 +30,14 @@ impl Rows {
     pub fn get(&self, key: RowKey) -> Option<&PackedRow> {
         let row_at = |place: &u32| &self.rows[*place as usize];
         self.index.find(self.hasher.hash_one(key), |place| row_at(place).key() == key).map(row_at)
+    }
+
+    /// Starts loading these rows. A lookup misses the cache three times in a row, but those of many keys can overlap.
+    pub fn warm(&self, keys: impl Iterator<Item = RowKey>) {
+        let hashes = SmallVec::<[_; LOOKUPS_AT_ONCE]>::from_iter(keys.map(|key| self.hasher.hash_one(key)));
+        for place in hashes.into_iter().filter_map(|hash| self.index.find(hash, |_| true)) {
+            prefetch(&self.rows[*place as usize]);
+        }
     }
 
     /// Adds a row, in place of any that has its key. Returns its place.

@@ -4,8 +4,8 @@ use std::cell::OnceCell;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::{Jump, Sequence, SlotEnds, SlotLedger};
-use tidelog_protocol::{HashRange, KeyHash, Offset, Timestamp, marks};
+use tidelog_protocol::wire::{Batch, Jump, Sequence, SlotEnds, SlotLedger};
+use tidelog_protocol::{HashRange, KeyHash, Offset, Records, Slots, Timestamp, marks};
 
 use super::after_loss::Refused;
 use super::checks::{Logged, Taken};
@@ -123,6 +123,14 @@ impl SlotTable {
         self.rows.get(key).map(PackedRow::unpack)
     }
 
+    /// Starts loading the rows by which these batches will be judged.
+    pub fn warm<'a>(&self, slots: Slots, batches: impl Iterator<Item = &'a Batch<'a>>) {
+        self.rows.warm(batches.filter_map(|batch| {
+            let (owner, (first, _)) = (batch.slot?.owner, Records(batch.records).next()?.ok()?);
+            Some((slots.of_hash(first.hash) as u16, Sequence::of(batch.producer, 0, 0).producer, owner))
+        }));
+    }
+
     /// The ends of its slots, when the partition ends at `offset`.
     pub fn ends(&self, offset: Offset) -> SlotEnds {
         let undecided = |slot| Some((slot, self.slot(slot).ledger.as_ref()?.first_undecided()?));
@@ -165,6 +173,9 @@ impl SlotTable {
             }
             self.summary.take();
         }
+        let owner_of =
+            |number| checks.batches.get(number).and_then(|it: &Logged| it.check()).map_or(0, |it| it.owner);
+        self.rows.warm(batches.iter().enumerate().map(|(number, it)| (it.key.0, it.key.1, owner_of(number))));
         for (number, batch) in batches.into_iter().enumerate() {
             let ((slot, producer), check) = (batch.key, checks.batches.get(number).and_then(|it| it.check()));
             let key = (slot, producer, check.map_or(0, |it| it.owner));
