@@ -33,7 +33,9 @@ pub(crate) async fn receive(
 ) -> Result<(Bytes, Space)> {
     let (mut body, mut arrived, mut pace) = (Vec::new(), Vec::new(), Pace::new(rooms));
     while length > READ_BUFFER_BYTES && body.len() < length {
-        let step = body.len().max(READ_BUFFER_BYTES).min(length - body.len());
+        // Each step moves what has come. So while most of the room is free, the client is taken at its word.
+        let is_roomy = rooms.arriving.free_bytes() >= length + rooms.arriving.bytes() / 4 * 3;
+        let step = if is_roomy { length } else { body.len().max(READ_BUFFER_BYTES) }.min(length - body.len());
         let Some(space) = rooms.arriving.try_reserve(step) else { break };
         arrived.push(space);
         pace.read(input, &mut body, step).await?;

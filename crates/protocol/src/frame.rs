@@ -45,7 +45,12 @@ pub fn write_with(out: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
     let start = out.len();
     out.extend_from_slice(&[0; HEADER_BYTES]);
     fill(out);
-    let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
+    seal(&mut out[start..]);
+}
+
+/// Fills in the header of a frame whose body is in place.
+pub(crate) fn seal(frame: &mut [u8]) {
+    let (header, body) = frame.split_at_mut(HEADER_BYTES);
     header.copy_from_slice(&header_for(body.len(), codec::checksum(body)));
 }
 

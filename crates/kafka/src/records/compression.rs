@@ -3,12 +3,15 @@
 //! Decompression's time is bounded as well as its size. A block of gzip or zstd may take a few bytes and give none, and yet cost microseconds for its tables.
 
 use std::borrow::Cow;
+use std::cell::RefCell;
 use std::io::{self, Cursor, Read, Write};
 
 use bytes::Buf;
 use kafka_protocol::ResponseError::{self, CorruptMessage, MessageTooLarge, UnsupportedCompressionType};
 use miniz_oxide::inflate::TINFLStatus;
 use miniz_oxide::inflate::core::{self as inflate, DecompressorOxide, inflate_flags};
+use zstd::zstd_safe::DCtx;
+use zstd::zstd_safe::zstd_sys::ZSTD_ErrorCode::ZSTD_error_dstSize_tooSmall;
 
 /// No batch that can be stored is larger.
 pub(super) const MAX_BYTES: usize = 4 << 20;
@@ -55,8 +58,7 @@ pub(super) fn decompress(codec: i16, bytes: &[u8]) -> Result<Cow<'_, [u8]>, Resp
         1 => gzip(bytes),
         2 => snappy(bytes),
         3 => read(lz4_flex::frame::FrameDecoder::new(bytes)),
-        4 if count_zstd_blocks(bytes).ok_or(CorruptMessage)? > MAX_BLOCKS => Err(MessageTooLarge),
-        4 => read(zstd::Decoder::with_buffer(bytes).map_err(|_| CorruptMessage)?),
+        4 => unzstd(bytes),
         _ => Err(UnsupportedCompressionType),
     };
     records.map(Cow::from)
@@ -163,6 +165,22 @@ fn gzip(mut bytes: &[u8]) -> Result<Vec<u8>, ResponseError> {
     }
     records.truncate(end);
     Ok(records)
+}
+
+/// In one pass, which needs no window of its own to copy out of.
+fn unzstd(bytes: &[u8]) -> Result<Vec<u8>, ResponseError> {
+    const BLOCK_BYTES: usize = 128 << 10;
+    thread_local!(static DECODER: RefCell<DCtx<'static>> = RefCell::new(DCtx::create()));
+    let blocks = count_zstd_blocks(bytes).filter(|count| *count > 0).ok_or(CorruptMessage)?;
+    if blocks > MAX_BLOCKS {
+        return Err(MessageTooLarge);
+    }
+    let mut records = Vec::with_capacity(MAX_BYTES.min(blocks * BLOCK_BYTES));
+    match DECODER.with_borrow_mut(|decoder| decoder.decompress(&mut records, bytes)) {
+        Ok(_) => Ok(records),
+        Err(code) if code.wrapping_neg() == ZSTD_error_dstSize_tooSmall as usize => Err(MessageTooLarge),
+        Err(_) => Err(CorruptMessage),
+    }
 }
 
 /// By their headers, as in RFC 8878. It stops once there are too many.

@@ -47,7 +47,7 @@ pub use greeting::*;
 pub use group::*;
 pub use kin::*;
 pub use lease::LeaderTime;
-pub use packed::PackedBatches;
+pub use packed::{BatchesFrame, PackedBatches};
 pub use parts::Undecoded;
 pub use produce::*;
 pub use read::*;

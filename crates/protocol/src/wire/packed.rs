@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Batches, ClientFrame};
+use super::{Batch, Batches, ClientFrame};
 use crate::codec::{self, Malformed, put_varint};
 use crate::compression::{Sampling, padded};
 use crate::frame;
@@ -30,6 +30,37 @@ impl PackedBatches {
 fn unpack(packed: &[u8]) -> Result<Vec<u8>, Malformed> {
     let mut plain = Vec::new();
     padded::decompress(packed, MOST_BYTES, &mut plain).map(|_| plain)
+}
+
+/// A frame of batches that is built where it will be sent from.
+#[derive(Debug)]
+pub struct BatchesFrame(Vec<u8>);
+
+impl BatchesFrame {
+    /// For the header, the variant and the longest length.
+    const FRONT_BYTES: usize = frame::HEADER_BYTES + 1 + 10;
+
+    /// An empty one, with room for so many bytes of batches.
+    pub fn with_capacity(bytes: usize) -> Self {
+        let mut frame = Vec::with_capacity(Self::FRONT_BYTES + bytes);
+        frame.resize(Self::FRONT_BYTES, 0);
+        Self(frame)
+    }
+
+    /// Adds a batch, and gives the size of them all.
+    pub fn add(&mut self, batch: &Batch<'_>) -> usize {
+        batch.encode_into(&mut self.0);
+        self.0.len() - Self::FRONT_BYTES
+    }
+
+    /// The whole frame, for [`send_bytes`](crate::net::Network::send_bytes).
+    pub fn finish(mut self) -> Bytes {
+        let label = codec::encode(&(PRODUCE, self.0.len() - Self::FRONT_BYTES));
+        let start = Self::FRONT_BYTES - label.len() - frame::HEADER_BYTES;
+        self.0[start + frame::HEADER_BYTES..Self::FRONT_BYTES].copy_from_slice(&label);
+        frame::seal(&mut self.0[start..]);
+        Bytes::from(self.0).slice(start..)
+    }
 }
 
 /// Frames of batches are the commonest, so these write and read them with no copy in between.

@@ -49,6 +49,10 @@ impl Crowd {
         if self.is_full() { now } else { self.sent_at + self.gap }
     }
 
+    pub fn waiting_bytes(&self) -> usize {
+        self.waiting_bytes
+    }
+
     pub fn is_full(&self) -> bool {
         self.waiting_bytes >= FULL_BYTES
     }

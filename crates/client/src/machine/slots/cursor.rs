@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use tidelog_protocol::timing::BACKOFF;
 use tidelog_protocol::wire::Jump;
-use tidelog_protocol::{Instant, Offset, Page, PageWriter, SavedRecord, Slots};
+use tidelog_protocol::{Instant, Offset, Page, PageWriter, Record, SavedRecord, Slots};
 
 use super::ends::SlotEnd;
 use super::isolation::{Hidden, Isolation};
@@ -17,6 +17,8 @@ use super::{FetchError, SearchId};
 
 /// A fetch takes whole runs, so it can overshoot its limit by this much and a record. The gateway cuts it to size.
 const RUN_BYTES: usize = 16 << 10;
+/// More than a page usually has for a record beside its key, value and headers.
+const FRAMING_BYTES: usize = 64;
 
 /// Where a cursor's next records will come from.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -185,13 +187,14 @@ impl Cursor {
         }
     }
 
-    /// Takes the slot's next record, and says by how many bytes it has grown. `scratch` is only for its memory.
-    pub fn push(&mut self, saved: &SavedRecord<'_>, scratch: &mut Vec<u8>) -> usize {
+    /// Takes the slot's next record, and says by how many bytes it has grown.
+    pub fn push(&mut self, saved: &SavedRecord<'_>) -> usize {
         self.nothing_below = self.nothing_below.max(saved.offset + 1);
         let Some(slot_offset) = saved.record.slot_offset.filter(|it| *it >= self.offsets.end) else {
             return 0;
         };
-        if self.open.as_ref().is_some_and(|(_, page, _)| page.bytes() >= RUN_BYTES) {
+        let is_full = self.open.as_ref().is_some_and(|(_, page, _)| page.bytes() >= RUN_BYTES);
+        if is_full {
             self.close_run();
         }
         (self.looked_at, self.gap_due_at) = (saved.offset, self.fetched_at);
@@ -201,13 +204,15 @@ impl Cursor {
                 self.isolation.on_record(doubt, outcome);
             }
         }
-        scratch.clear();
-        saved.record.encode_into(scratch);
         let (run, page, next) = self.open.get_or_insert_with(|| {
-            (slot_offset..slot_offset, PageWriter::new(saved.offset, scratch.len() + 16), 0)
+            let Record { key, value, headers, .. } = saved.record;
+            let own_bytes = key.len() + value.len() + headers.encoded().len() + FRAMING_BYTES;
+            // A run that follows a full one is likely to fill too, and growing would copy it.
+            let capacity = own_bytes + if is_full && own_bytes < RUN_BYTES { RUN_BYTES } else { 0 };
+            (slot_offset..slot_offset, PageWriter::new(saved.offset, capacity), 0)
         });
         let before = page.bytes();
-        page.push(saved.offset, saved.saved_at, scratch);
+        page.push_saved(saved);
         self.unread_bytes += page.bytes() - before;
         (run.end, *next, self.offsets.end) = (slot_offset + 1, saved.offset + 1, slot_offset + 1);
         page.bytes() - before
@@ -282,7 +287,7 @@ impl Cursor {
 
 #[cfg(test)]
 mod tests {
-    use tidelog_protocol::{KeyHash, Record, Timestamp};
+    use tidelog_protocol::{KeyHash, Timestamp};
 
     use super::*;
 
@@ -290,8 +295,7 @@ mod tests {
         let mut cursor = Cursor::new(Instant(0), 0, None);
         for &number in slot_offsets {
             let record = Record { slot_offset: Some(number), ..Record::new(KeyHash(0), b"van", b"") };
-            cursor
-                .push(&SavedRecord { offset: 10 * number, saved_at: Timestamp(0), record }, &mut Vec::new());
+            cursor.push(&SavedRecord { offset: 10 * number, saved_at: Timestamp(0), record });
         }
         cursor
     }

@@ -121,7 +121,7 @@ impl Overtaking {
         ends: &Ends,
         endpoints: &mut Endpoints,
     ) -> usize {
-        let (mut bytes, mut scratch, mut lost) = (0, Vec::new(), BTreeSet::new());
+        let (mut bytes, mut lost) = (0, BTreeSet::new());
         while bytes < room_bytes
             && let Some(records) = self.walk.poll()
         {
@@ -135,7 +135,7 @@ impl Overtaking {
                 if cursor.nothing_below < from && saved.record.slot_offset > Some(cursor.offsets.end) {
                     lost.insert(slot);
                 } else {
-                    bytes += cursor.push(&saved, &mut scratch);
+                    bytes += cursor.push(&saved);
                 }
             }
         }

@@ -354,7 +354,7 @@ impl SlotReader {
     }
 
     fn deal_records(&mut self, max_bytes: usize) -> bool {
-        let (mut bytes, mut scratch) = (self.unread_bytes(), Vec::new());
+        let mut bytes = self.unread_bytes();
         // Records that overtake have room of their own, since the backlog's keep the rest full.
         let room_bytes = (max_bytes + self.buffer_bytes).saturating_sub(bytes);
         bytes += self.overtaking.deal(&mut self.cursors, room_bytes, &self.ends, &mut self.endpoints);
@@ -362,7 +362,7 @@ impl SlotReader {
             let Some(records) = self.walk.poll() else { return true };
             for saved in records.iter() {
                 if let Some(cursor) = self.cursors.get_mut(&self.slots.of_hash(saved.record.hash)) {
-                    let added = cursor.push(&saved, &mut scratch);
+                    let added = cursor.push(&saved);
                     self.overtaking.on_dealt(added);
                     bytes += added;
                 }

@@ -8,8 +8,8 @@ use rand::Rng;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::{ACK_TIMEOUT, POLL, RECENT};
 use tidelog_protocol::wire::{
-    Ack, AckStatus, Acks, Batch, Batches, ClaimStep, ClientFrame, NodeFrame, Refusal, Sequence, SlotAppend,
-    SlotCall, SlotHeader, Tag,
+    Ack, AckStatus, Acks, Batch, BatchesFrame, ClaimStep, NodeFrame, Refusal, Sequence, SlotAppend, SlotCall,
+    SlotHeader, Tag,
 };
 use tidelog_protocol::{FastMap, Instant, KeyHash, Now, PartitionId, ProducerId, Slots, Stream, StreamId};
 
@@ -23,6 +23,8 @@ use crate::machine::Endpoints;
 
 /// A frame is sent once it is this big.
 const FRAME_BYTES: usize = 256 << 10;
+/// More than a batch usually has before its records.
+const BATCH_HEAD_BYTES: usize = 96;
 /// Behind more than this, batches wait in their queues, where they can still be rerouted or given up.
 const MAX_BACKLOG_BYTES: usize = 1 << 20;
 /// Calls are queued as one producer's, so that they are settled in order.
@@ -88,23 +90,28 @@ impl Subject {
 }
 
 /// Encoded batches that have yet to be sent, for the entry node and for any detours.
-#[derive(Default)]
-struct Frames(Vec<(ConnId, Vec<u8>)>);
+struct Frames {
+    open: Vec<(ConnId, BatchesFrame)>,
+    /// About what this turn has yet to add. A frame that had to grow would be copied.
+    expected_bytes: usize,
+}
 
 impl Frames {
     fn add(&mut self, conn: ConnId, batch: &Batch<'_>, net: &mut dyn Network) {
-        let place = self.0.iter().position(|(other, _)| *other == conn).unwrap_or_else(|| {
-            self.0.push((conn, Vec::new()));
-            self.0.len() - 1
+        let bytes = BATCH_HEAD_BYTES + batch.records.len();
+        let place = self.open.iter().position(|(other, _)| *other == conn).unwrap_or_else(|| {
+            let most_bytes = if bytes < FRAME_BYTES { FRAME_BYTES + 2 * bytes } else { bytes };
+            self.open.push((conn, BatchesFrame::with_capacity(self.expected_bytes.clamp(bytes, most_bytes))));
+            self.open.len() - 1
         });
-        batch.encode_into(&mut self.0[place].1);
-        if self.0[place].1.len() >= FRAME_BYTES {
+        self.expected_bytes = self.expected_bytes.saturating_sub(bytes);
+        if self.open[place].1.add(batch) >= FRAME_BYTES {
             self.send(net);
         }
     }
 
     fn send(&mut self, net: &mut dyn Network) {
-        self.0.drain(..).for_each(|(conn, it)| net.send(conn, &ClientFrame::Produce(Batches(it.into()))));
+        self.open.drain(..).for_each(|(conn, frame)| net.send_bytes(conn, frame.finish()));
     }
 }
 
@@ -261,7 +268,9 @@ impl<T> SlotWriter<T> {
         let sender = batch.sender.as_ref().map_or(0, |sender| sender.id());
         match batch.call {
             Some(_) => self.crowd.on_call(),
-            None => self.crowd.on_batch(sequence.map_or(sender, |it| it.producer), batch.encoded.len()),
+            None => self
+                .crowd
+                .on_batch(sequence.map_or(sender, |it| it.producer), BATCH_HEAD_BYTES + batch.encoded.len()),
         }
         let topic = self.topics.entry(stream.id).or_insert_with(|| {
             let mut routing = Routing::new(stream);
@@ -602,7 +611,7 @@ impl<T> Endpoint for SlotWriter<T> {
             self.queues.values_mut().for_each(|queue| queue.probe_now(now));
             self.probe_at = now;
         }
-        let mut frames = Frames::default();
+        let mut frames = Frames { open: Vec::new(), expected_bytes: self.crowd.waiting_bytes() };
         if may_sweep && self.probe_at <= now {
             self.may_sweep_at = now + POLL;
             self.probe(now, entry, &mut frames, net);
