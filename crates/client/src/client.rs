@@ -5,6 +5,7 @@ use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use rand::SeedableRng;
+use tidelog_protocol::pipe::PipeListener;
 use tidelog_protocol::{Address, Random};
 use tidelog_security::Credentials;
 
@@ -42,6 +43,8 @@ pub struct Client {
     on_warning: OnWarning,
     home: SharedHome,
     pub(crate) on_connect: Option<OnConnect>,
+    /// The node whose process it is in, by the address that others dial.
+    pub(crate) own_node: Option<Arc<(Address, PipeListener)>>,
 }
 
 impl Client {
@@ -61,6 +64,7 @@ impl Client {
             on_warning: once(|warning| tracing::warn!("{warning}")),
             home: SharedHome::default(),
             on_connect: None,
+            own_node: None,
         })
     }
 
@@ -95,6 +99,13 @@ impl Client {
     #[must_use]
     pub fn pinned(self) -> Self {
         Self { is_pinned: true, ..self }
+    }
+
+    /// The same client, for a service within the node that others dial at `address`. That is always its entry node, and is reached
+    /// through `pipes`. It must have a client's credentials, if any, since a pipe has no handshake to show a node's.
+    #[must_use]
+    pub fn within_node(&self, address: &Address, pipes: PipeListener) -> Self {
+        Self { own_node: Some(Arc::new((address.clone(), pipes))), ..self.of_node(address) }
     }
 
     /// The same client, which asks only this node.

@@ -8,6 +8,7 @@ pub mod frame_buffer;
 pub mod inbox;
 pub mod marks;
 pub mod net;
+pub mod pipe;
 pub mod timing;
 pub mod wire;
 pub mod work;

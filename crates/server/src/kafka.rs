@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tidelog_flow::{Census, Meters, Quotas};
 use tidelog_node::Node;
+use tidelog_protocol::pipe::PipeListener;
 use tidelog_protocol::timing::{BACKOFF, POLL, RETRY};
 use tidelog_protocol::wire::GREETING_TIME;
 use tidelog_protocol::{Brokers, CredentialId};
@@ -48,11 +49,17 @@ pub struct KafkaService {
     pub serve: Arc<dyn Fn(KafkaConnection) -> Task + Send + Sync>,
     /// Runs from when the port opens.
     pub background: Arc<dyn Fn(KafkaNode) -> Task + Send + Sync>,
+    /// Where its own clients dial this node.
+    pub pipes: PipeListener,
 }
 
 impl Default for KafkaService {
     fn default() -> Self {
-        Self { serve: Arc::new(|_| Box::pin(async {})), background: Arc::new(|_| Box::pin(async {})) }
+        Self {
+            serve: Arc::new(|_| Box::pin(async {})),
+            background: Arc::new(|_| Box::pin(async {})),
+            pipes: PipeListener::default(),
+        }
     }
 }
 

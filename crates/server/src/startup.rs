@@ -105,6 +105,7 @@ pub fn run(
     let quotas = tidelog_flow::Quotas::default();
     let census = tidelog_flow::Census::default();
     let metering = ((quotas.clone(), clock.start), census.clone());
+    sockets.listen_for_pipes(kafka_service.pipes.clone())?;
     let serve_kafka = |socket| {
         kafka::start(socket, connections, identity, kafka_service, NodeHandle(mailbox.clone()), metering)
     };

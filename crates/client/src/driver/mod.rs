@@ -6,6 +6,7 @@
 #![allow(clippy::disallowed_methods, reason = "this is the shell, whose job is the real clock")]
 
 pub(crate) mod dial;
+mod piped;
 mod sockets;
 
 use std::fmt;
@@ -59,10 +60,7 @@ impl<E: Endpoint + Send + 'static> Driver<E> {
     pub(crate) fn spawn_with_ending(client: &Client, machine: E, end: fn(&mut E)) -> Self {
         let state = Mutex::new(State { machine, sleeper: None, abandoned: false });
         let shared = Arc::new(Shared { state, turned: Notify::new() });
-        tokio::spawn(run(
-            Task { shared: shared.clone(), end },
-            Sockets::new(client.options().credentials.clone(), client.on_connect.clone()),
-        ));
+        tokio::spawn(run(Task { shared: shared.clone(), end }, Sockets::new(client)));
         Self { owner: Arc::new(Owner(shared.clone())), shared }
     }
 }

@@ -3,11 +3,14 @@
 use std::cell::RefCell;
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use bytes::Bytes;
 use smallvec::SmallVec;
 use tidelog_protocol::inbox::{Frames, Inbox};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
+use tidelog_protocol::pipe::PipeListener;
 use tidelog_protocol::wire::NodeFrame;
 use tidelog_protocol::{Address, Now, codec, prefetch_all};
 use tidelog_security::Credentials;
@@ -15,8 +18,9 @@ use tokio::io::ReadBuf;
 use tokio::sync::Semaphore;
 
 use super::dial::{Duplex, ORDINARY, OnConnect, Pipe, URGENT, dial};
+use super::piped::Piped;
 use super::{Shared, now};
-use crate::scratch;
+use crate::{Client, scratch};
 
 const READ_BYTES: usize = 256 << 10;
 /// One busy connection must not keep the machine from its turn.
@@ -32,6 +36,7 @@ thread_local! {
 pub(super) struct Sockets {
     credentials: Option<Credentials>,
     on_connect: Option<OnConnect>,
+    own_node: Option<Arc<(Address, PipeListener)>>,
     next_id: u64,
     open: Open,
     /// Closed by the machine, and owed one last write.
@@ -76,13 +81,15 @@ type Dial = Pin<Box<dyn Future<Output = io::Result<Pipe>> + Send>>;
 enum Stream {
     Dialling(Dial),
     Connected(Pipe),
+    Piped(Box<Piped>),
     /// The machine has yet to be told.
     Failed,
 }
 
 impl Sockets {
-    pub fn new(credentials: Option<Credentials>, on_connect: Option<OnConnect>) -> Self {
-        Self { credentials, on_connect, ..Self::default() }
+    pub fn new(client: &Client) -> Self {
+        let (credentials, on_connect) = (client.options().credentials.clone(), client.on_connect.clone());
+        Self { credentials, on_connect, own_node: client.own_node.clone(), ..Self::default() }
     }
 
     /// Hands the machine all that has arrived, and tells it of connections that have failed.
@@ -134,12 +141,16 @@ impl Sockets {
     fn dial_from(&mut self, queue: &'static Semaphore, address: &Address) -> ConnId {
         self.next_id += 1;
         let conn = ConnId(self.next_id);
-        let stream = Stream::Dialling(Box::pin(dial(
-            address.clone(),
-            self.credentials.clone(),
-            self.on_connect.clone(),
-            queue,
-        )));
+        let stream = match self.own_node.as_deref() {
+            Some((own, pipes)) if own == address => Piped::dial(pipes, self.credentials.as_ref())
+                .map_or(Stream::Failed, |it| Stream::Piped(it.into())),
+            _ => Stream::Dialling(Box::pin(dial(
+                address.clone(),
+                self.credentials.clone(),
+                self.on_connect.clone(),
+                queue,
+            ))),
+        };
         self.open.0.push((conn, Socket { stream, inbox: Inbox::default(), outbox: Vec::new(), written: 0 }));
         conn
     }
@@ -151,13 +162,23 @@ impl Sockets {
         cx: &mut Context<'_>,
         shared: &Shared<E>,
     ) -> io::Result<()> {
-        for _ in 0..READS_PER_TURN {
+        let mut spent_bytes = 0;
+        while spent_bytes < READS_PER_TURN * READ_BYTES {
             let Some(socket) = self.open.get_mut(conn) else { return Ok(()) };
-            let Poll::Ready(length) = socket.read(scratch, cx)? else { return Ok(()) };
+            let piece;
+            let (bytes, cost) = if let Stream::Piped(piped) = &mut socket.stream {
+                let Poll::Ready(taken) = piped.read()? else { return Ok(()) };
+                piece = taken;
+                (&piece[..], piece.len())
+            } else {
+                let Poll::Ready(length) = socket.read(scratch, cx)? else { return Ok(()) };
+                (&scratch[..length], READ_BYTES)
+            };
+            spent_bytes += cost;
             let mut inbox = std::mem::take(&mut socket.inbox);
             let machine = &mut shared.lock().machine;
             let mut delivery = Delivery { now: now(), conn, machine, sockets: self };
-            inbox.feed(&scratch[..length], &mut delivery).map_err(io::Error::other)?;
+            inbox.feed(bytes, &mut delivery).map_err(io::Error::other)?;
             if inbox.held_bytes() > 0 {
                 delivery.machine.on_bytes(delivery.now, conn);
             }
@@ -191,6 +212,7 @@ impl<E: Endpoint> Frames for Delivery<'_, E> {
 impl Socket {
     fn backlog(&self) -> usize {
         self.outbox.len() - self.written
+            + if let Stream::Piped(piped) = &self.stream { piped.backlog() } else { 0 }
     }
 
     /// A few bytes that must wait, as for a dial, do not keep a large buffer from the thread's other connections.
@@ -211,6 +233,11 @@ impl Socket {
     }
 
     fn write(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if let Stream::Piped(piped) = &mut self.stream {
+            // The pipe wakes the task when a backlog has gone.
+            piped.flush(&mut self.outbox, cx);
+            return Poll::Pending;
+        }
         let mut stream = Pin::new(ready!(self.stream.connected(cx))?);
         if self.written > self.outbox.len() / 2 {
             self.outbox.drain(..std::mem::take(&mut self.written));
@@ -258,6 +285,13 @@ impl Network for Sockets {
             *outbox = scratch::take();
         }
         Some(outbox)
+    }
+
+    fn send_bytes(&mut self, conn: ConnId, bytes: Bytes) {
+        match self.open.get_mut(conn) {
+            Some(Socket { stream: Stream::Piped(piped), outbox, .. }) => piped.push(outbox, Some(bytes)),
+            _ => self.outbox(conn).into_iter().for_each(|outbox| outbox.extend_from_slice(&bytes)),
+        }
     }
 
     fn backlog(&self, conn: ConnId) -> usize {

@@ -38,8 +38,13 @@ pub(super) enum Trust {
 
 #[derive(Debug)]
 pub(super) struct Connection {
-    /// `None` while the name that was dialled is being looked up.
+    /// `None` while the name that was dialled is being looked up, and for a pipe.
     pub transport: Option<Transport>,
+    pub pipe: Option<tidelog_protocol::pipe::Pipe>,
+    /// That pipe's backlog, when it was last looked at. An event will say when it has gone.
+    pub piped_bytes: usize,
+    /// What its reads of that pipe have left unused.
+    saved_bytes: usize,
     pub party: Party,
     /// The other end is known to be in another zone.
     pub crosses_zones: bool,
@@ -77,6 +82,9 @@ impl Connection {
     pub fn new(transport: Option<Transport>, party: Party, now: Instant) -> Self {
         Self {
             transport,
+            pipe: None,
+            piped_bytes: 0,
+            saved_bytes: 0,
             party,
             crosses_zones: false,
             has_deputy: false,
@@ -100,7 +108,7 @@ impl Connection {
     }
 
     pub fn backlog(&self) -> usize {
-        self.outbox.len() + self.lent_bytes + self.encrypted_bytes
+        self.outbox.len() + self.lent_bytes + self.encrypted_bytes + self.piped_bytes
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -129,6 +137,11 @@ impl Connection {
         buffers: &'a mut ReadBuffers,
         limit: usize,
     ) -> io::Result<&'a [u8]> {
+        if let Some(pipe) = &self.pipe {
+            let received = super::pipes::read((pipe, &mut self.saved_bytes), buffers, limit)?;
+            (self.readable, self.heard_at) = (received.more, now);
+            return Ok(received.bytes);
+        }
         let transport = self.transport.as_mut().ok_or(io::ErrorKind::NotConnected)?;
         let is_direct = self.party == Party::Node && !transport.has_tls();
         let received = if is_direct && self.inbox.missing_bytes() >= DIRECT_FROM_BYTES {
@@ -166,6 +179,13 @@ impl Connection {
 
     /// Writes until the socket is full, and says how much it took.
     pub fn write(&mut self) -> io::Result<usize> {
+        if let Some(pipe) = &self.pipe {
+            let bytes = if pipe.backlog() == 0 { self.outbox.len() } else { 0 };
+            (bytes > 0).then(|| pipe.put(self.outbox.take().into_pieces()));
+            // The backlog that kept it from writing may have gone since, and that event must still bring a write.
+            self.piped_bytes = pipe.backlog().max(self.outbox.len().min(1));
+            return Ok(bytes);
+        }
         let Some(transport) = self.transport.as_ref().filter(|_| self.writable && self.lent_bytes == 0)
         else {
             return Ok(0);
@@ -204,7 +224,7 @@ mod tests {
             Token(1),
         )?;
         let mut connection = Connection::new(Some(transport), Party::Client, Instant(0));
-        let mut buffers = ReadBuffers { wire: vec![0; 4096], decrypted: Vec::new() };
+        let mut buffers = ReadBuffers { wire: vec![0; 4096], ..Default::default() };
         while connection.is_handshaking() {
             _ = client.complete_io(&mut socket);
             connection.read(Instant(0), &mut buffers, 4096)?;

@@ -18,7 +18,7 @@ mod large_frames;
 mod listener;
 mod nonblocking;
 mod outbox;
-
+mod pipes;
 mod receiving;
 mod resolver;
 mod sending;
@@ -142,7 +142,7 @@ impl Sockets {
             crowd,
             writer_threads,
             events: Events::with_capacity(EVENTS_PER_TURN),
-            buffers: ReadBuffers { wire: vec![0; READ_BYTES], decrypted: Vec::new() },
+            buffers: ReadBuffers { wire: vec![0; READ_BYTES], ..Default::default() },
             relieved: false,
             clients_polled_at: Instant(0),
             reassure_at: Instant(0),

@@ -67,6 +67,12 @@ impl Outbox {
         std::mem::replace(self, Self { last_bytes: self.open.len(), ..Self::default() })
     }
 
+    /// All of it, in order. A pipe counts only their lengths, so none keeps much more memory than that.
+    pub fn into_pieces(mut self) -> impl Iterator<Item = Bytes> {
+        self.open.shrink_to(2 * self.open.len());
+        self.closed.into_iter().chain([self.open.into()])
+    }
+
     /// Puts back what is left of that, ahead of all that has been added since.
     pub fn put_back(&mut self, mut earlier: Self) {
         earlier.close();

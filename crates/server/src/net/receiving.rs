@@ -41,6 +41,7 @@ impl Sockets {
             return;
         }
         self.door.admit(now.instant, &mut self.table, |conn| service.on_accepted(now, conn));
+        self.accept_pipes(now, service);
         self.hear_nodes(now, budget, service);
         self.hear_clients(now, budget, service);
         self.hear_greetings(now, service);

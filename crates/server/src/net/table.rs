@@ -21,6 +21,7 @@ use super::connection::{Connection, Party, Trust};
 use super::deputy::DeputyThread;
 use super::large_frames::LargeFrames;
 use super::outbox::Outbox;
+use super::pipes::{PIPES, Pipes};
 use super::resolver::Resolver;
 use super::tls::Keys;
 use super::transport::Transport;
@@ -48,6 +49,7 @@ pub(super) struct Table {
     pub traffic: Traffic,
     pub backlogs: Backlogs,
     pub deputy: DeputyThread,
+    pub pipes: Option<Pipes>,
     /// The client whose outbox was handed out last, and may have grown since.
     latest: Option<ConnId>,
     /// Each of a credential's connections holds a clone.
@@ -79,6 +81,7 @@ impl Table {
             traffic: Traffic::default(),
             backlogs: Backlogs::new(backlog_bytes),
             deputy: DeputyThread::default(),
+            pipes: None,
             latest: None,
             tokens: FastMap::default(),
         }
@@ -94,6 +97,9 @@ impl Table {
     }
 
     pub fn on_event(&mut self, event: &Event) {
+        if event.token() == PIPES {
+            return self.on_pipe_events();
+        }
         let conn = ConnId(event.token().0 as u64);
         let Some(connection) = self.open.get_mut(&conn) else { return };
         connection.hung_up |= event.is_read_closed() || event.is_error();
@@ -249,7 +255,7 @@ impl Table {
         }
     }
 
-    fn next_id(&mut self) -> ConnId {
+    pub fn next_id(&mut self) -> ConnId {
         self.last_id += 1;
         ConnId(self.last_id)
     }

@@ -271,7 +271,7 @@ fn a_write_job_that_has_come_back_half_sent_is_not_encrypted_twice() {
     let tls = rustls::ClientConnection::new(authority.first_credentials().unwrap().tls(), node_name());
     let mut client = rustls::StreamOwned::new(tls.unwrap(), socket);
     let client = std::thread::spawn(move || client.flush().map(|()| client));
-    let mut buffers = ReadBuffers { wire: vec![0; 4096], decrypted: Vec::new() };
+    let mut buffers = ReadBuffers { wire: vec![0; 4096], ..Default::default() };
     while connection.is_handshaking() {
         connection.read(Instant(0), &mut buffers, 4096).unwrap();
         connection.write().unwrap();

@@ -38,9 +38,12 @@ enum StreamState {
 }
 
 /// Where every connection's reads land.
+#[derive(Default)]
 pub(super) struct ReadBuffers {
     pub wire: Vec<u8>,
     pub decrypted: Vec<u8>,
+    /// The last that was taken from a pipe.
+    pub piece: bytes::Bytes,
 }
 
 /// What one read gave.

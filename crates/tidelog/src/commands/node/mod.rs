@@ -13,6 +13,7 @@ use anyhow::Result;
 use clap::builder::BoolishValueParser;
 use tidelog_client::{Client, ClientOptions};
 use tidelog_kafka::{Standing, TooLate};
+use tidelog_protocol::pipe::PipeListener;
 use tidelog_protocol::{Address, Version, Versions};
 use tidelog_security::NodeIdentity;
 use tidelog_server::{
@@ -156,10 +157,12 @@ pub fn run(mut args: Args) -> Result<()> {
     let memory_bytes = options.node.memory_bytes;
     let routes = routes(&client, identity, memory_bytes, names);
     let is_restart = options.dir.join("manifest-0").exists();
-    let service = tidelog_kafka::Service::new(&client, identity, memory_bytes, is_restart)
+    let pipes = PipeListener::default();
+    let own_client = client.within_node(&options.node.advertise, pipes.clone());
+    let service = tidelog_kafka::Service::new(&own_client, identity, memory_bytes, is_restart)
         .auto_creating(args.kafka_auto_create);
     let read_topic = args.pose_as_version.is_none().then(|| topic_reader(&client, identity));
-    match tidelog_server::run(options, routes, kafka(Arc::new(service)), read_topic) {
+    match tidelog_server::run(options, routes, kafka(Arc::new(service), pipes), read_topic) {
         Err(why) if why.is::<tidelog_server::Suspended>() => start_again(why),
         ended => ended,
     }
@@ -179,7 +182,7 @@ fn start_again(why: anyhow::Error) -> Result<()> {
     Err(why.context("start this node again"))
 }
 
-fn kafka(service: Arc<tidelog_kafka::Service>) -> KafkaService {
+fn kafka(service: Arc<tidelog_kafka::Service>, pipes: PipeListener) -> KafkaService {
     let keeping = service.clone();
     let background = Arc::new(move |node: KafkaNode| {
         Box::pin(keeping.clone().keep_spare_ids(move || node.clone().any_writer())) as _
@@ -210,7 +213,7 @@ fn kafka(service: Arc<tidelog_kafka::Service>) -> KafkaService {
             Box::pin(gate.until_refused(id))
         })) as _
     });
-    KafkaService { serve, background }
+    KafkaService { serve, background, pipes }
 }
 
 fn topic_reader(client: &Client, identity: Option<&NodeIdentity>) -> tidelog_server::ReadTopic {
