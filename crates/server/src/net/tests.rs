@@ -105,8 +105,9 @@ fn framed(body: &[u8]) -> Vec<u8> {
 
 /// The next frame, but for word that one of our own is still being read. That comes or not by the clock.
 fn read_frame(stream: &mut TcpStream) -> Vec<u8> {
-    let busy = codec::encode(&NodeFrame::Busy(*BUSY_FOR.start()));
-    std::iter::repeat_with(|| read_any_frame(stream)).find(|body| *body != busy).unwrap()
+    let is_busy =
+        |body: &[u8]| matches!(codec::decode(body), Ok(NodeFrame::Busy(time)) if BUSY_FOR.contains(&time));
+    std::iter::repeat_with(|| read_any_frame(stream)).find(|body| !is_busy(body)).unwrap()
 }
 
 fn read_any_frame(stream: &mut TcpStream) -> Vec<u8> {
