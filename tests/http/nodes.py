@@ -11,7 +11,7 @@ import boto3
 import tomllib
 from botocore.config import Config
 
-from cluster import PROGRAM
+from cluster import PROGRAM, wait_until
 
 
 class Nodes:
@@ -44,6 +44,22 @@ class Nodes:
         flags = ["--nodes", self.count, "--dir", self.folder / "data", "--json", "--", *self.node_flags]
         started = json.loads(self.tidelog("cluster", "up", *self.up_flags, *flags))
         self.nodes, self.environment["TIDELOG_CLUSTER"] = started["nodes"], started["cluster"]
+
+    def led_partitions(self, stream: str) -> list[dict]:
+        """The stream's open partitions, once each has a leader. None is named during an election."""
+        partitions: list[dict] = []
+
+        def all_are_led() -> bool:
+            partitions[:] = self.json("stream", "describe", stream)[0]["partitions"]
+            return all(it["leader"] for it in partitions)
+
+        wait_until(all_are_led, "every partition has a leader")
+        return partitions
+
+    def leader_of(self, stream: str) -> int:
+        """The number of the node that leads the stream's only partition."""
+        (partition,) = self.led_partitions(stream)
+        return [node["listen"] for node in self.nodes].index(partition["leader"])
 
     def kill(self, node):
         os.kill(self.nodes[node]["pid"], signal.SIGKILL)

@@ -49,8 +49,7 @@ def test_a_call_whose_answer_is_lost_is_stored_once(nodes, stream):
 
 def test_a_record_that_is_in_doubt_when_its_request_fails_is_stored_once(own, name):
     own.kinesis().create_stream(StreamName=name, ShardCount=1)
-    leader = own.json("stream", "describe", name)[0]["partitions"][0]["leader"]
-    leader = [node["listen"] for node in own.nodes].index(leader)
+    leader = own.leader_of(name)
     kinesis = own.kinesis(leader, retries={"total_max_attempts": 5})
     kinesis.put_record(StreamName=name, PartitionKey="k", Data=b"first")
 
@@ -69,8 +68,7 @@ def test_a_record_whose_ack_is_lost_gets_its_own_sequence_number(own, name):
     """The leader has the record in its log, and loses its place before it can answer."""
     kinesis = own.kinesis()
     kinesis.create_stream(StreamName=name, ShardCount=1)
-    leader = own.json("stream", "describe", name)[0]["partitions"][0]["leader"]
-    leader = [node["listen"] for node in own.nodes].index(leader)
+    leader = own.leader_of(name)
     writer = own.kinesis(leader)
     writer.put_record(StreamName=name, PartitionKey="k", Data=b"first")
 
@@ -87,7 +85,7 @@ def test_a_record_gets_its_own_sequence_number_though_its_receipt_has_left_the_t
     """The leader sends the records to its followers, and is frozen before their slow disks have them."""
     own.kinesis().create_stream(StreamName=name, ShardCount=1)
     own.kinesis().put_record(StreamName=name, PartitionKey="k", Data=b"first")
-    (partition,) = own.json("stream", "describe", name)[0]["partitions"]
+    (partition,) = own.led_partitions(name)
     leader = [node["listen"] for node in own.nodes].index(partition["leader"])
     writer, other = own.kinesis(leader), own.kinesis((leader + 1) % 3)
     writer.put_record(StreamName=name, PartitionKey="k", Data=b"second")
@@ -170,8 +168,7 @@ def test_known_issue_the_retry_of_an_sdk_that_names_no_call_is_stored_again(node
 
 def test_records_that_were_given_up_in_doubt_are_stored_once_when_their_call_is_retried(own, name):
     own.kinesis().create_stream(StreamName=name, ShardCount=1)
-    leader = own.json("stream", "describe", name)[0]["partitions"][0]["leader"]
-    leader = [node["listen"] for node in own.nodes].index(leader)
+    leader = own.leader_of(name)
     kinesis = as_one_call(own.kinesis(leader), name)
     kinesis.put_record(StreamName=name, PartitionKey="k", Data=b"first")
     call = dict(StreamName=name, Records=[{"PartitionKey": "k", "Data": b"second"}])
@@ -213,8 +210,7 @@ def test_a_caller_that_may_only_write_gets_its_own_sequence_number_when_an_ack_i
         credential = own.issue("writer", "--produce", name)
         # An ack is lost only if the next leader keeps the record, which is up to the election.
         for attempt in range(8):
-            leader = own.json("stream", "describe", name)[0]["partitions"][0]["leader"]
-            leader = [node["listen"] for node in own.nodes].index(leader)
+            leader = own.leader_of(name)
             writer = own.kinesis(leader, credential)
             writer.put_record(StreamName=name, PartitionKey="k", Data=b"warm")
             signal_all(own, signal.SIGSTOP, but=leader)

@@ -67,7 +67,7 @@ def test_a_node_that_has_come_back_lets_its_stand_in_store_earlier_batches(site)
 def test_a_node_that_has_come_back_counts_that_time_from_when_the_partition_answers(site):
     """On slow disks a handover takes longer than all of it."""
     topic = site.create("slow", 1, "--replicas", 1)
-    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    (partition,) = site.nodes.led_partitions(topic)
     holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
     back = (holder + 1) % 3
     site.nodes.kill(back)
@@ -156,7 +156,7 @@ def test_idempotent_librdkafka_leaves_a_frozen_node_though_it_has_just_had_recor
 
 def test_a_partition_that_is_down_fails_only_its_own_slots_in_a_search(site):
     topic = site.create("partly", 6, "--replicas", 1, partitions=6)
-    leaders = [it["leader"] for it in site.nodes.json("stream", "describe", topic)[0]["partitions"]]
+    leaders = [it["leader"] for it in site.nodes.led_partitions(topic)]
     lost = next(node for node in site.nodes.nodes[1:] if node["listen"] in leaders)
     with paused(lost):
         found = Connection(site.nodes).offsets(topic, range(6), -1)
@@ -193,7 +193,7 @@ def test_a_write_that_has_waited_through_a_long_pause_is_refused(site):
 def test_a_frozen_node_stores_nothing_of_a_client_that_has_hung_up_and_gone_on(site, leads):
     """Those of a client that has waited, or wants no acks, are stored in their order."""
     topic = site.create("overtaken", 1)
-    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    (partition,) = site.nodes.led_partitions(topic)
     leader = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
     frozen = (leader + (not leads)) % 3
     leaver, waiter, careless = (Connection(site.nodes, frozen).name_library("librdkafka") for _ in range(3))
@@ -276,7 +276,7 @@ def test_a_producer_without_an_id_is_not_made_to_hang_up_on_a_node(site):
 def test_franz_go_is_prompted_once_for_a_frozen_node_and_never_for_a_dead_one(site):
     """After each refusal it sends the slot nothing for up to five seconds."""
     topic = site.create("prompted", 1, "--replicas", 1)
-    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    (partition,) = site.nodes.led_partitions(topic)
     holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
     connection = Connection(site.nodes, holder).name_library("kgo")
     producer, saved = connection.producer_id(), 0
@@ -306,7 +306,7 @@ def test_franz_go_is_prompted_once_for_a_frozen_node_and_never_for_a_dead_one(si
 def test_sarama_is_not_prompted_when_a_node_stops(site):
     """It asks through another connection, so the refusals went on until its three retries were used up."""
     topic = site.create("unprompted", 1, "--replicas", 1)
-    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    (partition,) = site.nodes.led_partitions(topic)
     holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
     connection = Connection(site.nodes, holder).name_library("sarama")
     producer = connection.producer_id()
@@ -321,7 +321,7 @@ def test_sarama_is_not_prompted_when_a_node_stops(site):
 def test_franz_go_with_several_requests_in_flight_doubles_nothing_at_a_timeout(site):
     """It has no id, and ignores the answer to a batch that it had sent behind one that failed."""
     topic = site.create("several", 1, "--replicas", 1)
-    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    (partition,) = site.nodes.led_partitions(topic)
     holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
     connection = Connection(site.nodes, (holder + 1) % 3).name_library("kgo")
     first, second = batch("first"), batch("second")

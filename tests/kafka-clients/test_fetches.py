@@ -99,7 +99,7 @@ def test_a_slot_does_not_end_before_saved_records_while_its_neighbour_has_a_back
 
 def test_a_slot_whose_leader_is_silent_has_no_end_and_slows_no_other(site):
     silent = site.create("silent", 1, "--replicas", 1)
-    (partition,) = site.nodes.json("stream", "describe", silent)[0]["partitions"]
+    (partition,) = site.nodes.led_partitions(silent)
     holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
     sound, connection = site.create("sound", 1), Connection(site.nodes, (holder + 1) % 3)
     write(site, sound, 0, batch("reading"))

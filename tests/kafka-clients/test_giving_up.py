@@ -22,7 +22,7 @@ def site(tmp_path_factory, tmp_path):
 
 def holders(site, topic):
     listens = [it["listen"] for it in site.nodes.nodes]
-    partitions = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    partitions = site.nodes.led_partitions(topic)
     return [listens.index(it["leader"]) for it in partitions]
 
 

@@ -159,7 +159,7 @@ def test_a_client_that_is_let_in_during_a_stop_is_reset_at_its_end(site):
 
 def test_nor_is_a_node_that_is_slow_to_end_for_another_reason_named_while_its_port_is_closed(site):
     topic = site.create("slow", 1, "--replicas", 1)
-    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    (partition,) = site.nodes.led_partitions(topic)
     holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
     stopping, other = (holder + 1) % 3, (holder + 2) % 3
     connection = Connection(site.nodes, stopping).name_library("sarama")
@@ -187,7 +187,7 @@ def test_a_batch_of_javas_that_is_too_large_to_store_at_once_is_not_split(site):
 
 def test_a_node_that_hangs_up_for_being_cut_off_stores_nothing_later(site):
     topic = site.create("cut", 1, "--replicas", 1)
-    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    (partition,) = site.nodes.led_partitions(topic)
     holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
     entry, other = (holder + 1) % 3, (holder + 2) % 3
     connection = Connection(site.nodes, entry).name_library(JAVA)

@@ -116,7 +116,7 @@ def test_kafka_python_3_is_given_no_error_that_it_takes_for_fatal(site):
 @known_issue("to wait for each batch would hold all of a connection's slots for one that is stuck")
 def test_a_producer_without_an_id_keeps_its_order_when_native_producers_come_just_after_a_stall(site):
     topic = site.create("stalled", 1024, "--replicas", 1)
-    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    (partition,) = site.nodes.led_partitions(topic)
     holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
     connection = Connection(site.nodes, (holder + 1) % 3)
     wait_for(lambda: connection.produce(topic, batch("0", key="van"))[0] == 0, lambda: "no write is taken")
@@ -167,7 +167,7 @@ def test_a_producer_without_an_id_is_stored_once_though_its_answer_is_lost(site)
 @known_issue("a client that does not name itself may set new times, so its retry could not be known")
 def test_any_producer_without_an_id_keeps_its_order_through_a_timeout(site):
     topic = site.create("timed-out", 1, "--replicas", 1)
-    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    (partition,) = site.nodes.led_partitions(topic)
     holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
     connection, first = Connection(site.nodes, (holder + 1) % 3), batch("first")
     with paused(site.nodes.nodes[holder]):
@@ -182,7 +182,7 @@ def test_any_producer_without_an_id_keeps_its_order_through_a_timeout(site):
 @pytest.mark.parametrize("why", ["its slot has moved", "it has been given up and made afresh"])
 def test_a_batch_that_timed_out_is_not_stored_beside_a_retry_that_the_node_cannot_know(site, why):
     topic = site.create(f"kept-{len(why)}", 1, "--replicas", 1)
-    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    (partition,) = site.nodes.led_partitions(topic)
     holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
     connection = Connection(site.nodes, (holder + 1) % 3).name_library("apache-kafka-java")
     site.nodes.kill(holder)

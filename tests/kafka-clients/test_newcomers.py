@@ -13,7 +13,7 @@ from test_partitioners import force_seal, is_listening
 
 
 def holder_of(site, topic):
-    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    (partition,) = site.nodes.led_partitions(topic)
     return [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
 
 
@@ -64,7 +64,7 @@ def test_a_refused_batch_keeps_its_turn_while_its_answer_waits_for_a_stuck_parti
 def test_a_batch_whose_claims_are_lost_is_not_overtaken(site):
     topic = site.create("lost-claims", 1024, "--replicas", 1)
     site.nodes.produce(topic, [("lorry", "native")])
-    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    (partition,) = site.nodes.led_partitions(topic)
     holder = holder_of(site, topic)
     connection = Connection(site.nodes, (holder + 1) % 3).name_library("librdkafka")
     retry(connection, topic, [batch("lost", key="van")])

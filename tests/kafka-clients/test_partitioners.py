@@ -89,7 +89,7 @@ def test_a_key_does_not_wait_for_a_partition_that_it_is_not_put_in(site):
     nodes.up()
     wait_for(lambda: nodes.json("status")[0]["healthy"], lambda: nodes.json("status"))
 
-    partitions = nodes.json("stream", "describe", topic)[0]["partitions"]
+    partitions = nodes.led_partitions(topic)
     first, *others = [it["leader"] for it in sorted(partitions, key=lambda it: it["first_hash"])]
     lost = next(node for node in nodes.nodes if node["listen"] in others and node["listen"] != first)
     living, errors = next(node for node in nodes.nodes if node is not lost), []

@@ -165,7 +165,7 @@ def test_kafka_python_is_not_given_the_offset_of_a_batch_whose_numbers_it_uses_a
 def test_a_request_for_two_topics_that_kafkajs_repeats_while_it_is_slow_is_stored_once(site):
     """Its first copy has failed at another node, so its retry does not wait for this one's answer."""
     topics = [site.create(f"slow-{n}", 1, "--replicas", 1) for n in (0, 1)]
-    (partition,) = site.nodes.json("stream", "describe", topics[0])[0]["partitions"]
+    (partition,) = site.nodes.led_partitions(topics[0])
     holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
     producer, new = Connection(site.nodes).producer_id(), Connection(site.nodes, (holder + 1) % 3)
 

@@ -77,7 +77,7 @@ class Writer(logging.Handler):
 def test_a_partition_that_is_stuck_doubles_and_reorders_nothing(site, padding):
     """With large records the node has no room for all that waits."""
     topic = site.create("stuck", 3, "--replicas", 1)
-    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    (partition,) = site.nodes.led_partitions(topic)
     holder = next(it for it in site.nodes.nodes if it["listen"] == partition["leader"])
     others = ",".join(it["kafka"] for it in site.nodes.nodes if it is not holder)
     writer = Writer({"bootstrap.servers": others}, topic, [])
@@ -94,7 +94,7 @@ def test_a_partition_that_is_stuck_doubles_and_reorders_nothing_of_franz_go(site
     """Its own node must stay well, and so needs a peer: one that is alone hangs up."""
 
     def holder_of(topic):
-        (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+        (partition,) = site.nodes.led_partitions(topic)
         return next(it for it in site.nodes.nodes if it["listen"] == partition["leader"])
 
     topics = (site.create(f"stuck-{n}", 1, "--replicas", 1) for n in range(40))
@@ -118,7 +118,7 @@ def test_a_partition_that_is_stuck_doubles_and_reorders_nothing_of_franz_go(site
 
 def test_franz_go_keeps_its_order_through_a_timeout(site):
     topic = site.create("timed-out", 1, "--replicas", 1)
-    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    (partition,) = site.nodes.led_partitions(topic)
     holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
     connection, first = Connection(site.nodes, (holder + 1) % 3).name_library("kgo"), batch("first")
     with paused(site.nodes.nodes[holder]):
