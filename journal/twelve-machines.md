@@ -55,3 +55,9 @@ A zone was then cut off for good, at 1,500,000 a second, with two nodes on each 
 
 **That misses the aim of 1 s, and the promise of 5 s,** and is not traced. The lost nodes were called down within half a second, so it is not detection. In that same second the controller ordered 69 moves of leaders, some of them to nodes of the lost zone.
 Loops were then about 80% busy, and another node was quarantined 13 s after the cut.
+
+## The third questions
+
+5. Is the lost zone mended on real links?
+6. What does the floor program wait on these machines?
+7. How does the whole day go on twelve, with its splits, and how many machines hold it?
