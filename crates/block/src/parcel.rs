@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 use tidelog_protocol::codec::{self, Malformed, put_varint};
-use tidelog_protocol::{HashRange, KeyHash};
+use tidelog_protocol::{HashRange, KeyHash, warm};
 
 use crate::{Block, Codec, Frame, Header};
 
@@ -61,12 +61,22 @@ impl<'a> Slicer<'a> {
                 share.parts.push(Part::stored(self.block.bytes(), self.header, frame).ok_or(Malformed)?);
                 continue;
             }
-            // A scan assumes no order, so it serves a topic too, whose records are grouped only by slot.
-            let (index, is_wanted) =
-                (self.index(place)?, |(hash, _): &(KeyHash, usize)| hashes.contains(*hash));
-            share.scanned += index.len();
-            let Some(first) = index.iter().position(is_wanted) else { continue };
-            let last = index.iter().rposition(is_wanted).unwrap_or(first);
+            let index = self.index(place)?;
+            let (first, last) = if self.header.slots.is_some() {
+                // A topic's records are grouped only by slot, so all are looked at.
+                let is_wanted = |(hash, _): &(KeyHash, usize)| hashes.contains(*hash);
+                share.scanned += index.len();
+                let Some(first) = index.iter().position(is_wanted) else { continue };
+                (first, index.iter().rposition(is_wanted).unwrap_or(first))
+            } else {
+                share.scanned += 2 * index.len().ilog2() as usize + 2;
+                let first = index.partition_point(|(hash, _)| *hash < hashes.first());
+                let end = index.partition_point(|(hash, _)| *hash <= hashes.last());
+                if end <= first {
+                    continue;
+                }
+                (first, end - 1)
+            };
             let start = index[..first].last().map_or(0, |(_, end)| *end);
             let bytes = &self.block.plain(place)?[start..index[last].1];
             share.parts.push(Part { frame, records: first..last + 1, bytes, is_packed: false });
@@ -80,7 +90,10 @@ impl<'a> Slicer<'a> {
         }
         let frame = &self.header.frames[place];
         let (mut index, mut end) = (Vec::with_capacity(frame.count), 0);
-        for found in self.header.records(frame, self.block.plain(place)?) {
+        let plain = self.block.plain(place)?;
+        // A leader made the frame a round trip ago, and perhaps on another core.
+        warm(plain);
+        for found in self.header.records(frame, plain) {
             let (saved, bytes) = found?;
             end += bytes.len();
             index.push((saved.record.hash, end));

@@ -2,7 +2,7 @@
 //!
 //! It depends on the header and on no other record, so any run of a frame's records can be sent on as a slice.
 
-use tidelog_protocol::codec::{Malformed, put_varint, take_field, take_varint};
+use tidelog_protocol::codec::{Malformed, put_varint, take_field, take_scattered_varint, take_varint};
 use tidelog_protocol::{
     HashFunction, Headers, KeyHash, Offset, Record, SavedRecord, Slots, Timestamp, TransactionPart,
 };
@@ -92,7 +92,7 @@ impl Base {
     pub fn take<'a>(&self, bytes: &mut &'a [u8]) -> Result<SavedRecord<'a>, Malformed> {
         let flags = *bytes.split_off_first().ok_or(Malformed)?;
         let has = |bit| flags & bit != 0;
-        let distance = Some(take_varint(bytes)?).filter(|it| *it < self.span).ok_or(Malformed)?;
+        let distance = Some(take_scattered_varint(bytes)?).filter(|it| *it < self.span).ok_or(Malformed)?;
         let hash = has(HAS_HASH).then(|| tidelog_protocol::codec::take(bytes)).transpose()?;
         let mut number = |bit| has(bit).then(|| take_varint(bytes)).transpose();
         let (key_seq, saved_at, created_at) =
@@ -119,7 +119,7 @@ impl Base {
     #[inline(always)]
     pub fn bare_fields<'a>(&self, stored: &'a [u8]) -> Option<&'a [u8]> {
         let (flags, mut fields) = stored.split_first()?;
-        (flags & !HAS_KEY_SEQ == 0 && self.slot.is_none() && take_varint(&mut fields).is_ok())
+        (flags & !HAS_KEY_SEQ == 0 && self.slot.is_none() && take_scattered_varint(&mut fields).is_ok())
             .then_some(fields)
     }
 

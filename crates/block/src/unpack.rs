@@ -113,26 +113,21 @@ pub(crate) fn decompress(packed: &[u8], bytes: usize, out: &mut Vec<u8>) -> Resu
 
 impl Header {
     /// The records of an unpacked frame, each with its bytes, by hash or slot and then by offset. It ends after an error.
+    #[inline]
     pub fn records<'a>(
         &self,
         frame: &Frame,
-        mut plain: &'a [u8],
+        plain: &'a [u8],
     ) -> impl Iterator<Item = Result<(SavedRecord<'a>, &'a [u8]), Malformed>> {
-        let mut bases = self.bases(frame).flat_map(|(base, count)| std::iter::repeat_n(base, count));
-        let mut left = frame.count;
-        std::iter::from_fn(move || {
-            left = left.checked_sub(1)?;
-            let before = plain;
-            match bases.next()?.take(&mut plain) {
-                Ok(saved) if frame.hashes.contains(saved.record.hash) && (left > 0 || plain.is_empty()) => {
-                    Some(Ok((saved, &before[..before.len() - plain.len()])))
-                }
-                _ => {
-                    left = 0;
-                    Some(Err(Malformed))
-                }
-            }
-        })
+        let base = Base::of_block(0, 0, self.saved.0);
+        FrameRecords {
+            bases: self.bases(frame),
+            base,
+            left_of_base: 0,
+            left: frame.count,
+            hashes: frame.hashes,
+            plain,
+        }
     }
 
     /// What the records count from, and how many count from each, from the frame's first record on.
@@ -143,5 +138,35 @@ impl Header {
             Some((Base::of_batch(batch, self.slots?, self.saved.0), *count as usize))
         });
         self.slots.is_none().then_some(of_block).into_iter().chain(of_batches)
+    }
+}
+
+/// It is always inlined, so that a walk builds no more of each record than it looks at.
+struct FrameRecords<'a, B> {
+    bases: B,
+    base: Base,
+    left_of_base: usize,
+    left: usize,
+    hashes: HashRange,
+    plain: &'a [u8],
+}
+
+impl<'a, B: Iterator<Item = (Base, usize)>> Iterator for FrameRecords<'a, B> {
+    type Item = Result<(SavedRecord<'a>, &'a [u8]), Malformed>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        let left = std::mem::take(&mut self.left).checked_sub(1)?;
+        while self.left_of_base == 0 {
+            (self.base, self.left_of_base) = self.bases.next()?;
+        }
+        let (before, mut rest) = (self.plain, self.plain);
+        match self.base.take(&mut rest) {
+            Ok(saved) if self.hashes.contains(saved.record.hash) && (left > 0 || rest.is_empty()) => {
+                (self.plain, self.left, self.left_of_base) = (rest, left, self.left_of_base - 1);
+                Some(Ok((saved, &before[..before.len() - rest.len()])))
+            }
+            _ => Some(Err(Malformed)),
+        }
     }
 }

@@ -24,6 +24,36 @@ pub enum HashFunction {
     Slots(Slots),
 }
 
+/// A record's key is hashed about ten times on its way. Most are short, and need none of the registers that long ones do.
+#[inline]
+fn xxh3(key: &[u8]) -> u64 {
+    #[inline(never)]
+    fn of_any(key: &[u8]) -> u64 {
+        twox_hash::XxHash3_64::oneshot(key)
+    }
+    let (Some(first), Some(last), 9..=16) = (key.first_chunk(), key.last_chunk(), key.len()) else {
+        return of_any(key);
+    };
+    // The constants are those of XXH3's default secret.
+    let low = u64::from_le_bytes(*first) ^ 0x6782_737b_ea42_39b9;
+    let high = u64::from_le_bytes(*last) ^ 0xaf56_bc3b_0996_523a;
+    let product = u128::from(low) * u128::from(high);
+    let folded = product as u64 ^ (product >> 64) as u64;
+    let sum = (key.len() as u64).wrapping_add(low.swap_bytes()).wrapping_add(high).wrapping_add(folded);
+    let mixed = (sum ^ sum >> 37).wrapping_mul(0x1656_6791_9e37_79f9);
+    mixed ^ mixed >> 32
+}
+
+#[test]
+fn a_short_key_hashes_as_the_library_has_it() {
+    use rand::{Rng, SeedableRng};
+    let mut random = crate::Random::seed_from_u64(1);
+    for length in (0..4000).map(|it| it % 20) {
+        let key = &random.random::<[u8; 20]>()[..length];
+        assert_eq!(xxh3(key), twox_hash::XxHash3_64::oneshot(key));
+    }
+}
+
 impl HashFunction {
     /// The hashes that may hold a key's records. A Kafka producer may choose any slot, and a Kinesis one any hash of MD5's.
     pub fn range_of(self, key: &[u8]) -> HashRange {
@@ -31,10 +61,16 @@ impl HashFunction {
     }
 
     /// Where `key` falls.
+    #[inline]
     pub fn hash(self, key: &[u8]) -> KeyHash {
+        /// Its state would give every caller a large frame.
+        #[inline(never)]
+        fn md5(key: &[u8]) -> u64 {
+            (u128::from_be_bytes(Md5::digest(key).into()) >> 64) as u64
+        }
         KeyHash(match self {
-            Self::Xxh3 => twox_hash::XxHash3_64::oneshot(key),
-            Self::Md5 => (u128::from_be_bytes(Md5::digest(key).into()) >> 64) as u64,
+            Self::Xxh3 => xxh3(key),
+            Self::Md5 => md5(key),
             Self::Slots(slots) => slots.place(slots.of_key(key), key).0,
         })
     }

@@ -78,6 +78,7 @@ impl<'a> Record<'a> {
     pub const FILLER: Record<'static> = Record { filler: true, ..Record::new(KeyHash(0), &[], &[]) };
 
     /// An ordinary record.
+    #[inline]
     pub const fn new(hash: KeyHash, key: &'a [u8], value: &'a [u8]) -> Self {
         Self {
             hash,
@@ -177,7 +178,7 @@ impl<'a> Record<'a> {
     #[inline(always)]
     pub fn take_after(hash: KeyHash, bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
         let (&flags, mut rest) = bytes.split_first().ok_or(Malformed)?;
-        let key_seq = if flags & HAS_KEY_SEQ == 0 { None } else { Some(codec::take(&mut rest)?) };
+        let key_seq = if flags & HAS_KEY_SEQ == 0 { None } else { Some(take_varint(&mut rest)?) };
         let (key, value) = (take_field(&mut rest)?, take_field(&mut rest)?);
         if key.len() > max_key_bytes(key_seq) || value.len() > MAX_VALUE_BYTES {
             return Err(Malformed);
@@ -258,5 +259,25 @@ impl<'a> Iterator for Records<'a> {
             self.0 = &[];
         }
         Some(record)
+    }
+}
+
+impl<'a> Records<'a> {
+    /// Those before the first error.
+    #[inline]
+    pub fn sound(self) -> impl Iterator<Item = (Record<'a>, &'a [u8])> {
+        SoundRecords(self)
+    }
+}
+
+/// The standard adapters are not inlined around so large an item, and then every field of it is built.
+struct SoundRecords<'a>(Records<'a>);
+
+impl<'a> Iterator for SoundRecords<'a> {
+    type Item = (Record<'a>, &'a [u8]);
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        self.0.next()?.ok()
     }
 }

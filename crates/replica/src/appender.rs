@@ -85,10 +85,13 @@ impl Appender {
         around: &mut Surroundings<'_>,
     ) -> Option<WriteAcks> {
         tidelog_protocol::warm(&writes.encoded);
-        let batches = SmallVec::<[_; LOOKUPS_AT_ONCE]>::from_iter(writes.iter());
+        // It is filled in place, since moving it would copy several kilobytes.
+        let mut batches = SmallVec::<[_; LOOKUPS_AT_ONCE]>::new();
+        for batch in writes.iter() {
+            batches.push(batch);
+        }
         state.producers.warm(batches.iter().map(|(_, batch)| batch.producer));
-        let records = batches.iter().flat_map(|(_, batch)| Records(batch.records).flatten());
-        state.keys.warm(records.filter_map(|(record, _)| record.key_seq.and(Some(record.key))));
+        state.keys.warm(batches.iter().map(|(_, batch)| Records(batch.records)));
         spec.hash.slots().inspect(|slots| state.slots.warm(*slots, batches.iter().map(|(_, batch)| batch)));
         let mut acks = WriteAcks::with_capacity(spec.id, batches.len());
         let mut refusals = WriteAcks::with_capacity(spec.id, 0);
@@ -163,7 +166,7 @@ impl Appender {
             marks::reached("batch was sent before its producer heard of a refused key");
             return Ok(AckStatus::Committed { first_seq: expected_seq, next_seq, first_offset, skipped });
         }
-        for (seq, (record, encoded)) in (batch.first_seq..).zip(Records(batch.records).flatten()) {
+        for (seq, (record, encoded)) in (batch.first_seq..).zip(Records(batch.records).sound()) {
             if seq < expected_seq {
                 marks::reached("repeated record skipped");
                 continue;

@@ -45,9 +45,30 @@ pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, Malformed
 }
 
 /// Appends what [`encode_into`] would for an integer. This and [`take_varint`] are for what is done for every record.
-#[inline]
+#[inline(always)]
 pub fn put_varint(number: u64, out: &mut Vec<u8>) {
-    for_varint(number, |byte| out.push(byte));
+    // Whether a number takes one byte or two can seldom be foreseen, so no branch depends on that.
+    if number < 1 << 14 && out.capacity() - out.len() >= 2 {
+        let is_long = number >= 0x80;
+        out.extend_from_slice(&[number as u8 | u8::from(is_long) << 7, (number >> 7) as u8]);
+        out.truncate(out.len() - usize::from(!is_long));
+    } else {
+        put_long_varint(number, out);
+    }
+}
+
+#[inline]
+fn put_long_varint(number: u64, out: &mut Vec<u8>) {
+    if number >= 1 << 56 || out.capacity() - out.len() < size_of::<u64>() {
+        return for_varint(number, |byte| out.push(byte));
+    }
+    // Each step opens a gap in the middle of every group of bits.
+    let bits = number & 0x0000_0000_0fff_ffff | (number & 0x00ff_ffff_f000_0000) << 4;
+    let bits = bits & 0x0000_3fff_0000_3fff | (bits & 0x0fff_c000_0fff_c000) << 2;
+    let bits = bits & 0x007f_007f_007f_007f | (bits & 0x3f80_3f80_3f80_3f80) << 1;
+    let unused_bytes = (bits | 1).leading_zeros() as usize / 8;
+    out.extend_from_slice(&(bits | 0x0080_8080_8080_8080 >> (8 * unused_bytes)).to_le_bytes());
+    out.truncate(out.len() - unused_bytes);
 }
 
 /// Gives each of those bytes to `put`.
@@ -73,6 +94,19 @@ pub fn take_varint(bytes: &mut &[u8]) -> Result<u64, Malformed> {
         _ => take_long_varint(bytes)?,
     };
     Ok(number)
+}
+
+/// The same, for a number that is as likely to take two bytes as one. No branch depends on which, but all that follows must wait to know.
+#[inline(always)]
+pub fn take_scattered_varint(bytes: &mut &[u8]) -> Result<u64, Malformed> {
+    match **bytes {
+        [low, high, ..] if low & high < 0x80 => {
+            let more = low >> 7;
+            *bytes = &bytes[1 + usize::from(more)..];
+            Ok(u64::from(low & 0x7f) | u64::from(high & more.wrapping_neg()) << 7)
+        }
+        _ => take_varint(bytes),
+    }
 }
 
 /// Every batch has one, in its stream's id.
@@ -171,6 +205,17 @@ mod tests {
             bytes.iter_mut().take(long).for_each(|byte| *byte |= 0x80);
             let (mut ours, mut theirs) = (&bytes[..], &bytes[..]);
             prop_assert_eq!((take_varint(&mut ours), ours), (take::<u64>(&mut theirs), theirs));
+            let (mut ours, mut theirs) = (&bytes[..], &bytes[..]);
+            prop_assert_eq!((take_scattered_varint(&mut ours), ours), (take::<u64>(&mut theirs), theirs));
+        }
+
+        #[test]
+        fn a_varint_is_put_as_postcard_puts_it_and_in_no_more_room(bits: u64, shift in 0..64, spare in 0..10usize) {
+            let expected = encode(&(7u8, bits >> shift));
+            let mut out = Vec::with_capacity(expected.len() + spare);
+            out.push(7);
+            put_varint(bits >> shift, &mut out);
+            prop_assert_eq!((out.capacity(), out), (expected.len() + spare, expected));
         }
 
         #[test]

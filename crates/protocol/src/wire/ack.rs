@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Tag;
-use crate::codec::{self, Malformed, put_varint, take_varint};
+use crate::codec::{self, Malformed, put_varint, take_scattered_varint, take_varint};
 use crate::{Address, HashRange, KeyHash, Offset, PartitionId};
 
 /// The answer to a [`Batch`](super::Batch).
@@ -40,11 +40,11 @@ impl Ack {
     #[inline]
     pub(super) fn take(bytes: &mut &[u8]) -> Result<Self, Malformed> {
         let narrow = |number| u32::try_from(number).map_err(|_| Malformed);
-        let tag = Tag(narrow(take_varint(bytes)?)?, narrow(take_varint(bytes)?)?);
+        let tag = Tag(narrow(take_scattered_varint(bytes)?)?, narrow(take_scattered_varint(bytes)?)?);
         let Some(count) = take_varint(bytes)?.checked_sub(1) else {
             return Ok(Self { tag, status: codec::take(bytes)? });
         };
-        let (first_seq, first_offset) = (take_varint(bytes)?, take_varint(bytes)?);
+        let (first_seq, first_offset) = (take_scattered_varint(bytes)?, take_varint(bytes)?);
         let next_seq = first_seq.checked_add(count).ok_or(Malformed)?;
         Ok(Self {
             tag,

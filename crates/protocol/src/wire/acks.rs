@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{Ack, AckStatus, Credit, Tag, Writes};
-use crate::codec::{self, Malformed, byte_string, for_varint, take_varint};
+use crate::codec::{self, Malformed, byte_string, for_varint, take_scattered_varint, take_varint};
 use crate::net::ConnId;
 use crate::{Offset, PartitionId};
 
@@ -110,12 +110,7 @@ impl WriteAcks {
     /// Each ack, with its client's connection. Any from a malformed one on count as lost.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = (ConnId, Ack)> {
-        let (mut rest, mut next_offset) = (&self.encoded[..], 0);
-        std::iter::from_fn(move || {
-            (!rest.is_empty())
-                .then(|| take_relayed(&mut rest, &mut next_offset).inspect_err(|_| rest = &[]))?
-                .ok()
-        })
+        Relayed { rest: &self.encoded, next_offset: 0 }
     }
 
     /// The status of the first. What is committed, what is refused and what is redirected never travel together.
@@ -129,15 +124,33 @@ impl WriteAcks {
     }
 }
 
-#[inline]
+/// It is always inlined, so that the usual ack stays in registers.
+struct Relayed<'a> {
+    rest: &'a [u8],
+    next_offset: Offset,
+}
+
+impl Iterator for Relayed<'_> {
+    type Item = (ConnId, Ack);
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        let mut rest @ [_, ..] = std::mem::take(&mut self.rest) else { return None };
+        let ack = take_relayed(&mut rest, &mut self.next_offset).ok()?;
+        self.rest = rest;
+        Some(ack)
+    }
+}
+
+#[inline(always)]
 fn take_relayed(bytes: &mut &[u8], next_offset: &mut Offset) -> Result<(ConnId, Ack), Malformed> {
     let narrow = |number| u32::try_from(number).map_err(|_| Malformed);
     let conn = ConnId(take_varint(bytes)?);
-    let tag = Tag(narrow(take_varint(bytes)?)?, narrow(take_varint(bytes)?)?);
+    let tag = Tag(narrow(take_scattered_varint(bytes)?)?, narrow(take_scattered_varint(bytes)?)?);
     let Some(form) = take_varint(bytes)?.checked_sub(2) else {
         return Ok((conn, Ack { tag, status: codec::take(bytes)? }));
     };
-    let (count, first_seq) = (form / 2, take_varint(bytes)?);
+    let (count, first_seq) = (form / 2, take_scattered_varint(bytes)?);
     let first_offset = if form % 2 == 0 { *next_offset } else { take_varint(bytes)? };
     let next_seq = first_seq.checked_add(count).ok_or(Malformed)?;
     *next_offset = first_offset.wrapping_add(count);

@@ -8,7 +8,7 @@ use bytes::{BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
 use super::SlotHeader;
-use crate::codec::{self, Malformed, put_varint, take_field, take_varint};
+use crate::codec::{self, Malformed, put_varint, take_field, take_scattered_varint, take_varint};
 use crate::net::ConnId;
 use crate::{PartitionId, ProducerId, StreamId, prefetch_room};
 
@@ -81,10 +81,13 @@ impl<'a> Batch<'a> {
             records: _,
         } = *self;
         out.extend_from_slice(&producer.0.to_le_bytes());
-        for number in [tag.0.into(), tag.1.into(), stream.0, partition.0, epoch, first_seq, unsettled.into()]
-        {
-            put_varint(number, out);
-        }
+        put_varint(tag.0.into(), out);
+        put_varint(tag.1.into(), out);
+        put_varint(stream.0, out);
+        put_varint(partition.0, out);
+        put_varint(epoch, out);
+        put_varint(first_seq, out);
+        put_varint(unsettled.into(), out);
         let flags = u8::from(fresh) | u8::from(slot.is_some()) << 1 | u8::from(follows_holes) << 2;
         out.push(flags | u8::from(wants_refused_keys) << 4);
         if let Some(header) = &slot {
@@ -101,11 +104,11 @@ impl<'a> Batch<'a> {
         let flags;
         let batch = Self {
             producer: ProducerId(u128::from_le_bytes(*producer)),
-            tag: Tag(narrow(take_varint(&mut rest)?)?, narrow(take_varint(&mut rest)?)?),
+            tag: Tag(narrow(take_scattered_varint(&mut rest)?)?, narrow(take_scattered_varint(&mut rest)?)?),
             stream: StreamId(take_varint(&mut rest)?),
-            partition: PartitionId(take_varint(&mut rest)?),
+            partition: PartitionId(take_scattered_varint(&mut rest)?),
             epoch: take_varint(&mut rest)?,
-            first_seq: take_varint(&mut rest)?,
+            first_seq: take_scattered_varint(&mut rest)?,
             unsettled: narrow(take_varint(&mut rest)?)?,
             fresh: {
                 flags = take_varint(&mut rest)?;
@@ -148,12 +151,24 @@ impl Batches {
 
     /// The same for batches that lie anywhere.
     #[inline]
-    pub fn walk(mut rest: &[u8]) -> impl Iterator<Item = Result<(Batch<'_>, &[u8]), Malformed>> {
-        std::iter::from_fn(move || {
-            let start = rest;
-            let batch = (!rest.is_empty()).then(|| Batch::take(&mut rest).inspect_err(|_| rest = &[]))?;
-            Some(batch.map(|batch| (batch, &start[..start.len() - rest.len()])))
-        })
+    pub fn walk(encoded: &[u8]) -> impl Iterator<Item = Result<(Batch<'_>, &[u8]), Malformed>> {
+        EncodedBatches(encoded)
+    }
+}
+
+/// It is always inlined, as [`BatchesOfWrites`] is.
+struct EncodedBatches<'a>(&'a [u8]);
+
+impl<'a> Iterator for EncodedBatches<'a> {
+    type Item = Result<(Batch<'a>, &'a [u8]), Malformed>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        let start @ [_, ..] = std::mem::take(&mut self.0) else { return None };
+        let mut rest = start;
+        let Ok(batch) = Batch::take(&mut rest) else { return Some(Err(Malformed)) };
+        self.0 = rest;
+        Some(Ok((batch, &start[..start.len() - rest.len()])))
     }
 }
 

@@ -16,7 +16,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tidelog_block::Block;
-use tidelog_protocol::{SavedRecord, Timestamp};
+use tidelog_protocol::{Records, SavedRecord, Timestamp};
 
 pub(crate) use self::ahead::KeysAhead;
 use self::index::{Hash, Index};
@@ -48,11 +48,23 @@ impl KeyTable {
         Some(self.find(self.index.hash(key), key)?.1.span)
     }
 
-    /// Starts loading the rows of keys that are about to be looked up.
-    pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
-        if !self.is_empty() {
-            in_batches(keys, |keys| drop(self.warm_batch(keys.iter().copied())));
+    /// Starts loading the rows of those records that have a `key_seq`.
+    pub fn warm<'a>(&self, batches: impl Iterator<Item = Records<'a>>) {
+        if self.is_empty() {
+            return;
         }
+        let mut keys = Batch::new();
+        for records in batches {
+            for (record, _) in records.sound() {
+                if record.key_seq.is_some() {
+                    keys.push(record.key);
+                }
+                if keys.len() == LOOKUPS_AT_ONCE {
+                    self.warm_batch(keys.drain(..));
+                }
+            }
+        }
+        self.warm_batch(keys.drain(..));
     }
 
     /// Nearly every lookup misses the cache twice. Begun together, the misses overlap.

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tidelog_protocol::codec::{self, Malformed, put_varint, take_varint};
+use tidelog_protocol::codec::{self, Malformed, put_varint, take_scattered_varint, take_varint};
 use tidelog_protocol::compression::padded;
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{Batch, Tag, Writes};
@@ -135,8 +135,8 @@ impl Columns<'_> {
             stream,
             partition,
             epoch,
-            tag: Tag(narrow(take_varint(heads)?)?, narrow(take_varint(heads)?)?),
-            first_seq: take_varint(heads)?,
+            tag: Tag(narrow(take_scattered_varint(heads)?)?, narrow(take_scattered_varint(heads)?)?),
+            first_seq: take_scattered_varint(heads)?,
             fresh: {
                 flags = *heads.split_off_first().ok_or(Malformed)?;
                 flags & FRESH != 0
