@@ -96,7 +96,18 @@ impl KeyTable {
         }
     }
 
+    #[inline]
     fn save(&mut self, hash: Hash, key: &[u8], key_seq: u64) {
+        self.saved_count += 1;
+        match self.index.find(hash, Some) {
+            Some(place) if self.pages.advance(place, (key, key_seq), self.clock) => {
+                self.changes.iter_mut().for_each(|changes| changes.push(place))
+            }
+            _ => self.rewrite(hash, key, key_seq),
+        }
+    }
+
+    fn rewrite(&mut self, hash: Hash, key: &[u8], key_seq: u64) {
         // The block's date is from its leader's clock, which may be wrong. So the row waits for the cluster's.
         let (saved_in_second, is_undated) = (self.clock, true);
         self.update(hash, key, |old| {
@@ -106,7 +117,6 @@ impl KeyTable {
                 .unwrap_or(Span::from(known.map_or(key_seq, |it| it.first)..=key_seq));
             Row { key, span, saved_in_second, is_undated }.unless_outranked_by(old)
         });
-        self.saved_count += 1;
     }
 
     pub fn saved_count(&self) -> u64 {

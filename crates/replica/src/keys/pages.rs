@@ -16,6 +16,7 @@ use bytes::{Buf, BufMut};
 use tidelog_protocol::{FastMap, FastSet, prefetch};
 
 use super::Row;
+use super::row::UNDATED;
 
 /// A row's *place* is its page's number times this, plus where it begins in that page.
 const PAGE_BYTES: usize = 16 << 10;
@@ -140,6 +141,24 @@ impl Pages {
             }
             self.pages[number] = Vec::new();
         }
+    }
+
+    /// Gives the row at `place` its next number, and says whether it has. It does so only if that is all that changes: the
+    /// row is this key's, narrow, undated, of this `second` and with no jump, and `key_seq` follows its last.
+    #[inline]
+    pub fn advance(&mut self, place: u32, (key, key_seq): (&[u8], u64), second: u32) -> bool {
+        let row = &mut self.pages[place as usize / PAGE_BYTES][place as usize % PAGE_BYTES..];
+        let Some((numbers, rest)) = row.split_first_chunk_mut::<NARROW_BYTES>() else { return false };
+        let [head_low, head_high, _, _, _, _, last @ .., date_low, date_high] = numbers;
+        let is_next = usize::from(u16::from_le_bytes([*head_low, *head_high]))
+            == key.len() + usize::from(UNDATED)
+            && u32::from_le_bytes(*last).checked_add(1).map(u64::from) == Some(key_seq)
+            && self.dates.second(u16::from_le_bytes([*date_low, *date_high])) == second
+            && rest.starts_with(key);
+        if is_next {
+            *last = (key_seq as u32).to_le_bytes();
+        }
+        is_next
     }
 
     /// Stores a row, in its `old_place` if it has one and fits there. Returns its place.

@@ -14,7 +14,7 @@ use tidelog_protocol::Timestamp;
 use tidelog_protocol::wire::Skip;
 
 const HEADER_BYTES: usize = 22;
-const UNDATED: u16 = 1 << 15;
+pub(super) const UNDATED: u16 = 1 << 15;
 /// These two are set only since [`Version::SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS).
 const MAY_JUMP: u16 = 1 << 14;
 const HAS_JUMPED: u16 = 1 << 13;
