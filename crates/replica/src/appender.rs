@@ -8,6 +8,7 @@ mod draft;
 mod in_flight;
 mod notices;
 mod once;
+mod producers;
 mod slot_batches;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -20,6 +21,7 @@ use tidelog_protocol::{FastMap, Offset, ProducerId, Record, Records, SavedRecord
 
 use self::draft::Draft;
 use self::in_flight::{Finished, InFlight};
+use self::producers::{Ahead, Unmet};
 use self::slot_batches::is_of_a_read;
 use crate::keys::KeysAhead;
 use crate::places::LOOKUPS_AT_ONCE;
@@ -43,8 +45,7 @@ const FITS: &str = "an entry's records are in order, and fit a block";
 pub(crate) struct Appender {
     /// Names its partition and its term.
     term_start: LeaderTime,
-    /// The next number of each producer that has entries in flight, and the last draft that it is in.
-    ahead: FastMap<ProducerId, (u64, u64)>,
+    ahead: Ahead,
     /// How many drafts have been proposed.
     drafts: u64,
     keys_ahead: KeysAhead,
@@ -54,8 +55,7 @@ pub(crate) struct Appender {
     retried_ahead: BTreeMap<receipts::Call, Offset>,
     /// The last number of each producer that was refused for want of memory, or may have been by an earlier leader.
     last_refusals: FastMap<ProducerId, u64>,
-    /// For each row that earlier leaders made, whether its producer has yet to send this one a batch.
-    unmet: Vec<bool>,
+    unmet: Unmet,
     pub stamper: Stamper,
     /// One past the last record in flight.
     next_offset: Offset,
@@ -128,7 +128,7 @@ impl Appender {
             return self.add_slot_batch(draft, batch, (spec, state), around);
         }
         let (producer, row) = (batch.producer, state.producers.get(batch.producer));
-        let known = self.ahead.get(&producer).map(|(next_seq, _)| *next_seq).or(row.map(|row| row.next_seq));
+        let known = self.ahead.get(producer).or(row.map(|row| row.next_seq));
         let expected_seq = batch.expected_seq(known.unwrap_or(0));
         if batch.first_seq > expected_seq {
             marks::reached("batch came out of order");
@@ -149,7 +149,7 @@ impl Appender {
         }
 
         let (first_offset, mut next_seq, mut skipped) = (draft.block.next_offset(), expected_seq, Vec::new());
-        let is_unmet = row.and_then(|row| self.unmet.get_mut(row.place as usize)).is_some_and(std::mem::take);
+        let is_unmet = row.is_some_and(|row| self.unmet.meet(row.place));
         if is_unmet && batch.expected_seq(0) < expected_seq {
             self.last_refusals.insert(producer, expected_seq - 1);
         }
@@ -191,7 +191,7 @@ impl Appender {
             }
         }
         if next_seq > expected_seq {
-            self.ahead.insert(producer, (next_seq, self.drafts));
+            self.ahead.set(self.drafts, producer, next_seq);
             draft.advances.push(producer, row, next_seq);
         }
         Ok(AckStatus::Committed { first_seq: expected_seq, next_seq, first_offset, skipped })

@@ -4,7 +4,7 @@ use tidelog_consensus::Surroundings;
 use tidelog_protocol::wire::{Caller, LeaderTime, WriteAcks, Writers};
 use tidelog_protocol::{RangeMap, Timestamp, Version};
 
-use super::Appender;
+use super::{Appender, Unmet};
 use crate::keys::Span;
 use crate::producers::Advances;
 use crate::slots::Drafting;
@@ -79,7 +79,7 @@ impl Appender {
         assert!(state.phase == Phase::Open, "only an open partition takes records");
         self.next_offset = self.next_offset.max(state.next_offset);
         if self.drafts == 0 {
-            self.unmet = vec![true; state.producers.len()];
+            self.unmet = Unmet::all(state.producers.len());
         }
         if self.unacknowledged() == 0 {
             assert_eq!(self.next_offset, state.next_offset, "offsets are taken only by entries in flight");

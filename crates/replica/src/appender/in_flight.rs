@@ -12,7 +12,7 @@ use crate::packing::{OwnedDraft, Packed};
 use crate::state::{Command, State};
 use crate::{Effect, PartitionRequest};
 
-/// Of receipts or producers with records in flight.
+/// Of the receipts of records in flight.
 const USUAL_ROWS_AHEAD: usize = 1024;
 
 /// The acks that wait for an entry.
@@ -114,16 +114,11 @@ impl Appender {
             self.receipts_ahead.retain(|_, row| row.offset >= state.next_offset);
             self.retried_ahead.retain(|_, offset| *offset >= state.next_offset);
             effects.extend((!entry.acks.is_empty()).then(|| Effect::Waited(now - entry.since)));
-            match self.in_flight.is_empty() {
-                // This reads none of its rows, which have left the cache by now.
-                true => self.ahead.clear(),
-                false => self.ahead.retain(|_, (_, draft)| *draft > entry.draft),
-            }
+            self.ahead.on_applied(entry.draft);
             self.stamper.on_applied(entry.draft);
             effects.extend(entry.acks.into_iter().map(|(caller, acks)| Effect::Answer(caller, acks.into())));
             // Nothing weighs these, so they must not stay as large as the largest batch has made them.
             self.receipts_ahead.shrink_to(USUAL_ROWS_AHEAD.max(4 * self.receipts_ahead.len()));
-            self.ahead.shrink_to(USUAL_ROWS_AHEAD.max(4 * self.ahead.len()));
         }
     }
 

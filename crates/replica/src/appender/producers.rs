@@ -1,0 +1,99 @@
+//! What a leader knows of producers beyond the committed table. Both parts are small, since each is read for every batch.
+
+use std::collections::VecDeque;
+
+use tidelog_protocol::{FastMap, ProducerId};
+
+/// Nothing weighs a spare table, so one that has held more than this is not kept.
+const MOST_SPARE_ROWS: usize = 2048;
+
+type Numbers = FastMap<[u8; 16], u64>;
+
+/// The next number of each producer that has entries in flight. Each draft has a table of its own, which goes unread once it is applied.
+#[derive(Default)]
+pub(super) struct Ahead {
+    drafts: VecDeque<(u64, Numbers)>,
+    spare: Numbers,
+}
+
+impl Ahead {
+    pub fn is_empty(&self) -> bool {
+        self.drafts.is_empty()
+    }
+
+    /// A producer counts once for each draft that it is in.
+    pub fn len(&self) -> usize {
+        self.drafts.iter().map(|(_, numbers)| numbers.len()).sum()
+    }
+
+    #[inline]
+    pub fn get(&self, producer: ProducerId) -> Option<u64> {
+        self.drafts.iter().rev().find_map(|(_, numbers)| numbers.get(&producer.0.to_le_bytes()).copied())
+    }
+
+    /// Notes a producer's next number in the latest `draft`.
+    #[inline]
+    pub fn set(&mut self, draft: u64, producer: ProducerId, next_seq: u64) {
+        if self.drafts.back().is_none_or(|(last, _)| *last < draft) {
+            let mut numbers = std::mem::take(&mut self.spare);
+            numbers.reserve(self.drafts.back().map_or(0, |(_, last)| last.len().min(MOST_SPARE_ROWS / 2)));
+            self.drafts.push_back((draft, numbers));
+        }
+        self.drafts.back_mut().expect("the draft has a table").1.insert(producer.0.to_le_bytes(), next_seq);
+    }
+
+    /// The committed table has all the drafts up to this one.
+    pub fn on_applied(&mut self, applied: u64) {
+        while let Some((_, mut numbers)) = self.drafts.pop_front_if(|(draft, _)| *draft <= applied) {
+            if (self.spare.capacity()..=MOST_SPARE_ROWS).contains(&numbers.capacity()) {
+                numbers.clear();
+                self.spare = numbers;
+            }
+        }
+    }
+}
+
+/// A bit for each row that earlier leaders made: its producer has yet to send this one a batch.
+#[derive(Default)]
+pub(super) struct Unmet(Vec<u8>);
+
+impl Unmet {
+    pub fn all(rows: usize) -> Self {
+        Self(std::iter::repeat_n(u8::MAX, rows / 8).chain([(1 << (rows % 8)) - 1]).collect())
+    }
+
+    /// Says whether this is the first batch of the producer that has this row.
+    #[inline]
+    pub fn meet(&mut self, place: u32) -> bool {
+        let bit = 1 << (place % 8);
+        self.0.get_mut(place as usize / 8).filter(|bits| **bits & bit != 0).map(|bits| *bits ^= bit).is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_producer_is_ahead_by_its_latest_draft_until_that_is_applied() {
+        let mut ahead = Ahead::default();
+        for (draft, producer, next_seq) in [(0, 1, 5), (0, 2, 7), (2, 1, 6), (2, 1, 8)] {
+            ahead.set(draft, ProducerId(producer), next_seq);
+        }
+        let numbers = |ahead: &Ahead| [1, 2].map(|it| ahead.get(ProducerId(it)));
+        assert_eq!(numbers(&ahead), [Some(8), Some(7)]);
+        ahead.on_applied(1);
+        assert_eq!(numbers(&ahead), [Some(8), None]);
+        ahead.on_applied(2);
+        ahead.set(3, ProducerId(3), 1);
+        assert_eq!(numbers(&ahead), [None, None]);
+    }
+
+    #[test]
+    fn each_earlier_row_is_met_once_and_no_later_one_is() {
+        for rows in 0..20 {
+            let mut unmet = Unmet::all(rows as usize);
+            assert!((0..30).chain(0..30).filter(|place| unmet.meet(*place)).eq(0..rows));
+        }
+    }
+}
