@@ -18,6 +18,7 @@ mod opening;
 mod pack;
 mod parcel;
 mod record;
+mod sorting;
 mod unpack;
 
 pub use batch::{Batch, BatchKind, Producer};

@@ -11,7 +11,7 @@ use tidelog_protocol::{
 
 use crate::block::Unpacked;
 use crate::draft::{DraftBatch, Entry, Tally};
-use crate::{Block, Codec, Draft, Frame, Header, MAX_BATCH_BYTES, MAX_FRAME_BYTES, Sampling};
+use crate::{Block, Codec, Draft, Frame, Header, MAX_BATCH_BYTES, MAX_FRAME_BYTES, Sampling, sorting};
 
 /// Sorted values lie all over memory that another thread has written, so they are asked for so many ahead.
 const VALUES_AHEAD: usize = 6;
@@ -97,7 +97,7 @@ impl Packer {
         sampling: &mut Sampling,
         frames: &mut Vec<u8>,
     ) -> (Header, Unpacked) {
-        let Draft { offsets, saved, created, slots, fronts, mut records, mut batches, total, .. } = draft;
+        let Draft { offsets, saved, created, slots, fronts, records, mut batches, total, .. } = draft;
         // Equal frames pack better than full ones and a scrap.
         let frame_bytes = total.plain_bytes.div_ceil(total.plain_bytes.div_ceil(self.frame_bytes).max(1));
         let (index, start) = (SmallVec::new(), frames.len());
@@ -112,19 +112,21 @@ impl Packer {
         };
         match slots {
             Some(slots) => self.pack_by_slot(slots, &mut batches, &records, &mut out),
-            None => self.pack_by_hash(&mut records, &mut out),
+            None => self.pack_by_hash(&records, &mut out),
         }
         let batches = batches.iter().map(|it| (it.batch, it.tally.count as u32)).collect();
         let created = created.unwrap_or(saved);
         (Header { offsets, saved, created, slots, batches, frames: out.index, bytes: 0 }, out.unpacked)
     }
 
-    fn pack_by_hash(&mut self, records: &mut [Entry<'_>], out: &mut Output<'_>) {
-        records.sort_unstable_by_key(|it| (it.hash, it.front.start));
-        let mut rest = &*records;
-        while let Some((frame, tally)) = take_frame(&mut rest, out.frame_bytes, |it| (it.tally(), false)) {
-            let codec = self.put_records(frame.iter(), tally, out);
-            out.end_frame(codec, tally, frame[0].hash, frame[frame.len() - 1].hash);
+    fn pack_by_hash(&mut self, records: &[Entry<'_>], out: &mut Output<'_>) {
+        let (order, record) = (sorting::by_hash(records), |index: &u32| &records[*index as usize]);
+        let mut rest = &order[..];
+        while let Some((frame, tally)) =
+            take_frame(&mut rest, out.frame_bytes, |it| (record(it).tally(), false))
+        {
+            let codec = self.put_records(frame.iter().map(record), tally, out);
+            out.end_frame(codec, tally, record(&frame[0]).hash, record(&frame[frame.len() - 1]).hash);
         }
     }
 

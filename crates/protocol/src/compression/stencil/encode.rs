@@ -27,8 +27,8 @@ pub(in crate::compression) fn encode(plain: &[u8], out: &mut Vec<u8>) {
 
         out.extend_from_slice(&MARK);
         put_varint(plain.len() as u64, out);
-        decimal.put_halves(|digit| digit.wrapping_sub(FIRST_DECIMAL), out);
-        hex.put_halves(|digit| (digit & 15) + if digit > b'9' { 9 } else { 0 }, out);
+        decimal.put_halves(|pair| pair.wrapping_sub(u16::from_le_bytes([FIRST_DECIMAL; 2])), out);
+        hex.put_halves(|pair| (pair & 0x0f0f) + (pair >> 6 & 0x0101) * 9, out);
         put_varint(steps.len as u64, out);
         out.extend_from_slice(&steps.room[..steps.len]);
     })
@@ -188,12 +188,15 @@ impl Column<'_> {
         self.put_varint(distance);
     }
 
-    /// Appends its digits' values to `out`, two to a byte, after the count of those bytes.
+    /// Appends its digits' values to `out`, two to a byte, after the count of those bytes. `values` works on two digits at once,
+    /// since only so is the loop vectorized.
     #[inline(always)]
-    fn put_halves(mut self, value: impl Fn(u8) -> u8, out: &mut Vec<u8>) {
+    fn put_halves(mut self, values: impl Fn(u16) -> u16, out: &mut Vec<u8>) {
         self.push(b'0');
         let (pairs, _) = self.room[..self.len].as_chunks::<2>();
         put_varint(pairs.len() as u64, out);
-        out.extend(pairs.iter().map(|[low, high]| value(*low) | value(*high) << 4));
+        out.extend(
+            pairs.iter().map(|pair| values(u16::from_le_bytes(*pair))).map(|both| (both | both >> 4) as u8),
+        );
     }
 }
