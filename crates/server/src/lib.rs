@@ -59,6 +59,7 @@ pub use migration::ReadTopic;
 pub use salvage::salvage;
 pub use startup::run;
 pub use tidelog_node::{Config as NodeConfig, Suspended};
+pub use workers::prepare_busy_threads_with;
 
 /// How a node is run.
 #[derive(Debug)]

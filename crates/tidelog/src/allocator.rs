@@ -1,5 +1,7 @@
 //! The program's allocator, which keeps count, and how long it may keep memory that has been freed.
 
+mod recent;
+
 use std::alloc::{GlobalAlloc, Layout};
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t, mi_option_use_numa_nodes};
@@ -8,36 +10,63 @@ use tidelog_protocol::Headroom;
 use tidelog_protocol::timing::{HEARTBEAT, POLL};
 use tidelog_server::{count_allocation, headroom};
 
+use self::recent::{ALIGNMENT, Class};
+
 #[global_allocator]
 static ALLOCATOR: Counted = Counted;
 
 struct Counted;
 
-// SAFETY: each call is passed on unchanged, and counting neither allocates nor unwinds. A failure aborts the process.
+/// What mimalloc is asked for in place of `layout`.
+#[inline]
+fn rounded(layout: Layout) -> Layout {
+    let class = Class::of(layout.size(), layout.align());
+    class.and_then(|class| Layout::from_size_align(class.bytes, ALIGNMENT).ok()).unwrap_or(layout)
+}
+
+// SAFETY: every block is mimalloc's, of its rounded layout. One that is kept has been freed, and is given out once, for a layout that
+// rounds to the same. Neither counting nor keeping allocates or unwinds. A failure aborts the process.
 #[allow(unsafe_code, reason = "an allocator has no safe interface")]
 unsafe impl GlobalAlloc for Counted {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         count_allocation(layout.size() as isize);
-        unsafe { MiMalloc.alloc(layout) }
+        let kept = Class::of(layout.size(), layout.align()).and_then(Class::take);
+        kept.unwrap_or_else(|| unsafe { MiMalloc.alloc(rounded(layout)) })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         count_allocation(layout.size() as isize);
-        unsafe { MiMalloc.alloc_zeroed(layout) }
+        let kept = Class::of(layout.size(), layout.align()).and_then(Class::take);
+        let cleared = kept.inspect(|block| unsafe { block.write_bytes(0, layout.size()) });
+        cleared.unwrap_or_else(|| unsafe { MiMalloc.alloc_zeroed(rounded(layout)) })
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         count_allocation(-(layout.size() as isize));
-        unsafe { MiMalloc.dealloc(block, layout) }
+        if !Class::of(layout.size(), layout.align()).is_some_and(|class| class.keep(block)) {
+            unsafe { MiMalloc.dealloc(block, rounded(layout)) }
+        }
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
-        count_allocation(bytes as isize - layout.size() as isize);
-        unsafe { MiMalloc.realloc(block, layout, bytes) }
+        let wanted = unsafe { Layout::from_size_align_unchecked(bytes, layout.align()) };
+        let class = Class::of(bytes, layout.align());
+        if class == Class::of(layout.size(), layout.align()) {
+            count_allocation(bytes as isize - layout.size() as isize);
+            return if class.is_some() { block } else { unsafe { MiMalloc.realloc(block, layout, bytes) } };
+        }
+        unsafe {
+            let moved = self.alloc(wanted);
+            if !moved.is_null() {
+                moved.copy_from_nonoverlapping(block, bytes.min(layout.size()));
+                self.dealloc(block, layout);
+            }
+            moved
+        }
     }
 }
 
@@ -67,6 +96,7 @@ pub fn fit_to(memory_bytes: usize) {
     }
     #[cfg(target_os = "linux")]
     begin_with_huge_pages(memory_bytes / 4);
+    tidelog_server::prepare_busy_threads_with(recent::keep_on_this_thread);
     std::thread::spawn(|| {
         // It does nothing for a thread that has never allocated.
         std::hint::black_box(Box::new(0));
@@ -113,6 +143,7 @@ fn begin_with_huge_pages(bytes: usize) {
 pub fn prepare_heap(bytes: usize) {
     // SAFETY: it only stores a number, which no other thread is reading.
     unsafe { mi_option_set(PURGE_DELAY_MS, -1) };
+    recent::keep_on_this_thread();
     let mut block = Vec::<u8>::with_capacity(bytes);
     #[cfg(target_os = "linux")]
     {
@@ -127,6 +158,24 @@ pub fn prepare_heap(bytes: usize) {
 
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn a_busy_thread_gets_back_the_block_that_it_freed_last_and_loses_no_byte() {
+        super::recent::keep_on_this_thread();
+        let first = std::hint::black_box(vec![7_u8; 5000]);
+        let freed = first.as_ptr().addr();
+        drop(first);
+        let mut block = std::hint::black_box(vec![0_u8; 4500]);
+        assert_eq!((block.as_ptr().addr(), &block[..]), (freed, &[0; 4500][..]));
+        block.clear();
+        for bytes in [1, 16, 17, 3000, 3001, 70_000, 200_000, 65_536, 9] {
+            block.reserve_exact(usize::saturating_sub(bytes, block.len()));
+            block.extend((block.len()..bytes).map(|at| (at % 251) as u8));
+            block.truncate(bytes);
+            block.shrink_to_fit();
+            assert!(block.iter().copied().eq((0..bytes).map(|at| (at % 251) as u8)));
+        }
+    }
+
     #[test]
     #[allow(unsafe_code, reason = "an allocator has no safe interface")]
     fn a_block_of_middling_size_is_not_rounded_up_to_a_size_of_the_large_pages() {
