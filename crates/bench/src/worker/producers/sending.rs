@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use tidelog_client::Write;
-use tidelog_protocol::HashFunction;
+use tidelog_protocol::{HashFunction, prefetch};
 use tokio::task::{spawn_local, yield_now};
 
 use super::by_client::ByClient;
@@ -80,7 +80,9 @@ impl Producers {
         }
 
         let count = STRIDE.min(state.vans.due.len());
-        for ticket in state.vans.due.range(..count) {
+        let tickets = state.vans.due.range(..count);
+        tickets.clone().for_each(|ticket| prefetch(&self.producers[state.vans.producer(*ticket)]));
+        for ticket in tickets {
             let (client, producer) = self.producers[state.vans.producer(*ticket)];
             let (serial, reading) = state.vans.reading(*ticket);
             due.push(client, Due { producer, ticket: *ticket, serial, reading });
