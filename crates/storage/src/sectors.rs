@@ -13,6 +13,7 @@ use std::hash::Hasher;
 use std::sync::LazyLock;
 
 use bytes::{Buf, BufMut};
+use tidelog_protocol::prefetch_all;
 use twox_hash::XxHash3_64;
 
 use crate::disk::SECTOR_BYTES;
@@ -21,8 +22,10 @@ use crate::piece::{self, CHECKSUM_BYTES};
 const LABEL_BYTES: usize = 16;
 pub const BODY_BYTES: usize = SECTOR_BYTES - LABEL_BYTES - CHECKSUM_BYTES;
 const CHECKED_BYTES: usize = LABEL_BYTES + BODY_BYTES;
-/// This much of a payload is still in the nearest cache after it has been copied.
+/// This much of a payload is still in the nearest cache after it has been hashed.
 const CACHED_BYTES: usize = 8 << 10;
+/// The disk has just read the buffer, so none of it is in the cache. A sector is asked for so many places ahead.
+const SECTORS_AHEAD: usize = 4;
 const SEED: u64 = crate::FORMAT_VERSION as u64;
 /// With more bad bytes than this, trying them in pairs would take too long.
 const MAX_BAD_BYTES: usize = 64;
@@ -79,14 +82,14 @@ impl<'a> Spreader<'a> {
 
     pub fn push(&mut self, bytes: &[u8]) {
         for mut step in bytes.chunks(CACHED_BYTES) {
-            let whole = step;
+            // The hash reads on steadily, and so fetches the bytes sooner than short copies would.
+            self.payload.write(step);
             while let Some(part) = step.split_off(..BODY_BYTES - self.filled) {
                 body(&mut self.sectors[self.place])[self.filled..].copy_from_slice(part);
                 self.next_sector();
             }
             body(&mut self.sectors[self.place])[self.filled..][..step.len()].copy_from_slice(step);
             self.filled += step.len();
-            self.payload.write(whole);
         }
     }
 
@@ -106,6 +109,7 @@ impl<'a> Spreader<'a> {
 
     /// The first sector stays open for the prefix.
     fn next_sector(&mut self) {
+        self.sectors.get(self.place + SECTORS_AHEAD).into_iter().for_each(prefetch_all);
         if self.place > 0 {
             self.close(self.place);
         }

@@ -186,6 +186,7 @@ pub struct Writes {
     /// The partition.
     pub partition: PartitionId,
     /// Each batch, after the connection that it came on.
+    #[serde(with = "codec::shared")]
     pub encoded: Bytes,
 }
 
