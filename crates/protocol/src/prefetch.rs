@@ -10,7 +10,13 @@ const MOST_BYTES: usize = 6 * CACHE_LINE_BYTES;
 /// Starts loading `value` into the cache, without waiting for it.
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
+    let (start, bytes) = (std::ptr::from_ref(value).cast(), size_of_val(value));
+    // A number cannot lie in two lines.
+    if bytes == align_of_val(value) && bytes <= CACHE_LINE_BYTES {
+        prefetch_line(start)
+    } else {
+        prefetch_bytes(start, bytes)
+    }
 }
 
 /// The same for all of a large value, whose fields will be looked at in no order.

@@ -22,6 +22,8 @@ pub(super) struct InFlight {
     since: Instant,
     /// Until it is applied. It has its frames as they were before compression, so the leader unpacks nothing.
     block: Option<Box<Block>>,
+    /// The size of those. It is asked for several times in each turn, when the block is not in the cache.
+    unpacked_bytes: usize,
     acks: Vec<(Caller, WriteAcks)>,
 }
 
@@ -61,7 +63,7 @@ impl Appender {
             );
             command
         });
-        let entry = InFlight { index: 0, draft: self.drafts, since, block: None, acks };
+        let entry = InFlight { index: 0, draft: self.drafts, since, block: None, unpacked_bytes: 0, acks };
         self.finished.push(Finished { command, block, entry });
         self.drafts += 1;
     }
@@ -86,19 +88,21 @@ impl Appender {
                 self.in_flight.back().is_none_or(|last| last.index <= index),
                 "acks wait in the log's order"
             );
-            self.in_flight.push_back(InFlight { index, block, ..entry });
+            let unpacked_bytes = block.as_ref().map_or(0, |block| block.unpacked_bytes());
+            self.in_flight.push_back(InFlight { index, block, unpacked_bytes, ..entry });
         }
     }
 
     /// The block of the committed entry at `position`, if this leader made it.
     pub fn take_block(&mut self, position: LogPosition) -> Option<Box<Block>> {
         let entry = self.in_flight.iter_mut().find(|entry| entry.index == position.index)?;
+        entry.unpacked_bytes = 0;
         entry.block.take().filter(|_| position.term == self.term_start.term)
     }
 
     /// The memory that the blocks in flight hold beside their stored bytes.
     pub fn unpacked_bytes(&self) -> usize {
-        self.in_flight.iter().flat_map(|entry| &entry.block).map(|block| block.unpacked_bytes()).sum()
+        self.in_flight.iter().map(|entry| entry.unpacked_bytes).sum()
     }
 
     /// How many drafts have acks that wait.
@@ -146,6 +150,7 @@ fn a_large_batchs_receipts_take_no_memory_once_it_is_applied() {
         draft: 0,
         since: Instant(0),
         block: None,
+        unpacked_bytes: 0,
         acks: Vec::new(),
     });
     let mut state = State::default();
