@@ -81,13 +81,16 @@ impl Bundler {
 
     /// Gives the sealed bundles to `post`, in order. Returns the size of their writes.
     pub fn collect(&mut self, mut post: impl FnMut(&Bytes)) -> usize {
+        // All began with the same knowledge, and the last is a scrap. Counted by that, a comparison of codecs would stay due for the full ones.
+        let mut learnt = None;
         for Sealed { bundle, sampling, spare } in self.sealed.drain(..).map(Task::join) {
             post(&bundle);
-            self.sampling = sampling.unwrap_or(self.sampling);
+            learnt = learnt.or(sampling);
             if self.open.is_empty() {
                 self.open = spare;
             }
         }
+        self.sampling = learnt.unwrap_or(self.sampling);
         std::mem::take(&mut self.sealed_bytes)
     }
 }
