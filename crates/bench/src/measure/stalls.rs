@@ -51,7 +51,9 @@ impl Stalls {
             silences.truncate(longer);
             silences.push(latest);
         }
-        let endured = silences.iter().rev().take_while(|silence| silence.until > intended);
+        // It sat through part of the first, and the second is the longest of the rest.
+        let endured =
+            silences[silences.partition_point(|silence| silence.until <= intended)..].iter().take(2).rev();
         let endured = endured.map(|silence| Stall { from: silence.from.max(intended), ..*silence });
         endured.max_by_key(|stall| stall.length()).unwrap_or(Stall { from: now, until: now })
     }
