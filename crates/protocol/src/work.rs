@@ -10,8 +10,10 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, TryLockError};
 
 const LEAST_SHARED_BYTES: usize = 16 << 10;
-/// One more worker is woken for each so many bytes in the queue.
-const BYTES_A_WORKER: usize = 96 << 10;
+/// A worker is woken for so many bytes in the queue.
+const FIRST_WORKERS_BYTES: usize = 96 << 10;
+/// One more is woken for each so many, which take about a millisecond. Each that wakes finds its buffers out of the cache.
+const LATER_WORKERS_BYTES: usize = 768 << 10;
 
 thread_local!(static QUEUE: OnceCell<Arc<Queue>> = const { OnceCell::new() });
 
@@ -27,7 +29,7 @@ pub fn wakes_a_worker(tasks: usize, bytes: usize) -> bool {
 
 /// A lone task is likely to be joined at once.
 fn workers_for(tasks: usize, bytes: usize) -> usize {
-    (bytes / BYTES_A_WORKER).min(tasks.saturating_sub(1))
+    (usize::from(bytes >= FIRST_WORKERS_BYTES) + bytes / LATER_WORKERS_BYTES).min(tasks.saturating_sub(1))
 }
 
 /// The result of a function, which may still be running on another thread.
