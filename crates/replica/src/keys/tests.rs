@@ -181,3 +181,18 @@ fn a_row_that_has_moved_keeps_its_place_in_the_sealed_file() {
     table.inherit(&rows);
     assert_eq!(table.into_encoded(), rows);
 }
+
+#[test]
+fn a_row_is_advanced_in_place_only_by_its_own_keys_next_number() {
+    let mut table = KeyTable::default();
+    save(&mut table, 0, "van-7", 5);
+    save(&mut table, 0, "van-8", u32::MAX.into());
+    // The index may give the row of another key whose hash is alike.
+    for (key, key_seq, second) in [("van-9", 6, 0), ("van-", 6, 0), ("van-7", 7, 0), ("van-7", 6, 1)] {
+        assert!(!table.pages.advance(0, (key.as_bytes(), key_seq), second));
+    }
+    assert!(table.pages.advance(0, (b"van-7", 6), 0));
+    save(&mut table, 0, "van-8", 1 << 32);
+    assert_eq!(table.get(b"van-7"), Some(Span::from(5..=6)));
+    assert_eq!(table.get(b"van-8"), Some(Span::from(u32::MAX.into()..=1 << 32)));
+}
