@@ -15,3 +15,9 @@ That now comes at once, so it counts until the child has had nearly all four tim
 **Left.** That wait is the brake's own: `known_issue_a_producer_that_outruns_a_merges_pieces_waits_for_over_five_seconds`. Without the brake the merge would never end.
 
 **A second reader** found nothing. The brake decides only when writes go and when a reshard is given up, and not which rows are sent. Twenty more seeds of the test passed.
+
+## Ten seconds held only by luck
+
+An unrelated change of timing made `such_a_merge_ends_within_ten_seconds_on_slower_disks_too` take 10.4 s. Over twelve seeds, the merge had taken 8.9 to 10.5 s before that change, and 7.6 to 11.4 s after.
+A piece is now twice the usual size while there is a brake, and still at most four times. The same seeds take 5.0 to 6.3 s.
+The producer then waits under 5 s on all ten seeds of the known issue above, so that is now a plain test.

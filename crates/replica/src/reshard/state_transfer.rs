@@ -211,10 +211,11 @@ impl StateTransfer {
             } else if recipient.resend_at().is_none_or(|at| turn.now >= at) {
                 marks::reached("key table sent ahead of the seal");
                 let left_bytes = self.left_bytes(recipient, turn);
-                // Writes wait for what is beyond the brake's limit, so that goes sooner.
-                let excess_bytes =
-                    recipient.brake.map_or(0, |it| left_bytes.saturating_sub(it.most_left_bytes));
+                // Writes are slowed for as long as there is a brake, and wait for what is beyond its limit. So pieces then carry more.
                 let piece_bytes = turn.tuning.piece_bytes;
+                let excess_bytes = recipient
+                    .brake
+                    .map_or(0, |it| piece_bytes + left_bytes.saturating_sub(it.most_left_bytes));
                 let piece = self.piece(
                     recipient,
                     (piece_bytes + excess_bytes).min(piece_bytes * LARGEST_PIECE),

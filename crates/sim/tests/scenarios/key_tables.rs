@@ -111,8 +111,7 @@ fn such_a_merge_ends_within_ten_seconds_on_slower_disks_too() {
 
 /// It offers several times what the pieces carry, and waits behind its own records.
 #[test]
-#[should_panic(expected = "a write waits")]
-fn known_issue_a_producer_that_outruns_a_merges_pieces_waits_for_over_five_seconds() {
+fn a_producer_that_outruns_a_merges_pieces_waits_for_five_seconds_at_most() {
     Scenario::of(3, 2).with_nodes(|node| node.tuning.piece_bytes = 4096).on_seeds(10).play(|s| {
         save_keys(s, 1000, 0);
         s.slow_all_disks(ms(100));
