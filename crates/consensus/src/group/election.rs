@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use raft::StateRole;
 use rand::Rng;
-use tidelog_protocol::{Instant, LogPosition, NodeId, Random, marks};
+use tidelog_protocol::{Instant, LogId, LogPosition, NodeId, Random, marks};
 
 use super::Group;
 use crate::message::{Body, Raft};
 use crate::{Peers, Surroundings};
 
-/// Every follower loses its leader at the same moment, so they campaign in the order of the voter list,
+/// Every follower loses its leader at about the same moment, so they campaign in [an order](Group::succession),
 /// this far apart. That is long enough for the first to win, on most disks.
 const STAGGER: Duration = Duration::from_millis(40);
 /// How long an election may take before it is tried again, at least and at most.
@@ -24,9 +24,18 @@ const STUCK_SYNC: Duration = Duration::from_secs(2);
 /// How long a leader that has resigned over damage lets the others try, before it campaigns again.
 const STAND_ASIDE: Duration = Duration::from_secs(2);
 
+/// A request for a pre-vote that came while this replica still trusted its leader.
+pub(super) struct EarlyPreVote {
+    candidate: NodeId,
+    term: u64,
+    last: LogPosition,
+    at: Instant,
+}
+
 impl Group {
     /// Gives up on a leader that is out of reach or slow, and campaigns when it is this replica's turn.
     pub(super) fn mind_elections(&mut self, around: &mut Surroundings<'_>) {
+        self.answer_early_pre_vote(around);
         let (now, peers) = (around.now.instant, &*around.peers);
         let me = self.me;
         let reachable = |node| node == me || peers.is_reachable(node);
@@ -63,8 +72,7 @@ impl Group {
             return;
         }
         if self.campaign_at == Instant::NEVER {
-            let ahead = self.members.voters.iter().take_while(|voter| **voter != self.me);
-            let ahead = ahead.filter(|voter| peers.is_reachable(**voter) && !peers.is_slow(**voter)).count();
+            let ahead = self.succession(peers).iter().take_while(|voter| **voter != self.me).count();
             // A replica that has just voted for another gives that one its time.
             let courtesy = if self.has_just_voted() { RETRY.start } else { Duration::ZERO };
             let reluctance =
@@ -82,6 +90,43 @@ impl Group {
             if !self.is_election_under_way(around) {
                 self.campaign(is_invited, around.random);
             }
+        }
+    }
+
+    /// This replica and the other voters that are fit to lead, in the order in which they campaign.
+    ///
+    /// That is the voter list's, whose first the controller has chosen. But a node's partitions mostly have the same list, and its
+    /// second would inherit all their leads. So once a voter is out, each partition begins the list at a place of its own.
+    fn succession(&self, peers: &dyn Peers) -> Vec<NodeId> {
+        let mut fit = self.members.voters.clone();
+        fit.retain(|voter| *voter == self.me || peers.is_reachable(*voter) && !peers.is_slow(*voter));
+        if let LogId::Partition(id) = self.id
+            && fit.len() < self.members.voters.len()
+            && self.last().term > 0
+        {
+            // Multiples of the golden ratio are spread evenly, at whatever stride the ids are taken.
+            let place = (u128::from(id.0.wrapping_mul(0x9E37_79B9_7F4A_7C15)) * fit.len() as u128) >> 64;
+            fit.rotate_left(place as usize);
+        }
+        fit
+    }
+
+    /// Nodes find a failure at different moments. If a request that came too early were forgotten, the last node to find it would
+    /// win every election, whatever the order.
+    fn answer_early_pre_vote(&mut self, around: &mut Surroundings<'_>) {
+        let leader = self.leader();
+        let is_lost = |_: &mut _| leader.is_some_and(|it| it != self.me && !around.peers.is_reachable(it));
+        if let Some(EarlyPreVote { candidate, term, last, at }) = self.early_pre_vote.take_if(is_lost)
+            && around.now.instant - at < RETRY.end
+            && self
+                .succession(around.peers)
+                .iter()
+                .take_while(|it| **it != self.me)
+                .any(|it| *it == candidate)
+        {
+            marks::reached("an early pre-vote was answered");
+            self.forget_leader();
+            self.on_raft(candidate, term, Raft::AskVote { pre_vote: true, last }, around);
         }
     }
 
@@ -219,7 +264,7 @@ impl Group {
     /// Whether a request for a vote, or for a pre-vote, should reach Raft.
     pub(super) fn may_vote(
         &mut self,
-        candidate: NodeId,
+        (candidate, term): (NodeId, u64),
         pre_vote: bool,
         last: LogPosition,
         around: &mut Surroundings<'_>,
@@ -241,6 +286,7 @@ impl Group {
             // One replica with a bad link must not depose a leader that serves the others well.
             let serves_well = |leader: &NodeId| peers.is_reachable(*leader) && !peers.is_slow(*leader);
             if let Some(leader) = self.leader().filter(serves_well) {
+                self.early_pre_vote = Some(EarlyPreVote { candidate, term, last, at: now });
                 self.send(leader, Body::StillLeading, peers);
                 return false;
             }

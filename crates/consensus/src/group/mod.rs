@@ -89,6 +89,7 @@ pub struct Group {
     term_began: (u64, Instant),
     /// When to campaign, if there is still no leader.
     campaign_at: Instant,
+    early_pre_vote: Option<election::EarlyPreVote>,
     /// It has resigned because its log is damaged, and leaves elections to the others until then.
     stands_aside_until: Instant,
     /// The term whose leader has asked it to take over, and until when that leader will wait.
@@ -156,6 +157,7 @@ impl Group {
             leaderless_since: around.now.instant,
             term_began: Default::default(),
             campaign_at: Instant::NEVER,
+            early_pre_vote: None,
             stands_aside_until: Instant::default(),
             invitation: None,
             replay_at: if applied.index < commit { around.now.instant } else { Instant::NEVER },
@@ -213,7 +215,9 @@ impl Group {
         }
         self.note_listening(from);
         match &mut message {
-            Raft::AskVote { pre_vote, last } if !self.may_vote(from, *pre_vote, *last, around) => return,
+            Raft::AskVote { pre_vote, last } if !self.may_vote((from, term), *pre_vote, *last, around) => {
+                return;
+            }
             // A handover with every member in reach has no term to fear, and must not be spoilt.
             Raft::AskVote { pre_vote, .. }
                 if term < self.terms_in_doubt_below && (*pre_vote || self.misses_a_member(around.peers)) =>
