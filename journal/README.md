@@ -226,6 +226,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [The node as parts that own their state](parts-of-a-node.md)
 - [Timeouts in one place, and zones that are far apart](timeouts.md)
 - [Failover in half a second, and none for a busy node](quick-failover.md)
+- [A lost zone filled one node's loop](bugs/a-lost-zone-filled-one-loop.md)
 - [A late election on lossy links](bugs/a-late-election-on-lossy-links.md)
 - [Nodes that stutter](stuttering-nodes.md)
 - [The wire format: postcard, and by hand for what every record pays](wire-format.md)

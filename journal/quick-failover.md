@@ -64,7 +64,7 @@ Once detection took 0.3 s, most runs were over in 0.36 s, and a few were not. Tr
 | wait | cause | fix |
 |---|---|---|
 | 250 ms more | A write was routed in the very turn in which its leader was found down, by a replica that had yet to hear so. It was dropped | routing asks the detector too |
-| 250 ms more, by reading | A probe was passed to the dead leader by a node whose own verdict came a moment later | [recent probes](../crates/node/src/routing/probes.rs) are routed again |
+| 250 ms more, by reading | A probe was passed to the dead leader by a node whose own verdict came a moment later | [recent probes](../crates/node/src/routing/passed_on.rs) are routed again |
 | 150 to 400 ms more, by reading | The follower with the longer log had asked for votes too early, and waited for its retry | it campaigns when a shorter log asks |
 | up to 500 ms | The controller had just told a leader to hand over to the dead node | a handover ends when its successor is down |
 | about 130 ms more | A batch that was lost with the old leader, and sent again, was timed from its first sending. That lengthened the entry node's timeout | such a straggler no longer lengthens it |
@@ -113,3 +113,21 @@ Six nodes on three cores were offered 10,000 records a second. They saved about 
 Tables now have running totals. The controller's tick and the review of followers that have readers stretch with the number of partitions, and no leader is moved for balance in an overloaded cluster.
 With all of those, the same run saved everything, with no error. We did not measure them apart. Delivery p99 was 0.6 to 2.4 s, since the cores were still full.
 A node whose start is in doubt still looks at every group in each turn, until that doubt ends.
+
+## The dials were the cut-off nodes' own
+
+240 simulated nodes lost a zone, and we counted the new connections of each side, for each second from the 8th to the 16th after the cut. The 160 survivors had about 120.
+
+| change | the 80 that were cut off |
+|---|---|
+| none | 2,700 to 4,400 |
+| a lost zone counts among a node's first twelve witnesses, so it does not dial 48 or 192 | 2,300 to 3,700 |
+| peers that are down, and that nothing has needed for 3 s, take turns at two dials a second | 1,000 to 1,400 |
+| both | the same, and 1,800 in place of 2,500 in the first two seconds |
+
+Our first try at the second gained nothing: a dial that timed out was at once made again by another path. As soon as any peer answers, all are dialled.
+What is left is each node's witnesses, the voters and the members of its groups, every 1.5 s. We have not repeated the real run.
+
+## A second try at deleting `thin.rs`
+
+All 33 scenarios of links pass without it on their usual seeds. But on one of 16 seeds a light writer then waited 6.3 s, and with it none waited 5 s. So it stays.

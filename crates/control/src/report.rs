@@ -84,6 +84,8 @@ pub struct Report {
     pub slow_peers: Vec<NodeId>,
     /// The other peers that it has timed.
     pub quick_peers: Vec<NodeId>,
+    /// Peers that do not answer. The controller would find that out only seconds later, by their silence.
+    pub lost_peers: Vec<NodeId>,
     /// How many log entries it has acknowledged after about each wait, since its last report.
     pub commit_waits: Vec<(Duration, u64)>,
     /// The actual voters of the metadata group and the coordinator shards, for those that it leads.

@@ -2,7 +2,8 @@
 //!
 //! Every move narrows a difference that is wider than the thing moved, so moves come to an end. Each pauses a
 //! partition's writes for several syncs, so none is made merely for balance while its disks are slow, and no leader is
-//! moved for it while the cluster is overloaded.
+//! moved for it while the cluster is overloaded. But a move that *relieves* a full loop is made even then, since that
+//! node's queues grow for as long as it keeps its leads.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use tidelog_protocol::wire::Reshard;
 use tidelog_protocol::{Instant, LogId, NodeId, Partition, PartitionId};
 
 use super::liveness::Fitness;
-use super::placement::Placer;
+use super::placement::{Host, Placer};
 use super::survey::Survey;
 use crate::Plan;
 
@@ -25,6 +26,9 @@ const WORTHWHILE_DIFFERENCE: f64 = 1.5;
 const MOVES_PER_TICK: usize = 8;
 /// A change of leader takes up to eight syncs. With slower ones than this, balance is not worth the pause.
 const QUICK_SYNC: Duration = Duration::from_millis(100);
+/// A loop that is this busy is relieved by a node whose own is idle for so much more of the time.
+const FULL_PERCENT: u8 = 85;
+const RELIEF_PERCENT: u8 = 10;
 
 #[derive(Debug, Default)]
 pub(super) struct Balancer {
@@ -100,37 +104,55 @@ fn move_replica(
 }
 
 /// Leaderships to hand over, as `(partition, from, to)`: those of unfit nodes, and of nodes that have
-/// clearly more than another replica.
-pub(super) fn leaders(survey: &Survey, placer: &mut Placer) -> Vec<(PartitionId, NodeId, NodeId)> {
+/// clearly more than another replica. Unless the tick `is_quiet`, they are only those that relieve a full loop.
+pub(super) fn leaders(
+    survey: &Survey,
+    placer: &mut Placer,
+    is_quiet: bool,
+) -> Vec<(PartitionId, NodeId, NodeId)> {
     let open = survey.map.all_open().map(|entry| &entry.partition);
-    open.filter_map(|partition| move_leader(survey, placer, partition)).take(4 * MOVES_PER_TICK).collect()
+    open.filter_map(|partition| move_leader(survey, placer, partition, is_quiet))
+        .take(4 * MOVES_PER_TICK)
+        .collect()
 }
 
 fn move_leader(
     survey: &Survey,
     placer: &mut Placer,
     partition: &Partition,
+    is_quiet: bool,
 ) -> Option<(PartitionId, NodeId, NodeId)> {
     let from = placer.host(survey.loads.get(partition.id)?.leader?)?;
     // Its partitions are about to roll, and a move would put that off.
     if survey.liveness.has_just_filled(survey.now, survey.map, from.id) {
         return None;
     }
+    let report = &survey.liveness.latest(survey.now, survey.map, from.id)?.report;
+    let is_relief = |to: &Host| {
+        let heard = survey.liveness.latest(survey.now, survey.map, to.id);
+        report.busy_percent >= FULL_PERCENT
+            && from.leads > to.leads + 1
+            && heard.is_some_and(|it| it.report.busy_percent <= report.busy_percent - RELIEF_PERCENT)
+    };
     let is_ready = |id| {
         let heard = survey.liveness.latest(survey.now, survey.map, id);
         survey.is_steady(id)
+            && !report.lost_peers.contains(&id)
             && !survey.liveness.quarantine.is_accused(id)
             && heard.is_some_and(|it| !it.report.recovering.contains(&LogId::Partition(partition.id)))
     };
     let replicas = partition.replicas.iter().filter_map(|id| placer.host(*id));
     let to = replicas
-        .filter(|to| from.fitness != Fitness::Fit || from.leads > to.leads + 1 + to.leads / 4)
+        .filter(|to| {
+            from.fitness != Fitness::Fit || from.leads > to.leads + 1 + to.leads / 4 || is_relief(to)
+        })
         .filter(|to| is_ready(to.id))
         .min_by_key(|to| to.leads)?;
-    let is_worthwhile = from.fitness != Fitness::Fit
+    let is_calm =
+        is_quiet && !survey.liveness.quarantine.is_overloaded() && !may_be_slow_to_elect(survey, partition);
+    let is_worthwhile = from.fitness != Fitness::Fit && is_quiet
         || (is_cheap_to_move(survey, partition)
-            && !survey.liveness.quarantine.is_overloaded()
-            && !may_be_slow_to_elect(survey, partition)
+            && (is_calm || is_relief(to))
             && !survey.agenda.has_failed_leader_transfer(survey.now, partition.id));
     let (from, to) = (from.id, to.id);
     (is_worthwhile && survey.is_free(partition)).then(|| {

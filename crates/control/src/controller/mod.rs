@@ -348,20 +348,17 @@ impl Controller {
         }
 
         let mut plans = placer.grant(&survey, wishes);
-        let mut transfers = Vec::new();
         // Evening out can wait for a quiet moment, and reshards do much of it in passing.
         if plans.is_empty() {
             plans = self.balancer.replicas(&survey, placer);
-        }
-        if plans.is_empty() {
-            transfers = balance::leaders(&survey, placer);
         }
         for (plan @ Plan { stream, reshard, .. }, reason) in &plans {
             let stream = map.stream(*stream).map(|stream| &stream.name);
             tracing::info!(stream, ?reshard, %reason, "decided to reshard");
             agenda.propose(now.instant, Change::Reshard(plan.clone()), orders);
         }
-        for (partition, from, to) in transfers {
+        let survey = Survey::new(now, map, policy, liveness, loads, agenda);
+        for (partition, from, to) in balance::leaders(&survey, placer, plans.is_empty()) {
             tracing::info!(%partition, %from, %to, "moving a leader");
             agenda.transfer_leadership(now.instant, partition, to);
             orders.push(Order::TransferLeader { log: LogId::Partition(partition), from, to });

@@ -415,17 +415,9 @@ impl Batcher {
         }
     }
 
-    /// Writes of this node's own clients have left for `peer`.
-    pub fn on_writes_passed_on(&mut self, partition: PartitionId, peer: NodeId) {
-        self.owed.on_passed_on(partition, peer);
-    }
-
-    /// The clients whose writes may have been lost with `peer` are told at once.
-    pub fn on_peer_lost(&mut self, peer: NodeId) {
-        self.owed
-            .take_lost_with(self.now, peer)
-            .iter()
-            .for_each(|acks| _ = self.answers.add_acks(acks, self.now));
+    /// The clients whose writes may have been lost with a node are told at once.
+    pub fn on_writes_lost(&mut self, lost: crate::message::LostWrites) {
+        self.owed.take_lost(self.now, lost).iter().for_each(|acks| _ = self.answers.add_acks(acks, self.now));
     }
 
     /// The client on `conn` is waiting for `count` acks, and wants them together.

@@ -14,7 +14,9 @@ use indexmap::IndexMap;
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::timing::{DOWN_AFTER, POLL, RECENT, REQUEST_TIMEOUT, SUSPECT_AFTER};
 use tidelog_protocol::wire::{AckStatus, Tag, WriteAcks, Writes};
-use tidelog_protocol::{FastMap, Instant, KeyedHasher, NodeId, PartitionId, marks};
+use tidelog_protocol::{FastMap, Instant, KeyedHasher, PartitionId, marks};
+
+use crate::message::LostWrites;
 
 /// The round trip is an average over about this many answers.
 const AVERAGED_OVER: u32 = 16;
@@ -37,8 +39,6 @@ struct Account {
     batches: VecDeque<Unanswered>,
     /// When the oldest was last committed. Those behind it are in a queue that moves.
     moved_at: Instant,
-    /// The last peer that any went to.
-    via: Option<NodeId>,
     /// One that was given up on. Its ack is still timed, or a round trip above the timeout would never be measured.
     straggler: Option<Unanswered>,
 }
@@ -67,10 +67,6 @@ impl Owed {
             self.count += 1;
         }
         self.due = self.due.min(now + SUSPECT_AFTER);
-    }
-
-    pub fn on_passed_on(&mut self, partition: PartitionId, peer: NodeId) {
-        self.accounts.entry(partition).and_modify(|account| account.via = Some(peer));
     }
 
     /// These are on their way to the clients.
@@ -119,16 +115,22 @@ impl Owed {
             return Vec::new();
         }
         let timeout = self.timeout(now);
-        let overdue = self.give_up(now, &AckStatus::Overdue, |_, waits_since| now - waits_since >= timeout);
+        let overdue = self.give_up(now, &AckStatus::Overdue, |_, it| {
+            it.waits_since().is_some_and(|since| now - since >= timeout)
+        });
         let oldest = self.accounts.values().filter_map(Account::waits_since).min();
         self.due =
             oldest.map_or(Instant::NEVER, |since| (since + timeout).clamp(now + POLL, now + DOWN_AFTER));
         overdue
     }
 
-    /// The same for the partitions whose batches last went to `peer`, however young those are.
-    pub fn take_lost_with(&mut self, now: Instant, peer: NodeId) -> Vec<WriteAcks> {
-        self.give_up(now, &AckStatus::Unavailable, |via, _| via == Some(peer))
+    /// The same for the batches that may be among the `lost`, however young they are.
+    pub fn take_lost(&mut self, now: Instant, lost: LostWrites) -> Vec<WriteAcks> {
+        let least_ages = FastMap::from_iter(lost);
+        self.give_up(now, &AckStatus::Unavailable, |partition, account| {
+            let oldest = account.batches.front().zip(least_ages.get(&partition));
+            oldest.is_some_and(|(batch, least_age)| now - batch.sent_at >= *least_age)
+        })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -159,12 +161,12 @@ impl Owed {
         &mut self,
         now: Instant,
         status: &AckStatus,
-        is_overdue: impl Fn(Option<NodeId>, Instant) -> bool,
+        is_overdue: impl Fn(PartitionId, &Account) -> bool,
     ) -> Vec<WriteAcks> {
         let mut overdue = Vec::new();
         self.accounts.retain(|&partition, account| {
             let mut acks = WriteAcks::with_capacity(partition, 0);
-            while account.waits_since().is_some_and(|since| is_overdue(account.via, since))
+            while is_overdue(partition, account)
                 && let Some(batch) = account.batches.pop_front()
             {
                 marks::reached("entry node found an ack overdue");

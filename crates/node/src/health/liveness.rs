@@ -124,6 +124,11 @@ impl Liveness {
         now - self.wanted_at < if self.is_down && !self.is_given_up { IDLE_TIMEOUT } else { RECENT }
     }
 
+    /// Whether it is down, and nothing has needed it for a while.
+    pub fn is_unneeded(&self, now: Instant) -> bool {
+        self.is_down && now - self.wanted_at >= RECENT
+    }
+
     pub fn has_common_group(&self, now: Instant) -> bool {
         now < self.common_group_until
     }

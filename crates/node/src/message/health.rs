@@ -13,6 +13,8 @@ pub(crate) struct Heartbeat {
     pub finds_you_lagging: bool,
     /// Whether the sender wants an envelope back, even an empty one.
     pub ping: bool,
+    /// It answers a ping that came on the same connection.
+    pub pong: bool,
     /// Now and then, what the receiver needs to tell whether the sender is slow.
     pub timing: Option<Timing>,
 }

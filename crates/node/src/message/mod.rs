@@ -29,6 +29,9 @@ pub(crate) const MAX_HOPS: u8 = 4;
 /// Two nodes that are each partly cut off may have no neighbour in common.
 pub(crate) const MAX_DETOURS: u8 = 2;
 
+/// Partitions, each with how long ago the last of its lost writes was passed on.
+pub(crate) type LostWrites = Vec<(PartitionId, std::time::Duration)>;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum PeerMessage {
     /// Between the replicas of a group.
@@ -105,6 +108,8 @@ pub(crate) enum PeerMessage {
     Bundle,
     /// It follows all that the sender has for the receiver in one step of a batch interval.
     BurstEnd(BurstEnd),
+    /// To an entry node: "I passed your clients' writes to a node that is now down."
+    LostWrites(LostWrites),
 }
 
 impl PeerMessage {

@@ -152,6 +152,7 @@ impl Node {
             lagging,
             slow_peers,
             quick_peers,
+            lost_peers: cx.peers.health().lost_members().collect(),
             commit_waits,
             remains: self.partitions.durable_remains(&cx.store),
             uploads: cx.tiering.upload_outcomes(),
@@ -160,6 +161,11 @@ impl Node {
             unreadable,
             groups_led: groups_led.map(|group| (group.id(), group.members().voters.clone())).collect(),
         }
+    }
+
+    /// What it has done, at less cost than [`metrics`](Self::metrics), and without the bytes relayed.
+    pub fn counters(&self) -> &crate::Counters {
+        &self.cx.counters
     }
 
     /// How it is. This looks at every group that it hosts, so do not ask at every turn.

@@ -37,7 +37,7 @@ use crate::partitions::{Files, Partitions};
 use crate::peers::Peers;
 use crate::recovery::suspicion::Suspicion;
 use crate::reporting::Reporter;
-use crate::routing::{Cells, Parking, RecentProbes, Router};
+use crate::routing::{Cells, Parking, PassedOn, Router};
 use crate::version::VersionCheck;
 use crate::{Config, MAINTENANCE_EVERY, ReadBudget, Wait, bootstrap, brokers};
 
@@ -54,7 +54,7 @@ pub struct Node {
     batcher: Batcher,
     arrivals: dispatch::bundles::Arrivals,
     parking: Parking,
-    probes: RecentProbes,
+    passed_on: PassedOn,
     map: MapCopy,
     partitions: Partitions,
     metadata: MetadataHost,
@@ -101,7 +101,7 @@ impl Node {
             batcher: Batcher::new(&config, now),
             arrivals: Default::default(),
             parking: Parking::default(),
-            probes: RecentProbes::default(),
+            passed_on: PassedOn::default(),
             map,
             partitions: Partitions::new(config.tuning, archive, config.compactor(), &store),
             metadata: MetadataHost::new(policy, snapshot_after_bytes),
@@ -286,6 +286,7 @@ impl Node {
         cx.peers.maintain(map, self.reporter.is_heard(cx.now.instant, map));
         cx.suspicion.save_watermarks(&mut cx.peers, &mut cx.store);
         cx.router.maintain(cx.now.instant);
+        self.passed_on.maintain(cx.now.instant);
         cx.peers.sample_zones(self.clients.count() > 0);
         cx.counters.bytes_across_zones = net.bytes_across_zones();
         cx.store.save_commits();
@@ -381,7 +382,7 @@ impl Node {
         let is_root = self.metadata.is_in_office();
         let map_at = self.map.turn(self.cx.now.instant, self.cx.me, is_root, &mut self.cx.peers);
         self.partitions.advance(self.map.map(), &mut self.cx);
-        self.probes.take_lost().into_iter().for_each(|probe| self.route(probe));
+        self.passed_on.take_lost_probes().into_iter().for_each(|probe| self.route(probe));
         if self.partitions.tables().have_changed {
             self.weigh_tables(false);
         }

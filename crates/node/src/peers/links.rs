@@ -51,6 +51,9 @@ impl Peers {
         if is_current {
             self.detector.on_heartbeat(from, channel, &envelope.heartbeat);
         }
+        if channel == Channel::Control && envelope.heartbeat.pong {
+            self.transport.on_control_pong(from);
+        }
         if is_current && envelope.heartbeat.ping {
             self.transport.wake(from);
         }
@@ -91,7 +94,9 @@ impl Peers {
                 }
                 Event::Disconnected(node) if self.detector.on_disconnected(node) => {
                     self.transport.discard(node);
-                    self.transport.wake(node);
+                    if !self.detector.waits_its_turn(node) {
+                        self.transport.wake(node);
+                    }
                 }
                 Event::Disconnected(_) => {}
             }

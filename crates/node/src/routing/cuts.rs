@@ -46,7 +46,7 @@ impl Router {
     /// A few other nodes, drawn evenly from the zones. A node's own peers are mostly in its cell, and so on its side.
     /// If some of those are lost but not most, there are more.
     pub fn witnesses(&self, health: &Detector) -> impl Iterator<Item = NodeId> {
-        let lost = |count| self.drawn_evenly(count).filter(|node| !health.is_reachable(*node)).count();
+        let lost = |count| self.drawn_evenly(count).filter(|node| !health.is_within_reach(*node)).count();
         self.drawn_evenly(if !(1..=WITNESSES / 2).contains(&lost(WITNESSES)) {
             WITNESSES
         } else if !CLOSE_CALL.contains(&lost(MORE_WITNESSES)) {

@@ -6,7 +6,7 @@
 mod cells;
 mod cuts;
 mod parking;
-mod probes;
+mod passed_on;
 mod scouting;
 #[cfg(test)]
 mod tests;
@@ -20,7 +20,7 @@ use tidelog_replica::PartitionRequest;
 
 pub(crate) use self::cells::Cells;
 pub(crate) use self::parking::Parking;
-pub(crate) use self::probes::RecentProbes;
+pub(crate) use self::passed_on::PassedOn;
 use self::scouting::Scouting;
 use crate::health::{Detector, Status};
 use crate::message::MAX_HOPS;
@@ -218,7 +218,10 @@ impl Router {
         let mut guesses =
             guesses.filter(|node| ![self.me, except].contains(node) && health.is_reachable(*node));
         // A slow node is about to lose what it leads, and would be slow to pass anything on.
-        guesses.clone().find(|node| !health.is_slow(*node)).or_else(|| guesses.next())
+        guesses
+            .clone()
+            .find(|node| !health.is_slow(*node) && !health.is_thought_lost(*node))
+            .or_else(|| guesses.next())
     }
 
     /// One of the other `members`, for a request that any would pass on. It is drawn from those that look best.

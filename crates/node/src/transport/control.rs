@@ -3,9 +3,15 @@
 //! Only peers that share a group have one. The one with the lower id dials it once the main connection is up, with the same
 //! handshake, and it ends with the main connection. While there is none, its messages take the main one. Losing it alone is no
 //! event, since every message may be lost or overtaken anyway.
+//!
+//! It can be stuck while the main one works: after a cut, TCP may wait many seconds before it tries again, and a firewall may drop
+//! it for being idle. No detector would notice, and no vote would get through. So mail on a quiet one asks for an answer, and its
+//! messages take the main connection while that is overdue.
+
+use std::time::Duration;
 
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::timing::{CONNECT_TIMEOUT, REQUEST_TIMEOUT};
+use tidelog_protocol::timing::{BACKOFF, CONNECT_TIMEOUT, DOWN_AFTER, RECENT, REQUEST_TIMEOUT};
 use tidelog_protocol::wire::{Greeting, Role};
 use tidelog_protocol::{Instant, NodeId, marks};
 
@@ -13,11 +19,17 @@ use super::outbox::Outbox;
 use super::{Conn, Transport};
 use crate::message::{Channel, Envelope, Heartbeat, Hello};
 
+/// A silent one is dialled again after this long. Any sooner, a large piece of the map might never cross a thin link.
+const CLOSED_AFTER: Duration = RECENT.saturating_mul(3);
+
 #[derive(Default)]
 pub(super) struct Control {
     conn: Option<ConnId>,
     is_open: bool,
     dialled_at: Option<Instant>,
+    /// When it was last asked for an answer, and whether that is still to come.
+    asked_at: Instant,
+    is_awaited: bool,
     pub outbox: Outbox,
     /// What the network had not taken yet, when last asked.
     backlog: usize,
@@ -27,6 +39,23 @@ impl Control {
     /// Its connection, once both hellos have been heard.
     pub fn conn(&self) -> Option<ConnId> {
         self.conn.filter(|_| self.is_open)
+    }
+
+    /// Whether messages should take it.
+    pub fn works(&self, now: Instant) -> bool {
+        self.conn().is_some() && self.silence(now) < DOWN_AFTER
+    }
+
+    fn silence(&self, now: Instant) -> Duration {
+        now - if self.is_awaited { self.asked_at } else { now }
+    }
+
+    /// Says whether the mail that is leaving should ask for an answer.
+    fn take_ping(&mut self, now: Instant) -> bool {
+        if !self.is_awaited && !self.outbox.is_empty() && now - self.asked_at >= BACKOFF {
+            (self.asked_at, self.is_awaited) = (now, true);
+        }
+        self.is_awaited && !self.outbox.is_empty()
     }
 
     pub fn waiting_bytes(&self) -> usize {
@@ -57,6 +86,7 @@ impl Transport {
             let control = &mut link.control;
             let has_waited = |time| control.dialled_at.is_none_or(|at| self.now - at >= time);
             if link.conns.is_empty()
+                || control.silence(self.now) >= CLOSED_AFTER
                 || control.conn.is_some() && !control.is_open && has_waited(CONNECT_TIMEOUT)
             {
                 ended.extend(control.conn.and_then(|_| control.take()));
@@ -101,6 +131,11 @@ impl Transport {
         }
     }
 
+    /// `node` has answered a ping on its control connection.
+    pub fn on_control_pong(&mut self, node: NodeId) {
+        self.links.entry(node).and_modify(|link| link.control.is_awaited = false);
+    }
+
     /// If `node` has a control connection, this says whether anything waits for it.
     pub fn has_control_mail(&self, node: NodeId) -> Option<bool> {
         let control = &self.links.get(&node)?.control;
@@ -108,10 +143,11 @@ impl Transport {
     }
 
     /// Sends all that does.
-    pub fn send_control(&mut self, node: NodeId, heartbeat: Heartbeat, net: &mut dyn Network) {
+    pub fn send_control(&mut self, node: NodeId, mut heartbeat: Heartbeat, net: &mut dyn Network) {
         let Self { version, watermark, map_index, stamp, .. } = *self;
         let Some(link) = self.links.get_mut(&node) else { return };
         let (Some(conn), Some(to)) = (link.control.conn(), link.boot) else { return };
+        heartbeat.ping |= link.control.take_ping(self.now);
         self.waiting_bytes -= link.waiting_bytes();
         link.control.outbox.send(Envelope { version, watermark, to, map_index, heartbeat, stamp }, conn, net);
         link.control.observe(net);

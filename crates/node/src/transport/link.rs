@@ -72,12 +72,12 @@ impl Link {
     }
 
     /// How much of that waits for the connection that `message` would take.
-    pub fn bytes_ahead_of(&self, message: &PeerMessage) -> usize {
-        if self.takes_control(message) { self.control.waiting_bytes() } else { self.waiting_bytes() }
+    pub fn bytes_ahead_of(&self, now: Instant, message: &PeerMessage) -> usize {
+        if self.takes_control(now, message) { self.control.waiting_bytes() } else { self.waiting_bytes() }
     }
 
-    fn takes_control(&self, message: &PeerMessage) -> bool {
-        message.is_control() && self.control.conn().is_some() && !self.conns.is_empty()
+    fn takes_control(&self, now: Instant, message: &PeerMessage) -> bool {
+        message.is_control() && self.control.works(now) && !self.conns.is_empty()
     }
 
     pub fn has_mail(&self) -> bool {
@@ -130,7 +130,7 @@ impl Link {
         {
             self.lanes.clear(Lane::Group(*log));
         }
-        if self.takes_control(&message) {
+        if self.takes_control(now, &message) {
             self.control.outbox.add(&message);
             // These must be ahead of the next message, whichever connection that takes.
             if !matches!(message, PeerMessage::Causes(_)) {

@@ -172,7 +172,7 @@ impl Transport {
     /// Adds `message` to the next envelope for `to`, unless more than `limit_bytes` are waiting.
     pub fn enqueue(&mut self, to: NodeId, message: PeerMessage, limit_bytes: usize) {
         let link = self.links.entry(to).or_default();
-        if link.bytes_ahead_of(&message) > limit_bytes {
+        if link.bytes_ahead_of(self.now, &message) > limit_bytes {
             return marks::reached("congested link dropped a message");
         }
         self.waiting_bytes -= link.waiting_bytes();

@@ -6,7 +6,8 @@ use crate::message::Hello;
 use crate::testing::{Recorder, at};
 
 const PEER: NodeId = NodeId(2);
-const QUIET: Heartbeat = Heartbeat { hears_you: true, finds_you_lagging: false, ping: false, timing: None };
+const QUIET: Heartbeat =
+    Heartbeat { hears_you: true, finds_you_lagging: false, ping: false, pong: false, timing: None };
 
 fn member(id: NodeId) -> Member {
     Member { id, address: "somewhere:1".into() }

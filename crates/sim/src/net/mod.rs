@@ -211,6 +211,14 @@ impl Net {
         self.pipes[pipe.0].stalled_until = until;
     }
 
+    /// Holds up what `host` sends on the connections that are `chosen`.
+    pub fn stall_sending(&mut self, host: Host, chosen: impl Fn(ConnId) -> bool, until: Instant) {
+        let conns = self.ports.get(host).into_iter().flat_map(|port| &port.conns);
+        for (_, pipe) in (0..).zip(conns).filter(|(conn, _)| chosen(ConnId(*conn))) {
+            self.pipes[pipe.0].stalled_until = until;
+        }
+    }
+
     /// The far ends of `host`'s open connections.
     pub fn peers_of(&self, host: Host) -> impl Iterator<Item = Host> {
         let conns = self.ports.get(host).into_iter().flat_map(|port| &port.conns);

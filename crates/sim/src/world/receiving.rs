@@ -29,6 +29,7 @@ const CALLS_A_CONNECTION: u32 = 20;
 pub(super) struct Costs {
     pub per_byte: Duration,
     pub per_call: Duration,
+    pub per_led_record: Duration,
 }
 
 impl Costs {

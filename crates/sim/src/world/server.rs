@@ -247,11 +247,13 @@ impl World {
         let mut sockets = self.net.sockets(host);
         let reads_clients = process.wait.clients_at.is_none_or(|at| moment.local.instant >= at);
         let (node, costs, random) = (&mut process.node, server.costs, &mut self.random);
+        let led_before = node.counters().records_saved;
         let reading =
             Receiving { now: moment.local, node, sockets: &mut sockets, costs, meter: server.meter, random };
         let mut took = reading.receive(&mut process.unread, reads_clients)?;
         let wake_at = server.meter.run(|| process.node.turn(moment.local, &mut sockets));
         took += costs.of_writes(&mut sockets);
+        took += costs.per_led_record * (process.node.counters().records_saved - led_before) as u32;
         drop(sockets);
         process.begin_jobs(
             moment.real,

@@ -33,7 +33,7 @@ fn expect_writes_within(s: &mut Stage, fleet: &mut Fleet, limit: Duration, fault
 }
 
 /// Nothing reaches `nodes` from outside, and nothing leaves them.
-fn cut_off(s: &mut Stage, nodes: &[usize]) {
+pub fn cut_off(s: &mut Stage, nodes: &[usize]) {
     let inside = Vec::from_iter(nodes.iter().copied().map(Host::Node));
     let outside = s.nodes().map(Host::Node).filter(|host| !inside.contains(host)).chain(s.clients());
     let outside = Vec::from_iter(outside);
@@ -112,6 +112,32 @@ fn writes_are_back_within_two_seconds_when_240_nodes_lose_a_zone() {
 #[ignore = "it takes minutes"]
 fn writes_are_back_within_two_seconds_when_999_nodes_lose_a_zone() {
     a_large_cluster_loses_a_zone(999, 1024);
+}
+
+/// After a cut, TCP may leave one connection stuck for much longer than another.
+#[test]
+fn an_election_goes_round_a_stuck_control_connection() {
+    Scenario::of(3, 3).play(|s| {
+        let mut fleet = busy_fleet(s, 3);
+        let [leader, follower, _] = s.members(P1);
+        s.stall_control_connections(follower, secs(8));
+        expect_writes_within(s, &mut fleet, secs(3), |s| s.kill(leader));
+    });
+}
+
+#[test]
+fn dials_die_down_in_a_zone_that_is_cut_off() {
+    Scenario::of(60, 60).in_zones(ZONES).on_seeds(1).play(|s| {
+        busy_fleet(s, 60);
+        let zone = zone_of_the_controller(s);
+        cut_off(s, &zone);
+        s.wait(secs(6));
+        let dials = |s: &Stage| zone.iter().map(|node| s.dials_of(Host::Node(*node))).sum::<usize>();
+        let before = dials(s);
+        s.wait(secs(6));
+        let each = (dials(s) - before) / zone.len() / 6;
+        s.expect(Promise::Overload, each < 18, format_args!("a node dials {each} times a second"));
+    });
 }
 
 /// Each large record takes every replica a turn of about a second.

@@ -67,6 +67,7 @@ mod lost_holders;
 mod lost_objects;
 mod lost_tables;
 mod lost_tables_and_faults;
+mod lost_zone;
 mod memberships;
 mod memory;
 mod migration;

@@ -159,6 +159,7 @@ impl Cluster {
             commit_waits: Vec::new(),
             slow_peers: peers.filter(|peer| peer.slow || blames_all).map(|peer| peer.member.id).collect(),
             quick_peers: Vec::new(),
+            lost_peers: Vec::new(),
             remains: Vec::new(),
             uploads: Vec::new(),
             rounds: Vec::new(),

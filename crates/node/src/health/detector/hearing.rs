@@ -117,6 +117,7 @@ impl Detector {
             hears_you: peer.liveness.is_heard(self.now) || is_pong,
             finds_you_lagging: peer.lag.is_lagging(),
             ping,
+            pong: is_pong,
             // Slowness is judged by the way that records take.
             timing: if is_main { peer.latency.timing_to_send(self.now, disk) } else { None },
         })

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use tidelog_protocol::timing::{ACK_TIMEOUT, CONNECT_TIMEOUT, DOWN_AFTER, IDLE_TIMEOUT, POLL};
+use tidelog_protocol::timing::{
+    ACK_TIMEOUT, BACKOFF, CONNECT_TIMEOUT, DOWN_AFTER, IDLE_TIMEOUT, POLL, RECENT, RETRY,
+};
 use tidelog_protocol::{Instant, NodeId};
 
 use super::{Action, Detector};
@@ -110,8 +112,46 @@ impl Detector {
             }
         }
         self.peers.retain(|_, peer| !peer.liveness.is_idle(now));
+        actions.retain(|(node, action)| *action != Action::Contact || !self.waits_its_turn(*node));
+        actions.extend(self.dial_an_unneeded_peer().map(|node| (node, Action::Contact)));
+        lost.extend(self.hopeless_dials());
         self.give_up_on(lost, &mut actions);
         actions
+    }
+
+    /// A dial usually gets [`DOWN_AFTER`], and requests wait behind it. That is not worth it for a node that is thought lost anyway,
+    /// unless it shares a group with this one: no group goes by hearsay.
+    fn hopeless_dials(&self) -> impl Iterator<Item = NodeId> {
+        let unanswered = self.peers.iter().filter(|(_, peer)| {
+            !peer.liveness.is_down
+                && !peer.has_connection
+                && peer.main_silence(self.now, self.strain) >= RETRY
+        });
+        unanswered
+            .map(|(node, _)| *node)
+            .filter(|it| self.is_thought_lost(*it) && !self.has_common_group(*it))
+    }
+
+    /// Whether `node` is dialled only by [`dial_an_unneeded_peer`](Self::dial_an_unneeded_peer).
+    pub fn waits_its_turn(&self, node: NodeId) -> bool {
+        self.now - self.regained_at >= RECENT
+            && self.peers.get(&node).is_some_and(|it| !it.has_connection && it.liveness.is_unneeded(self.now))
+    }
+
+    /// A node that is cut off comes to have many peers that are down and that nothing needs. They are dialled only to notice
+    /// that the cut has healed, which any would show. So they take turns until one answers.
+    fn dial_an_unneeded_peer(&mut self) -> Option<NodeId> {
+        let now = self.now;
+        if self.peers.values().any(|peer| now - peer.turn_at < BACKOFF) {
+            return None;
+        }
+        let unneeded = self
+            .peers
+            .iter_mut()
+            .filter(|(_, it)| it.liveness.is_unneeded(now) && it.liveness.is_wanted(now));
+        let (node, peer) = unneeded.min_by_key(|(_, peer)| peer.turn_at)?;
+        peer.turn_at = now;
+        Some(*node)
     }
 
     /// A peer lags if it has just been silent for long, or if what comes from it is old. Time in which either node was short of
@@ -173,6 +213,8 @@ impl Detector {
         self.changed.push(node);
         if is_down {
             self.suspect_zone_of(node);
+        } else {
+            self.regained_at = self.now;
         }
     }
 

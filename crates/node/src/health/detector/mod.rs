@@ -62,6 +62,8 @@ struct Peer {
     /// A ping is to be sent again.
     owes_repeat: bool,
     was_long_silent: bool,
+    /// When it last had its turn among the [unneeded](Detector::dial_an_unneeded_peer).
+    turn_at: Instant,
     /// When its deputy last spoke.
     busy_at: Instant,
 }
@@ -117,6 +119,8 @@ pub(crate) struct Detector {
     strain: Strain,
     /// When this node was last paused or overloaded. A round trip that began before then says nothing of the peer.
     busy_at: Instant,
+    /// When a peer that was down last answered.
+    regained_at: Instant,
     changed: Vec<NodeId>,
 }
 
@@ -181,6 +185,11 @@ impl Detector {
         self.said_to_be_down.contains_key(&node) && !self.is_connected(node)
     }
 
+    /// Whether a peer's word, or the loss of its zone, is against a node that this one has no link to.
+    pub fn is_thought_lost(&self, node: NodeId) -> bool {
+        (self.said_to_be_down.contains_key(&node) || self.is_in_a_lost_zone(node)) && !self.is_connected(node)
+    }
+
     /// Whether `node` is likely to be out of reach, though it may not have been tried.
     pub fn is_in_a_lost_zone(&self, node: NodeId) -> bool {
         self.zones.is_lost(node)
@@ -206,6 +215,11 @@ impl Detector {
 
     pub fn connected(&self) -> impl Iterator<Item = NodeId> {
         self.peers.keys().copied().filter(|node| self.is_connected(*node))
+    }
+
+    /// The peers that share a group with this node, and are down.
+    pub fn lost_members(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.keys().copied().filter(|node| !self.is_reachable(*node) && self.has_common_group(*node))
     }
 
     /// Whether this node is in touch with the heart of the cluster, as far as it knows.
@@ -269,6 +283,7 @@ impl Detector {
             is_lagging: false,
             strain: Strain::default(),
             busy_at: now,
+            regained_at: now,
             changed: Vec::new(),
         }
     }
@@ -288,7 +303,9 @@ impl Detector {
         suspects.into_iter().for_each(|node| _ = self.want(node, Interest::Message));
         for (held, latest) in [(&mut self.quarantined, slow), (&mut self.silent, silent)] {
             if held != latest {
-                self.changed.extend(held.symmetric_difference(latest));
+                // Of a peer that is down this is no news, and records would give way to elections a second time.
+                let is_up = |node: &&NodeId| self.peers.get(*node).is_none_or(|peer| !peer.liveness.is_down);
+                self.changed.extend(held.symmetric_difference(latest).filter(is_up));
                 held.clone_from(latest);
             }
         }

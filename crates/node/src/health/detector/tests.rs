@@ -98,7 +98,8 @@ fn down_after_ms(
     })
 }
 
-const PONG: Heartbeat = Heartbeat { hears_you: true, finds_you_lagging: false, ping: false, timing: None };
+const PONG: Heartbeat =
+    Heartbeat { hears_you: true, finds_you_lagging: false, ping: false, pong: true, timing: None };
 
 #[test]
 fn three_unanswered_pings_are_a_failure_and_each_gets_a_round_trip() {

@@ -44,8 +44,9 @@ impl Node {
                 self.cx.pace.on_peer_reached(self.cx.now.instant, peer);
             } else {
                 self.cx.pace.on_peer_lost(self.cx.now.instant, peer);
-                self.batcher.on_peer_lost(peer);
-                self.probes.on_peer_lost(self.cx.now.instant, peer);
+                for (entry_node, lost) in self.passed_on.on_peer_lost(self.cx.now.instant, peer) {
+                    self.cx.peers.post(entry_node, PeerMessage::LostWrites(lost));
+                }
             }
             let tell = |group: &mut Group| {
                 if let PeerEvent::Restarted(_) = event {

@@ -55,8 +55,9 @@ impl Node {
             }
             PeerMessage::NoCoordinator(shard) => self.shards.on_no_coordinator(shard, from, &mut self.cx),
             // Balance is not worth an election that waits behind all that fills the link. The controller hands over only if it must.
+            // An overloaded node's round trips are long for its own turns, which the move would shorten.
             PeerMessage::TransferLeadership(LogId::Partition(_), to)
-                if self.cx.peers.health().is_congested(to) => {}
+                if self.cx.peers.health().is_congested(to) && !self.cx.is_overloaded => {}
             PeerMessage::TransferLeadership(log, to) => {
                 self.with_group(log, |group, around| _ = group.transfer_leadership(Some(to), around))
             }
@@ -98,6 +99,7 @@ impl Node {
             PeerMessage::WantHistory(id) => self.cx.store.read_history(from, id),
             PeerMessage::History(id, history) => self.recovery.on_history((id, history)),
             PeerMessage::Look(look) => self.cx.tiering.on_look((from, self.cx.me), look, self.map.map()),
+            PeerMessage::LostWrites(lost) => self.batcher.on_writes_lost(lost),
             PeerMessage::Verdicts(lost) => self.cx.peers.on_verdicts(lost),
             // The transport has expanded those that came in an envelope, and they mean nothing elsewhere.
             PeerMessage::DirectWrites(_) | PeerMessage::DirectAcks(_) | PeerMessage::Bundle => {}

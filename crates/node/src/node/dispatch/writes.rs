@@ -112,7 +112,7 @@ impl Node {
 
     pub(in crate::node) fn take_hop(&mut self, hop: Hop, mut request: PartitionRequest) {
         if let Hop::Forward(to) | Hop::Relay(to) = hop {
-            self.probes.on_sent(self.cx.now.instant, to, &request);
+            self.passed_on.on_sent(self.cx.now.instant, to, &request);
         }
         let to = match hop {
             Hop::Nowhere => return self.cx.answer(request.caller, request.unavailable()),
@@ -137,9 +137,6 @@ impl Node {
         };
         if !self.cx.peers.has_room_to_relay(to) {
             return self.push_back_on(&request);
-        }
-        if request.caller.node == self.cx.me && !request.is_question() {
-            self.batcher.on_writes_passed_on(request.partition(), to);
         }
         let leg = self.leg_to(to);
         if request.caller.relay == Some(self.cx.me) && leg == Leg::BetweenCells && !request.is_question() {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidelog_protocol::net::ConnId;
+
 use crate::world::World;
 use crate::{Closing, Conditions, Host};
 
@@ -54,6 +56,15 @@ impl World {
     pub fn stall_connection(&mut self, host: Host, duration: Duration) {
         tracing::info!("a connection of {host} stalls for {duration:?}");
         self.net.stall_one(host, self.now + duration);
+    }
+
+    /// Holds up all that a node sends on the control connections that it has now.
+    pub fn stall_control_connections(&mut self, node: usize, duration: Duration) {
+        tracing::info!("the control connections of n{node} stall for {duration:?}");
+        let conns = (0..self.net.conns_made(Host::Node(node)) as u64).map(ConnId);
+        let control =
+            Vec::from_iter(conns.filter(|it| self.node(node).is_some_and(|node| node.is_control(*it))));
+        self.net.stall_sending(Host::Node(node), |conn| control.contains(&conn), self.now + duration);
     }
 
     /// Changes the conditions on every link.

@@ -181,6 +181,12 @@ impl World {
         self.servers[node].costs.per_byte = per_byte;
     }
 
+    /// The same for each record that it saves as a leader.
+    pub fn starve_as_leader(&mut self, node: usize, per_record: Duration) {
+        tracing::info!("n{node} takes {per_record:?} over each record that it leads");
+        self.servers[node].costs.per_led_record = per_record;
+    }
+
     /// From now on, each read or write of a socket takes this much of a node's time, and a new connection takes as much as twenty.
     pub fn starve_of_system_calls(&mut self, node: usize, per_call: Duration) {
         tracing::info!("n{node} takes {per_call:?} over each system call");
