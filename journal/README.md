@@ -380,6 +380,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A Kafka batch that a restore had lost was read twice](bugs/a-lost-kafka-batch-was-read-twice.md)
   - [A planned stop doubled the records of Kafka's producers](bugs/a-planned-stop-doubled-kafka-records.md)
   - [A quota counted bytes twice](bugs/a-quota-counted-bytes-twice.md)
+  - [A quota of nothing had room](bugs/a-quota-of-nothing-had-room.md)
   - [A reader never connected if that took 0.65 s](bugs/far-readers-never-connected.md)
   - [A slot took no writes while its partitions kept rolling](bugs/a-slot-fell-behind-its-partitions.md)
   - [A reader of another topic could seize a Kafka group](bugs/a-stranger-seized-a-kafka-group.md)

@@ -119,7 +119,7 @@ The rest were played in its harness, and are not in the repository. Transactions
 | 8 with resends or aborts | A librdkafka consumer that has run for a while gets `MSG_SIZE_TOO_LARGE`, though it misses no record. On one node, 30 lone resends give 14 errors. It seems to take a fetch that has only an empty batch for a truncated one. | Fixed in 19303221. One of these runs also failed on a header that the script had not expected. |
 | 1 upgrade from cec5bfce | Two sealed files differed between replicas. Both had the same records. In the one whose table was compared, a key whose numbers had passed 2³² had its row in another place. | 2bf29fde is meant to fix it. One later upgrade passed, which proves little, since so had one before. |
 | `kafka-stale-requests`, `kafka-kills-and-pauses`, `kafka-reset-connections-as-advised`, `kafka-planned-stops` | Writes took up to 55 s, at a load average of 560, with eight clusters on 11 shared cores. In the last, producers without an id also had 380 records doubled and 178 reordered. | To tell load from a regression, each was played again at a load average of 59. None waited over 2 s, or doubled a record. The failures stand. |
-| `full-disks` | Six records were saved about 3 s after every node's quota became 0. None was lost. Such a node says that it has room again once a second, for a few milliseconds. | Not traced further. dedf5cee says the same, and passed its one run. |
+| `full-disks` | Six records were saved about 3 s after every node's quota became 0. None was lost. Such a node says that it has room again once a second, for a few milliseconds. | dedf5cee says the same, and passed its one run. It was the product, and [is fixed](bugs/a-quota-of-nothing-had-room.md). |
 | 1 | The script asked for more partitions than slots. | It never began. |
 
 Two more runs were at 26767fbf, which has transactions and no compaction: one of transactions, and one of numbered readings. Both failed, on `MSG_SIZE_TOO_LARGE` alone. There, 30 lone commits gave that error once too.

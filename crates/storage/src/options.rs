@@ -76,9 +76,9 @@ impl Options {
         Self { least_shared_percent: 101, ..self }
     }
 
-    /// How much of the disk is kept for votes, seals and the map.
+    /// How much of the disk is kept for votes, seals and the map. It is never nothing, so a disk with no byte free is always full.
     pub(crate) fn reserve_of(&self, space: Space) -> u64 {
-        self.reserve_bytes.min(space.total_bytes / 4)
+        self.reserve_bytes.min(space.total_bytes / 4).max(1)
     }
 
     /// A write to the write-ahead log takes no more ops once it has this size. Slow syncs limit a node to so much for each.

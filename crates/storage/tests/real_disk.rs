@@ -120,6 +120,19 @@ fn a_quota_fills_the_disk_until_it_is_lifted() {
     );
 }
 
+/// A quarter of such a disk is no bytes at all.
+#[test]
+fn a_quota_of_nothing_keeps_the_disk_full() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut store = start(folder.path(), 1);
+    for quota in ["0", "0", "3"] {
+        fs::write(folder.path().join("quota"), quota).unwrap();
+        store.tick();
+        settle(&mut store);
+        assert!(store.is_full(), "a quota of {quota} leaves room");
+    }
+}
+
 #[test]
 fn a_stamp_lasts_until_the_file_is_written_to() {
     let folder = tempfile::tempdir().unwrap();

@@ -378,7 +378,11 @@ impl Disk for RealDisk {
             .refresh(&self.path)
             .map_err(|reason| Fatal::new("read", self.path.join(quota::FILE), reason))?;
         self.drag.refresh(&self.path);
-        let (free_bytes, total_bytes) = (stats.f_bavail * stats.f_frsize, stats.f_blocks * stats.f_frsize);
+        let (free_bytes, total_bytes) = match stats.f_blocks {
+            // Some file systems have no size, such as a tmpfs without a limit.
+            0 => (u64::MAX, u64::MAX),
+            blocks => (stats.f_bavail * stats.f_frsize, blocks * stats.f_frsize),
+        };
         Ok(quota.cap(Space { free_bytes, total_bytes }))
     }
 
