@@ -6,6 +6,7 @@
 //!
 //! - A slow sync is no queue, and to take less would not shorten it. So a round may always take a little over twice as long as
 //!   one with next to nothing in it, since a few megabytes take two syncs.
+//! - A queue is no slow sync. If rounds have grown longer and the disk stores just as fast, their bytes are what takes the time.
 //! - Most of a disk's queue comes from other leaders. So while a node's own disk is behind, its round also lasts until its
 //!   followers have stored the round before. Otherwise one slow follower holds nobody back.
 //! - During an election, and once a round is overdue, leaders get less than the allowance, which is kept for afterwards.
@@ -73,11 +74,34 @@ struct Round {
     most_bytes: usize,
 }
 
+/// Successive rounds in which the disk has stored at about the same rate.
+#[derive(Clone, Copy, Default)]
+struct SteadyRate {
+    bytes_per_s: f64,
+    shortest_round: Duration,
+    /// The last round had another rate. One may, since a write is counted only in the round in which it ends.
+    has_strayed: bool,
+}
+
+impl SteadyRate {
+    /// Takes in a round, and says whether a slow sync can be what made it long.
+    fn may_be_a_sync(&mut self, took: Duration, stored_bytes: u64) -> bool {
+        let bytes_per_s = stored_bytes as f64 / took.as_secs_f64();
+        if (0.75..1.33).contains(&(bytes_per_s / self.bytes_per_s)) {
+            (self.shortest_round, self.has_strayed) = (self.shortest_round.min(took), false);
+        } else if std::mem::replace(&mut self.has_strayed, true) {
+            *self = Self { bytes_per_s, shortest_round: took, has_strayed: false };
+        }
+        took <= self.shortest_round * 2
+    }
+}
+
 pub(crate) struct Pace {
     budget: Budget,
     allowance_bytes: usize,
     /// What the disk takes over a round with no queue.
     empty_round: Duration,
+    rate: SteadyRate,
     round: Option<Round>,
     /// What the leaders here have added in this round.
     proposed_bytes: usize,
@@ -101,6 +125,7 @@ impl Pace {
             budget,
             allowance_bytes: budget.first_allowance(),
             empty_round: Duration::ZERO,
+            rate: SteadyRate::default(),
             round: None,
             proposed_bytes: 0,
             latest: Vec::new(),
@@ -169,9 +194,11 @@ impl Pace {
     /// A round that had much in it may have been slow for that, and a queue must not excuse itself. Returns false if syncs
     /// have just become slow, since the round then says nothing of the allowance.
     fn time_syncs(&mut self, took: Duration, stored_bytes: u64, queued_bytes: usize) -> bool {
+        let may_be_a_sync = self.rate.may_be_a_sync(took, stored_bytes);
         let was_light = !self.is_swamped(queued_bytes, took)
             && (stored_bytes < took.as_millis() as u64 * LEAST_BYTES_PER_MS
-                || (self.allowance_bytes == self.budget.least_allowance()
+                || (may_be_a_sync
+                    && self.allowance_bytes == self.budget.least_allowance()
                     && queued_bytes <= self.budget.first_allowance()));
         let is_news = was_light && took > self.longest_round();
         self.empty_round = if was_light { took } else { self.empty_round.min(took) };
@@ -345,6 +372,25 @@ mod tests {
         let rounds = flood(&mut pace, ms(1), 10_000);
         assert!(rounds.iter().all(|(took, _)| (ms(100)..=ms(200)).contains(took)), "{rounds:?}");
         assert!(pace.is_behind(at(20_000)));
+    }
+
+    /// Other leaders fill the rounds, so they grow though this node's allowance is at its least.
+    #[test]
+    fn a_queue_on_a_narrow_disk_is_not_taken_for_a_slow_sync() {
+        let (mut pace, mut now) = (pace(), at(0));
+        for (written, took_ms) in (1..).zip([10, 20, 50, 120, 280, 360, 300, 510, 400, 600]) {
+            let disk = |durable, unsynced_bytes, stored_bytes| DiskProgress {
+                written,
+                durable,
+                unsynced_bytes,
+                stored_bytes,
+            };
+            pace.on_turn_ended(now, disk(written - 1, took_ms as usize * 3000, 0));
+            now = now + ms(took_ms);
+            pace.on_held_back();
+            pace.on_turn_begun(now, disk(written, 0, took_ms * 3000), |_, _| false);
+            assert_eq!(pace.longest_round(), SHORT_ROUND);
+        }
     }
 
     #[test]
