@@ -131,10 +131,9 @@ fn many_producers_share_a_window_though_every_ack_is_late() {
     assert!(wait_ms < 5000, "a record waits {wait_ms} ms");
 }
 
-/// The pool then has only the least window, and one batch of a backlog fills that.
+/// With only the least window, one batch of a backlog would fill it.
 #[test]
-#[should_panic(expected = "a record waits")]
-fn known_issue_acks_that_all_take_over_half_a_second_leave_one_partition_served_at_a_time() {
+fn a_light_pool_keeps_up_though_all_acks_take_over_half_a_second() {
     let mut load = Load::new(1);
     load.world.overload_ms = Some(600);
     load.run(20, 2, 0);

@@ -187,16 +187,33 @@ fn one_node_runs_only_in_snatches() {
 #[test]
 fn a_producer_keeps_up_with_many_rolling_partitions_on_nodes_that_run_in_snatches() {
     let scenario = Scenario::of(3, 64).with_stream(|it| it.roll_age = Some(secs(2)));
-    scenario.reaches("pool throttled itself").play(|s| {
+    keeps_up_with_snatches(scenario.reaches("pool throttled itself"), (100, ms(210)), 20, secs(5));
+}
+
+/// Every ack is late, and would be with nothing else in flight: `journal/credit.md`.
+#[test]
+fn a_pool_keeps_enough_credit_on_nodes_that_are_only_kept_waiting() {
+    keeps_up_with_snatches(Scenario::of(3, 64).on_seeds(2), (40, ms(300)), 150, secs(2));
+}
+
+fn keeps_up_with_snatches(
+    scenario: Scenario,
+    (snatches, pause): (usize, Duration),
+    records_each: usize,
+    limit: Duration,
+) {
+    scenario.play(|s| {
         let producer = s.add_gateway(&[STREAM], Default::default(), None)[0];
         let (mut vans, mut writes, mut longest_wait) = (0.., Vec::new(), Duration::ZERO);
-        for _ in 0..100 {
+        for _ in 0..snatches {
             let now = s.now();
             writes.extend(
-                vans.by_ref().take(20).flat_map(|van| Some((s.write(producer, Van(van), None)?, now))),
+                vans.by_ref()
+                    .take(records_each)
+                    .flat_map(|van| Some((s.write(producer, Van(van), None)?, now))),
             );
             s.nodes().for_each(|node| s.pause(Host::Node(node)));
-            s.wait(ms(210));
+            s.wait(pause);
             s.nodes().for_each(|node| s.resume(Host::Node(node)));
             s.wait(ms(2));
             writes.retain(|(write, _)| s.answer(*write).is_none());
@@ -204,7 +221,7 @@ fn a_producer_keeps_up_with_many_rolling_partitions_on_nodes_that_run_in_snatche
         }
         s.expect(
             Promise::Overload,
-            longest_wait <= secs(5),
+            longest_wait <= limit,
             format_args!("a write waits for {longest_wait:?}"),
         );
     });
@@ -222,7 +239,7 @@ fn a_crowd_that_was_busy_before_does_not_stall_a_starved_cluster() {
     Scenario::of(3, 32).reaches("pool throttled itself").play(|s| starve_under_a_crowd(s, 20, 1, 150));
 }
 
-/// Their least windows together hold more than the nodes work off before a request's timeout.
+/// Each of 6,400 producers has one record at most for a partition, so no batch can grow, and each record bears a batch's cost.
 #[test]
 #[should_panic(expected = "it saves")]
 fn known_issue_hundreds_of_throttled_gateways_stall_a_starved_cluster() {

@@ -10,9 +10,12 @@ use tidelog_protocol::timing::{ACK_TIMEOUT, POLL, RECENT, REQUEST_TIMEOUT};
 use tidelog_protocol::wire::Credit;
 use tidelog_protocol::{Instant, marks};
 
-/// About sixteen small records. A pool gets this much in each round trip beyond its grants, so pools that are cut alike
-/// come to have equal windows.
+/// About sixteen small records. Unless its grants are ample, a window grows by about this much in a round trip at most, so pools
+/// that are cut alike come to have equal windows.
 const MIN_WINDOW_BYTES: usize = 2 << 10;
+/// A cut falls on the window as if it were this much larger, and so spares a small one: 24 KiB while batches queue for 600 ms,
+/// and 2 KiB at 5 s. If all pools together then have too much, the queue grows until they have not.
+const SPARED_BYTES: usize = 16 << 10;
 /// A frame is sent once it is this big. One more batch still leaves it well under a node's limit.
 const MAX_FRAME_BYTES: usize = 256 << 10;
 /// Frames grow again by one byte for so many that are acknowledged.
@@ -137,7 +140,9 @@ impl Flow {
         } else if self.window_bytes == self.max_window_bytes || self.throttled.is_some() {
             return;
         }
-        let free_bytes = MIN_WINDOW_BYTES * bytes / self.used_bytes.max(bytes).max(1);
+        let used_bytes = self.used_bytes.max(bytes).max(1);
+        let most_free_bytes = bytes.saturating_sub(granted_bytes) + MIN_WINDOW_BYTES * bytes / used_bytes;
+        let free_bytes = most_free_bytes.min(SPARED_BYTES * granted_bytes / used_bytes);
         let window_bytes = (self.window_bytes + granted_bytes + free_bytes).saturating_sub(bytes);
         self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, self.max_window_bytes);
     }
@@ -160,9 +165,21 @@ mod tests {
         flow.on_ack(Instant(0), LATE, Credit::AMPLE, 1000, 1000);
         assert_eq!(flow.window_bytes(), 1 << 20);
         (1..=8).rev().for_each(|left| flow.on_ack(Instant(0), LATE, half, 8000, left * 8000));
-        assert_eq!(flow.window_bytes(), 32_000 + MIN_WINDOW_BYTES);
+        assert_eq!(flow.window_bytes(), 32_000 + SPARED_BYTES / 2);
         flow.on_ack(Instant(0), LATE, Credit::AMPLE, 30_000, 30_000);
-        assert_eq!(flow.window_bytes(), 62_000 + 2 * MIN_WINDOW_BYTES);
+        assert_eq!(flow.window_bytes(), 62_000 + SPARED_BYTES / 2 + MIN_WINDOW_BYTES);
+    }
+
+    #[test]
+    fn the_longer_the_queue_the_less_is_spared() {
+        let settled_kib = [600, 2000, 10_000].map(|ms| {
+            let (mut flow, queued) = (Flow::new(6 << 20), Duration::from_millis(ms));
+            for _ in 0..50 {
+                flow.on_ack(Instant(0), queued, Credit::UNTIMED, flow.window_bytes(), flow.window_bytes());
+            }
+            flow.window_bytes() >> 10
+        });
+        assert_eq!(settled_kib, [23, 5, 2]);
     }
 
     #[test]
