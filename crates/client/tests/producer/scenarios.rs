@@ -115,6 +115,26 @@ fn only_a_producer_in_doubt_waits_for_an_unreachable_parent() {
 }
 
 #[test]
+fn many_unreachable_partitions_share_one_question_for_new_routes() {
+    let (mut world, in_doubt) = start(64);
+    let sibling = world.pool.open(STREAM);
+    world.unreachable.extend((1..=64).map(PartitionId));
+    (0..=255).for_each(|van| _ = world.submit(in_doubt, Write::new(&[van], "x")));
+    world.run_ms(2000);
+    let tokens = Vec::from_iter((0..=255).map(|van| world.submit(sibling, Write::new(&[van], "x"))));
+    world.heard.clear();
+    world.run_ms(3000);
+    let is_question = |frame: &ClientFrame| matches!(frame, ClientFrame::Call(_, Request::Resolve(_)));
+    let questions = world.heard.iter().filter(|(_, frame)| is_question(frame)).count();
+    assert!((1..=4).contains(&questions), "it asks {questions} times");
+    for (range, id) in world.model.open() {
+        world.model.reshard(&[id], vec![range]);
+    }
+    world.run_ms(2000);
+    assert!(tokens.into_iter().all(|token| is_saved(&world, token)));
+}
+
+#[test]
 fn a_backlog_goes_in_smaller_batches_while_connections_break() {
     let (mut world, producer) = start(1);
     world.unreachable.insert(PartitionId(1));

@@ -35,6 +35,10 @@ impl Breakers {
         breaker.map(|breaker| breaker.waiting.insert(slot)).is_some()
     }
 
+    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
+        self.0.keys().copied()
+    }
+
     pub fn waiting(&self, partition: PartitionId) -> impl Iterator<Item = Slot> {
         self.0.get(&partition).into_iter().flat_map(|breaker| &breaker.waiting).copied()
     }

@@ -128,6 +128,11 @@ impl<T> Queues<T> {
             .map(|queue| queue.owner)
     }
 
+    /// The same for all breakers.
+    pub fn held_up(&self) -> impl Iterator<Item = ProducerHandle> {
+        self.breakers.partitions().flat_map(|partition| self.held_up_by(partition))
+    }
+
     /// What the acks for this queue's batches will carry.
     pub fn tag(&self, slot: Slot) -> Tag {
         Tag(slot, self.entries[slot as usize].generation)

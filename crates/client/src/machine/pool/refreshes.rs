@@ -2,7 +2,7 @@
 //!
 //! The one queue that goes on trying may have records in doubt at a partition that has ended, and that nobody can ask
 //! just now. It hears of no children until somebody can. The others have nothing to wait for, so the pool asks its entry
-//! node for them.
+//! node for them. The answer has every route of the stream, so one question serves all its breakers.
 //!
 //! A producer that holds a key back for a [hole](super::holes) asks the same question, for its stream's key expiry.
 
@@ -23,15 +23,17 @@ pub(super) struct Refresh {
 
 #[derive(Debug, PartialEq, Eq)]
 enum Cause {
-    Breaker(PartitionId),
+    Breakers(StreamId),
     Hole(StreamId),
 }
 
 impl<T> Pool<T> {
     /// The partition has failed a queue again.
     pub(super) fn refresh_routes(&mut self, now: Instant, partition: PartitionId) {
-        if let Some(owner) = { self.queues.held_up_by(partition).next() } {
-            self.refresh(now, owner, Cause::Breaker(partition));
+        if let Some(owner) = { self.queues.held_up_by(partition).next() }
+            && let Some(stream) = self.producers[owner].target().map(|it| it.stream)
+        {
+            self.refresh(now, owner, Cause::Breakers(stream));
         }
     }
 
@@ -73,11 +75,10 @@ impl<T> Pool<T> {
     pub(super) fn on_refreshed(&mut self, call: CallId, answer: Answer) {
         let refresh = self.refreshes.iter().find(|it| it.call == call);
         let (Some(refresh), Ok(Response::Resolve(stream, routes))) = (refresh, answer) else { return };
-        let partition = match refresh.cause {
-            Cause::Breaker(partition) => partition,
-            Cause::Hole(_) => return self.note_key_expiry(&stream),
-        };
-        for owner in self.queues.held_up_by(partition).collect::<Vec<_>>() {
+        if let Cause::Hole(_) = refresh.cause {
+            return self.note_key_expiry(&stream);
+        }
+        for owner in self.queues.held_up().collect::<Vec<_>>() {
             if self.producers[owner]
                 .target()
                 .is_some_and(|it| it.stream == stream.id && it.epoch < routes.epoch)
