@@ -57,7 +57,7 @@ use std::time::Duration;
 pub use admission::Reassurance;
 pub use batching::Wait;
 pub use config::Config;
-pub use health::{Audience, Deputy, LONG_TURN, ReadBudget};
+pub use health::{Audience, Deputy, HANDSHAKES_PER_TURN, LONG_TURN, ReadBudget};
 pub use lobby::Lobby;
 pub use metrics::{Counters, Metrics, ReplicaView};
 pub use node::{Node, Suspended};

@@ -12,6 +12,8 @@ use tidelog_protocol::timing::{BACKOFF, RECENT};
 
 /// A turn that takes longer halves the read budget, and one that takes under half of this doubles it.
 pub const LONG_TURN: Duration = Duration::from_millis(50);
+/// A turn begins no more handshakes, so a storm of dials does not hold up those who are connected.
+pub const HANDSHAKES_PER_TURN: usize = 8;
 const MOST_HALVINGS: u32 = 5;
 /// Most of this many ticks must be late for an overload, so a pause counts for nothing, however long it is.
 const LATEST_TICKS: usize = 9;

@@ -19,4 +19,4 @@ pub(crate) use self::detector::{Action, Detector, OwnState, Status};
 pub(crate) use self::disk::DiskTimer;
 pub(crate) use self::liveness::Interest;
 pub(crate) use self::load::Load;
-pub use self::load::{LONG_TURN, ReadBudget};
+pub use self::load::{HANDSHAKES_PER_TURN, LONG_TURN, ReadBudget};

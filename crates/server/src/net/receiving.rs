@@ -6,7 +6,7 @@
 
 use std::io::ErrorKind;
 
-use tidelog_node::{ReadBudget, Reassurance};
+use tidelog_node::{HANDSHAKES_PER_TURN, ReadBudget, Reassurance};
 use tidelog_protocol::Now;
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::NodeFrame;
@@ -24,7 +24,6 @@ const CLIENT_BYTES_PER_TURN: usize = 1 << 20;
 /// What a read counts for in that budget however little it brings.
 const READ_COST_BYTES: usize = 1 << 10;
 const GREETINGS_PER_TURN: usize = 128;
-const HANDSHAKES_PER_TURN: usize = 8;
 const MIN_CLIENT_SLICE_BYTES: usize = 16 << 10;
 const MAX_CLIENT_SLICE_BYTES: usize = 256 << 10;
 /// While so many large frames wait, a client's slice is only a glance, since it may well begin another.

@@ -274,6 +274,11 @@ impl Sockets<'_> {
         }
     }
 
+    /// Whether neither end is known to have closed `conn`.
+    pub fn is_open(&self, conn: ConnId) -> bool {
+        self.pipe(conn).is_some()
+    }
+
     /// How many connections have been written to in this turn.
     pub fn count_written_to(&mut self) -> usize {
         self.net.port(self.host).written_to.iter().map(|pipe| pipe.0).collect::<FastSet<_>>().len()

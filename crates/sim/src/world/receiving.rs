@@ -1,13 +1,13 @@
 //! How a node reads its sockets. It pushes back as the real shell does.
 //!
-//! Nodes and strangers are heard first. Clients then share the rest of the turn in rotation, so under overload their
+//! Nodes are heard first, and a few new connections last. Clients share the rest of the turn in rotation, so under overload their
 //! frames and pings wait unread, and fill their windows. Those that wait are [told so](Reassurance).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidelog_flow::Line;
-use tidelog_node::{LONG_TURN, Node, Reassurance};
+use tidelog_node::{HANDSHAKES_PER_TURN, LONG_TURN, Node, Reassurance};
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::{Instant, Now, Random};
 
@@ -56,12 +56,18 @@ pub(super) struct Unread {
     sockets: BTreeMap<ConnId, (VecDeque<Arrival>, Reassurance)>,
     /// Those of them that are not empty.
     line: Line,
+    /// Connections that await their handshake, oldest first, with what has come on them. There are none while it costs no time.
+    handshakes: Vec<(ConnId, Vec<Arrival>)>,
     reassure_at: Instant,
 }
 
 impl Unread {
     pub fn is_empty(&self) -> bool {
         self.line.is_empty()
+    }
+
+    pub fn has_handshakes(&self) -> bool {
+        !self.handshakes.is_empty()
     }
 
     pub fn conns(&self) -> impl Iterator<Item = ConnId> {
@@ -136,6 +142,13 @@ impl Receiving<'_, '_> {
                 unread.push(arrival);
                 continue;
             }
+            if matches!(arrival, Arrival::Accepted(_)) && !self.costs.per_call.is_zero() {
+                unread.handshakes.push((arrival.conn(), Vec::new()));
+            }
+            if let Some((_, held)) = unread.handshakes.iter_mut().rfind(|(conn, _)| *conn == arrival.conn()) {
+                held.push(arrival);
+                continue;
+            }
             took += self.read(arrival)?;
             if self.is_cut_short() {
                 is_whole = false;
@@ -160,6 +173,17 @@ impl Receiving<'_, '_> {
             }
             if self.is_cut_short() {
                 break;
+            }
+        }
+        for _ in 0..HANDSHAKES_PER_TURN {
+            let Some((_, held)) = unread.handshakes.pop() else { break };
+            for arrival in held {
+                match self.sockets.is_open(arrival.conn())
+                    || matches!(arrival, Arrival::Closed(..) | Arrival::Accepted(_))
+                {
+                    true => took += self.read(arrival)?,
+                    false => self.sockets.on_read(&arrival),
+                }
             }
         }
         if reads_clients && is_whole && unread.is_empty() {

@@ -268,7 +268,8 @@ impl World {
         let next_job = process.jobs.next_at().min(drained_at).max(server.stalled_until);
         let store = server.own_store.as_ref().unwrap_or(&self.objects);
         let next_job = next_job.min(process.store_jobs.begin(moment.real, store, &mut process.node));
-        let has_unread = process.wait.clients_at.is_none() && !process.unread.is_empty();
+        let has_unread = process.wait.clients_at.is_none() && !process.unread.is_empty()
+            || process.unread.has_handshakes();
         server.is_unproven &= process.node.is_in_doubt();
         if process.is_stopping || !server.unmet_witnesses.is_empty() {
             server.unmet_witnesses = process.node.unmet_witnesses();

@@ -95,29 +95,16 @@ fn flood_slow_processors(gateways: usize) {
 
 #[test]
 fn narrow_disks_hold_up_under_ten_times_their_capacity_from_ten_gateways() {
-    flood_narrow_disks(10, secs(5), 3);
+    flood_narrow_disks(10, secs(2), 3);
 }
 
 #[test]
 fn narrow_disks_hold_up_under_ten_times_their_capacity_from_a_thousand_gateways() {
-    flood_narrow_disks(1000, secs(5), 3);
-}
-
-/// Five seconds are promised, and two are the aim. Most seeds show it, and it ends at the first.
-#[test]
-#[should_panic(expected = "a light write waits")]
-fn known_issue_a_flood_of_narrow_disks_holds_another_stream_for_over_two_seconds() {
-    flood_narrow_disks(1000, secs(2), 20);
+    flood_narrow_disks(1000, secs(2), 3);
 }
 
 #[test]
-fn ten_gateways_flood_of_narrow_disks_holds_another_stream_for_two_seconds_at_most() {
-    flood_narrow_disks_of(at_full_size(3, 8), 10, secs(2));
-}
-
-#[test]
-#[should_panic(expected = "a light write waits")]
-fn known_issue_a_flood_of_many_partitions_on_narrow_disks_holds_another_stream() {
+fn a_flood_of_many_partitions_on_narrow_disks_holds_another_stream_for_two_seconds_at_most() {
     for gateways in [10, 1000] {
         flood_narrow_disks_of(at_full_size(3, 32), gateways, secs(2));
     }
@@ -159,8 +146,18 @@ fn readers_that_catch_up_with_open_partitions_hardly_hold_up_writes() {
 
 /// Each system call takes 3 ms, those of the readers' dials too.
 #[test]
-#[should_panic(expected = "is not answered within 5 s")]
+fn readers_that_dial_and_catch_up_on_starved_nodes_hold_no_write_for_five_seconds() {
+    sixty_readers_dial_and_catch_up(|_| secs(5));
+}
+
+#[test]
+#[should_panic(expected = "and usually")]
 fn known_issue_readers_that_dial_and_catch_up_on_starved_nodes_hold_up_writes() {
+    sixty_readers_dial_and_catch_up(|usual| usual * 4);
+}
+
+/// Each write must be saved within 5 s, and their median within a limit that may go by the usual one.
+fn sixty_readers_dial_and_catch_up(median_limit: fn(Duration) -> Duration) {
     at_full_size(3, 3).play(|s| {
         Load::start(s, 1, 150).offer(s, 5000, 3);
         s.nodes().for_each(|node| s.starve_of_system_calls(node, ms(3)));
@@ -170,7 +167,7 @@ fn known_issue_readers_that_dial_and_catch_up_on_starved_nodes_hold_up_writes() 
         let wait = median_wait(s);
         s.expect(
             Promise::Overload,
-            wait <= usual * 4,
+            wait <= median_limit(usual),
             format_args!("a write waits {wait:?}, and usually {usual:?}"),
         );
         s.nodes().for_each(|node| s.starve_of_system_calls(node, Duration::ZERO));
