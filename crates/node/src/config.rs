@@ -68,7 +68,7 @@ impl Config {
             trust_disk: false,
             suspect_disk: false,
             memory_bytes: 512 << 20,
-            records_per_s: 20_000.0,
+            records_per_s: 28_000.0,
             batch_interval: Duration::from_millis(16),
             batch_budget: Duration::from_millis(36),
             connections_for_batching: 160,

@@ -23,7 +23,7 @@ const RESTS_BETWEEN_SHEDDINGS: u32 = 3;
 const MAX_OLDEST: usize = 1024;
 const MAX_ANCESTORS: usize = 32;
 /// In each tick, the partitions that begin to roll off lost nodes carry this share of what the rest are meant for.
-const REPAIR_SHARE: f64 = 1.0 / 32.0;
+const REPAIR_SHARE: f64 = 1.0 / 45.0;
 
 /// What placement could offer a child.
 struct Supply {

@@ -20,8 +20,8 @@ use crate::{Map, NodeInfo, Report};
 const FULLEST: f64 = 2.0 / 3.0;
 /// A node's rate is its share of the records of streams that have this many replicas.
 const USUAL_REPLICAS: f64 = 3.0;
-/// A client's connection costs its entry node as much as so many records a second: two sends, at fifteen records each.
-const RECORDS_A_CLIENT: f64 = 30.0;
+/// A client's connection costs its entry node as much as so many records a second: two sends, at twenty records each.
+const RECORDS_A_CLIENT: f64 = 40.0;
 
 #[derive(Debug, Default)]
 pub(super) struct Sizer {

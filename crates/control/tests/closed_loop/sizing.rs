@@ -38,7 +38,7 @@ fn the_count_rises_within_seconds_by_whole_zones_and_falls_after_half_a_minute()
 fn gateways_that_connect_one_by_one_need_nodes_at_night_too() {
     let mut cluster = carrying(6, 1000.0);
     cluster.nodes.iter_mut().for_each(|node| node.clients = 1300);
-    cluster.run_until(5, |it| it.map.wanted_nodes() == 12);
+    cluster.run_until(5, |it| it.map.wanted_nodes() == 18);
 }
 
 #[test]

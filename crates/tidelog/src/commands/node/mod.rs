@@ -67,7 +67,7 @@ pub struct Args {
     /// The memory to stay under. At the limit, producers are slowed down [default: 512MiB]
     #[arg(long, env = "TIDELOG_MEMORY", value_name = "SIZE", value_parser = units::memory)]
     memory: Option<u64>,
-    /// The records a second that the cluster should have one such node for. It sets `tidelog_wanted_nodes` [default: 20000]
+    /// The records a second that the cluster should have one such node for. It sets `tidelog_wanted_nodes` [default: 28000]
     #[arg(long, env = "TIDELOG_NODE_RATE", value_name = "RECORDS", value_parser = units::rate)]
     node_rate: Option<f64>,
     /// How long a busy node holds writes, to send them together. Longer saves CPU, and 0s sends each at once [default: 16ms, and up to 28ms while writes are saved quickly]
