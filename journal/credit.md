@@ -97,11 +97,71 @@ In a longer flood from ten gateways, the nodes received about 7 MB a second once
 So fourteen rules went, and four came: credit, the fair queue, shedding, and the entry node's longer patience. But the files concerned grew from 1,430 lines to 1,800, without tests or quotas, since the loop and history had no fairness before.
 The disk's pace, the memory's budget, large calls, large frames and Kafka's rooms are unchanged.
 
+## What credit left open
+
+### A queue passed for a slow sync
+
+On flooded disks of 3 MB/s a light write waited about 2 s. We had blamed chunks that were being written. A print of each round showed rounds of 1.2 s, where the pace aims at 0.15.
+At its least allowance a node took any long round for a slow sync, though other leaders had filled it. It then allowed rounds of over twice that, and raised its allowance to fill them. No round was short again, so the mistake stood.
+
+Before that, every round from 10 ms to 360 had stored at the same 3 MB/s. A slow sync changes the rate, and a queue does not. So a round that takes over twice as long as an earlier one at the same rate is now no sync.
+
+| this change alone | the longest light write, s | probes | saved a second |
+|---|---|---|---|
+| 10 gateways, three seeds: before | 1.3 to 1.4 | 43 to 109 | 1,403 to 1,550 |
+| after | 0.7 to 0.9 | 2 to 10 | 1,324 to 1,402 |
+| 1,000 gateways, three seeds: before | 1.3 to 1.9 | 6,049 to 19,491 | 1,204 to 1,421 |
+| after, ten seeds | 0.6 to 1.0 | 0 to 6,631 | 1,340 to 1,483 |
+| 32 partitions, 10 gateways: before | over 2 | 59 | 1,259 |
+| after | 1.1 | 1 | 1,332 |
+
+Ten gateways save about 6% less, of which the next change gives half back. The scenarios ask for 2 s again. A disk whose rate swings by over a quarter is judged as before.
+
+### A pool had 5 kB
+
+With a grant of `c` and 2 KiB more in each round trip, a window settled at `2 KiB / (1 - c)`: 5 kB at a wait of 600 ms, and hardly less at 10 s. That is too little where the wait is no queue of the pool's.
+Now a cut falls on the window plus 16 KiB, so it settles at `16 KiB × c / (1 - c)`. It still grows by only 2 KiB.
+
+| | a light pool whose acks take 600 ms waits | nodes that are paused for 300 ms at a time, two seeds | 1,000 gateways on narrow disks |
+|---|---|---|---|
+| before | 17.5 s | 1.2 and 4.8 s | no refusals |
+| no cut by a node that is only kept waiting | not affected | 0.3 s | |
+| 8 KiB, scaled by the grant | 13.6 s | | |
+| 16 KiB, which may also grow the window | 0.6 s | | 977 refusals on one seed, without the change above |
+| **16 KiB, which only spare it** | under the test's 10 s | 0.3 s | no refusals |
+
+The second row was then not needed. **The cost** is a longer queue where a few pools flood a very slow node. With ten, another stream's write waited 0.9 s for 0.6.
+After a death on nodes that read 25 kB a second, writes waited 2.4 to 3.2 s, where one seed had given 1.8.
+
+### Thousands of producers
+
+We had blamed 200 gateways' least windows for a starved cluster's 560 records a second. Two controls show that the producers matter more.
+
+| gateways | producers each | saved a second |
+|---|---|---|
+| 20 | 1 | 1,016 to 1,229 |
+| 200 | 1 | 802 |
+| 200 | 32 | 563 |
+| 10 | 640 | 417 |
+
+Each of 6,400 producers has a record for a given partition once in 100 s. So every batch is one record of 23 bytes, with a header of about 26 and an ack of its own, and these nodes pay by the byte.
+More credit gave 557. Only batches that several producers share would help.
+
+### Sixty readers
+
+The simulator served all dials before a peer's next frame, at 60 ms each. The real shell hears its peers first, and then begins eight handshakes. With the same order and the same constant, no write waits 5 s.
+Cutting the eight with the read budget was not needed for that. With it the median was still 1.0 s, and the test that asks for four times the usual wait still fails.
+
+### How many nodes are wanted
+
+The day takes 1.4 times as many records for a CPU-second as at cec5bfce, so the default `--node-rate` rose from 20,000 to 28,000. After a lost zone that is 42,000 a node.
+[Twelve machines](twelve-machines.md) had a p99 of 107 ms at 37,500 a node, and 412 at 62,500. A client now counts as 40 records a second and not 30, which keeps about 700 to a node.
+We tried to measure a connection's cost, and failed: nodes used less CPU for 6,000 records a second from 3,000 gateways than from ten. Two-core machines have not been run again.
+
 ## What is left
 
 - **The first second of a flood is let in,** since no ack has cut credit yet. Nodes then held up to 190 MB, where they had held 126.
 - **The Kafka gateway takes no credit,** and its producers are still one caller.
-- **A light write on flooded disks of 3 MB/s can wait about 2.2 s,** on five seeds of eight. The new scenarios first asked for 2 s. They now ask for the 5 s that are promised, and `known_issue_a_flood_of_narrow_disks_holds_another_stream_for_over_two_seconds` keeps the first limit. Probably it waits for chunks that are being written, which no queue orders.
 - **An equal share can be too little.** Among 256 or 1,024 gateways on such disks, a producer of 20 kB records, or of fifty small ones a second, asks for more than its share. Their two tests still fail.
-- **A node that is short of time cuts every pool alike.** At 600 ms a pool has 5 kB. With 200 gateways of 32 producers, starved nodes save about 500 records a second, where they saved 380, and 1,500 from 20 gateways.
+  The disks take 3 MB/s at most, which is under 12 kB a second for each of 257. So no order that is fair can serve 20 kB a second, and we tried none.
 - **With 128 MiB and slow syncs, memory refuses batches before they queue,** and the queue does not remember whom it has shed. Some of 96 producers still get nothing for 8 s.
