@@ -6,6 +6,7 @@ use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::thread::Thread;
+use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec};
 use tidelog_node::{Audience, Deputy};
@@ -16,6 +17,11 @@ use tidelog_protocol::{FastMap, Instant};
 use super::drill;
 use super::transport::Transport;
 use crate::clock::Clock;
+
+/// A look costs about a microsecond for each socket, just when the node has no time. So a crowd of clients is looked at less often.
+const REST_A_CLIENT: Duration = Duration::from_micros(100);
+/// A client still hears a word well within the third of a second that it waits.
+const LONGEST_REST: Duration = Duration::from_millis(125);
 
 /// The connections on which it may speak.
 type Roster = FastMap<ConnId, (Arc<Transport>, Audience)>;
@@ -71,10 +77,15 @@ impl DeputyThread {
 
 fn run(shared: &Weak<Shared>, clock: &Clock) {
     let (mut deputy, mut last_seen) = (Deputy::default(), Instant::NEVER);
+    let mut clients_at = Instant(0);
     while let Some(shared) = shared.upgrade() {
         let (turn_at, now) = (Instant(shared.turn_at.load(SeqCst)), clock.instant());
         if Deputy::SPEAKS.contains(&(now - turn_at)) && !drill::is_deaf() {
-            shared.speak(&mut deputy, now, turn_at);
+            let with_clients = now >= clients_at;
+            let sockets = shared.speak(&mut deputy, now, turn_at, with_clients);
+            if with_clients {
+                clients_at = now + LONGEST_REST.min(REST_A_CLIENT * sockets as u32);
+            }
         }
         // A loop that keeps taking turns would otherwise have to wake this thread for each.
         let is_idle = std::mem::replace(&mut last_seen, turn_at) == turn_at;
@@ -96,8 +107,15 @@ impl Shared {
         self.roster.lock().expect("nothing panics under this lock")
     }
 
-    fn speak(&self, deputy: &mut Deputy, now: Instant, turn_at: Instant) {
-        let (roster, ready) = (self.roster().clone(), PollFlags::IN | PollFlags::OUT);
+    /// Says how many sockets it has looked at. Peers' always are.
+    fn speak(&self, deputy: &mut Deputy, now: Instant, turn_at: Instant, with_clients: bool) -> usize {
+        let roster: Roster = self
+            .roster()
+            .iter()
+            .filter(|(_, (_, audience))| with_clients || *audience == Audience::Peer)
+            .map(|(conn, it)| (*conn, it.clone()))
+            .collect();
+        let ready = PollFlags::IN | PollFlags::OUT;
         let mut polls =
             Vec::from_iter(roster.values().map(|(transport, _)| PollFd::new(transport.stream(), ready)));
         _ = rustix::event::poll(&mut polls, Some(&Timespec::default()));
@@ -106,5 +124,6 @@ impl Shared {
         for (conn, word) in deputy.words(now, now - turn_at, &unread) {
             roster[&conn].0.interject(&word);
         }
+        roster.len()
     }
 }
