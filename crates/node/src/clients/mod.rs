@@ -27,7 +27,6 @@ use crate::context::{Context, Effect};
 pub(crate) struct Clients {
     me: Member,
     greeted: FastSet<ConnId>,
-    pub note_streams_until: Instant,
     /// The stream that each last wrote to, by which they share the loop.
     pub streams: tidelog_protocol::FastMap<ConnId, tidelog_protocol::StreamId>,
     pub census: tidelog_flow::Census,
@@ -48,7 +47,6 @@ impl Clients {
         Self {
             me,
             greeted,
-            note_streams_until: Instant(0),
             streams: Default::default(),
             census: Default::default(),
             quotas: Default::default(),

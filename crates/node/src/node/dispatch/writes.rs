@@ -35,8 +35,7 @@ impl Node {
         self.cx.counters.batches += self
             .batcher
             .hold_writes(conn, batches, may_wait, |it| (!map.is_foreign(it)).then(|| map.epoch(it)))?;
-        if self.cx.now.instant < self.clients.note_streams_until
-            && let Some(Ok((batch, _))) = Batches::walk(batches).next()
+        if let Some(Ok((batch, _))) = Batches::walk(batches).next()
             && map.stream(batch.stream).is_some()
         {
             self.clients.streams.insert(conn, batch.stream);
@@ -231,10 +230,9 @@ impl Node {
         }
     }
 
-    /// The stream by which a client shares the loop. The shell asks only while it keeps clients waiting, and only then do
-    /// writes pay for noting it.
+    /// The stream by which a client shares the loop. It is noted before there is any overload, or a light writer would first
+    /// wait behind the whole crowd.
     pub fn stream_of_client(&mut self, conn: ConnId) -> Option<tidelog_protocol::StreamId> {
-        self.clients.note_streams_until = self.cx.now.instant + tidelog_protocol::timing::RECENT;
         self.clients.streams.get(&conn).copied()
     }
 
