@@ -131,7 +131,7 @@ Now a cut falls on the window plus 16 KiB, so it settles at `16 KiB × c / (1 - 
 | **16 KiB, which only spare it** | under the test's 10 s | 0.3 s | no refusals |
 
 The second row was then not needed. **The cost** is a longer queue where a few pools flood a very slow node. With ten, another stream's write waited 0.9 s for 0.6.
-After a death on nodes that read 25 kB a second, writes waited 2.4 to 3.2 s, where one seed had given 1.8.
+After a death on nodes that read 25 kB a second, writes waited 2.4 to 3.2 s, and 1.8 to 4.1 before.
 
 ### Thousands of producers
 
@@ -139,13 +139,13 @@ We had blamed 200 gateways' least windows for a starved cluster's 560 records a 
 
 | gateways | producers each | saved a second |
 |---|---|---|
-| 20 | 1 | 1,016 to 1,229 |
+| 20 | 1 | 1,016 to 1,568 |
 | 200 | 1 | 802 |
-| 200 | 32 | 563 |
+| 200 | 32 | 557 |
 | 10 | 640 | 417 |
 
 Each of 6,400 producers has a record for a given partition once in 100 s. So every batch is one record of 23 bytes, with a header of about 26 and an ack of its own, and these nodes pay by the byte.
-More credit gave 557. Only batches that several producers share would help.
+More credit gave 563. Only batches that several producers share would help.
 
 ### Sixty readers
 
