@@ -152,6 +152,45 @@ More credit gave 563. Only batches that several producers share would help.
 The simulator served all dials before a peer's next frame, at 60 ms each. The real shell hears its peers first, and then begins eight handshakes. With the same order and the same constant, no write waits 5 s.
 Cutting the eight with the read budget was not needed for that. With it the median was still 1.0 s, and the test that asks for four times the usual wait still fails.
 
+### Older mechanisms
+
+Each was switched off, and its scenarios played on one seed. None was deleted.
+
+| without | |
+|---|---|
+| one frame at a time on thin links | `a_light_writer_waits_behind_no_queue_of_frames_on_thin_links` fails |
+| rounds that wait for followers' disks | three of eleven deaths in a flood fail |
+| small queues that pass a pool's backlog | a light producer waits 16 s |
+| records that give way to elections; followers that drop records | All eleven pass without either. But they guard against rare seeds, and one seed is too little to delete them by |
+
+### On real processes
+
+These runs shared their cores with builds, at a load average of 50 to 110. So they show causes, and their rates are no measure.
+
+**Narrow disks,** one run each, saved 10.2, 10.8 and 8.2 thousand records a second at twice the capacity, from 10, 500 and 10,000 gateways. At ten times they saved 79%, 84% and 75% of that. In the last the core was full too. **The aim of 80% is still missed.**
+
+**The flood** of 10,000 gateways. The deputy thread had a quarter of the nodes' time, and over half of that went on polling every socket. It now looks at a crowd of clients every 125 ms, and not every 25.
+In two runs a light write waited 6.0 and 7.5 s. A node noted a client's stream only once it kept clients waiting, so that write could be behind the whole crowd. It now always notes it, and the next two runs had 0.5 and 2.5 s.
+The backlog took from 12 s to over 35 with the old build, and from 23 to 32 with the new, by how much of a core each got.
+
+**The outage** of 3,000 was not cleared in 40 s in two runs with these changes, and took 41 s in one without. The calm load alone filled the core.
+Its slow spells are waves of handshakes, with half of the time in P-384, [as before](a-busy-node-says-so.md#the-outage-again).
+
+**Reshards with full key tables.** Three default nodes were filled until they refused new keys. Sixteen splits and sixteen merges were then ordered, beside the autoscaler's. These are the longest stalls of any range, without this section's changes.
+
+| offered a second | the nodes | in splits | in merges | in both at once |
+|---|---|---|---|---|
+| 75,000 | kept up | 0.4 s | 0.3 s | 0.7 s |
+| 75,000, more of them for known keys | had 1 to 2 cores in all, and were often overloaded | 0.9 s | **8.0 s** | **6.8 s** |
+| 200,000 to 400,000 | were overloaded throughout | **9.7 s** | **28 s** | **21 s** |
+
+The aim is 1 s. In the second run no reshard paused writes for over 1 s, so the stall was while tables were being sent ahead. We have not found what held it. The last two runs also reached 529 and 535 MB, which is nearly all of `--memory`.
+
+**16,384 partitions** on six nodes, at 30,000 records a second, with one node killed. Nearly every record is a Raft entry of its own, and cost 0.25 to 0.3 ms. So the rate needs eight or nine cores, and the nodes got three to five.
+They saved 10,000 to 12,000 a second, and after the kill fell to 1,000. Each pool asked for all 16,384 routes once a second for each partition in trouble. It now asks once for the stream.
+With that and more of the cores, they saved up to 22,000, and about 11,000 for fifteen seconds after the kill. **They then still fell to 3,000,** while refusing 65,000 batches a second.
+A refused batch no longer counts against the window, so we suspect that thousands of breakers' trials are what fills the nodes.
+
 ### How many nodes are wanted
 
 The day takes 1.4 times as many records for a CPU-second as at cec5bfce, so the default `--node-rate` rose from 20,000 to 28,000. After a lost zone that is 42,000 a node.
