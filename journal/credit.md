@@ -170,8 +170,13 @@ These runs shared their cores with builds, at a load average of 50 to 110. So th
 **Narrow disks,** one run each, saved 10.2, 10.8 and 8.2 thousand records a second at twice the capacity, from 10, 500 and 10,000 gateways. At ten times they saved 79%, 84% and 75% of that. In the last the core was full too. **The aim of 80% is still missed.**
 
 **The flood** of 10,000 gateways. The deputy thread had a quarter of the nodes' time, and over half of that went on polling every socket. It now looks at a crowd of clients every 125 ms, and not every 25.
-In two runs a light write waited 6.0 and 7.5 s. A node noted a client's stream only once it kept clients waiting, so that write could be behind the whole crowd. It now always notes it, and the next two runs had 0.5 and 2.5 s.
-The backlog took from 12 s to over 35 with the old build, and from 23 to 32 with the new, by how much of a core each got.
+In two runs a light write waited 6.0 and 7.5 s. A node noted a client's stream only once it kept clients waiting, so that write could be behind the whole crowd. It now always notes it.
+The builds then ran side by side, and swapped cores each time. In the first two pairs, tests shared the core that is marked †.
+
+| | before | after |
+|---|---|---|
+| the backlog is saved after, s | 12, over 35 †, 15, over 35 | 32 †, 24, 12, 28 |
+| the longest light write, s | 2.0, 1.1 †, 4.0, 7.4 | 0.5 †, 2.5, 1.6, 1.3 |
 
 **The outage** of 3,000 was not cleared in 40 s in two runs with these changes, and took 41 s in one without. The calm load alone filled the core.
 Its slow spells are waves of handshakes, with half of the time in P-384, [as before](a-busy-node-says-so.md#the-outage-again).
