@@ -91,4 +91,4 @@ reads one frame of it, or reads all of it. The same summary has the bounds of pr
 
 A seek by time bisects, and fetched the same frame a dozen times: 176 kB in that test. A small cache of runs that were read from their middle ended that.
 
-Files have no such summary, so what is still on the nodes is read whole. Kafka's seek by time does not use the summaries yet.
+Files got the same [later](finding-a-trip.md), and so did Kafka's seek by time.

@@ -2,7 +2,7 @@
 
 Ten readings from an hour ago were sent late. A seek to the middle of them gave the first, and a seek beyond them did too. Kafka gives the first record whose own timestamp is late enough.
 
-Timestamps are in no order, so they cannot be bisected, and nothing indexes them yet.
+Timestamps are in no order, so they cannot be bisected.
 
 | option | outcome |
 |---|---|
@@ -11,7 +11,7 @@ Timestamps are in no order, so they cannot be bisected, and nothing indexes them
 | **Bisect to where records were saved a second before the time, and read on** | Chosen. A record is saved after it is made, so none before that place can match, unless its clock was over a second ahead |
 
 A probe that meets a late enough timestamp bounds the search from above, wherever it is. So a producer whose clock is steadily ahead is still found exactly.
-What can be missed is a lone record from the future among many others. That needs an index.
+What can be missed is a lone record from the future among many others. The nodes now [keep bounds of the timestamps](../finding-a-trip.md), which make the reading on cheap. But no index spans partitions, so an exact seek would visit every one that the slot ever had, and would fail while the object store is down.
 
 **A wrong guess:** that the probes' buffer of 16 KiB would do for the scan. Behind 100 MB of old records, librdkafka's seek failed after 8 s.
 A probe's buffer now grows with what it has read, up to a share of 2 MiB, and the same seek takes 0.6 s (a debug build, at a load average over 50).

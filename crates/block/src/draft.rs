@@ -6,6 +6,7 @@ use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::{KeyHash, Offset, Record, SavedRecord, Slots, Timestamp};
 
 use crate::record::Base;
+use crate::summary::Placement;
 use crate::{Batch, MAX_BATCH_BYTES, MAX_BLOCK_BYTES, MAX_RECORDS, TimeSpan};
 
 /// All of a record but its value.
@@ -37,6 +38,7 @@ pub struct Draft<'a> {
     pub(crate) records: Vec<Entry<'a>>,
     pub(crate) batches: Vec<DraftBatch<'a>>,
     pub(crate) total: Tally,
+    pub(crate) placement: Placement,
     /// One past the last record. The last batch may reach further.
     next_record: Offset,
 }
@@ -89,9 +91,20 @@ impl Entry<'_> {
 impl<'a> Draft<'a> {
     /// An empty one, for records from `first_offset` on that were saved at `saved_at` or later. A topic's has its `slots`.
     pub fn new(first_offset: Offset, saved_at: Timestamp, slots: Option<Slots>) -> Self {
-        let (created, fronts, records, batches, total) = Default::default();
+        let (created, fronts, records, batches, total, placement) = Default::default();
         let (offsets, saved) = (first_offset..first_offset, TimeSpan(saved_at, saved_at));
-        Self { offsets, saved, created, slots, fronts, records, batches, total, next_record: first_offset }
+        Self {
+            offsets,
+            saved,
+            created,
+            slots,
+            fronts,
+            records,
+            batches,
+            total,
+            placement,
+            next_record: first_offset,
+        }
     }
 
     /// Makes room for so many more records.
@@ -142,6 +155,7 @@ impl<'a> Draft<'a> {
             self.batches.push(DraftBatch { tally: of_batch, ..home });
         }
         self.records.push(entry);
+        self.slots.inspect(|slots| self.placement.judge(record, *slots));
         self.saved.1 = self.saved.1.max(saved_at);
         self.created = Some(TimeSpan::with(self.created, record.created_at.unwrap_or(saved_at)));
         self.skip_to(offset + 1);

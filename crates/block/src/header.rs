@@ -7,7 +7,7 @@ use tidelog_protocol::codec::{self, Malformed};
 use tidelog_protocol::{HashRange, Offset, Slots, Timestamp};
 
 use crate::record::{from_step, step};
-use crate::{Batch, Codec, Frame, MAX_BLOCK_BYTES, MAX_RECORDS, Outline};
+use crate::{Batch, Codec, Frame, MAX_BLOCK_BYTES, MAX_RECORDS, Outline, PlacedBy, Summary};
 
 /// Bytes 4 to 7 of every packed block. A flat block has the top of its first offset there, which is below 2^63.
 pub const MARK: [u8; 4] = *b"tlb\x82";
@@ -40,6 +40,8 @@ pub struct Header {
     pub created: TimeSpan,
     /// The slots, if the stream is a topic.
     pub slots: Option<Slots>,
+    /// How a topic's keys were placed in them.
+    pub placed_by: PlacedBy,
     /// A topic's batches, by slot and then by offset, each with its count of records.
     pub batches: Vec<(Batch, u32)>,
     /// The frames, by hash or slot.
@@ -71,6 +73,19 @@ impl Header {
         Ok(Outline { offsets, saved_at: from_step(last_saved, Timestamp(first_saved)) })
     }
 
+    pub(crate) fn topics_summary(block: &[u8]) -> Result<Option<Summary>, Malformed> {
+        let rest = &mut block.get(Self::fields(block)?).ok_or(Malformed)?;
+        let (_, _, saved_at, [_, first, last]): (Offset, u64, _, [u64; 3]) = codec::take(rest)?;
+        let (placed_by, slots) = PlacedBy::take(rest)?;
+        let created = TimeSpan(from_step(first, saved_at), from_step(last, saved_at));
+        Ok(slots.map(|_| Summary { created, placed_by }))
+    }
+
+    /// What is true of all its records.
+    pub fn summary(&self) -> Summary {
+        Summary { created: self.created, placed_by: self.placed_by }
+    }
+
     /// Reads the header at the front of `block`. The frames need not be there.
     pub fn parse(block: &[u8]) -> Result<Self, Malformed> {
         let fields = Self::fields(block)?;
@@ -79,13 +94,15 @@ impl Header {
             return Err(Malformed);
         }
         let rest = &mut &checked[fields.start..];
-        let (first, span, saved_at, times, slots): (Offset, _, _, [_; 3], _) = codec::take(rest)?;
+        let (first, span, saved_at, times): (Offset, _, _, [_; 3]) = codec::take(rest)?;
+        let (placed_by, slots) = PlacedBy::take(rest)?;
         let [last_saved, first_created, last_created] = times.map(|it| from_step(it, saved_at));
         let mut header = Self {
             offsets: first..first.checked_add(span).ok_or(Malformed)?,
             saved: TimeSpan(saved_at, last_saved),
             created: TimeSpan(first_created, last_created),
             slots,
+            placed_by,
             batches: Vec::new(),
             frames: SmallVec::new(),
             bytes: fields.end + CHECKSUM_BYTES,
@@ -193,7 +210,9 @@ impl Header {
         let counts = (batches.len(), frames.len());
         let start = out.len();
         out.extend([[0; 4], MARK].as_flattened());
-        codec::encode_into(&(offsets.start, offsets.end - offsets.start, saved.0, times, slots, counts), out);
+        codec::encode_into(&(offsets.start, offsets.end - offsets.start, saved.0, times), out);
+        self.placed_by.put(*slots, out);
+        codec::encode_into(&counts, out);
         let mut before = &Batch::default();
         for (batch, count) in batches {
             batch.put(*count, std::mem::replace(&mut before, batch), offsets.start, out);

@@ -19,6 +19,7 @@ mod pack;
 mod parcel;
 mod record;
 mod sorting;
+mod summary;
 mod unpack;
 
 pub use batch::{Batch, BatchKind, Producer};
@@ -29,6 +30,7 @@ pub use header::{Header, MARK, TimeSpan, is_packed};
 pub use opening::{open_parcel, open_parcel_in};
 pub use pack::{Packer, pack_records};
 pub use parcel::{Share, Slicer};
+pub use summary::{PlacedBy, Summary};
 pub use tidelog_protocol::compression::Sampling;
 pub use unpack::{Unpacker, VerbatimDecoder};
 

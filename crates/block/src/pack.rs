@@ -97,7 +97,8 @@ impl Packer {
         sampling: &mut Sampling,
         frames: &mut Vec<u8>,
     ) -> (Header, Unpacked) {
-        let Draft { offsets, saved, created, slots, fronts, records, mut batches, total, .. } = draft;
+        let Draft { offsets, saved, created, slots, fronts, records, mut batches, total, placement, .. } =
+            draft;
         // Equal frames pack better than full ones and a scrap.
         let frame_bytes = total.plain_bytes.div_ceil(total.plain_bytes.div_ceil(self.frame_bytes).max(1));
         let (index, start) = (SmallVec::new(), frames.len());
@@ -115,8 +116,11 @@ impl Packer {
             None => self.pack_by_hash(&records, &mut out),
         }
         let batches = batches.iter().map(|it| (it.batch, it.tally.count as u32)).collect();
-        let created = created.unwrap_or(saved);
-        (Header { offsets, saved, created, slots, batches, frames: out.index, bytes: 0 }, out.unpacked)
+        let (created, placed_by) = (created.unwrap_or(saved), placement.of_all(total.count, slots));
+        (
+            Header { offsets, saved, created, slots, placed_by, batches, frames: out.index, bytes: 0 },
+            out.unpacked,
+        )
     }
 
     fn pack_by_hash(&mut self, records: &[Entry<'_>], out: &mut Output<'_>) {

@@ -1,32 +1,57 @@
-//! What a reader has no use for, so that nodes need not fetch it from the object store.
+//! What a reader has no use for, so that nodes need not read or send it.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyHash, Partitioner, Slots, Timestamp};
+use crate::{HashFunction, HashRange, KeyHash, Partitioner, SavedRecord, Slots, Timestamp};
 
 /// A node may leave out the records that this rules out. It does so only where an index makes that cheap, so the reader
 /// must still filter what it gets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sieve {
-    /// It wants only one key of a topic.
+    /// It wants only one key.
     pub key: Option<KeyPlaces>,
     /// It wants only producers' times from the first on, and before the second. A record without one counts with its saved time.
     pub created: Option<(Timestamp, Timestamp)>,
 }
 
-/// The hash that each partitioner gives one key of a topic. A Kafka producer may also put it in any other slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeyPlaces([KeyHash; Partitioner::ALL.len()]);
-
-impl KeyPlaces {
-    /// `None` for the empty key, which no partitioner places.
-    pub fn of(key: &[u8], slots: Slots) -> Option<Self> {
-        let place = |partitioner| slots.place(slots.with(partitioner).of_key(key), key);
-        (!key.is_empty()).then(|| Self(Partitioner::ALL.map(place)))
+impl Sieve {
+    /// The part of `range` in which some records may pass, given the bounds of their producers' times, and a partitioner
+    /// that has placed all their keys.
+    pub fn narrow(
+        self,
+        range: HashRange,
+        (earliest, latest): (Timestamp, Timestamp),
+        partitioner: Option<Partitioner>,
+    ) -> Option<HashRange> {
+        match self.key.and_then(|key| key.usual).zip(partitioner) {
+            _ if self.created.is_some_and(|(from, until)| latest < from || until <= earliest) => None,
+            Some((places, partitioner)) => range.intersection(HashRange::only(places[partitioner as usize])),
+            None => Some(range),
+        }
     }
 
-    /// The key's hash under one of them.
-    pub fn under(self, partitioner: Partitioner) -> KeyHash {
-        self.0[partitioner as usize]
+    /// Whether the reader may want this record.
+    #[inline]
+    pub fn passes(&self, SavedRecord { saved_at, record, .. }: &SavedRecord<'_>) -> bool {
+        self.created
+            .is_none_or(|(from, until)| (from..until).contains(&record.created_at.unwrap_or(*saved_at)))
+            && self.key.is_none_or(|key| key.digest == HashFunction::Xxh3.hash(record.key))
+    }
+}
+
+/// How to find one key whose producers may have put it at any hash, as Kafka's and Kinesis's may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyPlaces {
+    /// The key's XXH3, which tells its records wherever they are.
+    digest: KeyHash,
+    /// In a topic, the hash that each partitioner gives it. None places the empty key.
+    usual: Option<[KeyHash; Partitioner::ALL.len()]>,
+}
+
+impl KeyPlaces {
+    /// A topic has `slots`.
+    pub fn of(key: &[u8], slots: Option<Slots>) -> Self {
+        let places = |slots: Slots| Partitioner::ALL.map(|it| slots.place(slots.with(it).of_key(key), key));
+        Self { digest: HashFunction::Xxh3.hash(key), usual: slots.filter(|_| !key.is_empty()).map(places) }
     }
 }

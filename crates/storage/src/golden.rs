@@ -45,6 +45,7 @@ fn seal(disk: &Arc<dyn Disk>) -> Footer {
         synced_bytes: 0,
         options: Options::default(),
         version: Version::FIRST,
+        stretches: crate::stretches::Stretches::new(0),
     };
     let closing =
         Closing { partition, ending, producers: vec![(ProducerId(8), 9)], keys: Bytes::from_static(b"keys") };

@@ -41,6 +41,7 @@ mod segment;
 mod shared_runs;
 mod sorted_copies;
 mod store;
+mod stretches;
 mod table;
 mod wal;
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidelog_block::{Block, Codec, Outline};
 use tidelog_protocol::codec::Malformed;
-use tidelog_protocol::{HashRange, Offset, PageWriter, PartitionId, Timestamp, marks};
+use tidelog_protocol::{HashRange, Offset, PageWriter, PartitionId, SavedRecord, Sieve, Timestamp, marks};
 use twox_hash::XxHash3_64;
 
 use crate::Disk;
@@ -42,20 +42,16 @@ pub struct Scanned {
     pub bytes: u64,
 }
 
-impl Query {
-    /// The chunks that have records from the wanted offset on.
-    pub fn remaining<'a>(&self, chunks: &'a [Chunk]) -> &'a [Chunk] {
-        &chunks[chunks.partition_point(|chunk| chunk.end_offset <= self.from)..]
-    }
-}
-
 /// A page that is being made. It has every record of the query below `next`.
 pub struct Reading {
     pub query: Query,
     page: PageWriter,
+    scratch: Vec<u8>,
     /// Only one of the two ever has records.
     pub parcel: PassingOn,
     pub next: Offset,
+    /// Such a reader comes alone, so it shares no run.
+    pub sieve: Option<Sieve>,
     partition: PartitionId,
     runs: SharedRuns,
     is_full: bool,
@@ -79,8 +75,10 @@ impl Reading {
         Self {
             query,
             page,
+            scratch: Vec::new(),
             parcel: PassingOn::default(),
             next: query.from,
+            sieve: None,
             partition,
             runs,
             is_full: false,
@@ -94,6 +92,20 @@ impl Reading {
     pub fn among(self, hashes: HashRange) -> Self {
         let width = self.query.range.intersection(hashes).map_or(0, HashRange::width);
         Self { is_one_of_many: (2..hashes.width() / WASTE_FACTOR as u128).contains(&width), ..self }
+    }
+
+    /// The chunks that have records which it has yet to come to.
+    pub fn remaining<'a>(&self, chunks: &'a [Chunk]) -> &'a [Chunk] {
+        &chunks[chunks.partition_point(|chunk| chunk.end_offset <= self.next)..]
+    }
+
+    /// Moves past those of a file's `chunks` that are known to have nothing which passes its sieve.
+    pub fn pass_unwanted(&mut self, chunks: &[Chunk]) {
+        let Some(sieve) = self.sieve else { return };
+        let next = chunks.len() - self.remaining(chunks).len();
+        let first =
+            self.runs.stretches.first_wanted(self.partition, (chunks, next), (self.query.range, sieve));
+        self.next = chunks[next..first].last().map_or(self.next, |chunk| chunk.end_offset);
     }
 
     pub fn is_over(&self) -> bool {
@@ -132,7 +144,7 @@ impl Reading {
     ) -> Result<bool, Malformed> {
         for bytes in blocks {
             let block = Block::parse(&bytes[..])?;
-            let is_taken = self.pass_on(&block);
+            let is_taken = self.wanted_of(&block).is_none() || self.pass_on(&block);
             if self.is_over() {
                 break;
             } else if is_taken {
@@ -158,6 +170,9 @@ impl Reading {
     }
 
     fn add_from_memory(&mut self, block: &Bytes, thread: Thread) -> Result<(), Malformed> {
+        if let Some(sieve) = self.sieve {
+            return self.add_sifted(block, sieve);
+        }
         let (key, end) = ((self.partition, XxHash3_64::oneshot(block)), Outline::of(block)?.offsets.end);
         if self.add_shared((key, end), thread) {
             return Ok(());
@@ -173,6 +188,12 @@ impl Reading {
         mut read: impl FnMut() -> Result<Vec<Bytes>, ReadError>,
     ) -> Result<u64, ReadError> {
         let (key, end) = ((self.partition, chunk.region.checksum), chunk.end_offset);
+        if let Some(sieve) = self.sieve {
+            let blocks = read()?;
+            self.runs.stretches.note(self.partition, chunk, blocks.iter().map(|block| &block[..]));
+            blocks.iter().try_for_each(|block| self.add_sifted(block, sieve))?;
+            return Ok(0);
+        }
         if self.add_shared((key, end), Thread::Job) {
             return Ok(0);
         }
@@ -253,7 +274,7 @@ impl Reading {
             self.add_records(&run.records(range), end);
             return Ok(Some(run_bytes));
         }
-        let (before, mut encoded) = (self.bytes(), Vec::new());
+        let before = self.bytes();
         let mut cost = blocks.as_ref().iter().map(Bytes::len).sum::<usize>() / CHECKING_DIVISOR;
         let walked_before = self.walked_bytes;
         for block in parsed {
@@ -268,17 +289,51 @@ impl Reading {
             }
             cost += bytes_to_walk(&block, range);
             self.walked_bytes += block.record_bytes();
-            let has_all = block.read(range, self.next)?.iter().all(|saved| {
-                encoded.clear();
-                saved.record.encode_into(&mut encoded);
-                self.push(saved.offset, saved.saved_at, &encoded)
-            });
-            if has_all {
-                self.next = block.end_offset();
-            }
+            self.add_unpacked(&block.read(range, self.next)?, block.end_offset());
         }
         let is_wasteful = cost > WASTE_FACTOR * (self.bytes() - before);
         Ok(is_wasteful.then_some(run_bytes).inspect(|bytes| self.runs.on_wasteful_read(key, *bytes)))
+    }
+
+    /// The hashes at which a block may have records that it wants. If there are none, it moves past the block.
+    fn wanted_of(&mut self, block: &Block<&[u8]>) -> Option<HashRange> {
+        let Some((sieve, header)) = self.sieve.zip(block.header()) else { return Some(self.query.range) };
+        let wanted = header.summary().sift(self.query.range, sieve);
+        if wanted.is_none() {
+            self.walked_bytes += block.bytes().len() / CHECKING_DIVISOR;
+            self.next = self.next.max(block.end_offset());
+        }
+        wanted
+    }
+
+    fn add_sifted(&mut self, block: &[u8], sieve: Sieve) -> Result<(), Malformed> {
+        let block = Block::parse(block)?;
+        if !self.is_full
+            && block.end_offset() > self.next
+            && let Some(range) = self.wanted_of(&block)
+            && !self.pass_on(&block)
+            && !self.is_full
+        {
+            self.walked_bytes += block.bytes().len() / CHECKING_DIVISOR + bytes_to_walk(&block, range);
+            let mut records = block.read(range, self.next)?;
+            records.retain(|saved| sieve.passes(saved));
+            self.add_unpacked(&records, block.end_offset());
+        }
+        Ok(())
+    }
+
+    /// As [`add_records`](Self::add_records), for those of one block.
+    fn add_unpacked(&mut self, records: &[SavedRecord<'_>], end: Offset) {
+        let mut encoded = std::mem::take(&mut self.scratch);
+        let has_all = records.iter().all(|saved| {
+            encoded.clear();
+            saved.record.encode_into(&mut encoded);
+            self.push(saved.offset, saved.saved_at, &encoded)
+        });
+        self.scratch = encoded;
+        if has_all {
+            self.next = end;
+        }
     }
 
     /// Adds all the records of the range below `end`, which are in the order of their offsets.

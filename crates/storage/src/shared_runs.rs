@@ -10,11 +10,14 @@ use tidelog_protocol::PartitionId;
 use crate::Cache;
 use crate::run::Run;
 use crate::sorted_copies::SortedCopies;
+use crate::stretches::Stretches;
 
 /// A chunk is worth a copy on disk only if its run is over the budget divided by this: 4 KiB.
 const SMALL_DIVISOR: usize = 8192;
 /// No run takes more than the budget divided by this, or it would push out most of the others.
 const LEAST_RUNS: usize = 4;
+/// What is known of files may take the budget divided by this, besides: 4 MiB, for half a terabyte or more.
+const STRETCHES_DIVISOR: usize = 8;
 /// About what a run takes beside its records.
 const OVERHEAD_BYTES: usize = 256;
 
@@ -28,6 +31,7 @@ pub struct SharedRuns {
     caches: Arc<Mutex<Caches>>,
     budget_bytes: usize,
     pub copies: Arc<SortedCopies>,
+    pub stretches: Stretches,
 }
 
 struct Caches {
@@ -39,7 +43,8 @@ struct Caches {
 impl SharedRuns {
     pub fn new(budget_bytes: usize) -> Self {
         let caches = Caches { runs: Cache::new(budget_bytes), visited: Cache::new(budget_bytes) };
-        Self { caches: Arc::new(caches.into()), budget_bytes, copies: Arc::default() }
+        let stretches = Stretches::new(budget_bytes / STRETCHES_DIVISOR);
+        Self { caches: Arc::new(caches.into()), budget_bytes, copies: Arc::default(), stretches }
     }
 
     /// The run, if it is made or being made.

@@ -136,7 +136,7 @@ impl Source for Records<'_> {
                 tiering.ask(ticket, object, Ask::Sifted(range, from, max_bytes, sieve))
             }
             Some(object) => tiering.ask(ticket, object, Ask::Records(range, from, max_bytes)),
-            None => store.read_or_pass_on(ticket, id, (range, from), (max_bytes, most_credit)),
+            None => store.read_or_pass_on(ticket, id, (range, from), (max_bytes, most_credit), sieve),
         }
         ticket
     }

@@ -65,12 +65,7 @@ impl Summary {
 
     /// The part of `range` in which the chunk may have records that pass the sieve.
     pub fn sift(&self, range: HashRange, sieve: Sieve) -> Option<HashRange> {
-        let (earliest, latest) = self.contents.created;
-        match sieve.key.zip(self.partitioner) {
-            _ if sieve.created.is_some_and(|(from, until)| latest < from || until <= earliest) => None,
-            Some((key, partitioner)) => range.intersection(HashRange::only(key.under(partitioner))),
-            None => Some(range),
-        }
+        sieve.narrow(range, self.contents.created, self.partitioner)
     }
 
     pub fn has_index(&self, index: &[u8]) -> bool {

@@ -20,7 +20,7 @@ pub fn read_page(
     end: Offset,
     mut reading: Reading,
 ) -> Result<Scanned, ReadError> {
-    let chunks = reading.query.remaining(chunks);
+    let chunks = reading.remaining(chunks);
     let (mut finished, mut bytes) = (0, 0);
     for chunk in chunks.iter().take(MAX_CHUNKS_A_READ) {
         let before = reading.bytes();

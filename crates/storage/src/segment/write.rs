@@ -8,6 +8,7 @@ use super::{Footer, Pieces, ProducerCounts, SegmentFile, Stub};
 use crate::error::WriteError;
 use crate::location::Location;
 use crate::region::{Chunk, Region};
+use crate::stretches::Stretches;
 use crate::{Entry, Fatal, FileName, Options, piece};
 
 const PRODUCERS_A_PIECE: usize = 256;
@@ -31,6 +32,7 @@ pub struct Appending {
     pub options: Options,
     /// The cluster's.
     pub version: Version,
+    pub stretches: Stretches,
 }
 
 impl Appending {
@@ -99,6 +101,7 @@ fn write_chunks(appending: &Appending, written: &mut Appended) -> Result<(), Wri
             marks::reached("storage: chunk left in shared files");
             written.shared_bytes += u64::from(chunk.region.bytes);
         }
+        appending.stretches.note(file.partition, &chunk, entries.iter().map(|entry| &entry.block[..]));
         written.chunks.push(chunk);
         previous = Some(chunk);
     }

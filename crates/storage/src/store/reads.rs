@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, btree_map};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidelog_protocol::{HashRange, LogId, Offset, PartitionId, ProducerId, codec};
+use tidelog_protocol::{HashRange, LogId, Offset, PartitionId, ProducerId, Sieve, codec};
 
 use super::{Event, Store};
 use crate::cache::Cache;
@@ -14,6 +14,7 @@ use crate::query::{Query, Reading, Scanned};
 use crate::region::Chunk;
 use crate::segment::{self, Footer, MAX_CHUNKS_A_READ, ProducerCounts, SegmentFile};
 use crate::shared_runs::SharedRuns;
+use crate::stretches::Stretches;
 use crate::{Fatal, Lane, Options, Unavailable};
 
 /// What is kept in memory of sealed files.
@@ -77,6 +78,10 @@ impl Shelf {
         self.runs.clone()
     }
 
+    pub fn stretches(&self) -> Stretches {
+        self.runs.stretches.clone()
+    }
+
     /// A job's way to the footer: the one in memory, or else the one on disk.
     pub fn footer_of(
         &mut self,
@@ -101,20 +106,24 @@ impl Store {
         from: Offset,
         max_bytes: usize,
     ) {
-        self.read_or_pass_on(ticket, partition, (range, from), (max_bytes, 0));
+        self.read_or_pass_on(ticket, partition, (range, from), (max_bytes, 0), None);
     }
 
     /// The same, but packed blocks that fit `most_credit` come in an [`Event::PassedOn`], whole, whatever their hashes.
+    /// Records that do not pass a `sieve` may be left out.
     pub fn read_or_pass_on(
         &mut self,
         ticket: u64,
         partition: PartitionId,
         (range, from): (HashRange, Offset),
         (max_bytes, most_credit): (usize, usize),
+        sieve: Option<Sieve>,
     ) {
         let query = Query { range, from, max_bytes };
         let mut reading = Reading::new(partition, query, self.shelf.runs.clone());
-        reading.parcel = PassingOn::up_to(most_credit);
+        let is_of_one_key = sieve.is_some_and(|it| it.key.is_some());
+        (reading.sieve, reading.parcel) =
+            (sieve, PassingOn::up_to(if is_of_one_key { 0 } else { most_credit }));
         if self.has_sealed(partition) {
             return self.read_sealed(ticket, partition, reading);
         }
@@ -131,8 +140,9 @@ impl Store {
                 result => self.on_recent(ticket, result.map(|_| reading.finish()).or(Err(Unavailable))),
             };
         }
+        reading.pass_unwanted(&content.outline.chunks);
         let chunks: Vec<_> =
-            query.remaining(&content.outline.chunks).iter().take(MAX_CHUNKS_A_READ).copied().collect();
+            reading.remaining(&content.outline.chunks).iter().take(MAX_CHUNKS_A_READ).copied().collect();
         let (file, suspect) = (SegmentFile::open(&self.shared.disk, partition), start_of(&chunks));
         // A page is checked only by its pieces, and those of another cluster's segment would pass.
         let sample = chunks.first().filter(|_| !self.own_segments.contains(&partition)).map(|it| it.region);
@@ -182,10 +192,9 @@ impl Store {
     }
 
     fn read_sealed(&mut self, ticket: u64, partition: PartitionId, mut reading: Reading) {
-        let query = reading.query;
         // A few records of a run take less to copy than a job takes to hand over.
         if let Some(footer) = self.shelf.footers.get(partition).filter(|footer| self.is_ours(footer))
-            && let chunks = query.remaining(&footer.chunks)
+            && let chunks = reading.remaining(&footer.chunks)
             && reading.add_shared_chunks(&chunks[..chunks.len().min(MAX_CHUNKS_A_READ)])
         {
             let page = reading.finish();
@@ -196,22 +205,17 @@ impl Store {
         let footer = self.shelf.footer_of(&file);
         let work = move || {
             let footer = footer()?;
-            Ok((
-                if_intact(segment::read_page(
-                    &file,
-                    &footer.chunks,
-                    footer.ending.offset,
-                    reading.among(footer.range),
-                ))?,
-                footer,
-            ))
+            reading.pass_unwanted(&footer.chunks);
+            let (suspect, reading) =
+                (start_of(reading.remaining(&footer.chunks)), reading.among(footer.range));
+            let scanned = segment::read_page(&file, &footer.chunks, footer.ending.offset, reading);
+            Ok((if_intact(scanned)?.ok_or(suspect), footer))
         };
         self.spawn(Lane::Read, work, move |store, result| {
             let ours = if_intact(result)?.filter(|(_, footer)| store.is_ours(footer));
             let result = ours.ok_or(0).and_then(|(scanned, footer)| {
-                let suspect = start_of(query.remaining(&footer.chunks));
                 store.shelf.keep_footer(footer);
-                scanned.ok_or(suspect)
+                scanned
             });
             store.on_read(ticket, partition, result);
             Ok(())

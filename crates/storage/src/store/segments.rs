@@ -139,6 +139,7 @@ impl Store {
             synced_bytes: end_of(&state.content.outline.chunks[..state.synced_chunks]),
             options: self.shared.options,
             version: self.version,
+            stretches: self.shelf.stretches(),
         }
     }
 

@@ -72,6 +72,7 @@ impl Store {
             synced_bytes: 0,
             options: self.shared.options,
             version: self.version,
+            stretches: self.shelf.stretches(),
         };
         let partition = partition.clone();
         let work = move || {

@@ -4,11 +4,11 @@ use std::ops::Range;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::Value;
-use tidelog_client::{Client, SlotBatch};
+use tidelog_client::{Client, Mark, ReaderMemory, SlotBatch};
 use tidelog_protocol::{KeyHash, Partitioner, Record, Slots, Timestamp};
 
 use crate::object_store::archiving;
-use crate::support::{PATIENCE, TestCluster, http_get};
+use crate::support::{PATIENCE, TestCluster, eventually, http_get};
 
 const VANS: u64 = 1000;
 /// Reading `n` was taken `n` seconds after this, years before it is saved.
@@ -45,17 +45,65 @@ async fn load(cluster: &TestCluster, readings: Range<u64>, slot_of: fn(Slots, &[
     cluster.roll_all();
 }
 
-/// What `consume` prints, and how many bytes the node fetches from the store meanwhile.
+fn counter(cluster: &TestCluster, name: &str) -> u64 {
+    let metrics = http_get(&cluster.nodes()[0].http, "/metrics");
+    metrics.lines().find_map(|it| it.strip_prefix(name)?.trim().parse().ok()).unwrap()
+}
+
+/// What `consume` prints, and by how much one of the node's counters rises meanwhile.
+fn read_counting(cluster: &TestCluster, name: &str, flags: &str) -> (Vec<u64>, u64) {
+    let before = counter(cluster, name);
+    (numbers(&cluster.tidelog(&format!("consume s --json {flags}")).lines()), counter(cluster, name) - before)
+}
+
+/// The same, with the bytes that the node fetches from the store.
 fn read(cluster: &TestCluster, flags: &str) -> (Vec<u64>, u64) {
-    let fetched = || {
-        let metrics = http_get(&cluster.nodes()[0].http, "/metrics");
-        metrics
-            .lines()
-            .find_map(|it| it.strip_prefix("tidelog_object_fetched_bytes_total ")?.parse::<u64>().ok())
-            .unwrap()
-    };
-    let before = fetched();
-    (numbers(&cluster.tidelog(&format!("consume s --json {flags}")).lines()), fetched() - before)
+    read_counting(cluster, "tidelog_object_fetched_bytes_total", flags)
+}
+
+fn span(first: u64, end: u64) -> String {
+    let [from, until] = [first, end].map(|n| time(FIRST_MS + 1000 * n));
+    format!("--by-record-time --from {from} --until {until}")
+}
+
+#[tokio::test]
+async fn one_vans_trip_or_a_seek_by_time_reads_only_the_files_that_may_have_it() {
+    const SCANNED: &str = "tidelog_scanned_bytes_total";
+    let mut cluster = TestCluster::running(1);
+    cluster.tidelog("stream create s --slots 16 --partitions 8 --replicas 1").succeeds();
+    load(&cluster, 0..20_000, |slots, key, _| slots.of_key(key)).await;
+    load(&cluster, 20_000..40_000, |slots, key, _| slots.with(Partitioner::Crc32).of_key(key)).await;
+    load(&cluster, 40_000..40_032, |slots, _, n| n as u32 % slots.count()).await;
+    let folder = cluster.nodes()[0].dir.clone();
+    let is_sealed = |file: &std::fs::DirEntry| file.file_name().to_string_lossy().starts_with("sealed-");
+    eventually("all are files", || {
+        (folder.read_dir().ok()?.flatten().filter(is_sealed).count() == 24).then_some(())
+    });
+    let whole_trip = Vec::from_iter((7..40_032).step_by(VANS as usize));
+    let (trip, at_first) = read_counting(&cluster, SCANNED, "--key van-7 --until-end");
+    assert_eq!(trip, whole_trip);
+
+    // What the node knew of its files is learnt again by the first such read.
+    cluster.kill_all().unwrap();
+    cluster.up().unwrap();
+    assert_eq!(read_counting(&cluster, SCANNED, "--key van-7 --until-end").0, whole_trip);
+    let (_, all) = read_counting(&cluster, SCANNED, "--until-end");
+    let (trip, again) = read_counting(&cluster, SCANNED, "--key van-7 --until-end");
+    assert_eq!(trip, whole_trip);
+    assert!(at_first.max(again) < all / 3, "{at_first} and {again} bytes of {all}");
+    assert_eq!(read_counting(&cluster, SCANNED, "--key van-7 --from 1h --until 0s").0, whole_trip);
+    let flags = format!("--key van-7 {}", span(19_007, 22_007));
+    assert_eq!(read_counting(&cluster, SCANNED, &flags).0, [19_007, 20_007, 21_007]);
+    assert_eq!(read_counting(&cluster, SCANNED, &span(19_999, 20_001)).0, [19_999, 20_000]);
+
+    let (client, before) = (Client::new(&cluster.addresses()).unwrap(), counter(&cluster, SCANNED));
+    let topic = client.admin().stream("s").await.unwrap();
+    let places = Vec::from_iter((0..16).map(|slot| (slot, Mark::Time(Timestamp(FIRST_MS + 1000 * 40_016)))));
+    let found = client.slot_reader(&topic, ReaderMemory::new(0)).unwrap().offsets(&places).await;
+    let found = found.into_iter().map(|it| (it.unwrap().timestamp.unwrap().0 - FIRST_MS) / 1000);
+    assert_eq!(Vec::from_iter(found), Vec::from_iter(40_016..40_032));
+    let scanned = counter(&cluster, SCANNED) - before;
+    assert!(scanned < all, "{scanned} bytes of {all}");
 }
 
 #[tokio::test]
@@ -71,10 +119,6 @@ async fn one_vans_trip_fetches_little_of_a_topic_and_is_whole_wherever_producers
         assert_eq!(trip, Vec::from_iter((7..40_032).step_by(VANS as usize)));
         assert!(fetched < 75_000, "{fetched} bytes with {flags}");
     }
-    let span = |first: u64, end: u64| {
-        let [from, until] = [first, end].map(|n| time(FIRST_MS + 1000 * n));
-        format!("--by-record-time --from {from} --until {until}")
-    };
     assert_eq!(read(&cluster, &format!("--key van-7 {}", span(19_007, 22_007))).0, [19_007, 20_007, 21_007]);
     let (latest, fetched) = read(&cluster, &span(40_000, 40_003));
     assert_eq!((latest, fetched < 10_000), (vec![40_000, 40_001, 40_002], true));

@@ -18,6 +18,8 @@ use crate::machine::slots::{Doubt, Verdicts};
 #[derive(Debug)]
 pub(super) struct Committed {
     slots: Slots,
+    /// Nodes may leave markers out.
+    is_sifted: bool,
     pub verdicts: Verdicts,
     /// Those that have arrived, and have yet to be passed.
     markers: BTreeMap<(u32, TransactionId), Outcome>,
@@ -26,10 +28,11 @@ pub(super) struct Committed {
 }
 
 impl Committed {
-    pub fn new(stream: &Stream) -> Option<Self> {
+    pub fn new(stream: &Stream, is_sifted: bool) -> Option<Self> {
         let slots = stream.hash.slots()?;
         Some(Self {
             slots,
+            is_sifted,
             verdicts: Verdicts::new(stream, slots),
             markers: BTreeMap::new(),
             held: BTreeMap::new(),
@@ -106,7 +109,7 @@ impl Committed {
     /// A reader of only part of a slot may never be sent its markers.
     fn want(&mut self, (leg, feed): (Leg, &Feed), doubt: Doubt) {
         let may_meet_marker = feed.expects_more() && leg.range.contains(self.slots.place(doubt.slot, &[]));
-        self.verdicts.want(doubt, !may_meet_marker);
+        self.verdicts.want(doubt, self.is_sifted || !may_meet_marker);
     }
 
     /// The walk has dropped what it had of `range`.

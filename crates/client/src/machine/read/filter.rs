@@ -58,11 +58,8 @@ impl Filter {
     }
 
     pub(crate) fn sieve(&self, stream: &Stream) -> Sieve {
-        let key = match (&self.key, stream.hash) {
-            (Some(key), HashFunction::Slots(slots)) => KeyPlaces::of(key, slots),
-            _ => None,
-        };
-        Sieve { key, created: self.created() }
+        let key = self.key.as_ref().filter(|key| stream.hash.range_of(key) == HashRange::ALL);
+        Sieve { key: key.map(|key| KeyPlaces::of(key, stream.hash.slots())), created: self.created() }
     }
 
     fn created(&self) -> Option<(Timestamp, Timestamp)> {

@@ -110,8 +110,13 @@ impl Walk {
 
     /// Lets nodes leave out the records that do not pass the sieve.
     pub fn sifting(mut self, sieve: tidelog_protocol::Sieve) -> Self {
-        self.subscriptions.sieve = (sieve != Default::default()).then(|| sieve.into());
+        self.set_sieve(sieve);
         self
+    }
+
+    /// The same, for a walk that is reading no hash.
+    pub fn set_sieve(&mut self, sieve: tidelog_protocol::Sieve) {
+        self.subscriptions.sieve = (sieve != Default::default()).then(|| sieve.into());
     }
 
     /// Changes how far it reads ahead, from its next credit on.
@@ -505,7 +510,7 @@ impl Walk {
             feed.latest_page().filter(|it| it.has_transactions && feed.buffered_bytes() > buffered_before)
         {
             if let Some(stream) = self.unscreened.take() {
-                self.committed = Committed::new(&stream).map(Box::new);
+                self.committed = Committed::new(&stream, self.subscriptions.sieve.is_some()).map(Box::new);
             }
             self.committed.iter_mut().for_each(|it| it.note_markers(page));
         }

@@ -4,12 +4,13 @@
 //! nearly in proportion. So interpolation usually lands close in a probe or two. Every third probe bisects, which bounds
 //! the worst case, such as the jump at a forced seal.
 //!
-//! Producers' timestamps are in no order, and nothing indexes those either. But a record is saved after it is made. So a
-//! search for a time bisects to where records were saved just before it, and then reads every record until one is late enough.
+//! Producers' timestamps are in no order, so they cannot be bisected. But a record is saved after it is made. So a search for a
+//! time bisects to where records were saved just before it, and then asks for only those that are late enough. The nodes
+//! pass over the rest by the bounds of the timestamps in each block and object.
 
 use std::ops::Range;
 
-use tidelog_protocol::{Offset, SavedRecord, Timestamp, marks};
+use tidelog_protocol::{Offset, SavedRecord, Sieve, Timestamp, marks};
 
 use super::ends::{Ends, SlotEnd};
 
@@ -79,6 +80,8 @@ pub(super) struct Search {
     probed_from: Offset,
     /// It has found a record that is before the mark.
     has_narrowed: bool,
+    /// It [scans](Self::is_scanning), and so needs no record that is before the mark.
+    is_sifting: bool,
     /// The object store has failed a probe below this, so the rest is looked at first.
     troubled_below: Offset,
     /// A probe just below this got no listing.
@@ -115,6 +118,7 @@ impl Search {
             probes: 0,
             probed_from: start,
             has_narrowed: false,
+            is_sifting: false,
             troubled_below: 0,
             unlisted_below: 0,
         }
@@ -139,7 +143,7 @@ impl Search {
     /// Where to read from next.
     pub fn begin_probe(&mut self) -> Offset {
         let Range { start, end } = self.guesses();
-        (self.probes, self.has_narrowed) = (self.probes + 1, false);
+        (self.probes, self.has_narrowed, self.is_sifting) = (self.probes + 1, false, self.is_scanning());
         self.probed_from = match self.mark {
             Mark::Earliest => start,
             _ if start < self.unlisted_below && self.unlisted_below < end => {
@@ -159,6 +163,16 @@ impl Search {
             self.probed_from = self.probed_from.max(self.troubled_below);
         }
         self.probed_from
+    }
+
+    /// What the probe under way has no use for.
+    pub fn sieve(&self) -> Sieve {
+        match self.mark {
+            Mark::Time(time) if self.is_sifting => {
+                Sieve { key: None, created: Some((time, Timestamp(u64::MAX))) }
+            }
+            _ => Sieve::default(),
+        }
     }
 
     /// The probe is getting nothing from history that is in the store up to `released_end`. Returns whether the next
@@ -222,7 +236,7 @@ impl Search {
             return false;
         }
         !self.has_narrowed
-            || self.is_scanning()
+            || self.is_sifting
             || matches!(self.mark, Mark::Offset(wanted) if wanted - self.below <= NEAR)
     }
 
@@ -264,8 +278,11 @@ mod tests {
                     let record = Record { slot_offset, created_at, ..Record::new(KeyHash(0), b"", b"") };
                     let saved =
                         SavedRecord { offset: n * spread, saved_at: Timestamp(START + 10 * n), record };
-                    read += 1;
-                    !search.on_record(&saved) || n % 5 == 0 && !search.on_progress(saved.offset + 1)
+                    // A node may send what the sieve rules out.
+                    let is_sent = search.sieve().passes(&saved) || n % 100 == 0;
+                    read += u64::from(is_sent);
+                    is_sent && !search.on_record(&saved)
+                        || n % 5 == 0 && !search.on_progress(saved.offset + 1)
                 });
                 if !is_over {
                     search.on_progress(count * spread);
@@ -274,7 +291,7 @@ mod tests {
             let (offset, timestamp) = (0..).zip(times).find(|(_, it)| *it >= wanted).unzip();
             let right = Found { offset: offset.unwrap_or(count), timestamp: timestamp.map(Timestamp) };
             assert_eq!(search.place().unwrap().found, right);
-            assert!(read <= delay / 10 + FEW + 100, "{read} records were read for a delay of {delay} ms");
+            assert!(read <= delay / 1000 + 100, "{read} records were read for a delay of {delay} ms");
         }
     }
 

@@ -170,7 +170,9 @@ impl Prober {
             self.running = None;
             return Some(outcome);
         }
-        self.walk.adopt(slots.range(search.slot), &RangeMap::filled(search.begin_probe()), endpoints);
+        let from = search.begin_probe();
+        self.walk.set_sieve(search.sieve());
+        self.walk.adopt(slots.range(search.slot), &RangeMap::filled(from), endpoints);
         None
     }
 
