@@ -8,6 +8,7 @@
 use std::cell::RefCell;
 use std::ops::{Deref, DerefMut};
 use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, Mutex};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::Thread;
@@ -24,28 +25,41 @@ use crate::errors;
 /// How long Ctrl-C may go unnoticed.
 const SIGNAL_CHECK: Duration = Duration::from_millis(50);
 
-/// Runs the connections in the background. It is kept with the id of the process that has its threads.
-static RUNTIME: LazyLock<(Runtime, u32)> = LazyLock::new(|| {
+/// This process is a child of the one that has the runtime's threads. To compare process ids would cost each record several system calls.
+static IS_FORKED: AtomicBool = AtomicBool::new(false);
+
+#[allow(unsafe_code, reason = "Python's own hook misses a fork that a C program makes")]
+fn watch_for_forks() {
+    extern "C" fn in_child() {
+        IS_FORKED.store(true, Ordering::Relaxed);
+    }
+    // SAFETY: The handler only stores to an atomic, and Python never unloads an extension.
+    assert_eq!(unsafe { libc::pthread_atfork(None, None, Some(in_child)) }, 0, "could not watch for forks");
+}
+
+/// Runs the connections in the background.
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    watch_for_forks();
     let runtime = Builder::new_multi_thread().worker_threads(2).thread_name("tidelog").enable_all().build();
-    (runtime.expect("could not start tidelog's threads"), std::process::id())
+    runtime.expect("could not start tidelog's threads")
 });
 
 pub fn runtime() -> PyResult<&'static Runtime> {
-    let (runtime, owner) = &*RUNTIME;
-    if *owner != std::process::id() {
+    if IS_FORKED.load(Ordering::Relaxed) {
         return Err(PyRuntimeError::new_err(
             "tidelog was in use before this process forked: start workers with multiprocessing's 'spawn'",
         ));
     }
-    Ok(runtime)
+    Ok(&RUNTIME)
 }
 
 /// Something that the connections' threads share. A child of `fork` leaks it, since one of them may have held its lock.
-pub struct Unforked<T>(Option<T>, u32);
+pub struct Unforked<T>(Option<T>);
 
 impl<T> Unforked<T> {
     pub fn new(inner: T) -> Self {
-        Self(Some(inner), RUNTIME.1)
+        LazyLock::force(&RUNTIME);
+        Self(Some(inner))
     }
 }
 
@@ -65,7 +79,7 @@ impl<T> DerefMut for Unforked<T> {
 
 impl<T> Drop for Unforked<T> {
     fn drop(&mut self) {
-        if self.1 != std::process::id() {
+        if IS_FORKED.load(Ordering::Relaxed) {
             std::mem::forget(self.0.take());
         }
     }

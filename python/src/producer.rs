@@ -37,6 +37,15 @@ impl Producer {
         self.0.lock().expect("nothing panics under this lock")
     }
 
+    async fn take(&self, write: Write<'_>) -> PyResult<Delivery> {
+        // One poll both looks and takes a place in line, so no `close` can come between the two.
+        let State::Open(producer) = self.state().clone() else {
+            return Err(errors::Closed::new_err("the producer is closed"));
+        };
+        let coming = Mutex::new(producer.send(write).await);
+        Ok(Delivery(Arc::new(Awaited { coming: Unforked::new(coming), outcome: OnceCell::new() })))
+    }
+
     async fn settle(self) -> PyResult<()> {
         let state = self.state().clone();
         match state {
@@ -58,37 +67,36 @@ impl Producer {
     }
 }
 
+/// All of a record but its key and value: its headers, its `key_seq`, whether that may be the first, its hash and its deadline.
+type Extras = (Vec<(String, Option<PyBackedBytes>)>, Option<u64>, bool, Option<u64>, Option<f64>);
+
+/// A record with these and an empty key and value, and its headers.
+fn completion(
+    (headers, key_seq, may_be_first, hash, deadline): Extras,
+) -> PyResult<(Write<'static>, HeaderBuf)> {
+    let deadline = deadline.map(errors::duration).transpose()?;
+    let mut encoded = HeaderBuf::default();
+    headers.iter().for_each(|(name, value)| encoded.push(name.as_bytes(), value.as_deref()));
+    Ok((Write { key_seq, may_be_first, hash: hash.map(KeyHash), deadline, ..Write::new("", "") }, encoded))
+}
+
 #[pymethods]
 impl Producer {
-    fn send(
-        &self,
-        key: &[u8],
-        value: &[u8],
-        headers: Vec<(String, Option<PyBackedBytes>)>,
-        numbering: (Option<u64>, bool),
-        hash: Option<u64>,
-        deadline: Option<f64>,
-    ) -> PyResult<Call> {
-        let (this, key, value) = (self.clone(), key.to_vec(), value.to_vec());
-        let (key_seq, may_be_first) = numbering;
-        let deadline = deadline.map(errors::duration).transpose()?;
-        let mut encoded = HeaderBuf::default();
-        headers.iter().for_each(|(name, value)| encoded.push(name.as_bytes(), value.as_deref()));
+    fn send(&self, key: PyBackedBytes, value: PyBackedBytes, extras: Extras) -> PyResult<Call> {
+        let (this, (write, headers)) = (self.clone(), completion(extras)?);
         Ok(Call::new(async move {
-            // One poll both looks and takes a place in line, so no `close` can come between the two.
-            let State::Open(producer) = this.state().clone() else {
-                return Err(errors::Closed::new_err("the producer is closed"));
-            };
-            let write = Write {
-                key_seq,
-                may_be_first,
-                hash: hash.map(KeyHash),
-                deadline,
-                ..Write::new(&*key, &*value)
-            };
-            let coming = Mutex::new(producer.send(write.headers(encoded.as_headers())).await);
-            Ok(Delivery(Arc::new(Awaited { coming: Unforked::new(coming), outcome: OnceCell::new() })))
+            this.take(Write { key: &key, value: &value, ..write }.headers(headers.as_headers())).await
         }))
+    }
+
+    /// One poll of `send`, without the cost of a [`Call`]. `None` means that the record would have to wait, and is not taken.
+    fn send_at_once(&self, key: &[u8], value: &[u8], extras: Extras) -> PyResult<Option<Delivery>> {
+        let (_inside, (write, headers)) = (runtime()?.enter(), completion(extras)?);
+        let taking = pin!(self.take(Write { key, value, ..write }.headers(headers.as_headers())));
+        match taking.poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(delivery) => delivery.map(Some),
+            Poll::Pending => Ok(None),
+        }
     }
 
     fn flush(&self) -> Call {

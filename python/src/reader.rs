@@ -12,8 +12,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
-use pyo3::types::PyTuple;
-use tidelog_client::protocol::{Checkpoint, DamagedCheckpoint, HashRange};
+use pyo3::types::{PyList, PyTuple};
+use tidelog_client::protocol::{Checkpoint, DamagedCheckpoint, HashRange, SavedRecord};
 use tidelog_client::{Error, Filter, GroupEvent, GroupMember, Records};
 use tokio::sync::{Mutex, OwnedMappedMutexGuard, OwnedMutexGuard};
 
@@ -161,7 +161,7 @@ impl Reader {
                 let before = reader.checkpoint();
                 *offered = reader.next().await.map_err(raise)?.map(|records| (before, records));
             }
-            let rows = offered.as_ref().map(|(_, records)| rows(records));
+            let rows = offered.as_ref().map(|(_, records)| Rows(records.clone()));
             Ok(open.offer(rows))
         })
     }
@@ -247,42 +247,35 @@ fn parse_checkpoint(token: &str) -> PyResult<Checkpoint> {
     token.parse().map_err(|damaged: DamagedCheckpoint| errors::BadCheckpoint::new_err(damaged.to_string()))
 }
 
-/// The fields of `tidelog.Record`, in order.
-type Row = (Vec<u8>, Vec<u8>, u64, u64, u64, Option<u64>, u64, Headers);
 type Hashes = (u64, u64);
 
-/// They cross as a tuple, since an empty one costs nothing.
-struct Headers(Vec<(String, Option<Vec<u8>>)>);
+/// They cross as a list of tuples, each with the fields of `tidelog.Record` in order. Keys and values are copied once.
+struct Rows(Records);
 
-impl<'py> IntoPyObject<'py> for Headers {
-    type Target = PyTuple;
-    type Output = Bound<'py, PyTuple>;
+impl<'py> IntoPyObject<'py> for Rows {
+    type Target = PyList;
+    type Output = Bound<'py, PyList>;
     type Error = PyErr;
 
     fn into_pyobject(self, py: Python<'py>) -> PyResult<Self::Output> {
-        PyTuple::new(py, self.0)
+        let (rows, partition) = (PyList::empty(py), self.0.partition().0.into_pyobject(py)?);
+        for SavedRecord { offset, saved_at, record } in self.0.iter() {
+            let headers = record.headers.iter().map(|it| (String::from_utf8_lossy(it.name), it.value));
+            // An empty tuple costs nothing.
+            let headers = PyTuple::new(py, Vec::from_iter(headers))?;
+            rows.append((
+                record.key,
+                record.value,
+                &partition,
+                offset,
+                saved_at.0,
+                record.key_seq,
+                record.hash.0,
+                headers,
+            ))?;
+        }
+        Ok(rows)
     }
-}
-
-fn rows(records: &Records) -> Vec<Row> {
-    let rows = records.iter().map(|saved| {
-        let (record, partition) = (saved.record, records.partition().0);
-        let headers = record
-            .headers
-            .iter()
-            .map(|it| (String::from_utf8_lossy(it.name).into(), it.value.map(Vec::from)));
-        (
-            record.key.into(),
-            record.value.into(),
-            partition,
-            saved.offset,
-            saved.saved_at.0,
-            record.key_seq,
-            record.hash.0,
-            Headers(headers.collect()),
-        )
-    });
-    rows.collect()
 }
 
 pub fn hashes(range: HashRange) -> Hashes {
@@ -291,7 +284,7 @@ pub fn hashes(range: HashRange) -> Hashes {
 
 #[derive(IntoPyObject)]
 enum Event {
-    Records(&'static str, Vec<Row>),
+    Records(&'static str, Rows),
     Gained(&'static str, Hashes, String, u64),
     Lost(&'static str, Hashes),
     Expelled(&'static str),
@@ -300,7 +293,7 @@ enum Event {
 impl From<GroupEvent> for Event {
     fn from(event: GroupEvent) -> Self {
         match event {
-            GroupEvent::Records(records) => Self::Records("records", rows(&records)),
+            GroupEvent::Records(records) => Self::Records("records", Rows(records)),
             GroupEvent::Gained { from, fence } => {
                 Self::Gained("gained", hashes(from.range), from.to_string(), fence)
             }

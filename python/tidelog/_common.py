@@ -6,6 +6,7 @@ import os
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from datetime import datetime
+from itertools import repeat
 from typing import Any, TypeAlias
 
 from . import _native
@@ -184,7 +185,8 @@ class Batch(list[Record]):
 
 
 def as_records(rows: Iterable[Iterable[Any]]) -> Batch:
-    return Batch(map(Record._make, rows))
+    # This is `Record._make`, without a call of Python code for each.
+    return Batch(map(tuple.__new__, repeat(Record), rows))
 
 
 def as_event(native: Any) -> Event | None:

@@ -173,11 +173,9 @@ class Producer(ProducerBase):
         on_delivery: OnDelivery | None = None,
     ) -> Delivery:
         """Hand over a record, waiting only while the buffer is full. `on_delivery` runs on the loop."""
-        send = self._native.send(
-            as_bytes(key), as_bytes(value), as_headers(headers), (key_seq, may_be_first), hash, deadline
-        )
+        record = as_bytes(key), as_bytes(value), (as_headers(headers), key_seq, may_be_first, hash, deadline)
         await self._take_turn()
-        delivery = Delivery(await finish(send))
+        delivery = Delivery(self._native.send_at_once(*record) or await finish(self._native.send(*record)))
         if on_delivery is not None:
             callback = asyncio.create_task(delivery._report(on_delivery))
             self._callbacks.add(callback)

@@ -184,10 +184,8 @@ class Producer(ProducerBase):
         """
         if on_delivery is not None:
             self._callbacks.wait_for_room()
-        send = self._native.send(
-            as_bytes(key), as_bytes(value), as_headers(headers), (key_seq, may_be_first), hash, deadline
-        )
-        delivery = Delivery(send.wait())
+        record = as_bytes(key), as_bytes(value), (as_headers(headers), key_seq, may_be_first, hash, deadline)
+        delivery = Delivery(self._native.send_at_once(*record) or self._native.send(*record).wait())
         if on_delivery is not None:
             self._callbacks.add(lambda: on_delivery(delivery._outcome()))
         return delivery
