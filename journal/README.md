@@ -181,6 +181,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Pages: a map that does not grow with history](object-store/pages.md)
 - [Reading objects](object-store/reading.md)
 - [History that is compressed: objects, narrow readers and trips](packed-history.md)
+- [Finding a trip in the nodes' own files](finding-a-trip.md)
 - [Archiving without holding up writes](object-store/sharing-the-disk.md)
 - [A restore is a forced seal of all that the store lacks](object-store/restore.md)
 - Bugs:
@@ -284,6 +285,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [What AWS's own clients needed](kinesis-clients.md)
 - [Exporting each record once](exporting-once.md)
 - [Kafka's consumer protocol, when requests come twice or late](the-consumer-protocol.md)
+- [Lag in seconds, and skipping a record](skipping-a-record.md)
 - [A plain POST](a-plain-post.md)
 - [Every call of the Kinesis API, late or at a node that is behind](every-call-kinesis.md)
 - [Numbered readings through Kafka's API](numbered-readings.md)

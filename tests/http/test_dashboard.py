@@ -100,7 +100,8 @@ def test_it_shows_load_lag_and_a_lost_node(browser, tmp_path):
         nodes.tidelog("stream", "create", "s", "--partitions", 1)
         nodes.tidelog("consume", "s", "--group", "<b>billing", "--until-end")
         nodes.produce("s", [("k", "v")] * 250)
-        expect(page.locator("#groups td")).to_have_text(["<b>billing", "0", "250"])
+        expect(page.locator("#groups td")).to_have_text(["<b>billing", "0", "250", re.compile(r"^\d")])
+        expect(page.locator("#groups tr")).to_have_attribute("title", re.compile("key k, .* offset 0$"))
 
         with subprocess.Popen(["yes", '{"key": "k", "value": "v"}'], stdout=subprocess.PIPE) as lines:
             flood = dict(stdin=lines.stdout, stdout=subprocess.DEVNULL, env=nodes.environment)

@@ -1,8 +1,10 @@
 """Groups' offsets, rights and administration. No record is read here."""
 
 import contextlib
+import json
 import socket
 import struct
+import subprocess
 import time
 from urllib.request import urlopen
 
@@ -131,6 +133,57 @@ def test_a_groups_lag_is_in_the_metrics(site, consumer):
         return "".join(urlopen(f"{site.nodes.url(node)}/metrics").read().decode() for node in range(3))
 
     wait_for(lambda: line in metrics(), metrics)
+
+
+@pytest.mark.parametrize("protocol", ["classic", "consumer"])
+def test_an_operator_sees_where_a_group_is_stuck_and_skips_one_record(site, capfd, protocol):
+    name, nodes = f"stuck-{protocol}", site.nodes
+    topic = site.create(name, 4, partitions=2)
+    nodes.produce(topic, [("abc", str(n)) for n in range(10)] + [("foobar", "in a slot without a commit")])
+
+    def described():
+        [group] = nodes.json("group", "describe", topic, name)
+        return group
+
+    def on_the_dashboard():
+        with contextlib.suppress(OSError):
+            return [*json.load(urlopen(f"{nodes.url()}/dashboard/groups?stream={topic}"))["groups"], {}][0]
+        return {}
+
+    def expect_oldest(offset, look):
+        def is_shown():
+            oldest = (group := look()).get("oldest_uncommitted") or {}
+            shown = [group.get("lag"), *map(oldest.get, ["key", "partition", "offset"])]
+            return shown == [10 - offset, "abc", 3, offset] and group["lag_seconds"] > 0
+
+        wait_for(is_shown, look)
+
+    def skip(offset):
+        return nodes.json("group", "skip", topic, name, "--partition", 3, "--offset", offset, "--timeout", 90)
+
+    def expect_refusal(offset, words):
+        with pytest.raises(subprocess.CalledProcessError):
+            skip(offset)
+        assert words in capfd.readouterr().err
+
+    settings = {"group.id": name, "group.protocol": protocol, "enable.auto.commit": False}
+    with contextlib.closing(Consumer(site.settings() | settings)) as member:
+        commit(member, topic, 3, slot=3)
+        member.subscribe([topic])
+        share([member], 4)
+        listed = {"stream": topic, "name": name, "members": 1, "protocol": "kafka"}
+        assert nodes.json("group", "list", topic) == [listed]
+        expect_oldest(3, described)
+        expect_oldest(3, lambda: described()["members"][0])
+        assert described()["members"][0]["partitions"] == [0, 1, 2, 3]
+        expect_oldest(3, on_the_dashboard)
+        expect_refusal(3, "has members")
+    wait_for(lambda: not described()["members"], described)
+    expect_refusal(2, "has no uncommitted record")
+    expect_refusal(4, "has not committed offset 3")
+    assert skip(3)[0]["key"] == "abc"
+    assert described()["offsets"] == [None, None, None, 4]
+    expect_oldest(4, described)
 
 
 def test_a_static_member_restarts_without_a_rebalance(site, consumer):

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::Rng;
 use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::wire::{
-    Description, GroupChange, GroupKey, GroupRequest, GroupResponse, GroupState, MemberState, Nonce, Refusal,
-    Request, Response, Shards,
+    Description, GroupChange, GroupKey, GroupRequest, GroupResponse, GroupState, MemberState, Nonce,
+    RecordId, Refusal, Request, Response, Shards,
 };
 use tidelog_protocol::{Checkpoint, HashRange, Offset, Partition, PartitionId, StreamId, Timestamp};
 
@@ -36,6 +36,8 @@ pub struct GroupDescription {
     pub lag: u64,
     /// Each member, and the lag of its share.
     pub members: Vec<(MemberState, u64)>,
+    /// The last records that it has been told to [pass over](Admin::skip_record).
+    pub skipped: Vec<RecordId>,
 }
 
 impl Admin {
@@ -91,13 +93,27 @@ impl Admin {
                 format!("stream `{stream}` has been made again, and a node has yet to hear of it: try again");
             return Err(Refusal::Unavailable(why).into());
         }
+        self.describe_group_in(&open, group).await
+    }
+
+    /// The same, against a recent description of its stream's open partitions.
+    pub async fn describe_group_in(
+        &self,
+        open: &Description,
+        group: &str,
+    ) -> Result<GroupDescription, Error> {
         let state = self.group_state(open.stream.id, group).await?;
         let committed = Checkpoint::in_stream(&open.stream, self.mark(), HashRange::ALL, &state.committed);
         let ranges: Vec<_> =
             state.members.iter().map(|member| member.share).chain([HashRange::ALL]).collect();
-        let mut lags = self.lags(&open, &committed, &ranges).await?;
+        let mut lags = self.lags(open, &committed, &ranges).await?;
         let lag = lags.pop().unwrap_or(0);
-        Ok(GroupDescription { members: state.members.into_iter().zip(lags).collect(), lag, committed })
+        Ok(GroupDescription {
+            members: state.members.into_iter().zip(lags).collect(),
+            lag,
+            committed,
+            skipped: state.skipped,
+        })
     }
 
     /// A group's lag alone, against a recent description of its stream's open partitions. This costs the

@@ -11,6 +11,7 @@ pub mod machine;
 
 mod admin;
 mod amend;
+mod backlog;
 mod busiest;
 mod client;
 mod deputy;
@@ -21,6 +22,7 @@ mod filtered;
 mod give_up;
 mod groups;
 mod init;
+mod kafka_backlog;
 mod kafka_groups;
 mod member;
 mod old_keys;
@@ -41,11 +43,13 @@ mod transactions;
 mod write;
 
 pub use admin::Admin;
+pub use backlog::{Backlog, Uncommitted};
 pub use client::{Client, ClientOptions};
 pub use deputy::{BeginWrite, Deputy};
 pub use driver::Driver;
 pub use error::Error;
 pub use groups::{GroupDescription, GroupSummary};
+pub use kafka_backlog::{KafkaGroup, KafkaMember};
 pub use machine::{
     AppendError, BatchSender, EndsTicket, Fetch, FetchError, Fetched, Filter, Found, Full, GroupEvent,
     GroupOptions, Mark, Misnumbered, PoolOptions, PoolStats, ProducerHandle, ReaderOptions, Records,

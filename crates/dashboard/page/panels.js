@@ -21,11 +21,19 @@ export function showThroughput({ open, taken_at }) {
   throughput.add(taken_at, total("records_per_s"));
 }
 
-export function showGroups({ groups, not_shown }) {
-  const rows = groups.map(({ name, members, lag }) =>
-    row({}, name, count(members), lag === null ? "?" : rough(lag)),
+function groupRow({ name, protocol, members, lag, lag_seconds, oldest_uncommitted: oldest }) {
+  const place = oldest && `key ${oldest.key}, partition ${oldest.partition}, offset ${oldest.offset}`;
+  return row(
+    { title: place ? `${name}: its oldest uncommitted record has ${place}` : name },
+    protocol === "kafka" ? `${name} (Kafka)` : name,
+    count(members),
+    lag === null ? "?" : rough(lag),
+    lag_seconds === null ? "?" : oldest ? duration(1000 * lag_seconds) : "–",
   );
-  byId("groups").replaceChildren(...rows);
+}
+
+export function showGroups({ groups, not_shown }) {
+  byId("groups").replaceChildren(...groups.map(groupRow));
   const more = not_shown ? `and ${count(not_shown)} more` : "";
   byId("groups-note").textContent = groups.length ? more : "No group reads this stream.";
 }

@@ -11,6 +11,7 @@
 mod busiest;
 mod cluster;
 mod files;
+mod groups;
 mod metrics;
 mod recent;
 mod records;
@@ -34,6 +35,7 @@ use tidelog_security::NodeIdentity;
 use tokio::sync::Mutex;
 
 pub use busiest::busiest_as_json;
+pub use groups::oldest_as_json;
 pub use metrics::StreamMetrics;
 use recent::Recent;
 
@@ -48,7 +50,7 @@ pub fn routes(client: &Client, identity: Option<&NodeIdentity>) -> Router {
         .route("/dashboard/cluster", get(cluster::serve))
         .route("/dashboard/open", get(stream::open))
         .route("/dashboard/history", get(stream::history))
-        .route("/dashboard/groups", get(stream::groups))
+        .route("/dashboard/groups", get(groups::serve))
         .route("/dashboard/busiest", get(busiest::serve))
         .route("/dashboard/hash", get(stream::hash))
         .route("/dashboard/records", get(records::serve))

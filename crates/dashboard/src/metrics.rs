@@ -8,9 +8,8 @@ use prometheus_client::encoding::text::encode_registry;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
-use tidelog_client::{Admin, Client, ClientOptions, Deputy, Error};
+use tidelog_client::{Admin, Client, ClientOptions, Deputy, Error, KafkaGroup};
 use tidelog_protocol::timing::{BACKOFF, IDLE_TIMEOUT, RECENT};
-use tidelog_protocol::wire::kafka_group::Offsets;
 use tidelog_protocol::{CredentialId, Stream};
 use tidelog_security::NodeIdentity;
 
@@ -112,10 +111,10 @@ async fn gather(admin: &Admin) -> Result<String, Error> {
             lag.get_or_create(&labels).set(behind as i64);
             unshown -= 1;
         }
-        for (group, behind) in kafka_lags(admin, &open.stream, &kafka_groups).await {
-            let labels = vec![label("stream", name), label("group", &group.name), label("protocol", "kafka")];
-            members.get_or_create(&labels).set(group.members.into());
-            lag.get_or_create(&labels).set(behind);
+        for (group, count, behind) in kafka_lags(admin, &open.stream, &kafka_groups).await {
+            let labels = vec![label("stream", name), label("group", group), label("protocol", "kafka")];
+            members.get_or_create(&labels).set(count.into());
+            lag.get_or_create(&labels).set(behind.try_into().unwrap_or(i64::MAX));
         }
     }
     let help = "Streams and groups that have no series, for their number or for want of an answer";
@@ -125,57 +124,36 @@ async fn gather(admin: &Admin) -> Result<String, Error> {
     Ok(text)
 }
 
-struct KafkaGroup {
-    name: String,
-    members: u32,
-    offsets: Offsets,
-}
-
-/// Those that have series, and how many have none.
-async fn kafka_groups(admin: &Admin, streams: &[Stream]) -> (Vec<KafkaGroup>, usize) {
+/// Those that have series, with their members only counted, and how many have none.
+async fn kafka_groups(admin: &Admin, streams: &[Stream]) -> (Vec<(KafkaGroup, u32)>, usize) {
     if streams.iter().all(|stream| stream.hash.slots().is_none()) {
         return Default::default();
     }
     let listed = admin.kafka_groups().await.unwrap_or_default();
     let count = listed.len();
     let groups = stream::iter(listed).take(MAX_SHOWN).map(|(name, summary)| async move {
-        Some(KafkaGroup { offsets: admin.kafka_offsets(&name).await.ok()?, name, members: summary.members })
+        let offsets = admin.kafka_offsets(&name).await.ok()?;
+        Some((KafkaGroup { offsets, name, members: Vec::new() }, summary.members))
     });
     let shown: Vec<_> = groups.buffered(GROUPS_AT_ONCE).filter_map(std::future::ready).collect().await;
     let unshown = count - shown.len();
     (shown, unshown)
 }
 
-/// The lag of each group that has offsets in `topic`. As in Kafka's tools, a slot without an offset does not count.
+/// The name, the count of members and the lag of each group that has offsets in `topic`.
 async fn kafka_lags<'a>(
     admin: &Admin,
     topic: &Stream,
-    groups: &'a [KafkaGroup],
-) -> Vec<(&'a KafkaGroup, i64)> {
-    let own: Vec<_> = groups
-        .iter()
-        .filter_map(|group| Some((group, group.offsets.get(&topic.name).filter(|it| it.stream == topic.id)?)))
-        .collect();
+    groups: &'a [(KafkaGroup, u32)],
+) -> Vec<(&'a str, u32, u64)> {
+    let has_offsets =
+        |group: &KafkaGroup| group.offsets.get(&topic.name).is_some_and(|it| it.stream == topic.id);
+    let own = Vec::from_iter(groups.iter().filter(|(group, _)| has_offsets(group)));
     if own.is_empty() {
         return Vec::new();
     }
     let Ok(ends) = admin.slot_ends(topic).await else { return Vec::new() };
-    let behind = |slot: u32, offset: i64| {
-        let ((end, jumps), offset) = (ends.get(slot as usize)?, u64::try_from(offset).ok()?);
-        let passed_over: u64 = jumps.iter().map(|jump| jump.to.saturating_sub(jump.from.max(offset))).sum();
-        Some(end.saturating_sub(offset).saturating_sub(passed_over) as i64)
-    };
-    let lags = own.into_iter().map(|(group, offsets)| {
-        (
-            group,
-            offsets
-                .slots
-                .iter()
-                .filter_map(|(slot, it)| behind(*slot, it.offset))
-                .fold(0, i64::saturating_add),
-        )
-    });
-    lags.collect()
+    own.into_iter().map(|(group, members)| (&*group.name, *members, group.whole_lag(topic, &ends))).collect()
 }
 
 /// The encoder writes a value as it is given, and a group may be called anything.

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::Query;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tidelog_client::{Error, Reader, ReaderOptions, Start};
+use tidelog_client::{Error, Filter, Reader, ReaderOptions, Start};
 use tidelog_protocol::{Checkpoint, PartitionId, Record, SavedRecord, Timestamp};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -54,26 +54,18 @@ pub(crate) async fn serve(Viewer { session, .. }: Viewer, Query(question): Query
             break;
         };
         bytes += records.iter().map(|saved| size(saved.record)).sum::<usize>();
-        // Another key may have the same hash.
-        let own: Vec<_> =
-            records.iter().filter(|saved| saved.record.key == question.key.as_bytes()).collect();
-        let shown = &own[own.len().saturating_sub(MAX_RECORDS)..];
-        newest.extend(shown.iter().map(|saved| row(records.partition(), saved)));
+        let shown = records.iter().skip(records.len().saturating_sub(MAX_RECORDS));
+        newest.extend(shown.map(|saved| row(records.partition(), &saved)));
         newest.drain(..newest.len().saturating_sub(MAX_RECORDS));
     }
     Ok(Json(json!({ "records": newest, "checkpoint": reader.checkpoint().to_string(), "more": more })))
 }
 
 async fn open(session: &Session, Question { stream, key, after, since }: &Question) -> Result<Reader, Error> {
-    let range = session.range_of(stream, key).await?;
-    let start = match (after, since) {
-        (Some(checkpoint), _) => Start::Checkpoint(checkpoint.clone()),
-        (None, Some(time)) => Start::Checkpoint(session.admin.checkpoint_at(stream, range, *time).await?),
-        (None, None) => Start::Earliest,
-    };
-    let options =
-        ReaderOptions { range, start, until_end: true, buffer_bytes: READ_BYTES, ..Default::default() };
-    session.client.reader(stream, options).await
+    let filter = Filter { key: Some(key.clone().into()), from: *since, ..Filter::default() };
+    let start = after.clone().map_or(Start::Earliest, Start::Checkpoint);
+    let options = ReaderOptions { start, until_end: true, buffer_bytes: READ_BYTES, ..Default::default() };
+    session.client.filtered_reader(stream, options, &filter).await
 }
 
 fn size(record: Record<'_>) -> usize {

@@ -1,25 +1,20 @@
-//! One stream: its open partitions, its history, its groups, and where a key falls.
+//! One stream: its open partitions, its history, and where a key falls.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use axum::Json;
 use axum::extract::Query;
-use futures_util::future::join_all;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tidelog_client::Error;
 use tidelog_protocol::wire::{Description, HistoryPage, PartitionStatus};
-use tidelog_protocol::{FastMap, HashRange, KeyHash, Partition, PartitionId, Timestamp};
+use tidelog_protocol::{FastMap, KeyHash, Partition, PartitionId, Timestamp};
 
 use crate::recent::Dated;
 use crate::{Answer, Session, Viewer};
 
 /// How many an open dashboard may have the metadata group list in a second.
 const PARTITIONS_PER_S: f64 = 1024.0;
-const MAX_GROUPS: usize = 32;
-/// A group that is far behind has much history to add up, so lag is given this share of the time at most.
-const SHARE_OF_TIME_FOR_LAG: f64 = 0.05;
 
 #[derive(Deserialize)]
 pub(crate) struct Question {
@@ -30,7 +25,7 @@ pub(crate) struct Question {
 }
 
 impl Session {
-    async fn describe(&self, stream: &str) -> Result<Arc<Dated<Description>>, Error> {
+    pub async fn describe(&self, stream: &str) -> Result<Arc<Dated<Description>>, Error> {
         let ask = async {
             let description = self.admin.describe(stream, false).await?;
             let seconds = description.partitions.len() as f64 / PARTITIONS_PER_S;
@@ -41,23 +36,6 @@ impl Session {
 
     pub async fn hash(&self, stream: &str, key: &str) -> Result<KeyHash, Error> {
         Ok(self.describe(stream).await?.value.stream.hash.hash(key.as_bytes()))
-    }
-
-    /// The hashes that may hold a key's records.
-    pub async fn range_of(&self, stream: &str, key: &str) -> Result<HashRange, Error> {
-        Ok(self.describe(stream).await?.value.stream.hash.range_of(key.as_bytes()))
-    }
-
-    async fn lags(&self, stream: &str) -> Result<(Value, f64), Error> {
-        let (mut groups, open) = (self.admin.groups().await?, self.describe(stream).await?);
-        groups.retain(|group| group.stream == stream);
-        let (began, shown) = (Instant::now(), &groups[..groups.len().min(MAX_GROUPS)]);
-        let lags = join_all(shown.iter().map(|group| self.admin.group_lag(&open.value, &group.name))).await;
-        let rows = shown.iter().zip(lags);
-        let rows =
-            rows.map(|(group, lag)| json!({ "name": group.name, "members": group.members, "lag": lag.ok() }));
-        let figures = json!({ "groups": rows.collect::<Value>(), "not_shown": groups.len() - shown.len() });
-        Ok((figures, began.elapsed().as_secs_f64() / SHARE_OF_TIME_FOR_LAG))
     }
 }
 
@@ -91,11 +69,6 @@ pub(crate) async fn history(viewer: Viewer, Query(question): Query<Question>) ->
     let sealed: Value = sealed.collect();
     let HistoryPage { stream, more, oldest, paged, .. } = page;
     Ok(Json(json!({ "stream": stream, "sealed": sealed, "more": more, "oldest": oldest, "paged": paged })))
-}
-
-pub(crate) async fn groups(viewer: Viewer, Query(Question { stream, .. }): Query<Question>) -> Answer {
-    let figures = viewer.session.groups.get(stream.clone(), viewer.session.lags(&stream)).await?;
-    Ok(figures.stamp(figures.value.clone()))
 }
 
 pub(crate) async fn hash(viewer: Viewer, Query(question): Query<Question>) -> Answer {

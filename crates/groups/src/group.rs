@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{
-    Assignment, GroupChange, GroupState, Heartbeat, Lifeline, MemberState, Probe, Tenure,
+    Assignment, GroupChange, GroupState, Heartbeat, Lifeline, MemberState, Probe, RecordId, Refusal, Tenure,
 };
 use tidelog_protocol::{HashRange, KeyHash, MemberId, Offset, RangeMap, marks};
 
 use crate::shares::Shares;
+use crate::skips::Skips;
 
 /// Small groups send heartbeats often, so that a death repeats little. Large ones cannot afford to.
 const INTERVAL_PER_MEMBER: Duration = Duration::from_millis(2);
@@ -30,6 +31,9 @@ pub(crate) struct Group {
     unowned: RangeMap<bool>,
     memberships: BTreeMap<MemberId, Membership>,
     shares: Shares,
+    /// A snapshot has those of all groups after the rest, if there are any.
+    #[serde(skip)]
+    pub skips: Skips,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +54,7 @@ impl Group {
             unowned: RangeMap::filled(true),
             memberships: BTreeMap::new(),
             shares: Shares::default(),
+            skips: Skips::default(),
         }
     }
 
@@ -89,6 +94,7 @@ impl Group {
             GroupChange::Create(_)
             | GroupChange::CreateOnce(..)
             | GroupChange::Delete(_)
+            | GroupChange::Skip(..)
             | GroupChange::ConnectionClosed(_) => 0,
         }
     }
@@ -179,6 +185,10 @@ impl Group {
         true
     }
 
+    pub fn skip(&mut self, record: RecordId) -> Result<(), Refusal> {
+        self.skips.add(record, &self.committed)
+    }
+
     pub fn assignment(&self, member: MemberId, fence: u64) -> Option<Assignment> {
         let (membership, share) = (self.memberships.get(&member)?, self.shares.of(member)?);
         let runs = membership.owned.ranges_within(share).flat_map(|range| self.committed.within(range));
@@ -190,6 +200,7 @@ impl Group {
             share,
             ranges: runs.map(|(range, next)| (range, *next)).collect(),
             next_heartbeat_in: interval,
+            skipped: self.skips.within(share),
         })
     }
 
@@ -203,7 +214,11 @@ impl Group {
                 owned: membership.owned.ranges().collect(),
             })
         });
-        GroupState { committed: self.committed.clone(), members: members.collect() }
+        GroupState {
+            committed: self.committed.clone(),
+            members: members.collect(),
+            skipped: self.skips.within(HashRange::ALL),
+        }
     }
 }
 

@@ -17,6 +17,7 @@ mod liveness;
 mod queue;
 mod shard;
 mod shares;
+mod skips;
 mod transactions;
 
 pub use connections::MemberConnections;
@@ -25,4 +26,5 @@ pub use deletions::DeletedGroups;
 pub use growth::Partitions;
 pub use kafka::Consumers as KafkaConsumers;
 pub use shard::{Command, CoordinatorShard, Effect};
+pub use skips::Skips;
 pub use transactions::{Addressee, Receipt, Transactions, Whereabouts};

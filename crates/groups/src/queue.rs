@@ -146,7 +146,7 @@ pub(crate) fn ranges_in(request: &GroupRequest) -> usize {
             start.run_count()
         }
         GroupChange::LifelineClosed { probe, .. } => probe.progress.len(),
-        GroupChange::Delete(_) | GroupChange::ConnectionClosed(_) => 0,
+        GroupChange::Delete(_) | GroupChange::Skip(..) | GroupChange::ConnectionClosed(_) => 0,
     }
 }
 

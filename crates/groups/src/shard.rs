@@ -13,6 +13,7 @@ use tidelog_protocol::{MemberId, StreamId};
 use crate::deletions::DeletedGroups;
 use crate::group::Group;
 use crate::kafka::{KafkaGroups, Timeout};
+use crate::skips::Skips;
 use crate::transactions::{Chore, Transactions};
 
 const MAX_GROUPS: usize = 10_000;
@@ -75,7 +76,10 @@ impl Step {
         match self {
             Self::Request(GroupRequest::Change(
                 _,
-                GroupChange::CreateOnce(nonce, _) | GroupChange::Reset(nonce, _) | GroupChange::Delete(nonce),
+                GroupChange::CreateOnce(nonce, _)
+                | GroupChange::Reset(nonce, _)
+                | GroupChange::Delete(nonce)
+                | GroupChange::Skip(nonce, _),
             )) => Some(*nonce),
             Self::Request(GroupRequest::Kafka(_, _, action)) => nonce_of(action),
             _ => None,
@@ -191,6 +195,18 @@ impl CoordinatorShard {
     pub fn commits(&self) -> (u64, Commits) {
         let native = self.groups.iter().map(|(key, group)| (key.clone(), group.committed().clone()));
         (self.index, Commits { native: native.collect(), kafka: self.kafka.commits() })
+    }
+
+    /// What its own encoding leaves out of the groups.
+    pub fn skips(&self) -> Vec<(&GroupKey, &Skips)> {
+        self.groups.iter().map(|(key, group)| (key, &group.skips)).filter(|(_, it)| !it.is_empty()).collect()
+    }
+
+    /// Puts those back.
+    pub fn restore_skips(&mut self, all: Vec<(GroupKey, Skips)>) {
+        for (key, skips) in all {
+            self.groups.entry(key).and_modify(|group| group.skips = skips);
+        }
     }
 
     pub(crate) fn may_have_lost(&self, key: &GroupKey) -> bool {
@@ -349,7 +365,9 @@ impl CoordinatorShard {
         };
         let (total, before) = (self.size_of(key.stream), size(self));
         let may_grow = match step {
-            Step::Request(GroupRequest::Change(_, change)) => !matches!(change, GroupChange::Delete(_)),
+            Step::Request(GroupRequest::Change(_, change)) => {
+                !matches!(change, GroupChange::Delete(_) | GroupChange::Skip(..))
+            }
             _ => false,
         };
         let limit = match self.groups.get(key).filter(|_| rules == Rules::Safeguards) {
@@ -435,7 +453,10 @@ impl CoordinatorShard {
             GroupChange::ConnectionClosed(_) => {}
             GroupChange::Create(_) if self.groups.contains_key(key) => {}
             GroupChange::Create(start) => self.put(key, Group::new(start.clone()))?,
-            GroupChange::CreateOnce(nonce, _) | GroupChange::Reset(nonce, _) | GroupChange::Delete(nonce)
+            GroupChange::CreateOnce(nonce, _)
+            | GroupChange::Reset(nonce, _)
+            | GroupChange::Delete(nonce)
+            | GroupChange::Skip(nonce, _)
                 if self.done.contains(nonce) => {}
             GroupChange::CreateOnce(nonce, start) => {
                 if !self.groups.contains_key(key) {
@@ -446,6 +467,10 @@ impl CoordinatorShard {
             GroupChange::Reset(nonce, start) => {
                 self.insist_on_no_members(key)?;
                 self.put(key, Group::new(start.clone()))?;
+                remember(&mut self.done, *nonce);
+            }
+            GroupChange::Skip(nonce, record) => {
+                self.groups.get_mut(key).ok_or_else(|| no_such(key))?.skip(*record)?;
                 remember(&mut self.done, *nonce);
             }
             GroupChange::Delete(nonce) => {
@@ -507,10 +532,7 @@ fn nonce_of(action: &Action) -> Option<Nonce> {
 }
 
 fn no_such(key: &GroupKey) -> Refusal {
-    Refusal::NotFound(format!(
-        "there is no group `{}`: `tidelog group list` lists them all, apart from Kafka's",
-        key.name
-    ))
+    Refusal::NotFound(format!("there is no group `{}`: `tidelog group list` lists them all", key.name))
 }
 
 fn remember<T>(recent: &mut VecDeque<T>, item: T) {

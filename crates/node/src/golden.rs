@@ -43,6 +43,9 @@ fn golden_formats_of_metadata() {
         .layout::<Command>("an entry of a coordinator shard")
         .layout::<CoordinatorShard>("a coordinator shard's snapshot")
         .layout::<tidelog_groups::KafkaConsumers>("what may follow a Kafka group, from version 4 on")
+        .layout::<Vec<(tidelog_protocol::wire::GroupKey, tidelog_groups::Skips)>>(
+            "the skips in a coordinator shard's snapshot",
+        )
         .layout::<DeletedGroups>("what may follow a coordinator shard's snapshot")
         .layout::<tidelog_groups::Transactions>("what may follow a coordinator shard's refusals")
         .layout::<BTreeMap<NodeId, Sighting>>("the note of peers' watermarks")

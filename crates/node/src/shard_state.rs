@@ -27,7 +27,11 @@ impl StateMachine for ShardState {
 
 impl Serialize for ShardState {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let skips = self.0.skips();
         match (self.0.deleted.is_empty(), self.0.refused.is_empty()) {
+            _ if !skips.is_empty() => {
+                (&self.0, &self.0.deleted, &self.0.refused, &self.0.transactions, skips).serialize(serializer)
+            }
             _ if !self.0.transactions.is_unused() => {
                 (&self.0, &self.0.deleted, &self.0.refused, &self.0.transactions).serialize(serializer)
             }
@@ -40,7 +44,7 @@ impl Serialize for ShardState {
 
 impl<'de> Deserialize<'de> for ShardState {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(4, Parts)
+        deserializer.deserialize_tuple(5, Parts)
     }
 }
 
@@ -60,14 +64,15 @@ impl<'de> Visitor<'de> for Parts {
         shard.deleted = parts.next_element().ok().flatten().unwrap_or_default();
         shard.refused = parts.next_element().ok().flatten().unwrap_or_default();
         shard.transactions = parts.next_element().ok().flatten().unwrap_or_default();
+        shard.restore_skips(parts.next_element().ok().flatten().unwrap_or_default());
         Ok(ShardState(shard))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidelog_protocol::wire::{GroupKey, Nonce, Refusal};
-    use tidelog_protocol::{StreamId, codec};
+    use tidelog_protocol::wire::{GroupChange, GroupKey, GroupRequest, Nonce, RecordId, Refusal};
+    use tidelog_protocol::{KeyHash, StreamId, codec};
 
     use super::*;
 
@@ -80,6 +85,23 @@ mod tests {
         let deleted = vec![(GroupKey { stream: StreamId(1), name: "g".into() }, 7_u64)];
         state.0.deleted = codec::decode(&codec::encode(&deleted)).unwrap();
         assert_eq!(again(&state), state.0);
+    }
+
+    #[test]
+    fn a_snapshot_keeps_skips_and_a_late_copy_of_one_does_not_outlive_a_reset() {
+        let (mut state, key) = (ShardState::default(), GroupKey { stream: StreamId(1), name: "g".into() });
+        let apply = |state: &mut ShardState, change| {
+            let steps = vec![(0u8, GroupRequest::Change(key.clone(), change))];
+            state.0.apply(1, &codec::decode(&codec::encode(&steps)).unwrap());
+        };
+        let skip = GroupChange::Skip(Nonce(1), RecordId { hash: KeyHash(2), offset: 3 });
+        apply(&mut state, GroupChange::Create(Default::default()));
+        apply(&mut state, skip.clone());
+        assert_eq!(state.0.skips().len(), 1);
+        assert_eq!(codec::decode::<ShardState>(&codec::encode(&state)).unwrap().0, state.0);
+        apply(&mut state, GroupChange::Reset(Nonce(2), Default::default()));
+        apply(&mut state, skip);
+        assert_eq!(state.0.skips(), []);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::kafka_group::{self, Action, Offsets, Rights};
 use super::{Nonce, Refusal, kafka_transaction};
-use crate::{HashRange, MemberId, Offset, RangeMap, StreamId, codec};
+use crate::{HashRange, KeyHash, MemberId, Offset, RangeMap, StreamId, codec};
 
 /// How long after *sending* a heartbeat that was accepted a member may go on delivering.
 pub const LEASE: Duration = Duration::from_secs(5);
@@ -135,6 +135,24 @@ pub enum GroupChange {
     /// What a coordinator makes of a [`Create`](Self::Create) whose call [has a nonce](super::CallId::nonce), from
     /// [`Version::SAFEGUARDS`](crate::Version::SAFEGUARDS) on. A late copy does nothing, even if the group has gone since.
     CreateOnce(Nonce, RangeMap<Offset>),
+    /// Has the group's members pass over one record.
+    Skip(Nonce, RecordId),
+}
+
+/// Names one of a stream's records. A hash's offsets rise through all its partitions, so no two records share both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordId {
+    /// The record's hash.
+    pub hash: KeyHash,
+    /// Its offset.
+    pub offset: Offset,
+}
+
+impl RecordId {
+    /// That of this record.
+    pub fn of(saved: &crate::SavedRecord<'_>) -> Self {
+        Self { hash: saved.record.hash, offset: saved.offset }
+    }
 }
 
 /// A connection that a member holds to some node, and keeps open for as long as its heartbeats name it. If it
@@ -228,6 +246,8 @@ pub struct Assignment {
     pub ranges: Vec<(HashRange, Offset)>,
     /// How long after this heartbeat to send the next.
     pub next_heartbeat_in: Duration,
+    /// The records in its share that it must not deliver.
+    pub skipped: Vec<RecordId>,
 }
 
 /// A group at one moment.
@@ -237,6 +257,8 @@ pub struct GroupState {
     pub committed: RangeMap<Offset>,
     /// Its members, in the order of their shares.
     pub members: Vec<MemberState>,
+    /// The last records that it has been told to pass over.
+    pub skipped: Vec<RecordId>,
 }
 
 /// One member of a group.

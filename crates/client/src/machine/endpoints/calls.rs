@@ -166,7 +166,10 @@ impl OpenCall {
             self.request,
             Request::Admin(AdminRequest::Change(..))
                 | Request::GiveUp(_)
-                | Request::Group(GroupRequest::Change(_, GroupChange::Reset(..) | GroupChange::Delete(_)))
+                | Request::Group(GroupRequest::Change(
+                    _,
+                    GroupChange::Reset(..) | GroupChange::Delete(_) | GroupChange::Skip(..)
+                ))
         )
     }
 

@@ -323,11 +323,14 @@ impl Session {
             }
             return Some(GroupEvent::Gained { from, fence });
         }
-        if self.is_at_end() {
-            None
-        } else {
-            self.walk.poll_up_to(self.pace.records()).map(GroupEvent::Records)
+        while !self.is_at_end() {
+            let skipped = &self.membership.assignment()?.skipped;
+            let records = self.walk.poll_up_to(self.pace.records())?.without(skipped);
+            if !records.is_empty() {
+                return Some(GroupEvent::Records(records));
+            }
         }
+        None
     }
 
     /// The group cannot get to the end while this member has records to commit, so then its own share is

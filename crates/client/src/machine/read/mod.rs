@@ -32,7 +32,7 @@ mod walk;
 use std::task::Poll;
 
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::{Checkpoint, Instant, Now, Offset, RangeMap, Stream};
+use tidelog_protocol::{Checkpoint, HashRange, Instant, Now, Offset, RangeMap, Stream};
 
 pub use filter::Filter;
 pub use gaps::Gap;
@@ -82,6 +82,11 @@ impl Reader {
 
     pub(crate) fn end_at(&mut self, end: RangeMap<Offset>) {
         self.end = Some(end);
+    }
+
+    /// Reads no more of `range`, once it has opened.
+    pub(crate) fn abandon(&mut self, range: HashRange) {
+        self.open.iter_mut().for_each(|(_, walk)| walk.abandon(range, &mut self.endpoints));
     }
 
     /// The stream, once the place to start from is fixed.

@@ -1,6 +1,7 @@
 //! What a reader hands out.
 
 use tidelog_protocol::codec::Malformed;
+use tidelog_protocol::wire::RecordId;
 use tidelog_protocol::{
     Anchor, HashRange, Offset, Page, PageWriter, PartitionId, RangeMap, SavedRecord, Timestamp, warm,
 };
@@ -143,6 +144,14 @@ impl Records {
     /// Leaves out each record that is below its own hash's offset in `next`.
     pub(super) fn unread(self, next: &RangeMap<Offset>) -> Self {
         self.only(|saved| saved.offset >= *next.get(saved.record.hash))
+    }
+
+    /// Leaves out the records that a group has been told to pass over.
+    #[inline]
+    pub(crate) fn without(self, skipped: &[RecordId]) -> Self {
+        let has_any =
+            skipped.iter().any(|it| self.range.contains(it.hash) && self.span().contains(&it.offset));
+        if has_any { self.only(|saved| !skipped.contains(&RecordId::of(saved))) } else { self }
     }
 
     pub(super) fn only(self, is_wanted: impl Fn(&SavedRecord<'_>) -> bool) -> Self {

@@ -3,4 +3,5 @@
 mod command_line;
 mod library;
 mod pipes;
+mod poison;
 mod rig;
