@@ -287,6 +287,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Kafka's consumer protocol, when requests come twice or late](the-consumer-protocol.md)
 - [Lag in seconds, and skipping a record](skipping-a-record.md)
 - [A plain POST](a-plain-post.md)
+- [Timing Python, the command line, Kinesis, POST and export](timing-the-other-interfaces.md)
 - [Every call of the Kinesis API, late or at a node that is behind](every-call-kinesis.md)
 - [Numbered readings through Kafka's API](numbered-readings.md)
 - [Holes just after retention's floor were out of range](bugs/holes-at-the-floor-were-out-of-range.md)

@@ -81,6 +81,20 @@ Readers now use their own zone's replica, so all three holders pay for that. And
 - Lend the runs the object store's cache when there is no store. The last row shows what that could give. It was not done, because a larger heap also shrinks the queues that writes wait in.
 - Keep one sample of compression for a connection. Each of these short subscriptions tried zstd on its first page, which was 5% of the nodes' loops.
 
+### A second attempt, which gained nothing
+
+The same workload, cut to 4 cycles of 50,000 records on 3 cores, with almost no live traffic, at a load average of 70 to 90. The builds ran in turn. Only cec5bfce has link-time optimisation.
+
+| | narrow readers done, s | CPU-s of the read threads |
+|---|---|---|
+| cec5bfce | 2.9 / 2.7 / 2.8 | 2.0 / 2.0 / 2.2 |
+| 96e490c5 | 3.3 / 3.1 / 4.7 | 2.7 / 2.7 / 3.2 |
+| with one sample of compression for all sorted copies | 3.2 / 3.6 / 5.0 | 2.5 / 2.9 / 3.1 |
+
+In a profile of the replay, the nodes' loops and the clients cost what they did, and the read threads had all the excess. Their largest avoidable part was zstd, which each small copy tried afresh on random values.
+Sharing the sample removed three quarters of that, but moved neither figure, so it was not kept. Never compressing small copies failed the test of how much readers of a copy read.
+The rest is spread over reading each entry from its shared file, and parsing and sorting it. Only writing small partitions out sorted would end that, and it is a change to the write path.
+
 ## One van's trip from a topic
 
 A Kafka producer may put a key in any slot, so `consume --key` read a topic's whole history: 86 MB in one trial, where a plain stream took 75 kB.
