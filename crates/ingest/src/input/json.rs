@@ -74,6 +74,7 @@ pub fn parse(line: &[u8]) -> Line {
         offset: Option<u64>,
         saved_at_ms: Option<u64>,
         slot_offset: Option<u64>,
+        created_at_ms: Option<u64>,
         #[serde(default)]
         key_seq_may_repeat: bool,
         // A line that was set aside has this, if the record was not placed by its key.
@@ -95,9 +96,11 @@ pub fn parse(line: &[u8]) -> Line {
     let fields: Fields =
         serde_json::from_slice(line).map_err(|error| format!("the line is not a record: {error}"))?;
     let origin = [fields.partition, fields.offset, fields.saved_at_ms];
-    if origin.iter().chain([&fields.slot_offset]).any(Option::is_some) && origin.contains(&None) {
+    if origin.iter().chain([&fields.slot_offset, &fields.created_at_ms]).any(Option::is_some)
+        && origin.contains(&None)
+    {
         return Err(
-            "a line cannot choose its `partition`, `offset`, `slot_offset` or `saved_at_ms`: leave them out"
+            "a line cannot choose its `partition`, `offset`, `slot_offset`, `created_at_ms` or `saved_at_ms`: leave them out"
                 .into(),
         );
     }

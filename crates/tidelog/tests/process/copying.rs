@@ -1,9 +1,9 @@
 //! Copying a stream with `consume` and `produce`.
 
-use tidelog_client::{Client, Write};
-use tidelog_protocol::HeaderBuf;
+use tidelog_client::{Client, SlotBatch, Write};
+use tidelog_protocol::{HeaderBuf, KeyHash, Record, Timestamp};
 
-use crate::support::{TestCluster, eventually};
+use crate::support::{PATIENCE, TestCluster, eventually};
 
 /// Copies a stream to a new one, and gives that one's values.
 fn copy(cluster: &TestCluster, stream: &str) -> Vec<String> {
@@ -18,6 +18,20 @@ fn a_topic_is_copied_whole() {
     let cluster = TestCluster::running(1);
     cluster.tidelog("stream create t --replicas 1 --slots 4").succeeds();
     cluster.tidelog("produce t").input("van-7 monday").succeeds();
+    assert_eq!(copy(&cluster, "t"), ["van-7\tmonday"]);
+}
+
+#[tokio::test]
+async fn a_record_that_has_a_kafka_producers_timestamp_is_copied() {
+    let cluster = TestCluster::running(1);
+    cluster.tidelog("stream create t --replicas 1 --slots 4").succeeds();
+    let client = Client::new(&cluster.addresses()).unwrap();
+    let topic = client.admin().stream("t").await.unwrap();
+    let mut batch = SlotBatch::new(topic.hash.slots().unwrap(), 0).unwrap();
+    batch
+        .push(Record { created_at: Some(Timestamp(7)), ..Record::new(KeyHash(0), b"van-7", b"monday") })
+        .unwrap();
+    client.slot_writer().append(&topic, batch, None, PATIENCE).await.unwrap();
     assert_eq!(copy(&cluster, "t"), ["van-7\tmonday"]);
 }
 
