@@ -545,6 +545,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Sealed files kept their first count, machine and zone](bugs/history-kept-its-first-place.md)
   - [Starting from a time skipped or repeated records](bugs/starting-from-a-time-went-wrong.md)
   - [The documented way to copy a stream dropped records, and succeeded](bugs/the-copy-pipeline-dropped-records.md)
+  - [Batches with gaps stopped a slot](bugs/batches-with-gaps-stopped-a-slot.md)
   - [The earliest offset was never found in a deep lineage](bugs/the-earliest-offset-was-never-found.md)
   - [The tools for a new cluster version checked too little](bugs/the-tools-for-a-new-version-checked-too-little.md)
   - [Three small wrong answers to Kafka's clients](bugs/small-wrong-answers-to-kafka-clients.md)

@@ -74,6 +74,17 @@ fn a_batch_with_a_gap_fails_alone_though_its_gateway_has_joined_it_to_others() {
 }
 
 #[test]
+fn more_batches_with_gaps_than_round_trips_do_not_stop_a_slot() {
+    let scenario = Scenario::of(3, 1).with_slots(1);
+    scenario.reaches("a later batch with the same gap failed on the same verdict").play(|s| {
+        s.slow_all_disks(ms(20));
+        s.add_resending_gateway(Sending { pause: ms(1), ..LOSSY });
+        s.wait(secs(3));
+        s.save_in_every_slot();
+    });
+}
+
+#[test]
 fn consumers_get_past_partitions_that_have_only_holes_on_nodes_and_in_the_store() {
     let scenario = Scenario::of(3, 1).with_slots(2).with_store();
     scenario.with_stream(|stream| stream.local_retention = secs(0)).play(|s| {

@@ -2,10 +2,12 @@
 //!
 //! It may have been joined from several callers' batches. Only the one that has that record fails, and the others are sent again
 //! under the same first number. So if an earlier copy of the whole is stored after all, the slot refuses the rest as behind.
+//!
+//! A key with a gap usually has it in many batches. They all fail on one verdict, or good batches would time out behind them.
 
 use tidelog_protocol::{Instant, Records, marks};
 
-use super::{AppendError, Outcomes, Queue};
+use super::{AppendError, Outcomes, Pending, Queue};
 use crate::machine::slots::Misnumbered;
 
 impl<T> Queue<T> {
@@ -23,14 +25,17 @@ impl<T> Queue<T> {
         };
         let expected =
             expected.or_else(|| outcomes.holes.readings.lowest(self.place, &key).filter(|it| *it < key_seq));
-        let error = |record| match expected {
-            Some(expected) => {
-                AppendError::Misnumbered(Box::new(Misnumbered { record, key, key_seq, expected }))
-            }
+        let error = |record, key_seq| match expected {
+            Some(expected) => AppendError::Misnumbered(Box::new(Misnumbered {
+                record,
+                key: key.clone(),
+                key_seq,
+                expected,
+            })),
             None => AppendError::NoRoom,
         };
         if batch.joined.is_empty() {
-            self.settle(serial, Err(error(record)), outcomes);
+            self.settle(serial, Err(error(record, key_seq)), outcomes);
             return;
         }
 
@@ -42,7 +47,22 @@ impl<T> Queue<T> {
         while record >= parts[index].count {
             (record, index) = (record - parts[index].count, index + 1);
         }
-        outcomes.give(self.place, parts.remove(index), Err(error(record)));
+        // What the leader expects may count on earlier records of the part that fails.
+        let is_its_first = numbers_of(&key, &parts[index]).next() == Some((record, key_seq));
+        outcomes.give(self.place, parts.remove(index), Err(error(record, key_seq)));
+        while let Some(expected) = expected.filter(|_| is_its_first && parts.len() > 1)
+            && let Some(part) = parts.get(index)
+        {
+            let first_new = numbers_of(&key, part).find(|(_, key_seq)| *key_seq >= expected);
+            match first_new {
+                None => index += 1,
+                Some((_, key_seq)) if key_seq == expected => break,
+                Some((record, key_seq)) => {
+                    marks::reached("a later batch with the same gap failed on the same verdict");
+                    outcomes.give(self.place, parts.remove(index), Err(error(record, key_seq)));
+                }
+            }
+        }
         let rest = place.insert(parts.remove(0));
         parts.into_iter().for_each(|part| rest.join(part));
         rest.is_altered = true;
@@ -53,4 +73,10 @@ impl<T> Queue<T> {
     pub fn is_altered(&self, serial: u32) -> bool {
         self.get(serial).is_some_and(|batch| batch.is_altered)
     }
+}
+
+/// The index and the `key_seq` of each of a key's numbered records.
+fn numbers_of<T>(key: &[u8], batch: &Pending<T>) -> impl Iterator<Item = (u32, u64)> {
+    let records = (0..batch.count).zip(Records(&batch.records).flatten());
+    records.filter_map(move |(index, (it, _))| Some((index, it.key_seq.filter(|_| it.key == key)?)))
 }
