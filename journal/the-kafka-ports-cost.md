@@ -35,4 +35,4 @@ The last row may be a loss, and is not traced.
 At 55,000 a second a record takes 77 µs in all. The port's system calls are 19 of those, and are the floor: a read, a write and their events for each request. Its own code is 28, with no function over 2, and the loops and the log are 30.
 
 In bulk, copies in the port are 7%, the leader's SHA-256 of each idempotent batch 5%, and the kernel 24% in the port and the loop. The hop from the port to its own node is perhaps half of that.
-A transport within the process would save that part. Reaching Kafka's rate also takes passing batches through, unparsed. Neither is built.
+A transport within the process would save that part. Reaching Kafka's rate also takes passing batches through, unparsed. [The first has since been built.](pipes-and-cold-connections.md)
