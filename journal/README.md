@@ -294,6 +294,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Holes just after retention's floor were out of range](bugs/holes-at-the-floor-were-out-of-range.md)
 - [A Kafka producer's row in 200 bytes](packed-rows.md)
 - [Transactions over partitions that move](transactions.md)
+- [Deleting a topic with an open transaction stopped the cluster](bugs/a-deleted-topic-stopped-its-coordinators.md)
 - [The Kafka listener](kafka-listener.md)
 - [One table of Kafka's client libraries, and a typed header](one-table-of-clients.md)
 - [Comparing every answer with Apache Kafka's](comparing-with-kafka.md)
