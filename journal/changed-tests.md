@@ -631,3 +631,16 @@ It covers every test, checker rule, audit script and mutant that lost or changed
 | `scenarios/compaction.rs` | New. Its restore failed, and now pauses the old cluster's readers, whose objects the restored one deletes. It reads the restored cluster with three, not one |
 | `tests/golden/` | Stored forms only gain. A credential's flag became an enum whose first two values are the same bytes |
 | the benchmark's checks and `stalls.rs`, `closed_loop/`, `cuts.rs`, the other unit tests | Only names, fields and signatures, or more cases |
+
+## Transactions and compaction in the search
+
+No second reader has checked these yet.
+
+| test | change |
+|---|---|
+| `a_restore_has_every_latest_record…` | The old cluster's readers run on again, and rescan. Its first form was wrong in one point: the restored cluster owns the store and deletes objects that the old map names, so they may stop with `BadObject`, as the vans' readers may. They must still skip nothing, and their scans no longer count for the restored cluster's |
+| `a_forced_seal_aborts_what_is_open…`, now `a_forced_seal_stops_every_reader…` | Stricter. Each reader must be refused first, and transactions are written off only if the map calls the topic torn |
+| `check/compaction.rs` | Stricter for the old scenarios: a record keeps its native offset too. In the new ones and the search, a record may be missing only at offsets that were lost, and the 10 s for which a cut node serves old files count against a scan |
+| `check_last_copies` | Wider: an old object of a partition that has been compacted may be gone. Scans judge its records |
+| `check/lineage.rs` | It remembers how a compacted partition's log ended, which a page of the map does not |
+| `start_backup_beside` | Wider: a copy that is started with `--restored` counts as a declared backup, so it is a cause for a jump. Seed 1030 gave its original that flag after the backup was taken |

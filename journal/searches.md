@@ -262,3 +262,13 @@ and has too little data to fill a queue. So each has a test of its own.
 
 The first five rows run whole clusters in the simulator. The rest test one part alone. Two more were not reached either, and no scenario demands them by name:
 "producer could not trust a bounce" and "storage: a check trusted the stamps of shared files".
+
+## With transactions and compaction
+
+`--exactly-once` adds their two topics to a seed's run. Its first seeds found one bug, and four errors of the simulator's own, of which [three were in checks](changed-tests.md#transactions-and-compaction-in-the-search).
+
+| seeds | what |
+|---|---|
+| 41, 131 | A coordinator whose clock had jumped two years ahead forgot ids that were in use. It now forgets none until its clock has kept pace for ten minutes |
+| 0, 37, 103 | The changelog's writer was never stopped, so its partitions were never all archived |
+| 31, 55; 54; 1030 | The checks |

@@ -20,4 +20,4 @@ Every heartbeat still goes through the log, as classic ones do. Groups convert o
 
 A model of clients with late, repeated and unanswered heartbeats, on 300 seeds, and four scenarios with killed coordinators and frozen members. Half of the random search's Kafka groups now use this protocol.
 Java 4.4, librdkafka 2.16 and franz-go 1.22 each read every record once, while members came and went and each node was killed. Eighteen edge cases were compared with Apache Kafka, and differ only in epochs and the interval.
-The libraries' own test suites were not run, and no group of over twenty members was.
+[The libraries' own tests](transactions.md#the-libraries-own-tests) were run too. No group of over twenty members was.

@@ -57,3 +57,43 @@ Then it asks for the coordinator anew. No list of brokers can prevent that once 
 So a node [hangs up](../crates/kafka/src/transactions/waking.rs) on a librdkafka whose offsets do not follow its `AddOffsetsToTxn` within a second.
 
 franz-go does find a new coordinator by itself. Its `unknown broker` is a race: `AddPartitionsToTxn` looks its broker up twice, and a failure of the second is final. We found nothing for a server to do but keep the broker listed, and now every node that takes its transactional writes does.
+
+## The libraries' own tests
+
+These ran against three local nodes: those of librdkafka 2.17 (a0b50d36) with `--kafka-auto-create 4`, and those of franz-go 1.22.3 with 50,000 records. They found three bugs that ours had not.
+
+- 0098 [stopped the cluster](bugs/a-deleted-topic-stopped-its-coordinators.md).
+- 0061 and 0103: librdkafka never committed past a slot's last marker, so its group always seemed to lag. We gave it a control batch without a record, which it passes but does not count. It now gets a marker.
+- 0081: a group of the consumer protocol was listed as `classic` once its last member had left.
+
+| tests | result |
+|---|---|
+| librdkafka's transactions (0061, 0098, 0103 in both group protocols, 0129) and compaction (0077) | pass |
+| its groups with `group.protocol=consumer`: 0018, 0030, 0033, 0050, 0056, 0089, 0091, 0102, 0118, 0122, 0153 | pass |
+| 0113, likewise | passes, but for `k_add_partition`, since a topic's slots are fixed. It skips its case with Java under this protocol |
+| 0045, likewise | fails where it expects a name and a pattern to be assigned in two steps. We assign both at once. Its later cases were not reached |
+| 0081's `DeleteRecords`, `DescribeConfigs`, `ListConsumerGroups`, `DeleteGroups` | pass |
+| its three tests of a group's offsets | fail, since they commit a made-up leader epoch and get the topic's back. They pass with that one comparison taken out |
+| its `AlterConfigs` and `IncrementalAlterConfigs` | fail where they change a broker's config, which is refused. The topic's is changed |
+| its `DescribeConsumerGroups` | The descriptions pass. It then fails to delete its groups, having waited 6 s for sessions of 6 s to end |
+| its `ListOffsets` and `CreateTopics` | fail, on the search for the latest timestamp and on a manual assignment of replicas. Neither is served |
+| franz-go's `TestTxnEtl`, `TestGroupETL` and `TestGroupSimple`, in every variant of both protocols | pass |
+| its `Test848RegexBrokerResolves` and `TestConsumeRegex` | read their topics, and then fail for want of a topic `__consumer_offsets` |
+| its `TestIssue…` | pass, but for one that needs records of 5 MiB |
+
+franz-go's module has no test of compaction or of these admin calls that uses a broker, and librdkafka has no `DescribeLogDirs`.
+
+## What transactions of 100 ms cost
+
+One `kafka-producer-perf-test` sent 4 million records of 100 bytes to 16 slots, alternately without and with transactions. It shared three cores with three nodes of a release build, on a machine of 32 cores whose load was about 75.
+
+| data | thousand records a second, without | with | cost |
+|---|---|---|---|
+| on a shared disk | 265, 291, 250 | 207, 225, 197 | 22%, 23%, 21% |
+| in memory | 306, 316, 264 | 264, 258, 266 | 14%, 18%, none |
+
+**So the aim of a tenth is missed there,** and no quiet machine has been tried. A producer drains its pipeline at each commit, and then waits for three commits in turn. On that disk each took 4 ms: a lone write took 6 to 9 ms, and a lone transaction 19 to 20.
+The nodes used 11 to 31% more processor time, though no function of transactions is among a profile's first fourteen. We take that to be smaller entries, since without transactions the producer kept 0.8 s of records queued.
+One of the three commits could overlap the writes, if a slot held a batch until its transaction's notice came. That was not built.
+
+Without transactions, their code had 0.12% of the samples in a profile of writing and reading 2 million records. Such a topic gets no ledger, marker or entry in the map.

@@ -15,11 +15,15 @@ from threading import Thread
 from typing import Any
 
 import pytest
+from botocore.exceptions import ClientError
 from by_hand import Connection, text
-from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
+from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
 from nodes import Nodes
 from programs import HERE, JAVA, TOOLS, Program, Site, read, wait_for
+from test_restores import archive, cluster
 from upheaval import Traffic, check_exactly_once, reshard
+
+from cluster import PROGRAM
 
 COPIERS = {
     "java": [*JAVA, "Copier"],
@@ -207,6 +211,42 @@ def has_removed(nodes: Nodes, node: int) -> bool:
         nodes.tidelog("node", "remove", nodes.nodes[node]["listen"])
         return True
     return False
+
+
+def next_error(consumer: Consumer) -> int | None:
+    message = consumer.poll(1)
+    assert message is None or message.error(), "it is given a record"
+    return None if message is None else message.error().code()
+
+
+def test_no_reader_gets_half_a_transaction_until_an_operator_accepts_that(tmp_path: Path) -> None:
+    store = f"file://{tmp_path}/store"
+    with cluster(tmp_path / "old", "--object-store", store) as site:
+        kept, lost = site.create("debits", 1), site.create("credits", 1)
+        producer = begin(site, kept, "debit")
+        producer.produce(lost, "credit", "van")
+        producer.commit_transaction(60)
+        del producer
+        assert natively(site.nodes, kept) == [("van", "debit")]
+        archive(site, kept)
+    with cluster(tmp_path / "new", "--restore", store) as site:
+        nodes = site.nodes
+        with contextlib.closing(Consumer(site.settings() | {"group.id": kept})) as consumer:
+            consumer.assign([TopicPartition(kept, 0, 0)])
+            wait_for(lambda: next_error(consumer) == KafkaError.POLICY_VIOLATION, lambda: "it is not told")
+        native = site.start("native", PROGRAM, "consume", kept, "--until-end").finish()
+        assert native.process.returncode and "accept-torn-transactions" in native.log.read_text()
+        with pytest.raises(ClientError, match="ServiceUnavailable"):
+            wait_for(lambda: through_kinesis(nodes, kept), lambda: "it is not told")
+
+        nodes.tidelog("stream", "accept-torn-transactions", kept)
+        # A node whose map is behind still refuses.
+        with contextlib.closing(Consumer(site.settings() | {"group.id": kept})) as consumer:
+            consumer.assign([TopicPartition(kept, 0, 0)])
+            wait_for(
+                lambda: (it := consumer.poll(1)) is not None and it.value() == b"debit",
+                lambda: "it is refused",
+            )
 
 
 def test_kafkas_tool_lists_describes_and_ends_a_transaction(site: Site) -> None:

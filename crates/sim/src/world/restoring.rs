@@ -152,6 +152,9 @@ impl World {
         for (node, backup) in backups.iter().enumerate() {
             copy.servers.push(Server::new(self.servers[node].config.clone()));
             copy.restore(node, backup, how[node]);
+            // It has its original's present flags, which may call its folder a backup.
+            let declared = self.servers[node].config.suspect_disk.then(|| copy.address_of(node));
+            copy.checker.lineage.jumps.declared.extend(declared);
             copy.start(node)?;
         }
         copy.connect_operator(None);
