@@ -265,10 +265,12 @@ The first five rows run whole clusters in the simulator. The rest test one part 
 
 ## With transactions and compaction
 
-`--exactly-once` adds their two topics to a seed's run. Its first seeds found one bug, and four errors of the simulator's own, of which [three were in checks](changed-tests.md#transactions-and-compaction-in-the-search).
+`--exactly-once` adds their two topics to a seed's run. Its first thousand seeds or so found one bug, and four errors of the simulator's own, of which [three were in checks](changed-tests.md#transactions-and-compaction-in-the-search).
 
 | seeds | what |
 |---|---|
 | 41, 131 | A coordinator whose clock had jumped two years ahead forgot ids that were in use. It now forgets none until its clock has kept pace for ten minutes |
 | 0, 37, 103 | The changelog's writer was never stopped, so its partitions were never all archived |
 | 31, 55; 54; 1030 | The checks |
+
+Of 900 seeds after the other fixes, only 1030 failed. 617 committed a round of compaction, 321 timed a transaction out, 99 forced a seal and 89 ended in a restore. That is a short search.

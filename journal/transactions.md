@@ -35,6 +35,8 @@ One `kafka-producer-perf-test` sent 1.5 million records of 100 bytes to 16 slots
 and 478, 644 and 731 with. That was a development build on a busy machine, with its data in memory, so the noise exceeds the difference, and real disks will cost more.
 A transaction waits for three commits in turn beyond its writes: two to add slots, and one to decide.
 
+Since the fixes below, the chain has passed six runs of six, and Streams and Flink one each. Four runs of [the independent checker](promise-checks.md), with late and repeated requests in three, found nothing wrong in 1,030 commits and 594 aborts.
+
 ## A loss can tear a transaction
 
 A forced seal or a restore takes one slot's part of a committed transaction, and leaves the others. Native readers logged a gap. Kafka's and Kinesis's were told nothing.

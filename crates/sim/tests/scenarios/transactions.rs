@@ -215,7 +215,7 @@ fn a_restore_that_has_only_one_of_two_slots_stops_every_reader_until_it_is_accep
 /// Folders that are moved lose nothing, and no operator is asked. But every slot jumps, and every shard begins a new history.
 #[test]
 fn a_commit_that_its_participants_have_yet_to_hear_of_outlasts_a_move() {
-    Scenario::of(3, 1).losing_records().reaches("partition sealed by force").play(|s| {
+    Scenario::of(3, 1).losing_records().on_seeds(6).reaches("partition sealed by force").play(|s| {
         s.transactions_topic((4, 2));
         s.add_transactor(BRISK);
         s.add_committed_readers(SMALL_BUFFER_BYTES);
