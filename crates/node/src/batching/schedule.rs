@@ -103,6 +103,8 @@ pub(super) struct Schedule {
     takes_writes: bool,
     /// The last interval ended before its steps did, so this one's wait for nothing.
     is_rushed: bool,
+    /// No peer has said that its own interval ends at another time than this one.
+    is_in_step: bool,
     /// How long this interval's writes took to be saved, once they have been.
     pass: Option<Duration>,
     /// These have one element for each [`Burst`].
@@ -130,6 +132,7 @@ impl Schedule {
             untold_step: Step::Over,
             takes_writes: false,
             is_rushed: false,
+            is_in_step: false,
             pass: None,
             senders: Default::default(),
             receivers: Default::default(),
@@ -175,7 +178,7 @@ impl Schedule {
         let began_us = if follows_on { self.span_us.end } else { aligned_us };
         self.span_us = began_us..aligned_us.wrapping_add(self.interval.as_micros() as u64);
         self.takes_writes = setting.polls_clients || self.now < self.began_at() + self.beat;
-        self.is_rushed = self.step != Step::Over;
+        (self.is_rushed, self.is_in_step) = (self.step != Step::Over, is_busy);
         (self.step, self.untold_step, self.step_began_at) = (Step::Reading, Step::Reading, self.now);
         self.limits = [Instant::NEVER; 3];
         self.senders.iter_mut().for_each(|senders| senders.begin_interval(began_us));
@@ -191,11 +194,19 @@ impl Schedule {
             Some(1) => {
                 // A full loop's steps take longer, so its peers must wait longer for them.
                 let [interval, needed] = self.stretch.agreed(self.now);
-                (interval, needed / BEATS)
+                let may_wait = needed <= self.interval && self.may_put_off(interval);
+                (if may_wait { self.interval } else { interval }, needed / BEATS)
             }
             Some(divisor) => (self.usual / divisor, self.usual / divisor / BEATS),
             None => (Duration::ZERO, Duration::ZERO),
         }
+    }
+
+    /// Whether a change to the `wanted` interval should wait for an interval that ends near a multiple of that. One that is cut
+    /// short costs a pass, and pools hear of it too late to send for it.
+    fn may_put_off(&self, wanted: Duration) -> bool {
+        let cut = Duration::from_micros(self.span_us.end.checked_rem(wanted.as_micros() as u64).unwrap_or(0));
+        self.is_in_step && wanted.abs_diff(self.interval) <= self.usual / 4 && cut > self.usual / 8
     }
 
     /// Ends the current step if it has nothing more to wait for, and says which that was. All that clients had sent by
@@ -244,6 +255,9 @@ impl Schedule {
             return;
         }
         self.stretch.on_heard(self.now, from, end.wish);
+        if let Some(after_us) = end.again_after_us.filter(|_| self.span_us.contains(&end.began_us)) {
+            self.is_in_step &= end.began_us.wrapping_add(after_us.into()) == self.span_us.end;
+        }
         // A peer that is always too late, as one in a far zone may be, is not waited for.
         let is_in_time = end.began_us > self.span_us.start
             || end.began_us == self.span_us.start && self.now <= self.limits[end.burst as usize];

@@ -5,6 +5,7 @@
 //! full *needs* a longer interval whatever the budget, or it would add a queue to the wait. Each node tells its peers both
 //! figures, and all use the shortest that any affords, unless one needs more.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
@@ -12,27 +13,31 @@ use tidelog_protocol::{FastMap, Instant, NodeId};
 
 use crate::message::IntervalWish;
 
-/// A change costs one short interval, so a node thinks again only after so many passes.
-const PASSES_A_REVIEW: usize = 40;
-/// So many of those may overrun the budget.
-const OVERRUNS: usize = 3;
+const PASSES_A_REVIEW: usize = 20;
+/// What is afforded goes by so many passes. An interval that wanders has the tail of its longest spells, and the cost of its shortest.
+const PASSES_KEPT: usize = 160;
+/// It goes by so many of the latest if those are clearly slower.
+const LATEST_PASSES: usize = 40;
+/// One pass in so many may overrun the budget.
+const PASSES_AN_OVERRUN: usize = 12;
 /// The interval is a multiple of the usual one over this.
-const NOTCHES: u32 = 8;
-const MOST_NOTCHES: u32 = 14;
-/// A loop that is full of work on records gains little from a longer interval, and its passes grow with that.
-const MOST_NOTCHES_NEEDED: u32 = 12;
-/// What is afforded falls at once, and rises by so much in one review.
+const NOTCHES: u32 = 16;
+const MOST_NOTCHES: u32 = 28;
+/// What is afforded falls at once, and rises by so much in one review. Passes that differ by less are taken for noise.
 const NOTCHES_A_RISE: u32 = 2;
-/// The part of an interval that the loop should work for. In the rest it waits for peers and disks.
-const BUSY_PERCENT: u32 = 65;
+/// The percentage of an interval that the loop should work for, and the most notches that it may have for that. A loop that is
+/// full of work on records gains little from a longer interval, and its passes grow with that.
+const BUSY_LIMITS: [(u32, u32); 2] = [(65, 24), (75, MOST_NOTCHES)];
 
 pub(super) struct Stretch {
     usual: Duration,
     budget: Duration,
     /// How long the loop has worked in this interval.
     busy: Duration,
-    /// That and the pass, for each interval since the last review.
-    intervals: Vec<(Duration, Duration)>,
+    /// The same for each interval since the last review.
+    busy_times: Vec<Duration>,
+    /// Latest first.
+    passes: VecDeque<Duration>,
     own: IntervalWish,
     /// Its peers' wishes, and when each was last heard.
     heard: FastMap<NodeId, (IntervalWish, Instant)>,
@@ -40,8 +45,8 @@ pub(super) struct Stretch {
 
 impl Stretch {
     pub fn new(usual: Duration, budget: Duration) -> Self {
-        let (busy, intervals, own, heard) = Default::default();
-        Self { usual, budget, busy, intervals, own, heard }
+        let (busy, busy_times, passes, own, heard) = Default::default();
+        Self { usual, budget, busy, busy_times, passes, own, heard }
     }
 
     pub fn own(&self) -> IntervalWish {
@@ -66,7 +71,8 @@ impl Stretch {
     /// A longer interval would save this node too little.
     pub fn decline(&mut self) {
         (self.own, self.busy) = Default::default();
-        self.intervals.clear();
+        self.busy_times.clear();
+        self.passes.clear();
     }
 
     pub fn on_turn_ended(&mut self, took: Duration) {
@@ -75,19 +81,30 @@ impl Stretch {
 
     /// An interval has ended, whose pass `took` this long.
     pub fn on_pass(&mut self, took: Duration) {
-        self.intervals.push((std::mem::take(&mut self.busy), took));
-        if self.intervals.len() < PASSES_A_REVIEW {
+        self.busy_times.push(std::mem::take(&mut self.busy));
+        self.passes.truncate(PASSES_KEPT - 1);
+        self.passes.push_front(took);
+        if self.busy_times.len() < PASSES_A_REVIEW {
             return;
         }
-        let (usually_busy, _) = *self.intervals.select_nth_unstable(PASSES_A_REVIEW / 2).1;
-        let slow = PASSES_A_REVIEW - 1 - OVERRUNS;
-        let (_, slow_pass) = *self.intervals.select_nth_unstable_by_key(slow, |(_, pass)| *pass).1;
-        let risen = self.own.affords.max(self.usual) + self.usual / NOTCHES * NOTCHES_A_RISE;
+        let usually_busy = *self.busy_times.select_nth_unstable(PASSES_A_REVIEW / 2).1;
+        let [needs, full_needs] =
+            BUSY_LIMITS.map(|(percent, most)| self.round_down(usually_busy * 100 / percent, most));
+        let rise = self.usual / NOTCHES * NOTCHES_A_RISE;
+        let slow_pass =
+            self.slow_pass_of(PASSES_KEPT).max(self.slow_pass_of(LATEST_PASSES).saturating_sub(2 * rise));
+        let risen = self.own.affords.max(self.usual) + rise;
         self.own = IntervalWish {
-            needs: self.round_down(usually_busy * 100 / BUSY_PERCENT, MOST_NOTCHES_NEEDED),
+            needs: needs.max(full_needs),
             affords: self.round_down(self.budget.saturating_sub(slow_pass).min(risen), MOST_NOTCHES),
         };
-        self.intervals.clear();
+        self.busy_times.clear();
+    }
+
+    fn slow_pass_of(&self, latest: usize) -> Duration {
+        let mut passes = Vec::from_iter(self.passes.iter().take(latest).copied());
+        let slow = passes.len() - 1 - passes.len() / PASSES_AN_OVERRUN;
+        *passes.select_nth_unstable(slow).1
     }
 
     fn round_down(&self, length: Duration, most_notches: u32) -> Duration {
