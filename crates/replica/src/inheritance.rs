@@ -71,22 +71,30 @@ impl State {
     /// Its tables, as an heir reads them.
     pub fn into_inheritance(mut self) -> Bytes {
         let is_topic = !self.slots.ends(0).next.is_empty();
-        self.take_keys_with(is_topic.then(|| self.slots.rows_for(0..u32::MAX, 0..self.slots.row_count())))
+        self.take_keys_with(is_topic.then(|| self.slots.rows_for(0..u32::MAX, 0..self.slots.row_count())))()
     }
 
     /// The same after an ordinary seal. An heir reads it only if later records are lost, so slots need no rows.
     pub fn take_tables(&mut self) -> Bytes {
+        self.take_unencoded_tables()()
+    }
+
+    /// The same, for another thread to encode.
+    pub fn take_unencoded_tables(&mut self) -> impl FnOnce() -> Bytes + use<> {
         self.take_keys_with(self.slots.is_guarded().then(|| self.slots.rows_for(0..u32::MAX, 0..0)))
     }
 
-    fn take_keys_with(&mut self, slots: Option<SlotRows>) -> Bytes {
-        let keys = std::mem::take(&mut self.keys).into_encoded();
-        let Some(slots) = slots else { return keys };
-        // The keys may be much of the node's memory, so they are not copied.
-        let (mut bytes, slots) = (Vec::from(keys), codec::encode(&slots));
-        bytes.reserve_exact(SLOTS_FOLLOW.len() + slots.len());
-        bytes.extend(SLOTS_FOLLOW.into_iter().chain(slots));
-        bytes.into()
+    fn take_keys_with(&mut self, slots: Option<SlotRows>) -> impl FnOnce() -> Bytes + use<> {
+        let keys = std::mem::take(&mut self.keys);
+        move || {
+            let keys = keys.into_encoded();
+            let Some(slots) = slots else { return keys };
+            // The keys may be much of the node's memory, so they are not copied.
+            let (mut bytes, slots) = (Vec::from(keys), codec::encode(&slots));
+            bytes.reserve_exact(SLOTS_FOLLOW.len() + slots.len());
+            bytes.extend(SLOTS_FOLLOW.into_iter().chain(slots));
+            bytes.into()
+        }
     }
 }
 

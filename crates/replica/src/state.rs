@@ -4,6 +4,7 @@
 //! would let a `Seal` and an `Abort` of the same intent both stand.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidelog_block::{Block, is_packed};
@@ -133,6 +134,9 @@ pub(crate) struct State {
     /// Its last block was packed. Only then does a snapshot say so, after the receipts.
     #[serde(skip)]
     is_packed: bool,
+    /// Where `producers` go while a job writes them to the sealed file.
+    #[serde(skip)]
+    final_producers: Option<Arc<ProducerTable>>,
 }
 
 /// A state as a snapshot has it. Later releases' fields follow the first's, and are left out while they say nothing.
@@ -203,8 +207,17 @@ impl State {
     /// Starts turning the log into the partition's sealed file, if this is what was published. The key table
     /// goes with it, since it may be too large to copy.
     pub fn finalize(&mut self, partition: &Partition, store: &mut Store) -> bool {
-        partition.ending.is_some_and(|ending| ending.digest == self.digest)
-            && store.seal(partition, self.producers.iter().collect(), self.take_tables())
+        partition.ending.is_some_and(|ending| ending.digest == self.digest) && {
+            let shared =
+                self.final_producers.get_or_insert_with(|| Arc::new(std::mem::take(&mut self.producers)));
+            let (producers, encode_keys) = (shared.clone(), self.take_unencoded_tables());
+            store.seal_with(partition, move || (producers.iter().collect(), encode_keys()))
+        }
+    }
+
+    /// The table of producers, whether or not it has been [finalized](Self::finalize).
+    pub fn known_producers(&self) -> &ProducerTable {
+        self.final_producers.as_deref().unwrap_or(&self.producers)
     }
 
     pub fn apply(&mut self, position: LogPosition, command: Command, block: Option<&Block>) {

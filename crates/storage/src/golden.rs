@@ -47,8 +47,7 @@ fn seal(disk: &Arc<dyn Disk>) -> Footer {
         version: Version::FIRST,
         stretches: crate::stretches::Stretches::new(0),
     };
-    let closing =
-        Closing { partition, ending, producers: vec![(ProducerId(8), 9)], keys: Bytes::from_static(b"keys") };
+    let closing = Closing::new(partition, ending, || (vec![(ProducerId(8), 9)], Bytes::from_static(b"keys")));
     segment::seal(&appending, &mut Default::default(), closing).unwrap()
 }
 

@@ -23,7 +23,7 @@ impl Replica {
 
     /// How many of a session's numbers are in the partition. Only a final replica may say.
     pub fn final_count(&self, producer: ProducerId) -> Option<u64> {
-        self.is_final().then(|| self.state.producers.get(producer).map_or(0, |row| row.next_seq))
+        self.is_final().then(|| self.state.known_producers().get(producer).map_or(0, |row| row.next_seq))
     }
 
     /// The children, as this replica's own log tells of them, which is before the map does.

@@ -304,12 +304,12 @@ impl Replica {
 
     /// How many sessions it remembers.
     pub fn producers(&self) -> usize {
-        self.state.producers.len()
+        self.state.known_producers().len()
     }
 
     /// The memory that its table of sessions holds.
     pub fn producer_table_bytes(&self) -> usize {
-        self.state.producers.memory_bytes()
+        self.state.known_producers().memory_bytes()
     }
 
     /// The memory that its table of keys holds, and that of its slots, which a roll does not empty either.

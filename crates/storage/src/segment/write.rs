@@ -1,5 +1,7 @@
 //! Adding to a partition's file, and sealing it.
 
+use std::sync::{Arc, LazyLock};
+
 use bytes::Bytes;
 use tidelog_protocol::{Ending, Partition, Version, codec, marks};
 
@@ -59,8 +61,26 @@ pub struct Appended {
 pub struct Closing {
     pub partition: Partition,
     pub ending: Ending,
-    pub producers: ProducerCounts,
-    pub keys: Bytes,
+    /// The first job that needs them makes them, since that takes milliseconds.
+    tables: Arc<LazyLock<Tables, Box<dyn FnOnce() -> Tables + Send>>>,
+}
+
+/// The producers' counts, and the keys' rows.
+type Tables = (ProducerCounts, Bytes);
+
+impl Closing {
+    pub fn new(
+        partition: Partition,
+        ending: Ending,
+        tables: impl FnOnce() -> Tables + Send + 'static,
+    ) -> Self {
+        let sorted = || {
+            let (mut producers, keys) = tables();
+            producers.sort_unstable();
+            (producers, keys)
+        };
+        Self { partition, ending, tables: Arc::new(LazyLock::new(Box::new(sorted))) }
+    }
 }
 
 /// Writes the chunks, adding to `written` those that found room, and syncs if asked, room or no room.
@@ -114,12 +134,8 @@ pub fn seal(appending: &Appending, written: &mut Appended, closing: Closing) -> 
     let file = &appending.file;
     write_chunks(appending, written)?;
     let chunks = std::mem::take(&mut written.chunks);
-    let Closing {
-        partition: Partition { id, stream, range, parents, start, .. },
-        ending,
-        mut producers,
-        keys,
-    } = closing;
+    let Closing { partition: Partition { id, stream, range, parents, start, .. }, ending, tables } = closing;
+    let (producers, keys) = &**tables;
     let mut at = chunks.last().map_or(0, |chunk| chunk.region.end());
     let (tables_at, mut bytes) = (at, Vec::new());
     let mut add_piece = |body: &[u8]| -> Result<Region, WriteError> {
@@ -133,7 +149,6 @@ pub fn seal(appending: &Appending, written: &mut Appended, closing: Closing) -> 
         piece::close(&mut bytes, start, file.seed(at + start as u64));
         Ok(Region::of(at + start as u64, &bytes[start..]))
     };
-    producers.sort_unstable();
     let producers = producers
         .chunks(PRODUCERS_A_PIECE)
         .map(|counts| Ok((counts[0].0, add_piece(&codec::encode(counts))?)))

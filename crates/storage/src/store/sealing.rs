@@ -17,6 +17,15 @@ impl Store {
     ///
     /// It does nothing, and returns `false`, unless the partition has ended and the log has that entry.
     pub fn seal(&mut self, partition: &Partition, producers: Vec<(ProducerId, u64)>, keys: Bytes) -> bool {
+        self.seal_with(partition, || (producers, keys))
+    }
+
+    /// The same, with `tables` that are made in a job.
+    pub fn seal_with(
+        &mut self,
+        partition: &Partition,
+        tables: impl FnOnce() -> (Vec<(ProducerId, u64)>, Bytes) + Send + 'static,
+    ) -> bool {
         let (Some(ending), Some(log)) = (partition.ending, self.logs.get(&LogId::Partition(partition.id)))
         else {
             return false;
@@ -24,8 +33,7 @@ impl Store {
         log.change(|state, shared| {
             if state.sealing.is_none() && state.content.has(ending.position) {
                 state.content.commit_to(ending.position.index);
-                let closing = Closing { partition: partition.clone(), ending, producers, keys };
-                state.sealing = Some(Box::new(closing));
+                state.sealing = Some(Box::new(Closing::new(partition.clone(), ending, tables)));
                 if self.references(partition.id).is_some() {
                     state.hold_file(shared);
                 }

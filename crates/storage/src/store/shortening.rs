@@ -139,7 +139,7 @@ fn make_shorter(
     }
     appending.chunks.clear();
     let (producers, keys) = replayer.into_tables();
-    segment::seal(&appending, &mut written, Closing { partition, ending, producers, keys }).map(Some)
+    segment::seal(&appending, &mut written, Closing::new(partition, ending, || (producers, keys))).map(Some)
 }
 
 /// Applies the file's entries up to `last_index` or to the first damage, and hands `take` those of each chunk.
