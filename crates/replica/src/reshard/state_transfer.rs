@@ -8,6 +8,9 @@
 //! streams can overlap, and any one that is complete is enough. The seal of a large table carries the last pieces,
 //! since a new stream would then hold writes up.
 //!
+//! A piece costs the loops that take it in milliseconds, for which every partition there waits. So a stream begins *gently*, with small
+//! pieces and rests between them, and most tables are across before that ends.
+//!
 //! Writes may change rows faster than pieces carry them. They are then slowed to half that rate, so the stream always ends.
 
 use std::collections::BTreeSet;
@@ -25,6 +28,10 @@ use crate::slots::SlotTable;
 
 /// How long a piece may go unanswered, at least and at most. In between, it gets twice what the last one took.
 const PATIENCE: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration::from_millis(1600);
+/// For so long after a stream begins, its pieces are no larger than this, and are sent no more often than this.
+const GENTLE_FOR: Duration = Duration::from_millis(750);
+const GENTLE_PIECE_BYTES: usize = 128 << 10;
+const BETWEEN_GENTLE_PIECES: Duration = Duration::from_millis(10);
 /// A last piece may hold this share of what a full one does. Any more is sent ahead.
 const LAST_PIECE_SHARE: usize = 8;
 /// A table of more pieces than this would take too long to send again after its seal.
@@ -51,6 +58,7 @@ pub(super) struct StateTransfer {
     round: Round,
     /// The least that the slowest child has ever lacked.
     least_left_bytes: usize,
+    gentle_until: Instant,
 }
 
 /// One table's size, and the number of its changes that had been noted, when the stream began.
@@ -78,6 +86,10 @@ struct Recipient {
     /// When the piece that is on its way was first sent, and when it will be again.
     in_flight: Option<(Instant, Instant)>,
     last_piece_took: Duration,
+    /// Its next piece waits until then.
+    rests_until: Option<Instant>,
+    /// The latest piece was a gentle one, so it shows nothing of what full ones can carry.
+    was_gentle: bool,
     /// The latest piece had all that there was when it was sent.
     was_sent_all: bool,
     /// It has committed such a piece. What it lacks was written while that travelled, and will never be less.
@@ -99,8 +111,9 @@ struct Brake {
 }
 
 impl Recipient {
-    fn resend_at(&self) -> Option<Instant> {
-        self.in_flight.map(|(_, resend_at)| resend_at)
+    /// When it is next sent a piece, unless that may be at once.
+    fn send_at(&self) -> Option<Instant> {
+        self.in_flight.map(|(_, resend_at)| resend_at).or(self.rests_until)
     }
 
     /// A piece is large. On a busy cluster, one that is sent again too soon only slows the first down.
@@ -121,6 +134,8 @@ impl StateTransfer {
             leader: None,
             in_flight: None,
             last_piece_took: Duration::ZERO,
+            rests_until: None,
+            was_gentle: false,
             was_sent_all: false,
             has_caught_up: false,
             left_before_bytes: 0,
@@ -136,6 +151,11 @@ impl StateTransfer {
             recipients: intent.children.iter().map(recipient).collect(),
             round: turn.group.confirm_leadership(),
             least_left_bytes: turn.state.heritable_bytes() + receipt_bytes(turn.state.receipts.serials()),
+            gentle_until: if turn.tuning.piece_bytes > GENTLE_PIECE_BYTES {
+                turn.now + GENTLE_FOR
+            } else {
+                turn.now
+            },
         }
     }
 
@@ -155,7 +175,24 @@ impl StateTransfer {
                 recipient.in_flight.take().map_or(Duration::ZERO, |(first_at, _)| now - first_at);
             (recipient.reached, recipient.leader) = (reached, Some(leader));
             recipient.has_caught_up |= recipient.was_sent_all;
-            self.mind_brake(place, left_bytes, turn);
+            if recipient.was_gentle {
+                self.rest_or_hurry(place, turn);
+            } else {
+                self.mind_brake(place, left_bytes, turn);
+            }
+        }
+    }
+
+    /// A child has committed a gentle piece. Those end early if writes undo half of their work.
+    fn rest_or_hurry(&mut self, place: usize, turn: &Turn<'_>) {
+        let left_bytes = self.left_bytes(&self.recipients[place], turn);
+        let recipient = &mut self.recipients[place];
+        if left_bytes + GENTLE_PIECE_BYTES / 2 > recipient.left_before_bytes {
+            self.gentle_until = turn.now;
+        } else {
+            marks::reached("a key table's pieces were spaced out");
+            recipient.rests_until =
+                Some(turn.now + BETWEEN_GENTLE_PIECES.saturating_sub(recipient.last_piece_took));
         }
     }
 
@@ -205,14 +242,16 @@ impl StateTransfer {
     /// Sends each child its next piece, unless what is left would fit in the last.
     pub fn advance(&mut self, turn: &mut Turn<'_>) {
         for place in 0..self.recipients.len() {
+            self.recipients[place].rests_until.take_if(|until| turn.now >= *until);
             let recipient = &self.recipients[place];
             if self.has_nearly_all(recipient, turn) || turn.state.last_pieces.contains_key(&recipient.id) {
                 self.recipients[place].in_flight = None;
-            } else if recipient.resend_at().is_none_or(|at| turn.now >= at) {
+            } else if recipient.send_at().is_none_or(|at| turn.now >= at) {
                 marks::reached("key table sent ahead of the seal");
                 let left_bytes = self.left_bytes(recipient, turn);
                 // Writes are slowed for as long as there is a brake, and wait for what is beyond its limit. So pieces then carry more.
-                let piece_bytes = turn.tuning.piece_bytes;
+                let is_gentle = turn.now < self.gentle_until;
+                let piece_bytes = if is_gentle { GENTLE_PIECE_BYTES } else { turn.tuning.piece_bytes };
                 let excess_bytes = recipient
                     .brake
                     .map_or(0, |it| piece_bytes + left_bytes.saturating_sub(it.most_left_bytes));
@@ -230,10 +269,10 @@ impl StateTransfer {
                     None => turn.signal(&self.intent, recipient.id, signal),
                 }
                 if recipient.in_flight.is_none() {
-                    recipient.left_before_bytes = left_bytes;
+                    (recipient.left_before_bytes, recipient.was_gentle) = (left_bytes, is_gentle);
                 }
                 recipient.on_sent(turn.now);
-                recipient.was_sent_all = left_bytes <= turn.tuning.piece_bytes;
+                recipient.was_sent_all = left_bytes <= piece_bytes;
             }
         }
     }
@@ -288,7 +327,7 @@ impl StateTransfer {
     }
 
     pub fn wake_at(&self) -> Instant {
-        self.recipients.iter().filter_map(Recipient::resend_at).min().unwrap_or(Instant::NEVER)
+        self.recipients.iter().filter_map(Recipient::send_at).min().unwrap_or(Instant::NEVER)
     }
 
     fn has_nearly_all(&self, recipient: &Recipient, turn: &Turn<'_>) -> bool {

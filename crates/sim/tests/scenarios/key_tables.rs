@@ -30,6 +30,18 @@ fn keys_change_faster_than_the_last_piece_may_be_small() {
     });
 }
 
+#[test]
+fn a_table_of_the_usual_pieces_size_is_sent_in_small_ones_and_none_of_its_keys_is_forgotten() {
+    let scenario = Scenario::of(3, 1).with_nodes(|node| (node.tuning, node.storage) = Default::default());
+    scenario.reaches("a key table's pieces were spaced out").play(|s| {
+        save_keys(s, 10_000, 0);
+        let split = s.split(P1);
+        s.succeeds(&split);
+        let repeats = Vec::from_iter((0..10_000).step_by(97).map(|van| s.send(numbered(van, 0))));
+        repeats.into_iter().for_each(|write| _ = s.saved(write));
+    });
+}
+
 /// Has several pieces' worth of rows change in the time of each commit, until `is_over`.
 fn outrun_the_pieces(s: &mut Stage, is_over: impl Fn(&World) -> bool) -> Vec<WriteId> {
     let mut writes = Vec::new();
