@@ -148,6 +148,13 @@ impl Coordinator {
         self.waiting.push(Some(call), step);
     }
 
+    /// The node's other entries are leaving now. One that is nearly due goes with them, and so needs no sync of its own.
+    pub fn on_company(&mut self, now: Instant) {
+        if self.propose_from <= now + BETWEEN_ENTRIES / 2 {
+            self.propose_from = self.propose_from.min(now.max(self.commit_from));
+        }
+    }
+
     /// Whether commands are taking so long that a new request's caller should be told to wait.
     pub fn is_held_up(&self, now: Instant) -> bool {
         self.proposed.is_some() && now - self.earlier_propose_from >= ACK_TIMEOUT
@@ -369,6 +376,29 @@ mod tests {
     use tidelog_protocol::{BootId, NodeId};
 
     use super::*;
+
+    #[test]
+    fn an_entry_goes_early_for_company_only_if_it_is_nearly_due() {
+        let goes_after = |millis| {
+            let (mut shard, mut orders) = (CoordinatorShard::default(), Vec::new());
+            let mut coordinator = Coordinator::new(Instant(0), &shard, Shards(1));
+            let caller = Caller { node: NodeId(1), boot: BootId(1), conn: ConnId(1), relay: None };
+            [(1, Instant(0)), (2, Instant(0) + Duration::from_millis(millis))].into_iter().all(
+                |(index, now)| {
+                    let request =
+                        GroupRequest::Describe(GroupKey { stream: StreamId(1), name: "billing".into() });
+                    coordinator.on_request(now, Call { caller, id: CallId(index) }, request, &mut orders);
+                    coordinator.on_company(now);
+                    coordinator.turn(now, &shard, |_| Some(Partitions::default()), &mut orders);
+                    let Some(Order::Propose(command)) = orders.pop() else { return false };
+                    let effect = shard.apply(index, &command);
+                    coordinator.on_applied(now, &shard, &command, effect, &mut Vec::new());
+                    true
+                },
+            )
+        };
+        assert_eq!([8, 16].map(goes_after), [false, true]);
+    }
 
     #[test]
     fn nothing_is_kept_of_heartbeats_for_groups_that_do_not_exist() {

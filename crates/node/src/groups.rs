@@ -29,6 +29,8 @@ pub(crate) struct CoordinatorShards {
     catalogue_every: Duration,
     catalogue_at: Instant,
     memory_bytes: usize,
+    /// Other nodes' calls were on their way in the last turn.
+    was_gathering: bool,
 }
 
 struct Shard {
@@ -50,7 +52,13 @@ impl CoordinatorShards {
             first_fence: 0,
             orphans_aborted_for: None,
         });
-        Self { shards: shards.collect(), catalogue_every, catalogue_at: Instant(0), memory_bytes }
+        Self {
+            shards: shards.collect(),
+            catalogue_every,
+            catalogue_at: Instant(0),
+            memory_bytes,
+            was_gathering: false,
+        }
     }
 
     /// Lays down every shard's first state on one of the cluster's first `voters`.
@@ -233,6 +241,7 @@ impl CoordinatorShards {
     /// their way until `arrived_at`, and share an entry with this node's.
     pub fn turn(&mut self, arrived_at: Instant, map: &Map, cx: &mut Context) -> Instant {
         let (now, mut wake_at) = (cx.now.instant, Instant::NEVER);
+        let has_gathered = std::mem::replace(&mut self.was_gathering, now < arrived_at) && now >= arrived_at;
         let may_forget = !cx.suspicion.spares_files(map, &cx.store);
         // The node's maintenance sees to it that there is a turn soon enough.
         if map.is_archiving() && now >= self.catalogue_at {
@@ -249,6 +258,9 @@ impl CoordinatorShards {
                 cx.effects.push_back(context::Effect::ReportSoon);
             }
             shard.abort_orphans(now, number, map);
+            if has_gathered && let Some((coordinator, _)) = shard.membership.office_mut() {
+                coordinator.on_company(now);
+            }
             wake_at = wake_at.min(if now < arrived_at {
                 arrived_at
             } else {
