@@ -167,10 +167,10 @@ impl Schedule {
         let follows_on = was_batching && aligned_us <= self.span_us.end;
         let pass = self.pass.take().unwrap_or_else(|| self.ends_at() - self.began_at());
         let is_busy = self.has_promised();
-        if setting.connections < self.full_connections || setting.hops > 1 || !is_busy {
+        if setting.hops > 1 || !is_busy {
             self.stretch.decline();
         } else {
-            self.stretch.on_pass(pass);
+            self.stretch.on_pass(pass, setting.connections >= self.full_connections);
         }
         if !(follows_on || is_busy && was_batching) {
             self.receivers = Default::default();
@@ -190,16 +190,13 @@ impl Schedule {
         if nodes > MOST_NODES_AT_USUAL_INTERVAL {
             return (self.usual * 3 / 2, self.usual * 3 / 2 / BEATS);
         }
-        match [1, 2, 4].into_iter().find(|divisor| connections * *divisor as usize >= self.full_connections) {
-            Some(1) => {
-                // A full loop's steps take longer, so its peers must wait longer for them.
-                let [interval, needed] = self.stretch.agreed(self.now);
-                let may_wait = needed <= self.interval && self.may_put_off(interval);
-                (if may_wait { self.interval } else { interval }, needed / BEATS)
-            }
-            Some(divisor) => (self.usual / divisor, self.usual / divisor / BEATS),
-            None => (Duration::ZERO, Duration::ZERO),
-        }
+        let divisor =
+            [1, 2, 4].into_iter().find(|divisor| connections * *divisor as usize >= self.full_connections);
+        let Some(divisor) = divisor else { return (Duration::ZERO, Duration::ZERO) };
+        let [interval, needed] = self.stretch.agreed(self.now, self.usual / divisor);
+        let may_wait = needed <= self.interval && self.may_put_off(interval);
+        // A full loop's steps take longer, so its peers must wait longer for them.
+        (if may_wait { self.interval } else { interval }, needed / BEATS)
     }
 
     /// Whether a change to the `wanted` interval should wait for an interval that ends near a multiple of that. One that is cut

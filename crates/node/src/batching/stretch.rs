@@ -4,6 +4,8 @@
 //! then for the *pass* that saves it. So a node can *afford* what a budget leaves after the pass. And one whose loop is nearly
 //! full *needs* a longer interval whatever the budget, or it would add a queue to the wait. Each node tells its peers both
 //! figures, and all use the shortest that any affords, unless one needs more.
+//!
+//! A node with fewer connections has a half or a quarter of the usual interval. It affords no more, but may need up to the usual one.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -28,6 +30,8 @@ const NOTCHES_A_RISE: u32 = 2;
 /// The percentage of an interval that the loop should work for, and the most notches that it may have for that. A loop that is
 /// full of work on records gains little from a longer interval, and its passes grow with that.
 const BUSY_LIMITS: [(u32, u32); 2] = [(65, 24), (75, MOST_NOTCHES)];
+/// The percentage for an interval that is shorter than usual, in which the waits take a larger part.
+const SHORT_BUSY_PERCENT: u32 = 55;
 
 pub(super) struct Stretch {
     usual: Duration,
@@ -57,15 +61,15 @@ impl Stretch {
         self.heard.insert(from, (wish, now));
     }
 
-    /// The interval that suits the nodes which have been heard from lately, and how much of it any needs.
-    pub fn agreed(&mut self, now: Instant) -> [Duration; 2] {
+    /// The interval that suits the nodes which have been heard from lately, and how much of it any needs. Neither is under `least`.
+    pub fn agreed(&mut self, now: Instant, least: Duration) -> [Duration; 2] {
         self.heard.retain(|_, (_, at)| now - *at < REQUEST_TIMEOUT);
         let all = self.heard.values().fold(self.own, |all, (wish, _)| IntervalWish {
             needs: all.needs.max(wish.needs),
             affords: all.affords.min(wish.affords),
         });
-        let most = if self.budget.is_zero() { self.usual } else { self.usual * MOST_NOTCHES / NOTCHES };
-        [all.affords.max(all.needs), all.needs].map(|length| length.clamp(self.usual, most))
+        let most = if self.budget.is_zero() { least } else { self.usual * MOST_NOTCHES / NOTCHES };
+        [all.affords.max(all.needs), all.needs].map(|length| length.clamp(least, most))
     }
 
     /// A longer interval would save this node too little.
@@ -80,7 +84,7 @@ impl Stretch {
     }
 
     /// An interval has ended, whose pass `took` this long.
-    pub fn on_pass(&mut self, took: Duration) {
+    pub fn on_pass(&mut self, took: Duration, has_crowd: bool) {
         self.busy_times.push(std::mem::take(&mut self.busy));
         self.passes.truncate(PASSES_KEPT - 1);
         self.passes.push_front(took);
@@ -88,17 +92,28 @@ impl Stretch {
             return;
         }
         let usually_busy = *self.busy_times.select_nth_unstable(PASSES_A_REVIEW / 2).1;
+        self.busy_times.clear();
+        self.own =
+            if has_crowd { self.wish_for_crowd(usually_busy) } else { self.wish_for_few(usually_busy) };
+    }
+
+    fn wish_for_few(&self, usually_busy: Duration) -> IntervalWish {
+        let is_enough = |interval: &Duration| usually_busy * 100 <= *interval * SHORT_BUSY_PERCENT;
+        let needs = [self.usual / 4, self.usual / 2].into_iter().find(is_enough).unwrap_or(self.usual);
+        IntervalWish { needs, affords: Duration::ZERO }
+    }
+
+    fn wish_for_crowd(&self, usually_busy: Duration) -> IntervalWish {
         let [needs, full_needs] =
             BUSY_LIMITS.map(|(percent, most)| self.round_down(usually_busy * 100 / percent, most));
         let rise = self.usual / NOTCHES * NOTCHES_A_RISE;
         let slow_pass =
             self.slow_pass_of(PASSES_KEPT).max(self.slow_pass_of(LATEST_PASSES).saturating_sub(2 * rise));
         let risen = self.own.affords.max(self.usual) + rise;
-        self.own = IntervalWish {
+        IntervalWish {
             needs: needs.max(full_needs),
             affords: self.round_down(self.budget.saturating_sub(slow_pass).min(risen), MOST_NOTCHES),
-        };
-        self.busy_times.clear();
+        }
     }
 
     fn slow_pass_of(&self, latest: usize) -> Duration {

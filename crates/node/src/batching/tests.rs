@@ -213,27 +213,61 @@ fn the_log_waits_for_the_other_leaders_entries_for_a_beat_at_most() {
 fn a_crowds_interval_is_what_the_budget_leaves_after_the_slowest_nodes_pass() {
     let interval_with = |(pass_ms, peer_affords_ms): (u64, u64)| {
         let mut stretch = stretch::Stretch::new(ms(16), ms(32));
-        (0..200).for_each(|number| stretch.on_pass(ms(if number % 20 == 0 { 100 } else { pass_ms })));
+        (0..200).for_each(|number| stretch.on_pass(ms(if number % 20 == 0 { 100 } else { pass_ms }), true));
         stretch.on_heard(at(0), PEER, IntervalWish { affords: ms(peer_affords_ms), needs: ms(16) });
-        [at(100), at(2000)].map(|now| stretch.agreed(now)[0].as_millis())
+        [at(100), at(2000)].map(|now| stretch.agreed(now, ms(16))[0].as_millis())
     };
     assert_eq!(
         [(1, 28), (9, 28), (1, 20), (30, 28)].map(interval_with),
-        [[28, 28], [22, 22], [20, 28], [16, 16]]
+        [[28, 28], [23, 23], [20, 28], [16, 16]]
     );
+}
+
+/// The interval of a node whose connections call for `least_ms`, and whose loop works for `busy_ms` of each.
+fn interval_of_loop((least_ms, busy_ms, budget_ms): (u64, u64, u64)) -> u128 {
+    let mut stretch = stretch::Stretch::new(ms(16), ms(budget_ms));
+    for _ in 0..50 {
+        stretch.on_turn_ended(ms(busy_ms));
+        stretch.on_pass(ms(30), least_ms == 16);
+    }
+    stretch.agreed(at(0), ms(least_ms))[0].as_millis()
 }
 
 #[test]
 fn a_full_loop_gets_a_longer_interval_unless_the_operator_has_set_one() {
-    let interval_with = |(busy_ms, budget_ms): (u64, u64)| {
-        let mut stretch = stretch::Stretch::new(ms(16), ms(budget_ms));
-        for _ in 0..50 {
-            stretch.on_turn_ended(ms(busy_ms));
-            stretch.on_pass(ms(30));
-        }
-        stretch.agreed(at(0))[0].as_millis()
+    let loops = [(16, 8, 36), (16, 13, 36), (16, 16, 36), (16, 22, 36), (16, 16, 0)];
+    assert_eq!(loops.map(interval_of_loop), [16, 20, 24, 28, 16]);
+}
+
+#[test]
+fn a_full_loop_with_few_connections_gets_the_usual_interval_at_most() {
+    let loops = [(4, 1, 36), (4, 3, 36), (8, 3, 36), (8, 6, 36), (8, 16, 36), (8, 6, 0)];
+    assert_eq!(loops.map(interval_of_loop), [4, 8, 8, 16, 16, 8]);
+}
+
+#[test]
+fn a_short_spell_of_slower_passes_shortens_the_interval_only_if_they_are_far_slower() {
+    let interval_after = |spell_ms| {
+        let mut stretch = stretch::Stretch::new(ms(16), ms(36));
+        (0..200).for_each(|number| stretch.on_pass(ms(if number < 190 { 10 } else { spell_ms }), true));
+        stretch.agreed(at(0), ms(16))[0].as_millis()
     };
-    assert_eq!([(8, 36), (13, 36), (16, 36), (16, 0)].map(interval_with), [16, 20, 24, 16]);
+    assert_eq!([10, 14, 20].map(interval_after), [26, 26, 20]);
+}
+
+#[test]
+fn no_interval_is_cut_much_short_while_they_lengthen() {
+    let (mut batcher, mut starts_us) = (batcher(|it| it.connections_for_batching = 0), Vec::new());
+    for millis in 7..5000 {
+        batcher.set_time(at(millis));
+        batcher.hold_link(PEER, Traffic::Request(Leg::WithinCell));
+        for _ in 0..2 {
+            starts_us.extend(set_time(&mut batcher, millis).iter().map(|(_, end)| end.began_us));
+        }
+        batcher.take_links().count();
+    }
+    assert_eq!(batcher.interval(), ms(28));
+    assert_eq!(starts_us.windows(2).map(|pair| pair[1] - pair[0]).min(), Some(16_000));
 }
 
 #[test]
