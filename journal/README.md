@@ -95,6 +95,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 
 - [The key table, and how children inherit it](key-table.md)
   - [Smaller key tables](smaller-key-tables.md)
+  - [Splits that carry key tables](splits-with-key-tables.md)
 - [Fixed limits that a month of load, or a large `--memory`, would pass](fixed-limits.md)
 - [Fifty thousand producers in one process](producer-pool.md)
 - [One congestion window](one-congestion-window.md)
@@ -236,6 +237,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Stretching the batch interval](stretching-the-interval.md)
 - [Replication that pays for each peer](paying-for-each-peer.md)
 - [Steps that end when their inputs have come](steps-that-end-on-arrival.md)
+- [Where the day's time goes](where-the-days-time-goes.md)
 - [The real peak with packed blocks: the loops are full](the-real-peak-with-packed-blocks.md)
 - [Did packed blocks make small writes dearer?](small-writes-after-packing.md)
 - [Late bursts fed themselves](late-bursts.md)
