@@ -87,7 +87,7 @@ fn the_reasons_for_denying_batches_count_towards_a_credentials_rate() {
     connection.send(&ClientFrame::Produce(std::iter::repeat_n(batch, count).collect())).unwrap();
     let answer = connection.receive().unwrap();
     let (bytes, peak) = (codec::encoded_bytes(&answer), peak_mib(&mut cluster, 0));
-    assert!(matches!(answer, NodeFrame::Acks(_)));
+    assert!(matches!(answer, NodeFrame::Acks(_)), "{answer:?}");
     assert!(bytes < 10 << 20 && peak <= 128, "it has answered with {bytes} bytes, and peaked at {peak} MiB");
 }
 

@@ -86,7 +86,17 @@ impl Connection {
         self.0.write_all(&bytes)
     }
 
+    /// The next frame, but for word that the node is busy. That comes or not by the clock.
     pub fn receive(&mut self) -> io::Result<NodeFrame> {
+        loop {
+            match self.receive_any()? {
+                NodeFrame::Busy(time) => eprintln!("the node is busy for {time:?}"),
+                frame => return Ok(frame),
+            }
+        }
+    }
+
+    fn receive_any(&mut self) -> io::Result<NodeFrame> {
         let mut header = [0; frame::HEADER_BYTES];
         self.0.read_exact(&mut header)?;
         let mut body = vec![0; u32::from_le_bytes(*header.first_chunk().unwrap()) as usize];
