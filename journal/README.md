@@ -162,6 +162,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Bulk writes: the disk was quicker than we thought](huge-pages-for-the-disk.md)
 - [One loop for a node, or partitions spread over cores](cores.md)
 - [Sharing a turn with worker threads](sharing-a-turn.md)
+- [What the real peak costs](what-the-real-peak-costs.md)
 - [Compression: measured, and left out](compression.md)
 - Bugs:
   - **[The cluster called itself healthy with damaged files, and records were lost](bugs/healthy-with-damaged-files.md)**

@@ -3,7 +3,7 @@
 ## The problem
 
 [At half the real peak](the-real-peak-with-packed-blocks.md) each node's loop was 90% busy, and waits were hundreds of milliseconds. The aim is 3 million readings a second at a p99 of 50 ms, on one 32-core machine that also runs the generator.
-**It is still missed.** That machine now saves 2.6 million a second with waits of seconds, and has a p99 of 52 to 63 ms at 1.5 million.
+**It is still missed.** That machine now saves 2.6 million a second with waits of seconds, and has a p99 of 52 to 63 ms at 1.5 million. [A later entry](what-the-real-peak-costs.md) has the roofline.
 
 ## Options
 
