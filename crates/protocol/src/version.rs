@@ -25,7 +25,7 @@ impl Version {
     pub const DIRECT_WRITES: Self = Self(2);
     /// What the fixes for lost records and wrong answers need beyond release 0.2. docs/deploying.md lists it.
     pub const SAFEGUARDS: Self = Self(3);
-    /// That of the next release. Its stored formats may change until then.
+    /// That of release 0.3.
     pub const FOURTH: Self = Self(4);
 }
 
