@@ -23,6 +23,9 @@ We timed the parts of every turn of over 4 ms, on idle 32-core virtual machines.
 
 The first two rows had a busy host, so only their shares mean anything. We have no quiet run that parts the first cause from the second.
 
+Three whole runs of `15ddac55` on a quiet host, with seeds 1 to 3, had reshard waits of **42, 44 and 55 ms,** so one still misses. That one is not traced.
+The ramp's delivery p99 was 36, 38 and 49 ms, and the peak's 26 to 27. The earlier build was not run beside them.
+
 ## What else we thought of
 
 | option | why not |
