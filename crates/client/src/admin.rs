@@ -448,7 +448,14 @@ impl Admin {
 
     /// Revokes a credential for good. Each node closes its connections as soon as it hears.
     pub async fn revoke_credential(&self, id: CredentialId) -> Result<(), Error> {
-        self.change(AdminChange::Revoke(id)).await.map(drop)
+        let is_own = self.client.options().credentials.as_ref().is_some_and(|it| it.proof().id == id);
+        match self.change(AdminChange::Revoke(id)).await {
+            // The node can shut the caller out before the answer comes, which says as much.
+            Err(Error::TimedOut { trouble, .. }) if is_own && trouble == Refusal::revoked().to_string() => {
+                Ok(())
+            }
+            answer => answer.map(drop),
+        }
     }
 
     /// Changes a credential's quota. Each node takes it up within a second of hearing.

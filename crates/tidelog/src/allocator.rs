@@ -74,8 +74,8 @@ unsafe impl GlobalAlloc for Counted {
 const PURGE_DELAY_MS: mi_option_t = mi_option_use_numa_nodes - 1;
 /// `mi_option_disallow_arena_alloc`.
 const NO_ARENAS: mi_option_t = mi_option_use_numa_nodes + 10;
-/// With this much, a node has room for all that it frees in a second.
-const ROOMY_BYTES: usize = 256 << 20;
+/// With this much, the 30% that the heap leaves has room for the program, for all that it frees in a second, and for what its threads keep.
+const ROOMY_BYTES: usize = 384 << 20;
 
 /// The allocator fills its first arena first. So it has none until the program knows whether it is a node, and how large.
 /// Call this before there are other threads.

@@ -180,3 +180,17 @@ fn a_new_key_shuts_out_whoever_has_the_old_one() {
     let answer = ask(&cluster.nodes()[0].listen, &thief, Request::Resolve("s".into()));
     assert!(matches!(answer, Err(Refusal::Denied(_))), "{answer:?}");
 }
+
+/// The answer races with the end of the caller's connection.
+#[test]
+fn a_credential_that_revokes_itself_is_told_that_it_has() {
+    let mut cluster = secured(3);
+    for name in (0..20).map(|n| format!("ops-{n}")) {
+        let (first, own) = (file_of(&cluster, "admin"), file_of(&cluster, &name));
+        cluster.use_credentials(first);
+        let id = issue(&cluster, &name, "--admin *").proof().id;
+        cluster.use_credentials(own);
+        assert_eq!(cluster.tidelog(&format!("credential revoke {id}")).succeeds(), format!("Revoked {id}."));
+        cluster.tidelog("stream create late").fails(1, "revoked");
+    }
+}
