@@ -131,3 +131,8 @@ What is left is each node's witnesses, the voters and the members of its groups,
 ## A second try at deleting `thin.rs`
 
 All 33 scenarios of links pass without it on their usual seeds. But on one of 16 seeds a light writer then waited 6.3 s, and with it none waited 5 s. So it stays.
+
+## A cut-off node opened its Kafka port again
+
+On a machine at a load of 94, one or two of 40 cut-off nodes had their Kafka ports open 15 s after the cut. An overloaded node never counted itself cut off, so one long turn opened the port.
+A node that is cut off now stays so through an overload, until it reaches most voters or most of its peers.

@@ -45,12 +45,15 @@ pub(crate) fn is_isolated(map: &Map, cx: &Context) -> bool {
     let has_lost_most_zones = || {
         map.nodes().filter(|node| health.is_in_a_lost_zone(node.member.id)).count() > map.nodes().len() / 2
     };
-    clients::is_cut_off(cx) && (has_lost_most_peers() || has_lost_most_witnesses() || has_lost_most_zones())
+    // An overload can make a node seem cut off, but is no sign that a cut has healed.
+    let is_cut_off = clients::is_cut_off(cx) || cx.was_isolated && !health.reaches_most_voters();
+    is_cut_off && (has_lost_most_peers() || has_lost_most_witnesses() || has_lost_most_zones())
 }
 
 /// While most voters are out of reach, it keeps trying them and its witnesses. Otherwise it would forget that they are lost.
 /// Those that it has yet to try do not wait until it `is_maintenance`, but are not dialled while it is overloaded.
 pub(crate) fn check_isolation(map: &Map, cx: &mut Context, is_maintenance: bool) {
+    cx.was_isolated = is_isolated(map, cx);
     let health = cx.peers.health();
     if !health.reaches_most_voters() {
         let witnesses =

@@ -50,6 +50,8 @@ pub(crate) struct Context {
     pub heard_time: Option<(Instant, TimeOfDay)>,
     pub is_overloaded: bool,
     pub is_stopping: bool,
+    /// It was cut off from most other nodes at its last tick.
+    pub was_isolated: bool,
     pub store: Store,
     pub pace: Pace,
     pub tiering: Tiering,

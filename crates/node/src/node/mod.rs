@@ -122,6 +122,7 @@ impl Node {
                 heard_time: None,
                 is_overloaded: false,
                 is_stopping: false,
+                was_isolated: false,
                 forwarding: Forwarding::new(config.cipher.clone()),
                 router: Router::new(me.id, topology, Random::from_rng(&mut random)),
                 peers: Peers::new(me, now.instant, bootstrap, budget, config.fragment_bytes, &store)

@@ -140,6 +140,23 @@ fn dials_die_down_in_a_zone_that_is_cut_off() {
     });
 }
 
+#[test]
+fn a_long_turn_does_not_open_the_kafka_port_of_a_node_that_is_cut_off() {
+    Scenario::of(3, 1).play(|s| {
+        s.write_through(0);
+        s.save(Van(1));
+        s.isolate(0);
+        s.until("it finds itself cut off", |world| world.node(0).is_some_and(|it| it.is_isolated()));
+        s.wait(secs(1));
+        s.starve(0, Duration::from_micros(10));
+        s.send(Reading { padding_bytes: 20_000, ..Van(2).into() });
+        s.until("it is overloaded", |world| world.node(0).is_some_and(|it| it.metrics().is_overloaded));
+        s.wait(ms(400));
+        s.expect(Promise::Majority, s.node(0).is_some_and(|it| it.is_isolated()), "it takes clients again");
+        s.starve(0, Duration::ZERO);
+    });
+}
+
 /// Each large record takes every replica a turn of about a second.
 #[test]
 fn long_turns_start_no_election_and_move_no_client() {
