@@ -51,6 +51,20 @@ A write that a relay passed to a crashed leader waited for the entry node's time
 
 The kills' first row also lacks the changes to elections. An ordinary write takes up to 85 ms there.
 
+## The next real run: quarantine took a third of what was left
+
+With those changes, the 16 s around the cut had a p99 of 0.97 s, where it had been 5.4. But in the next 10 s the cluster saved 1.25 million a second, and a write waited 12.5 s.
+
+One machine's two nodes had been quarantined before the cut, so the others of their zone had 41 replicas each, where most had 30. With equal leads they were the busiest, and 7 s after the cut two of them were quarantined too.
+Twelve of the 24 nodes then had all the work, and the repair besides. A fifth node followed. Only 18 s after the cut did the controller conclude that the cluster was full, and release the first four.
+
+**A cluster now counts as full at once** if nodes are down, a third of all are down or quarantined, and the median loop is 60% busy. Nodes that have been quick since their quarantine are released, and only a plain fault quarantines another.
+
+We also tried having a full loop shed leads below its share, one for each report, and left that out. A simulated node that was offered 130% of what it could do had turns of half a second, which made its syncs seem too slow for any move.
+With that guard lifted it went from 15 leads to 10, but three partitions stalled for up to 7 s. The handover that we traced timed out just after its successor had been told to campaign, and the leader's next entry spoilt that election.
+Giving the election its own half second still left waits of 5.3 and 6.8 s on two of four seeds. With a replica away, a handover needs many turns of the very node that is too slow.
+Without shedding, the longest waits on those seeds are 5.3 to 7.7 s. That is a known issue.
+
 ## Wrong guesses
 
 - We first blamed the clients: dials into the lost zone, one after another. In the traces they left their entry nodes after 0.34 s, and had new ones 7 ms later.

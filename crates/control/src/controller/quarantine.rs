@@ -55,10 +55,10 @@ impl Quarantine {
         let accused = if self.is_overloaded() { Vec::new() } else { accused(up, map.slow()) };
         let since = |id| self.accused_since.get(&id).copied().filter(|_| !catching_up.contains(&id));
         self.accused_since = accused.into_iter().map(|id| (id, since(id).unwrap_or(now))).collect();
-        self.quarantine(now, &faulty(up), map, policy);
+        self.quarantine(now, up, map, policy);
     }
 
-    fn quarantine(&mut self, now: Instant, faulty: &BTreeSet<NodeId>, map: &Map, policy: &Policy) {
+    fn quarantine(&mut self, now: Instant, up: &[&Report], map: &Map, policy: &Policy) {
         // The last controller's verdicts stand. It may have been the slow node itself.
         let inherited = || map.slow().iter().map(|id| (*id, now)).collect();
         let quarantined = self.quarantined.get_or_insert_with(inherited);
@@ -69,6 +69,11 @@ impl Quarantine {
         }
         let (patience, nodes) = (policy.slow_after.max(map.report_interval() * 2), map.nodes().len());
         let has_recovered = |accused_at: &Instant| now - *accused_at >= patience;
+        if is_short_handed(up, nodes, quarantined.len()) {
+            quarantined.retain(|_, accused_at| !has_recovered(accused_at));
+            self.full_until = self.full_until.max(now + policy.gone_after);
+        }
+        let faulty = faulty(up);
         for (&id, &since) in &self.accused_since {
             let is_excused = now < self.full_until && !faulty.contains(&id);
             if now - since < patience || is_excused || quarantined.contains_key(&id) {
@@ -132,6 +137,13 @@ fn accused(up: &[&Report], quarantined: &BTreeSet<NodeId>) -> Vec<NodeId> {
         .filter(|it| accusers.contains_key(&it.member.id) && !is_needed(it))
         .map(|it| it.member.id)
         .collect()
+}
+
+/// Whether nodes are down, a third of all are out of use, and the rest are busy. The busiest then seems slow, and its work would
+/// only make the next one so.
+fn is_short_handed(up: &[&Report], nodes: usize, quarantined: usize) -> bool {
+    let down = nodes.saturating_sub(up.len());
+    down > 0 && 3 * (down + quarantined + 1) > nodes && median(up, |it| it.busy_percent) >= FULL_PERCENT
 }
 
 /// The nodes whose disks, turns or commits are slower than any share of the work would make them. A bad link shows in the last,

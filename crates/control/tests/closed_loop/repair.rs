@@ -408,6 +408,24 @@ fn a_cluster_that_has_found_itself_full_still_empties_a_node_with_a_bad_disk() {
     cluster.run_until(5, |cluster| open_on(cluster, 8) == 0);
 }
 
+/// `journal/bugs/a-lost-zone-filled-one-loop.md`
+#[test]
+fn a_busy_cluster_that_has_lost_a_third_of_its_nodes_uses_all_the_rest() {
+    for (busy_percent, quarantined) in [(30, 2), (75, 0)] {
+        let mut cluster = busy(12, 0);
+        cluster.nodes[3].slow = true;
+        cluster.run(3);
+        assert_eq!(cluster.map.slow().len(), 1);
+        cluster.nodes[3].slow = false;
+        cluster.nodes.iter_mut().for_each(|node| node.busy_percent = busy_percent);
+        cluster.nodes.iter_mut().skip(2).step_by(3).for_each(|node| node.up = false);
+        cluster.run(3);
+        cluster.nodes[6].slow = true;
+        cluster.run(5);
+        assert_eq!(cluster.map.slow().len(), quarantined);
+    }
+}
+
 #[test]
 fn the_busiest_node_is_emptied_only_if_the_others_have_room_for_its_work() {
     for (others_percent, has_room) in [(40, true), (60, false)] {

@@ -44,8 +44,13 @@ impl Load {
 /// The script gets the nodes of a zone that the controller is not in.
 #[track_caller]
 fn play(script: impl Fn(&mut Stage, Load, &[usize])) {
+    play_on(1, script);
+}
+
+#[track_caller]
+fn play_on(seeds: usize, script: impl Fn(&mut Stage, Load, &[usize])) {
     let cluster = at_full_size(NODES, (NODES * LEADS_A_NODE) as u32).in_zones(ZONES);
-    cluster.with_batch_interval(ms(20)).play(|s| {
+    cluster.with_batch_interval(ms(20)).on_seeds(seeds).play(|s| {
         s.set_conditions(Conditions { latency: ms(1), jitter: ms(2), ..Conditions::FAIR });
         s.configure_clients(&[0, 1, 2], &[Some(0), Some(1), Some(2)]);
         let producers =
@@ -96,6 +101,20 @@ fn loops_that_have_room_for_a_lost_zones_work_keep_up() {
         cut_off(s, zone);
         load.go_on(s, secs(6));
         load.expect_all_within(s, secs(3));
+    });
+}
+
+#[test]
+#[should_panic(expected = "a write waits")]
+fn known_issue_a_weaker_node_that_a_lost_zone_overloads_keeps_its_leads() {
+    play_on(4, |s, mut load, zone| {
+        let weak = (zone[1] + 1) % NODES;
+        for node in s.nodes() {
+            s.starve_as_leader(node, Duration::from_micros(if node == weak { 2600 } else { 1100 }));
+        }
+        cut_off(s, zone);
+        load.go_on(s, secs(6));
+        load.expect_all_within(s, secs(5));
     });
 }
 
