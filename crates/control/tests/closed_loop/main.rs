@@ -3,6 +3,7 @@
 //! The model has no Raft and no records, so a day of 1,000 nodes takes seconds. Run with `--nocapture`
 //! to see the figures.
 
+mod archiving;
 mod autoscaling;
 mod cluster;
 mod memory;

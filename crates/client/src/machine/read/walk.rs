@@ -651,3 +651,6 @@ fn enqueue(queue: &mut VecDeque<Leg>, leg: Leg, feed: &mut Feed) {
         queue.push_back(leg);
     }
 }
+
+#[cfg(test)]
+mod tests;

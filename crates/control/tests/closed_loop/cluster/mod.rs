@@ -172,6 +172,15 @@ impl Cluster {
         (reborn.member.address, reborn.zone) = (address, zone);
     }
 
+    pub fn lose_file(&mut self, n: usize, id: PartitionId) {
+        self.nodes[n].files.remove(&id);
+        self.nodes[n].lacking.insert(id);
+    }
+
+    pub fn may_forget_object(&self, id: PartitionId) -> bool {
+        self.controller.may_forget_object(self.now, &self.map, id)
+    }
+
     /// Replaces the controller with one that knows only the map.
     pub fn fail_over(&mut self) {
         self.orders.clear();
