@@ -256,6 +256,22 @@ fn no_record_is_saved_before_the_map_has_been_migrated() {
     });
 }
 
+/// One that has an older release's records must roll before it takes more, and so waits for the map anyway.
+#[test]
+fn an_empty_partition_saves_no_record_before_the_map_has_been_migrated() {
+    cluster_of(3, OLD_BUILDS[1]).play(|s| {
+        s.wait(secs(1));
+        s.nodes().for_each(|node| s.kill(node));
+        let trap = s.hold(raft(METADATA));
+        s.nodes().for_each(|node| start_new_build(s, node));
+        let write = s.send(Van(1));
+        let is_saved = s.comes_true(secs(3), |world| world.answer(write).is_some());
+        s.expect(Promise::Agreement, !is_saved, "it is saved by the old map's rules");
+        s.lift(trap);
+        s.saved(write);
+    });
+}
+
 #[test]
 fn an_old_topic_takes_no_write_until_it_has_been_read() {
     cluster_of(3, OLD_BUILDS[1]).reaches("a write waited for its topic's old keys").play(|s| {
