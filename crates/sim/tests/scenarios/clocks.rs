@@ -3,7 +3,7 @@
 use tidelog_control::Standing;
 use tidelog_node::Gist;
 use tidelog_protocol::StreamSettings;
-use tidelog_protocol::wire::{AdminChange, Request, Response};
+use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, Request, Response};
 
 use crate::script::*;
 
@@ -273,5 +273,13 @@ fn the_node_that_restores_a_cluster_has_a_slow_clock() {
         s.nodes().for_each(|node| s.salvage(node).expect("its folder is sound"));
         s.restore_beside_with(3, |heir| heir.skew_clock(Host::Node(2), -YEAR_MS));
         expect_it_kept(s);
+        // The steady time keeps it from retention whatever its date, but listings show that date.
+        let answer = s.ask(Request::Admin(AdminRequest::Describe { stream: STREAM.into(), lineage: true }));
+        let Ok(Ok(Response::Admin(AdminResponse::Description(lineage)))) = answer else {
+            panic!("{answer:?}")
+        };
+        let sealed = lineage.partitions.iter().find(|it| it.partition.id == P1).expect("it is kept");
+        let saved_at = sealed.partition.ending.expect("the restore has sealed it").last_saved_at;
+        s.expect(Promise::Saved, sealed.sealed_at >= Some(saved_at), "its seal is dated before its record");
     });
 }

@@ -118,7 +118,18 @@ fn ask_a_spoilt_object(build: Versions, how: &str, spoil: impl Fn(&[u8]) -> Opti
 /// Only the footer says whose an object is, and the nodes have that in memory.
 #[test]
 fn an_object_is_overwritten_by_another_clusters_after_its_footer_was_read() {
-    let scenario = || archiving(3, 2).with_nodes(|config| config.control.page_partitions = 100);
+    overwrite_after_the_footer_was_read(Versions::OF_THIS_BUILD);
+}
+
+/// Its footer has no summary that would show the index to be another's.
+#[test]
+fn an_unpacked_object_is_overwritten_by_another_clusters_after_its_footer_was_read() {
+    overwrite_after_the_footer_was_read(Versions::OF_THE_LAST_RELEASE);
+}
+
+fn overwrite_after_the_footer_was_read(build: Versions) {
+    let scenario =
+        || archiving(3, 2).with_nodes(|it| (it.control.page_partitions, it.storage.versions) = (100, build));
     let fill = |s: &mut Stage, order: [_; 2]| {
         for id in order {
             (0..2).for_each(|_| _ = s.save(Reading { padding_bytes: 100, ..s.van_in(id).into() }));
