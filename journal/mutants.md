@@ -114,6 +114,10 @@ The second had the code of `618d36cb` and four cores, and took the 72 entries th
 | a removed voter says what it knows to be committed | Not traced. Its scenario passes on 100 seeds without it, and the others of memberships on ten. | Nothing. **No test is known to need this rule.** |
 | nothing is kept for a restore that lost its race | **Its scenario fails with the rule** on seed 23, where a restore's heir has "opened before its parents were sealed". Such an heir is born open. By reading, the check is wrong: it asks the newest map, which forgets that once the script has deleted the stream. | Nothing: the check and the seeds are unchanged. Without the rule it fails on seed 0, as it should. |
 
+## The run of 783
+
+It has [an entry of its own](mutants-of-release-0.3.md).
+
 ## Assertions
 
 The core had twelve assertions. We added 31, in the replica, consensus, the map, consumer groups and the write-ahead log. A node aborts on a panic, and one

@@ -66,6 +66,18 @@ fn an_old_builds_write_ahead_file_does_not_pass_for_part_of_a_run_of_this_build(
     assert!(ours.list().unwrap().contains(&FileName::Orphan(Orphaned::Wal, 4, 0)), "it passes for ours");
 }
 
+/// No write is missing before it, so an operator need not say whose it is.
+#[test]
+fn an_old_builds_write_ahead_file_within_a_run_of_this_build_is_disowned_without_asking() {
+    // Only blocks of these sizes give the writes such numbers.
+    common::use_flat_blocks();
+    let ours = folder_of(1, NOT_UPGRADED, ID, &log_entries()[..493]);
+    let theirs = folder_of(2, OLD_BUILD, PartitionId(2), &log_entries());
+    ours.tamper(FileName::Wal(0), |file| *file = contents(&theirs, FileName::Wal(4)));
+    assert_eq!(open(&ours, SMALL_LOG, &mut seeded(3)).logs(), [LogId::Partition(ID)]);
+    assert!(ours.list().unwrap().contains(&FileName::Orphan(Orphaned::Wal, 0, 0)), "it passes for ours");
+}
+
 /// One write is missing before it, which could have been a start of the old build.
 #[test]
 fn an_old_builds_write_ahead_file_after_a_small_gap_stops_the_start_until_it_is_moved_away() {

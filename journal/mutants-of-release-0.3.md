@@ -1,0 +1,65 @@
+# The mutants of release 0.3
+
+All 783 [mutants](mutants.md) were run on `15ddac55`, twelve at a time on a very busy machine. **746 were killed, and 37 survived.**
+Eighteen of those have been killed since, each by itself. Nineteen are left, so `scripts/mutants` still fails. The whole run has not been repeated.
+
+No survivor showed a loss or a wrong answer in the program, and no rule was changed. Beside that run, 2,000 fresh seeds of the random search and 800 with `--exactly-once` all passed.
+
+## Three scenarios fail with their rule
+
+Each fails on a seed beyond those that `scripts/test` plays. Their limits and seeds are unchanged, so their mutants still count as survivors.
+
+**`calls_pile_up_in_an_outage`, seed 25: a wait.** The rule is "only so many calls are repeated at a time". The scenario allows 2 s for 600 calls after the outage, and 522 have an answer by then.
+The trace shows ten repeats, and then 128 in each 0.3 s, though each is answered at once. `Calls::on_answer` puts off every later call by 0.3 s, since its answer may be queued behind this one.
+That includes calls that were overdue and only waited for room. Leaving those due would probably mend it, but would also repeat calls whose answers are queued on a thin link. It was not tried, and is a known issue.
+
+**`partitions_are_not_merged_because_the_disks_take_less_than_is_offered`, seed 3: needless merges, and so a wait.** The rule is "a node whose disk holds producers back says that it is overloaded". One seed of the first sixteen fails.
+The controller holds merges back while over a third of the nodes say that they are overloaded. In the six seconds before it merged, the two other nodes said so in 3 reports of 26, and never together.
+Probably the producer's narrow window keeps the backlog in the client, where no node sees it. It is a known issue.
+
+**`a_child_stops_answering_while_writes_wait_for_its_pieces`, seed 8: the script's error.** The rule is "a silent child holds no writes up". The writes are saved in time.
+The script then releases a trap that has caught nothing, and cannot go on. The run of 546 met the same on another seed.
+
+## Eighteen that are killed now
+
+No scenario was removed or loosened. Each test here was seen to pass with its rule, and to fail without it.
+
+| the rule | why it survived | what kills it |
+|---|---|---|
+| compaction: a reader does not leave a partition that has grown | A listing must come between a holder's last word and the next poll, which its seeds probably never drew. | A unit test with that order. Without the rule, ten offsets are skipped. |
+| store: a chunk is checked against the footer that is in memory | A packed object's summary rejects a foreign index too. | The same scenario on release 0.2's objects. Without the rule, another cluster's record is delivered. |
+| migration: nothing is served on an older build's map | A partition with old records must roll first, and so waits for the map anyway. | A scenario with an empty partition. |
+| a seal is not dated by one clock; a seal is dated by the later of two clocks | Retention also goes by the steady time, so a wrong date deletes nothing. | Two tests of the controller, which check the date itself. |
+| a restore dates no seal before the catalogue | The same. | Its scenario now checks the date too. |
+| a lost voter leaves first, however current it seems | Failures are noticed sooner, so the voter probably no longer seems current after the script's 280 ms. | A unit test of the steps. |
+| the node that looks for an object does not upload it | Other voters must find an object before its release. | A test of the controller, which checks who uploads. |
+| store: an object that no holder could replace stays in the map | The scenario has a sole holder, whose missing object is never proposed for forgetting. | A test of the controller, in which three holders lose the file in turn. It does not cover the node's call of that check. |
+| disks: a nameless write-ahead file in a named run is disowned | Its test accepts a start that stops to ask the operator. | A test in which the node must start by itself. |
+| a stub borrows entries; a stub takes what it lacks from a damaged chunk; stubs lend each other what is left of a damaged entry; a stub says where its chunk ends | Their tests need them only with the blocks of earlier releases. `scripts/test` plays both kinds, and the mutants played one. | The same tests, with `STORAGE_BLOCKS=flat`. |
+| a dump fills a gap only with entries that are shown to be committed | Not traced. | It names the existing test of the last gap. |
+| followers depose a slow leader | The followers' disks save the write in 3 ms, without an election. | It names `the_controllers_disk_stalls`. |
+| a window opens again under overload | Not traced. | It names `small_records_do_not_crowd_out_larger_ones`. |
+| store: a node that cannot fetch a page leaves the listing to the controller | Thirty seeds of eighteen variants did not end in ten minutes. | It gets one seed of each, as in `scripts/test`. |
+
+## Sixteen others that are left
+
+By reading, each of these rules guards against a wait or against waste. **The reasons are guesses from the code, and were not traced.**
+
+| the rule | the likely reason |
+|---|---|
+| a leader that has stalled is worse than a follower that lags | The followers' disks save the scenario's one write, so it needs no election. No other scenario of `slowness` needs the rule on two seeds. |
+| a stalled leader asks whether it has been deposed | The same. |
+| a stalled leader does not answer a pre-vote with a heartbeat | One of the retried elections wins within the 3 s allowed. No scenario of `slowness` needs it on two seeds. |
+| a split vote is settled by chance | The wait before a retry is random too, and breaks the tie. |
+| no leader is moved for balance while its partition is overloaded and a replica is away | The whole cluster counts as overloaded, which also stops the move. |
+| a probe does not go the way of the last | Refusals rank above it, and already steer probes away. |
+| a coordinator says that a call is pending | A client gives each next node longer, which comes to outlast syncs of 700 ms. |
+| a partition with a short backlog has room when other leaders fill the memory | Credit slows the flood before it fills the memory. |
+| leaders stop proposing once a round is overdue | Credit keeps the disks' queues short enough. |
+| a busy node gives way to the elections that a peer's death brings | The same. Thirty seeds did not end in ten minutes, and three pass without the rule. |
+| small queues pass a backlog in a narrow window | The window that credit leaves is wide enough to meet the 5 s limit. The producer's other scripted tests pass without it too. |
+| small queues pass only a batch that would shut the window | The same. |
+| a rerouted record keeps its place in the line | The same. |
+| pieces beyond the brake's limit lower it too | Without the rule the merge took close to its limit of 10 s, and later changes of timing have put it just under. |
+| no key is dated while two clocks are far apart | Keys age by the steady time, which one wrong clock does not move. Only a cluster below version 3 would need it. |
+| store: an emptied store is looked through until nothing is missing | The look in every twelfth round now asks a sole holder to write its objects again. So the rule only fills the store sooner. |
