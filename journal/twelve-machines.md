@@ -61,3 +61,4 @@ Loops were then about 80% busy, and another node was quarantined 13 s after the 
 5. Is the lost zone mended on real links?
 6. What does the floor program wait on these machines?
 7. How does the whole day go on twelve, with its splits, and how many machines hold it?
+8. The load's machines had nearly full tunnels in those runs. Is the tail theirs?
