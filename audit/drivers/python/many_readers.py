@@ -20,7 +20,7 @@ async def read(client, stream, hashes, keys):
     async with reader:
         async for records in reader:
             for record in records:
-                keys.setdefault(record.key.decode(), []).append(int(record.value))
+                keys.setdefault(record.key.decode(), []).append(int(record.value.split()[0]))
 
 
 async def main(stream, count):
