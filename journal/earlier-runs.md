@@ -120,7 +120,7 @@ tidelog bench workloads/day.toml --json | scripts/summary
 | processor time that the host withheld | | 10, 9, 3 s | 168, 5, 4 s |
 
 All six met their `[expect]`. At this rate the new write path is **no cheaper, and waits about 3 ms longer.** What a node pays for each connection and interval is most of the cost, and has not fallen.
-Its gain is at higher rates, and [on many machines](../docs/sizing.md#the-real-day).
+Its gain is at higher rates, and [on many machines](on-238-machines.md#the-real-day).
 
 Single runs of `7d64241` at higher rates: `day-real-rate.toml` at half its rate waited 47 and 72 ms around reshards, and `day-unpooled.toml` 165 ms.
 `day-triple.toml` **stalled for 103 s**, and `crash-at-peak.toml` for 21 s. [The disk was too slow for the first](bugs/a-lagging-follower-could-not-lead.md), and the second was probably [shared files](shared-files.md#why-it-was-off-for-a-while).

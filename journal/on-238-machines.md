@@ -1,7 +1,7 @@
 # On 238 machines: a longer interval, and the real day met
 
 [The runs on 221 machines](on-many-machines.md) missed most of their aims, and left two things unexplained. We [mended the quarantine and repair](full-clusters.md) on 16 and 18 servers, and then ran everything again.
-[Sizing](../docs/sizing.md#what-was-measured) has the results. All are single runs of `24277a6` on two-core virtual machines, with clocks kept within a millisecond or so.
+[The last section](#what-was-measured) has the results. All are single runs of `24277a6` on two-core virtual machines, with clocks kept within a millisecond or so.
 Those on over 100 nodes had their batch interval set to the 24 ms that `81425c0` then made their default. The six had an interval that could stretch to 24 ms, which has since been removed.
 
 ## The interval
@@ -76,3 +76,56 @@ We kept the logs of the last three, and each quarantined three nodes and let non
 | `stutter.toml`: delivery p99 before, while adapting, and after | 50 ms after | 33, 45 and 33 ms |
 | `thousand-nodes.toml --rate-scale 0.1` | its limits | met. The longest stall was 1.3 s |
 | `day-unpooled.toml`: reshard wait p99 | 50 ms | 44 ms |
+
+## What was measured
+
+There were 238 virtual machines with two cores and 8 GB, about 2 ms apart. Their traffic went through a tunnel on those same cores, which is slower than a real network.
+Processors differ by up to a factor of two, and neighbours took up to half of some. Each figure is one run. No run lost, doubled or reordered a record.
+
+Waits are from sending to delivery, as p50 / p99. *The floor* is [a program that only passes the same packets](../docs/benchmarking.md#the-floor), on the same machines for 6 to 10 s.
+Measure your own with [these commands](../docs/benchmarking.md#on-several-machines).
+
+### The real day
+
+`day.toml --rate-scale 10` is the real 40 to 600 MB/s, and 263 million records. At the peak, a parent's leader was frozen in mid-split, and then lost its power.
+
+| | 500 pools | 50,000 connections, `linger` 200 ms | aim |
+|---|---|---|---|
+| servers, and machines for the load | 162 and 50, with the 25 noisiest left out | any 153 and 84 | 200 servers at most |
+| night | 36 / 61 ms | 85 / 249 ms | |
+| the floor at night | 33 / 58 ms | | |
+| peak | 38 / 86 ms | 141 / **254** ms | within 100 ms of the `linger` |
+| the floor at the peak | 34 / 66 ms | 147 / 285 ms | |
+| reshard wait p99 | **93 ms** | 283 ms | under 100 ms with pools, and 50 is the goal |
+| the longest stall, at the fault | 1.0 s | 1.3 s | 2 s |
+| the longest wait of any record | 1.5 s | 2.0 s | |
+| the median server at the peak | 52% busy | 61% busy | |
+
+All that was offered was saved. **The goal of 50 ms is missed,** and on these machines it is under the floor.
+
+### The highest rate at a p99 of 100 ms
+
+`scale-out.toml`, with eight pools and 20 readers for each server. The rate rose in steps of 15,000 for each of six, and of 5,000 for each of 96, so a figure may be that much too low.
+
+| servers | records/s for each | its p99 | the next step | the floor's p99 |
+|---|---|---|---|---|
+| any 6, four sets side by side | **60,000, 75,000, 90,000, 90,000** | 60 to 96 ms | 128 to 496 ms | 41 to 57 ms at 90,000 |
+| any 96 | **30,000** | 82 ms | 105 ms | 61 ms at 35,000 |
+| the same, with `--batch-interval 24ms` | 35,000 | 85 ms | 156 ms | |
+
+We wanted 96 to carry 70% as much for each machine as six do. **That is missed:** it is 33 to 50%, or 39 to 58% with the longer interval.
+
+### Losing a zone
+
+`lost-zone-at-peak.toml`. A third of the servers were cut off for good.
+
+| servers | records/s | before | the 25 s around the loss | the 30 s after, while files are copied | the longest stall |
+|---|---|---|---|---|---|
+| 132 | 3,000,000 | 34 / 60 ms | 40 / 1,221 ms | 45 / 132 ms | 2.5 s |
+| 180 | 3,000,000 | 37 / 74 ms | 40 / 963 ms | 40 / 90 ms | 1.3 s |
+| 213, and 25 machines for the load | 1,200,000 | 38 / 66 ms | 40 / 782 ms | 39 / 71 ms | 1.1 s |
+| 1,000 nodes, five to a machine | 300,000 | 58 / 132 ms | 139 ms / **5.2 s** | 350 ms / **6.5 s** | **22 s** |
+
+In each, every partition rolled away from the lost zone. We could not pay for more than 238 machines.
+
+**The 1,000 nodes missed the limit of 5 s.** Their machines were 81% busy before the loss, and then each node dialled hundreds of others to find out which were left.

@@ -62,3 +62,40 @@ Loops were then about 80% busy, and another node was quarantined 13 s after the 
 6. What does the floor program wait on these machines?
 7. How does the whole day go on twelve, with its splits, and how many machines hold it?
 8. The load's machines had nearly full tunnels in those runs. Is the tail theirs?
+
+All these runs had two nodes on each machine, no link-time optimisation, and no errors. Each is one run, of `0d0b36d0` unless it says otherwise.
+
+### The floor
+
+With clocks set, 24 servers on twelve machines and 300,000 records a second, the floor's p50 was 32 to 36 ms. Its p99 was 75 to 83 ms at five of the load's machines, and 239 to 342 at the other three.
+tidelog had 46 / 81 at that rate on other such machines, so the tail at a tenth of the rate is largely theirs. They differ much: on a later set, the day's night had a p99 of 39 ms.
+
+The floor compresses nothing, and delivered a fiftieth of 3 million a second. Its run at 1.5 million delivered nothing at all, which we did not trace. So there is no floor for the peak.
+
+### The whole day
+
+| servers | machines for the load | saved at the peak | the peak's p50 / p99 | reshard wait p99 | longest stall |
+|---|---|---|---|---|---|
+| 12 | 8 | 2,510,000 | 4.2 / 18 s | 14 s | 23 s |
+| 24 | 8 | 2,940,000 | 78 ms / 23 s | 19 s | 27 s |
+| 24 | 16 | 3,000,000 | 45 / 119 ms | 109 ms | 0.56 s |
+| 12 | 16 | 2,730,000 | 4.2 / 18 s | 12 s | 22 s |
+
+**We had watched the wrong machines.** With eight for the load, their tunnels' threads were up to 95% busy, while the machines as a whole were half idle. The same 48 workers on sixteen machines took the tail away.
+The earlier runs at 3 million had eight, so part of their tail may be that too.
+
+Twelve fall behind either way. Each sent 207 to 266 MB/s, with loops 70 to 76% busy and half of its cores idle. Such a machine's link gives out at 230 to 365 MB/s, so we take the links for the limit.
+Twelve would need fewer bytes: a machine sends about four for each that it saves.
+
+### The lost zone
+
+| build | servers, and load | rate | p99 around the cut | p99 of the 10 s after | saved in those | longest stall |
+|---|---|---|---|---|---|---|
+| `e436fcc2` | 12 and 8 | 1,500,000 | 0.97 s | 5.6 s | 1,250,000 | 11 s |
+| `0d0b36d0` | 12 and 8 | 1,500,000 | 3.7 s | 5.6 s | 1,410,000 | 9.4 s |
+| `0d0b36d0` | 12 and 16 | 1,500,000 | 1.7 s | 4.5 s | 1,490,000 | 14 s |
+| `0d0b36d0` | 24 and 16 | 3,000,000 | 0.54 s | 0.23 s | 3,000,000 | 0.64 s |
+
+**[The fixes](bugs/a-lost-zone-filled-one-loop.md) did not mend twelve machines.** In the second run nobody was quarantined, so that was not the whole cause.
+The last run has the same rate for each machine, and passes. So it is not the rate alone: its nodes each have half as many partitions, pools and readers.
+We suspect that one loop is still full, and keeps its leads. Sampling every loop through the loss would show that, and is the next thing to do.
