@@ -634,7 +634,7 @@ It covers every test, checker rule, audit script and mutant that lost or changed
 
 ## Transactions and compaction in the search
 
-No second reader has checked these yet.
+[The next section](#the-last-changes-before-release-03) has a second reader's verdicts.
 
 | test | change |
 |---|---|
@@ -644,3 +644,37 @@ No second reader has checked these yet.
 | `check_last_copies` | Wider: an old object of a partition that has been compacted may be gone. Scans judge its records |
 | `check/lineage.rs` | It remembers how a compacted partition's log ended, which a page of the map does not |
 | `start_backup_beside` | Wider: a copy that is started with `--restored` counts as a declared backup, so it is a cause for a jump. Seed 1030 gave its original that flag after the backup was taken |
+
+## The last changes before release 0.3
+
+A model that wrote none of them read every test that lost or changed a line from 96e490c5 to LASTCOMMIT, and those of ab5024e7 and e4a550c4. No old test's seed has changed, and no audit scenario or workload has.
+
+These are weaker:
+
+| test | verdict |
+|---|---|
+| `check_last_copies` | **Weaker.** Once either cluster has compacted a partition, it may have no object at all. A check as strict would demand one of some generation. Scans still judge the records, but may get them from nodes. Other topics are checked as before |
+| Two tests of narrow disks in `goodput.rs`, which were deleted | **Fewer seeds.** The known issue of a thousand gateways looked for a wait over 2 s in 20 seeds, and the test that now denies it plays 3. Ten gateways' limit of 2 s has likewise gone from the usual seeds to 3. The two tests that stay are stricter: 2 s, where they had 5 |
+| The simulator's handshakes, in `world/receiving.rs` | **A milder fault, and a truer one.** A starved node now begins only a few in a turn, newest first, as the real one does. So `readers_that_dial_and_catch_up…` meets 5 s because the model changed. Its known issue for the median stays |
+| `start_backup_beside` | **Slightly wider, and rightly.** A jump is excused only for a copy that really has `--restored` |
+| The compacted topic's scanners | **Slightly wider.** They may stop at a missing object or page beside a restored cluster, and at damage once every copy is ruined. The vans' readers have the same excuses |
+| The mutant "a pool that is cut still gets a little in each round trip" | Replaced by one for the new rule. Its old test stays, but no longer has that mutant |
+
+The rest are as strict, or stricter:
+
+| test | verdict |
+|---|---|
+| `damage_tables` in `slot_jumps.rs` | As strict. It takes the last run of the marker's bytes, not the first. Both tests still wait until `status` asks for a forced seal, so damage that missed the table would fail them |
+| The long keys in `library.rs` and `test_aio.py` | As strict. 65,537 bytes is the first size over the new limit, where 2,000 was far over the old. Neither record has a `key_seq`. `test_key_seq.py` covers those keys' 1,024 bytes |
+| `read_frame` in the sockets' tests, and `Connection::receive` | As strict on the answer. They pass over `Busy`, which no test there asks about. But each such frame renews the read's timeout, so a node that said only that would hang the test |
+| The Python tests that use `led_partitions` or `leader_of` | As strict. They wait for a leader before the fault, and demand the same after it |
+| `check/compaction.rs`, and its writer | Stricter for the old scenarios: native offsets must stay, each key's latest value is owed, and each write must be answered. Every excuse for a loss needs `outlasts_losses`, which no old scenario sets |
+| `a_restore_has_every_latest_record…` | Stricter. The old cluster's readers are no longer paused |
+| `a_forced_seal_stops_every_reader…` | Stricter. Readers must be refused, and may be only if the map calls the topic torn |
+| `check/lineage.rs` | As strict, but for a compacted partition in a page of the map, whose ending there is no longer compared |
+| Three known issues in `throttled.rs`, `key_tables.rs` and `goodput.rs` | Stricter. Each is now a plain test, with the same load and limit |
+| `starving.rs`, `trips.rs`, `copying.rs`, `failover.rs`, `random/` | As strict. Old cases moved into helpers with their numbers, and new ones were added |
+| The search by time, and the dashboard's groups | Stricter: fewer records may be read, and one more column is checked |
+| `pool/flow.rs`, `batching/tests.rs`, `closed_loop/sizing.rs` | As strict. They demand the new constants' exact results |
+| The benchmark's `stalls.rs` | The same result. Its silences get shorter in order, so the longest is among the first two |
+| `tests/golden/`, the audit's two lists, the comparison with Kafka | Only new forms, node-to-node messages, words and links |
