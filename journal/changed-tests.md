@@ -647,14 +647,14 @@ It covers every test, checker rule, audit script and mutant that lost or changed
 
 ## The last changes before release 0.3
 
-A model that wrote none of them read every test that lost or changed a line from 96e490c5 to LASTCOMMIT, and those of ab5024e7 and e4a550c4. No old test's seed has changed, and no audit scenario or workload has.
+A model that wrote none of them read every test that lost or changed a line from 96e490c5 to 2cb70204, and those of ab5024e7 and e4a550c4. No old test's seed has changed, and no audit scenario or workload has.
 
 These are weaker:
 
 | test | verdict |
 |---|---|
 | `check_last_copies` | **Weaker.** Once either cluster has compacted a partition, it may have no object at all. A check as strict would demand one of some generation. Scans still judge the records, but may get them from nodes. Other topics are checked as before |
-| Two tests of narrow disks in `goodput.rs`, which were deleted | **Fewer seeds.** The known issue of a thousand gateways looked for a wait over 2 s in 20 seeds, and the test that now denies it plays 3. Ten gateways' limit of 2 s has likewise gone from the usual seeds to 3. The two tests that stay are stricter: 2 s, where they had 5 |
+| The known issue of a thousand gateways on narrow disks, in `goodput.rs`, which was deleted | **Fewer seeds.** It looked for a wait over 2 s in 20 seeds, and the test that now denies it plays 3. That test itself is stricter: 2 s, where it had 5 |
 | The simulator's handshakes, in `world/receiving.rs` | **A milder fault, and a truer one.** A starved node now begins only a few in a turn, newest first, as the real one does. So `readers_that_dial_and_catch_up…` meets 5 s because the model changed. Its known issue for the median stays |
 | `start_backup_beside` | **Slightly wider, and rightly.** A jump is excused only for a copy that really has `--restored` |
 | The compacted topic's scanners | **Slightly wider.** They may stop at a missing object or page beside a restored cluster, and at damage once every copy is ruined. The vans' readers have the same excuses |
@@ -673,7 +673,10 @@ The rest are as strict, or stricter:
 | `a_forced_seal_stops_every_reader…` | Stricter. Readers must be refused, and may be only if the map calls the topic torn |
 | `check/lineage.rs` | As strict, but for a compacted partition in a page of the map, whose ending there is no longer compared |
 | Three known issues in `throttled.rs`, `key_tables.rs` and `goodput.rs` | Stricter. Each is now a plain test, with the same load and limit |
-| `starving.rs`, `trips.rs`, `copying.rs`, `failover.rs`, `random/` | As strict. Old cases moved into helpers with their numbers, and new ones were added |
+| The deleted test of ten gateways on narrow disks | Stricter. Its twin now has its limit of 2 s, on three seeds for its one |
+| The audit's `many_readers.py` | As strict. It reads the number before a value's padding, as the other readers do. Without that it could not pass |
+| The mutants that name other tests since 3d558733 | As strict. Their changes to the code are the same, and their old tests stay |
+| `starving.rs`, `trips.rs`, `copying.rs`, `failover.rs`, `lost_zone.rs`, `lost_holders.rs`, `membership.rs`, `random/` | As strict. Old cases moved into helpers with their numbers, and new ones were added |
 | The search by time, and the dashboard's groups | Stricter: fewer records may be read, and one more column is checked |
 | `pool/flow.rs`, `batching/tests.rs`, `closed_loop/sizing.rs` | As strict. They demand the new constants' exact results |
 | The benchmark's `stalls.rs` | The same result. Its silences get shorter in order, so the longest is among the first two |

@@ -6,6 +6,8 @@ Each run before f03cd7d had nine or ten scenarios at once on eight cores, which 
 
 ## Where each promise stands
 
+[Release 0.3's check](#release-03-the-whole-audit-seed-688421) is the latest. The rest of this section is from before that release's work, which has mended many of these.
+
 A promise is broken if any [known issue](../docs/known-issues.md), or [exception](../audit/CHECKLIST.md#exceptions-that-the-documents-claim) (X), takes something from it, though its scenarios pass. So is one that a run has seen broken, with no fix since.
 The verdicts of older runs below counted only what their scenarios saw. These are for c441165d, with the known issues as of de31289f. They rest on the whole audit at a3dea9c8 (seed 4401), and again at c441165d (seed 4402), on [a record of three APIs](#c441165d-a-record-of-three-apis), and on testers' runs at a3dea9c8, 9db341d3 and c441165d. Three later commits change when a voter forgets its logs, or undo a fix for librdkafka before 2.1, and one changes how a reader looks for a second jump. The audit has not been repeated on those.
 
@@ -92,6 +94,62 @@ A promise becomes held when no known issue or exception takes from it. The table
 | 136 | a member's id that was learnt below version 3 |
 | 151 | a damaged object of the right size is not listed |
 | 155 | a node whose seeds lead to no cluster honours a revoked `admin.toml` |
+
+## Release 0.3: the whole audit, seed 688421
+
+All 251 scenarios were played once, by a model that wrote none of the system: 117 on 846d90f3, and the other 134 on 0d0b36d0, which has three more fixes. Both were release builds without LTO, with their folders on tmpfs.
+They shared 32 cores with builds and other tests, and saved 14.9 million records through 12,053 reshards. **231 passed, and 20 failed.**
+**No run showed a saved record lost, a native or idempotent one doubled or reordered, or an aborted one read,** but for what scenarios bring about or allow.
+
+These verdicts count only what the runs saw. [The known issues](../docs/known-issues.md) and [limits](../docs/limits.md) still take from promises that held here.
+
+| promise | verdict |
+|---|---|
+| P1, P2, P3, P5, P7, P8, S1, S2 | held |
+| P4 | Its refusals and reshards held. **Its 5 s were broken** on starved cores (12, 48, 83) |
+| P6 | Held for native and idempotent producers. **Broken** on starved cores for Kafka's producers without an id, whose records a planned stop doubled (104) |
+| S3 | held, once the audit's driver was mended |
+| 71, a merge only after its delay | **broken,** by a bug that is new to the known issues |
+| 120, each Kafka ack has an offset | **broken,** as the limits admit |
+| 18's deadline, and 29's checkpoint each second | **broken** on starved cores |
+| 146, 147, 152, and 119's 50 ms | not checked. Nor is much of 74, 88 and 93 |
+| the checklist's other lines | held, as far as the audit checks them |
+
+| failed | load average | what was seen, and why |
+|---|---|---|
+| Twelve named `kafka-`: `reshards-alone`, `hung-disks`, `reset-connections`, `reset-connections-as-advised`, `stale-requests`, `kills-and-pauses`, `cuts`, `stuck-partitions`, `old-and-empty-disks`, `old-disk-and-laggard`, `planned-stops`, `storm` | 571 | Writes waited 5.2 to 21.8 s. The checker had started thirteen of these heavy scenarios at once, on a machine that was already full |
+| `kafka-cuts`, also | 571 | A node that was cut off closed its Kafka port 2 to 4 s after the cut, and once opened it again for a second. be1623e0 mends the opening |
+| `kafka-planned-stops`, also | 571 | 214 records of producers without an id were stored twice. It is the first known issue |
+| `kafka-stuck-partitions`, `kafka-storm` and `kafka-reset-connections-as-advised`, also | 571 | 961, 47 and 1 acks had no offset |
+| `merges-wait` | 127 | **The product, and not the load.** A new stream with a merge delay of 20 s merged one pair after 16 s. The rule for cold neighbours waits for the delay less 4 s from a partition's first report, and does not add the 8 s of warming up. It takes a pair with under half of an average partition's load, so most runs miss it. cec5bfce has the same rule |
+| `blocking-under-fire`, `delayed-syncs-large` | 249, 127 | 1 and 87 answers came after their deadline, in up to 1.9 s. In the second the harness was itself 0.65 s late. Neither was traced |
+| `every-api-power-losses`, `crowd-in-a-storm` | 249, 244 | In each, one reader had no checkpoint for 1.5 s, while the harness was 0.4 to 0.7 s late. It is a known issue |
+| `blocking-dying-members`, `asyncio-dying-members` | 224, 247 | The harness. Members took seconds to start, and the script picked one before its group had any. That race is still there |
+| `deep-lineage` | 133 | The harness. Its driver could not parse values since 25e12a49 padded them. 836b92c0 mends that |
+
+The twelve Kafka scenarios, and the three whose harness had failed, were each played once more on 0d0b36d0, with the same seed, at load averages under 47.
+No write waited over 2.1 s, and nothing was doubled. Only `kafka-stuck-partitions` failed, with 2,642 acks without an offset. Both the code and the load differed, so the first failures stand.
+
+The features had 21 more runs in the audit's harness, which are not in the repository. Eleven were on those two builds, and passed. All had reshards and kills, and most had some of pauses, cuts, losses of power, and old, empty or damaged disks.
+The figures are for the eleven.
+
+| feature | verdict | how it was checked |
+|---|---|---|
+| `key_seq` through Kafka | held | Three gateways relayed the same 90,555 readings, and got 225,352 acks. Numbers passed 2³¹, 2³² and 2⁶³ |
+| transactions | held | 692 commits and 357 aborts of Java, librdkafka and franz-go, with frozen producers and lost answers. Readers of one key and by record time agreed with the rest. After a salvage, native reads failed until the tear was accepted, and were then whole |
+| compaction, and `DeleteRecords` | held | Against an uncompacted twin topic, and through 43 deletions |
+| `group skip` | held | 483 skips for native groups, which then got every other record and none of those. Of 182 for a Kafka group, 100 moved its commit by just that record, and 82 failed, as those of any but the first uncommitted record must |
+| reading by key or time, and Kafka's seeks by time | held | 660 reads and 4,793 seeks, with mixed partitioners, from files and objects. The reads were repeated after a restore |
+| quotas | held | A quota of 200 kB/s at each of three nodes gave 121 to 292 kB/s in all, natively and through Kafka, and dropped nothing. A revoked credential's open Kafka connections neither wrote nor read |
+| export, and HTTP | held | Each record was exported once through 225 stops and kills. Each of 8,956 HTTP answers was true |
+| zones | held | Nodes were in three zones, and most native clients in a random one. The audit's lost and cut zones passed too |
+| upgrading | held | Folders, stores and salvages of 0aab3ce, bfbccf96, cec5bfce and 96e490c5 opened whole on 846d90f3, in 16 further runs. So did an upgrade from cec5bfce under load, with crashes |
+
+Of the ten on earlier commits, one failed, at a load average of 103: the script compared one key's reader with another key's records. Its kept record was right when judged again. Another proved nothing of `group skip`, which its build lacked.
+
+Reading the riskiest changes since 96e490c5 found no loss or wrong answer. [The changed tests](changed-tests.md#the-last-changes-before-release-03) have their own verdicts.
+
+**Not checked:** the workloads, equal shares under flow control, which replica served a reader, transactions through a forced seal, rescued generations, Streams and Flink, real disks and real S3.
 
 ## 509322da to 19d3b872: the stencil codec, key tables, failover, transactions and compaction
 
