@@ -681,3 +681,4 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Five more known issues that had no test](bugs/five-more-waits-that-had-no-test.md)
   - [The seal that follows copied folders kept too little, or assumed too much](bugs/a-move-was-taken-for-a-loss.md)
   - [Three tests that failed on busy machines](bugs/three-tests-that-failed-on-busy-machines.md)
+  - [A second backup's partition went on without a jump](bugs/a-second-backup-went-on-without-a-jump.md)

@@ -1,0 +1,14 @@
+# A second backup's partition went on without a jump
+
+**Found by** `a_reader_that_had_gone_on_into_a_split_is_refused_only_if_it_would_skip`, which failed once with "the stream ends at 17". With a check of the offsets added, it failed within 54 runs.
+
+**Cause.** A machine remembers how far each log had gone, and passes that on until the loss is made good. The cluster went back to a backup from before a split, went on, and within a second went back to one from after it.
+The machines still remembered a child's end from before the first loss. The second backup reached that end, so the child passed for whole, and its offsets did not jump.
+
+No offset was used twice, since the history in between had jumped. But a reader from that history was refused where it should have gone on.
+
+**Fix.** A lost end is passed on only for a log that the folder has. That was the rule already for a log that had been removed. `a_lost_end_is_passed_on_only_for_a_log_that_the_folder_has` tests it.
+
+**Cost.** If a folder loses a whole log, and is cut short again before it has that back, nothing is known of that log's end. Its partition can then need an operator, if most of its replicas are so.
+
+**Wrong guess.** We first thought that `node give-up` had returned before the seals were done.
