@@ -25,7 +25,7 @@ The generator's cores, with its readers and its checker, in three alternating ru
 
 That is 1.2 to 1.3 µs more for each record. About two fifths of it is the application's own `FuturesUnordered`. The rest is a channel for each record, and the count that `flush` needs.
 
-On 32 cores at 900,000 a second it was 1.5 µs, and [the waits were within 2 ms of the pool's](../docs/performance.md#producersend).
+On 32 cores at 900,000 a second it was 1.5 µs, and [the waits were within 2 ms of the pool's](earlier-runs.md#producersend).
 
 With many producers the count for `flush` was 8% of the profile, so we moved it out of its map. The extra cost went from 0.42, 0.50 and 0.40 of a core to 0.43, 0.35 and 0.41, which three runs cannot tell from noise.
 We did not replace the channel, which is 4%.

@@ -31,7 +31,7 @@ which gathers little from a client that sends 20 records a second.
 
 ## The result
 
-In [three alternating runs](../docs/performance.md#beside-kafka-and-nats) of `f48a677`, tidelog carried 7.9 times Kafka's rate at 16 partitions, which **misses** the 12, and 21 times at 256.
+In [three alternating runs](earlier-runs.md#beside-kafka-and-nats) of `f48a677`, tidelog carried 7.9 times Kafka's rate at 16 partitions, which **misses** the 12, and 21 times at 256.
 Kafka's 8,100 to 10,700 at 256 is below the 12,600 to 15,000 of the earlier measurement, which was on another machine and with other settings. Against those, the ratio would be 13 to 15.
 Twelve times at 16 partitions needs 454,000 a second. At 424,000, delivery p99 was 73 and 86 ms.
 

@@ -3,6 +3,169 @@
 The figures of earlier commits, newest first, each on an otherwise idle virtual machine with 32 cores unless said otherwise. The host was not the same one
 each time, so compare only within a table. [Performance](../docs/performance.md) has the present figures.
 
+## Before release 0.3
+
+Of these, only `real-peak`, `consumer-crashes` and the comparison with Kafka have [later runs](timing-release-0.3.md). `triple` is of 898a1b5, and `consumer-crashes` of f48a677.
+The other single runs of workloads are of 6a6eedd.
+
+### Realistic readings, and bytes across zones
+
+`real-peak` offers 3 million of the vans' JSON readings a second to twelve nodes in three zones, with splits. The table is of an earlier build, d10f0b4a. It ran in turn with 0e689630, which compresses nothing, and whose clients know no zone.
+
+```sh
+tidelog bench workloads/real-peak.toml --disk-ceiling
+```
+
+|  | real-peak | real-peak × 0.67 | real-peak × 0.5 | real-peak, uncompressed |
+| --- | --- | --- | --- | --- |
+| records saved a second, at the peak | 1,695,000 / 1,631,000 / 1,932,000 | 1,914,000 / 1,839,000 / 1,893,000 | 1,483,000 / 1,487,000 / 1,494,000 | 935,000 / 1,054,000 / 1,093,000 |
+| reshard wait p99, ms | 8,585 / 9,110 / 7,176 | 1,466 / 2,982 / 1,950 | 975 / 1,352 / 1,425 | 23,724 / 18,088 / 25,952 |
+| delivery p99 in the worst phase, ms | 9,568 / 9,437 / 7,373 | 1,425 / 3,129 / 1,991 | 655 / 913 / 979 | 49,283 / 42,467 / 52,167 |
+| records a server CPU-second | 116,200 / 113,100 / 126,600 | 118,100 / 114,400 / 117,800 | 89,900 / 90,600 / 91,400 | 70,800 / 80,100 / 77,900 |
+| server cores at the peak | 13.1 / 13.0 / 13.3 | 13.3 / 13.2 / 13.3 | 13.6 / 13.8 / 13.9 | 8.7 / 8.2 / 8.3 |
+| generator cores at the peak | 14.8 / 15.2 / 15.5 | 14.0 / 14.9 / 14.6 | 12.3 / 12.7 / 13.1 | 13.1 / 12.4 / 12.2 |
+| bytes written to disk for each saved | 1.2 / 1.2 / 1.2 | 1.2 / 1.2 / 1.2 | 1.3 / 1.3 / 1.3 | 4.2 / 4.2 / 4.3 |
+| bytes across zones for each saved | 1.0 / 1.0 / 1.0 | 1.0 / 1.0 / 1.0 | 1.1 / 1.1 / 1.1 | 6.1 / 6.1 / 6.3 |
+| records lost, doubled or reordered | 0 / 0 / 0 | 0 / 0 / 0 | 0 / 0 / 0 | 0 / 0 / 0 |
+| met its limits | **no** / **no** / **no** | **no** / **no** / **no** | **no** / **no** / **no** | **no** / **no** / **no** |
+
+The bytes are within their limits of 1.4 on disk and 1.2 across zones. **That build misses the rate, and the waits even at half the rate.** The nodes and the generator take 26 to 29 of the 32 cores.
+
+[Later builds](sharing-a-turn.md#before-and-after) **miss both too,** and have no undisturbed run of the whole workload. With the peak cut to 4 s, they saved 2.6 million a second, and had a delivery p99 of 52 to 59 ms at half the rate.
+In whole runs, from each of which the host withheld 35 to 154 CPU-seconds, they saved 1.7 to 2.1 million, and had a p99 of 0.8 to 5.8 s at half the rate.
+
+### Higher rates
+
+Except where they name a commit, this section and the five after it are of builds that stored records uncompressed, and mostly twice.
+The aim was the real 3 million records a second on this one machine. That is **missed on its disk**, where half of it holds.
+
+```sh
+tidelog bench workloads/day-real-rate.toml --rate-scale 0.5    # small records: 3 million a second at a scale of 1
+tidelog bench workloads/day-triple.toml                        # full-size records: 180 MB/s
+tidelog bench workloads/day-unpooled.toml                      # the day, with 50,000 connections
+```
+
+These are single runs. `triple` and `real rate, in memory` end after the peak. The latter has the nodes' folders in memory, where a sync costs nothing.
+
+|  | real rate × 0.5 | real rate × 0.6 | real rate, in memory | triple | unpooled |
+| --- | --- | --- | --- | --- | --- |
+| records saved a second, at the peak | 1,500,000 | 1,800,000 | 3,000,000 | 804,000 | 300,000 |
+| reshard wait p99, ms | 38 | 176 | 37 | 3,342 | 44 |
+| delivery p99 in the worst phase, ms | 39 | 184 | 36 | 3,588 | 41 |
+| ack p99 in the worst phase, ms | 44 | 188 | 41 | 3,654 | 48 |
+| records a server CPU-second | 118,800 | 135,100 | 204,000 | 72,800 | 23,000 |
+| server cores at the peak | 8.6 | 8.3 | 11.2 | 8.9 | 10.2 |
+| generator cores at the peak | 8.5 | 8.1 | 11.3 | 8.8 | 12.5 |
+| bytes written to disk for each saved | 4.8 | 4.8 | 0.0 | 3.9 | 5.9 |
+| largest node, MB | 239 | 247 | 210 | 390 | 231 |
+| met its limits | yes | **no** | yes | **no** | yes |
+
+**The disk is the limit.** Without it the whole rate holds, on 22 of the 32 cores. Three copies of that rate are about 750 MB/s, and of `day-triple.toml` 700. That day had a p99 of 44 ms up to its peak, and fell behind
+as the disk dropped from 705 to 350 MB/s. We have not had a disk that takes so much for long.
+
+### Crashes at twice the rate
+
+In `consumer-crashes.toml` each of 400 consumers dies about once a minute.
+
+|  | crash-at-peak × 2 | consumer-crashes |
+| --- | --- | --- |
+| records saved a second, at the peak | 576,000 | 80,000 |
+| writes resumed within, ms | 48,200 | none |
+| delivery p99 in the worst phase, ms | 34,603 | 77 |
+| bytes written to disk for each saved | 4.2 | 7.6 |
+| met its limits | **no** | yes |
+
+At twice the rate the disk falls behind, and some ranges then **wait far longer than others.** No rate in between has been tried. That was before the disks were [paced](bugs/votes-queued-behind-records.md).
+
+### A day on machines that come and go
+
+`workloads/day-elastic.toml` is the same day over ten minutes. The benchmark starts and stops nodes by [`tidelog_wanted_nodes`](../docs/deploying.md#following-the-load), from three to
+nine and back. One run, with the object store on the same disk as all the nodes.
+
+| | aim | |
+|---|---|---|
+| errors | none | none |
+| node-seconds, against nine nodes all day | 70% | 62% |
+| a new node has its share of writes | 30 s | 7.9 s |
+| a node is drained, stopped and removed | 30 s | 23.1 s |
+| delivery p99 in the worst phase | 50 ms | 42 ms |
+| reshard wait p99 | 50 ms | 43 ms |
+| the longest stall | 1 s | 108 ms |
+
+On a third of `day.toml`, archiving took 3 to 20% more CPU in nine pairs of runs on noisy machines, with a median of 8%. The aim is at most 15%.
+
+[The journal](following-the-load.md#the-ten-minute-day) has more.
+
+### Reading from the object store
+
+These are single runs on an idle 32-core machine. [The journal](object-store/reading.md) has more.
+
+| | aim | |
+|---|---|---|
+| `deep-history-archived.toml`: the 1,995 narrow readers, and the five wide ones, are done after | 90 s | 8.9 s and 24 s |
+| live delivery p99 meanwhile, with a node slowed by 500 ms | 50 ms | 46 ms |
+| one reader of every key, from SeaweedFS, as in `scripts/replay 10000000`: three runs | half of plain GETs | 1,481 to 1,531 MB/s, or **42%, a miss** |
+| the same on eight cores, six runs | | 1,497 to 1,600 MB/s, or 51% |
+| one key of 100,000, out of 2.2 GB | | 17 GETs of 262 KB |
+
+### Beside Kafka and NATS
+
+Three nodes on two cores each, three replicas, 200-byte values. tidelog has its default settings, and syncs every write. Kafka 4.4.0 is warmed up, has
+[the best of eight settings](beside-kafka.md#kafkas-settings), and syncs none. These are three alternating runs, and [`peers/`](../peers/README.md) has the method.
+
+```sh
+peers/setup && TRIAL_SECONDS=6 peers/compare fleet-16 fleet-256 bulk-16
+TRIAL_SECONDS=6 peers/suite tidelog-kafka fleet-256
+```
+
+**Fleet:** 2,000 clients that do not linger. Each figure is the most records a second that kept delivery p99 under 50 ms.
+
+| | Kafka | tidelog | ratio of medians | aim |
+|---|---|---|---|---|
+| 16 partitions | 40,000 / 37,800 / 33,800 | 328,000 / 300,000 / 300,000 | **7.9, a miss** | 12 |
+| delivery p99 at that rate, ms | 46 / 38 / 33 | 46 / 39 / 49 | | |
+| ack p99 at that rate, ms | 38 / 30 / 26 | 64 / 53 / 65 | | |
+| 256 partitions | 7,700 / 10,700 / 7,300 | 154,000 / 184,000 / 161,000 | 21 | 20 |
+| delivery p99 at that rate, ms | 45 / 48 / 42 | 47 / 38 / 34 | | |
+| ack p99 at that rate, ms | 35 / 38 / 33 | 63 / 50 / 44 | | |
+| 256, with Kafka's clients and [tidelog's listener](../docs/kafka.md), in an earlier set | 10,700 / 8,100 / 9,100 | 47,300 / 47,300 / 47,300 | 5.2 | |
+
+At 256 partitions the aim is met narrowly: the second pair alone gives 17. tidelog acknowledges later than it delivers, so a search by acks would find less. [What limits it](beside-kafka.md#what-limits-tidelog) is in the journal.
+The listener's topic has 256 slots, over six or more partitions that scale by themselves. Its figure may be low. Each search missed in its first trial, at 50,000, and held just below that with a p99 of 20 to 30 ms.
+
+**Bulk:** 8 batching producers and 16 partitions, offered more than they could send.
+
+```sh
+tidelog bench workloads/bulk-16.toml --pin 2 --rate-scale 5.6 --set 'phase.*.seconds=4' --disk-ceiling
+```
+
+| | MB/s |
+|---|---|
+| Kafka, into the page cache: the best of three each time | 602 / 702 / 676 |
+| tidelog | 364 / 375 / 349 |
+| what the disk allowed for three synced copies, just before | 1,354 / 715 / 864 |
+
+That is 0.54 times Kafka, and **27 to 52% of what the disk allows, where we aimed for 85%.** [The node's loop is the other limit.](huge-pages-for-the-disk.md#where-it-stands) All of these are bursts of a few seconds.
+
+NATS JetStream 2.15.3 was measured [earlier](first-version.md#beside-kafka-and-nats), by acks: 20,000 and 6,000 records a second, and 27 MB/s.
+**More cores** help a fleet when they are used for [more nodes](cores.md).
+
+### `Producer::send`
+
+The other figures come through `ProducerPool`. These are three alternating runs of an earlier build, with 50,000 producers at 900,000 records a second.
+
+```sh
+tidelog bench workloads/peak.toml --rate-scale 0.3 --set 'phase.*.seconds=4' --set 'event.*.count=1' --set fleet.api=producer
+```
+
+| | the pool | `Producer::send`, with a future for each record |
+|---|---|---|
+| delivery p99, ms | 34 / 36 / 36 | 36 / 36 / 38 |
+| ack p99, ms | 38 / 39 / 40 | 39 / 40 / 42 |
+| generator cores, with its readers | 8.5 / 8.7 / 8.9 | 10.0 / 10.0 / 10.2 |
+
+So [a future costs](a-future-for-each-record.md) about 1.5 µs of the client's CPU, and about 1 ms of waiting.
+
 ## Before blocks were packed
 
 These are of 0e689630.

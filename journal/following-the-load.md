@@ -44,7 +44,7 @@ Two fifths of this day are night, at a fifteenth of the peak. A trial of 135 s o
 | 382 to 395, 438 to 452 | three nodes drain, each time | 111 and 81 ms |
 
 So the miss was not the drains'. It was [bursts of uploads, and of deletions](object-store/sharing-the-disk.md). With both spread out, we ran it once more.
-[Performance](../docs/performance.md#a-day-on-machines-that-come-and-go) has the table.
+[Earlier runs](earlier-runs.md#a-day-on-machines-that-come-and-go) has the table.
 
 | | `ec38436` | `ea90126` |
 |---|---|---|

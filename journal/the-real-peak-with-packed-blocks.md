@@ -1,6 +1,6 @@
 # The real peak with packed blocks
 
-[Performance](../docs/performance.md#realistic-readings-and-bytes-across-zones) has the runs. The bytes met their limits, the rate rose from 1.0 to about 1.8 million a second, and the waits are still seconds.
+[Earlier runs](earlier-runs.md#realistic-readings-and-bytes-across-zones) has the runs. The bytes met their limits, the rate rose from 1.0 to about 1.8 million a second, and the waits are still seconds.
 
 ## Why it misses
 
