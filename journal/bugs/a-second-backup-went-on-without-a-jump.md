@@ -7,8 +7,8 @@ The machines still remembered a child's end from before the first loss. The seco
 
 No offset was used twice, since the history in between had jumped. But a reader from that history was refused where it should have gone on.
 
-**Fix.** A lost end is passed on only for a log that the folder has. That was the rule already for a log that had been removed. `a_lost_end_is_passed_on_only_for_a_log_that_the_folder_has` tests it.
+**Fix.** Once an operator has accepted the loss, an end is passed on only for a log that the folder has. No test forces the race, so the one above shows it only when run many times.
 
-**Cost.** If a folder loses a whole log, and is cut short again before it has that back, nothing is known of that log's end. Its partition can then need an operator, if most of its replicas are so.
+**Tried first.** Never passing on the end of a log that the folder lacks also cured it, in 330 runs. But `two_folders_from_before_a_split_catch_up_though_they_restart_first` then failed: those folders need that end to catch up without an operator.
 
 **Wrong guess.** We first thought that `node give-up` had returned before the seals were done.

@@ -106,7 +106,7 @@ impl Suspicion {
             suspicion.accepted = noted.chain(accepted).collect();
             store.set_note(ACCEPTED_NOTE, codec::encode(&suspicion.accepted).into());
         }
-        store.set_unmended_loss(suspicion.lost_ends());
+        suspicion.pass_on_lost_ends(store);
         if config.suspect_disk || has_moved {
             suspicion.demote_all(store);
         } else if store.was_damaged() {
@@ -215,13 +215,19 @@ impl Suspicion {
         }
         if self.misgivings.loss.is_some() {
             self.misgivings.loss.take_if(|_| !has_demoted_groups && !is_suspect(store));
-            store.set_unmended_loss(self.lost_ends());
+            self.pass_on_lost_ends(store);
             self.save_misgivings(store);
         }
     }
 
-    fn lost_ends(&self) -> Option<LogEnds> {
-        self.misgivings.loss.as_ref().map(|loss| loss.ends.clone())
+    /// Once a loss is accepted, the cluster goes on without the logs that this folder lacks. A later backup that has
+    /// one of them must not pass for whole.
+    pub fn pass_on_lost_ends(&self, store: &mut Store) {
+        let ends = self.misgivings.loss.as_ref().map(|loss| {
+            let is_owed = |(id, _): &(LogId, _)| !loss.is_accepted || store.has_log(*id);
+            LogEnds::from_iter(loss.ends.clone().into_iter().filter(is_owed))
+        });
+        store.set_unmended_loss(ends);
     }
 
     pub fn on_demoted(&mut self, store: &Store) {

@@ -281,6 +281,7 @@ impl Node {
                 own_loss.into_iter().for_each(|loss| loss.is_accepted = true);
                 if node == cx.me {
                     cx.suspicion.set_exposed(false, &mut cx.store);
+                    cx.suspicion.pass_on_lost_ends(&mut cx.store);
                 }
                 cx.suspicion.written_off.insert(node);
                 let boot = cx.store.boot();
