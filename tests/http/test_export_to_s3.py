@@ -105,12 +105,22 @@ def test_a_loader_gets_each_record_once_whichever_request_is_the_last(
     assert lake.sent > 4 and questions <= 1
 
 
-def test_it_asks_if_an_upload_may_have_been_aborted(lake: Lake, capfd: pytest.CaptureFixture[str]) -> None:
+@pytest.mark.parametrize("is_killed", [True, False])
+def test_it_asks_if_an_upload_may_have_been_aborted(
+    lake: Lake, capfd: pytest.CaptureFixture[str], is_killed: bool
+) -> None:
+    def abort_at_the_ticket(method: str, path: str) -> bool:
+        if method != "PUT" or not path.endswith(".upload"):
+            return False
+        uploads = lake.s3.client.list_multipart_uploads(Bucket=BUCKET)["Uploads"]
+        (upload,) = (it for it in uploads if it["Key"].startswith(f"{lake.prefix}/"))
+        lake.s3.client.abort_multipart_upload(Bucket=BUCKET, Key=upload["Key"], UploadId=upload["UploadId"])
+        lake.proxy.holds = lambda *_: False
+        return is_killed
+
     lake.send()
-    assert lake.export_until(lambda method, path: method == "PUT" and path.endswith(".upload"))
-    uploads = lake.s3.client.list_multipart_uploads(Bucket=BUCKET)["Uploads"]
-    (upload,) = (it for it in uploads if it["Key"].startswith(lake.prefix))
-    lake.s3.client.abort_multipart_upload(Bucket=BUCKET, Key=upload["Key"], UploadId=upload["UploadId"])
+    lake.proxy.holds = abort_at_the_ticket
+    assert not is_killed or lake.export_until(abort_at_the_ticket)
     assert lake.export() == 1
     ticket = capfd.readouterr().err.split("if it never came, delete ")[1].strip()
     lake.delete(ticket)

@@ -35,8 +35,7 @@ pub(crate) async fn place(
     let placing =
         Placing { store, uploads, staged, name, ticket: format!("{}{TICKET}", staged.location).into() };
     let earlier = store.get(&placing.ticket, 0).await?;
-    let is_new = earlier.is_none();
-    let Some(ticket) = (if is_new { placing.new_ticket(content).await? } else { earlier }) else {
+    let Some(ticket) = (if earlier.is_none() { placing.new_ticket(content).await? } else { earlier }) else {
         return Ok(());
     };
     let Ticket { upload, part } =
@@ -44,12 +43,9 @@ pub(crate) async fn place(
     let complete =
         async || uploads.complete_multipart(name, &upload, vec![PartId { content_id: part.clone() }]).await;
     let is_gone = found(store.ask(staged.size, complete).await)?.is_none();
-    // An earlier run's upload may have been aborted since, or left behind when the export was moved.
+    // The upload may have been aborted, or left behind when the export was moved.
     ensure!(
-        !is_gone
-            || is_new
-            || store.head(name).await?.is_some()
-            || store.head(&staged.location).await?.is_none(),
+        !is_gone || store.head(name).await?.is_some() || store.head(&staged.location).await?.is_none(),
         "cannot tell whether the last run put {name} in place: if that file has been taken away, delete {}, \
          and if it never came, delete {}",
         staged.location,
