@@ -4,7 +4,7 @@
 
 **Cause.** Each id came from the metadata group, and none was kept, since a topic that is made again takes an older id for one that it may have forgotten.
 
-**Fix.** A node keeps [1,024 spares](../../crates/client/src/producer_ids.rs) for each credential that may write, and renews them hourly while clients ask it for metadata.
+**Fix.** A node keeps [65,535 spares](../../crates/client/src/producer_ids.rs) for each credential that may write, and renews them hourly while clients ask it for metadata.
 It gives one only when the group has not answered for 3 s, so nothing changes otherwise. Its producer is then like one that was already running.
 A random id was rejected: slots tell whom they may have forgotten by ids that only rise.
 

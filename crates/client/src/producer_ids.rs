@@ -1,4 +1,4 @@
-//! Ids for Kafka's idempotent producers. The metadata group issues them, and a few are kept for when it is out of reach.
+//! Ids for Kafka's idempotent producers. The metadata group issues them, and some are kept for when it is out of reach.
 //!
 //! A fresh one is better. A topic that is made again takes any older id for one that it may have forgotten, and does not
 //! make it start at zero. So a spare is treated just as a producer that was already running.
@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::{Admin, Error};
 
-const SPARES: u16 = 1024;
+const SPARES: u16 = u16::MAX;
 const RENEW_AFTER: Duration = Duration::from_hours(1);
 /// A slot forgets producers after a day, and then may have forgotten any with a lower id.
 const USABLE_FOR: Duration = Duration::from_hours(12);
@@ -27,13 +27,14 @@ pub(crate) struct ProducerIds {
     admin: Admin,
     /// Those who ask while one request is under way share the next.
     waiting: AtomicUsize,
-    issued: tokio::sync::Mutex<Range<u64>>,
+    /// What is left of the last answer, and when that came. Those who gave up leave theirs, and later callers must not get them.
+    issued: tokio::sync::Mutex<(Range<u64>, Option<Instant>)>,
     spares: SpareIds,
 }
 
 impl ProducerIds {
     pub fn new(admin: Admin) -> Self {
-        Self { admin, waiting: AtomicUsize::new(0), issued: (0..0).into(), spares: SpareIds::default() }
+        Self { admin, waiting: AtomicUsize::new(0), issued: Default::default(), spares: SpareIds::default() }
     }
 
     /// A fresh id, or else a spare of its own, or else one of the `reserve`. A caller that is refused gets none.
@@ -57,10 +58,12 @@ impl ProducerIds {
 
     async fn fresh(&self) -> Result<u64, Error> {
         self.waiting.fetch_add(1, Ordering::Relaxed);
-        let mut issued = self.issued.lock().await;
-        if issued.is_empty() {
+        let asked_at = Some(Instant::now());
+        let (issued, issued_at) = &mut *self.issued.lock().await;
+        if issued.is_empty() || *issued_at < asked_at {
             let count = self.waiting.swap(0, Ordering::Relaxed).clamp(1, u16::MAX.into());
             *issued = issue(&self.admin, count as u16).await?;
+            *issued_at = Some(Instant::now());
         }
         issued.next().ok_or(Error::Protocol)
     }

@@ -141,11 +141,22 @@ async fn a_producer_gets_an_id_of_its_own_without_the_metadata_group() {
     }
     given.push(writer.producer_id().await.unwrap());
     (1..3).for_each(|node| cluster.kill(node).unwrap());
-    let (one, other) = tokio::join!(writer.producer_id(), writer.producer_id());
-    for id in [one.unwrap(), other.unwrap()] {
+    for id in futures_util::future::try_join_all((0..3000).map(|_| writer.producer_id())).await.unwrap() {
         assert!(!given.contains(&id));
         given.push(id);
     }
+}
+
+#[tokio::test]
+async fn a_producer_gets_no_id_that_was_left_by_callers_who_gave_up() {
+    use futures_util::FutureExt;
+
+    let cluster = TestCluster::running(1);
+    let [writer, other] = [(); 2].map(|()| Client::new(&cluster.addresses()).unwrap().slot_writer());
+    _ = futures_util::future::join_all((0..20).map(|_| writer.producer_id())).now_or_never();
+    writer.producer_id().await.unwrap();
+    let earlier = other.producer_id().await.unwrap();
+    assert!(writer.producer_id().await.unwrap() > earlier);
 }
 
 /// Its node has had no such client, and so has no spares.
