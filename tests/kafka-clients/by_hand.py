@@ -73,7 +73,7 @@ def batch(
 
 class Connection:
     def __init__(self, nodes, node=0, credential=None, source="127.0.0.1", client_id="by-hand"):
-        self.client_id = client_id
+        self.client_id, self.has_named_a_library = client_id, False
         host, port = nodes.nodes[node]["kafka"].split(":")
         self.socket = socket.create_connection((host, port), 60, (source, 0))
         if nodes.authority:
@@ -93,14 +93,18 @@ class Connection:
         if len(length := self.answers.read(4)) < 4:
             raise ConnectionError("the node has hung up")
         answer = self.answers.read(int.from_bytes(length))
-        # As KafkaJS does, it passes over an answer to no request.
-        return self.receive() if answer == pack("i", -1) else answer[4:]
+        if answer != pack("i", -1):
+            return answer[4:]
+        # Only KafkaJS passes over an answer to no request.
+        assert not self.has_named_a_library and self.client_id != "sarama", "this client would hang up"
+        return self.receive()
 
     def ask(self, key, version, body):
         self.send(key, version, body)
         return self.receive()
 
     def name_library(self, name, version="1"):
+        self.has_named_a_library = True
         self.ask(
             18, 3, b"\0" + b"".join(bytes([len(it) + 1]) + it.encode() for it in (name, version)) + b"\0"
         )

@@ -215,3 +215,19 @@ def test_consumers_are_guarded_against_a_namesake_that_begins_at_zero(
     forget_all_names(site)
     for story in stories:
         next(story, None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing is left of the topic that it read")
+def test_known_issue_a_consumer_that_dials_again_is_guarded_against_a_forgotten_namesake(site: Site) -> None:
+    topic = "dialled-again"
+    make(site, topic, 1, 2)
+    fetch_until(Connection(site.nodes), [(topic, 0, 0)], lambda it: it[topic, 0].has_records)
+    site.nodes.tidelog("stream", "delete", topic)
+    forget_all_names(site)
+    make(site, topic, 1, 3)
+    *_, answer = fetch_until(
+        Connection(site.nodes),
+        [(topic, 0, 2)],
+        lambda it: it[topic, 0].has_records or it[topic, 0].error == OFFSET_OUT_OF_RANGE,
+    )
+    assert answer[topic, 0].error == OFFSET_OUT_OF_RANGE or answer[topic, 0].end > 3

@@ -343,9 +343,11 @@ impl Checker {
     /// A consumer is stopped far inside a jump. Only a guess leads there, or a loss that has undone an earlier jump.
     pub fn on_offset_of_another_history(&self, slot: u32, offset: u64, is_a_guess: bool) -> Checked {
         let is_in_a_jump = self.chain_of(slot).any(|it| (1 << 31..it.partition.start).contains(&offset));
+        let hash = self.topic.slots().range(slot).first();
+        let is_undone = |it| self.lineage.is_past_an_undone_jump(it, hash, offset);
         require!(
             Checkpoints,
-            is_in_a_jump && (is_a_guess || self.was_cut_short(slot)),
+            is_in_a_jump && (is_a_guess || self.topic.stream.as_ref().is_some_and(|it| is_undone(it.id))),
             "a consumer at {offset} of slot {slot} is taken for another history's"
         );
         Ok(())
