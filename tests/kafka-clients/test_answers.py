@@ -2,12 +2,15 @@
 
 import itertools
 import json
+import os
+import signal
 
 from by_hand import Connection, batch
 from confluent_kafka import Consumer, Producer, TopicPartition
-from programs import wait_for
+from programs import Site, wait_for
 
 INVALID_TIMESTAMP, DUPLICATE_SEQUENCE_NUMBER, NOT_ENOUGH_REPLICAS = 32, 46, 19
+UNKNOWN_SERVER_ERROR, TOPIC_AUTHORIZATION_FAILED = -1, 29
 VANS = [f"van-{n}" for n in range(20)]
 
 
@@ -64,6 +67,34 @@ def test_one_credential_cannot_use_up_the_numbers_of_anothers_producer(secured_s
     assert honest.produce(topic, batch("honest", producer, 0)) == (0, 8)
     assert forger.produce(topic, batch("forged", producer, 0, epoch=1)) == (0, 9)
     assert honest.produce(topic, batch("honest", producer, 1)) == (0, 10)
+
+
+def test_a_retry_under_a_new_credential_is_not_stored_again(secured_site: Site) -> None:
+    nodes, topic = secured_site.nodes, secured_site.create("rotated", 1)
+    old, new = (Connection(nodes, 0, nodes.issue(it, "--produce", topic)) for it in ["outgoing", "incoming"])
+    producer = old.producer_id()
+    for n in range(2):
+        assert old.produce(topic, batch(f"km {n}", producer, n, timestamp=1000 + n)) == (0, n)
+    for first, epoch in (1, 0), (0, 1):
+        assert new.produce(topic, batch("km 1", producer, first, epoch, 1001))[0] == UNKNOWN_SERVER_ERROR
+    assert new.produce(topic, batch("km 1", producer, 0, 2, 1002)) == (0, 2)
+
+
+def test_a_revocation_denies_no_batch_that_is_stored(secured_site: Site) -> None:
+    nodes, topic = secured_site.nodes, secured_site.create("revoked", 1, "--replicas", 1)
+    holder, writer = nodes.leader_of(topic), nodes.issue(topic, "--produce", topic)
+    connection = Connection(nodes, (holder + 1) % 3, writer)
+    producer = connection.producer_id()
+    assert connection.produce(topic, batch("first", producer, 0)) == (0, 0)
+    os.kill(nodes.nodes[holder]["pid"], signal.SIGSTOP)
+    try:
+        connection.begin_produce(topic, batch("on its way", producer, 1))
+        nodes.tidelog("credential", "revoke", writer[0])
+        error, _ = connection.produced()
+    finally:
+        os.kill(nodes.nodes[holder]["pid"], signal.SIGCONT)
+    nodes.tidelog("produce", topic, input="van last\n")
+    assert error != TOPIC_AUTHORIZATION_FAILED or "on its way" not in values(secured_site, topic)
 
 
 def write_by_crc32(site, topic, vans=VANS):

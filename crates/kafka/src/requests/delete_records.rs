@@ -82,7 +82,7 @@ async fn cut_topic(
         on_own_change(cx, name).await;
     }
     // The caller's next fetch must meet the new starts.
-    let after = cx.session.topic_afresh(name).await?.stream;
+    let after = cx.session.topic_afresh(name).await.unwrap_or(topic).stream;
     Ok(found.into_iter().map(|cut| cut.map(|it| after.slot_start(it.slot).max(it.slot_offset))).collect())
 }
 

@@ -110,7 +110,8 @@ async fn create_one(
     }
     admin.create_stream(&topic.name, autoscale.min, HashFunction::Slots(slots), settings.stream).await?;
     on_own_change(cx, &topic.name).await;
-    let made = cx.session.topic_afresh(&topic.name).await?;
+    // It is made, whatever happens now. An answer need not have its id.
+    let Ok(made) = cx.session.topic_afresh(&topic.name).await else { return Ok(result) };
     Ok(result.with_topic_id(cx.cluster().await.topic_id(made.stream.id)))
 }
 

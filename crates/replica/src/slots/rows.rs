@@ -22,6 +22,11 @@ pub(super) struct Rows {
     extra_bytes: usize,
 }
 
+/// It leaves the owner out, so that [namesakes](Rows::namesakes) can be found.
+fn hash(hasher: &KeyedHasher, (slot, producer, _): RowKey) -> u64 {
+    hasher.hash_one((slot, producer))
+}
+
 impl Rows {
     pub fn all(&self) -> &[PackedRow] {
         &self.rows
@@ -29,12 +34,19 @@ impl Rows {
 
     pub fn get(&self, key: RowKey) -> Option<&PackedRow> {
         let row_at = |place: &u32| &self.rows[*place as usize];
-        self.index.find(self.hasher.hash_one(key), |place| row_at(place).key() == key).map(row_at)
+        self.index.find(hash(&self.hasher, key), |place| row_at(place).key() == key).map(row_at)
+    }
+
+    /// The keys of the rows that have this one's slot and producer, whoever owns them.
+    pub fn namesakes(&self, key: RowKey) -> impl Iterator<Item = RowKey> {
+        let keys =
+            self.index.iter_hash(hash(&self.hasher, key)).map(|place| self.rows[*place as usize].key());
+        keys.filter(move |it| (it.0, it.1) == (key.0, key.1))
     }
 
     /// Starts loading these rows. A lookup misses the cache three times in a row, but those of many keys can overlap.
     pub fn warm(&self, keys: impl Iterator<Item = RowKey>) {
-        let hashes = SmallVec::<[_; LOOKUPS_AT_ONCE]>::from_iter(keys.map(|key| self.hasher.hash_one(key)));
+        let hashes = SmallVec::<[_; LOOKUPS_AT_ONCE]>::from_iter(keys.map(|key| hash(&self.hasher, key)));
         for place in hashes.into_iter().filter_map(|hash| self.index.find(hash, |_| true)) {
             prefetch(&self.rows[*place as usize]);
         }
@@ -45,7 +57,7 @@ impl Rows {
         let Self { rows, index, hasher, extra_bytes } = self;
         let (key, key_at) = (row.key(), |place: &u32| rows[*place as usize].key());
         *extra_bytes += row.heap_bytes();
-        match index.entry(hasher.hash_one(key), |it| key_at(it) == key, |it| hasher.hash_one(key_at(it))) {
+        match index.entry(hash(hasher, key), |it| key_at(it) == key, |it| hash(hasher, key_at(it))) {
             Entry::Occupied(place) => {
                 *extra_bytes -= std::mem::replace(&mut rows[*place.get() as usize], row).heap_bytes();
                 *place.get()
@@ -83,7 +95,7 @@ impl From<Vec<PackedRow>> for Rows {
     fn from(mut rows: Vec<PackedRow>) -> Self {
         rows.shrink_to_fit();
         let (mut index, hasher) = (HashTable::with_capacity(rows.len()), KeyedHasher::default());
-        let hash = |place: &u32| hasher.hash_one(rows[*place as usize].key());
+        let hash = |place: &u32| hash(&hasher, rows[*place as usize].key());
         (0..rows.len() as u32).for_each(|place| _ = index.insert_unique(hash(&place), place, hash));
         let extra_bytes = rows.iter().map(PackedRow::heap_bytes).sum();
         Self { rows, index, hasher, extra_bytes }

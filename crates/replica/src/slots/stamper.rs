@@ -198,6 +198,10 @@ impl Stamper {
             caution,
             copies_from: first_record.map_or(0, |first| first.unwrap_or(u64::MAX)),
         };
+        let is_in = |key| self.row(key, table).is_some_and(|row| claim.may_repeat(&row));
+        if known.is_none() && table.namesakes(row_key).any(is_in) {
+            return said(AckStatus::MayBeStored);
+        }
         let shed_turn = transaction.and_then(|_| self.turn_after_shedding(row_key, table));
         let may_be_shed = shed_turn.is_some();
         // Without its row, only the time at which it was sent tells it from a late copy of an ended transaction's.

@@ -135,6 +135,10 @@ impl SlotTable {
         self.rows.get(key).map(PackedRow::unpack)
     }
 
+    pub(super) fn namesakes(&self, key: RowKey) -> impl Iterator<Item = RowKey> {
+        self.rows.namesakes(key)
+    }
+
     /// Starts loading the rows by which these batches will be judged.
     pub fn warm<'a>(&self, slots: Slots, batches: impl Iterator<Item = &'a Batch<'a>>) {
         self.rows.warm(batches.filter_map(|batch| {

@@ -164,7 +164,8 @@ impl Calls {
             }
             net.send(conn, &ClientFrame::Call(*id, call.request.clone()));
             call.asked_at.get_or_insert(now);
-            (call.is_awaited, call.is_in_doubt) = (true, call.is_change());
+            call.is_awaited = true;
+            call.is_in_doubt |= is_let_in && (call.is_change() || call.may_change_kafkas_state());
             call.due = now + ANSWER_WITHIN + slack + call.backoff.next(random);
         }
         // Those that found no room get it when an answer comes, or when another is due.
@@ -186,6 +187,10 @@ impl OpenCall {
                         | GroupChange::Dated { .. }
                 ))
         )
+    }
+
+    fn may_change_kafkas_state(&self) -> bool {
+        matches!(self.request, Request::Group(GroupRequest::Kafka(..) | GroupRequest::Transaction(_)))
     }
 
     fn shut_out(&self, why: String) -> Answer {

@@ -100,11 +100,14 @@ fn the_first_of_several_dials_to_be_answered_is_the_entry_node() {
 
 #[test]
 fn a_change_is_called_refused_only_if_no_node_can_have_made_it() {
-    use tidelog_protocol::wire::{AdminChange, AdminRequest, Nonce};
+    use tidelog_protocol::wire::{AdminChange, AdminRequest, GroupRequest, Nonce, kafka_group};
 
     let why = || Refusal::revoked().to_string();
     let change = Request::Admin(AdminRequest::Change(Nonce(1), AdminChange::Drain("b".into()), None));
+    let deletion = Box::new(kafka_group::Action::Delete(Nonce(1)));
+    let of_kafka = Request::Group(GroupRequest::Kafka("billing".into(), kafka_group::Rights::All, deletion));
     for (request, is_let_in, is_by_reply, expected) in [
+        (&of_kafka, true, false, Refusal::Unavailable(why())),
         (&change, false, false, Refusal::revoked()),
         (&change, true, false, Refusal::Unavailable(why())),
         (&change, true, true, Refusal::Unavailable(why())),

@@ -448,6 +448,10 @@ impl<T> SlotWriter<T> {
 
     /// Fails all of a topic's batches. Its next one starts from the topic's name.
     fn abandon(&mut self, stream: StreamId, why: &AppendError) {
+        // Every other cause has held for all attempts, or has deleted what they stored.
+        let is_revoked =
+            matches!(why, AppendError::Denied(it) if Refusal::Denied(it.clone()) == Refusal::revoked());
+        let why = (why, if is_revoked { &AppendError::MayBeStored } else { why });
         let ids = self.topics.remove(&stream).into_iter().flat_map(|topic| topic.queues.into_values());
         ids.filter_map(|id| self.queues.remove(&id)).for_each(|queue| queue.abandon(why, &mut self.outcomes));
     }

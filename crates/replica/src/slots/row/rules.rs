@@ -107,6 +107,15 @@ impl Claim<'_> {
         Some(other.judge(Some(row), 0)).filter(|it| is_known(it) && !is_known(&own))
     }
 
+    /// Whether it may be a retry of a batch in `row`, which is its producer's under another credential. Anybody can name any
+    /// producer, so only the very same records and timestamps count.
+    pub fn may_repeat(&self, row: &Row) -> bool {
+        let kept = Self { contents: self.contents.kept(), ..*self };
+        let is_same =
+            |it: &Stored| matches!(it.proof, Proof::Contents(_)) && kept.likeness(it) == Likeness::Same;
+        !self.caution.is_transactional && row.batches().any(is_same)
+    }
+
     /// Whether nothing suggests that a transactional batch is from before its producer's latest `abort`.
     pub fn is_untroubled(&self, known: Option<&Row>, abort: u64, reuses_numbers: bool) -> bool {
         match known.map(Row::latest) {

@@ -59,6 +59,7 @@ pub(super) struct Pending<T> {
     deadline: Instant,
     /// Its own [keeper](SlotBatch::keeper), and those of the batches that were joined to it.
     keepers: Vec<(u64, u64)>,
+    was_sent: bool,
     sent_at: Instant,
     /// A batch has been taken out of it since then.
     is_altered: bool,
@@ -235,6 +236,7 @@ impl<T> Queue<T> {
             previous,
             deadline,
             keepers: batch.keeper.into_iter().filter(|_| given.is_none()).collect(),
+            was_sent: false,
             sent_at,
             is_altered: false,
         };
@@ -297,7 +299,7 @@ impl<T> Queue<T> {
         }
         let serial = self.serial_of(self.sent);
         let batch = self.pending.get_mut(self.sent)?.as_mut()?;
-        (batch.sent_at, batch.is_altered) = (now, false);
+        (batch.was_sent, batch.sent_at, batch.is_altered) = (true, now, false);
         batch.renew_lease(self.leases.beginning_at(now));
         self.sent += 1;
         self.get(serial).map(|batch| (batch, serial, self.follows_another(batch)))
@@ -512,9 +514,12 @@ impl<T> Queue<T> {
         self.unnumbered.drain(..).for_each(|it| outcomes.give(self.place, it, Err(AppendError::TimedOut)));
     }
 
-    pub fn abandon(self, why: &AppendError, outcomes: &mut Outcomes<T>) {
-        let all = self.pending.into_iter().flatten().chain(self.unnumbered);
-        all.for_each(|batch| outcomes.give(self.place, batch, Err(why.clone())));
+    /// Fails every batch. Any that has ever been sent gets `if_sent`.
+    pub fn abandon(self, (why, if_sent): (&AppendError, &AppendError), outcomes: &mut Outcomes<T>) {
+        for batch in self.pending.into_iter().flatten().chain(self.unnumbered) {
+            let error = if batch.was_sent { if_sent } else { why };
+            outcomes.give(self.place, batch, Err(error.clone()));
+        }
     }
 
     fn follows_another(&self, batch: &Pending<T>) -> bool {

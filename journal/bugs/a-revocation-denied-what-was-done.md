@@ -1,0 +1,14 @@
+# A revocation denied what had been done
+
+**Found by** an independent check of the promises. Release 0.3.0 has it too.
+
+**How it showed.** A credential was revoked under a running Kafka client. 45 of 79 records that got `TOPIC_AUTHORIZATION_FAILED` were stored, so the application's resend doubled them.
+Commits of offsets and of transactions, and a new topic, were denied and made in the same way.
+
+**Cause.** The gateway gave the denial to all that it had in hand, though some of it had been sent. A creation looked its topic up afterwards, and answered with that look's error.
+
+**Fix.** A batch that has been sent gets `UNKNOWN_SERVER_ERROR`, and a coordinator's call gets an error that is retried. A creation succeeds without its topic's id if the look fails.
+
+**Left.** A client's own retry is denied, which says nothing of its first attempt. That is so in Kafka too.
+
+**Tests.** `test_a_revocation_denies_no_batch_that_is_stored` and `a_change_is_called_refused_only_if_no_node_can_have_made_it`. The creation has none.
