@@ -164,9 +164,12 @@ impl Calls {
             }
             net.send(conn, &ClientFrame::Call(*id, call.request.clone()));
             call.asked_at.get_or_insert(now);
-            call.is_awaited = true;
-            call.is_in_doubt |= is_let_in && (call.is_change() || call.may_change_kafkas_state());
+            (call.is_awaited, call.is_in_doubt) = (true, call.is_in_doubt || call.is_change());
             call.due = now + ANSWER_WITHIN + slack + call.backoff.next(random);
+        }
+        // A gateway's calls do not wait to be let in.
+        for call in self.open.values_mut().filter(|call| is_let_in && call.is_awaited) {
+            call.is_in_doubt |= call.may_change_kafkas_state();
         }
         // Those that found no room get it when an answer comes, or when another is due.
         self.open.values().map(|call| call.due).filter(|due| *due > now).min().unwrap_or(Instant::NEVER)

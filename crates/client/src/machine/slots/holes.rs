@@ -147,7 +147,7 @@ mod tests {
         });
         let follow = |holes: &Holes| [0, 1].map(|first| holes.may_be_below(place, at(0, first)));
         assert_eq!(follow(&outcomes.holes), [false, true]);
-        old.abandon(&AppendError::StreamDeleted, &mut outcomes);
+        old.abandon((&AppendError::StreamDeleted, &AppendError::StreamDeleted), &mut outcomes);
         assert_eq!(follow(&outcomes.holes), [false, true]);
         outcomes.holes.on_stored(place, at(0, 0));
         assert_eq!(follow(&outcomes.holes), [false; 2]);
