@@ -9,6 +9,6 @@
 **Fix.** `consume` marks every numbered line of a compacted topic as one that [may jump](a-copy-refuses-a-key-that-has-jumped.md).
 To leave the numbers out would have a copy that is run twice store old values over new ones.
 
-**Cost.** Release 0.3's `produce` refuses the mark, so it waits for version 5. And such a copy no longer notices a line that is missing. `consume` goes by the setting at its start.
+**Cost.** Release 0.3's `produce` refuses the mark, so it waits for version 5. And such a copy no longer notices a line that is missing.
 
 **Test.** `a_copy_of_a_compacted_topic_goes_on_after_a_reading_that_was_dropped`.

@@ -99,3 +99,19 @@ fn a_copy_of_a_compacted_topic_goes_on_after_a_reading_that_was_dropped() {
         assert_eq!(Vec::from_iter(copied.lines()), ["van-7\t1", "van-7\t3"]);
     }
 }
+
+#[test]
+fn a_running_copy_learns_that_its_topic_is_compacted() {
+    let cluster = TestCluster::running(1);
+    cluster.tidelog("stream create s --replicas 1 --slots 1").succeeds();
+    let (reader, mut key_seqs) = (cluster.tidelog("consume s --json").spawn(), 0..);
+    let mut next_may_jump = || {
+        let line = format!(r#"{{"key": "van-7", "value": "", "key_seq": {}}}"#, key_seqs.next().unwrap());
+        cluster.tidelog("produce s").input(line).succeeds();
+        let printed = std::iter::repeat_with(|| reader.next_json()).find(|line| line["key"].is_string());
+        printed.unwrap()["key_seq_jumps"].as_bool()
+    };
+    assert_eq!(next_may_jump(), None);
+    cluster.tidelog("stream configure s --compaction on").succeeds();
+    assert!(eventually("its lines say so", next_may_jump));
+}

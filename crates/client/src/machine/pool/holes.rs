@@ -147,10 +147,13 @@ impl Holes {
         }
     }
 
-    /// The key table has the record's key, and will turn away whatever leaves a hole.
-    pub fn close<T>(&mut self, record: &Pending<T>) {
+    /// The key table has the record's key, and will turn away whatever leaves a hole, unless that jumps. It has the record too,
+    /// or else has `expected` another number.
+    pub fn close<T>(&mut self, record: &Pending<T>, expected: Option<u64>) {
         if !self.lowest.is_empty()
-            && let Some((key, _)) = numbered(record)
+            && let Some((key, key_seq)) = numbered(record)
+            && let Some(hole) = self.lowest.get(&key)
+            && (!hole.bars_jumps || expected.map_or(hole.key_seq <= key_seq, |it| hole.key_seq < it))
         {
             self.lowest.remove(&key);
         }

@@ -12,6 +12,7 @@ mod breakers;
 mod flow;
 mod holes;
 mod incoming;
+mod jumps;
 mod line;
 mod lots;
 mod pending;

@@ -22,6 +22,7 @@ use tidelog_protocol::{Instant, KeyHash, Offset, PartitionId, ProducerId, Random
 
 use super::ProducerHandle;
 use super::holes::Holes;
+use super::jumps::NumbersInFlight;
 use super::line::Line;
 use super::pending::{Buffer, Pending};
 use crate::machine::timing::{Backoff, OWED_TIMEOUT};
@@ -302,7 +303,9 @@ impl<T> Queue<T> {
     /// Says whether its `key_seq`s follow holes. Either all do or none does.
     fn load(&mut self, (batch, max_bytes): (&mut Vec<u8>, usize), holes: &Holes) -> bool {
         let (is_resend, mut follows_holes) = (self.cursor < self.numbered, None);
+        let mut in_flight = NumbersInFlight::default();
         while self.cursor < self.sendable()
+            && !self.hold_a_jump(&mut in_flight)
             && let Some(record) = self.records.get_mut(self.cursor)
             && batch.len() < max_bytes
         {
@@ -316,7 +319,8 @@ impl<T> Queue<T> {
             let seq = self.next_seq + self.cursor as u64;
             match self.withdrawn.as_ref().and_then(|it| it.reason_for(seq, record.hash)) {
                 Some(_) => Record::FILLER.encode_into(batch),
-                None if follows_holes == Some(true) && holes.bars_jump_of(record) => {
+                None if record.was_barred || follows_holes == Some(true) && holes.bars_jump_of(record) => {
+                    record.was_barred = true;
                     Record { jumps: false, ..record.record() }.encode_into(batch)
                 }
                 None => batch.extend_from_slice(record.encoded()),
@@ -333,6 +337,16 @@ impl<T> Queue<T> {
         }
         self.numbered = self.numbered.max(self.cursor);
         follows_holes == Some(true)
+    }
+
+    /// Holds the next record back if it is new and would jump over one in flight. Says whether it has.
+    fn hold_a_jump(&mut self, in_flight: &mut NumbersInFlight) -> bool {
+        let next = self.records.get(self.cursor).filter(|_| self.cursor >= self.numbered);
+        let is_held = next.is_some_and(|it| in_flight.hold(it, self.records.iter().take(self.cursor)));
+        if is_held {
+            self.held_below = self.next_seq + self.cursor as u64;
+        }
+        is_held
     }
 
     /// Settles every number below `next_seq`.
@@ -364,9 +378,17 @@ impl<T> Queue<T> {
         buffer: &mut Buffer<T>,
     ) {
         let saved = |offset| Outcome::Saved { partition: self.partition, offset };
+        let was_barred = std::mem::take(&mut record.was_barred);
         match place {
             _ if record.is_answered() => return,
-            Some(Ok(_) | Err(Skip::AlreadySaved | Skip::OutOfSequence { .. })) => buffer.holes.close(&record),
+            Some(Ok(_) | Err(Skip::AlreadySaved)) => buffer.holes.close(&record, None),
+            Some(Err(Skip::OutOfSequence { expected })) => {
+                buffer.holes.close(&record, Some(expected));
+                if was_barred && !buffer.holes.bars_jump_of(&record) {
+                    self.held_below = self.end_seq();
+                    return self.ask_again(record);
+                }
+            }
             // After a loss its key may go on from any number, whether or not the key table has it.
             Some(Err(Skip::MayBeForgotten)) if record.was_forgotten => buffer.holes.pass(&record),
             None | Some(Err(Skip::Filler)) if record.was_forgotten => buffer.holes.open_while_asking(&record),

@@ -34,7 +34,9 @@ pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Int
             "this checkpoint covers only the key's own hash: start afresh to get what Kafka's or Kinesis's producers put elsewhere",
         );
     }
-    lines.all_may_jump = super::may_all_jump(args, client, reader.stream()).await;
+    if args.session.json {
+        lines.all_may_jump.follow(client, reader.stream()).await;
+    }
     lines.token_suffix = filter.suffix_in(range);
     let (mut checkpoints, mut wait_notes) = (every(CHECKPOINT_INTERVAL), every(WAIT_NOTE_INTERVAL));
     lines.progress(reader.checkpoint());

@@ -35,7 +35,9 @@ pub async fn run(
     let Some(mut member) = open(joining, client, interrupt).await? else {
         return Ok(());
     };
-    lines.all_may_jump = super::may_all_jump(args, client, member.stream()).await;
+    if args.session.json {
+        lines.all_may_jump.follow(client, member.stream()).await;
+    }
     lines.printer().keep_recent_lines();
     let mut unread = Unread::default();
     let printed = print(&mut member, &mut lines, &mut unread, interrupt).await;

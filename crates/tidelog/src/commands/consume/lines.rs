@@ -11,6 +11,7 @@ use serde_json::json;
 use tidelog_client::Records;
 use tidelog_protocol::{Checkpoint, Header, Offset, PartitionId, SavedRecord, Timestamp};
 
+use super::jumps::AllMayJump;
 use crate::interrupt::Interrupt;
 use crate::printer::Printer;
 
@@ -27,7 +28,7 @@ pub struct Lines {
     last_checkpoint: Option<Checkpoint>,
     pub token_suffix: String,
     /// Any record's predecessors may have been compacted.
-    pub all_may_jump: bool,
+    pub all_may_jump: AllMayJump,
     uncovered_bytes: usize,
     /// Where each record that has yet to be written begins in the output, and its offset.
     unwritten: Vec<(u64, Offset)>,
@@ -41,7 +42,7 @@ impl Lines {
             json,
             last_checkpoint: None,
             token_suffix: String::new(),
-            all_may_jump: false,
+            all_may_jump: AllMayJump::default(),
             uncovered_bytes: 0,
             unwritten: Vec::new(),
         })
@@ -77,7 +78,7 @@ impl Lines {
     fn record(&mut self, among: &Records, mut saved: SavedRecord<'_>) {
         self.unwritten.push((self.printer.position(), saved.offset));
         if self.json {
-            saved.record.jumps |= self.all_may_jump && saved.record.key_seq.is_some();
+            saved.record.jumps |= self.all_may_jump.get() && saved.record.key_seq.is_some();
             let may_repeat = among.key_seqs_may_repeat();
             self.printer.json(&RecordLine::new(among.partition(), saved, may_repeat));
         } else {

@@ -2,6 +2,7 @@
 
 mod alone;
 mod in_group;
+mod jumps;
 mod lines;
 mod unread;
 
@@ -75,19 +76,6 @@ pub async fn run(args: Args) -> Result<()> {
     let has_end = args.until_end || args.until.is_some();
     ensure!(!(has_end && interrupt.is_raised()), "interrupted before the end");
     Ok(())
-}
-
-/// Whether every numbered line says that it may jump. None does while the cluster is known to be below version 5, since
-/// release 0.3's `produce` would refuse it.
-async fn may_all_jump(args: &Args, client: &Client, stream: &tidelog_protocol::Stream) -> bool {
-    use tidelog_protocol::{Version, timing::REQUEST_TIMEOUT};
-    let admin = client.admin();
-    args.session.json
-        && stream.settings.added.compaction.is_on
-        && !matches!(
-            tokio::time::timeout(REQUEST_TIMEOUT, admin.has_reached(Version::FIFTH)).await,
-            Ok(Ok(false))
-        )
 }
 
 /// Waits for a reader or member to open, however long that takes. `None` if it is interrupted.
