@@ -121,6 +121,12 @@ def test_one_key_is_read_over_a_span_of_time(client, stream):
         client.reader(stream, key="van-3", start=checkpoint)
 
 
+@pytest.mark.parametrize("start", ["latest", datetime(2026, 1, 2)])
+def test_since_does_not_override_a_start(client: tidelog.Client, stream: str, start: str | datetime) -> None:
+    with pytest.raises(ValueError, match="not both"):
+        client.reader(stream, start=start, since=datetime(2026, 1, 1))
+
+
 def test_a_key_seq_is_stored_once_whoever_sends_it(client, stream):
     for _ in range(2):
         with client.producer(stream) as producer:

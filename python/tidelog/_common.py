@@ -144,12 +144,17 @@ def _as_ms(time: datetime) -> int:
 def as_filter(
     key: bytes | str | None,
     hashes: HashRange,
+    start: str | datetime,
     since: datetime | None,
     until: datetime | None,
     by_record_time: bool,
 ) -> tuple[bytes | None, int | None, int | None, bool]:
     if key is not None and hashes != ALL_HASHES:
         raise ValueError("give `key` or `hashes`, not both")
+    if since is not None and (
+        isinstance(start, datetime) or start in ("latest", "end") and not by_record_time
+    ):
+        raise ValueError('give `since`, or a `start` that is a time or "latest", not both')
     first, end = (None if time is None else _as_ms(time) for time in (since, until))
     return None if key is None else as_bytes(key), first, end, by_record_time
 

@@ -112,7 +112,7 @@ class Client(ClientBase):
         by_record_time: bool = False,
     ) -> Reader:
         """Start reading the keys in `hashes`, at "earliest", "latest", a time or a checkpoint of those."""
-        wanted = as_filter(key, hashes, since, until, by_record_time)
+        wanted = as_filter(key, hashes, start, since, until, by_record_time)
         return Reader(await finish(self._native.reader(stream, as_place(start), hashes, until_end, wanted)))
 
     async def join(

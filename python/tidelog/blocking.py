@@ -113,7 +113,7 @@ class Client(ClientBase):
         With `key` it hands out only that key's records, and with `since` or `until` only those of that
         span of time: when they were saved, or with `by_record_time` the timestamps of Kafka's producers.
         """
-        wanted = as_filter(key, hashes, since, until, by_record_time)
+        wanted = as_filter(key, hashes, start, since, until, by_record_time)
         return Reader(self._native.reader(stream, as_place(start), hashes, until_end, wanted).wait())
 
     def join(
