@@ -43,6 +43,17 @@ impl Interrupt {
         self.1.notify_waiters();
     }
 
+    /// The grace does not end during `work`, which must have a timeout of its own.
+    pub async fn spare<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = std::pin::pin!(work);
+        loop {
+            self.renew_grace();
+            if let Ok(done) = tokio::time::timeout(GRACE / 2, &mut work).await {
+                return done;
+            }
+        }
+    }
+
     pub fn is_raised(&self) -> bool {
         *self.0.borrow()
     }

@@ -46,7 +46,10 @@ pub async fn run(
         return printed;
     }
     unread.hand_over(interrupt, &mut member, lines.printer()).await?;
-    member.leave().await.context("the last records that were printed may not be committed")?;
+    interrupt
+        .spare(member.leave())
+        .await
+        .context("the last records that were printed may not be committed")?;
     printed
 }
 
