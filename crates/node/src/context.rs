@@ -22,6 +22,7 @@ use crate::recovery::notices::NoticeBoard;
 use crate::recovery::suspicion::Suspicion;
 use crate::routing::Router;
 use crate::version::VersionCheck;
+use crate::wall_clock::WallClock;
 
 /// An answer to an operator that is this large, such as a long lineage, must wait its turn on a link.
 const BULKY_BYTES: usize = 8 << 10;
@@ -48,6 +49,7 @@ pub(crate) struct Context {
     pub started_at: Instant,
     /// The controller's last word on the time of day, which rests on several clocks, and when it came.
     pub heard_time: Option<(Instant, TimeOfDay)>,
+    pub wall_clock: WallClock,
     pub is_overloaded: bool,
     pub is_stopping: bool,
     /// It was cut off from most other nodes at its last tick.
@@ -85,7 +87,7 @@ impl Context {
     pub fn around(&mut self) -> Surroundings<'_> {
         let reluctant = self.is_reluctant();
         Surroundings {
-            now: self.now,
+            now: Now { wall: self.wall_clock.read(self.now), ..self.now },
             store: &mut self.store,
             peers: &mut self.peers,
             misgivings: &mut self.suspicion.misgivings,

@@ -50,6 +50,7 @@ mod signals;
 mod testing;
 mod transport;
 mod version;
+mod wall_clock;
 mod wiretap;
 
 use std::time::Duration;

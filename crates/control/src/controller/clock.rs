@@ -4,6 +4,7 @@
 //! its age is judged by the earliest. With three clocks both are the median. With two, there is no telling which
 //! is right, and history is kept the longer.
 
+use tidelog_protocol::timing::CLOCK_SKEW;
 use tidelog_protocol::{Instant, Now, TimeOfDay, Timestamp};
 
 /// The last reading that had enough witnesses. It runs on from there by the monotonic clock.
@@ -25,6 +26,12 @@ impl Clock {
     /// Until it is, nothing may be sealed or deleted by what it says.
     pub fn is_set(&self) -> bool {
         self.0.is_some()
+    }
+
+    /// There is none while half of the clocks are far from the other half.
+    pub fn agreed(&self, now: Now) -> Option<Timestamp> {
+        let TimeOfDay { earliest, latest } = self.read(now);
+        (self.is_set() && latest - earliest <= CLOCK_SKEW).then_some(latest)
     }
 
     /// The controller's own clock stands in until this one [is set](Self::is_set).

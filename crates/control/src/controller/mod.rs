@@ -276,6 +276,11 @@ impl Controller {
         }
     }
 
+    /// What most nodes' clocks show, if they agree, and the nodes may be told.
+    pub fn agreed_time(&self, now: Now, map: &Map) -> Option<tidelog_protocol::Timestamp> {
+        self.liveness.clock.agreed(now).filter(|_| map.version() >= tidelog_protocol::Version::FIFTH)
+    }
+
     /// How many things keep the cluster from being healthy, by the reports that it has.
     pub fn count_problems(&self, now: Now, map: &Map) -> usize {
         let survey = Survey::new(now, map, &self.policy, &self.liveness, &self.loads, &self.agenda);

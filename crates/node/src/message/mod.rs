@@ -15,7 +15,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_control::Cause;
 use tidelog_protocol::wire::{Call, Caller, GroupRequest, Request, WriteAcks, Writes};
-use tidelog_protocol::{Ending, LogId, NodeId, PartitionId, TimeOfDay};
+use tidelog_protocol::{Ending, LogId, NodeId, PartitionId, TimeOfDay, Timestamp};
 use tidelog_replica::{Answer, PartitionRequest, Signal, Task};
 
 pub(crate) use self::burst::{Burst, BurstEnd, IntervalWish};
@@ -110,6 +110,8 @@ pub(crate) enum PeerMessage {
     BurstEnd(BurstEnd),
     /// To an entry node: "I passed your clients' writes to a node that is now down."
     LostWrites(LostWrites),
+    /// From the controller, in answer to the report that had `shown`: what most nodes' clocks show. Since version 5.
+    AgreedTime { shown: Timestamp, agreed: Timestamp },
 }
 
 impl PeerMessage {

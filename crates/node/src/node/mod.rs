@@ -120,6 +120,7 @@ impl Node {
                 now,
                 started_at: now.instant,
                 heard_time: None,
+                wall_clock: Default::default(),
                 is_overloaded: false,
                 is_stopping: false,
                 was_isolated: false,

@@ -89,7 +89,15 @@ fn resend_after_a_sweep(s: &mut Stage) {
 
 #[test]
 fn a_leader_whose_clock_is_fast_looks_for_silent_keys() {
-    Scenario::of(3, 1).with_stream(remember_keys_for_a_day).play(|s| {
+    use tidelog_protocol::Versions;
+    for versions in [Versions::OF_RELEASE_0_3, Versions::OF_THIS_BUILD] {
+        let scenario = Scenario::of(3, 1).with_nodes(|node| node.storage.versions = versions);
+        look_for_silent_keys_by_a_fast_clock(scenario.variant(format!("{versions:?}")));
+    }
+}
+
+fn look_for_silent_keys_by_a_fast_clock(scenario: Scenario) {
+    scenario.with_stream(remember_keys_for_a_day).play(|s| {
         s.save(numbered());
         s.wait(secs(2));
         // A new leader sweeps at once. The old one would not for hours.

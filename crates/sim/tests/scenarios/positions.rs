@@ -108,9 +108,25 @@ impl Stage {
     }
 }
 
+fn where_no_clock_is_outvoted() -> Scenario {
+    Scenario::of(3, 1).with_nodes(|node| node.storage.versions = tidelog_protocol::Versions::OF_RELEASE_0_3)
+}
+
+#[test]
+fn one_wrong_clock_among_three_misdates_no_record() {
+    for skew_ms in [-HOUR_MS, HOUR_MS] {
+        Scenario::of(3, 1).variant(format!("{skew_ms}")).play(|s| {
+            s.wait(secs(3));
+            s.save_by_a_wrong_clock(skew_ms);
+            s.rolled(P1);
+            s.expect(Promise::Checkpoints, s.is_rightly_dated(P1), "it is in another span of time");
+        });
+    }
+}
+
 #[test]
 fn a_slow_clock_dates_no_record_before_the_last() {
-    Scenario::of(3, 1).play(|s| {
+    where_no_clock_is_outvoted().play(|s| {
         s.save(Van(1));
         s.save_by_a_wrong_clock(-HOUR_MS);
         s.rolled(P1);
@@ -120,7 +136,7 @@ fn a_slow_clock_dates_no_record_before_the_last() {
 
 #[test]
 fn a_fast_clock_misdates_later_records_only_until_a_roll() {
-    Scenario::of(3, 1).play(|s| {
+    where_no_clock_is_outvoted().play(|s| {
         s.save_by_a_wrong_clock(HOUR_MS);
         s.wait(secs(15));
         let open = s.save(Van(1));

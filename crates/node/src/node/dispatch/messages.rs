@@ -63,6 +63,9 @@ impl Node {
             }
             PeerMessage::Forwarder(client) => self.cx.forwarding.offer(now, client),
             PeerMessage::Time(time) => self.cx.heard_time = Some((now, time)),
+            PeerMessage::AgreedTime { shown, agreed } => {
+                self.cx.wall_clock.on_answer(self.cx.now, shown, agreed)
+            }
             PeerMessage::ZoneCounts(counts) => self.clients.on_zone_counts(counts),
             PeerMessage::KafkaZone(message) => {
                 self.clients.on_kafka_zone(from, message, self.map.map(), &mut self.cx)
