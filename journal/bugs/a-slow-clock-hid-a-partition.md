@@ -13,7 +13,7 @@ A search for an end passes any partition that was sealed before its time by the 
 |---|---|
 | never let dates fall, and no more | One record from a clock in 2099 would misdate all that follow it |
 | keep each partition's and each block's latest date | Two formats change, and a partition still could not be bisected |
-| date records by the median clock | Only the controller has it, and writes must not need that |
+| date records by the median clock | Only the controller has it, and writes must not need that. [Later](wrong-clocks-spoiled-spans-of-time.md#the-second-design) nodes came to use its last word |
 | a flag of its own for the roll | A leader's report could have it only from version 5. It uses the one for a crowded table of producers |
 
 **Tests.** `a_slow_clock_dates_no_record_before_the_last` and `a_fast_clock_misdates_later_records_only_until_a_roll`.

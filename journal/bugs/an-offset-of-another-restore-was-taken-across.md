@@ -9,13 +9,18 @@
 **Fix.** Lost records lead only a little way into a jump. An offset that is 2³¹ or more beyond its start comes from a jump that this cluster has not made, and gets `POLICY_VIOLATION`, which moves no client.
 After a table has been given up, one jump can stand for two with records between them. So the reader first looks for a record shortly before the offset, and goes on if there is one.
 
-**Test.** `test_an_offset_from_an_earlier_restore_skips_no_record_of_a_later_one`.
+**Test.** `test_a_place_in_an_earlier_restore_skips_no_record_of_a_later_one`.
 
-**Cost.** An offset does not say what its history had. So a consumer that has missed nothing is stopped too, if it has passed a jump that a later loss undoes: the same backup is used twice, or all that followed a move is lost.
-A group's commits go back with the backup, so that takes a consumer that keeps running or stores its own offsets.
-The audit's `life-after-two-restores` fails for that. The fix was undone for a while, and then kept, since a silent skip is worse.
+**A false alarm.** That fix stopped a consumer that ran through two restores from one store, and the audit's `life-after-two-restores` failed. The first restore's partition was lost whole, so no table had its jump.
+But the map still lists that partition. The reader now also goes on if one of the slot's sealed partitions starts shortly before the offset: `test_a_consumer_goes_on_when_the_same_backup_is_restored_again`.
+
+**Kinesis** served the other restore's shard as one that had gone, and led past Tuesday's. A shard whose id is over 2³² beyond every lower one that is kept now gets `InvalidArgumentException`.
+"Not found" would have the KCL [begin its successors at their end](the-kcl-skipped-what-followed-a-shard-that-had-gone.md). The same two tests show it with boto3. It was not tried with the KCL.
+
+**Cost.** A listing of the topic's sealed partitions, for an offset that is in question.
 
 ## What is left
 
-- A backup that is started less than nine minutes after the slot's last jump goes on within 2³¹ of it.
-- Kinesis's consumers. The other restore's shard is served as one that has gone. To refuse it would have the KCL [begin its successors at their end](the-kcl-skipped-what-followed-a-shard-that-had-gone.md), and skip more. That was reasoned, and not tried.
+- A backup that is started less than nine minutes after the slot's last jump goes on within 2³¹ of it. For Kinesis that is eighteen.
+- Two restores from separate copies of one backup still stop a consumer that has missed nothing. The second cluster has no trace of the first, and a jump goes by the clock, so Monday's backup and Tuesday's give the same offsets.
+  A jump could carry a digest of what it kept in some bits of its target. But offsets rise by only 2²² a second, and the consumer's own progress takes the low bits. Restores that are minutes apart would leave a few, and each collision would be a silent skip. It was not built.

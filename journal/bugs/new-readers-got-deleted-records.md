@@ -19,5 +19,11 @@ A reader that already has a place before such records still gets them, until the
 
 ## What is left
 
-- A Kinesis iterator has one offset for all of a shard's slots. For a while, one that had begun at the trim horizon or at a time left out what was below each slot's start. An independent test showed that it then skipped in silence whatever was purged while it ran. That is worse, so it was undone. The iterator would have to carry the shard's end at its own start.
-- With 16,384 cut slots, such a checkpoint was too long for a command line. So beyond 4,096 runs, a new reader begins where it used to.
+- A Kinesis iterator has one offset for all of a shard's slots. For a while, one that had begun at the trim horizon or at a time left out what was below each slot's start. An independent test showed that it then skipped in silence whatever was purged while it ran. That is worse, so it was undone.
+- An iterator could carry the starts as they were when it was made. That would not be enough, and was not built. A running consumer asks for each next shard with `TRIM_HORIZON`, just as a new one does, and the request says no more.
+  So either both get its purged records, or the running one skips them in silence. `test_a_kinesis_consumer_that_was_behind_a_purge_skips_nothing_in_the_next_shard` holds us to the first.
+
+## A checkpoint that was too long
+
+With 16,384 cut slots, an independent test got a checkpoint of 160 KB, which Linux takes as no argument. `--checkpoint @FILE` now reads one: `test_a_checkpoint_among_cut_slots_can_be_given_in_a_file`.
+The known issues said that such a reader got the deleted records instead. No build did that.

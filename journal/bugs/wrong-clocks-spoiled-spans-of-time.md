@@ -12,13 +12,33 @@
 
 **The first fix made two new skips,** which an independent test found. Below version 5 a partition that has absorbed others keeps its own seal's date, and passed for misdated. And when most clocks became slow together, so did a right partition. Now a seal is not believed in such a topic, or if it is dated before its partition's opening. A date that has yet to come needs no witness.
 
-**Tests.** `tests/http/test_wrong_clocks.py`, and those of `overdated.rs`. The third bug is a race, which only that check's own script shows.
+**Four more were left:** `--from` passed right records if most clocks stepped back by less than a partition's age, which release 0.3 did not. A waiting `--until` dropped a fast clock's records. A seal by two clocks made a start too early.
+And Kafka's seek bisected a whole slot, though saved times can fall at a reshard.
 
-**Cost.** `--from` also lists the sealed partitions. `--until` can give a record whose `saved_at_ms` is later.
+## The second design
+
+Readers cannot tell a clock that was fast from one that has become slow. So records are now dated rightly where that can be done, and readers no longer guess.
+
+- **A wrong clock is outvoted.** The controller answers each report with the median of the clocks. A node that is over 10 s from that [dates records by it](../../crates/node/src/wall_clock.rs), run on by its monotonic clock. It takes only an answer that came within a second. No write waits for one.
+- **No seal refutes a date that has come.** A start passes a partition only if all its records from that time on are dated in the future.
+- **Kafka's seek** bisects only up to the end of the first partition that has reached its time. Kinesis's bisects one shard, in which times never fall, and needed no change.
+- **A waiting `--until`** that has dropped records which turn out to be misdated fails, and says so.
+
+| option | why not |
+|---|---|
+| Judge seals by the steady time | Its readings are up to ten minutes apart, and it falls behind at each outage |
+| Note a fall in the slot's table, as a postdated record | It would need version 5, and miss old data |
+| Have a waiting reader give whatever is dated in its future | If its own clock were slow, it would give records from beyond its end |
+
+**Tests.** `tests/http/test_wrong_clocks.py`, `one_wrong_clock_among_three_misdates_no_record`, and those of `overdated.rs`. The third bug is a race, which only that check's own script shows.
+
+**Cost.** From version 5, about 15 bytes in the answer to each report. `--from` and Kafka's seek list the sealed partitions. After a misdated one, Kafka's seek scans from there. `--until` can give a record whose `saved_at_ms` is later.
+When most clocks step together, as when one machine with all the nodes wakes, records keep the old time until the next reports are answered. Two wrong clocks that agree outvote a right one.
 
 ## What is left
 
-- A reader learns which partitions are misdated when it finds its end. One that waits for that time has dropped their records by then.
-- If most clocks go back by less than a partition's age, nothing shows whether they were fast or have become slow. Its records then count as saved at its seal, and so in an earlier span.
-- A misdated seal does not show how much of its partition is from before a time, so a start stays there.
-- Kafka's seek bisects a whole slot by saved time, which can fall at a reshard. It could be bounded by the first partition that has a record of its time. That has not been tried.
+All of this takes most clocks, fewer than three nodes, version 4, or a node that has heard no controller since it started.
+
+- Once a fast clock's date has come, its records look like right ones from before a slow clock. A start stays before them, since a repeat is better than a skip.
+- Records that a slow clock has dated are in the span of that date.
+- Kafka's seek does not see a fall among the partitions that have moved to pages of the map.

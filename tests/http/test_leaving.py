@@ -17,7 +17,7 @@ def test_a_member_that_is_stopped_in_an_outage_repeats_nothing(tmp_path: Path) -
     nodes = Nodes(tmp_path)
     nodes.count = 1
     with nodes:
-        nodes.tidelog("stream", "create", "vans", "--partitions", 1)
+        nodes.tidelog("stream", "create", "vans", "--partitions", 1, "--replicas", 1)
         nodes.produce("vans", [("van", "reading")])
         command = [PROGRAM, "consume", "vans", "--group", "billing", "--timeout", "120"]
         with subprocess.Popen(command, env=nodes.environment, stdout=subprocess.PIPE, text=True) as member:

@@ -6,7 +6,7 @@ import shutil
 import struct
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from datetime import datetime, timezone
 from pathlib import Path
 
@@ -14,6 +14,9 @@ import pytest
 from nodes import Nodes
 
 from cluster import PROGRAM, ROOT, wait_until
+
+# The clock after the three nodes'.
+READER = 3
 
 
 def moment(ahead_s: float = 0) -> str:
@@ -29,10 +32,11 @@ class Vans:
 
     def __init__(self, nodes: Nodes) -> None:
         self.nodes, self.library = nodes, nodes.folder / "wrong_clock.so"
+        self.probes = itertools.count()
         source = ROOT / "audit/harness/wrong_clock.c"
         subprocess.run(["cc", "-shared", "-fPIC", "-o", self.library, source], check=True)
         for node in range(3):
-            self._clock(node).write_bytes(bytes(8))
+            self.clock(node).write_bytes(bytes(8))
             nodes.kill(node)
             self.start(node)
         nodes.tidelog("stream", "create", "vans", "--partitions", 1)
@@ -41,20 +45,21 @@ class Vans:
 
     def start(self, node: int) -> None:
         plain = dict(self.nodes.environment)
-        self.nodes.environment |= {
-            "LD_PRELOAD": str(self.library),
-            "CLOCK_ERROR_FILE": str(self._clock(node)),
-        }
+        self.nodes.environment |= self.preloading(node)
         self.nodes.up()
         self.nodes.environment = plain
+
+    def preloading(self, node: int) -> dict[str, str]:
+        return {"LD_PRELOAD": str(self.library), "CLOCK_ERROR_FILE": str(self.clock(node))}
 
     def write(self, value: str) -> None:
         self.nodes.produce("vans", [("van", value)])
 
     def misdate(self, is_a_node_down: bool = False) -> None:
-        """The leader dates a record a day ahead, and the partition rolls. Then all is well again."""
+        """The leader takes a record while its clock is a day ahead, and the partition rolls."""
         fast = self.nodes.leader_of("vans")
         self.set_clock(fast, 86_400)
+        self.await_dates(0)
         self.write("fast")
         if is_a_node_down:
             self.nodes.kill((fast + 1) % 3)
@@ -64,6 +69,13 @@ class Vans:
         self.set_clock(fast, 0)
         self.start((fast + 1) % 3)
         wait_until(lambda: self._status()["healthy"], "the cluster is healthy")
+
+    def misdate_by_every_clock(self) -> None:
+        self.set_every_clock(86_400)
+        self.write("fast")
+        wait_until(self.roll, "it has rolled")
+        self.set_every_clock(0)
+        wait_until(self.roll, "it has rolled")
 
     def read(self, since: str, until: str) -> list[str]:
         lines = self.nodes.json("consume", "vans", "--from", since, "--until", until)
@@ -83,12 +95,33 @@ class Vans:
             subprocess.run(command, env=self.nodes.environment, stdout=subprocess.PIPE).stdout or "{}"
         )
 
-    def _clock(self, node: int) -> Path:
+    def clock(self, node: int) -> Path:
         return self.nodes.folder / f"{node}.clock"
 
     def set_clock(self, node: int, error_s: int) -> None:
-        with self._clock(node).open("r+b") as mapped:
+        with self.clock(node).open("r+b") as mapped:
             mapped.write(struct.pack("q", error_s))
+
+    def set_every_clock(self, error_s: int) -> None:
+        """Waits until each node dates records so."""
+        for node in range(3):
+            self.set_clock(node, error_s)
+        self.await_dates(error_s)
+
+    def await_dates(self, error_s: int) -> None:
+        """Each node alone has a partition of a new stream, so no earlier date bears on its records'."""
+
+        def are_dated() -> bool:
+            stream = f"probe-{next(self.probes)}"
+            self.nodes.tidelog("stream", "create", stream, "--partitions", 3, "--replicas", 1)
+            self.nodes.produce(stream, [(f"van-{it}", "probe") for it in range(60)])
+            leaders = {it["leader"] for it in self.nodes.led_partitions(stream)}
+            dates = [
+                it["saved_at_ms"] for it in self.nodes.json("consume", stream, "--until-end") if "value" in it
+            ]
+            return len(leaders) == 3 and all(abs(it / 1000 - time.time() - error_s) < 600 for it in dates)
+
+        wait_until(are_dated, "every node has heard the time")
 
 
 @pytest.fixture
@@ -107,43 +140,85 @@ def spans_after_misdating(vans: Vans, is_a_node_down: bool) -> list[list[str]]:
     return [vans.read(*span) for span in itertools.pairwise([*times, moment()])]
 
 
-def test_each_record_is_in_its_own_span_only(vans: Vans) -> None:
-    assert spans_after_misdating(vans, is_a_node_down=False) == [["fast"], ["monday"], ["tuesday"]]
+@pytest.mark.parametrize("is_a_node_down", [False, True])
+def test_each_record_is_in_its_own_span_only(vans: Vans, is_a_node_down: bool) -> None:
+    assert spans_after_misdating(vans, is_a_node_down) == [["fast"], ["monday"], ["tuesday"]]
 
 
-def test_an_end_passes_a_seal_that_a_fast_clock_has_dated(vans: Vans) -> None:
-    _, monday, tuesday = spans_after_misdating(vans, is_a_node_down=True)
-    assert monday == ["monday"] and "tuesday" in tuesday
+def test_a_slow_clocks_own_record_is_in_its_span(vans: Vans) -> None:
+    vans.nodes.tidelog("stream", "create", "trips", "--partitions", 1)
+    vans.set_clock(vans.nodes.leader_of("trips"), -3600)
+    vans.await_dates(0)
+    since = moment(ahead_s=-60)
+    vans.nodes.produce("trips", [("van", "slow")])
+    assert "slow" in vans.nodes.tidelog("consume", "trips", "--from", since, "--until-end")
 
 
-@pytest.mark.xfail(
-    reason="a known issue, unless the lead happens to move", raises=AssertionError, strict=False
-)
-def test_a_start_is_exact_after_a_seal_that_a_fast_clock_has_dated(vans: Vans) -> None:
-    assert spans_after_misdating(vans, is_a_node_down=True)[-1] == ["tuesday"]
+def read_while(vans: Vans, work: Callable[[], None]) -> subprocess.CompletedProcess[str]:
+    """The reader's end is an hour away until `work` is done. Its own clock is then moved on."""
+    vans.clock(READER).write_bytes(bytes(8))
+    command, pipe = [PROGRAM, "consume", "vans", "--until", moment(ahead_s=3600)], subprocess.PIPE
+    environment = vans.nodes.environment | vans.preloading(READER)
+    with subprocess.Popen(command, env=environment, stdout=pipe, stderr=pipe, text=True) as reader:
+        try:
+            assert "early" in reader.stdout.readline()
+            work()
+            vans.write("later")
+            lines = "".join(itertools.takewhile(lambda line: "later" not in line, reader.stdout))
+            vans.set_clock(READER, 3600)
+            return subprocess.CompletedProcess(command, reader.wait(120), lines, reader.stderr.read())
+        finally:
+            reader.kill()
 
 
-@pytest.mark.xfail(
-    reason="a known issue, unless the lead happens to move", raises=AssertionError, strict=False
-)
 def test_a_reader_that_awaits_its_end_gets_a_fast_clocks_record(vans: Vans) -> None:
-    command = [PROGRAM, "consume", "vans", "--until", moment(ahead_s=8)]
-    with subprocess.Popen(command, env=vans.nodes.environment, stdout=subprocess.PIPE, text=True) as reader:
-        assert "early" in reader.stdout.readline()
-        vans.misdate()
-        assert "fast" in reader.stdout.read()
+    ended = read_while(vans, vans.misdate)
+    assert ended.returncode == 0 and "fast" in ended.stdout
+
+
+def test_a_reader_that_awaits_its_end_is_told_of_a_record_that_every_clock_has_misdated(vans: Vans) -> None:
+    ended = read_while(vans, vans.misdate_by_every_clock)
+    assert ended.returncode == 1 and "a fast clock has dated" in ended.stderr
+
+
+def test_a_start_passes_records_that_every_clock_has_dated_in_the_future(vans: Vans) -> None:
+    first = moment()
+    vans.misdate_by_every_clock()
+    second = moment()
+    vans.write("monday")
+    assert [vans.read(first, second), vans.read(second, moment())] == [["fast"], ["monday"]]
+
+
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+def test_a_start_is_exact_once_a_wrong_date_has_come(vans: Vans) -> None:
+    vans.misdate_by_every_clock()
+    vans.write("sunday")
+    since = moment()
+    vans.write("monday")
+    vans.clock(READER).write_bytes(struct.pack("q", 2 * 86_400))
+    vans.nodes.environment |= vans.preloading(READER)
+    assert vans.read(since, moment()) == ["monday"]
+
+
+def test_a_start_passes_no_record_from_before_every_clock_went_back(vans: Vans) -> None:
+    """The partition is older than the step is long, so that its seal is dated after its opening."""
+    vans.set_every_clock(-7200)
+    wait_until(vans.roll, "it has rolled")
+    vans.set_every_clock(0)
+    since = moment()
+    vans.write("right")
+    vans.set_every_clock(-3600)
+    wait_until(vans.roll, "it has rolled")
+    assert vans.read(since, moment()) == ["right"]
 
 
 @pytest.mark.skipif(not shutil.which("kcat"), reason="it needs kcat")
-@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
 def test_kafkas_seek_finds_a_record_from_before_a_slow_clock(vans: Vans) -> None:
     nodes = vans.nodes
     nodes.tidelog("stream", "create", "trips", "--slots", 1, "--partitions", 1)
     since_ms = int(time.time() * 1000) - 1
     nodes.produce("trips", [("van", "right")] * 100)
-    # Only the next leader's clock matters, whichever that is.
-    for node in range(3):
-        vans.set_clock(node, -3600)
+    vans.set_every_clock(-3600)
     wait_until(lambda: vans.roll("trips"), "it has rolled")
     nodes.produce("trips", [("van", "slow")] * 300)
     seek = ["kcat", "-b", nodes.nodes[0]["kafka"], "-Q", "-m", "60", "-t", f"trips:0:{since_ms}"]

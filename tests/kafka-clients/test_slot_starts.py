@@ -5,6 +5,7 @@ import subprocess
 import time
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import Any
 
 import pytest
 from by_hand import Connection
@@ -17,6 +18,7 @@ from confluent_kafka.admin import (
     OffsetSpec,
 )
 from programs import Site, wait_for
+from shards import ids, iterator, open_shards
 from test_failover import paused
 from test_fetches import OFFSET_OUT_OF_RANGE, fetch_until
 from test_key_seq import readings
@@ -235,7 +237,38 @@ def test_a_native_reader_that_was_behind_a_purge_skips_nothing(site: Site) -> No
     assert "purged" in site.nodes.tidelog("consume", topic, "--until-end", "--checkpoint", last["checkpoint"])
 
 
-def test_an_offset_from_an_earlier_restore_skips_no_record_of_a_later_one(tmp_path: Path) -> None:
+def test_a_kinesis_consumer_that_was_behind_a_purge_skips_nothing_in_the_next_shard(site: Site) -> None:
+    """It asks for that shard just as a new consumer does."""
+    topic, kinesis = site.create("kinesis-behind-purge", 1), site.nodes.kinesis()
+    (page,) = first_pages(site, topic)
+    roll(site, topic)
+    produce(site, topic, [{"value": "purged"}])
+    (child,) = kinesis.get_records(ShardIterator=page["NextShardIterator"])["ChildShards"]
+    assert purge(site, topic, 1) == 1
+    page = kinesis.get_records(ShardIterator=iterator(kinesis, topic, child["ShardId"]))
+    assert [it["Data"] for it in page["Records"]] == [b"purged"]
+
+
+def test_a_checkpoint_among_cut_slots_can_be_given_in_a_file(site: Site, tmp_path: Path) -> None:
+    """With thousands of those, it is too long for a command line."""
+    topic = site.create("long-checkpoint", 2)
+    produce(site, topic, [{"value": it, "partition": 0} for it in ["purged", "first", "second"]])
+    assert purge(site, topic, 1) == 1
+    (*_, last) = site.nodes.json("consume", topic, "-n", 1)
+    (tmp_path / "place").write_text(last["checkpoint"] + "\n")
+    assert site.nodes.tidelog(
+        "consume", topic, "--until-end", "--checkpoint", f"@{tmp_path}/place"
+    ).split() == ["second"]
+
+
+def first_answer(site: Site, topic: str, offset: int) -> Any:
+    def is_answered(answer: dict) -> bool:
+        return answer[topic, 0].has_records or answer[topic, 0].error in FINAL_ERRORS
+
+    return fetch_until(Connection(site.nodes), [(topic, 0, offset)], is_answered)[-1][topic, 0]
+
+
+def test_a_place_in_an_earlier_restore_skips_no_record_of_a_later_one(tmp_path: Path) -> None:
     with cluster(tmp_path / "old", "--object-store", f"file://{tmp_path}/store") as site:
         topic = site.create("two-restores", 1)
         for day in ["monday", "tuesday"]:
@@ -246,22 +279,22 @@ def test_an_offset_from_an_earlier_restore_skips_no_record_of_a_later_one(tmp_pa
     with cluster(tmp_path / "first", "--restore", f"file://{tmp_path}/monday") as site:
         site.nodes.produce(topic, [("van", "lost")])
         place = offset_of(site, topic, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED)
+        (shard,) = ids(open_shards(site.nodes.kinesis(), topic))
     with cluster(tmp_path / "second", "--restore", f"file://{tmp_path}/tuesday") as site:
         site.nodes.produce(topic, [("van", "new")])
-
-        def is_answered(answer: dict) -> bool:
-            return answer[topic, 0].has_records or answer[topic, 0].error in FINAL_ERRORS
-
         # The second has read records that no restore kept, and the third has been moved back.
-        foreign, *own = (
-            fetch_until(Connection(site.nodes), [(topic, 0, it)], is_answered)[-1][topic, 0]
-            for it in [place, 9, 1]
-        )
+        foreign, *own = (first_answer(site, topic, it) for it in [place, 9, 1])
         assert (foreign.error, [it.has_records for it in own]) == (POLICY_VIOLATION, [True, True])
+        kinesis = site.nodes.kinesis()
+        with pytest.raises(kinesis.exceptions.InvalidArgumentException, match="another restore"):
+            iterator(kinesis, topic, shard)
 
 
-@known_issue("an offset does not say what its history had")
-def test_a_consumer_goes_on_when_the_same_backup_is_restored_again(tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    "second_store",
+    ["one", pytest.param("other", marks=known_issue("an offset does not say what its history had"))],
+)
+def test_a_consumer_goes_on_when_the_same_backup_is_restored_again(tmp_path: Path, second_store: str) -> None:
     with cluster(tmp_path / "old", "--object-store", f"file://{tmp_path}/store") as site:
         topic = site.create("same-twice", 1)
         site.nodes.produce(topic, [("van", "kept")])
@@ -272,11 +305,12 @@ def test_a_consumer_goes_on_when_the_same_backup_is_restored_again(tmp_path: Pat
     with cluster(tmp_path / "first", "--restore", f"file://{tmp_path}/one") as site:
         site.nodes.produce(topic, [("van", "lost")])
         place = offset_of(site, topic, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED)
-    with cluster(tmp_path / "second", "--restore", f"file://{tmp_path}/other") as site:
+        (shard,) = ids(open_shards(site.nodes.kinesis(), topic))
+    with cluster(tmp_path / "second", "--restore", f"file://{tmp_path}/{second_store}") as site:
         site.nodes.produce(topic, [("van", "new")])
-
-        def is_answered(answer: dict) -> bool:
-            return answer[topic, 0].has_records or answer[topic, 0].error in FINAL_ERRORS
-
-        if fetch_until(Connection(site.nodes), [(topic, 0, place)], is_answered)[-1][topic, 0].error:
+        if first_answer(site, topic, place).error:
             raise WrongLog("it has missed nothing")
+        # The next shard stands for one that the first restore's cluster made, and no catalogue has.
+        kinesis, lost = site.nodes.kinesis(), f"shardId-{int(shard.split('-')[1]) + 1}"
+        for it in [shard, lost]:
+            assert kinesis.get_records(ShardIterator=iterator(kinesis, topic, it))["ChildShards"]

@@ -169,7 +169,11 @@ impl Admin {
     /// The same, on the word of either the metadata group or one of the stream's open partitions. So it is never a
     /// deleted stream whose name is in use again.
     pub async fn current_stream(&self, name: &str) -> Result<Stream, Error> {
-        let driver = Driver::spawn(&self.client, Resolver::new(self.client.endpoints(), name));
+        self.resolve_through(self.client.endpoints(), name).await
+    }
+
+    pub(crate) async fn resolve_through(&self, endpoints: Endpoints, name: &str) -> Result<Stream, Error> {
+        let driver = Driver::spawn(&self.client, Resolver::new(endpoints, name));
         let waited = self.client.options().call_timeout;
         let timed_out = |_| Error::TimedOut { waited, trouble: driver.peek(|it| it.trouble().into()) };
         tokio::time::timeout(waited, driver.wait(|it, _| it.found.clone())).await.map_err(timed_out)?

@@ -153,6 +153,15 @@ pub enum Error {
         "that time has yet to come, so records that are saved before it could not be left out. Check its time zone, and this machine's clock"
     )]
     TimeToCome,
+    /// A reader that was waiting for its end has left out records that a fast clock had dated beyond it.
+    #[error(
+        "a fast clock has dated records of partition {partition} beyond the end of this span, and they were left out. \
+         Read the span again from its start, and not from this reader's checkpoint"
+    )]
+    Misdated {
+        /// The first that has such records.
+        partition: tidelog_protocol::PartitionId,
+    },
     /// The checkpoint speaks for other hashes than are to be read.
     #[error(
         "the checkpoint is of hashes {checkpoint}, not {asked}: resume with the range that it was taken with"

@@ -41,6 +41,13 @@ fn wall_clock() -> Timestamp {
     SystemTime::now().into()
 }
 
+/// Some hashes, and the partition in which their place is sought.
+type Leg = (HashRange, Partition);
+
+fn ends_before(partition: &Partition, time: Timestamp) -> bool {
+    partition.ending.is_some_and(|ending| ending.last_saved_at < time)
+}
+
 impl Admin {
     /// The place in `range` just before the records that were saved at `time` or later, to read from or to reset a group to.
     ///
@@ -85,7 +92,9 @@ impl Admin {
             ahead_ms @ ..=MOST_WAIT_MS => tokio::time::sleep(Duration::from_millis(ahead_ms)).await,
             _ => return Err(Error::TimeToCome),
         }
-        let stream = self.current_stream(stream).await?;
+        let mut endpoints = self.client.endpoints();
+        endpoints.take_old_routes();
+        let stream = self.resolve_through(endpoints, stream).await?;
         let began = Instant::now();
         loop {
             match self.seek_once((&stream, filter.sieve(&stream)), range, (time, edge)).await {
@@ -109,11 +118,13 @@ impl Admin {
         let from = self.past_pages(stream, range, time).await?;
         let is_past_pages = from.next != RangeMap::default();
         let overdated = self.overdated(stream, time).await?;
-        let misdated = if edge == Edge::End { &overdated.possibly } else { &overdated.surely };
-        let is_past = |it: &Partition| {
-            it.ending.is_some_and(|ending| ending.last_saved_at < time) || misdated.contains(&it.id)
+        let (mut legs, mut is_past_some, mut trail) = match edge {
+            Edge::Start => self.starting_partitions((stream, sieve), from, time, &overdated).await?,
+            Edge::End => {
+                self.first_partitions(from, |it| ends_before(it, time) || overdated.all.contains(&it.id))
+                    .await?
+            }
         };
-        let (mut legs, mut is_past_some, mut trail) = self.first_partitions(from, is_past).await?;
         let (mut next, began) = (RangeMap::default(), Instant::now());
         let may_date = self.identify().await?.versions.newest >= Version::FIFTH;
         legs.iter().for_each(|(range, partition)| next.set(*range, partition.start));
@@ -157,8 +168,43 @@ impl Admin {
         Ok(Place {
             checkpoint: Checkpoint::in_stream(stream, self.mark(), range, &next).past(&trail),
             is_past_some: is_past_pages || is_past_some,
-            overdated: overdated.surely,
+            overdated: overdated.in_the_future,
         })
+    }
+
+    /// The [first partitions](Self::first_partitions) for a start. It passes records that are dated in the future, but none that is
+    /// dated between `time` and the present.
+    async fn starting_partitions(
+        &self,
+        (stream, sieve): (&Stream, Sieve),
+        from: Checkpoint,
+        time: Timestamp,
+        overdated: &Overdated,
+    ) -> Result<(Vec<Leg>, bool, Trail), Error> {
+        let (mut unjudged, mut passed) = (overdated.in_the_future.clone(), FastSet::default());
+        loop {
+            let is_past = |it: &Partition| ends_before(it, time) || passed.contains(&it.id);
+            let first = self.first_partitions(from.clone(), is_past).await?;
+            let mut suspects: Vec<(PartitionId, Search)> = Vec::new();
+            for (_, it) in first.0.iter().filter(|(_, it)| unjudged.contains(&it.id)) {
+                if let Some((range, ending)) = it.range.intersection(from.range).zip(it.ending)
+                    && suspects.iter().all(|(_, other)| !other.range.overlaps(range))
+                {
+                    suspects.push((it.id, Search { range, offsets: it.start..ending.offset }));
+                }
+            }
+            if suspects.is_empty() {
+                return Ok(first);
+            }
+            let search =
+                |time| self.search((stream, sieve), time, suspects.iter().map(|it| it.1.clone()).collect());
+            let ((then, _), (present, _)) =
+                (search(time).await?, search(wall_clock() + timing::CLOCK_SKEW).await?);
+            for (id, Search { range, .. }) in suspects {
+                unjudged.remove(&id);
+                passed.extend((then.lowest(range) == present.lowest(range)).then_some(id));
+            }
+        }
     }
 
     /// A partition's end, once all its records from before `time` are below that. A record is dated before it is saved, and
@@ -193,21 +239,13 @@ impl Admin {
                 Request::History { stream: stream.name.clone(), after: seals.last().map(|it| it.id) };
             let Response::History(page) = self.call(request).await? else { return Err(Error::Protocol) };
             seals.extend(page.sealed.iter().filter_map(|(it, open)| {
-                Some(Seal {
-                    id: it.id,
-                    last_saved_at: it.ending?.last_saved_at,
-                    opened_at: open.start,
-                    at: open.end,
-                })
+                Some(Seal { id: it.id, last_saved_at: it.ending?.last_saved_at, at: open.end })
             }));
             if !page.more {
                 break;
             }
         }
-        // A lone node dates its own seals. Below that version, a partition that absorbs later ones keeps its own seal's date.
-        let is_redated = self.identify().await?.bootstrap.is_some_and(|it| it.version >= Version::FIFTH);
-        let are_witnesses = stream.settings.replicas > 1 && (is_redated || stream.hash.slots().is_none());
-        Ok(Overdated::beyond(time, &seals, wall_clock(), are_witnesses))
+        Ok(Overdated::beyond(time, &seals, wall_clock()))
     }
 
     /// The same place, with what shows whether its offsets are used again: in each partition, the date of the last record below it.
@@ -295,7 +333,7 @@ impl Admin {
         &self,
         from: Checkpoint,
         is_past: impl Fn(&Partition) -> bool,
-    ) -> Result<(Vec<(HashRange, Partition)>, bool, Trail), Error> {
+    ) -> Result<(Vec<Leg>, bool, Trail), Error> {
         let (mut is_past_some, mut trail) = (false, Trail::default());
         let (mut legs, mut unplaced, mut after) =
             (Vec::new(), RangeMap::from_iter([from.range]), PartitionId(0));

@@ -12,8 +12,8 @@ pub struct Place {
     /// 2027-01-31T09:00:00Z or 2027-01-31T11:00:00+02:00, or a time ago such as 15m
     #[arg(long, value_name = "PLACE", value_parser = origin, default_value = "earliest")]
     from: Origin,
-    /// Go on after the records that this token covers
-    #[arg(long, value_name = "TOKEN", allow_hyphen_values = true)]
+    /// Go on after the records that this token covers. `@FILE` reads the token from a file
+    #[arg(long, value_name = "TOKEN", value_parser = token, allow_hyphen_values = true)]
     pub checkpoint: Option<String>,
 }
 
@@ -37,6 +37,14 @@ fn origin(text: &str) -> Result<Origin, &'static str> {
             )?;
             Ok(Origin::Time(time.into()))
         }
+    }
+}
+
+/// A token of thousands of runs is longer than an argument may be.
+fn token(text: &str) -> std::io::Result<String> {
+    match text.strip_prefix('@') {
+        Some(file) => Ok(std::fs::read_to_string(file)?.trim().into()),
+        None => Ok(text.into()),
     }
 }
 

@@ -22,6 +22,10 @@ const LEAST_JUMP: u64 = 1 << 32;
 /// The most that one answer names. The KCL keeps a shard's in its lease, and looks each up while it waits.
 const MAX_ANCESTORS: usize = 10_000;
 
+/// It must not be "not found", which the KCL takes for the shard's end.
+const OF_ANOTHER_HISTORY: &str = "the shard is of another restore or backup, such as a drill, so to go on from it could skip records \
+    that only this one has. Resume from a place that is older than that restore, or from a time";
+
 /// The parents of each shard that is kept.
 type Kept = BTreeMap<PartitionId, Vec<PartitionId>>;
 
@@ -66,7 +70,9 @@ async fn possible_successors(
     }
     let kept = lock(&kept);
     Kind::ServiceUnavailable.unless(!kept.contains_key(&gone), "the shard has only just opened")?;
-    let successors = among(description.partitions.into_iter().map(|it| it.partition).collect(), gone, &kept);
+    let later = Vec::from_iter(description.partitions.into_iter().map(|it| it.partition));
+    Kind::InvalidArgument.unless(!is_of_another_history(gone, &later, &kept), OF_ANOTHER_HISTORY)?;
+    let successors = among(later, gone, &kept);
     let was_here = gone >= description.stream.kinesis.first_partition && !successors.is_empty();
     Kind::ResourceNotFound.unless(was_here, &format!("stream `{name}` has no such shard"))?;
     Ok((description.stream, successors))
@@ -77,6 +83,12 @@ fn jumps_over(partition: &Partition, id: PartitionId) -> bool {
         .parents
         .iter()
         .any(|parent| *parent < id && partition.id.0.saturating_sub(parent.0) > LEAST_JUMP)
+}
+
+/// A shard that was only lost has an id near those that were kept. This one followed a jump that the stream has never made.
+fn is_of_another_history(gone: PartitionId, later: &[Partition], kept: &Kept) -> bool {
+    let is_far = |(nearest, _): (&PartitionId, _)| gone.0 - nearest.0 > LEAST_JUMP;
+    kept.range(..gone).next_back().is_some_and(is_far) && later.iter().any(|it| jumps_over(it, gone))
 }
 
 fn among(mut later: Vec<Partition>, gone: PartitionId, kept: &Kept) -> Vec<Partition> {
@@ -162,14 +174,6 @@ mod tests {
         let heir = 1 << 40;
         let kept = [(1, &[][..]), (2, &[]), (3, &[1]), (4, &[3]), (heir, &[2]), (heir + 1, &[4])];
         assert_eq!(after(5, &kept), [(heir, vec![2]), (heir + 1, vec![4, 3, 1])]);
-    }
-
-    /// One restore had only shard 1, and the consumer went on to its heir. The next restore has shard 2 as well.
-    #[test]
-    #[should_panic(expected = "it is led past shard 2")]
-    fn known_issue_a_shard_of_another_restore_leads_past_what_only_this_one_has() {
-        let next = after(1 << 40, &[(1, &[]), (2, &[1]), (1 << 41, &[2])]);
-        assert!(next.iter().all(|(shard, _)| *shard == 2), "it is led past shard 2");
     }
 
     /// The first shard rolled to 3, 5 and 7, and the second to 4, 6 and 8. A consumer may have finished 8 and forgotten it.

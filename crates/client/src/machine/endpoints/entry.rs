@@ -37,6 +37,7 @@ pub(super) struct Entry {
     turned_away: u8,
     pub discovery: Discovery,
     pub is_hasty: bool,
+    pub takes_old_routes: bool,
     /// It is left as soon as it has named the other nodes once more.
     is_leaving: bool,
     dialled_at: Instant,
@@ -69,6 +70,7 @@ impl Entry {
             turned_away: 0,
             discovery,
             is_hasty,
+            takes_old_routes: false,
             is_leaving,
             dialled_at,
             redial_at,
@@ -226,7 +228,7 @@ impl Entry {
     /// Whether to put aside the routes that the entry node has given. If it is cut off, their partitions may have expired since,
     /// and nobody could say what had become of a record sent there. But every node may be so, and then old routes must do.
     pub fn doubts_routes(&mut self, now: Instant, directory: &Directory, net: &mut dyn Network) -> bool {
-        if !directory.is_entry_node_cut_off() || directory.len() == 1 {
+        if self.takes_old_routes || !directory.is_entry_node_cut_off() || directory.len() == 1 {
             return false;
         }
         let (since, count) = self.doubted_routes.unwrap_or((now, 0));

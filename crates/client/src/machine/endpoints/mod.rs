@@ -106,6 +106,11 @@ impl Endpoints {
         self
     }
 
+    /// For an owner that begins nowhere by the routes, and so need not wait for better ones than a cut-off node's.
+    pub(crate) fn take_old_routes(&mut self) {
+        self.entry.takes_old_routes = true;
+    }
+
     /// The last thing that went wrong with an entry node, in words for a person.
     pub fn trouble(&self) -> &str {
         self.rejection().or(self.trouble.as_deref()).unwrap_or("the node has not answered yet")

@@ -324,6 +324,9 @@ fn the_routes_of_a_node_that_is_cut_off_are_taken_only_if_no_other_gives_any() {
         members.is_cut_off = true;
     }
     rig.hear(ConnId(1), &cut_off);
+    rig.endpoints.take_old_routes();
+    assert!(!doubts(&mut rig, 0));
+    rig.endpoints.entry.takes_old_routes = false;
     assert_eq!([0, 999, 1000].map(|ms| doubts(&mut rig, ms)), [true, true, false]);
     rig.hear(ConnId(1), &cut_off);
     assert_ne!(rig.endpoints.entry_conn(), Some(ConnId(1)));

@@ -59,6 +59,8 @@ pub struct Reader {
     end: Option<RangeMap<Offset>>,
     /// The partitions that are wholly from before the filter's end, whatever their dates say.
     overdated: FastSet<PartitionId>,
+    /// Those from which it has left out a record for being dated beyond that end.
+    cut_short: FastSet<PartitionId>,
     opening: Opening,
     open: Option<(Bounds, Walk)>,
     failure: Option<Error>,
@@ -66,7 +68,10 @@ pub struct Reader {
 
 impl Reader {
     /// A reader of the stream named `stream`.
-    pub fn new(endpoints: Endpoints, stream: &str, options: ReaderOptions) -> Self {
+    pub fn new(mut endpoints: Endpoints, stream: &str, options: ReaderOptions) -> Self {
+        if matches!(options.start, Start::Checkpoint(_)) {
+            endpoints.take_old_routes();
+        }
         let opening = Opening::new(stream, options.range, Some(options.start.clone()), options.until_end);
         Self {
             endpoints: endpoints.hasty(),
@@ -74,6 +79,7 @@ impl Reader {
             filter: Filter::default(),
             end: None,
             overdated: FastSet::default(),
+            cut_short: FastSet::default(),
             opening,
             open: None,
             failure: None,
@@ -87,6 +93,9 @@ impl Reader {
     }
 
     pub(crate) fn end_at(&mut self, end: RangeMap<Offset>, overdated: FastSet<PartitionId>) {
+        if let Some(&partition) = self.cut_short.intersection(&overdated).min() {
+            self.failure.get_or_insert(Error::Misdated { partition });
+        }
         (self.end, self.overdated) = (Some(end), overdated);
     }
 
@@ -121,12 +130,15 @@ impl Reader {
         let ends = [Some(&bounds.end).filter(|_| self.options.until_end), self.end.as_ref()];
         let is_over = |walk: &Walk| ends.iter().flatten().any(|end| walk.has_reached(end));
         let filtered = |records: Records| {
-            let is_overdated = self.overdated.contains(&records.partition());
             if self.filter.passes_all() {
-                records
-            } else {
-                records.only(|it| self.filter.passes(it, is_overdated))
+                return records;
             }
+            let is_late = |it| !self.filter.passes(&it, false) && self.filter.passes(&it, true);
+            if self.end.is_none() && self.filter.until.is_some() && records.iter().any(is_late) {
+                self.cut_short.insert(records.partition());
+            }
+            let is_overdated = self.overdated.contains(&records.partition());
+            records.only(|it| self.filter.passes(it, is_overdated))
         };
         let polled = std::iter::from_fn(|| if is_over(walk) { None } else { walk.poll() });
         let records = polled.map(filtered).find(|records| !records.is_empty());

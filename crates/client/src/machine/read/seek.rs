@@ -17,7 +17,7 @@ use crate::machine::Endpoints;
 const BUFFER_BYTES: usize = 64 << 10;
 
 /// Some hashes of one partition. The first of their records that is not too early is at one of `offsets`, or after them.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Search {
     pub range: HashRange,
     pub offsets: Range<Offset>,

@@ -35,11 +35,11 @@ pub(super) enum Source {
     Failed(FetchError),
 }
 
-/// What is known of an offset that lies far inside a jump. Such a jump may stand for two, with records between them.
+/// What is known of an offset that lies far inside a jump. Such a jump may stand for two, with a partition between them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Provenance {
     Unknown,
-    /// The cursor's search is for a record shortly before it, in the jump that begins here.
+    /// The cursor's search is for a record or a partition's start shortly before it, in the jump that begins here.
     InQuestion(u64),
     /// There is one.
     ThisHistory,

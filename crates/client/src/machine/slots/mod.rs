@@ -5,12 +5,14 @@
 //! - [`reader`] serves fetches by slot offset, from a [`cursor`] for each slot. [`overtaking`] keeps a backlog in one from
 //!   holding up the others.
 //! - [`search`] finds the native offset at which a slot offset or a time falls, below the [`ends`] that leaders give.
+//!   Some searches need the slot's [`ancestors`] too.
 //! - [`voids`] tells whether a consumer below retention's floor has missed anything.
 //! - [`isolation`] keeps uncommitted records in a cursor. [`verdicts`] finds out how a transaction has ended, for any reader.
 //! - [`routing`] knows which partition has each slot.
 
 #![allow(rustdoc::private_intra_doc_links, reason = "the module is private, and this is its map")]
 
+mod ancestors;
 mod batch;
 mod crowd;
 mod cursor;

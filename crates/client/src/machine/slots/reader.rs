@@ -288,7 +288,10 @@ impl SlotReader {
             && let Some(place) = self.searches.take(id)
         {
             (cursor.source, cursor.provenance) = match place {
-                Ok(place) if place.found.offset < cursor.offsets.end => {
+                Ok(Place { found, next_start, .. })
+                    if found.offset < cursor.offsets.end
+                        || next_start.is_some_and(|it| it <= cursor.offsets.end) =>
+                {
                     (Source::Unknown, Provenance::ThisHistory)
                 }
                 Ok(_) => (Source::Failed(FetchError::OtherHistory(jump)), Provenance::Unknown),
@@ -309,7 +312,7 @@ impl SlotReader {
                 self.ends.want_voids(slot);
             }
             if let Source::Failed(FetchError::OtherHistory(jump)) = cursor.source {
-                let id = self.searches.begin(slot, Mark::Offset(offset - Jump::LEAST), &mut self.ends);
+                let id = self.searches.begin_among_ancestors(slot, offset - Jump::LEAST, &mut self.ends);
                 (cursor.source, cursor.provenance) = (Source::Searching(id), Provenance::InQuestion(jump));
                 self.wants_turn = true;
             }

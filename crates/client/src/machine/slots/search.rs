@@ -7,13 +7,15 @@
 //! Producers' timestamps are in no order, so they cannot be bisected. But a record is saved after it is made. So a search for a
 //! time bisects to where records were saved just before it, and then asks for only those that are late enough. The nodes
 //! pass over the rest by the bounds of the timestamps in each block and object. The slot's leader says where a record was
-//! [postdated](Postdated), and the bisection keeps before any such that may be late enough.
+//! [postdated](Postdated), and the bisection keeps before any such that may be late enough. Saved times can fall at a
+//! reshard, so it also keeps before the end of the first partition that has reached the time.
 
 use std::ops::Range;
 
 use tidelog_protocol::wire::Postdated;
 use tidelog_protocol::{Offset, SavedRecord, Sieve, Timestamp, marks};
 
+use super::ancestors::Ancestor;
 use super::ends::{Ends, SlotEnd};
 
 /// A probe aims this many of the slot's records short, since it can only read forwards.
@@ -58,6 +60,8 @@ pub(super) struct Place {
     pub is_at_floor: bool,
     /// For a slot offset, no later one of the slot's lies below this native offset, not even one that has no record.
     pub mark_at: Offset,
+    /// For a slot offset, the first start of a sealed partition from there on, if the search was [given those](Search::among).
+    pub next_start: Option<Offset>,
 }
 
 #[derive(Debug)]
@@ -68,6 +72,9 @@ pub(super) struct Search {
     offsets: Range<Offset>,
     /// Probes begin below this. For a time, every record from here on must be looked at.
     ceiling: Offset,
+    /// The ceiling is never above this.
+    highest_ceiling: Offset,
+    next_start: Option<Offset>,
     /// The slot offset that follows the last record known to be before the mark.
     below: u64,
     /// The first record above `offsets`, or else the slot's end, and the native offset of that.
@@ -110,6 +117,8 @@ impl Search {
             mark,
             offsets,
             ceiling: end,
+            highest_ceiling: end,
+            next_start: None,
             below: first,
             above,
             above_at: end,
@@ -124,10 +133,33 @@ impl Search {
         }
     }
 
+    /// The same, knowing the slot's sealed partitions, in order.
+    pub fn among<'a>(mut self, mut ancestors: impl Iterator<Item = &'a Ancestor>) -> Self {
+        match self.mark {
+            Mark::Time(time) => {
+                let has_reached = |it: &&Ancestor| {
+                    it.start < it.end && time.0.saturating_sub(it.last_saved_at.0) <= Postdated::UNNOTED_MS
+                };
+                self.ceiling =
+                    ancestors.find(has_reached).map_or(self.ceiling, |it| it.end.min(self.ceiling));
+                self.highest_ceiling = self.ceiling;
+            }
+            Mark::Offset(wanted) => self.next_start = ancestors.map(|it| it.start).find(|it| *it >= wanted),
+            Mark::Earliest | Mark::Latest | Mark::Stable => {}
+        }
+        self
+    }
+
     pub fn place(&self) -> Option<Place> {
-        let Self { above: found, is_at_floor, .. } = *self;
+        let Self { above: found, is_at_floor, next_start, .. } = *self;
         let from = self.offsets.start.max(self.above_at);
-        self.offsets.is_empty().then_some(Place { found, from, is_at_floor, mark_at: self.offsets.start })
+        self.offsets.is_empty().then_some(Place {
+            found,
+            from,
+            is_at_floor,
+            mark_at: self.offsets.start,
+            next_start,
+        })
     }
 
     /// Where a probe may begin.
@@ -250,7 +282,7 @@ impl Search {
         (self.offsets.start, self.is_at_floor) = (self.offsets.start.max(floor), true);
         // One that has expired must not have all that is kept scanned.
         if self.postdated.extract_if(.., |it| it.last < floor).count() > 0 {
-            self.ceiling = self.offsets.end;
+            self.ceiling = self.highest_ceiling;
         }
     }
 }

@@ -10,6 +10,7 @@ use tidelog_protocol::wire::{NodeFrame, SubscriptionId};
 use tidelog_protocol::{FastMap, HashRange, Instant, RangeMap, SavedRecord, Slots, Stream};
 
 use super::Mark;
+use super::ancestors::Listing;
 use super::ends::{Ends, Ticket};
 use super::search::{Place, Search};
 use crate::Error;
@@ -33,8 +34,11 @@ pub(super) struct Searches {
     stream: Stream,
     slots: Slots,
     last_id: u64,
-    /// Those that wait to hear where their slots end.
-    unbounded: BTreeMap<SearchId, (u32, Mark, Ticket)>,
+    /// Those that wait to hear where their slots end, and whether each needs its slot's ancestors.
+    unbounded: BTreeMap<SearchId, (u32, Mark, Ticket, bool)>,
+    /// Those that wait for these.
+    unlisted: BTreeMap<SearchId, Search>,
+    listing: Option<Listing>,
     queued: VecDeque<(SearchId, Search)>,
     probers: Vec<Prober>,
     outcomes: FastMap<SearchId, Result<Place, Error>>,
@@ -52,18 +56,37 @@ struct Prober {
 
 impl Searches {
     pub fn new(stream: &Stream, slots: Slots) -> Self {
-        let (last_id, unbounded, queued, probers, outcomes) = Default::default();
-        Self { stream: stream.clone(), slots, last_id, unbounded, queued, probers, outcomes }
+        let (last_id, unbounded, unlisted, listing, queued, probers, outcomes) = Default::default();
+        Self {
+            stream: stream.clone(),
+            slots,
+            last_id,
+            unbounded,
+            unlisted,
+            listing,
+            queued,
+            probers,
+            outcomes,
+        }
     }
 
     pub fn begin(&mut self, slot: u32, mark: Mark, ends: &mut Ends) -> SearchId {
+        self.begin_with(slot, (mark, matches!(mark, Mark::Time(_))), ends)
+    }
+
+    /// For a slot offset, and the [next start](Place::next_start) of a partition.
+    pub fn begin_among_ancestors(&mut self, slot: u32, offset: u64, ends: &mut Ends) -> SearchId {
+        self.begin_with(slot, (Mark::Offset(offset), true), ends)
+    }
+
+    fn begin_with(&mut self, slot: u32, (mark, needs_ancestors): (Mark, bool), ends: &mut Ends) -> SearchId {
         self.last_id += 1;
         let id = SearchId(self.last_id);
         if slot < self.slots.count() {
             if matches!(mark, Mark::Time(_)) {
                 ends.want_voids(slot);
             }
-            self.unbounded.insert(id, (slot, mark, ends.want(slot)));
+            self.unbounded.insert(id, (slot, mark, ends.want(slot), needs_ancestors));
         } else {
             let why = format!("topic `{}` has no slot {slot}", self.stream.name);
             self.outcomes.insert(id, Err(tidelog_protocol::wire::Refusal::NotFound(why).into()));
@@ -79,6 +102,7 @@ impl Searches {
         if self.unbounded.remove(&id).is_some() || self.outcomes.remove(&id).is_some() {
             return;
         }
+        self.unlisted.remove(&id);
         self.queued.retain(|(other, _)| *other != id);
         for Prober { walk, running, .. } in &mut self.probers {
             if let Some((_, search)) = running.take_if(|(other, _)| *other == id) {
@@ -121,16 +145,18 @@ impl Searches {
         endpoints: &mut Endpoints,
         net: &mut dyn Network,
     ) -> Instant {
-        self.unbounded.retain(|&id, &mut (slot, mark, ticket)| {
+        self.unbounded.retain(|&id, &mut (slot, mark, ticket, needs_ancestors)| {
             let Some(search) = ends.get(slot, ticket).map(|end| Search::new(slot, mark, end, ends)) else {
                 return true;
             };
             match search.place() {
                 Some(place) => _ = self.outcomes.insert(id, Ok(place)),
+                None if needs_ancestors => _ = self.unlisted.insert(id, search),
                 None => self.queued.push_back((id, search)),
             }
             false
         });
+        self.list_ancestors(endpoints);
         let running = self.probers.iter().filter(|prober| prober.running.is_some()).count();
         while self.probers.len() < MAX_RUNNING.min(running + self.queued.len()) {
             let walk = Walk::new(&self.stream, true, PROBE_BUFFER_BYTES);
@@ -156,6 +182,25 @@ impl Searches {
             });
         }
         due
+    }
+
+    fn list_ancestors(&mut self, endpoints: &mut Endpoints) {
+        if self.listing.is_none() && !self.unlisted.is_empty() {
+            self.listing = Some(Listing::begin(&self.stream, endpoints));
+        }
+        let Some(listed) = self.listing.as_mut().and_then(|it| it.advance(&self.stream, endpoints)) else {
+            return;
+        };
+        self.listing = None;
+        for (id, search) in std::mem::take(&mut self.unlisted) {
+            let range = self.slots.range(search.slot);
+            match &listed {
+                Ok(all) => {
+                    self.queued.push_back((id, search.among(all.iter().filter(|it| it.range.covers(range)))))
+                }
+                Err(error) => _ = self.outcomes.insert(id, Err(error.clone())),
+            }
+        }
     }
 }
 
