@@ -11,9 +11,11 @@ use super::*;
 use crate::log::Command;
 use crate::recovery::inquiry::LogReport;
 
-/// All are well, and none says anything. It keeps what is sent to them.
+mod elections;
+
+/// None says anything. It keeps what is sent to them. All are well, unless one has stalled: then all lag.
 #[derive(Default)]
-struct Quiet(Vec<Message>);
+struct Quiet(Vec<Message>, Option<NodeId>);
 
 impl Peers for Quiet {
     fn is_sending_snapshot(&self, _: NodeId, _: LogId) -> bool {
@@ -25,15 +27,15 @@ impl Peers for Quiet {
     }
 
     fn is_slow(&self, _: NodeId) -> bool {
-        false
+        self.1.is_some()
     }
 
     fn is_lagging(&self, _: NodeId) -> bool {
-        false
+        self.1.is_some()
     }
 
-    fn has_stalled(&self, _: NodeId) -> bool {
-        false
+    fn has_stalled(&self, node: NodeId) -> bool {
+        self.1 == Some(node)
     }
 
     fn round_trip(&self, _: NodeId) -> Duration {

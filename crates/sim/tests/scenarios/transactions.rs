@@ -288,15 +288,20 @@ fn a_restore_that_has_only_one_of_two_slots_stops_every_reader_until_it_is_accep
 /// Folders that are moved lose nothing, and no operator is asked. But every slot jumps, and every shard begins a new history.
 #[test]
 fn a_commit_that_its_participants_have_yet_to_hear_of_outlasts_a_move() {
-    Scenario::of(3, 1).losing_records().on_seeds(6).reaches("partition sealed by force").play(|s| {
-        s.transactions_topic((4, 2));
-        s.add_transactor(BRISK);
-        s.add_committed_readers(SMALL_BUFFER_BYTES);
-        s.commit_transactions(10);
-        s.move_folders();
-        s.commit_transactions(5);
-        s.settle_slots();
-    });
+    for versions in [Versions::OF_THIS_BUILD, Versions::OF_RELEASE_0_3] {
+        let scenario = Scenario::of(3, 1)
+            .with_nodes(|node| node.storage.versions = versions)
+            .variant(format!("{versions}"));
+        scenario.losing_records().on_seeds(6).reaches("partition sealed by force").play(|s| {
+            s.transactions_topic((4, 2));
+            s.add_transactor(BRISK);
+            s.add_committed_readers(SMALL_BUFFER_BYTES);
+            s.commit_transactions(10);
+            s.move_folders();
+            s.commit_transactions(5);
+            s.settle_slots();
+        });
+    }
 }
 
 #[test]
