@@ -4,6 +4,7 @@ import contextlib
 import socket
 import struct
 import threading
+import time
 
 PRODUCE, METADATA = 0, 3
 
@@ -11,8 +12,8 @@ PRODUCE, METADATA = 0, 3
 class Proxy:
     """It gives itself out for every broker. Each Produce request takes the next of its `fates`, if any.
 
-    After one that is `unanswered`, the client is hung up on. After one that is `unheard`, it is only sent
-    no more answers. Both reach the node.
+    After one that is `unanswered`, the client is hung up on, and 2 s after one that is `unanswered late`.
+    After one that is `unheard`, it is only sent no more answers. All reach the node.
     """
 
     def __init__(self, nodes, *fates):
@@ -56,7 +57,8 @@ class Proxy:
     def _pass_answers(self, node, client, asked):
         for frame in frames(node):
             key, fate = asked.pop(frame[4:8])
-            if fate == "unanswered":
+            if fate in ("unanswered", "unanswered late"):
+                time.sleep(2 * (fate != "unanswered"))
                 return client.shutdown(socket.SHUT_RDWR)
             if fate == "unheard":
                 return None

@@ -5,7 +5,7 @@ import time
 
 import pytest
 from by_hand import Connection, array, batch, blob, pack, text
-from confluent_kafka import Producer
+from confluent_kafka import KafkaException, Producer
 from programs import HERE, Site, wait_for
 from proxy import Proxy
 
@@ -163,3 +163,17 @@ def test_a_new_producer_with_old_timestamps_is_not_refused_for_an_earlier_abort(
     if error and time.monotonic() - began > 0.5:
         pytest.skip("this machine is too busy to send it in time")
     assert error == 0
+
+
+@pytest.mark.xfail(raises=KafkaException, reason="it never sends or purges a batch that fails in an abort")
+def test_known_issue_librdkafka_aborts_though_a_batch_fails_meanwhile(site: Site) -> None:
+    """On a very busy machine the batch may fail before the abort, and this then passes."""
+    topic = site.create("failed-in-an-abort", 1)
+    with Proxy(site.nodes, "unanswered late") as proxy:
+        producer = Producer({"bootstrap.servers": proxy.address, "transactional.id": topic})
+        producer.init_transactions(60)
+        producer.begin_transaction()
+        producer.produce(topic, "debit")
+        uncommitted = Connection(site.nodes)
+        wait_for(lambda: uncommitted.fetch(topic, 0, 100)[2], lambda: "the first try is not stored")
+        producer.abort_transaction(15)
