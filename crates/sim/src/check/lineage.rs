@@ -110,10 +110,8 @@ impl Lineage {
             }
             let was_kept: Vec<_> = ids.iter().copied().filter(|id| !self.has_expired(*id)).collect();
             ids.into_iter().try_for_each(|id| self.update(now, id, map, pages))?;
-            was_kept
-                .into_iter()
-                .filter(|id| self.has_expired(*id))
-                .try_for_each(|id| self.check_size_kept(id))?;
+            let expired = Vec::from_iter(was_kept.into_iter().filter(|id| self.has_expired(*id)));
+            expired.iter().try_for_each(|id| self.check_size_kept(*id, &expired))?;
         }
         Ok(())
     }
@@ -163,11 +161,23 @@ impl Lineage {
     }
 
     /// A limit on size alone leaves a stream with at least that much. A forced seal may shorten what is left, and so may a deletion on request.
-    fn check_size_kept(&self, expired: PartitionId) -> Checked {
+    fn check_size_kept(&self, expired: PartitionId, together_with: &[PartitionId]) -> Checked {
         let Some(stream) = self.stream_of(expired).and_then(|id| self.map.stream(id)) else { return Ok(()) };
         let Retention { age: None, bytes: Some(limit) } = stream.settings.retention else { return Ok(()) };
         let size = |it: &Partition| it.ending.map(|ending| ending.bytes).or(self.sizes.get(&it.id).copied());
-        let kept = self.iter().filter(|it| it.partition.stream == stream.id && it.fate == Fate::Opened);
+        if self.last_retentions.get(&stream.id).is_some_and(|it| it.age.is_some()) {
+            return Ok(());
+        }
+        // One entry may delete a partition for the size, and then a later one on request.
+        let may_be_later = |it: &Partition| {
+            it.id > expired
+                || self.get(expired).is_some_and(|known| !known.partition.range.overlaps(it.range))
+        };
+        let was_left = |Known { partition: it, fate, .. }: &Known| {
+            *fate == Fate::Opened
+                || together_with.contains(&it.id) && self.is_cut_away(it.id) && may_be_later(it)
+        };
+        let kept = self.iter().filter(|it| it.partition.stream == stream.id && was_left(it));
         let kept: u64 = kept.filter_map(|known| size(&known.partition)).sum();
         require!(
             Saved,

@@ -77,7 +77,8 @@ impl Stored {
     /// An object that nothing names. One is kept if a restore has emptied its partition, since no other has its records.
     /// So is one that the old cluster wrote after the map that was restored.
     /// But that must go if this cluster `has_deleted` its partition. Of one that `is_emptied` by force, an object that has records
-    /// is kept too. Of one that was forced, and `is_trimmed` away on request, only the objects that a map has named must go.
+    /// is kept too, even if it `is_trimmed` away on request. Of any other that was forced and trimmed, only the objects that a map has
+    /// named must go.
     pub fn orphan(
         &mut self,
         objects: &Objects,
@@ -91,7 +92,9 @@ impl Stored {
             Some(Name::Catalogue(_) | Name::CatalogueCopy(_)) | None => false,
             Some(Name::Data(id, _)) if matches!(map.recall(id, &mut pages), Ok(Some((_, None)))) => false,
             Some(Name::Data(id, _))
-                if is_emptied(id) && !has_deleted(id) && has_records(id, &objects[*text]) =>
+                if is_emptied(id)
+                    && (!has_deleted(id) || is_trimmed(id))
+                    && has_records(id, &objects[*text]) =>
             {
                 false
             }

@@ -389,7 +389,7 @@ impl Checker {
     pub fn check_failures_after_losses(&self) -> Checked {
         let mut counts = FastMap::default();
         for &FailureAfterLoss { batch, loss_start, may_be_a_repeat } in &self.topic.failures {
-            if may_be_a_repeat && self.may_have_survived(batch, loss_start) {
+            if may_be_a_repeat && self.may_be_stored(batch, loss_start) {
                 continue;
             }
             let Batch { sender, slot, .. } = self.topic.batches[batch as usize];
@@ -404,10 +404,14 @@ impl Checker {
         Ok(())
     }
 
-    /// Whether a batch has been read from the part of its slot that a loss kept, or that part can no longer be read whole.
-    fn may_have_survived(&self, id: BatchId, loss_start: Offset) -> bool {
+    /// Whether a batch has been read from after a loss or from the part of its slot that the loss kept, or that part can no longer
+    /// be read whole.
+    fn may_be_stored(&self, id: BatchId, loss_start: Offset) -> bool {
         let Batch { slot, base, .. } = self.topic.batches[id as usize];
         let read = base.and_then(|base| self.topic.records.get(&(slot, base))?.read);
+        if read.is_some_and(|(offset, _)| offset >= loss_start) {
+            return true;
+        }
         self.chain_of(slot).filter(|it| it.partition.start < loss_start).any(|known| {
             let Partition { stream, start, ending, .. } = known.partition;
             let may_hold_it = match read {

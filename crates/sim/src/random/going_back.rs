@@ -36,6 +36,8 @@ struct Backup {
     at: Instant,
     /// The nodes that had no vote and no partition.
     spares: Vec<usize>,
+    /// One of its metadata voters. No group would wait for a node that only holds sealed files.
+    voter: usize,
     of_topics: Confirmed,
 }
 
@@ -251,8 +253,9 @@ impl Run {
         };
         let spares =
             self.world.nodes().filter(|node| !self.world.id_of(*node).is_some_and(is_needed)).collect();
+        let voter = map.voters().iter().filter_map(|id| self.world.node_of(*id)).min().expect("one runs");
         let of_topics = self.exactly_once.confirmed(&self.world);
-        self.backups.push(Backup { disks, spares, of_topics, at: self.world.now() });
+        self.backups.push(Backup { disks, spares, voter, of_topics, at: self.world.now() });
         Ok(())
     }
 
@@ -261,7 +264,7 @@ impl Run {
         self.world.run_for(secs(1))?;
         self.backups.truncate(self.random.random_range(1..=self.backups.len()));
         let how = self.random.one_of([Restoration::Files, Restoration::DeclaredBlocks]);
-        let Backup { disks, at, spares, of_topics } = self.backups.last().expect("one is kept");
+        let Backup { disks, at, spares, voter, of_topics } = self.backups.last().expect("one is kept");
         self.world.write_off_since(*at);
         self.world.nodes().for_each(|node| self.world.cut_power(node));
         self.exactly_once.write_off_since(&mut self.world, of_topics, how)?;
@@ -274,8 +277,7 @@ impl Run {
         }
         self.world.run_for(secs(3))?;
         if how == Restoration::DeclaredBlocks {
-            let voter = self.world.nodes().find(|node| !spares.contains(node)).expect("some node is needed");
-            let outcome = self.world.give_up(voter)?;
+            let outcome = self.world.give_up(*voter)?;
             require!(Recovery, outcome.is_ok(), "the lost writes cannot be given up: {outcome:?}");
         }
         if !late.is_empty() {

@@ -196,6 +196,10 @@ impl TopicClient for CommittedReader {
     }
 
     fn lag(&self, checker: &Checker) -> Option<String> {
-        checker.transactions.missing_from(&self.seen.1)
+        let missing = checker.transactions.missing_from(&self.seen.1)?;
+        Some(match &self.machine {
+            Machine::Kafka(_, fetches) => format!("{missing}, and is at {fetches:?}"),
+            Machine::Native(reader, _) => format!("{missing}, and waits for {:?}", reader.waiting_for()),
+        })
     }
 }
