@@ -7,7 +7,7 @@ use tidelog_node::{Gist, Purpose};
 use tidelog_protocol::wire::{
     AdminChange, AdminRequest, AdminResponse, GroupChange, GroupKey, GroupRequest, Request, Response,
 };
-use tidelog_protocol::{Instant, Offset, PartitionId};
+use tidelog_protocol::{Instant, Offset, PartitionId, StreamSettings};
 use tidelog_sim::{Progress, WriteId};
 use tidelog_storage::{Disk, FileName};
 
@@ -557,5 +557,29 @@ fn old_snapshots_serve_nobody_beside_a_cluster_that_has_been_moved() {
         let write = s.send(Van(1));
         s.wait(secs(5));
         s.expect(Promise::Saved, s.answer(write).is_none(), "the snapshots answer a write");
+    });
+}
+
+#[test]
+fn a_reader_that_opens_across_a_change_of_history_begins_at_the_new_ones_earliest_record() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        let early = saved_write(s);
+        s.rolled(P1);
+        let late = saved_write(s);
+        s.wait(secs(2));
+        let backups = back_up(s);
+        let mut settings = StreamSettings::default();
+        settings.retention.bytes = Some(1);
+        s.administer(AdminChange::ConfigureStream(STREAM.into(), settings));
+        s.until("the first partition expires", |it| it.map().standing(P1) == Standing::Gone);
+        s.wait(secs(1));
+        // Any node says where the stream begins, but none can say where it ends.
+        s.nodes().for_each(|node| s.cut(&[Host::Node(node)], &[Host::Node((node + 1) % 3)]));
+        let reader = s.read(ReaderOptions { until_end: true, ..Default::default() });
+        s.wait(ms(100));
+        put_back(s, &backups, Restoration::Files);
+        s.reconnect_all();
+        s.delivered(reader, late);
+        s.expect(Promise::Saved, s.output(reader).contains(&early), "the reader has skipped the start");
     });
 }

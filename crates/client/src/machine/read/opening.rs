@@ -36,6 +36,8 @@ pub(crate) struct Opening {
     range: HashRange,
     start: Option<Start>,
     needs_end: bool,
+    /// It is asked for last. Until a leader has answered, the entry node may be of a history that has deleted more.
+    needs_floor: bool,
     bounds: Option<Bounds>,
     resolve_at: Instant,
     open: Vec<(CallId, Question)>,
@@ -64,6 +66,7 @@ impl Opening {
             range,
             start,
             needs_end,
+            needs_floor: false,
             bounds: None,
             resolve_at: Instant(0),
             open: Vec::new(),
@@ -103,6 +106,13 @@ impl Opening {
             self.open.push((endpoints.call(Request::End(partition)), Question::EndOf(range)));
         }
         let is_done = self.open.is_empty() && self.proof.is_none() && self.resolve_at == Instant::NEVER;
+        if let Some(bounds) = self.bounds.as_ref().filter(|_| is_done && self.needs_floor) {
+            let (from, after) =
+                (Checkpoint::origin(bounds.stream.id, self.range), LineagePage::ONLY_THE_EARLIEST);
+            self.open.push((endpoints.call(Request::Lineage { from, after }), Question::Floor));
+            self.needs_floor = false;
+            return Ok(None);
+        }
         let mut bounds = self.bounds.take_if(|_| is_done);
         if let (Some(bounds), Some(Start::Latest)) = (&mut bounds, &self.start) {
             bounds.start = bounds.end.clone();
@@ -229,11 +239,7 @@ impl Opening {
                 trail = checkpoint.trail.clone();
                 endpoints.check_descent(checkpoint)?;
             }
-            Some(Start::Earliest) => {
-                let (from, after) =
-                    (Checkpoint::origin(stream.id, self.range), LineagePage::ONLY_THE_EARLIEST);
-                self.open.push((endpoints.call(Request::Lineage { from, after }), Question::Floor));
-            }
+            Some(Start::Earliest) => self.needs_floor = true,
             Some(Start::Latest) | None => {}
         }
         self.bounds = Some(Bounds { stream, start, trail, end: RangeMap::default(), open });
