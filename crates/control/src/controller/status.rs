@@ -160,6 +160,9 @@ pub(super) fn problems(survey: &Survey, census: &Census, recovery: &Recovery) ->
                 ));
             } else if open.replicas.len() < stream.settings.replicas.into() {
                 problems.push(format!("partition {id} of `{name}` has too few replicas"));
+            } else if open.replicas.len() > stream.settings.replicas.into() {
+                // One machine or zone may have most of them, though it would not of the fewer.
+                problems.push(format!("partition {id} of `{name}` has yet to roll to fewer replicas"));
             } else if let Some(shared) = needlessly_shared(&open.replicas) {
                 problems.push(format!("partition {id} of `{name}` has replicas that share {shared}"));
             }

@@ -68,3 +68,19 @@ fn the_last_copy_is_not_left_to_a_node_that_has_just_died() {
         s.expect(Promise::Saved, holders(s) != [first], "only the dead node has the file");
     });
 }
+
+/// Five replicas cannot outlive the first machine, and three can.
+#[test]
+fn a_cluster_is_not_healthy_while_a_partition_has_more_replicas_than_its_stream_wants() {
+    let scenario = Scenario::of(5, 1).on_machines(&[0, 1, 2, 0, 0]).with_stream(|it| it.replicas = 5);
+    scenario.with_nodes(|it| it.control.rest = secs(5)).play(|s| {
+        s.rolled(P1);
+        s.save_everywhere();
+        s.administer(AdminChange::ConfigureStream(STREAM.into(), StreamSettings::default()));
+        s.until_healthy();
+        [0, 3, 4].into_iter().for_each(|node| s.kill(node));
+        let write = s.send(Van(1));
+        let is_saved = s.comes_true(secs(5), |world| world.answer(write).is_some());
+        s.expect(Promise::Majority, is_saved, "a healthy cluster could not spare a machine");
+    });
+}
