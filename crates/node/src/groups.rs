@@ -101,6 +101,12 @@ impl CoordinatorShards {
         self.shards.iter_mut().for_each(|shard| shard.membership.set_closed(is_closed, map, cx));
     }
 
+    pub fn on_doubted_inquiry(&mut self, shard: u32, map: &Map, cx: &mut Context) {
+        if let Some(shard) = self.shards.get_mut(shard as usize) {
+            shard.membership.on_doubted_inquiry(map, cx);
+        }
+    }
+
     /// Deletes every shard's log.
     pub fn begin_again(&mut self, map: &Map, cx: &mut Context) {
         self.shards.iter_mut().for_each(|shard| shard.membership.begin_again(map, cx));

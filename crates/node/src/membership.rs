@@ -22,6 +22,8 @@ pub(crate) struct GroupMembership<M: StateMachine, Office> {
     is_given_up: bool,
     /// Its log has been deleted during this boot, so each inquiry must be told whom to ask.
     has_begun_again: bool,
+    /// A member has asked for its log during this boot, and so may count it as a voter.
+    is_asked_for: bool,
     /// Its log stays on disk, but has no replica, so it neither votes nor leads.
     is_closed: bool,
     /// Closing ended any inquiry, so the next replica must make its own.
@@ -40,6 +42,7 @@ impl<M: StateMachine, Office> GroupMembership<M, Office> {
             wanted: Vec::new(),
             is_given_up: false,
             has_begun_again: false,
+            is_asked_for: false,
             is_closed: false,
             has_been_closed: false,
             snapshot_after_bytes,
@@ -58,7 +61,7 @@ impl<M: StateMachine, Office> GroupMembership<M, Office> {
     /// Takes up the log if there is one on disk, or if the map wants one here.
     pub fn reconcile(&mut self, wanted: &[NodeId], map: &Map, cx: &mut Context) {
         wanted.clone_into(&mut self.wanted);
-        let may_be_needed = !self.is_given_up && cx.store.has_log(self.id);
+        let may_be_needed = !self.is_given_up && (cx.store.has_log(self.id) || self.is_asked_for);
         if self.replica.is_none() && !self.is_closed && (wanted.contains(&cx.me) || may_be_needed) {
             let mut trust = cx.suspicion.trust(self.id, 0, map, &mut cx.store);
             // A newcomer is only a learner until it has a log. If it is told that it votes, it has forgotten one.
@@ -68,6 +71,14 @@ impl<M: StateMachine, Office> GroupMembership<M, Office> {
             let replica = Replicated::open(self.id, trust, self.snapshot_after_bytes, &mut cx.around());
             replica.group.peers().for_each(|peer| cx.peers.watch(peer));
             self.replica = Some(replica);
+        }
+    }
+
+    /// A member cannot go on until this node has answered. The map may no longer want it, and a disk that went back may lack the log.
+    pub fn on_doubted_inquiry(&mut self, map: &Map, cx: &mut Context) {
+        if self.replica.is_none() && !self.wanted.is_empty() {
+            self.is_asked_for = true;
+            self.reconcile(&self.wanted.clone(), map, cx);
         }
     }
 

@@ -118,6 +118,10 @@ impl MetadataHost {
         self.membership.set_closed(is_closed, map, cx);
     }
 
+    pub fn on_doubted_inquiry(&mut self, map: &Map, cx: &mut Context) {
+        self.membership.on_doubted_inquiry(map, cx);
+    }
+
     /// Deletes its log.
     pub fn begin_again(&mut self, map: &Map, cx: &mut Context) {
         // The present history may come to the same terms.

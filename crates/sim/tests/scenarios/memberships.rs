@@ -490,3 +490,27 @@ fn a_stopping_voter_is_wiped_and_replaced_before_its_silence_is_noticed() {
         s.expect(Promise::Majority, !has_four, "a newcomer votes beside the lost disk that it replaces");
     });
 }
+
+/// The map no longer wants it, but the group has yet to take its vote away.
+#[test]
+fn a_departing_voter_that_has_lost_its_log_still_answers_after_a_power_cut() {
+    Scenario::of(5, 1).play(|s| {
+        s.save_everywhere();
+        let backups = Vec::from_iter(s.nodes().map(|node| s.back_up(node)));
+        s.administer(AdminChange::Drain(s.address_of(0)));
+        s.wait(secs(10));
+        let departing = s.cast_one(s.nodes_of(s.map().voters()).into_iter().filter(|node| *node > 2));
+        s.administer(AdminChange::Drain(s.address_of(departing)));
+        s.until("another is wanted", |it| !it.map().voters().contains(&it.id_of(departing).unwrap()));
+        let appends = s.hold(raft(METADATA).to(7 - departing));
+        s.wait(secs(2));
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.lift(appends);
+        s.restore(departing, &backups[departing], Restoration::Rebooted);
+        s.nodes().for_each(|node| s.start(node));
+        s.wait(secs(5));
+        let call = s.change(AdminChange::Undrain(Host::Node(0).address()));
+        let is_led = s.comes_true(secs(10), |it| it.reply(call).is_some());
+        s.expect(Promise::Recovery, is_led, "the metadata group elects nobody");
+    });
+}

@@ -29,6 +29,13 @@ impl Node {
         } else if let LogId::Partition(id) = log {
             self.partitions.on_raft_message(from, id, message, &mut self.cx);
         } else {
+            match log {
+                _ if !message.is_doubted_inquiry() => {}
+                LogId::CoordinatorShard(shard) => {
+                    self.shards.on_doubted_inquiry(shard, self.map.map(), &mut self.cx)
+                }
+                _ => self.metadata.on_doubted_inquiry(self.map.map(), &mut self.cx),
+            }
             self.with_group(log, |group, around| group.receive(from, message, around));
         }
     }
