@@ -28,6 +28,7 @@ pub(super) struct Agenda {
 
 #[derive(Debug)]
 struct Watch {
+    since: Instant,
     demand_at: Instant,
     is_manual: bool,
 }
@@ -131,8 +132,10 @@ impl Agenda {
         }
         if let Some(intent) = applied.begun.and_then(|id| map.intent(id)) {
             let demand_at = now + self.policy.demand_after;
-            self.watches
-                .insert(intent.id, Watch { demand_at, is_manual: matches!(change, Change::Asked(..)) });
+            self.watches.insert(
+                intent.id,
+                Watch { since: now, demand_at, is_manual: matches!(change, Change::Asked(..)) },
+            );
         }
         for intent in &applied.ended {
             let is_manual = self.watches.remove(&intent.id).is_some_and(|watch| watch.is_manual);
@@ -149,13 +152,19 @@ impl Agenda {
         }
     }
 
+    /// Whether an intent has taken far longer than a healthy one does.
+    pub fn has_lingered(&self, now: Instant, intent: IntentId) -> bool {
+        self.watches.get(&intent).is_some_and(|watch| now - watch.since >= self.policy.slow_after)
+    }
+
     /// Demands an outcome for each intent that lingers: its children's nodes may be dead, or the
     /// outcome may have gone to an earlier controller.
     pub fn tick(&mut self, now: Instant, map: &Map, orders: &mut Vec<Order>) {
         self.proposals.retain(|(at, _)| now - *at < PROPOSAL_PATIENCE);
         self.rests.retain(|id, _| matches!(map.standing(*id), Standing::Open(_)));
         for intent in map.intents() {
-            let inherited = Watch { demand_at: now + self.policy.demand_after / 3, is_manual: false };
+            let inherited =
+                Watch { since: now, demand_at: now + self.policy.demand_after / 3, is_manual: false };
             let watch = self.watches.entry(intent.id).or_insert(inherited);
             if now >= watch.demand_at {
                 marks::reached("controller demanded a decision");

@@ -94,6 +94,8 @@ pub enum Order {
     Reply(Call, Result<Response, Refusal>),
     /// Ask the deciding parent for the intent's outcome. It aborts unless it has decided.
     DemandDecision(Intent),
+    /// The same, though all the intent's nodes answer its roll call.
+    GiveUp(Intent),
     /// Ask a leader to hand over.
     TransferLeader {
         /// The group.
@@ -345,6 +347,7 @@ impl Controller {
         // With an object store, old partitions leave the map by themselves.
         let weight = *weigh(&mut self.weight, &survey);
         let is_frugal = !map.is_archiving() && weight.is_overfull(&survey);
+        orders.extend(rolls::misplaced_intents(&survey).cloned().map(Order::GiveUp));
         let mut wishes = rolls::wishes(&survey, placer, is_frugal);
         wishes.extend(
             self.autoscaler.wishes(&survey).into_iter().filter(|it| weight.allows(&survey, it.reshard)),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidelog_protocol::wire::Reshard;
-use tidelog_protocol::{NodeId, Partition, StreamSettings, Timestamp};
+use tidelog_protocol::{Intent, NodeId, Partition, StreamSettings, Timestamp};
 
 use super::last_tables::is_worth_a_roll;
 use super::liveness::Fitness;
@@ -104,6 +104,22 @@ fn is_affordable(survey: &Survey, partition: &Partition, allowance_per_s: &mut f
     let has_any_left = *allowance_per_s >= 0.0;
     *allowance_per_s -= survey.loads.get(partition.id).map_or(0.0, |load| load.records_per_s);
     has_any_left
+}
+
+/// The reshards that writes are waiting for, and whose children would now be put on fitter nodes.
+pub(super) fn misplaced_intents<'a>(survey: &'a Survey) -> impl Iterator<Item = &'a Intent> {
+    let is_fit = move |node: &NodeId| survey.fitness(*node) == Fitness::Fit;
+    let could_be_better = move |replicas: &[NodeId]| {
+        !replicas.iter().all(is_fit) && {
+            let fit = survey.map.nodes().map(|node| node.member.id).filter(is_fit);
+            fit.map(|id| survey.machine(id)).collect::<BTreeSet<_>>().len() >= replicas.len()
+        }
+    };
+    survey.map.intents().filter(move |intent| {
+        intent.parents().any(|id| survey.fresh_load(id).is_some_and(|load| load.must_roll))
+            && intent.children.iter().any(|child| could_be_better(&child.replicas))
+            && survey.agenda.has_lingered(survey.now, intent.id)
+    })
 }
 
 /// Why a child would be better placed. A bad replica is no reason while there is no better node.

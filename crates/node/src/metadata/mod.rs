@@ -196,7 +196,8 @@ impl MetadataHost {
     fn carry_out_orders(&mut self, map: &Map, cx: &mut Context) {
         for order in self.orders.drain(..) {
             match order {
-                Order::Propose(_) | Order::DemandDecision(_) if self.halted_since.is_some() => {}
+                Order::Propose(_) | Order::DemandDecision(_) | Order::GiveUp(_)
+                    if self.halted_since.is_some() => {}
                 Order::Propose(Change::Archive(archival)) => {
                     let office = self.membership.office();
                     cx.tiering
@@ -216,6 +217,9 @@ impl MetadataHost {
                 }
                 Order::DemandDecision(intent) => {
                     signals::send(intent.coordinator, None, &Signal::Overdue(intent), map, cx)
+                }
+                Order::GiveUp(intent) => {
+                    signals::send(intent.coordinator, None, &Signal::Decide(intent), map, cx)
                 }
                 Order::TransferLeader { log, from, to } => {
                     cx.peers.post(from, PeerMessage::TransferLeadership(log, to))

@@ -336,3 +336,32 @@ fn known_issue_a_stream_of_many_partitions_waits_long_for_its_rolls() {
         s.expect(Promise::Recovery, left == 0, format_args!("{left} partitions have yet to roll"));
     });
 }
+
+/// Its nodes all answer the roll call, which would keep the attempt going for ten seconds.
+#[test]
+fn a_migrations_roll_does_not_wait_for_children_on_stalled_disks() {
+    let old = Scenario::of(7, 1).with_nodes(|config| config.storage.versions = OLD_BUILDS[2]);
+    old.bootstrapped_by(5).play(|s| {
+        let replicas: [_; 3] = s.members(P1);
+        s.write_through(replicas[0]);
+        s.save(Van(1));
+        s.wait(secs(1));
+        let campaigns = s.hold(votes());
+        let split = s.split(P1);
+        let mut stalled = s.nodes_of(&split.0.children[1].replicas);
+        stalled.retain(|node| !replicas.contains(node));
+        s.assume(stalled.len() >= 2);
+        s.wait(ms(200));
+        s.nodes().for_each(|node| s.kill(node));
+        s.lift(campaigns);
+        let election = s.hold(raft(split.0.children[1].id));
+        s.nodes().for_each(|node| start_new_build(s, node));
+        expect_all_to_migrate(s);
+        stalled[..2].iter().for_each(|node| s.stall_disk(*node, secs(20)));
+        s.lift(election);
+        s.write_through(replicas[0]);
+        let write = s.send(Van(1));
+        let is_prompt = s.comes_true(secs(5), |world| world.answer(write).is_some());
+        s.expect(Promise::Majority, is_prompt, "the write waits for a child that has no majority");
+    });
+}

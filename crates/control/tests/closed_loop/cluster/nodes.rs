@@ -48,7 +48,9 @@ impl Cluster {
         match order {
             Order::Propose(change) => self.commit(&change),
             Order::Reply(call, reply) => _ = self.replies.insert(call.id, reply),
-            Order::DemandDecision(intent) if self.parent(intent.coordinator).is_some() => {
+            Order::DemandDecision(intent) | Order::GiveUp(intent)
+                if self.parent(intent.coordinator).is_some() =>
+            {
                 self.controller.on_outcome(
                     self.now,
                     &self.map,
@@ -61,7 +63,7 @@ impl Cluster {
                 self.tally.transfers += 1;
                 self.groups.entry(id).and_modify(|group| group.leader = to);
             }
-            Order::DemandDecision(_) | Order::TransferLeader { .. } => {}
+            Order::DemandDecision(_) | Order::GiveUp(_) | Order::TransferLeader { .. } => {}
         }
     }
 
