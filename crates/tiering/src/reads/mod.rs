@@ -157,7 +157,13 @@ impl Reads {
                     self.ready.push_front(Question { source: Some(source.clone()), ..question });
                 }
             }
-            Ok(Part::Run(pages)) => self.runs.fill(now, key, pages),
+            Ok(Part::Run(pages)) => {
+                // The run stays for their sake, so behind one that waits for its room they would wait for themselves.
+                let (served, others) = self.blocked.drain(..).partition(|it| it.is_answered_by(key, &pages));
+                self.blocked = others;
+                waiting.extend::<VecDeque<_>>(served);
+                self.runs.fill(now, key, pages)
+            }
             Ok(Part::Larger(bytes)) => {
                 marks::reached("a run was larger than its share of the hashes");
                 self.runs.remove(&key);
@@ -359,6 +365,15 @@ impl Key {
 impl Question {
     fn holds_an_object(&self) -> bool {
         self.source.as_ref().is_some_and(|source| source.is_in_memory())
+    }
+
+    fn is_answered_by(&self, key: Key, pages: &[Page]) -> bool {
+        let (Ask::Records(range, from, _) | Ask::Sifted(range, from, ..)) = self.ask else { return false };
+        matches!(key, Key::Run(upload, _, its) if (upload, its) == (self.stored.upload(), range))
+            && pages
+                .first()
+                .zip(pages.last())
+                .is_some_and(|(first, last)| (first.from..last.next).contains(&from))
     }
 
     fn count_in(&self, piece: &[u8]) -> Event {

@@ -280,3 +280,29 @@ fn the_chunks_of_an_object_are_found_without_its_footer() {
         assert_eq!((dumped.records, dumped.is_damaged()), (RECORDS, false));
     }
 }
+
+#[test]
+fn a_run_that_arrives_answers_those_that_were_waiting_for_room_to_fetch_it() {
+    let (stored, content) = object_of(OURS);
+    let bucket = Arc::new(Changing(stored.name().to_string(), Mutex::new([content].into())));
+    let mut reads = Reads::new(&Options { cache_bytes: 8 << 10, small_bytes: 0, ..Options::default() });
+    let (now, mut jobs, mut events) = (Instant(0), Jobs::new(Arc::default()), VecDeque::new());
+    let mut settle = |reads: &mut Reads| {
+        for _ in 0..10 {
+            reads.turn(now, &mut jobs, &mut events);
+            for job in jobs.ready.drain(..) {
+                let (_, key, result) = job.run(bucket.clone()).now_or_never().unwrap();
+                reads.finish(now, key, result, &mut events);
+            }
+        }
+    };
+    let range = |first| HashRange::new(KeyHash(first), KeyHash(u64::MAX)).unwrap();
+    for (ticket, first) in (0..).zip([0, 1, 2, 1]) {
+        reads.ask(ticket, stored, Ask::Records(range(first), 0, 1));
+        settle(&mut reads);
+    }
+    reads.abandon(now, ID, range(0));
+    settle(&mut reads);
+    let ticket = |event| if let Event::Read(ticket, Ok(_)) = event { Some(ticket) } else { None };
+    assert_eq!(Vec::from_iter(events.into_iter().filter_map(ticket)), [0, 1, 3]);
+}

@@ -1,0 +1,13 @@
+# A reader of the object store waited for room that was kept for it
+
+**Found by** the simulator's random search, with `--exactly-once` and seed 9315819.
+
+**How it showed.** In a restored cluster whose cache held one chunk, a consumer of transactions had read only 2,787 of 3,013 records after 34 s. None was lost.
+
+**Cause.** Its walk and its scout wanted the same run. The first fetched it, while the second stood further back in the line for room. The run stayed for the second's sake, so the head of the line waited half a second each time.
+
+**Fix.** A run that arrives answers all in the line that need it. That consumer then finished in 27 s. The rest is the tenth of a second for which each idle subscription keeps its run, in a cache that has room for only one.
+
+**Cost.** A look through the line for each run that is fetched.
+
+**Test.** `a_run_that_arrives_answers_those_that_were_waiting_for_room_to_fetch_it`.
