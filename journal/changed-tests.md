@@ -766,3 +766,17 @@ The verdicts are model-labelled, by readers that had written none of the changes
 | `test_wrong_clocks.py` | Its helpers are renamed, for a new expected failure | As strict |
 
 The audit's migrations demanded the build's newest version. They now demand its oldest, since version 5 waits for `tidelog upgrade`. Both were 4 in release 0.3. No second reader has checked that change.
+
+## Mistakes of the random search
+
+The seeds are of bbd0a62c, with `--exactly-once`. No second reader has checked these yet.
+
+| test | change | why it was wrong |
+|---|---|---|
+| `check_size_kept` | It counts partitions that went on request in the same step, unless they are ancestors | In 9300249, one entry deleted p5 for the size, and then p4, which was sealed later and wholly cut away |
+| `check_size_kept` | It passes if the map before had a retention by age too | In 9316470, a node applied entries 489 to 495 in one turn: an expiry by age, and then the end of that age. `is_as_judged` refuses the other order |
+| `check_failures_after_losses` | A renumbered batch that has been read from after the loss is not one of the five | In 9302533 and 9311381, the slot refused just five for the loss. The sixth was stored, timed out, and came again under a new epoch, which fails without any loss too |
+| `Stored::orphan` | An object with records may stay if its partition was emptied by force and then trimmed away | In 9305931 and 9317621, the map keeps it on purpose, as a last copy. The check had allowed that only if no map, not even the old cluster's, had named it |
+| `put_a_backup_back` | The operator names a metadata voter of the backup | In 9400727 and 9401163, with `--going-back`, it named a drained node that was in no group, and was rightly refused |
+| `KafkaMember` | Its timeout of 600 ms doubles up to 2.4 s, until a commit succeeds | **Milder timing.** In 9309821, 9310501 and plain 9200038, the coordinator's syncs took 310 to 440 ms and a link was cut. A commit took two syncs, and was given up every time. Nothing promises 600 ms, and the group's deadline is unchanged |
+| `a_damaged_compacted_file_keeps_its_start…` | It skips no seed, damages the middle of a chunk, and demands that records are cut off | Stricter. In seed 10 every holder mended the file by itself, as it can where the damage is between records. That case now has its own test |

@@ -30,6 +30,8 @@ const REBALANCE_TIMEOUT: Duration = secs(4);
 const PAUSE: Duration = ms(100);
 /// After this it gives a commit or a beat up and sends the next, as a client does on a new connection.
 const COMMIT_TIMEOUT: Duration = ms(600);
+/// It doubles that up to this, until a commit succeeds. One may take two syncs of a disk that is not slow enough to be avoided.
+const LONGEST_COMMIT_TIMEOUT: Duration = ms(2400);
 
 /// How the members of a group get their slots.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -57,6 +59,7 @@ pub(crate) struct KafkaMember {
     state: State,
     /// What had been acknowledged when the action was first sent.
     floor: SlotOffsets,
+    commit_timeout: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -86,6 +89,7 @@ impl KafkaMember {
             action,
             state,
             floor,
+            commit_timeout: COMMIT_TIMEOUT,
         };
         member.take_new_id();
         member
@@ -179,6 +183,7 @@ impl KafkaMember {
             }
             (Action::Commit(..), Ok(Answer::Done)) => {
                 checker.kafka.on_committed(self.host, self.positions.as_ref().expect("it is consuming"))?;
+                self.commit_timeout = COMMIT_TIMEOUT;
                 if is_classic { Action::Heartbeat(self.speaker.clone()) } else { self.beat() }
             }
             (Action::Heartbeat(_), Ok(Answer::Done)) => return Ok((Action::Fetch(None), PAUSE)),
@@ -278,6 +283,7 @@ impl Client for KafkaMember {
                 }
                 Some(other) => broken!(Sanity, "{} is answered {other:?}", self.host),
                 None if give_up_at <= now => {
+                    self.commit_timeout = LONGEST_COMMIT_TIMEOUT.min(2 * self.commit_timeout);
                     self.endpoints.cancel(call);
                     (self.action, self.state) = (Action::TakeTicket, State::DueAt(now));
                 }
@@ -287,7 +293,7 @@ impl Client for KafkaMember {
         if matches!(self.state, State::DueAt(due) if due <= now) {
             let request = GroupRequest::Kafka(KAFKA_GROUP.into(), Rights::All, self.action.clone().into());
             let give_up_at = if let Action::Commit(..) | Action::Beat(_) = self.action {
-                now + COMMIT_TIMEOUT
+                now + self.commit_timeout
             } else {
                 Instant::NEVER
             };
