@@ -11,8 +11,3 @@
 **Cost.** Empty partitions stay in the map until one with records follows them by a roll.
 
 **Test.** `an_old_disk_comes_to_have_the_same_file_of_an_empty_partition_as_the_others`.
-
-## What is left
-
-A file's footer names its partition's parents, as the map has them when the file is made. A holder that makes its file only after that parent has been absorbed names the absorber, so its footer differs from the others'. Seeds 8200672 and 8201406 showed it.
-No reader uses that field. To leave it out would make every topic's files differ from release 0.3's during an upgrade, so that was not tried.

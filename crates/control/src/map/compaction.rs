@@ -75,6 +75,13 @@ impl Map {
         earlier.filter(move |it| it.children.iter().any(|child| *child > gone))
     }
 
+    /// A partition as its file's footer describes it, whenever a holder makes that. A topic's parents change if they are absorbed.
+    pub fn as_in_its_file(&self, it: &Partition) -> Partition {
+        let is_of_a_topic = self.stream(it.stream).is_some_and(|stream| stream.hash.slots().is_some());
+        let is_recent = self.version >= Version::FIFTH && it.id > self.fifth.last_older_partition;
+        if is_of_a_topic && is_recent { Partition { parents: Vec::new(), ..it.clone() } } else { it.clone() }
+    }
+
     /// Whether a partition has records from beyond the end of its own log.
     pub fn has_absorbed(&self, it: &Partition) -> bool {
         self.generation(it.id).zip(it.ending).is_some_and(|(it, ending)| ending.offset > it.sealed_as.offset)

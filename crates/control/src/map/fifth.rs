@@ -20,4 +20,6 @@ pub struct Fifth {
     pub(super) loss_before_moves: Option<tidelog_protocol::Timestamp>,
     /// The index at which each node last ceased to be silent or slow.
     pub(super) returns: BTreeMap<NodeId, u64>,
+    /// The last partition that was planned at an earlier version.
+    pub(super) last_older_partition: tidelog_protocol::PartitionId,
 }

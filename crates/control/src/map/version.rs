@@ -93,6 +93,7 @@ impl Map {
             self.safeguards.old_topics = topics.map(|it| (it.id, OldKeys::default())).collect();
         }
         if self.version < Version::FIFTH && version >= Version::FIFTH {
+            self.fifth.last_older_partition = self.last_partition;
             self.date_absorbers();
             self.forget_indexes_of_older_logs();
         }

@@ -279,7 +279,7 @@ impl Partitions {
         };
         let Some(hosted) = self.replicas.hosted.get_mut(&id) else { return };
         hosted.finalize_at = Instant::NEVER;
-        if hosted.replica.finalize(partition, &mut cx.store) {
+        if hosted.replica.finalize(&map.as_in_its_file(partition), &mut cx.store) {
             hosted.is_finalizing = true;
         } else if hosted.replica.learn_ending(*ending) && !hosted.replica.is_final() {
             hosted.finalize_at = cx.now.instant + RETRY;

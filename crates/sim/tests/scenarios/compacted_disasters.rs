@@ -1,8 +1,10 @@
 //! Backups, restores and forced seals of a compacted topic delete no file whose replacement may be lost, and keep what is left.
 
+use std::ops::Range;
+
 use tidelog_control::Standing;
 use tidelog_protocol::wire::{Act, AdminChange, AdminRequest, Consent, Request, Reshard};
-use tidelog_protocol::{Compaction, Instant, Partition, PartitionId, StreamSettings, Versions};
+use tidelog_protocol::{Compaction, Instant, Partition, PartitionId, StreamSettings, Version, Versions};
 use tidelog_sim::Transacting;
 use tidelog_storage::{Disk, FileName, Layout, MemoryDisk, Orphaned};
 
@@ -141,10 +143,11 @@ fn orphans_are_erased_with_their_topic_and_with_no_other_stream() {
     });
 }
 
-/// Damages a compacted file on every node, at the place that is given. Demands that a forced seal keeps a start of it, and says
-/// whether that is all of it.
-#[track_caller]
-fn keep_a_damaged_file(s: &mut Stage, place: fn(&[u8]) -> usize) -> (Topic, PartitionId, bool) {
+/// Gives a place in a partition's file.
+type Aim = fn(PartitionId, &[u8]) -> usize;
+
+/// Damages a compacted file on every node, at the place that is given. Also says where its partition ends.
+fn damage_a_file(s: &mut Stage, place: Aim) -> (Topic, PartitionId, u64) {
     let topic = Topic::start(s, Compaction { segment_age: secs(600), ..OFF });
     s.wait(secs(10));
     topic.log.set_paused(true);
@@ -159,13 +162,20 @@ fn keep_a_damaged_file(s: &mut Stage, place: fn(&[u8]) -> usize) -> (Topic, Part
     for node in s.nodes() {
         let disk = s.back_up(node);
         disk.tamper(FileName::Sealed(id), |file| {
-            let at = place(file);
+            let at = place(id, file);
             file[at..at + 8].fill(0)
         });
         s.restore(node, &disk, Restoration::InPlace);
     }
     s.nodes().for_each(|node| s.start(node));
     s.wait(secs(15));
+    (topic, id, whole)
+}
+
+/// Does that, demands that a forced seal keeps a start of the file, and says whether that is all of it.
+#[track_caller]
+fn keep_a_damaged_file(s: &mut Stage, place: Aim) -> (Topic, PartitionId, bool) {
+    let (topic, id, whole) = damage_a_file(s, place);
     keep_what_is_left(s, &[id]);
     let (kept, set_aside) = (end(s, id), s.back_up(0).size(FileName::SetAside(id)).unwrap());
     let is_right = kept > 0 && (kept < whole) == (set_aside > 0);
@@ -180,10 +190,28 @@ fn keep_a_damaged_file(s: &mut Stage, place: fn(&[u8]) -> usize) -> (Topic, Part
 #[test]
 fn a_damaged_compacted_file_keeps_its_start_and_sets_the_rest_aside() {
     cluster(3).losing_records().reaches(RESCUED).play(|s| {
-        let (.., is_whole) = keep_a_damaged_file(s, |file| file.len() / 2);
-        // The middle may have no record.
-        s.assume(!is_whole);
+        let (.., is_whole) = keep_a_damaged_file(s, |id, file| {
+            let chunk = middle_chunk(id, file);
+            chunk.start.midpoint(chunk.end)
+        });
+        s.expect(Promise::Saved, !is_whole, "a damaged record is kept");
     });
+}
+
+/// A chunk ends with a copy of its table.
+#[test]
+fn a_compacted_file_that_is_damaged_only_between_its_records_is_mended_unasked() {
+    cluster(3).reaches("archive: file repaired").play(|s| {
+        let (topic, ..) = damage_a_file(s, |id, file| middle_chunk(id, file).end - 8);
+        let (scanned, live) = (topic.scan(s, secs(3)), topic.log.live_values().len());
+        s.expect(Promise::Saved, scanned >= Some(live), "records are lost");
+    });
+}
+
+fn middle_chunk(id: PartitionId, file: &[u8]) -> Range<usize> {
+    let layout = Layout::parse(id, file).unwrap();
+    let span = layout.chunk_span(layout.chunks_from(0).end / 2);
+    span.start as usize..span.end as usize
 }
 
 fn footers_place(file: &[u8]) -> usize {
@@ -193,11 +221,11 @@ fn footers_place(file: &[u8]) -> usize {
 
 #[test]
 fn a_compacted_file_whose_footer_or_tables_are_damaged_keeps_every_record() {
-    type Case = (&'static str, fn(&[u8]) -> usize, bool);
+    type Case = (&'static str, Aim, bool);
     let cases: [Case; 3] = [
-        ("its footer", |file| file.len() - 40, true),
-        ("its keys", |file| footers_place(file) - 8, false),
-        ("both", |file| footers_place(file) - 4, false),
+        ("its footer", |_, file| file.len() - 40, true),
+        ("its keys", |_, file| footers_place(file) - 8, false),
+        ("both", |_, file| footers_place(file) - 4, false),
     ];
     for (name, place, keeps_keys) in cases {
         cluster(3).variant(name.into()).losing_records().reaches(RESCUED).play(|s| {
@@ -214,7 +242,7 @@ fn a_compacted_file_whose_footer_or_tables_are_damaged_keeps_every_record() {
 #[test]
 fn an_heir_does_not_take_a_lost_key_table_for_an_empty_one() {
     cluster(3).losing_records().play(|s| {
-        let (_, id, _) = keep_a_damaged_file(s, |file| footers_place(file) - 8);
+        let (_, id, _) = keep_a_damaged_file(s, |_, file| footers_place(file) - 8);
         let child = sealed(s, id).children[0];
         s.nodes().for_each(|node| s.cut_power(node));
         s.salvage(0).unwrap();
@@ -624,4 +652,37 @@ fn an_old_disk_comes_to_have_the_same_file_of_an_empty_partition_as_the_others()
         let trouble = s.any_file_trouble();
         s.expect(Promise::Recovery, trouble.is_none(), format_args!("{trouble:?}"));
     });
+}
+
+#[test]
+fn a_file_that_is_made_after_its_parent_was_absorbed_is_the_same_as_the_others() {
+    cluster(3).play(make_a_file_late);
+}
+
+#[test]
+#[should_panic(expected = "have different files")]
+fn known_issue_footers_can_name_different_parents_at_version_4() {
+    cluster(3).with_nodes(|it| it.storage.versions = Versions::up_to(Version::FOURTH)).play(make_a_file_late);
+}
+
+fn make_a_file_late(s: &mut Stage) {
+    let topic = written(s, 2);
+    let late = (s.leader(METADATA) + 1) % 3;
+    // It is empty, and too young to be absorbed. So no round rewrites it.
+    let child = topic.open(s)[0];
+    s.change(AdminChange::Reshard(TOPIC.into(), Reshard::Roll(child)));
+    s.until("it hears of the roll", |it| it.node(late).unwrap().map().intents().len() > 0);
+    let news = s.hold(raft(METADATA).or(map_news()).to(late));
+    s.until("it is sealed", |it| topic.sealed(it).contains(&child));
+    s.wait(ms(200));
+    let backup = s.back_up(late);
+    s.lift(news);
+    s.finalized(child);
+    topic.configure(s, |it| it.added.compaction.is_on = true);
+    s.until("its parent is absorbed", |it| topic.sealed(it).len() == 3);
+    s.restore(late, &backup, Restoration::Rebooted);
+    s.start(late);
+    s.wait(secs(15));
+    let trouble = s.any_file_trouble();
+    s.expect(Promise::Recovery, trouble.is_none(), format_args!("{trouble:?}"));
 }

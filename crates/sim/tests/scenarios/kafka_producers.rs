@@ -175,3 +175,19 @@ fn a_batch_that_has_lost_its_numbers_is_known_to_a_leader_with_another_clock() {
         }
     });
 }
+
+/// The disks could work off all that the producer has in flight within two seconds.
+#[test]
+#[should_panic(expected = "a slot has had no turn")]
+fn known_issue_one_slot_waits_for_over_five_seconds_while_full_leaders_serve_the_others() {
+    let scenario = Scenario::of(3, 3).with_slots(9).with_nodes(|it| it.memory_bytes = 128 << 10);
+    scenario.on_seeds(10).play(|s| {
+        s.slow_all_disks(ms(60));
+        s.add_slot_producer(Sending { timeout: secs(30), pause: ms(3), padding_bytes: 20, ..STEADY });
+        for _ in 0..30 {
+            let since = s.now();
+            let have_all = s.comes_true(secs(5), |it| it.has_every_slot_saved(since));
+            s.expect(Promise::Majority, have_all, "a slot has had no turn");
+        }
+    });
+}

@@ -67,7 +67,7 @@ impl Partitions {
         if kept.ending().position.index < last_index && store.search_for_lost_stubs(id) {
             return;
         }
-        if !kept.finalize(partition, map.has_heirs(partition), store) {
+        if !kept.finalize(&map.as_in_its_file(partition), map.has_heirs(partition), store) {
             self.files.fetch(id, map);
         }
     }
