@@ -6,7 +6,7 @@
 
 **Cause.** Only the Kafka gateway read the header.
 
-**Fix.** The leader refuses a native record whose header is not its `key_seq`. Other records of that key that are in flight fail with it.
+**Fix.** The leader refuses a native record whose header is not its `key_seq`. That key's later numbers fail with it.
 
 | rejected | why |
 |---|---|

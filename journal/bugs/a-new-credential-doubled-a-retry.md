@@ -20,3 +20,8 @@
 **Cost.** The retry fails, though it is stored.
 
 **Test.** `test_a_retry_under_a_new_credential_is_not_stored_again`.
+
+## Kinesis
+
+The same test doubled an SDK's retry whose credential was refreshed between two attempts, since a receipt is a digest of the caller too. That is open, and no fix has been tried.
+To leave the caller out would mend it. But nodes of release 0.3 would then give other receipts, so it must wait for version 5, and a retry that spans the switch needs both.

@@ -309,3 +309,12 @@ def put_until_it_fails(kinesis, stream, answered):
         while value := str(uuid.uuid4()):
             answered.append(kinesis.put_record(StreamName=stream, PartitionKey=value, Data=value))
     return value
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a receipt depends on its caller")
+def test_known_issue_a_retry_with_a_new_credential_is_stored_once(secured: SecuredNodes, name: str) -> None:
+    secured.tidelog("stream", "create", name)
+    for owner in "outgoing", "incoming":
+        kinesis = as_one_call(secured.kinesis(0, secured.issue(f"{owner}-{name}", "--produce", name)), name)
+        kinesis.put_record(StreamName=name, PartitionKey="k", Data=b"once")
+    assert values(secured, name) == ["once"]

@@ -8,15 +8,19 @@ import os
 import signal
 import socket
 import ssl
+import subprocess
 import time
 from collections import Counter
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from subprocess import PIPE
 from typing import Any
 
 import pytest
 from nodes import Nodes, SecuredNodes
+
+from cluster import PROGRAM, wait_until
 
 
 def post(
@@ -227,3 +231,66 @@ def test_a_starting_node_never_calls_a_good_credential_wrong(tmp_path: Path) -> 
         ]
         nodes.up()
         assert [it.result() for it in vans] == [200] * 8
+
+
+def outcomes(nodes: Nodes, stream: str, lines: list[dict[str, Any]]) -> list[str]:
+    body = "".join(json.dumps({"key": "van", "value": ""} | it) + "\n" for it in lines)
+    return [json.loads(it)["outcome"] for it in post(nodes, stream, body.encode())[1].splitlines()]
+
+
+def test_a_malformed_first_reading_can_be_mended(nodes: Nodes, name: str) -> None:
+    nodes.tidelog("stream", "create", name)
+    assert outcomes(nodes, name, [{"key_seq": 1, "value": 120}, {"key_seq": 2}]) == ["refused"] * 2
+    assert outcomes(nodes, name, [{"key_seq": 1}, {"key_seq": 2}]) == ["saved"] * 2
+
+
+def test_an_untrue_header_fails_no_other_line_of_its_key(nodes: Nodes, name: str) -> None:
+    nodes.tidelog("stream", "create", name, "--slots", 1, "--key-seq-header")
+    untrue = {"headers": [{"name": "key_seq", "value": "7"}]}
+    assert outcomes(nodes, name, [{"key_seq": 1}, {}, untrue, {}]) == ["saved", "saved", "refused", "saved"]
+
+
+def test_large_posts_to_streams_that_are_down_hold_up_no_small_one(tmp_path: Path) -> None:
+    with Nodes(tmp_path) as nodes, ThreadPoolExecutor(5) as senders:
+        by_node: list[list[str]] = [[], [], []]
+        while len(by_node[1]) < 5 or not by_node[0]:
+            stream = f"s{sum(map(len, by_node))}"
+            nodes.tidelog("stream", "create", stream, "--replicas", 1, "--partitions", 1)
+            by_node[nodes.leader_of(stream)].append(stream)
+            assert status_once_served(nodes, stream, readings([0], 1)) == 200
+        nodes.kill(1)
+        large = readings(range(1, 9), 1, 1_000_000)
+        stuck = [senders.submit(post, nodes, it, large, query="?deadline=20") for it in by_node[1][:5]]
+        while not any(it.done() for it in stuck):
+            began = time.monotonic()
+            assert status_once_served(nodes, by_node[0][0], readings([0], 1)) == 200
+            assert time.monotonic() - began < 15
+            time.sleep(0.2)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="nobody can say what an expired partition has taken")
+def test_known_issue_an_idle_producer_saves_what_it_sends_to_a_paused_node(tmp_path: Path) -> None:
+    """It passes if the producer happens to have heard of the split."""
+    with Nodes(tmp_path) as nodes:
+        nodes.tidelog("stream", "create", "s", "--partitions", 1, "--retention", "1s")
+        entry, command = nodes.nodes[nodes.leader_of("s")], [PROGRAM, "produce", "s", "--json"]
+        environment = nodes.environment | {"TIDELOG_CLUSTER": entry["listen"]}
+        with subprocess.Popen(command, stdin=PIPE, stdout=PIPE, text=True, env=environment) as producer:
+
+            def send() -> str:
+                assert producer.stdout
+                print('{"key": "van", "value": ""}', file=producer.stdin, flush=True)
+                return str(json.loads(producer.stdout.readline())["outcome"])
+
+            def oldest() -> int:
+                return int(nodes.json("stream", "describe", "s", "--lineage")[0]["partitions"][0]["id"])
+
+            first = oldest()
+            send()
+            nodes.tidelog("partition", "split", "s", first)
+            wait_until(lambda: oldest() != first, "it has expired")
+            os.kill(entry["pid"], signal.SIGSTOP)
+            try:
+                assert send() == "saved"
+            finally:
+                os.kill(entry["pid"], signal.SIGCONT)

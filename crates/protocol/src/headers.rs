@@ -10,6 +10,8 @@ use crate::codec::{Malformed, put_varint, take_field, take_varint};
 
 /// The header that has a record's `key_seq` in decimal digits, where a topic [asks for that](crate::StreamSettings::has_key_seq_header).
 pub const KEY_SEQ_HEADER: &[u8] = b"key_seq";
+/// Why a leader refuses the keys of records whose headers do not [agree](Headers::agree_with).
+pub const UNTRUE_KEY_SEQ_HEADER: &str = "this topic has --key-seq-header, so a record with a `key_seq` header needs that number in its `key_seq` field";
 
 /// One header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +73,11 @@ impl<'a> Headers<'a> {
                 return Some((header, others));
             }
         }
+    }
+
+    /// Whether they show no other number than their record's `key_seq`.
+    pub fn agree_with(&self, key_seq: Option<u64>) -> bool {
+        self.key_seq().is_ok_and(|shown| shown.is_none() || shown == key_seq)
     }
 
     /// The number in the [`KEY_SEQ_HEADER`], if there is that header. It must be the only one, and have only decimal digits.

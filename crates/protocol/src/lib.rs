@@ -49,7 +49,7 @@ pub use cipher::Cipher;
 pub use fast_map::{FastMap, FastSet, KeyedHasher};
 pub use fingerprint::{Fingerprint, Fingerprints};
 pub use hash::{BadHash, HashFunction, HashRange, KeyHash};
-pub use headers::{Header, HeaderBuf, Headers, KEY_SEQ_HEADER};
+pub use headers::{Header, HeaderBuf, Headers, KEY_SEQ_HEADER, UNTRUE_KEY_SEQ_HEADER};
 pub use headroom::Headroom;
 pub use ids::{
     Address, BootId, ClusterId, IntentId, LogId, Member, MemberId, NodeId, Offset, PartitionId, ProducerId,

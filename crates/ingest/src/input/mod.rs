@@ -6,6 +6,7 @@
 mod headers;
 mod json;
 mod lines;
+mod malformed;
 mod quotes;
 mod table;
 #[cfg(test)]
@@ -164,7 +165,8 @@ pub fn read_stdin(form: Form, answers_each_line: bool) -> Receiver<Result<Run>> 
 /// The lines of a text as `produce --json` reads them, unless there are more than `most`.
 pub(crate) fn read_json_lines(text: &[u8], most: usize) -> Option<Vec<Line>> {
     let mut lines = Lines::new(Decoded::new(text), false);
-    let next = || lines.advance().expect("memory can be read").map(|_| lines::json_record(&lines));
+    let malformed = &mut Default::default();
+    let next = || lines.advance().expect("memory can be read").map(|_| lines::json_record(&lines, malformed));
     let all = Some(Run::from_iter((0..).zip(std::iter::from_fn(next)).take(most + 1)))
         .filter(|all| all.len() <= most)?;
     Some(Deciding::new(true).pass(all, true).into_iter().map(|(_, line)| line).collect())

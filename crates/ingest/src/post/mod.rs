@@ -42,6 +42,8 @@ struct Service {
     bodies: Bodies,
     /// A stream that is down holds up only its own writes.
     writing: Arc<Shares<(Caller, String)>>,
+    /// A few large requests can fill that, so small ones have some more.
+    writing_little: Arc<Shares<(Caller, String)>>,
 }
 
 #[derive(Deserialize)]
@@ -61,6 +63,7 @@ pub fn routes(client: &Client, identity: Option<&NodeIdentity>, memory_bytes: us
         deputy: Deputy::new(client, identity.cloned()),
         bodies: Bodies::within(pool.buffer_bytes),
         writing: Shares::of(pool.buffer_bytes),
+        writing_little: Shares::of(pool.buffer_bytes / 16),
     };
     Router::new().route("/streams/{stream}/records", post(serve)).with_state(Arc::new(service))
 }
@@ -85,7 +88,13 @@ async fn serve(
     producers.forget_if_deleted(&stream, &is_deleted).await;
     let producer = producers.get_or_open(&stream).await.map_err(rejection)?;
     let most_lines = 1 + memchr::memchr_iter(b'\n', &body).take(MAX_LINES).count();
-    let share = reserve(&service.writing, (caller, stream), 2 * body.len() + LINE_BYTES * most_lines).await?;
+    let (key, bytes) = ((caller, stream), 2 * body.len() + LINE_BYTES * most_lines);
+    let share = if service.writing_little.has_room_for(&key, bytes) {
+        service.writing_little.take(key, bytes)
+    } else {
+        let full = |_| reject(StatusCode::SERVICE_UNAVAILABLE, "this node had no room before the deadline");
+        tokio::time::timeout(deadline, reserve(&service.writing, key, bytes)).await.map_err(full)??
+    };
     let lines = input::read_json_lines(&body, MAX_LINES).ok_or_else(too_large)?;
     drop((body, arriving));
     let write =

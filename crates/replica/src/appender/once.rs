@@ -2,7 +2,7 @@
 
 use tidelog_consensus::Surroundings;
 use tidelog_protocol::wire::{AckStatus, Batch, Skip};
-use tidelog_protocol::{Record, Records, marks};
+use tidelog_protocol::{Record, Records, UNTRUE_KEY_SEQ_HEADER, marks};
 
 use super::{Appender, Draft};
 use crate::keys::Span;
@@ -13,13 +13,11 @@ use crate::{Spec, receipts};
 /// Refuses a native batch's new records whose `key_seq` header is not their `key_seq`. Kafka's consumers would take it for a
 /// number that the key table had checked.
 pub(super) fn check_headers(batch: &Batch<'_>, first_new_seq: u64) -> Result<(), AckStatus> {
-    let is_true =
-        |it: &Record<'_>| it.headers.key_seq().is_ok_and(|shown| shown.is_none() || shown == it.key_seq);
     let new =
         (batch.first_seq..).zip(Records(batch.records).flatten()).filter(|(seq, _)| *seq >= first_new_seq);
-    let refused = new.map(|(_, (record, _))| record).filter(|it| !it.filler && !is_true(it));
-    let why = "this topic has --key-seq-header, so a record with a `key_seq` header needs that number in its `key_seq` field";
-    refuse_keys(batch, refused.map(|it| it.hash), why)
+    let refused =
+        new.map(|(_, (record, _))| record).filter(|it| !it.filler && !it.headers.agree_with(it.key_seq));
+    refuse_keys(batch, refused.map(|it| it.hash), UNTRUE_KEY_SEQ_HEADER)
 }
 
 impl Appender {

@@ -26,6 +26,7 @@ mod routes;
 mod sending;
 mod sessions;
 mod timetable;
+mod withdrawn;
 
 use std::time::Duration;
 

@@ -13,7 +13,6 @@
 //! The entry node owes an ack for each batch, and says so if one is overdue. So a queue keeps the time itself only for the
 //! records that it had sent when it last heard of any trouble, or changed its connection.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidelog_protocol::timing::{ACK_TIMEOUT, CONNECT_TIMEOUT};
@@ -25,6 +24,7 @@ use super::holes::Holes;
 use super::jumps::NumbersInFlight;
 use super::line::Line;
 use super::pending::{Buffer, Pending};
+use super::withdrawn::Withdrawn;
 use crate::machine::timing::{Backoff, OWED_TIMEOUT};
 use crate::{Outcome, Reason};
 
@@ -69,20 +69,6 @@ pub(super) struct Queue<T> {
     progress_at: Instant,
     /// When it last got an ack, or sent with nothing in flight.
     waiting_since: Instant,
-}
-
-/// Records that the partition has refused. Fillers are sent in their place, so each is then known to be stored or refused.
-#[derive(Debug, Default)]
-struct Withdrawn {
-    /// Only those that were numbered by then count.
-    below: u64,
-    keys: BTreeMap<KeyHash, Reason>,
-}
-
-impl Withdrawn {
-    fn reason_for(&self, seq: u64, key: KeyHash) -> Option<&Reason> {
-        self.keys.get(&key).filter(|_| seq < self.below)
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -317,7 +303,7 @@ impl<T> Queue<T> {
                 record.followed_hole |= follows_hole;
             }
             let seq = self.next_seq + self.cursor as u64;
-            match self.withdrawn.as_ref().and_then(|it| it.reason_for(seq, record.hash)) {
+            match self.withdrawn.as_ref().and_then(|it| it.reason_for(seq, record)) {
                 Some(_) => Record::FILLER.encode_into(batch),
                 None if record.was_barred || follows_holes == Some(true) && holes.bars_jump_of(record) => {
                     record.was_barred = true;
@@ -395,8 +381,7 @@ impl<T> Queue<T> {
             _ => buffer.holes.open(&record),
         }
         // The record has been counted already.
-        if let Some(reason) =
-            self.withdrawn.as_ref().and_then(|it| it.reason_for(self.next_seq - 1, record.hash))
+        if let Some(reason) = self.withdrawn.as_ref().and_then(|it| it.reason_for(self.next_seq - 1, &record))
             && matches!(place, None | Some(Err(Skip::Filler)))
         {
             buffer.give_up(&mut record, place.is_none(), reason.clone());
@@ -452,10 +437,8 @@ impl<T> Queue<T> {
     /// The partition will not take these keys. The other records that were sent with theirs are sent again.
     pub fn withdraw(&mut self, keys: Vec<KeyHash>, reason: Reason) {
         let mut withdrawn = self.withdrawn.take().filter(|it| it.below > self.next_seq).unwrap_or_default();
-        let known = withdrawn.keys.len();
-        keys.into_iter().for_each(|key| _ = withdrawn.keys.entry(key).or_insert_with(|| reason.clone()));
         // Otherwise it is the answer to an earlier attempt.
-        if withdrawn.keys.len() > known {
+        if withdrawn.add(keys, &reason, (self.next_seq..self.end_seq()).zip(self.records.iter())) {
             marks::reached("a topic refused a native producer's key");
             (withdrawn.below, self.held_below) = (self.end_seq(), self.end_seq());
             (self.cursor, self.in_flight_bytes, self.rewound_to) = (0, 0, None);
