@@ -272,10 +272,9 @@ def test_large_posts_to_streams_that_are_down_hold_up_no_small_one(tmp_path: Pat
 def test_known_issue_an_idle_producer_saves_what_it_sends_to_a_paused_node(tmp_path: Path) -> None:
     """It passes if the producer happens to have heard of the split."""
     with Nodes(tmp_path) as nodes:
-        nodes.tidelog("stream", "create", "s", "--partitions", 1, "--retention", "1s")
-        entry, command = nodes.nodes[nodes.leader_of("s")], [PROGRAM, "produce", "s", "--json"]
-        environment = nodes.environment | {"TIDELOG_CLUSTER": entry["listen"]}
-        with subprocess.Popen(command, stdin=PIPE, stdout=PIPE, text=True, env=environment) as producer:
+        nodes.tidelog("stream", "create", "s", "--partitions", 1, "--retention", "5s")
+        command = [PROGRAM, "produce", "s", "--json"]
+        with subprocess.Popen(command, stdin=PIPE, stdout=PIPE, text=True, env=nodes.environment) as producer:
 
             def send() -> str:
                 assert producer.stdout
@@ -289,6 +288,12 @@ def test_known_issue_an_idle_producer_saves_what_it_sends_to_a_paused_node(tmp_p
             send()
             nodes.tidelog("partition", "split", "s", first)
             wait_until(lambda: oldest() != first, "it has expired")
+            nodes.tidelog("stream", "configure", "s", "--retention", "1h")
+            # Its holders answer for it a little longer.
+            time.sleep(10)
+            sockets = subprocess.check_output(["ss", "-tnpH"], text=True).splitlines()
+            used = {it.split()[4] for it in sockets if f"pid={producer.pid}," in it}
+            entry = max(nodes.nodes, key=lambda it: it["listen"] in used)
             os.kill(entry["pid"], signal.SIGSTOP)
             try:
                 assert send() == "saved"

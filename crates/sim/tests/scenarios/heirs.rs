@@ -2,7 +2,7 @@
 
 use tidelog_protocol::marks;
 use tidelog_protocol::wire::AdminChange;
-use tidelog_sim::{Answer, Conduct, Sending, Service, WriteId};
+use tidelog_sim::{Answer, Conduct, Sending, WriteId};
 
 use crate::object_store::archiving;
 use crate::script::*;
@@ -551,11 +551,10 @@ fn a_second_restore_has_the_keys_of_a_range_that_has_been_quiet_since_the_first(
 /// Its history goes at once, and so before it could roll.
 #[test]
 fn a_restore_has_the_keys_of_a_quiet_range_whose_retention_was_shortened() {
-    archiving(3, 1).losing_records().play(|s| {
+    archiving(3, 1).with_nodes(|node| node.control.rest = secs(40)).losing_records().play(|s| {
         (0..3).for_each(|key_seq| _ = s.save(numbered(1, key_seq)));
         s.rolled(P1);
         s.until("it is archived", |world| world.map().is_archived(P1));
-        s.set_store(Service::DOWN);
         let stream = s.map().streams().next().unwrap().clone();
         let mut settings = stream.settings;
         settings.retention.age = Some(secs(1));
@@ -563,8 +562,6 @@ fn a_restore_has_the_keys_of_a_quiet_range_whose_retention_was_shortened() {
         s.until("it has expired", |world| {
             matches!(world.map().standing(P1), tidelog_control::Standing::Gone)
         });
-        s.wait(secs(70));
-        s.set_store(Service::GOOD);
         s.wait(secs(70));
         restore(s, 0);
         expect_outcome(s, numbered(1, 2), "repeat");

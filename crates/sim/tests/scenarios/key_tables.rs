@@ -197,7 +197,9 @@ fn a_child_stops_answering_while_writes_wait_for_its_pieces() {
         let answers = s.hold(signals!(Inherited));
         let are_saved = s.comes_true(secs(4), |world| writes.iter().all(|it| world.answer(*it).is_some()));
         s.expect(Promise::Majority, are_saved, "writes wait for a child that is silent");
-        s.release(answers);
+        // On some seeds the last piece had been answered already.
+        s.lift(answers);
+        s.deliver(answers);
         s.slow_all_disks(ms(1));
         s.ends(&roll);
     });

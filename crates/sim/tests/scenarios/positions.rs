@@ -51,7 +51,7 @@ fn a_consumer_is_out_of_range_only_if_retention_has_deleted_a_record_of_its() {
 
 #[test]
 fn below_version_5_no_void_is_noted_and_a_consumer_before_one_is_told() {
-    topic().with_nodes(|it| it.storage.versions = Versions::OF_RELEASE_0_3).reaches(TOLD).play(|s| {
+    topic().with_nodes(|it| it.storage.versions = Versions::OF_RELEASE_0_3).play(|s| {
         let ends = s.expire_last_resends();
         // Only after the switch could a void be asked for.
         for node in s.nodes() {
@@ -62,7 +62,12 @@ fn below_version_5_no_void_is_noted_and_a_consumer_before_one_is_told() {
         s.until_healthy();
         s.administer(AdminChange::Upgrade(Version::FIFTH));
         s.add_placed_slot_consumer(&ends, false);
-        s.settle_slots();
+        let ((), reached) = tidelog_protocol::marks::watch(|| s.settle_slots());
+        s.expect(
+            Promise::Sanity,
+            reached.contains_key(TOLD),
+            "a void was noted that release 0.3 could not read",
+        );
     });
 }
 
