@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 
 use tidelog_control::{Attempt, Map, Standing};
-use tidelog_protocol::Instant;
+use tidelog_protocol::{Instant, Offset};
+use tidelog_storage::TableKind;
 
+use crate::generations::{read_chunk, read_table};
 use crate::job::Jobs;
 use crate::reads::{Key, Source};
-use crate::{Bucket, Error, Name, Stored, read_page};
+use crate::{Bucket, Error, Name, Options, Stored, read_page};
 
 /// Enough to raise the alarm.
 pub(crate) const MAX_BAD_OBJECTS: usize = 8;
@@ -15,8 +17,18 @@ pub(crate) const MAX_BAD_OBJECTS: usize = 8;
 /// A read that has failed.
 #[derive(Clone, Copy)]
 pub(crate) enum Failed {
-    Part(Stored, Key),
+    Part(Stored, Wanted),
     Page(Attempt),
+}
+
+/// A part of an object.
+#[derive(Clone, Copy)]
+pub(crate) enum Wanted {
+    ByAClient(Key),
+    /// The one that has this offset.
+    Chunk(Offset),
+    /// From this piece on.
+    Table(TableKind, usize),
 }
 
 /// Each with when it is next tried, which is `NEVER` while it is.
@@ -94,7 +106,13 @@ impl Failed {
     async fn retry(self, bucket: &dyn Bucket) -> Result<(), Error> {
         let (stored, key) = match self {
             Self::Page(attempt) => return read_page(bucket, attempt).await.map(drop),
-            Self::Part(stored, key) => (stored, key),
+            Self::Part(stored, Wanted::Chunk(from)) => {
+                return read_chunk(bucket, stored, from, &Options::default()).await.map(drop);
+            }
+            Self::Part(stored, Wanted::Table(kind, first)) => {
+                return read_table(bucket, stored, (kind, first), &Options::default()).await.map(drop);
+            }
+            Self::Part(stored, Wanted::ByAClient(key)) => (stored, key),
         };
         let source = Source::open(bucket, stored, 0).await?;
         match key {

@@ -15,7 +15,7 @@ use tidelog_protocol::wire::{
 use tidelog_protocol::{ClusterId, Ending, HashRange, Instant, NodeId, Now, Offset, Page, PartitionId};
 use tidelog_storage::{DraftFile, Export, Part, Pending, Rescue, Store, TableKind, Unavailable};
 
-use crate::bad_objects::{BadObjects, Failed, MAX_BAD_OBJECTS};
+use crate::bad_objects::{BadObjects, Failed, MAX_BAD_OBJECTS, Wanted};
 use crate::cataloguer::{self, Cataloguer, Tenure};
 use crate::job::{Jobs, Work};
 use crate::pages::{Loaded, PageCache};
@@ -104,7 +104,7 @@ enum Outcome {
     Prepared(Call, Result<Option<Restored>, Error>),
     Checked(Checked),
     /// Gives a [`Pending`] its result.
-    Settled(Box<dyn FnOnce() + Send>),
+    Settled(Box<dyn FnOnce() + Send>, Option<Failed>),
 }
 
 /// See the [crate's introduction](crate).
@@ -249,7 +249,7 @@ impl Tiering {
     /// An object's records from an offset on, to the end of their chunk. They pass through no cache.
     pub fn read_chunk(&mut self, stored: Stored, from: Offset) -> Pending<Vec<Page>> {
         let options = self.options;
-        self.offload(async move |bucket| {
+        self.offload(Some(Failed::Part(stored, Wanted::Chunk(from))), async move |bucket| {
             crate::generations::read_chunk(&*bucket, stored, from, &options).await
         })
     }
@@ -257,7 +257,7 @@ impl Tiering {
     /// A few pieces of one of an object's tables. There are none beyond the table's end.
     pub fn read_table(&mut self, stored: Stored, kind: TableKind, first: usize) -> Pending<Vec<Bytes>> {
         let options = self.options;
-        self.offload(async move |bucket| {
+        self.offload(Some(Failed::Part(stored, Wanted::Table(kind, first))), async move |bucket| {
             crate::generations::read_table(&*bucket, stored, (kind, first), &options).await
         })
     }
@@ -270,7 +270,7 @@ impl Tiering {
         export: impl FnOnce(usize) -> Result<Export, Unavailable> + Send + 'static,
     ) -> Pending<Object> {
         let chunk_bytes = self.options.chunk_bytes;
-        self.offload(async move |bucket| {
+        self.offload(None, async move |bucket| {
             crate::generations::upload(&*bucket, name, ending, export(chunk_bytes)).await
         })
     }
@@ -278,11 +278,14 @@ impl Tiering {
     /// Writes a draft of a partition from the object of another generation, if the store has one. Gives its ending too.
     pub fn rescue(&mut self, rescue: Rescue, file: DraftFile) -> Pending<Option<(DraftFile, Ending)>> {
         let options = self.options;
-        self.offload(async move |bucket| other_generations::rescue(&*bucket, &rescue, file, &options).await)
+        self.offload(None, async move |bucket| {
+            other_generations::rescue(&*bucket, &rescue, file, &options).await
+        })
     }
 
     fn offload<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send + 'static>(
         &mut self,
+        read: Option<Failed>,
         work: impl FnOnce(Arc<dyn Bucket>) -> F + Send + 'static,
     ) -> Pending<T> {
         let (pending, settle) = Pending::new();
@@ -290,7 +293,8 @@ impl Tiering {
             let result = work(bucket)
                 .await
                 .inspect_err(|error| tracing::warn!(%error, "the object store has failed compaction"));
-            Outcome::Settled(Box::new(|| settle(result.or(Err(Unavailable)))))
+            let bad = read.filter(|_| result.as_ref().is_err_and(|error| error.bad_object().is_some()));
+            Outcome::Settled(Box::new(|| settle(result.or(Err(Unavailable)))), bad)
         });
         pending
     }
@@ -447,10 +451,9 @@ impl Tiering {
                 self.events.push_back(Event::Look(leader, Look::FoundCatalogue(number, has)));
             }
             Outcome::Fetched((object, key, result)) => {
-                result
-                    .as_ref()
-                    .err()
-                    .inspect(|error| self.on_read_failed(now, Failed::Part(object, key), error));
+                result.as_ref().err().inspect(|error| {
+                    self.on_read_failed(now, Failed::Part(object, Wanted::ByAClient(key)), error)
+                });
                 self.reads.finish(now, key, result, &mut self.events);
             }
             Outcome::Keys(ticket, keys) => {
@@ -470,13 +473,18 @@ impl Tiering {
                 let Some(cataloguer) = cataloguer else { return };
                 let finish = |jobs: &mut _| cataloguer.finish(now, outcome, jobs);
                 for stored in self.jobs.lend(move |it| Outcome::Led(tenure, it), finish) {
-                    self.bad_objects
-                        .note(Failed::Part(stored, Key::Footer(stored.upload())), now + self.period);
+                    self.bad_objects.note(
+                        Failed::Part(stored, Wanted::ByAClient(Key::Footer(stored.upload()))),
+                        now + self.period,
+                    );
                 }
                 self.events.extend(cataloguer.proposals.drain(..).map(Event::Propose));
             }
             Outcome::Checked(checked) => self.check.as_mut().expect("a check is kept").finish(checked),
-            Outcome::Settled(settle) => settle(),
+            Outcome::Settled(settle, bad) => {
+                bad.into_iter().for_each(|it| self.bad_objects.note(it, now + self.period));
+                settle()
+            }
             Outcome::Prepared(call, result) => {
                 self.is_preparing = false;
                 let answer =

@@ -128,6 +128,18 @@ pub async fn verify(
     object: Object,
     ending: Ending,
 ) -> Result<(), Error> {
+    let source = verify_records(bucket, id, object, ending).await?;
+    source.check_table(bucket).await?;
+    source.read_keys(bucket, |_| {}).await
+}
+
+/// The same, without its tables.
+pub(crate) async fn verify_records(
+    bucket: &dyn Bucket,
+    id: PartitionId,
+    object: Object,
+    ending: Ending,
+) -> Result<Source, Error> {
     let source =
         Source::open(bucket, Stored { id, object, digest: ending.digest }, Options::default().small_bytes)
             .await?;
@@ -136,10 +148,8 @@ pub async fn verify(
         let bytes = source.get(bucket, layout.chunk_span(chunk)).await?;
         digest = layout.prove(chunk, &bytes, digest).map_err(|_| source.damaged())?;
     }
-    source.check_table(bucket).await?;
-    source.read_keys(bucket, |_| {}).await?;
     let is_right = digest == ending.digest && layout.ending().offset == ending.offset;
-    if is_right { Ok(()) } else { Err(source.damaged()) }
+    if is_right { Ok(source) } else { Err(source.damaged()) }
 }
 
 impl From<Unavailable> for Failure {

@@ -13,6 +13,7 @@ use crate::forced_seals::expect_set_aside;
 use crate::heirs::{expect_outcome, numbered};
 use crate::histories::{back_up, put_back};
 use crate::lost_tables::{archive, of_the_last_release, restore, without_pages};
+use crate::object_store::expect_problem;
 use crate::script::*;
 use crate::upgrades::start_with;
 
@@ -685,4 +686,54 @@ fn make_a_file_late(s: &mut Stage) {
     s.wait(secs(15));
     let trouble = s.any_file_trouble();
     s.expect(Promise::Recovery, trouble.is_none(), format_args!("{trouble:?}"));
+}
+
+/// Damages a released object that only compaction then reads, and demands that `status` names it for as long as it is so.
+/// Gives its partition and its true bytes.
+#[track_caller]
+fn damage_an_object(s: &mut Stage, place: Aim) -> (Topic, PartitionId, Vec<u8>) {
+    let topic = written(s, 1);
+    let id = topic.sealed(s)[0];
+    s.until("it is released", |it| it.is_released(id));
+    let name = s.object_of(id).unwrap();
+    let whole = s.replace_object(&name, None);
+    let mut damaged = whole.clone();
+    damaged[place(id, &whole)] ^= 1;
+    s.replace_object(&name, Some(damaged));
+    topic.configure(s, |it| it.added.compaction.is_on = true);
+    expect_problem(s, &name);
+    topic.configure(s, |it| it.added.compaction.is_on = false);
+    s.wait(secs(10));
+    expect_problem(s, &name);
+    (topic, id, whole)
+}
+
+fn in_the_key_table(id: PartitionId, object: &[u8]) -> usize {
+    Layout::parse(id, object).unwrap().key_spans().next().unwrap().start as usize
+}
+
+#[test]
+fn a_damaged_object_that_only_compaction_reads_is_named_until_it_is_put_back() {
+    let cases: [(_, Aim); 2] =
+        [("a chunk", |id, object| middle_chunk(id, object).end - 1), ("its keys", in_the_key_table)];
+    for (name, place) in cases {
+        cluster(3).with_store().variant(name.into()).play(|s| {
+            let (topic, id, whole) = damage_an_object(s, place);
+            let name = s.object_of(id).unwrap();
+            s.replace_object(&name, Some(whole));
+            s.until_healthy();
+            compact(s, &topic);
+        });
+    }
+}
+
+#[test]
+fn a_released_partition_whose_key_table_is_damaged_keeps_every_record_and_is_compacted_again() {
+    cluster(3).with_store().losing_records().reaches(RESCUED).play(|s| {
+        let (topic, id, _) = damage_an_object(s, in_the_key_table);
+        let (range, whole) = (sealed(s, id).range, end(s, id));
+        topic.configure(s, |it| it.added.compaction.is_on = true);
+        expect_all_rescued(s, &topic, &[(id, whole)]);
+        s.until("it is compacted", |it| it.map().clean_below(topic.id).unwrap().lowest(range) >= whole);
+    });
 }

@@ -2,6 +2,7 @@
 //!
 //! A backup of the nodes names objects that later rounds have replaced. Those rounds' objects stay, as all of a history that
 //! was left does. They lack only the records that were superseded in that history.
+//! The partition's own object will do too, if only its tables are damaged.
 
 use std::collections::BTreeSet;
 
@@ -11,20 +12,27 @@ use tidelog_storage::{DraftFile, Layout, Rescue, TableKind, WriteError};
 
 use crate::generations::{read_chunk, read_table};
 use crate::name::DATA;
-use crate::{Bucket, Cursor, Error, Listed, Name, Options, Stored, verify};
+use crate::reads::Source;
+use crate::uploads::verify_records;
+use crate::{Bucket, Cursor, Error, Listed, Name, Options};
 
 /// The footer of an object that no map names is looked for in this much of its end.
 const MAX_FOOTER_BYTES: u64 = 1 << 20;
 
-/// Writes the draft, and gives its ending, if any whole object spans the partition.
+/// Writes the draft, and gives its ending, if any object with intact records spans the partition.
 pub(crate) async fn rescue(
     bucket: &dyn Bucket,
     rescue: &Rescue,
     file: DraftFile,
     options: &Options,
 ) -> Result<Option<(DraftFile, Ending)>, Error> {
-    let Some((stored, real)) = best_object(bucket, rescue).await?.zip(rescue.partition.ending) else {
+    let Some((source, real)) = best_object(bucket, rescue).await?.zip(rescue.partition.ending) else {
         return Ok(None);
+    };
+    let stored = source.stored;
+    let has_keys = match source.read_keys(bucket, |_| {}).await {
+        Err(error) if error.bad_object().is_some() => false,
+        read => read.map(|()| true)?,
     };
     let unwritten = |error: WriteError| Error::Failed(format!("a draft cannot be written: {error:?}"));
     let (mut writer, mut from) = (rescue.writer(file, real, options.page_bytes), rescue.partition.start);
@@ -38,7 +46,9 @@ pub(crate) async fn rescue(
         }
     }
     let mut first = 0;
-    while let pieces @ [_, ..] = &read_table(bucket, stored, (TableKind::Keys, first), options).await?[..] {
+    while has_keys
+        && let pieces @ [_, ..] = &read_table(bucket, stored, (TableKind::Keys, first), options).await?[..]
+    {
         pieces.iter().try_for_each(|body| writer.add_piece(TableKind::Keys, body)).map_err(unwritten)?;
         first += pieces.len();
     }
@@ -46,7 +56,7 @@ pub(crate) async fn rescue(
 }
 
 /// The earliest has lost least to compaction.
-async fn best_object(bucket: &dyn Bucket, rescue: &Rescue) -> Result<Option<Stored>, Error> {
+async fn best_object(bucket: &dyn Bucket, rescue: &Rescue) -> Result<Option<Source>, Error> {
     let ids: BTreeSet<PartitionId> = rescue.sources.iter().map(|(id, _)| *id).collect();
     let (mut found, mut cursor) = (BTreeSet::new(), Some(Cursor::Start));
     while let Some(from) = cursor {
@@ -73,13 +83,12 @@ async fn spanning(
     rescue: &Rescue,
     id: PartitionId,
     object: Object,
-) -> Result<Option<Stored>, Error> {
+) -> Result<Option<Source>, Error> {
     let (name, end) =
         (Name::Data(id, object.attempt), object.bytes - u64::from(object.footer_bytes)..object.bytes);
     let layout = Layout::parse(id, &bucket.get(&name.to_string(), Some(end)).await?).ok();
     let Some(ending) = layout.filter(|it| rescue.is_spanned_by(it)).map(|it| it.ending()) else {
         return Ok(None);
     };
-    verify(bucket, id, object, ending).await?;
-    Ok(Some(Stored { id, object, digest: ending.digest }))
+    verify_records(bucket, id, object, ending).await.map(Some)
 }
