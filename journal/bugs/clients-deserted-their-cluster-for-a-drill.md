@@ -30,12 +30,29 @@ They share its known streams as well, or a cluster that an earlier build had res
 
 A cluster without a store has no URL, and was always taken for replaced. It now is only if one of the salvaged folders is no copy: `copies_of_the_folders_of_a_cluster_without_a_store_are_restored_as_a_drill`.
 
+## Clients that go by addresses alone
+
+Kafka's, Kinesis's and any that had just started still saved into a drill at their cluster's addresses.
+
+| option | result |
+|---|---|
+| Every restore must be called real or a drill | Not built. Every existing restore script would fail, during a disaster |
+| No restore from a copy takes records until `--take-over-store` | Not built. A drill that follows the manual could no longer try a write, and its operator would reach for the command that calls the real clients |
+| Only the node at such an address refuses | Not built. It would tell the client of the drill's other nodes |
+| The whole drill refuses, while it has one of the original's addresses | Chosen. The manual had already ruled those addresses out, and asked for that command after a real restore |
+
+**Fix.** A map that is restored from a copy keeps the addresses of the original's nodes, Kafka listeners and founders. While one of them is its own, every node hangs up on a client that sends records, and says why. The gateways are such clients.
+
+**Test.** `a_drill_takes_a_new_clients_records_only_at_addresses_of_its_own`.
+
+**Cost.** A field of the map at version 5, which a restored cluster has. A script that restores from a copy at the old addresses, and then writes, must run `init --take-over-store`. Such a cluster reads its topics of release 0.2 only after that.
+
 ## What is left
 
 - Snapshots of such a cluster's disks pass for the folders themselves, unless they are salvaged with `--restored`.
 - A copy can have the original's URL, on other machines or at another endpoint. Its bytes and its name are then the real store's, and only the old cluster could tell, which is out of reach: `known_issue_a_producer_joins_a_drill_whose_copy_of_the_store_has_the_same_url`.
   To have every restore wait for the operator's word would stop all clients after each real one.
 - A restore onto nodes of release 0.2 notes nothing, and that release's clients ask nothing.
-- A client that is started at a drill's address [has no cluster yet](clients-strayed-into-another-cluster.md#old-clients-and-old-tokens). Kafka's and Kinesis's go by addresses alone.
+- A client that [has no cluster yet](clients-strayed-into-another-cluster.md#old-clients-and-old-tokens) may come by an address that no map has: a load balancer's, another name, or a removed node's. It is then just like the drill's own test client.
 
 The same tester had a reader meet a drill, and then the real restore, which kept more. [That is now an error](a-drill-made-readers-skip.md).

@@ -111,6 +111,12 @@ pub(super) fn warnings(survey: &Survey) -> Vec<String> {
         let who = if others == 0 { address.to_string() } else { format!("{address} and {others} more") };
         warnings.push(format!("the object store is failing for {who}: {error}"));
     }
+    warnings.extend(map.borrowed_address().map(|address| {
+        format!(
+            "this cluster takes no records, since it was restored from a copy, and the original's clients know {address}. If it \
+             is the real one, run `tidelog init --take-over-store`. Give a drill other addresses"
+        )
+    }));
     if map.keeps_through().is_some() {
         // In a drill, that command would also call the real cluster's clients.
         let is_drill = map.forebears().iter().any(|it| !it.is_replaced);

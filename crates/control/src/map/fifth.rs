@@ -22,4 +22,6 @@ pub struct Fifth {
     pub(super) returns: BTreeMap<NodeId, u64>,
     /// The last partition that was planned at an earlier version.
     pub(super) last_older_partition: tidelog_protocol::PartitionId,
+    /// Where the clients of each forebear that it has not replaced dial their nodes.
+    pub(super) forebears_addresses: std::collections::BTreeSet<tidelog_protocol::Address>,
 }

@@ -61,12 +61,33 @@ fn a_producer_goes_to_a_restore_from_a_copy_only_once_that_is_called_the_real_on
 }
 
 #[test]
+fn a_drill_takes_a_new_clients_records_only_at_addresses_of_its_own() {
+    let (mut cluster, store) = lost_cluster(1, |_| {});
+    let drill = copy(&store, "copy");
+    // The second is restored from its parent's own store.
+    for _ in 0..2 {
+        restore(&mut cluster, &drill);
+        let ran = cluster.tidelog("produce s --json --deadline 2").input(numbered(10)).run();
+        assert_ne!(ran.json()[0]["outcome"], "saved", "it has saved into the drill");
+        assert!(cluster.tidelog("status").succeeds().contains("takes no records"));
+    }
+    assert_eq!(cluster.read_numbers(None).0, Vec::from_iter(0..10));
+
+    let mut elsewhere = TestCluster::planned(1);
+    elsewhere.up_with(&["--restore".into(), format!("file://{}", copy(&store, "other").display())]).unwrap();
+    elsewhere.save_numbers(20..21);
+    cluster.tidelog("init --take-over-store").succeeds();
+    cluster.save_numbers(20..21);
+}
+
+#[test]
 fn a_checkpoint_of_a_drill_is_valid_only_there_and_in_what_is_restored_from_that() {
     let (mut cluster, store) = lost_cluster(1, |_| {});
     let drill = copy(&store, "copy");
     restore(&mut cluster, &drill);
     let (_, place) = cluster.read_numbers(None);
     restore(&mut cluster, &drill);
+    cluster.tidelog("init --take-over-store").succeeds();
     cluster.save_numbers(20..21);
     assert_eq!(cluster.read_numbers(Some(&place)).0, [20]);
     let reader = cluster.tidelog("consume s --json").spawn();

@@ -2,8 +2,8 @@
 //!
 //! Their checkpoints are valid here. But their clients may come only if this has taken their place, and is no drill.
 
-use tidelog_protocol::ClusterId;
 use tidelog_protocol::wire::Forebear;
+use tidelog_protocol::{Address, ClusterId, Version};
 
 use crate::map::Map;
 
@@ -13,8 +13,23 @@ impl Map {
         &self.safeguards.stamps.forebears
     }
 
-    /// It has just been restored from `parent`, from its own store or folders unless it `is_copy`.
-    pub(super) fn note_parent(&mut self, parent: ClusterId, is_copy: bool) {
+    /// An address of its own that is also that of a forebear which it has not replaced. That one's clients may come by mistake,
+    /// and go on to any other node. So no node takes records.
+    pub fn borrowed_address(&self) -> Option<&Address> {
+        let theirs = Some(&self.fifth.forebears_addresses).filter(|it| !it.is_empty())?;
+        self.addresses().find(|it| theirs.contains(it))
+    }
+
+    /// Where clients dial its nodes.
+    pub(super) fn addresses(&self) -> impl Iterator<Item = &Address> {
+        self.present().flat_map(|node| [&node.member.address].into_iter().chain(&node.kafka))
+    }
+
+    /// It has just been restored from `parent`, which had these `addresses`, from its own store or folders unless it `is_copy`.
+    pub(super) fn note_parent(&mut self, parent: ClusterId, addresses: Vec<Address>, is_copy: bool) {
+        if is_copy && self.version >= Version::FIFTH {
+            self.fifth.forebears_addresses.extend(addresses);
+        }
         let forebears = &mut self.safeguards.stamps.forebears;
         forebears.push(Forebear { cluster: parent, is_replaced: true });
         forebears.iter_mut().for_each(|it| it.is_replaced &= !is_copy);
@@ -23,6 +38,7 @@ impl Map {
     /// An operator has said that this is the real cluster.
     pub(super) fn replace_forebears(&mut self) {
         self.safeguards.stamps.forebears.iter_mut().for_each(|it| it.is_replaced = true);
+        self.fifth.forebears_addresses.clear();
     }
 }
 

@@ -227,6 +227,9 @@ impl Map {
     }
 
     fn forget_the_old_cluster(&mut self, bootstrap: &Bootstrap, is_copy: bool) {
+        // A founder may have left, and still be among the clients' seeds.
+        let founders = self.bootstrap.iter().flat_map(|it| &it.voters).map(|it| &it.address);
+        let addresses = self.addresses().chain(founders).cloned().collect();
         let old = std::mem::take(self);
         let Self { streams, names, mut partitions, mut forcing, keyring, archive, inheritance, .. } = old;
         partitions.values_mut().for_each(|entry| entry.partition.replicas.clear());
@@ -253,7 +256,7 @@ impl Map {
         // That may have raised the version.
         if self.has_safeguards() {
             self.safeguards.restored_from.push((old.last_partition, archive.last_attempt, Vec::new()));
-            old.bootstrap.inspect(|parent| self.note_parent(parent.cluster, is_copy));
+            old.bootstrap.inspect(|parent| self.note_parent(parent.cluster, addresses, is_copy));
         }
     }
 }
