@@ -12,6 +12,18 @@
 
 ## A migration without most voters
 
-The same test followed the manual's advice to give `--migrate-now` when most voters are gone. The cluster then served nothing. The manual, the flag's help and the waiting node now say to salvage and restore, which such a cluster needs on any build.
+The same test followed the manual's advice to give `--migrate-now`, and then `node give-up`, when most voters are gone. The second was refused, and the cluster served nothing.
 
-Serving without the metadata group was worked through and not built. A partition with old blocks takes no record until it has rolled, and only that group can roll it. So nodes would have to write release 0.2's formats by release 0.2's rules, without the safeguards of version 3, for a cluster that can never change again.
+**Cause.** A node served nobody until its map had migrated, and a partition with old blocks took no record until it had rolled. Only the metadata group can do either.
+
+| go on unmigrated | result |
+|---|---|
+| after some seconds without most voters | Not built. A cut during an ordinary upgrade would let writes pass a topic's read |
+| on the flag, which would spread between nodes | Not built. It needs a message and a note, and the voters could still return |
+| once most voters are given up | Chosen. Every node is told that and keeps it, and the map can then never change |
+
+**Fix.** A node that cannot migrate says which voters it waits for, so they can be given up. It then serves, and appends blocks of the old format.
+
+**Cost.** Such a cluster has no guard for a topic's old keys, as under release 0.2, and can only be salvaged and restored.
+
+**Test.** `partitions_serve_unmigrated_once_most_voters_are_given_up_and_a_restore_keeps_their_records`. It replaces a script that asked for version 4, which one voter of three cannot commit.

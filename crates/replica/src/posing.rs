@@ -1,4 +1,4 @@
-//! Flat blocks, for a test's node that poses as an older release. No other node writes them.
+//! Flat blocks, for a cluster that can never migrate, and for a test's node that poses as an older release.
 
 use tidelog_block::Block;
 use tidelog_protocol::BlockWriter;

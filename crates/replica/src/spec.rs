@@ -109,6 +109,8 @@ pub struct Outlook<'a> {
     pub is_unread: bool,
     /// It takes nothing but the claims of the node that reads its topic.
     pub awaits_migration: bool,
+    /// The map is still an older release's. Records come only if it will stay so, and get that release's blocks.
+    pub is_unmigrated: bool,
     /// That of its stream's routes.
     pub epoch: u64,
     /// The cluster's time, if this node has heard it.

@@ -76,6 +76,7 @@ def a_topic_that_a_restore_lost_uses_no_offset_again() -> tuple[bool, str]:
                 for node in cluster.nodes:
                     cluster.kill(node)
                 cluster.up("--restore", f"file://{cluster.folder}/earlier", dir="restored")
+                cluster.cli("init", "--take-over-store")
             cluster.create("orders", 1)
             cluster.save("orders", ["order"])
             offsets.append(Connection(cluster.nodes[0]["kafka"]).list_offsets("orders", [0], -1)[0][1])
@@ -101,25 +102,6 @@ def damaged_footers_are_repaired_beside_a_cut_file() -> tuple[bool, str]:
         time.sleep(30)
         got = cluster.cli("consume", "s", "--until-end", check=False).count("reading")
         return got < 1000, f"30 s later, a reader gets {got} of 1,000 records"
-
-
-def a_migration_without_most_voters_ends_or_is_refused() -> tuple[bool, str]:
-    """Two of three voters are gone for good, and the third is started with `--migrate-now`, as docs/upgrading.md says."""
-    cluster = Cluster()
-    archive = Path(__file__).parents[2] / "golden/cec5bfce.tar.gz"
-    subprocess.run(["tar", "-xzf", archive, "-C", cluster.folder], check=True)
-    addresses = [f"127.0.0.1:{27450 + 2 * number}" for number in range(3)]
-    cluster.env["TIDELOG_CLUSTER"] = addresses[0]
-    folders = ["--dir", f"{cluster.folder}/folders/node-0", "--run-dir", f"{cluster.folder}/run"]
-    node = cluster.start(TIDELOG, "node", *folders, "--listen", addresses[0], "--seeds", ",".join(addresses), "--migrate-now")
-    wait_for(lambda: node.poll() or cluster.json("status", check=False), "an answer", 60)
-    if node.poll():
-        return False, "the flag is refused"
-    for address in addresses[1:]:
-        cluster.cli("node", "give-up", address, "--accept-loss", check=False)
-    time.sleep(20)
-    version = cluster.json("status", check=False)[0]["version"]
-    return version < 4, f"20 s after both are given up, the cluster is at version {version}"
 
 
 def release_0_2() -> Path:

@@ -1,7 +1,8 @@
 //! A running node's part in a migration from an older build. Before it runs, it has waited in the [`Lobby`](crate::Lobby).
 
+use tidelog_protocol::LogId;
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::wire::{BadGreeting, NodeFrame, Presence, Role};
+use tidelog_protocol::wire::{BadGreeting, NodeFrame, Presence, Role, WaitingGroup};
 
 use super::Node;
 
@@ -9,9 +10,29 @@ pub(super) const MIGRATING: &str =
     "this node is migrating from an older build, and waits for the metadata group: see `tidelog status`";
 
 impl Node {
-    /// Whether its map is still an older build's. It then serves only an operator who asks why, or gives nodes up.
+    /// Whether its map is an older build's, and has yet to be migrated. It then serves only an operator who asks why, or gives nodes up.
+    ///
+    /// Once most voters are given up, that map can never change. Its partitions then go on by its version's rules.
     pub fn is_migrating(&self) -> bool {
-        self.cx.version.build.must_migrate(self.map().version())
+        self.cx.version.build.must_migrate(self.map().version()) && !self.has_given_up_most_voters()
+    }
+
+    fn has_given_up_most_voters(&self) -> bool {
+        let (voters, given_up) = (self.map().voters(), &self.cx.suspicion.misgivings.given_up);
+        !voters.is_empty() && 2 * voters.iter().filter(|it| given_up.contains(it)).count() >= voters.len()
+    }
+
+    /// The voters without which it cannot migrate.
+    pub(super) fn wait_of_a_migration(&self) -> Option<WaitingGroup> {
+        let health = self.cx.peers.health();
+        let silent = self.map().voters().iter().filter(|it| !health.is_reachable(**it));
+        (self.is_migrating() && !health.reaches_most_voters()).then(|| WaitingGroup {
+            log: LogId::Metadata,
+            to_seal: None,
+            silent: silent.map(|voter| self.member(*voter)).collect(),
+            cut_short: Vec::new(),
+            last_index: u64::MAX,
+        })
     }
 
     /// Whether it is the one to read [the topics that need it](tidelog_control::Map::topics_to_read).

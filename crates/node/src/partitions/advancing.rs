@@ -281,6 +281,7 @@ fn outlook<'a>(map: &'a Map, tables: &Tables, time: Option<TimeOfDay>, replica: 
         forgotten_writers: map.forgotten_writers(replica.spec().stream, replica.spec().range),
         is_unread: map.may_be_unread(replica.spec().stream),
         awaits_migration: map.awaits_migration(replica.spec().stream),
+        is_unmigrated: map.version() < tidelog_protocol::Version::FOURTH,
         epoch: map.epoch(replica.spec().stream),
         refuses_new_keys: tables.refuses_new_keys(&replica.spec().replicas, replica.spec().stream),
         room_for_producers: tables.room_for_producers(replica.spec().stream),

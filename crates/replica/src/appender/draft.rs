@@ -32,6 +32,7 @@ pub(crate) struct Draft<'a> {
     forgotten_writers: Writers,
     is_unread: bool,
     pub(super) awaits_migration: bool,
+    pub(super) is_unmigrated: bool,
     epoch: u64,
     /// Written rows.
     pub(super) receipts: Vec<u8>,
@@ -117,6 +118,7 @@ impl Appender {
             forgotten_writers: outlook.forgotten_writers,
             is_unread: outlook.is_unread,
             awaits_migration: outlook.awaits_migration,
+            is_unmigrated: outlook.is_unmigrated,
             epoch: outlook.epoch,
             receipts: Vec::new(),
             acks: Vec::new(),

@@ -46,9 +46,11 @@ impl Appender {
         (state, version): (&State, tidelog_protocol::Version),
         make: impl for<'a> FnOnce(&mut Self, &'a [PartitionRequest]) -> Draft<'a>,
     ) {
-        let mut rest = None;
+        let (mut rest, mut is_flat) = (None, self.writes_flat_blocks);
         let draft = OwnedDraft::new(requests, |requests| {
-            let Draft { block, saved_at, sent_bytes, advances, receipts, acks, .. } = make(self, requests);
+            let Draft { block, saved_at, sent_bytes, advances, receipts, acks, is_unmigrated, .. } =
+                make(self, requests);
+            is_flat |= is_unmigrated;
             rest = Some((block.next_offset(), saved_at, sent_bytes, advances, receipts, acks));
             block
         });
@@ -57,7 +59,7 @@ impl Appender {
         let has_records = next_offset > std::mem::replace(&mut self.next_offset, next_offset);
         let saved_at = has_records.then_some(saved_at);
         self.dated_at = saved_at.unwrap_or(self.dated_at);
-        let block = has_records.then(|| draft.pack(sent_bytes, self.sampling, self.writes_flat_blocks));
+        let block = has_records.then(|| draft.pack(sent_bytes, self.sampling, is_flat));
         let (slots, mut checks) = self.stamper.finish_draft(&state.slots);
         let postdates = std::mem::take(&mut self.postdates);
         if version >= tidelog_protocol::Version::FIFTH {

@@ -150,7 +150,7 @@ impl Replica {
         self.state.keys.note_changes(is_transferring);
         self.state.slots.note_changes(is_transferring);
         let refuses_new_keys = outlook.refuses_new_keys || self.key_table_fullness() >= 1.0;
-        let awaits_migration = outlook.awaits_migration || self.must_roll();
+        let awaits_migration = outlook.awaits_migration || self.must_roll() && !outlook.is_unmigrated;
         self.serve_waiting(Outlook { refuses_new_keys, awaits_migration, ..outlook }, around, effects);
         self.room_for_receipts = outlook.room_for_receipts.unwrap_or(usize::MAX);
         Advancing(asked)

@@ -237,6 +237,7 @@ impl Node {
             .chain(halted)
             .chain(alone)
             .chain(self.wait_of_a_superseded_log())
+            .chain(self.wait_of_a_migration())
             .chain(stale)
             .collect();
         let silent: BTreeSet<_> = groups.iter().flat_map(|group| &group.silent).map(|it| it.id).collect();

@@ -90,7 +90,7 @@ pub struct Args {
     #[arg(long, env = "TIDELOG_RESTORED", value_parser = BoolishValueParser::new())]
     restored: bool,
     /// Migrate an older build's folder at once. There is no way back, and nothing is served until most metadata voters run this
-    /// build. If those are gone for good, salvage and restore instead
+    /// build, or have been given up with `tidelog node give-up`
     #[arg(long, env = "TIDELOG_MIGRATE_NOW", value_parser = BoolishValueParser::new())]
     migrate_now: bool,
     /// Let admin.toml restore onto this node a cluster that has revoked it. Give it for that restore only
