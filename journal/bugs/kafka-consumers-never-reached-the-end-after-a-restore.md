@@ -97,5 +97,10 @@ It is the store that would fill, since local files go by `--local-retention`.
 
 **Cost.** For such a topic retention can come before the read again, as before the wait.
 
-**Left, by reading.** The wait goes on if no heir needs the lost page, as when it is lost after they have read it and before an interrupted read is run again. It also comes back if that heir has closed by the time that another is let go on.
-`status` says so in both cases. Only putting the page back, or deleting the topic, then ends it.
+The wait still went on if the history was lost after the heirs had read it, since an operator then had nothing to go on without.
+
+**Fix.** It also ends once a node has found an object or a page of the topic lost, and no heir waits. They have then noted where the slots ended. When the lost history has expired, the read gets through and the topic takes writes.
+
+**Test.** `retention_does_not_wait_for_a_read_of_history_that_is_lost_later`. The page is again by reading.
+
+History that is not due may yet be put back, so only `--skip-reading` goes on without that.

@@ -13,6 +13,12 @@ At first any wait counted. An independent test showed that overlapping long tran
 
 **Test.** `a_topic_migrates_beside_four_stuck_ones`, which needs a build of release 0.2.
 
-## What is left
+## Many rolls
 
-The controller begins 128 rolls in a tick, and with 4,096 partitions a tick is 500 ms. No fix has been tried.
+The same test had writes to 4,096 partitions wait 16 s.
+
+**Cause.** The controller began 128 rolls in a tick, and with so many partitions a tick is 500 ms. Both limits spare the writes that are flowing, and these were not.
+
+**Fix.** Four times as many of a migration's rolls may be under way, and while more are waiting a tick is a quarter of the usual one. The longest wait was then 3.6 s, in one run on three cores.
+
+**Test.** `a_stream_of_many_partitions_does_not_wait_long_for_its_rolls`.

@@ -67,7 +67,7 @@ impl fmt::Display for Name {
             Self::Catalogue(number) => write!(f, "{CATALOGUES}/{number:020}"),
             Self::CatalogueCopy(number) => write!(f, "{CATALOGUE_COPIES}/{number:020}"),
             Self::Data(id, attempt) => write!(f, "{DATA}/{:020}-{}", id.0, attempt.0),
-            Self::Page(attempt) => write!(f, "{PAGES}/{:020}", attempt.0),
+            Self::Page(attempt) => f.write_str(&attempt.page_name()),
             Self::Salvage(cluster, node, attempt) => write!(f, "{SALVAGE}/{cluster}-{node}-{}", attempt.0),
         }
     }

@@ -358,6 +358,11 @@ impl Controller {
             wishes.extend(self.backlog.wish(&survey, &wishes));
         }
 
+        let to_migrate = wishes.iter().filter(|it| survey.migrates(it.reshard)).count();
+        if to_migrate > survey.room_to_migrate() {
+            // Writes wait for the rest.
+            self.tick = policy.tick / 4;
+        }
         let mut plans = placer.grant(&survey, wishes);
         // Evening out can wait for a quiet moment, and reshards do much of it in passing.
         if plans.is_empty() {

@@ -122,7 +122,12 @@ impl Placer {
     pub fn grant(&mut self, survey: &Survey, wishes: Vec<Wish>) -> Vec<(Plan, String)> {
         let mut taken = BTreeSet::new();
         let unopposed = wishes.into_iter().filter(|wish| parents(wish.reshard).all(|id| taken.insert(id)));
-        let planned = unopposed.take(survey.room());
+        let (room, room_to_migrate, mut count) = (survey.room(), survey.room_to_migrate(), 0);
+        let planned = unopposed.filter(|wish| {
+            let fits = count < if survey.migrates(wish.reshard) { room_to_migrate } else { room };
+            count += usize::from(fits);
+            fits
+        });
         planned
             .filter_map(|wish| Some((self.plan(survey, wish.stream, wish.reshard).ok()?, wish.reason)))
             .filter(|(plan, _)| plan.replicas.iter().all(|child| is_no_worse(survey, plan.reshard, child)))
@@ -136,8 +141,8 @@ impl Placer {
         let count = survey.map.stream(stream).map_or(0, |stream| stream.settings.replicas);
         let weight = self.child_weight(survey, parents(reshard), shape.ranges.len());
         // Its writes wait for this roll. Its own replicas are known to work, and faults of other nodes may not have shown yet.
-        if let (Reshard::Roll(id), [parent]) = (reshard, &shape.parents[..])
-            && survey.loads.get(id).is_some_and(|load| load.must_roll)
+        if let [parent] = &shape.parents[..]
+            && survey.migrates(reshard)
             && parent.replicas.len() == usize::from(count)
             && survey.has_majority(&parent.replicas)
             && parent.replicas.iter().all(|it| self.host(*it).is_some() && !survey.map.is_drained(*it))

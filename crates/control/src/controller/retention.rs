@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidelog_protocol::{Instant, PartitionId, Retention, Stream, StreamId, Version};
+use tidelog_protocol::{Instant, Partition, PartitionId, Retention, Stream, StreamId, Version};
 
 use super::last_tables::Needed;
 use super::survey::Survey;
@@ -55,18 +55,33 @@ struct Due {
     may_be_last: bool,
 }
 
-fn limited(map: &Map) -> impl Iterator<Item = &Lineage> {
-    let limited = map.lineages().filter(|it| {
+fn limited<'a>(survey: &Survey<'a>) -> impl Iterator<Item = &'a Lineage> {
+    let limited = survey.map.lineages().filter(|it| {
         it.stream.settings.retention != Retention::default()
             || !it.stream.settings.added.slot_starts.is_empty()
     });
-    limited.filter(|it| !map.keeps_records_for_a_read(it.stream.id))
+    limited.filter(|it| !survey.map.keeps_records_for_a_read(it.stream.id) || is_read_in_vain(survey, it))
+}
+
+/// Whether a topic's read has met history that is lost, and its heirs have learnt all that they can of its slots' ends.
+fn is_read_in_vain(survey: &Survey, lineage: &Lineage) -> bool {
+    let (&Survey { now, map, liveness, .. }, stream) = (survey, lineage.stream.id);
+    let reports = || map.nodes().filter_map(|it| Some(&liveness.latest(now, map, it.member.id)?.report));
+    let is_lost = |it: &Partition| it.stream == stream && map.entry(it.id).is_none_or(|it| it.is_released());
+    // A node that has trouble with the store may be looking in another bucket.
+    let has_lost_history = reports().filter(|it| it.store_error.is_none()).any(|report| {
+        let is_its_page = |name: &String| lineage.pages.iter().any(|it| it.attempt.page_name() == *name);
+        report.unreadable.iter().any(is_lost) || report.bad_objects.iter().any(is_its_page)
+    });
+    has_lost_history
+        && lineage.open().all(|id| survey.fresh_load(id).is_some())
+        && reports().flat_map(|it| &it.waits).all(|it| map.stream_of(it.heir) != Some(stream))
 }
 
 pub(super) fn changes(survey: &Survey, awaited: &mut AwaitedTables) -> Vec<Change> {
-    let streams = BTreeSet::from_iter(limited(survey.map).map(|it| it.stream.id));
+    let streams = BTreeSet::from_iter(limited(survey).map(|it| it.stream.id));
     awaited.0.retain(|id, _| streams.contains(id));
-    limited(survey.map)
+    limited(survey)
         .filter(|it| survey.map.version() >= Version::FIFTH || !may_be_overtaken(survey.map, &it.stream))
         .filter_map(|lineage| {
             let free = due_and_needed_by(survey, lineage).into_iter().take_while(|(_, by)| by.is_empty());
@@ -92,7 +107,7 @@ fn may_be_overtaken(map: &Map, stream: &Stream) -> bool {
 
 /// The open partitions that must roll before some of a stream's history can go.
 pub(super) fn holding_back(survey: &Survey) -> BTreeSet<PartitionId> {
-    let due = limited(survey.map).flat_map(|lineage| due_and_needed_by(survey, lineage));
+    let due = limited(survey).flat_map(|lineage| due_and_needed_by(survey, lineage));
     due.flat_map(|(_, by)| by).collect()
 }
 

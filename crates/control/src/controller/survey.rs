@@ -176,10 +176,24 @@ impl<'a> Survey<'a> {
 
     /// How many more intents the controller may begin by itself.
     pub fn room(&self) -> usize {
+        self.room_within(self.policy.max_intents)
+    }
+
+    /// The same for the rolls of a migration. Their writes wait already, so they have none to disturb.
+    pub fn room_to_migrate(&self) -> usize {
+        self.room_within(4 * self.policy.max_intents)
+    }
+
+    /// Whether this is such a roll.
+    pub fn migrates(&self, reshard: Reshard) -> bool {
+        matches!(reshard, Reshard::Roll(id) if self.loads.get(id).is_some_and(|load| load.must_roll))
+    }
+
+    fn room_within(&self, limit: usize) -> usize {
         // One that has lost its majority may wait for ever, and must not hold up the rest.
         let is_moving = |id| self.fresh_load(id).is_some();
         let pending = self.map.intents().filter(|intent| is_moving(intent.coordinator)).count();
-        self.policy.max_intents.saturating_sub(pending + self.agenda.plans().count())
+        limit.saturating_sub(pending + self.agenda.plans().count())
     }
 }
 

@@ -26,6 +26,13 @@ use crate::{Applied, Archival};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Attempt(pub u64);
 
+impl Attempt {
+    /// The name in the store of the page that it has written.
+    pub fn page_name(self) -> String {
+        format!("pages/{:020}", self.0)
+    }
+}
+
 /// A partition's records in the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Object {

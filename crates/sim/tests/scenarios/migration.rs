@@ -213,6 +213,37 @@ fn a_folder_is_marked_as_soon_as_it_is_opened() {
     });
 }
 
+#[test]
+fn partitions_serve_unmigrated_once_most_voters_are_given_up_and_a_restore_keeps_their_records() {
+    for old in [OLD_BUILDS[1], OLD_BUILDS[2]] {
+        let scenario = crate::object_store::archiving(5, 1).with_nodes(|it| it.storage.versions = old);
+        scenario.losing_records().variant(old.to_string()).play(|s| {
+            let [first, second, last] = s.members(METADATA);
+            let is_left = |node: &usize| ![first, second].contains(node);
+            let id = crate::late_nodes::roll_until(s, P1, |on| on.iter().all(is_left));
+            let left: [_; 3] = s.members(id);
+            s.write_through(left[0]);
+            s.save(Van(1));
+            s.wait(secs(2));
+            s.nodes().for_each(|node| s.kill(node));
+            left.into_iter().for_each(|node| start_new_build(s, node));
+            s.migrate_now(last).unwrap();
+            s.wait(secs(8));
+            [first, second].into_iter().for_each(|node| drop(s.give_up(node).unwrap().unwrap()));
+            s.save(Van(1));
+            s.kill(left[1]);
+            s.start(left[1]);
+            s.wait(secs(3));
+            s.kill(left[2]);
+            s.save(Van(1));
+            left[..2].iter().for_each(|node| s.kill(*node));
+            left.into_iter().for_each(|node| s.salvage(node).unwrap());
+            s.restore_beside_with(3, |world| world.install(NEW));
+            s.review_restore(|_| true);
+        });
+    }
+}
+
 /// `Upgrade` would be refused, since the map has that node's old build.
 #[test]
 fn a_cluster_migrates_without_a_voter_that_is_down_which_follows_later() {
@@ -320,8 +351,7 @@ fn a_partition_rolls_at_once_when_a_reshard_from_before_the_upgrade_is_rolled_ba
 
 /// It has 128 partitions for each roll that may be under way, as a far larger stream has by default.
 #[test]
-#[should_panic(expected = "partitions have yet to roll")]
-fn known_issue_a_stream_of_many_partitions_waits_long_for_its_rolls() {
+fn a_stream_of_many_partitions_does_not_wait_long_for_its_rolls() {
     let scenario = Scenario::of(3, 128)
         .with_nodes(|it| (it.storage.versions, it.control.max_intents) = (OLD_BUILDS[2], 1));
     scenario.on_seeds(1).play(|s| {

@@ -236,8 +236,7 @@ async fn a_read_tells_a_slot_where_it_ended_once_a_lost_object_is_put_back() {
 
 /// The heirs have read it already, so none waits, and there is nothing for an operator to go on without.
 #[tokio::test]
-#[should_panic(expected = "retention waits")]
-async fn known_issue_retention_waits_for_a_read_of_history_that_is_lost_later() {
+async fn retention_does_not_wait_for_a_read_of_history_that_is_lost_later() {
     let (old, url) = store_of_version_2(2).await;
     let new = restore_without_a_read(&url).await;
     Client::new(&new.addresses()).unwrap().admin().last_key_seq("s", "van-0").await.unwrap();
@@ -248,8 +247,9 @@ async fn known_issue_retention_waits_for_a_read_of_history_that_is_lost_later() 
     let id = oldest();
     new.tidelog("stream configure s --retention 1s").succeeds();
     _ = upgrade_and_read(&new).await;
-    tokio::time::sleep(Duration::from_secs(13)).await;
-    assert_ne!(oldest(), id, "retention waits");
+    eventually("it expires", || (oldest() != id).then_some(()));
+    upgrade_and_read(&new).await.unwrap();
+    expect_only_those_behind_to_be_told(&new).await;
 }
 
 /// Slot 0 had ten records before the jump.
