@@ -31,6 +31,12 @@ Such a node now keeps an empty replica until the group dismisses it.
 
 **Cost.** Two messages, sent only while a log is superseded.
 
-**What is left,** by reading. A log is judged by what it has applied. If most voters' folders were copied in the instant between an election and its first commit, and had no other change since the backup,
-one can lead until it applies that entry. It is closed then, but a sound voter may have stopped with `has forked`, and must be started again.
-The simulator has since shown it, with the fork in a coordinator shard's log: `known_issue_folders_from_between_an_election_and_its_commit_stop_a_sound_voter`.
+## Folders that had applied nothing of the other history
+
+**Found by** a reading of the code. Most voters' folders were copied between an election and its first commit. Their metadata logs then looked merely behind, a coordinator shard's log won, and the sound voter stopped with `has forked`.
+
+**Fix.** A log from before the operator's choice is superseded too, if its folder lacks the run that the map has for its node. To judge by unapplied entries would not do: only the shard's log may have any.
+
+**Cost.** Such a voter catches up from nothing.
+
+**Test.** `folders_from_between_an_election_and_its_commit_stop_no_sound_voter`.

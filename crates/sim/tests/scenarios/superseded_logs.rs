@@ -143,8 +143,7 @@ fn a_node_that_votes_only_in_a_forked_history_leads_no_group_of_this_one() {
 
 /// Their logs have applied nothing of the history that is left, so they do not look superseded.
 #[test]
-#[should_panic(expected = "has forked")]
-fn known_issue_folders_from_between_an_election_and_its_commit_stop_a_sound_voter() {
+fn folders_from_between_an_election_and_its_commit_stop_no_sound_voter() {
     Scenario::of(3, 1).losing_records().on_seeds(10).play(|s| {
         let backups = back_up(s);
         let commits = s.hold(appends(METADATA));

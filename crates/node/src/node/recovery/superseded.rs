@@ -13,7 +13,17 @@ impl Node {
     pub(in crate::node) fn mind_superseded_logs(&mut self) {
         let (cx, map, superseded) = (&mut self.cx, self.map.map(), &mut self.recovery.histories.superseded);
         if let Some(point) = self.metadata.map().map(Map::point) {
-            if map.kinship(point) == Kinship::Superseded {
+            // What it has not applied, and its shards' logs, may be of the other history too.
+            let is_of_an_old_folder = || {
+                let registered = map.node(cx.me).and_then(|me| me.boots().next());
+                registered.is_some_and(|run| cx.store.boots().all(|own| own != run))
+            };
+            if map.kinship(point) == Kinship::Superseded
+                || point.index > 0
+                    && map.has_chosen_since(point.index)
+                    && !self.metadata.is_replaying()
+                    && is_of_an_old_folder()
+            {
                 superseded.get_or_insert_with(|| SupersededLog::new(point)).point = point;
             } else if !self.metadata.is_replaying() {
                 *superseded = None;
