@@ -14,12 +14,24 @@ pub struct FileReplay {
     state: State,
     position: LogPosition,
     has_heirs: bool,
+    parents_endings: Vec<Option<Ending>>,
 }
 
 impl FileReplay {
     /// The state before the first entry. If the partition `has_heirs`, its file has its slots' table too.
-    pub fn new(spec: &Spec, has_heirs: bool) -> Self {
-        Self { state: State::new(spec), position: LogPosition::default(), has_heirs }
+    /// `parents_endings` are those of its parents whose files are as their logs made them.
+    pub fn new(spec: &Spec, has_heirs: bool, parents_endings: Vec<Option<Ending>>) -> Self {
+        Self { state: State::new(spec), position: LogPosition::default(), has_heirs, parents_endings }
+    }
+
+    /// Whether parents with these endings had other records than its own. One that has been shortened since proves nothing.
+    fn are_strangers(&self, endings: &[Ending]) -> bool {
+        let differ = |(theirs, ours): (&Ending, &Option<Ending>)| {
+            ours.is_some_and(|ours| {
+                ours.bytes > 0 && ours.offset == theirs.offset && ours.digest != theirs.digest
+            })
+        };
+        endings.len() == self.parents_endings.len() && endings.iter().zip(&self.parents_endings).any(differ)
     }
 
     /// The file may be another cluster's, and the state asserts that its entries follow each other.
@@ -28,7 +40,7 @@ impl FileReplay {
         let parsed = Block::parse(block).ok().filter(|it| it.verify().is_ok());
         match codec::decode(command) {
             _ if parsed.is_none() && is_packed(block) => false,
-            Ok(Command::Open(..)) => *phase == Phase::Reserved,
+            Ok(Command::Open(endings, _)) => *phase == Phase::Reserved && !self.are_strangers(&endings),
             Ok(command) if command.is_append() => {
                 *phase == Phase::Open && parsed.is_none_or(|it| it.first_offset() == *next_offset)
             }
@@ -57,4 +69,16 @@ impl Replayer for FileReplay {
         let producers = self.state.producers.iter().collect();
         (producers, if self.has_heirs { self.state.into_inheritance() } else { self.state.take_tables() })
     }
+}
+
+#[test]
+fn a_file_that_other_parents_have_opened_has_no_intact_start() {
+    use tidelog_protocol::Digest;
+
+    let ending = |offset, digest| Ending { digest: Digest(digest), bytes: 1, ..Ending::empty_at(offset) };
+    let spec = Spec { opens_at: None, ..crate::slots::spec_of_a_topic() };
+    let opening = codec::encode(&Command::Open(vec![ending(10, 1)], Vec::new()));
+    let fits = |ours| FileReplay::new(&spec, false, vec![ours]).fits(&opening, &[]);
+    let parents = [Some(ending(10, 1)), Some(ending(5, 2)), None, Some(ending(10, 2))];
+    assert_eq!(parents.map(fits), [true, true, true, false]);
 }

@@ -24,6 +24,13 @@ impl SurvivingLog {
         Self { state, position }
     }
 
+    /// Reads what the last batches held, of producers that it has known only since before version 3.
+    pub fn recall_old_batches(&mut self, spec: &Spec, log: &Log) {
+        if let Some(slots) = spec.hash.slots() {
+            crate::slots::old_batches::recall(&mut self.state.slots, slots, (log, self.position.index));
+        }
+    }
+
     /// How much of a log is known to be committed.
     pub fn committed_index(log: &Log) -> u64 {
         // Entries that damage has cut off speak for those before them, if they are from the same leader.

@@ -3,6 +3,7 @@
 //! - [`row`] is what a slot remembers of one producer, and the rules by which that judges a batch.
 //! - [`checks`] is what it knows beside the numbers.
 //! - [`sums`] is what it knew in an earlier format.
+//! - [`old_batches`] works that out where it knew only numbers.
 //! - [`copies`] tells a late copy of a request from a retry.
 //! - [`key_seqs`] judges a batch's numbered readings.
 //! - [`after_loss`] refuses what may have been read before a loss.
@@ -28,6 +29,7 @@ mod key_seqs;
 #[cfg(test)]
 mod kinds;
 mod ledger;
+pub(crate) mod old_batches;
 mod placer;
 mod postdated;
 mod row;
@@ -52,6 +54,7 @@ pub(crate) use voids::Tails;
 #[cfg(test)]
 pub(crate) use {
     ledger::{Ledger, Shedding},
+    placer::tests::spec as spec_of_a_topic,
     postdated::Postdates,
     row::Proofs,
     row::sample_of_a_packed_row,

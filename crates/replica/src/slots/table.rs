@@ -139,6 +139,16 @@ impl SlotTable {
         self.rows.namesakes(key)
     }
 
+    pub(super) fn amend_rows_without_checks(&mut self, mut amend: impl FnMut(&mut Row)) {
+        let rows = self.rows.all().iter().map(PackedRow::unpack).filter(|it| {
+            !it.has_checks() && Sequence { producer: it.key().1, epoch: 0, first: 0 }.is_issued()
+        });
+        for mut row in Vec::from_iter(rows) {
+            amend(&mut row);
+            self.rows.put(row.pack());
+        }
+    }
+
     /// Starts loading the rows by which these batches will be judged.
     pub fn warm<'a>(&self, slots: Slots, batches: impl Iterator<Item = &'a Batch<'a>>) {
         self.rows.warm(batches.filter_map(|batch| {

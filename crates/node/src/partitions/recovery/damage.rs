@@ -39,7 +39,17 @@ impl Damage {
 }
 
 fn replayer(sealed: &Partition, map: &Map) -> Option<FileReplay> {
-    Some(FileReplay::new(&spec(sealed.id, map)?, map.has_heirs(sealed)))
+    // Compaction also changes who a partition's parents are.
+    let is_as_sealed = sealed.parents.iter().chain([&sealed.id]).all(|id| map.generation(*id).is_none());
+    let ending = |id: &PartitionId| match map.standing(*id) {
+        Standing::Sealed(parent) if is_as_sealed => parent.ending,
+        _ => None,
+    };
+    Some(FileReplay::new(
+        &spec(sealed.id, map)?,
+        map.has_heirs(sealed),
+        sealed.parents.iter().map(ending).collect(),
+    ))
 }
 
 impl Partitions {

@@ -128,3 +128,28 @@ fn the_aborts_from_before_a_gap_outlast_a_second_gap_and_a_loss() {
     let are_whole = |last_loss| [1, 2, 3, 288].map(|at| tell(last_loss).lists_lost_aborts_at(at, at));
     assert_eq!([0, 1 << 40].map(are_whole), [[true, true, false, true], [true, false, false, true]]);
 }
+
+/// The first transaction commits just before the first gap. Later aborts then push the ledger's own list past it.
+#[test]
+#[should_panic(expected = "its verdict is forgotten")]
+fn known_issue_the_aborts_from_before_a_gap_outlast_eight_more_gaps() {
+    let (mut partition, slot) = (partition(true), (spec().hash.slots().unwrap(), 0));
+    for serial in 1..310 {
+        let transaction = TransactionId::new(0, serial);
+        for outcome in [None, Some(if serial == 1 { Outcome::Committed } else { Outcome::Aborted })] {
+            let news = Some(News { transaction, producer: Producer { id: 7, epoch: 0 }, outcome });
+            partition.entry(|stamper, table, _| {
+                stamper.ledgers.mind_a_gap(0, 0, table);
+                stamper.ledgers.hear(slot, Notice { floor: transaction, news }, (serial, false), table);
+                if outcome.is_none() {
+                    stamper.ledgers.on_stored(0, (7, serial - 1), table);
+                    stamper.stamp(0, table);
+                }
+            });
+        }
+        partition.table.note_gap(|_| serial == 1 || (300..308).contains(&serial));
+        let told = partition.table.slot(0).ledger.as_ref().unwrap().tell_after_gaps(0, 0);
+        assert!(!(2..=307).contains(&serial) || told.lists_lost_aborts_at(0, 0), "too soon, at {serial}");
+        assert!(serial == 1 || told.lists_lost_aborts_at(0, 0), "its verdict is forgotten");
+    }
+}

@@ -165,6 +165,22 @@ impl Row {
         self.recent.iter().map(|it| it.slot_offset..it.slot_offset + u64::from(it.count()))
     }
 
+    /// Sets a copy of each of its last batches aside, with the contents of the records at its slot offsets. Within its epoch
+    /// they are still known by their numbers.
+    pub fn learn_contents(&mut self, contents_of: impl Fn(std::ops::Range<u64>) -> Option<Contents>) {
+        let batches = self.recent.iter().zip(self.recent_offsets()).filter(|(it, _)| it.count() > 0);
+        let copies = Vec::from_iter(batches.filter_map(|(batch, offsets)| {
+            Some(Stored {
+                proof: Proof::Contents(contents_of(offsets)?.kept()),
+                standing: Standing::Spent,
+                ..*batch
+            })
+        }));
+        if !copies.is_empty() {
+            self.aside.get_or_insert_default().batches = copies.into_iter().rev().collect();
+        }
+    }
+
     /// One that holds only a [turn](super::turns). That is its rank.
     pub fn of_turn((slot, producer, owner): RowKey, turn: u64) -> Self {
         let placed = Placed { key: (slot, producer), epoch: 0, first: 0, next: 0, slot_offset: turn };
