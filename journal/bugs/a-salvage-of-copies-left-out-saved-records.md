@@ -16,6 +16,7 @@ before it demotes a copy's logs. The restore keeps what a majority has noted so.
 **What is left.** A record that only a minority of the copies has may have been saved, or replaced by a later leader's after the copies were made. Their bytes are the same either way, and to keep it could give one offset two records. So it is set aside.
 So is one whose copies had moved to a later term, or were demoted by a node that ran on them. Below version 3 the list must stay as release 0.2 reads it.
 Going on from a backup now also counts a log that ends in a later term, if it has an entry of every term since. Each of those leaders kept the record, so no other can have lacked it. **Test:** `a_backup_from_just_after_an_election_keeps_the_last_saved_record`.
-That does not cover a split vote, nor a salvage, whose lists have no terms. Left to try for those: note each log's last entry of every term in which it had one.
+A salvage does the same. It lists such a log once more, cut at the end of the earlier term, which needs no new format and costs one more upload. **Test:** `a_salvage_of_copies_from_just_after_an_election_keeps_the_last_record`.
+Neither covers a split vote: a term without an entry may have had a leader that lacked the record.
 
 **A tester of that fix** found that the restore still listed the range from the first record that no log knew to be committed, though it had kept more. So all that was printed called for a replay, which doubled those. It now lists from the end of what it has shown to be committed, and `salvage` says to leave out the lines below that.

@@ -25,4 +25,11 @@ The same tester salvaged and restored a cluster of version 2 under an idempotent
 In the run that was kept, six other records had failed as "may be stored", upon which librdkafka raises its epoch and sends all that is unanswered again from zero. A slot knows such a batch by its contents, and rows from version 2 have none.
 
 To doubt an epoch's first batch whenever the row has only numbers would stop that producer for good: each failure raises the epoch again, and only a stored batch changes the row.
-Left to try: have the salvage work the contents out from the log that it reads. `known_issue_a_batch_from_below_version_3_is_not_known_under_a_later_epoch` shows the rule's part.
+
+**Fix.** A salvage [works the contents out](../../crates/replica/src/slots/old_batches.rs) from the last 16 MiB of each open log, and sets them aside in the row. Within its epoch a batch is still known by its numbers, so no retry that passed before can fail.
+
+**Test.** `a_salvaged_batch_of_version_2_is_known_under_a_later_epoch`.
+
+**Cost.** Such a batch fails as "may be stored", as it does from version 3 on.
+
+**What is left.** An upgrade in place passes the rows on as they are. Its replicas start from different snapshots, so to work contents out as they apply entries would give them different states. `known_issue_a_batch_from_below_version_3_is_not_known_under_a_later_epoch` shows the rule's part.

@@ -12,6 +12,18 @@
 
 **Test.** `a_restore_in_the_middle_of_many_reshards_gets_through_a_store_that_often_fails`.
 
-## What is left
+## Beside a cluster that still runs
 
-A claim still makes several rounds of requests, and each waits for its slowest. It begins again whenever the old cluster adds a catalogue meanwhile. With such a store about one seed in 1,000 of `--exactly-once` outlasts the simulator's patience, in the claim or in reading the history afterwards.
+Seeds 9312476, 9315926, 9317407 and 7202661 still never got their claim.
+
+**Cause.** A claim begins again if the old cluster adds a catalogue meanwhile. Nearly every try had a request that waited out its deadline, which is longer than the time between catalogues.
+
+| option | result |
+|---|---|
+| Append the finished claim behind the newer catalogue | Not built. The old cluster may have deleted objects that the claim names |
+| Fence the old cluster first | Not built. A restore that is then refused would have changed the store, and no folder could be salvaged any more |
+| Send each request twice at once, after the first failure | Chosen |
+
+**Cost.** None in a sound store. In a failing one, [twice the requests](../../crates/tiering/src/wary.rs) of a claim.
+
+**Test.** `a_restore_beside_a_busy_cluster_claims_a_store_that_often_fails`.

@@ -16,6 +16,7 @@ use crate::catalogue::{self, Shards};
 use crate::name::DATA;
 use crate::recovery::{FindUndecided, Horizon, LostObjects, Undecided, choice};
 use crate::sizes::AT_ONCE;
+use crate::wary::Wary;
 use crate::{Bucket, Catalogue, Error, Name, Options, Stored, salvage};
 
 /// How many writes race for one name. Some stores honour the condition only when they are not busy.
@@ -35,6 +36,8 @@ pub(crate) async fn prepare(
     (options, find_undecided): (&Options, FindUndecided),
     after_gaps: AfterGaps,
 ) -> Result<Option<Restored>, Error> {
+    let (bare, wary) = (bucket, Wary::of(bucket));
+    let bucket: &dyn Bucket = &wary;
     let is_restore = bootstrap.restore_from.as_ref() == Some(url);
     let bytes_to_read = CHUNKS_READ_BACK * options.chunk_bytes as u64;
     let mut lost = (LostObjects::new(*claim, bytes_to_read), Undecided::new(find_undecided));
@@ -70,7 +73,7 @@ pub(crate) async fn prepare(
             None => (0, Catalogue::new(bootstrap.cluster, racer.1, &Map::default(), Shards::new())),
         };
         if !claim {
-            return race(bucket, &format!("probe-{}-{}", racer.0, racer.1.0)).await.map(|()| None);
+            return race(bare, &format!("probe-{}-{}", racer.0, racer.1.0)).await.map(|()| None);
         }
         // An empty node honours `admin.toml`, and only here can it learn that it should not.
         if !options.allows_restore && draft.map()?.is_revoked(CredentialId::FIRST) {
@@ -126,9 +129,7 @@ async fn restore(
     }
     // This one clock dates the seals, and a slow one would make them look old.
     let now = now.max(old.written_at);
-    let newer = lists.iter().map(|list| &list.map).filter(|map| map.index() > catalogued.index());
-    let mut map = newer.max_by_key(|map| map.index()).cloned().unwrap_or(catalogued);
-    lists.iter().for_each(|list| map.adopt_revocations(&list.map));
+    let mut map = salvage::newest_map(catalogued, &lists);
     let folders = salvage::folders_for(&map, &lists);
     drop(lists);
     map.forget_uploads(&lost.missing_uploads(bucket, &map).await?);

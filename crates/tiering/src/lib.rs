@@ -47,6 +47,7 @@ mod strays;
 mod sweep;
 mod tiering;
 mod uploads;
+mod wary;
 
 pub use bucket::{Bucket, Cursor, Error, LISTING_LENGTH, Listed, Parts};
 pub use catalogue::Catalogue;

@@ -29,6 +29,7 @@ pub struct Salvage {
     store: Store,
     accepted: Accepted,
     map: Map,
+    proposed: Option<salvage::Proposed>,
     cluster: ClusterId,
     attempt: Attempt,
     chunk_bytes: usize,
@@ -77,9 +78,10 @@ impl Salvage {
         let (mut store, accepted) = Store::open_to_salvage(disk.clone(), config.storage, random)?;
         let mut map = MapCopy::load(&mut store, u64::MAX).map().clone();
         // A change is confirmed before any node's own copy of the map has it on disk.
-        if let Some((Metadata(proposed), _)) = replay(&mut store, LogId::Metadata) {
-            map.adopt_revocations(&proposed);
-        }
+        let proposed =
+            replay(&mut store, LogId::Metadata).map(|(Metadata(map), last)| salvage::Proposed { map, last });
+        proposed.iter().for_each(|it| map.adopt_revocations(&it.map));
+        let proposed = proposed.filter(|it| it.map.index() > map.index());
         let Some(cluster) = map.bootstrap().map(|it| it.cluster) else {
             return Err(SalvageError::Unfit("its node knew of no cluster"));
         };
@@ -90,6 +92,7 @@ impl Salvage {
             store,
             accepted,
             map,
+            proposed,
             cluster,
             attempt,
             chunk_bytes,
@@ -135,6 +138,8 @@ impl Salvage {
         let mut folder = Folder { is_intact, ..self.empty_folder() };
         // Without a majority, a restore keeps only what is known to be committed. That is listed as a second, older folder.
         let (mut without_tails, second_attempt) = (self.empty_folder(), Attempt(self.attempt.0 + 1));
+        // A third has the logs as they were before an election, which is all that the other folders may have had.
+        let (mut before_elections, third_attempt) = (self.empty_folder(), Attempt(self.attempt.0 + 2));
         let mut tails = Vec::new();
         for id in self.map.placed_on(folder.node).collect::<Vec<_>>() {
             let Some((mut log, export)) = self.read(id, u64::MAX) else { continue };
@@ -148,6 +153,10 @@ impl Salvage {
                         salvage::upload(bucket, (id, second_attempt), cut.remains.ending, export).await?;
                 }
                 without_tails.logs.insert(id, Salvaged { is_intact: false, object, ..cut });
+            }
+            if let Some((cut, export)) = self.read_before_an_election(id, &log) {
+                let object = salvage::upload(bucket, (id, third_attempt), cut.remains.ending, export).await?;
+                before_elections.logs.insert(id, Salvaged { is_intact: false, object, ..cut });
             }
             if let Some(export) = export {
                 log.object = salvage::upload(bucket, (id, self.attempt), log.remains.ending, export).await?;
@@ -173,9 +182,11 @@ impl Salvage {
                 written => _ = set_aside.insert(id, written.map_err(OpenError::from)?),
             }
         }
-        if !without_tails.logs.is_empty() {
-            let list = salvage::List { map: self.map.clone(), folder: without_tails };
-            salvage::publish(bucket, (self.cluster, second_attempt), &list).await?;
+        for (folder, attempt) in [(without_tails, second_attempt), (before_elections, third_attempt)] {
+            if !folder.logs.is_empty() {
+                let list = salvage::List { map: self.map.clone(), folder, proposed: None };
+                salvage::publish(bucket, (self.cluster, attempt), &list).await?;
+            }
         }
         Ok(SalvageReport { folder: self.publish(bucket, folder).await?, set_aside, without_room, unmended })
     }
@@ -258,7 +269,7 @@ impl Salvage {
     }
 
     async fn publish(&self, bucket: &dyn Bucket, folder: Folder) -> Result<Folder, SalvageError> {
-        let list = salvage::List { map: self.map.clone(), folder };
+        let list = salvage::List { map: self.map.clone(), folder, proposed: self.proposed.clone() };
         salvage::publish(bucket, (self.cluster, self.attempt), &list).await?;
         Ok(list.folder)
     }
@@ -292,6 +303,24 @@ impl Salvage {
             }
         }
         Ok(())
+    }
+
+    /// A log up to the end of the first term that has records not known to be committed, if it has an entry of every term
+    /// since. Each of those leaders has kept them, so it counts as having had them in their own term.
+    fn read_before_an_election(&mut self, id: PartitionId, whole: &Salvaged) -> Option<(Salvaged, Export)> {
+        let mut later = whole.accepted.filter(|_| whole.tail_records() > 0)?;
+        let (log, mut ends) = (self.store.log(id.into()), Vec::new());
+        for index in (whole.committed.position.index + 1..later.index).rev() {
+            let Some(term) = log.term(index).filter(|term| term + 1 >= later.term) else { break };
+            if term < later.term {
+                later = LogPosition { term, index };
+                ends.push(later);
+            }
+        }
+        ends.into_iter().rev().find_map(|end| {
+            let (cut, export) = self.read(id, end.index).filter(|(cut, _)| cut.tail_records() > 0)?;
+            Some((Salvaged { accepted: Some(end), ..cut }, export?))
+        })
     }
 
     /// What the folder has of a partition that the store lacks, with its log cut at `last_index`.
@@ -330,8 +359,11 @@ impl Salvage {
         let is_intact = !self.is_old && !log.is_demoted() && ending.position.index == log.last_index();
         let (stopped_for, parents_endings) = (survivor.stopped_for(), survivor.parents_endings().to_vec());
         // A record that is cut off must not be called saved when it is sent again.
-        let kept =
+        let mut kept =
             if survivor.ending() == ending { survivor } else { SurvivingLog::read(&spec, last_index, store) };
+        if !map.has_safeguards() {
+            kept.recall_old_batches(&spec, &log);
+        }
         let export = export.map(|export| export.with_keys(kept.into_tables()));
         let accepted = self.accepted.get(&id).copied();
         Some((

@@ -2,7 +2,7 @@
 
 use tidelog_control::Standing;
 use tidelog_protocol::wire::{AdminChange, AdminRequest, Nonce, Request};
-use tidelog_protocol::{Credential, CredentialId, PartitionId};
+use tidelog_protocol::{Credential, CredentialId, PartitionId, Versions};
 use tidelog_sim::{Damage, Restoration, Service, World};
 use tidelog_storage::{Disk, FileName, MemoryDisk};
 
@@ -488,6 +488,26 @@ fn a_salvage_of_a_backup_that_was_taken_node_by_node_keeps_the_start_of_a_sealed
     });
 }
 
+/// Of the two that had the last record, one has an entry of the next term.
+#[test]
+fn a_salvage_of_copies_from_just_after_an_election_keeps_the_last_record() {
+    disaster(3, 1).play(|s| {
+        let [leader, _, behind] = s.members(P1);
+        s.write_through(leader);
+        s.hold(appends(P1).to(behind));
+        s.save(Van(1));
+        s.kill(leader);
+        s.wait(secs(2));
+        cut_all_power(s);
+        for node in s.nodes() {
+            let copy = s.back_up(node);
+            s.restore(node, &copy, Restoration::Files);
+            s.salvage(node).unwrap();
+        }
+        restore_everything(s);
+    });
+}
+
 /// The two that had the last record are a majority, but one of them is missing.
 #[test]
 #[should_panic(expected = "is not restored")]
@@ -546,4 +566,29 @@ fn a_revocation_just_before_every_node_dies_is_salvaged() {
         s.restore_beside(3);
         s.expect(Promise::Saved, s.map().is_revoked(id), "the credential is valid again");
     });
+}
+
+/// The change is confirmed, and only the metadata group's logs have it on disk.
+fn salvage_a_last_change(scenario: Scenario) {
+    scenario.on_seeds(4).play(|s| {
+        s.wait(secs(3));
+        let (id, leader, (grants, quota)) = (CredentialId(1), s.leader(METADATA), Default::default());
+        let issue = AdminChange::Issue(Credential { id, name: "new".into(), grants, revoked: false, quota });
+        s.ask(Request::Admin(AdminRequest::Change(Nonce(7), issue, None))).unwrap().unwrap();
+        cut_all_power(s);
+        s.nodes().filter(|node| *node != leader).for_each(|node| s.salvage(node).unwrap());
+        s.restore_beside(3);
+        s.expect(Promise::Saved, s.map().credential(id).is_some(), "a confirmed change is lost");
+    });
+}
+
+#[test]
+fn any_change_just_before_every_node_dies_is_salvaged() {
+    salvage_a_last_change(disaster(3, 1));
+}
+
+#[test]
+#[should_panic(expected = "a confirmed change is lost")]
+fn known_issue_a_salvage_below_version_5_loses_a_change_of_the_last_moment() {
+    salvage_a_last_change(disaster(3, 1).with_nodes(|it| it.storage.versions = Versions::OF_RELEASE_0_3));
 }

@@ -400,6 +400,21 @@ fn archiving_goes_on_after_a_halt_that_ends_within_one_term() {
     }
 }
 
+/// A request that hangs lasts longer than the old cluster takes to add a catalogue.
+#[test]
+fn a_restore_beside_a_busy_cluster_claims_a_store_that_often_fails() {
+    let scenario = archiving(3, 24).with_stream(|it| it.roll_age = Some(secs(1)));
+    scenario.losing_records().on_seeds(8).play(|s| {
+        s.start_traffic();
+        s.wait(secs(4));
+        s.set_store(Service { failure_share: 0.1, delay: ms(20), ..Service::GOOD });
+        let began = s.now();
+        s.restore_beside(3);
+        let took = s.now() - began;
+        s.expect(Promise::Recovery, took < secs(15), format_args!("it takes {took:?}"));
+    });
+}
+
 #[test]
 fn a_restore_in_the_middle_of_many_reshards_gets_through_a_store_that_often_fails() {
     archiving(3, 60).losing_records().play(|s| {

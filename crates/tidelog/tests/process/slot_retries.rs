@@ -178,6 +178,34 @@ async fn a_second_loss_raises_new_doubt_of_those_that_got_past_the_first() {
     }
 }
 
+#[tokio::test]
+async fn a_salvaged_batch_of_version_2_is_known_under_a_later_epoch() {
+    let mut old = crate::slot_claims::at_version_2().await;
+    old.tidelog(&format!("init --object-store file://{}", old.folder().join("store").display())).succeeds();
+    old.tidelog("stream create s --slots 1 --replicas 1").succeeds();
+    let producer = Client::new(&old.addresses()).unwrap().slot_writer().producer_id().await.unwrap();
+    let send = async |cluster: &TestCluster, epoch, value: &str| {
+        let client = Client::new(&cluster.addresses()).unwrap();
+        let topic = client.admin().stream_afresh("s").await.unwrap();
+        let mut batch = SlotBatch::new(topic.hash.slots().unwrap(), 0).unwrap();
+        batch
+            .push(Record { created_at: Some(LONG_AGO), ..Record::new(KeyHash(0), b"van", value.as_bytes()) })
+            .unwrap();
+        batch.caution.may_repeat_old_epoch = true;
+        client
+            .slot_writer()
+            .append(&topic, batch, Some(Sequence { producer, epoch, first: 0 }), PATIENCE)
+            .await
+    };
+    assert_eq!(send(&old, 0, "parked").await, Ok(0));
+    old.kill_all().unwrap();
+    tidelog(&format!("salvage {}", old.nodes()[0].dir.display())).succeeds();
+    let new = restored(&old);
+    assert_eq!(send(&new, 0, "parked").await, Ok(0));
+    assert_eq!(send(&new, 1, "parked").await, Err(AppendError::MayBeStored));
+    send(&new, 2, "moving").await.unwrap();
+}
+
 fn salvaged(cluster: &mut TestCluster, with_the_store: &TestCluster) -> TestCluster {
     cluster.kill_all().unwrap();
     tidelog(&format!("salvage {}", cluster.nodes()[0].dir.display())).succeeds();

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use tidelog_control::{Attempt, Folder, JUMP, Kinship, Map, Object};
 use tidelog_protocol::wire::Commits;
-use tidelog_protocol::{ClusterId, Ending, PartitionId, Timestamp};
+use tidelog_protocol::{ClusterId, Ending, LogPosition, PartitionId, Timestamp, Version};
 use tidelog_storage::{Accepted, Export};
 
 use crate::bucket::retried;
@@ -23,6 +23,18 @@ pub struct List {
     pub map: Map,
     /// Its logs and files.
     pub folder: Folder,
+    /// Where its log of the metadata group leads, if that is further. It is written apart.
+    #[serde(skip)]
+    pub proposed: Option<Proposed>,
+}
+
+/// The map after all of a voter's log. A change is confirmed before any folder shows it to be committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposed {
+    /// That map.
+    pub map: Map,
+    /// The log's last entry.
+    pub last: LogPosition,
 }
 
 /// The attempt under which to upload, for any number drawn at random. The old cluster's sweeper takes it for one
@@ -67,16 +79,24 @@ pub async fn publish(
     let name = Name::Salvage(cluster, list.folder.node, attempt);
     let accepted =
         Accepted::from_iter(list.folder.logs.iter().filter_map(|(id, it)| Some((*id, it.accepted?))));
-    match list.map.has_safeguards() && !accepted.is_empty() {
-        true => record::write(bucket, name, &(list, accepted)).await,
-        false => record::write(bucket, name, list).await,
+    match &list.proposed {
+        Some(proposed) if list.map.version() >= Version::FIFTH => {
+            record::write(bucket, name, &(list, accepted, proposed)).await
+        }
+        _ if list.map.has_safeguards() && !accepted.is_empty() => {
+            record::write(bucket, name, &(list, accepted)).await
+        }
+        _ => record::write(bucket, name, list).await,
     }
 }
 
-/// From cluster version 3 on, a list may be followed by what its logs have [`Accepted`].
+/// From cluster version 3 on, a list may be followed by what its logs have [`Accepted`], and from version 5 on that by what was [`Proposed`].
 pub(crate) async fn read(bucket: &dyn Bucket, name: Name) -> Result<List, Error> {
     let bytes = bucket.get(&name.to_string(), None).await?;
-    let Ok((mut list, accepted)) = record::decode::<(List, Accepted)>(name, &bytes) else {
+    let longest = record::decode::<(List, Accepted, Proposed)>(name, &bytes)
+        .map(|(list, accepted, proposed)| (List { proposed: Some(proposed), ..list }, accepted));
+    let Ok((mut list, accepted)) = longest.or_else(|_| record::decode::<(List, Accepted)>(name, &bytes))
+    else {
         return record::decode::<List>(name, &bytes);
     };
     list.folder.logs.iter_mut().for_each(|(id, log)| log.accepted = accepted.get(id).copied());
@@ -130,6 +150,18 @@ pub fn is_of_a_copy(map: &Map, catalogued: &Map) -> bool {
         || map.index() >= catalogued.index() && !map.follows(catalogued)
         || is_of_another_history(map, catalogued);
     has_parted && catalogued.bootstrap().is_some()
+}
+
+/// The map to restore. It is the newest that is known to be committed, and then what the next leader would have made of
+/// that: the best log of a majority has every confirmed change.
+pub(crate) fn newest_map(catalogued: Map, lists: &[List]) -> Map {
+    let newer = lists.iter().map(|list| &list.map).filter(|map| map.index() > catalogued.index());
+    let committed = newer.max_by_key(|map| map.index()).unwrap_or(&catalogued);
+    let goes_on = |it: &&Proposed| it.map.index() > committed.index() && it.map.follows(committed);
+    let best = lists.iter().flat_map(|list| &list.proposed).filter(goes_on).max_by_key(|it| it.last);
+    let mut map = best.map_or(committed, |it| &it.map).clone();
+    lists.iter().for_each(|list| map.adopt_revocations(&list.map));
+    map
 }
 
 fn is_of_another_history(map: &Map, ours: &Map) -> bool {
