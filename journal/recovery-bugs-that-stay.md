@@ -7,9 +7,17 @@ Each was weighed by reading the code and the script that shows it. None of these
 | [Compaction deletes a backup's objects](bugs/compaction-deleted-a-backups-objects.md) | Keep a replaced object for some minutes | It would pass the script, and save no real backup. To cover a day, a topic that is compacted every five minutes would keep 288 copies of itself |
 | | Take the later generation at `--take-over-store` | Keys lose their values unasked, though a bucket with versions still has them |
 | [The first node's old disk](bugs/the-first-nodes-old-disk-forked-the-metadata.md) | Add no second voter until the first node's seeds name another | A cluster that grows as the manual says would keep one voter, and lose its map with one disk |
-| [Clients join a drill](bugs/clients-deserted-their-cluster-for-a-drill.md) | Every restore must be called real or a drill | Every existing restore script would fail during a disaster. A flag for drills alone helps only those who could as well pick other addresses |
 | Nodes that reach only each other honour a revoked credential | Refuse clients after 30 s without a majority of voters | Such nodes get the same inputs when most voters are dead, and writes must then go on |
-| Retention waits for a lost object of release 0.2 | Let that history expire | Consumers would then not be told what they have missed, and the object could no longer be put back. `--skip-reading` is the operator's way to choose that |
+| [Damage holds up an erasure](bugs/deleted-records-stayed-on-every-disk.md#what-is-left) | Write what is left of the chunk in place of its stub | A chunk's table needs the checksums of the damaged entries too. Without one, `dump` and `force-seal` would no longer find the intact entries, and a made-up one would mislead a repair. It needs a new format |
+
+## Two that no fix can close
+
+Each is a pair of runs in which a node has the same disk, settings and inputs, and the promises ask for opposite things.
+
+| bug | it must serve when | it must refuse when |
+|---|---|---|
+| The first node's old disk | a cluster of one node has lost power, which needs no operator | a snapshot of that moment is started after the cluster has grown, and the others are silent. Nothing that growth writes is in the snapshot, and it may hold the old `--seeds` too |
+| An unheard revocation | most voters are dead, and its partition has a majority | those voters are only cut off, and have revoked a credential. To wait for every node before answering the revocation would end no access either |
 
 ## A script that can no longer set itself up
 

@@ -19,4 +19,4 @@ After a later loss, which may have taken such an abort, the list speaks only for
 
 **Cost.** Up to 128 more aborts in a slot's ledger for each gap, and its open transactions.
 
-**What is left.** A slot keeps eight such lists, since every piece of a state transfer has whole ledgers. Readers of release 0.3 do as they did.
+**What is left.** A slot keeps eight such lists, since every piece of a state transfer has whole ledgers: `known_issue_the_aborts_from_before_a_gap_outlast_eight_more_gaps`. To keep more, those must first be sent in parts. Readers of release 0.3 do as they did.

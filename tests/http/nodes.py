@@ -20,6 +20,7 @@ class Nodes:
     """Three nodes on loopback, with no security."""
 
     scheme, authority = "http", None
+    leases_of_forebears: ClassVar[list[Leases]] = []
 
     def __init__(self, folder):
         self.folder, self.node_flags, self.environment = folder, [], dict(os.environ)
@@ -33,7 +34,11 @@ class Nodes:
 
     def __exit__(self, *_):
         self.tidelog("cluster", "down", "--dir", self.folder / "data")
-        self.leases.close()
+        # A restore from a copy of its store would take no records at one of its addresses.
+        if {"--object-store", "--restore"} & set(self.up_flags):
+            Nodes.leases_of_forebears.append(self.leases)
+        else:
+            self.leases.close()
         shutil.rmtree(self.folder)
 
     def peak_mib(self, node: int = 0) -> int:

@@ -105,6 +105,23 @@ fn a_node_is_given_up_and_no_checkpoint_skips_what_is_saved_afterwards() {
     cluster.expect_healthy();
 }
 
+/// One voter of three can seal nothing.
+#[test]
+fn a_give_up_that_cannot_finish_says_that_it_has_begun() {
+    let mut cluster = cluster(3);
+    cluster.save_numbers(0..10);
+    cluster.kill_all().unwrap();
+    reboot(&cluster, 2);
+    cluster.start(2).unwrap();
+    for (node, outcome) in [(0, "done"), (1, "unfinished")] {
+        let give_up =
+            format!("node give-up {} --json --accept-loss --timeout 3", cluster.nodes()[node].address());
+        eventually("it says how far it got", || {
+            cluster.tidelog(&give_up).run().json().iter().any(|it| it["outcome"] == outcome).then_some(())
+        });
+    }
+}
+
 #[test]
 fn with_one_node_dead_another_is_killed_and_then_reboots_cleanly() {
     let mut cluster = cluster(3);

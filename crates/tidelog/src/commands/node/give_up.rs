@@ -3,8 +3,8 @@
 use anyhow::{Result, bail};
 use serde_json::{Value, json};
 use tidelog_client::machine::Stakes;
-use tidelog_protocol::Address;
 use tidelog_protocol::wire::GiveUp;
+use tidelog_protocol::{Address, Versions};
 
 use crate::output;
 use crate::session::Session;
@@ -13,6 +13,14 @@ pub async fn run(session: &Session, address: &Address, accept_loss: bool) -> Res
     let admin = session.admin()?;
     let (stakes, nodes) = admin.assess_giving_up(address).await?;
     explain(address, &stakes).into_iter().for_each(output::note);
+    if stakes.has_metadata
+        && admin.status().await.is_ok_and(|it| Versions::OF_THIS_BUILD.must_migrate(it.version))
+    {
+        output::note(
+            "This cluster has yet to migrate. If most voters are given up it never can, and its map can never change. Partitions \
+             that have all their replicas then serve, until you salvage the folders and restore.",
+        );
+    }
     let partition = |(stream, id): &(String, _)| json!({"stream": stream, "partition": id});
     let mut answer = json!({
         "outcome": "unconfirmed",
@@ -28,7 +36,16 @@ pub async fn run(session: &Session, address: &Address, accept_loss: bool) -> Res
         }
         bail!("nothing has changed: to go ahead, give --accept-loss");
     }
-    admin.give_up(&stakes, &nodes).await?;
+    if let Err(why) = admin.give_up(&stakes, &nodes).await {
+        answer["outcome"] = "unfinished".into();
+        if session.json {
+            output::line(answer)?;
+        }
+        bail!(
+            "{address} may have been given up already, and that cannot be taken back. But the command has not finished: {why}. \
+             Repeat it if `tidelog status` shows that groups still wait"
+        );
+    }
     answer["outcome"] = "done".into();
     let (nodes, away) = (output::list(&nodes), output::list(&stakes.away));
     let rest = if stakes.away.is_empty() {
