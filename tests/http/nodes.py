@@ -7,6 +7,7 @@ import shutil
 import signal
 import socket
 import subprocess
+from typing import ClassVar
 
 import boto3
 import tomllib
