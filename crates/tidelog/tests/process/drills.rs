@@ -82,12 +82,11 @@ fn a_drill_takes_a_new_clients_records_only_at_addresses_of_its_own() {
 
 #[test]
 fn a_checkpoint_of_a_drill_is_valid_only_there_and_in_what_is_restored_from_that() {
-    let (mut cluster, store) = lost_cluster(1, |_| {});
+    let ((_original, store), mut cluster) = (lost_cluster(1, |_| {}), TestCluster::running(1));
     let drill = copy(&store, "copy");
     restore(&mut cluster, &drill);
     let (_, place) = cluster.read_numbers(None);
     restore(&mut cluster, &drill);
-    cluster.tidelog("init --take-over-store").succeeds();
     cluster.save_numbers(20..21);
     assert_eq!(cluster.read_numbers(Some(&place)).0, [20]);
     let reader = cluster.tidelog("consume s --json").spawn();
