@@ -9,7 +9,7 @@
 **Fix.** The node [counts](../../crates/kinesis/src/quota.rs) what each credential has waiting, and refuses the KPL's entries beyond 2 s of its quota, each whole.
 A short deadline would not do: it ends an aggregate in part, and that is sent again whole.
 
-At first the SDKs' records counted too. An independent test showed that a busy SDK then starved the KPL. So they do not, and the KPL can still wait too long behind their backlog in its stream.
+At first the SDKs' records counted too. An independent test showed that a busy SDK then starved the KPL. So they do not, and the KPL can still wait too long behind their backlog in its stream. Its retries are [now known](the-kpls-retries-were-new-records.md).
 
 **Cost.** The KPL sends refused entries again, and fails those that outlast its `RecordTtl`. An SDK's records and a `POST`'s still wait: the first's retries are known, and the second has an answer for each line.
 

@@ -16,6 +16,7 @@ from botocore.awsrequest import AWSPreparedRequest
 from botocore.exceptions import BotoCoreError, ClientError
 from nodes import Nodes, SecuredNodes
 from shards import as_one_call, iterator
+from test_kinesis_neighbours import aggregate
 
 from cluster import wait_until
 
@@ -63,6 +64,41 @@ def test_a_record_that_is_in_doubt_when_its_request_fails_is_stored_once(own, na
         signal_all(own, signal.SIGSTOP, but=leader)
         kinesis.put_record(StreamName=name, PartitionKey="k", Data=b"second")
     assert values(own, name) == ["first", "second"]
+
+
+def hang_up_and_pack_anew(own: Nodes, name: str, nodes_on: int) -> list[str]:
+    """As the KPL does, with one new record and one equal one. Gives the keys that are stored."""
+    own.kinesis().create_stream(StreamName=name, ShardCount=1)
+    leader = own.leader_of(name)
+    kpl, hasty, retrying = (
+        own.kinesis(node, user_agent_extra="KinesisProducerLibrary", read_timeout=timeout)
+        for node, timeout in ((leader, 60), (leader, 2), ((leader + nodes_on) % 3, 60))
+    )
+    kpl.put_record(StreamName=name, **aggregate(["first"]))
+    with contextlib.ExitStack() as stack:
+        stack.callback(signal_all, own, signal.SIGCONT, but=leader)
+        signal_all(own, signal.SIGSTOP, but=leader)
+        with pytest.raises(BotoCoreError):
+            hasty.put_records(StreamName=name, Records=[aggregate(["a", "b"])])
+
+    def stored() -> list[str]:
+        return sorted(it["key"] for it in own.json("consume", name, "--until-end") if "key" in it)
+
+    wait_until(lambda: "a" in stored(), "the first call is stored")
+    for keys in (["b", "c"], ["a", "a"]):
+        retrying.put_record(StreamName=name, **aggregate(keys))
+    return stored()
+
+
+def test_records_that_the_kpl_hangs_up_on_and_packs_anew_are_stored_once(own: Nodes, name: str) -> None:
+    assert hang_up_and_pack_anew(own, name, 0) == ["a", "a", "b", "c", "first"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one node knows that it was not answered")
+def test_known_issue_another_node_knows_the_records_that_the_kpl_has_hung_up_on(
+    own: Nodes, name: str
+) -> None:
+    assert hang_up_and_pack_anew(own, name, 1) == ["a", "a", "b", "c", "first"]
 
 
 def test_a_record_whose_ack_is_lost_gets_its_own_sequence_number(own, name):

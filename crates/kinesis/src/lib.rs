@@ -38,6 +38,7 @@ mod room;
 mod session;
 mod signature;
 mod token;
+mod unconfirmed;
 mod view;
 
 use std::sync::Arc;

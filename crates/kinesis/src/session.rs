@@ -16,6 +16,7 @@ use crate::log_search::LogSearches;
 use crate::pages::Pages;
 use crate::quota::Backlog;
 use crate::room::{NodeRoom, Room};
+use crate::unconfirmed::Unconfirmed;
 
 /// Their requests fit a caller's room even as base64, and they leave some of the producers' buffer for the records of
 /// requests that have ended.
@@ -35,6 +36,7 @@ pub(crate) struct Session {
     pub pages: Pages,
     pub screens: Screens,
     pub calls: Calls,
+    pub unconfirmed: Unconfirmed,
     pub refusals: Mutex<crate::late::Refusals>,
     pub log_searches: LogSearches,
     pub requests: Room,
@@ -70,6 +72,7 @@ impl Session {
             admin: client.admin(),
             own_node: client.clone().pinned().admin(),
             whole_listing: Default::default(),
+            unconfirmed: Unconfirmed::default(),
             refusals: Mutex::default(),
             pages: Pages::new(&client),
             screens: Screens::new(client.clone()),

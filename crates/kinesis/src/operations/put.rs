@@ -189,17 +189,35 @@ async fn put_admitted(entries: &[PutRecord], context: &Context) -> Result<Vec<Re
     records.iter().try_for_each(UserRecord::check)?;
     let has_explicit_hash = records.iter().any(|record| record.explicit_hash.is_some());
     let mut results: Vec<Result<Placed>> = Vec::with_capacity(entries.len());
+    // A call without an id still has its records found by their receipts.
+    let receipts = context.call.unwrap_or_else(CallId::random);
+    let stream = context.stream()?;
+    let mut doubts = context.is_from_kpl.then(|| context.session.unconfirmed.recognise(stream, &records));
     for (first, records) in (0..).step_by(PART_RECORDS).zip(records.chunks(PART_RECORDS)) {
         let is_last = Some(&(first + records.len())) == ends.last();
-        let part = Part { records, first, has_explicit_hash, began };
+        let in_doubt = doubts.as_mut().map_or(&mut [][..], |it| &mut it.receipts[first..][..records.len()]);
+        let earlier = in_doubt.to_vec();
+        (first..).zip(&mut *in_doubt).for_each(|(place, it)| _ = it.get_or_insert(receipts.receipt(place)));
+        let part = Part { records, first, has_explicit_hash, began, receipts, earlier: &earlier };
         let stored = match first > 0 && began.elapsed() >= PATIENCE {
             true => Err(too_many("the records before it took too long", context)),
             false => store(part, share.take_if(|_| is_last), context).await,
         };
+        if stored.as_ref().is_err_and(|error| error.kind != Kind::InternalFailure) {
+            in_doubt.copy_from_slice(&earlier);
+        }
         let stored = match stored {
             Err(error) if first > 0 => records.iter().map(|_| Err(error.clone())).collect(),
             stored => stored?,
         };
+        for ((receipt, earlier), result) in in_doubt.iter_mut().zip(earlier).zip(&stored) {
+            match result {
+                // Its shard could never judge that receipt, so the KPL would have to drop the record.
+                Err(error) if error.ends_the_call => *receipt = None,
+                Err(error) if error.kind != Kind::InternalFailure => *receipt = earlier,
+                _ => {}
+            }
+        }
         for (place, result) in (first..).zip(stored) {
             let is_its_first = ends.partition_point(|end| *end <= place) == results.len();
             let so_far = results.pop_if(|_| !is_its_first);
@@ -210,6 +228,11 @@ async fn put_admitted(entries: &[PutRecord], context: &Context) -> Result<Vec<Re
                 (Some(Err(error)), _) | (_, Err(error)) => Err(in_part(error)),
             });
         }
+    }
+    if let Some(mut doubts) = doubts {
+        let starts = std::iter::once(&0).chain(&ends);
+        let confirmed = starts.zip(&ends).zip(&results).filter(|(_, result)| result.is_ok());
+        confirmed.for_each(|((start, end), _)| doubts.receipts[*start..*end].fill(None));
     }
     for (entry, placed) in entries.iter().zip(&mut results).filter(|_| context.is_from_kpl) {
         placed
@@ -256,6 +279,9 @@ struct Part<'a> {
     /// In any part.
     has_explicit_hash: bool,
     began: Instant,
+    receipts: CallId,
+    /// If they are the KPL's: the receipt that each may be stored with already, by another call.
+    earlier: &'a [Option<u64>],
 }
 
 async fn store(
@@ -271,10 +297,8 @@ async fn store(
     let mut call = shared.lock().await;
     let has_missed_any = call.has_missed_any_before(context.attempt);
     let doubted = |error: Error| if has_missed_any { error.in_doubt() } else { error };
-    // A call without an id still has its records found by their receipts.
-    let receipts = context.call.unwrap_or_else(CallId::random);
     let is_retry = call.must_retry(context.attempt);
-    let sending = Sending { part, receipts, is_retry };
+    let sending = Sending { part, is_retry };
     let (mut stream, mut outcomes) =
         send(sending, (&mut call, unpacked), &writer, context).await.map_err(doubted)?;
     // The producer outlives requests, so it may have been aiming at an earlier stream of this name.
@@ -296,32 +320,41 @@ async fn store(
         latest = found
             .map_err(|error| Kind::InternalFailure.because(format!("perhaps stored: {}", error.message)))?;
     }
-    let result = |outcome| match outcome {
+    let result = |(at, outcome)| match outcome {
         // Its ack, which was lost, may have said that it was not stored.
-        Outcome::Saved { offset: None, .. } if is_retry => Err(may_be_forgotten()),
+        Outcome::Saved { offset: None, .. } if matches!(sending.receipt(at), Receipt::Retry(_)) => {
+            Err(may_be_forgotten())
+        }
         Outcome::Saved { partition, .. } if partition >= latest.kinesis.first_partition => {
             result_of(outcome, Layout::of(&latest), latest.id)
         }
         _ => result_of(outcome, Layout::of(&stream), stream.id).map_err(doubted),
     };
-    Ok(outcomes.into_iter().map(result).collect())
+    Ok(outcomes.into_iter().enumerate().map(result).collect())
 }
 
 #[derive(Clone, Copy)]
 struct Sending<'a> {
     part: Part<'a>,
-    receipts: CallId,
     is_retry: bool,
 }
 
 impl<'a> Sending<'a> {
+    fn receipt(self, at: usize) -> Receipt {
+        let own = || self.part.receipts.receipt(self.part.first + at);
+        match self.part.earlier.get(at) {
+            Some(&Some(earlier)) => Receipt::Retry(earlier),
+            _ if self.is_retry => Receipt::Retry(own()),
+            _ => Receipt::Keep(own()),
+        }
+    }
+
     fn writes(self, stream: &Stream) -> Vec<Write<'a>> {
-        let receipt = if self.is_retry { Receipt::Retry } else { Receipt::Keep };
-        let write = |(place, record): (usize, &'a UserRecord<'a>)| Write {
-            receipt: Some(receipt(self.receipts.receipt(place))),
+        let write = |(at, record): (usize, &'a UserRecord<'a>)| Write {
+            receipt: Some(self.receipt(at)),
             ..record.write(Layout::of(stream))
         };
-        (self.part.first..).zip(self.part.records).map(write).collect()
+        self.part.records.iter().enumerate().map(write).collect()
     }
 }
 

@@ -1,0 +1,24 @@
+# The KPL's retries were taken for new records
+
+**Found by** an independent test of AWS's clients.
+
+**How it showed.** While a shard's only replica was down for 25 s, 4,756 of 59,000 records were stored twice. A [write quota](a-write-quota-doubled-the-kpls-records.md) could do the same.
+
+**Cause.** The KPL hangs up after 6 s, packs the records into other aggregates, and sends those in a new call. The first call's records were still on their way, and the receipts of the two had nothing in common.
+
+**Fix.** A node [remembers](../../crates/kinesis/src/unconfirmed.rs) the digest and the receipt of each record of the KPL's that may be stored and was not confirmed. The next equal record goes as a retry with that receipt, which its shard stores only if the first is not stored.
+That also covers an aggregate that fails in part.
+
+| option | why not |
+|---|---|
+| A deadline of 5 s | It leaves records in doubt, and aggregates stored in part |
+| Receipts that come from the contents alone | Every node would know a retry, but equal records would be lost |
+
+**Cost.** Up to about 10 MB for each credential, in an outage. A record that equals one which the KPL has given up within two minutes is answered with that one's place, if that is stored.
+A retry is charged to a quota again, so an aggregate of over 6 s of the quota can still be reported as failed.
+
+**Tests.** `test_records_that_the_kpl_hangs_up_on_and_packs_anew_are_stored_once` and `test_a_record_that_the_quota_holds_until_the_kpl_hangs_up_is_stored_once`.
+
+## What is left
+
+A retry at another node, or after a restart, is stored again. So is one whose answer was sent and lost, or whose receipt its shard has had to drop. To refuse the last would have the KPL drop a record that may not be stored.
