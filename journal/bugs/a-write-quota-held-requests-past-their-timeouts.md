@@ -29,3 +29,10 @@ It also showed that librdkafka's refused request rejoined the line at its end, a
 **Cost.** Such a client sends its backlog again about every 21 s, and with few `retries` fails records that used to wait: 1,967 of 20,000 in one run with two. No format has changed.
 
 **Left.** A librdkafka whose `socket.timeout.ms` is below its `request.timeout.ms` still hangs up first, since only the second is in its requests. Other clients can time out too. Their request is then dropped, unless it was let in just before the hang-up.
+
+## KafkaJS
+
+It gives a request up and stays connected, so both that and its retry were stored. A request without a producer id that may be KafkaJS's is now refused unstored once it has itself waited for 95% of its `timeout`, and keeps its place. That costs the retry which the timeout would have.
+One that sets `timeout` below `requestTimeout` uses its retries up sooner. The test is `test_kafkajs_is_refused_what_its_quota_would_hold_beyond_its_timeout`.
+
+**Left.** A request that has lain unread behind others can be older than the node knows. The bound on its age grows without end while a client keeps several under way, so to go by that would use up KafkaJS's five retries in plain use.

@@ -217,7 +217,7 @@ def test_a_first_reading_that_failed_at_one_node_is_not_locked_out_through_anoth
 def test_a_batch_that_times_out_behind_a_write_quota_is_stored_once(secured_site: Site) -> None:
     site, topic, reading = secured_site, secured_site.create("over-quota", 1), batch("reading")
     tenant = site.nodes.issue("over-quota", "--produce", topic, "--write-quota", "1kB")
-    old, new = (Connection(site.nodes, credential=tenant) for _ in range(2))
+    old, new = (Connection(site.nodes, credential=tenant).name_library("sarama") for _ in range(2))
     assert old.produce(topic, batch("x" * 100_000))[0] == 0
     old.begin_produce_many(topic, {0: reading}, timeout_ms=500)
     time.sleep(1)

@@ -1,6 +1,5 @@
 """A write quota holds no request until its client gives up, and is not spent on one that it has."""
 
-import select
 import struct
 import time
 
@@ -107,22 +106,49 @@ def test_librdkafkas_small_requests_do_not_each_wait_out_a_large_one(secured_sit
     assert values(site, topic)[-1] == "19"
 
 
+KAFKAJS = """
+    const [broker, topic, username, password, ca] = process.argv.slice(1);
+    const ssl = { ca: [require("fs").readFileSync(ca)] }, sasl = { mechanism: "plain", username, password };
+    const timeouts = { connectionTimeout: 30000, authenticationTimeout: 30000 };
+    const kafka = new (require("kafkajs").Kafka)({ brokers: [broker], logLevel: 0, ssl, sasl, ...timeouts });
+    const producer = kafka.producer({ retry: { retries: 1 } });
+    const send = (value, timeout) => producer.send({ topic, timeout, messages: [{ key: "van", value }] });
+    producer.connect().then(async () => {
+      await send("x".repeat(500000), 30000);
+      await send("reading", 1000).catch((it) => console.log((it.cause ?? it).type));
+      process.exit();
+    });"""
+
+
+def test_kafkajs_is_refused_what_its_quota_would_hold_beyond_its_timeout(secured_site: Site) -> None:
+    """It would give the request up and stay connected, so its retry would be stored too."""
+    site, topic = secured_site, secured_site.create("outwaited", 1)
+    tenant = site.nodes.issue("outwaited", "--produce", topic, "--write-quota", "1kB")
+    clients = [Connection(site.nodes, node, tenant) for node in range(3)]
+    access = (*tenant, site.settings(credential=tenant)["ssl.ca.location"])
+    kafkajs = site.start("kafkajs", "node", "-e", KAFKAJS, site.nodes.nodes[0]["kafka"], topic, *access)
+    told = kafkajs.finish().lines()
+    site.nodes.tidelog("credential", "quota", tenant[0], "--write-quota", "off")
+    assert [it.produce(topic, batch("last"))[0] for it in clients] == [0] * 3
+    assert (values(site, topic)[1:], told) == (["last"] * 3, ["NOT_ENOUGH_REPLICAS"])
+
+
 @pytest.mark.xfail(
-    strict=True, raises=WrongLog, reason="a refusal would fail its records, and a loan its neighbours'"
+    strict=True, raises=WrongLog, reason="no node knows for how long a request has lain unread"
 )
 def test_known_issue_a_quota_doubles_no_record_of_a_client_that_gives_up_and_stays_connected(
     secured_site: Site,
 ) -> None:
-    """KafkaJS does."""
-    site, topic = secured_site, secured_site.create("outwaited", 1)
-    tenant = site.nodes.issue("outwaited", "--produce", topic, "--write-quota", "1kB")
+    """KafkaJS does, with many sends at once."""
+    site, topic = secured_site, secured_site.create("unread", 1)
+    tenant = site.nodes.issue("unread", "--produce", topic, "--write-quota", "1kB")
     client = Connection(site.nodes, credential=tenant)
     overdraw(client, topic)
-    client.begin_produce_many(topic, {0: batch("reading")}, timeout_ms=1000)
-    if select.select([client.socket], [], [], 3)[0]:
-        return
+    for value in ["earlier"] * 99 + ["reading"]:
+        client.begin_produce_many(topic, {0: batch(value)}, timeout_ms=1000)
+    time.sleep(1)
     client.begin_produce(topic, batch("reading"))
     site.nodes.tidelog("credential", "quota", tenant[0], "--write-quota", "off")
-    assert [client.produced()[0] for _ in range(2)][1] == 0
+    assert [client.produced()[0] for _ in range(101)][-1] == 0
     if values(site, topic).count("reading") > 1:
         raise WrongLog

@@ -25,6 +25,7 @@ use crate::clients::kafkajs::requests as kafkajs;
 use crate::clients::kafkajs::transactions::Transactional;
 use crate::clients::table::Quirk;
 use crate::context::Context;
+use crate::lock;
 use crate::quota::{Admission, IfLate};
 use crate::records::Batch;
 use crate::transactions::batches::Writer;
@@ -182,14 +183,18 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
 fn terms_with_quota(cx: &Context, request: &ProduceRequest) -> (Duration, IfLate) {
     let first =
         || Batch::decode(request.topic_data.first()?.partition_data.first()?.records.as_deref()?).ok();
+    let may_be_kafkajs =
+        |it: Batch<'_>| lock(&cx.connection.client.contests).may_be_kafkajs(cx.version, it.has_latest_time);
+    let timeout = Duration::from_millis(request.timeout_ms.max(0) as u64).max(REQUEST_TIMEOUT);
     let if_late = match request.acks != 0 && first().is_some_and(|it| it.sequence.is_none()) {
         true if cx.client_has(Quirk::IgnoresThrottles) => IfLate::Refuse,
         true if cx.client_has(Quirk::PausesWhenThrottled) => IfLate::Borrow,
+        // It gives a request up without hanging up. A refusal just before that costs it only the same retry.
+        true if first().is_some_and(may_be_kafkajs) => return (timeout - timeout / 20, IfLate::RefuseIfSure),
         _ => IfLate::Wait,
     };
-    let timeout = Duration::from_millis(request.timeout_ms.max(0) as u64);
     // The rest is for storing it, or for refusing those behind it.
-    (timeout.clamp(REQUEST_TIMEOUT, LONGEST_TIMEOUT) / 10 * 7, if_late)
+    (timeout.min(LONGEST_TIMEOUT) / 10 * 7, if_late)
 }
 
 /// Such a batch would use up the quota that the refused one before it needs.

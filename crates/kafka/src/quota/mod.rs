@@ -4,7 +4,7 @@
 //! pause has its next Produce wait, or gets no records. No other request waits for a quota.
 //!
 //! A Produce whose client has hung up is dropped uncharged. One without a producer id must be answered before its client would hang up,
-//! since a retry on another connection could not be told from new records. So librdkafka's is then refused, and that of a client which pauses is let in
+//! since a retry on another connection could not be told from new records. So librdkafka's or KafkaJS's is then refused, and that of a client which pauses is let in
 //! as a *loan*, which is charged as usual and lengthens its client's pause.
 
 mod account;
@@ -45,6 +45,8 @@ pub(crate) struct Throttle {
 pub(crate) enum IfLate {
     Wait,
     Refuse,
+    /// Only its own wait counts, and not how long it may have lain unread. Its client has few retries.
+    RefuseIfSure,
     Borrow,
 }
 
@@ -112,7 +114,8 @@ impl Throttle {
         let once_late = async {
             let (patience, if_late) = terms();
             let age = lock(account).age(std::time::Instant::now());
-            sleep(patience.saturating_sub(age)).await;
+            sleep(if if_late == IfLate::RefuseIfSure { patience } else { patience.saturating_sub(age) })
+                .await;
             loop {
                 // All loans together overdraw the quota by no more than one request may.
                 let is_lending = if_late == IfLate::Borrow
@@ -121,7 +124,7 @@ impl Throttle {
                     let (admission, debt) = (grant(), meters.produced.debt(now()));
                     lock(account).on_loan(std::time::Instant::now(), debt);
                     return admission;
-                } else if if_late == IfLate::Refuse {
+                } else if matches!(if_late, IfLate::Refuse | IfLate::RefuseIfSure) {
                     return Admission::Overdue;
                 }
                 sleep(BACKOFF).await;
