@@ -22,3 +22,22 @@ It promises to exit then, and a deadline is for just that outage, so this was un
 The expected failure passed. But no record could then be saved that takes over 5 s to cross a link: `a_large_record_is_saved_when_every_link_is_narrow` and `overload_on_thin_links_only_slows_the_flood_down` failed on their first seeds. So this was undone too.
 
 Left to try: date only those batches whose records all have deadlines, by the last of those. No two machines' clocks may be compared, so every ack would have to carry its leader's, and every such batch a date.
+
+## Leases
+
+That is now built, from cluster version 5. A batch whose records all have deadlines has a [lease](../../crates/client/src/machine/pool/leases.rs), by its leader's clock, which ends 3 s after the last of them.
+A leader refuses a batch whose lease has ended, or is another leader's, or is only asked for, and tells its time. So no ack that saves carries a time. A close counts its fillers as settled once their leases have ended.
+
+| option | why not |
+|---|---|
+| The batch's first deadline | In an overload the head of a backlog is always about to expire, so every batch would lapse with it |
+| The clock of the day | A leader whose clock is slow would store the record late |
+| Always ask for the time first | A small batch costs no more to send twice, and below version 5 the question would be a wasted commit |
+| Never ask first | A first window of megabytes would cross a thin link twice, and be charged to a quota twice. So a queue with over 16 KiB asks |
+
+**Cost.** For records with deadlines, which include Kinesis's and a `POST`'s: about eight bytes a batch, and one more round trip for each pool and leader. After a failover the probe's answer brings the time.
+The flag that asks is ignored by release 0.3, and is left out of bundles below version 5. A lease is sent only after a leader has told its time.
+
+**Test.** `no_record_in_doubt_outlives_a_producer_that_is_closed_without_a_majority` was the expected failure.
+
+**Left.** Version 4 and release 0.3's producers, and a producer that is killed within 3 s of a deadline, or has none.

@@ -68,7 +68,7 @@ It costs those newcomers a wait: as long as the metadata group is down, and then
 - **One stream's producers shut out every other's,** once a table of theirs passed 16 KiB, which is about 450 producers. Now streams have equal parts of a reserve beyond the limit, a quarter of the keys' share, and a table may always grow within its stream's part.
   Test: `one_streams_crowd_of_producers_does_not_shut_out_anothers`. So keys and producers together stop at about 350 MiB of the default 512, where it was 300. Tables that double in the same moment can each take the same room.
 - **Known producers do not always go on.** The refusal opens their pool's breaker, so they wait behind a newcomer: `known_issue_a_known_producer_waits_behind_a_new_one_of_its_own_pool`. And a child's table begins empty, so after a roll everyone is new.
-  No fix was tried for this wait: a pool would need a refusal that is about one producer, and release 0.2's knows none. Nothing is lost or doubled, since the refusal comes before anything is stored.
+  No fix was tried for this wait: a pool would need a refusal that is about one producer, and release 0.2's knows none. Nothing is lost or doubled, since the refusal comes before anything is stored. It is [now fixed](a-newcomer-held-up-its-pool.md).
 
 **The limit stays, because the old bug was worse.** Without it any writer could run all three replicas out of memory, which stops every stream, and a restart loads the same tables again. With it, only a stream that has more than its part waits, and only beside tables that fill three fifths of the memory.
 By arithmetic, the fleet is well short of that. A row costs 42 bytes, and at most twice that with its table's slack. With 50,000 producers in each of 46 partitions, a node of nine holds about 45 MB of them, of 300 MiB.

@@ -37,6 +37,7 @@ pub fn batch(partition: u64) -> Batch<'static> {
         follows_holes: false,
         wants_refused_keys: false,
         wants_moves: false,
+        lease: tidelog_protocol::wire::Lease::Endless,
         slot: None,
         records: b"records",
     }

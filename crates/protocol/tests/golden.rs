@@ -3,7 +3,7 @@
 use tidelog_golden::Formats;
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{
-    AckStatus, Batch, ClientFrame, Greeting, GroupKey, NodeFrame, Role, SlotAppend, SlotHeader, Tag,
+    AckStatus, Batch, ClientFrame, Greeting, GroupKey, Lease, NodeFrame, Role, SlotAppend, SlotHeader, Tag,
     WriteAcks, Writes,
 };
 use tidelog_protocol::{
@@ -43,6 +43,7 @@ fn golden_formats_of_clients() {
         follows_holes: false,
         wants_refused_keys: false,
         wants_moves: false,
+        lease: Lease::Endless,
         slot: None,
         records: &record,
     };
@@ -63,6 +64,11 @@ fn golden_formats_of_clients() {
             &writes(Batch { wants_refused_keys: true, ..batch }).encoded,
         )
         .bytes("a batch that wants to hear of moves", &writes(Batch { wants_moves: true, ..batch }).encoded)
+        .bytes("a batch that wants a lease", &writes(Batch { lease: Lease::Wanted, ..batch }).encoded)
+        .bytes(
+            "a batch with a lease",
+            &writes(Batch { lease: Lease::Until { term: 2, micros: 900 }, ..batch }).encoded,
+        )
         .bytes(
             "a batch for a slot",
             &writes(Batch { fresh: false, slot: Some(SlotAppend::default().into()), ..batch }).encoded,

@@ -137,6 +137,14 @@ impl Appender {
         let (producer, row) = (batch.producer, state.producers.get(batch.producer));
         let known = self.ahead.get(producer).or(row.map(|row| row.next_seq));
         let expected_seq = batch.expected_seq(known.unwrap_or(0));
+        // A repeat or a probe needs no lease. But a fresh probe has been sent just to learn the time.
+        if let Some(time) = draft.time_beyond(batch.lease, around)
+            && (batch.fresh
+                || batch.first_seq.saturating_add(Records(batch.records).count() as u64) > expected_seq)
+        {
+            marks::reached("native batch had no lease");
+            return Err(AckStatus::Unleased { expected_seq, time });
+        }
         if batch.first_seq > expected_seq {
             marks::reached("batch came out of order");
             return Err(AckStatus::OutOfOrder { expected_seq });
@@ -147,7 +155,7 @@ impl Appender {
         check(batch, spec).map_err(|why| AckStatus::Invalid(why.into()))?;
         if known.is_none() && state.producers.would_outgrow(self.ahead.len(), draft.room_for_producers) {
             marks::reached("new producer waited for a roll");
-            return Err(AckStatus::Busy);
+            return Err(if batch.wants_moves { AckStatus::NoRoomForProducer } else { AckStatus::Busy });
         }
         if let Some(slots) = spec.hash.slots() {
             if draft.has_key_seq_header {

@@ -5,6 +5,7 @@
 
 mod bootstrap;
 mod endpoints;
+mod leader_clock;
 mod member;
 mod pool;
 mod read;

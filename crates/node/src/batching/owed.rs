@@ -81,7 +81,8 @@ impl Owed {
         for (conn, ack) in acks.iter() {
             let AckStatus::Committed { next_seq, .. } = ack.status else {
                 // One that was lost is saved only when it is sent again, and that is no round trip.
-                let was_lost = matches!(ack.status, AckStatus::OutOfOrder { .. });
+                let was_lost =
+                    matches!(ack.status, AckStatus::OutOfOrder { .. } | AckStatus::Unleased { .. });
                 account.straggler.take_if(|it| was_lost && (it.conn, it.tag) == (conn, ack.tag));
                 out_of_turn.push(((conn, ack.tag), u64::MAX));
                 continue;

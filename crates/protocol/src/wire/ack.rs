@@ -116,6 +116,7 @@ pub enum AckStatus {
     /// The batch is for a slot, which has had later numbers of its producer, and does not remember these.
     Behind,
     /// The batch is for a slot that has no row for its producer or for one of its keys, and a replica has no memory for another.
+    /// A native batch that [can read it](super::Batch::wants_moves) gets this in place of `Busy`, while its producer must wait for a roll.
     NoRoomForProducer,
     /// The batch is for a slot, and [has unclaimed keys](super::SlotAppend::has_unclaimed_keys), but native producers have come.
     /// Or its keys were [claimed](super::SlotAppend::claimed_in) before a loss.
@@ -149,6 +150,14 @@ pub enum AckStatus {
         next_seq: u64,
         /// Where to go instead.
         routes: Routes,
+    },
+    /// The batch's [lease](super::Lease) does not cover the leader's time, so none of it was stored. Otherwise it is as
+    /// [`OutOfOrder`](Self::OutOfOrder).
+    Unleased {
+        /// The next number that the leader would append.
+        expected_seq: u64,
+        /// The leader's time.
+        time: super::LeaderTime,
     },
 }
 

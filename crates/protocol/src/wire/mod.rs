@@ -46,7 +46,7 @@ pub use doubt::*;
 pub use greeting::*;
 pub use group::*;
 pub use kin::*;
-pub use lease::LeaderTime;
+pub use lease::{LeaderTime, Lease};
 pub use packed::{BatchesFrame, PackedBatches};
 pub use parts::Undecoded;
 pub use produce::*;

@@ -7,7 +7,7 @@
 use bytes::{BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
-use super::SlotHeader;
+use super::{Lease, SlotHeader};
 use crate::codec::{self, Malformed, put_varint, take_field, take_scattered_varint, take_varint};
 use crate::net::ConnId;
 use crate::{PartitionId, ProducerId, StreamId, prefetch_room};
@@ -23,7 +23,7 @@ pub struct Tag(pub u32, pub u32);
 /// and costs far less than sending them again.
 ///
 /// ```text
-/// producer: 16 bytes | the other numbers, in order: varints | the flags: 1 byte | any `slot`: postcard | records: length, bytes
+/// producer: 16 bytes | the other numbers, the flags and any `lease`: varints | any `slot`: postcard | records: length, bytes
 /// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Batch<'a> {
@@ -49,8 +49,10 @@ pub struct Batch<'a> {
     pub follows_holes: bool,
     /// Its sender can read [`KeysRefused`](super::AckStatus::KeysRefused). This flag is ignored likewise.
     pub wants_refused_keys: bool,
-    /// The same for [`Moved`](super::AckStatus::Moved).
+    /// The same for [`Moved`](super::AckStatus::Moved), and for [`NoRoomForProducer`](super::AckStatus::NoRoomForProducer).
     pub wants_moves: bool,
+    /// Until when its new records may be appended. A batch for a slot has that in its header.
+    pub lease: Lease,
     /// Present if the batch is for one slot of a topic, and so goes by Kafka's rules.
     pub slot: Option<SlotHeader>,
     /// The encoded records, end to end.
@@ -80,6 +82,7 @@ impl<'a> Batch<'a> {
             follows_holes,
             wants_refused_keys,
             wants_moves,
+            lease,
             slot,
             records: _,
         } = *self;
@@ -92,7 +95,14 @@ impl<'a> Batch<'a> {
         put_varint(first_seq, out);
         put_varint(unsettled.into(), out);
         let flags = u8::from(fresh) | u8::from(slot.is_some()) << 1 | u8::from(follows_holes) << 2;
-        out.push(flags | u8::from(wants_refused_keys) << 4 | u8::from(wants_moves) << 5);
+        let flags = flags | u8::from(wants_refused_keys) << 4 | u8::from(wants_moves) << 5;
+        match lease {
+            Lease::Endless => out.push(flags),
+            Lease::Wanted => out.push(flags | 64),
+            Lease::Until { term, micros } => {
+                [u64::from(flags) | 128, term, micros].into_iter().for_each(|it| put_varint(it, out))
+            }
+        }
         if let Some(header) = &slot {
             codec::encode_into(header, out);
         }
@@ -120,6 +130,11 @@ impl<'a> Batch<'a> {
             follows_holes: flags & 4 != 0,
             wants_refused_keys: flags & 16 != 0,
             wants_moves: flags & 32 != 0,
+            lease: match flags & (64 | 128) {
+                0 => Lease::Endless,
+                64 => Lease::Wanted,
+                _ => Lease::Until { term: take_varint(&mut rest)?, micros: take_varint(&mut rest)? },
+            },
             slot: if flags & 2 != 0 { Some(codec::take(&mut rest)?) } else { None },
             records: take_field(&mut rest)?,
         };

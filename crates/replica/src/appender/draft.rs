@@ -1,7 +1,7 @@
 //! An entry in the making, and what the map and the node's memory allow in it.
 
 use tidelog_consensus::Surroundings;
-use tidelog_protocol::wire::{Caller, LeaderTime, WriteAcks, Writers};
+use tidelog_protocol::wire::{Caller, LeaderTime, Lease, WriteAcks, Writers};
 use tidelog_protocol::{RangeMap, Timestamp, Version};
 
 use super::{Appender, Unmet};
@@ -55,6 +55,15 @@ impl Draft<'_> {
         self.marks_jumps && known.is_some_and(|it| it.is_skipped_by(key_seq))
     }
 
+    fn time(&self, around: &Surroundings<'_>) -> LeaderTime {
+        LeaderTime { micros: around.now.instant.0, ..self.term_start }
+    }
+
+    /// The leader's time, if `lease` keeps it from appending.
+    pub(super) fn time_beyond(&self, lease: Lease, around: &Surroundings<'_>) -> Option<LeaderTime> {
+        Some(self.time(around)).filter(|now| !lease.covers(*now) && around.store.version() >= Version::FIFTH)
+    }
+
     pub(super) fn drafting<'a>(
         &self,
         number: u64,
@@ -72,7 +81,7 @@ impl Draft<'_> {
             is_unread: self.is_unread,
             epoch: self.epoch,
             wall: around.now.wall,
-            time: LeaderTime { micros: around.now.instant.0, ..self.term_start },
+            time: self.time(around),
         }
     }
 }

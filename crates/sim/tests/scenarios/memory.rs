@@ -280,10 +280,8 @@ fn one_streams_crowd_of_producers_does_not_shut_out_anothers() {
     });
 }
 
-/// The refusal opens the pool's breaker, and the newcomer is then the only one that tries.
 #[test]
-#[should_panic(expected = "a known producer waits")]
-fn known_issue_a_known_producer_waits_behind_a_new_one_of_its_own_pool() {
+fn a_known_producer_does_not_wait_behind_a_new_one_of_its_own_pool() {
     Scenario::of(3, 1).on_seeds(1).with_nodes(|node| node.memory_bytes = LITTLE_MEMORY_BYTES).play(|s| {
         s.hold(appends(tidelog_protocol::LogId::Metadata));
         let producers = s.add_gateway(&[STREAM; 3000], PoolOptions::default(), None);

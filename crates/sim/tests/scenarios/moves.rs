@@ -255,6 +255,21 @@ fn a_move_stores_a_reading_in_doubt_where_there_has_been_a_loss() {
     });
 }
 
+/// The backup lacks nothing, but no node can know that.
+#[test]
+#[should_panic(expected = "is unknown, and not stored")]
+fn known_issue_a_reading_in_doubt_at_a_give_up_can_be_sent_again_after_its_keys_next() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        s.save(numbered(1, 1));
+        let backups = crate::histories::back_up(s);
+        put_back(s, &backups, Restoration::DeclaredBlocks);
+        s.give_up(0).unwrap().unwrap();
+        expect_outcome(s, numbered(1, 2), "unknown");
+        s.save(numbered(1, 3));
+        expect_outcome(s, numbered(1, 2), "stored");
+    });
+}
+
 /// A node of release 0.3 could not pass the answer on.
 #[test]
 #[should_panic(expected = "is unknown, and not stored")]

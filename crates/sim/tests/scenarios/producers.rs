@@ -252,12 +252,29 @@ fn a_stream_is_deleted_and_made_again_under_the_same_name() {
 
 /// Its filler could not be stored before its producer went away.
 #[test]
+fn no_record_in_doubt_outlives_a_producer_that_is_closed_without_a_majority() {
+    // After a record with a deadline, the producer knows its leader's clock.
+    for earlier_deadline in [None, Some(secs(5))] {
+        close_a_producer_without_a_majority(Scenario::of(5, 1), earlier_deadline);
+    }
+}
+
+#[test]
 #[should_panic(expected = "it is stored after the next producer's")]
-fn known_issue_a_record_in_doubt_outlives_a_producer_that_is_closed_without_a_majority() {
-    Scenario::of(5, 1).losing_records().play(|s| {
+fn known_issue_a_record_in_doubt_outlives_a_closed_producer_at_version_4() {
+    let versions = tidelog_protocol::Versions::OF_RELEASE_0_3;
+    close_a_producer_without_a_majority(
+        Scenario::of(5, 1).with_nodes(|it| it.storage.versions = versions),
+        None,
+    );
+}
+
+fn close_a_producer_without_a_majority(scenario: Scenario, earlier_deadline: Option<std::time::Duration>) {
+    scenario.losing_records().play(|s| {
         let ([leader, one, other], entry_node) = (s.members(P1), s.outsider(P1));
         let first = s.write_through(entry_node);
-        s.save(Van(1));
+        let earlier = s.send_with(Van(1), earlier_deadline);
+        s.saved(earlier);
         let delayed = s.hold(requests(P1));
         [one, other].into_iter().for_each(|node| s.pause(Host::Node(node)));
         let in_doubt = s.send_with(Van(1), Some(ms(100)));

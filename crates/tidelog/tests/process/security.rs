@@ -104,6 +104,7 @@ fn a_client_cannot_reach_another_stream_by_naming_its_partition() {
         follows_holes: false,
         wants_refused_keys: false,
         wants_moves: false,
+        lease: tidelog_protocol::wire::Lease::Endless,
         slot: None,
         records: &records,
     };
@@ -155,6 +156,7 @@ fn only_the_clusters_administrator_may_tell_a_slot_what_a_read_has_found() {
         follows_holes: false,
         wants_refused_keys: false,
         wants_moves: false,
+        lease: tidelog_protocol::wire::Lease::Endless,
         slot: None,
         records: &[],
     };

@@ -82,6 +82,7 @@ fn expect_only_ours_stored(ours: &TestCluster, others: &[(&str, StreamId)]) {
             follows_holes: false,
             wants_refused_keys: false,
             wants_moves: false,
+            lease: tidelog_protocol::wire::Lease::Endless,
             slot: None,
             records: &records,
         };

@@ -5,6 +5,7 @@ use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{Ack, AckStatus, Acks, Credit, Refusal, Routes};
 use tidelog_protocol::{Instant, marks, prefetch};
 
+use super::breakers::Circuit;
 use super::producer::StreamLookup;
 use super::queue::{Placement, Queue, Slot};
 use super::{LOOKAHEAD, Pool, ProducerHandle};
@@ -57,13 +58,17 @@ impl<T> Pool<T> {
             AckStatus::Pending
                 | AckStatus::Referral(_)
                 | AckStatus::OutOfOrder { .. }
+                | AckStatus::Unleased { .. }
                 | AckStatus::Busy
                 | AckStatus::Unavailable
                 | AckStatus::Overdue
         ) {
-            self.queues.close_breaker(partition);
+            self.queues.close_breaker(Circuit::of_all(partition));
+            if self.queues[slot].is_shut_out && status != AckStatus::NoRoomForProducer {
+                self.queues.close_breaker(self.queues[slot].circuit());
+            }
         }
-        if matches!(status, AckStatus::OutOfOrder { .. } | AckStatus::Pending) {
+        if matches!(status, AckStatus::OutOfOrder { .. } | AckStatus::Unleased { .. } | AckStatus::Pending) {
             self.endpoints.on_leader_answered(now, conn);
         }
         let in_flight = self.queues.flowing_bytes();
@@ -71,7 +76,13 @@ impl<T> Pool<T> {
         if !matches!(status, AckStatus::Committed { .. }) {
             queue.keep_time(now);
         }
+        if let AckStatus::Unleased { time, .. } = status {
+            self.leases.on_told(now, time);
+            queue.resume_if_fresh();
+        }
         match status {
+            // Below version 5, that is the answer when the time is asked for.
+            AckStatus::Committed { .. } if !queue.has_unconfirmed() => queue.resume_if_fresh(),
             AckStatus::Committed { first_seq, next_seq, first_offset, skipped } => {
                 self.producers[owner].is_bound = true;
                 let (waited, bytes) = (queue.waited(now), queue.flowing_bytes());
@@ -96,7 +107,7 @@ impl<T> Pool<T> {
                     self.hurry(now);
                 }
             }
-            AckStatus::OutOfOrder { expected_seq } => {
+            AckStatus::OutOfOrder { expected_seq } | AckStatus::Unleased { expected_seq, .. } => {
                 queue.rewind(expected_seq);
                 self.endpoints.on_leader_found(now, conn, partition);
                 self.hurry(now);
@@ -136,6 +147,12 @@ impl<T> Pool<T> {
                 queue.on_refused(now, true, self.endpoints.random());
                 self.queues.open_breaker(slot);
             }
+            AckStatus::NoRoomForProducer => {
+                self.stats.busy += 1;
+                queue.is_shut_out = true;
+                queue.on_refused(now, true, self.endpoints.random());
+                self.queues.open_breaker(slot);
+            }
             AckStatus::Unavailable => {
                 queue.on_refused(now, false, self.endpoints.random());
                 self.endpoints.complain(now, queue.stalled_since(), net);
@@ -168,7 +185,6 @@ impl<T> Pool<T> {
             AckStatus::Invalid(why) => self.refuse(owner, Refusal::Invalid(why)),
             AckStatus::StaleEpoch
             | AckStatus::Behind
-            | AckStatus::NoRoomForProducer
             | AckStatus::Unclaimed
             | AckStatus::Contested
             | AckStatus::NotInTransaction

@@ -4,6 +4,8 @@
 //! itself, the asking would grow with the backlog, and be heaviest when the cluster could least bear it. So
 //! the first queue to meet trouble opens the breaker. It alone goes on trying, and the others send nothing
 //! until the partition has settled something.
+//!
+//! Producers that a partition has no room for share a second breaker, which stops none of those that it knows.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,9 +13,22 @@ use tidelog_protocol::PartitionId;
 
 use super::queue::Slot;
 
+/// The queues that one breaker stops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Circuit {
+    pub partition: PartitionId,
+    pub is_for_newcomers: bool,
+}
+
+impl Circuit {
+    pub fn of_all(partition: PartitionId) -> Self {
+        Self { partition, is_for_newcomers: false }
+    }
+}
+
 /// Those that are open.
 #[derive(Debug, Default)]
-pub(super) struct Breakers(BTreeMap<PartitionId, Breaker>);
+pub(super) struct Breakers(BTreeMap<Circuit, Breaker>);
 
 #[derive(Debug)]
 struct Breaker {
@@ -24,31 +39,32 @@ struct Breaker {
 }
 
 impl Breakers {
-    /// The queue in `slot` has been refused by `partition`, or has waited too long for it.
-    pub fn open(&mut self, partition: PartitionId, slot: Slot) {
-        self.0.entry(partition).or_insert(Breaker { trial: slot, waiting: BTreeSet::new() });
+    /// The queue in `slot` has been refused, or has waited too long.
+    pub fn open(&mut self, circuit: Circuit, slot: Slot) {
+        self.0.entry(circuit).or_insert(Breaker { trial: slot, waiting: BTreeSet::new() });
     }
 
     /// Whether the queue must wait. If so, [`close`](Self::close) will give it back.
-    pub fn stops(&mut self, partition: PartitionId, slot: Slot) -> bool {
-        let breaker = self.0.get_mut(&partition).filter(|breaker| breaker.trial != slot);
+    pub fn stops(&mut self, circuit: Circuit, slot: Slot) -> bool {
+        let breaker = self.0.get_mut(&circuit).filter(|breaker| breaker.trial != slot);
         breaker.map(|breaker| breaker.waiting.insert(slot)).is_some()
     }
 
     pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
-        self.0.keys().copied()
+        self.0.keys().map(|it| it.partition)
     }
 
     pub fn waiting(&self, partition: PartitionId) -> impl Iterator<Item = Slot> {
-        self.0.get(&partition).into_iter().flat_map(|breaker| &breaker.waiting).copied()
+        let both = Circuit::of_all(partition)..=Circuit { partition, is_for_newcomers: true };
+        self.0.range(both).flat_map(|(_, breaker)| &breaker.waiting).copied()
     }
 
-    pub fn is_tried_by(&self, partition: PartitionId, slot: Slot) -> bool {
-        self.0.get(&partition).is_some_and(|breaker| breaker.trial == slot)
+    pub fn is_tried_by(&self, circuit: Circuit, slot: Slot) -> bool {
+        self.0.get(&circuit).is_some_and(|breaker| breaker.trial == slot)
     }
 
-    /// Gives back the queues that waited for `partition`, if its breaker was open.
-    pub fn close(&mut self, partition: PartitionId) -> Option<BTreeSet<Slot>> {
-        self.0.remove(&partition).map(|breaker| breaker.waiting)
+    /// Gives back the queues that waited behind the breaker, if it was open.
+    pub fn close(&mut self, circuit: Circuit) -> Option<BTreeSet<Slot>> {
+        self.0.remove(&circuit).map(|breaker| breaker.waiting)
     }
 }

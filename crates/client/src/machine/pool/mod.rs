@@ -13,6 +13,7 @@ mod flow;
 mod holes;
 mod incoming;
 mod jumps;
+mod leases;
 mod line;
 mod lots;
 mod pending;
@@ -40,6 +41,7 @@ use super::timing::OWED_TIMEOUT;
 use super::{Answer, Endpoints};
 use crate::{Outcome, Reason, Write};
 use flow::Flow;
+use leases::Leases;
 use pending::{Buffer, Pending};
 use producer::StreamLookup;
 pub use producers::ProducerHandle;
@@ -103,6 +105,7 @@ pub struct Pool<T = u64> {
     queues: Queues<T>,
     buffer: Buffer<T>,
     flow: Flow,
+    leases: Leases,
     sampling: Sampling,
     latest_routes: RouteMap,
     pushed: Pushed,
@@ -136,6 +139,7 @@ impl<T> Pool<T> {
             queues: Queues::new(),
             buffer: Buffer::new(options.buffer_bytes),
             flow: Flow::new(options.buffer_bytes),
+            leases: Leases::default(),
             sampling: Sampling::default(),
             latest_routes: RouteMap::default(),
             pushed: Pushed::default(),
@@ -235,10 +239,12 @@ impl<T> Pool<T> {
         self.buffer.all_answered()
     }
 
-    /// Whether nothing of the producer's can be stored any more. A record that was [`Unknown`](Outcome::Unknown) at its
-    /// deadline can, until the partition has been told to pass over it.
+    /// Whether nothing of the producer's can be stored after a record that is sent from now on. One that was
+    /// [`Unknown`](Outcome::Unknown) at its deadline can, until the partition has been told to pass over it, or its lease has ended.
     pub fn is_settled(&self, producer: ProducerHandle) -> bool {
-        !self.producers[producer].has_records() && self.incoming.iter().all(|record| record.owner != producer)
+        let has_lapsed = |deadline| self.leases.have_ended(self.buffer.holes.now, deadline);
+        self.producers[producer].is_settled(&self.queues, has_lapsed)
+            && self.incoming.iter().all(|record| record.owner != producer)
     }
 
     /// Makes the producer lose all that it knows, as a restart would. Its records are answered with
@@ -405,6 +411,7 @@ impl<T> Endpoint for Pool<T> {
                 self.flow.on_connection_lost();
             }
             if self.endpoints.take_changed() {
+                self.leases.on_connection_changed();
                 self.queues.probe_all();
                 self.probed_at = now;
                 self.hurry(now);

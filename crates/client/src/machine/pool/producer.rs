@@ -80,6 +80,13 @@ impl<T> Producer<T> {
         !self.held().is_empty() || self.sessions.slots().next().is_some()
     }
 
+    /// Whether it has only fillers, for batches each of whose deadlines `has_lapsed`.
+    pub fn is_settled(&self, queues: &Queues<T>, has_lapsed: impl Fn(Instant) -> bool) -> bool {
+        let is_over =
+            |it: &Queue<T>| has_lapsed(it.last_deadline()) && it.records().all(Pending::is_answered);
+        self.held().is_empty() && self.sessions.slots().all(|slot| is_over(&queues[slot]))
+    }
+
     /// The queue that `write` would join, if there is one yet.
     pub fn slot_for(&self, write: &Write<'_>) -> Option<Slot> {
         let target = self.target()?;

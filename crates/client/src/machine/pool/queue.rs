@@ -15,11 +15,12 @@
 
 use std::time::Duration;
 
-use tidelog_protocol::timing::{ACK_TIMEOUT, CONNECT_TIMEOUT};
+use tidelog_protocol::timing::{ACK_TIMEOUT, BACKOFF, CONNECT_TIMEOUT};
 use tidelog_protocol::wire::Skip;
 use tidelog_protocol::{Instant, KeyHash, Offset, PartitionId, ProducerId, Random, Record, marks};
 
 use super::ProducerHandle;
+use super::breakers::Circuit;
 use super::holes::Holes;
 use super::jumps::NumbersInFlight;
 use super::line::Line;
@@ -33,6 +34,8 @@ pub(super) type Slot = u32;
 
 /// One late ack is more likely a long queue, which sending yet more would not shorten.
 const FAILURES_OF_TROUBLE: u8 = 2;
+/// Rather than risk sending more than this twice for want of a lease, a queue first asks for its leader's time.
+const MOST_RISKED_BYTES: usize = 16 << 10;
 
 /// One producer's records for one partition.
 #[derive(Debug)]
@@ -54,6 +57,8 @@ pub(super) struct Queue<T> {
     held_below: u64,
     /// The entry node owes an ack for the numbers from here on.
     owed_from: u64,
+    /// The latest [deadline](Numbering::deadline) of the batches whose records are in doubt.
+    last_deadline: Instant,
     withdrawn: Option<Box<Withdrawn>>,
     /// One lost batch draws an `AckStatus::Gap` for every batch behind it, and only the first is news.
     rewound_to: Option<u64>,
@@ -62,6 +67,8 @@ pub(super) struct Queue<T> {
     was_busy: bool,
     /// Its last attempt found no leader.
     is_leaderless: bool,
+    /// Since it last got an ack, its partition has had no room for another producer.
+    pub is_shut_out: bool,
     state: State,
     backoff: Backoff,
     /// When a pause ends, or an ack is overdue.
@@ -84,6 +91,8 @@ pub(super) struct Numbering {
     pub unsettled: u32,
     pub fresh: bool,
     pub follows_holes: bool,
+    /// When all its records will have been given up. A probe has that of the records which it asks about.
+    pub deadline: Instant,
 }
 
 /// What an ack says of the records that it stored: see `AckStatus::Committed`.
@@ -120,11 +129,13 @@ impl<T> Queue<T> {
             resent_below: 0,
             held_below: 0,
             owed_from: 0,
+            last_deadline: Instant(0),
             withdrawn: None,
             rewound_to: None,
             in_flight_bytes: 0,
             was_busy: false,
             is_leaderless: false,
+            is_shut_out: false,
             state: State::Flowing,
             backoff: Backoff::default(),
             due: Instant::NEVER,
@@ -171,6 +182,10 @@ impl<T> Queue<T> {
     /// One past the last number that it has sent.
     pub fn end_seq(&self) -> u64 {
         self.next_seq + self.numbered as u64
+    }
+
+    pub fn last_deadline(&self) -> Instant {
+        self.last_deadline
     }
 
     pub fn due(&self) -> Instant {
@@ -273,17 +288,47 @@ impl<T> Queue<T> {
         let fresh = self.numbered == 0;
         if fresh {
             // The wait so far was for the pool's window, and no fault of the entry node's.
-            self.progress_at = now;
+            (self.progress_at, self.last_deadline) = (now, Instant(0));
         }
         if self.cursor == 0 {
             self.waiting_since = now;
         }
         let follows_holes = !is_probe && self.load(records, holes);
+        let loaded = (unsettled as usize..self.cursor).filter_map(|at| self.records.get(at));
+        let deadline = loaded.filter(|it| !it.is_answered()).map(|it| it.deadline).max();
+        self.last_deadline = self.last_deadline.max(deadline.unwrap_or_default());
+        // Fillers may come at any time.
+        let deadline = if is_probe { self.last_deadline } else { deadline.unwrap_or(Instant::NEVER) };
         if self.due == Instant::NEVER {
             self.due = now + self.ack_timeout() + self.backoff.clone().next(random);
         }
         self.state = State::Flowing;
-        Numbering { first_seq, unsettled, fresh, follows_holes }
+        Numbering { first_seq, unsettled, fresh, follows_holes, deadline }
+    }
+
+    /// Whether it has sent nothing yet, and has much that needs a lease.
+    pub fn has_much_to_lease(&self) -> bool {
+        self.numbered == 0
+            && self.records.get(0).is_some_and(|it| it.deadline != Instant::NEVER)
+            && !self.has_at_most(MOST_RISKED_BYTES)
+    }
+
+    /// An empty batch, which asks for the leader's time. It pauses until that is answered, or is late.
+    pub fn ask_the_time(&mut self, now: Instant) -> Numbering {
+        (self.state, self.due, self.progress_at) = (State::Paused, now + BACKOFF, now);
+        Numbering { first_seq: self.next_seq, unsettled: 0, fresh: true, follows_holes: false, deadline: now }
+    }
+
+    /// A leader has answered. With nothing in doubt, a pause has no more reason.
+    pub fn resume_if_fresh(&mut self) {
+        if self.state == State::Paused && self.numbered == 0 {
+            (self.state, self.due) = (State::Flowing, Instant::NEVER);
+        }
+    }
+
+    /// The breaker that its trouble opens.
+    pub fn circuit(&self) -> Circuit {
+        Circuit { partition: self.partition, is_for_newcomers: self.is_shut_out }
     }
 
     /// Says whether its `key_seq`s follow holes. Either all do or none does.
@@ -350,6 +395,7 @@ impl<T> Queue<T> {
         }
         if count > 0 {
             (self.progress_at, self.waiting_since, self.was_busy) = (now, now, false);
+            self.is_shut_out = false;
             self.backoff.reset();
             if self.state == State::Flowing {
                 self.due = if self.cursor > 0 { now + self.ack_timeout() } else { Instant::NEVER };

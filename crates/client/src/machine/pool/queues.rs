@@ -9,7 +9,7 @@ use tidelog_protocol::wire::Tag;
 use tidelog_protocol::{Instant, PartitionId, prefetch};
 
 use super::ProducerHandle;
-use super::breakers::Breakers;
+use super::breakers::{Breakers, Circuit};
 use super::flow::Flow;
 use super::pending::Pending;
 use super::queue::{Queue, Slot};
@@ -101,19 +101,22 @@ impl<T> Queues<T> {
         let entry = &mut self.entries[slot as usize];
         self.flowing_bytes -= std::mem::take(&mut entry.flowing_bytes);
         (entry.generation, entry.is_stopped) = (entry.generation.wrapping_add(1), false);
-        if self.breakers.is_tried_by(partition, slot) {
-            self.close_breaker(partition);
+        for is_for_newcomers in [false, true] {
+            let circuit = Circuit { partition, is_for_newcomers };
+            if self.breakers.is_tried_by(circuit, slot) {
+                self.close_breaker(circuit);
+            }
         }
     }
 
     /// The queue has met trouble. Until its partition settles something, only one queue will try it.
     pub fn open_breaker(&mut self, slot: Slot) {
-        self.breakers.open(self[slot].partition, slot);
+        self.breakers.open(self[slot].circuit(), slot);
     }
 
     /// The partition has settled something.
-    pub fn close_breaker(&mut self, partition: PartitionId) {
-        for slot in self.breakers.close(partition).into_iter().flatten() {
+    pub fn close_breaker(&mut self, circuit: Circuit) {
+        for slot in self.breakers.close(circuit).into_iter().flatten() {
             self.entries[slot as usize].is_stopped = false;
             self.schedule(slot);
         }
@@ -162,7 +165,7 @@ impl<T> Queues<T> {
         let entry = &mut self.entries[slot as usize];
         let Some(queue) = &entry.queue else { return };
         if !entry.is_stopped && queue.wants_to_send() {
-            if self.breakers.stops(queue.partition, slot) {
+            if self.breakers.stops(queue.circuit(), slot) {
                 entry.is_stopped = true;
             } else if queue.owes_probe() {
                 self.probing.insert(slot);
@@ -276,7 +279,7 @@ impl<T> Queues<T> {
     fn may_send(&mut self, slot: Slot) -> bool {
         let entry = &self.entries[slot as usize];
         let Some(queue) = entry.queue.as_ref().filter(|queue| queue.wants_to_send()) else { return false };
-        let is_stopped = self.breakers.stops(queue.partition, slot);
+        let is_stopped = self.breakers.stops(queue.circuit(), slot);
         if is_stopped {
             self.schedule(slot);
         }

@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 use tidelog_protocol::Instant;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{POLL, RETRY};
-use tidelog_protocol::wire::{Batch, ClientFrame};
+use tidelog_protocol::wire::{Batch, ClientFrame, Lease};
 
 use super::Pool;
 use super::queue::{Numbering, Slot};
@@ -104,12 +104,18 @@ impl<T> Pool<T> {
         let (producer, stream, partition, epoch) = (queue.id, target.stream, queue.partition, target.epoch);
         let wants_refused_keys = target.hash.slots().is_some();
         records.clear();
-        let Numbering { first_seq, unsettled, fresh, follows_holes } = queue.next_batch(
-            now,
-            (records, self.flow.batch_bytes()),
-            &self.buffer.holes,
-            self.endpoints.random(),
-        );
+        let asks = queue.has_much_to_lease() && self.leases.begin_asking(now, partition);
+        let Numbering { first_seq, unsettled, fresh, follows_holes, deadline } = if asks {
+            queue.ask_the_time(now)
+        } else {
+            queue.next_batch(
+                now,
+                (records, self.flow.batch_bytes()),
+                &self.buffer.holes,
+                self.endpoints.random(),
+            )
+        };
+        let lease = if asks { Lease::Wanted } else { self.leases.lease(partition, deadline) };
         self.queues.schedule(slot);
         Batch {
             tag,
@@ -123,6 +129,7 @@ impl<T> Pool<T> {
             follows_holes,
             wants_refused_keys,
             wants_moves: true,
+            lease,
             slot: None,
             records,
         }

@@ -431,6 +431,7 @@ impl<T> SlotWriter<T> {
                 | AckStatus::NotInTransaction
                 | AckStatus::Misnumbered { .. }
                 | AckStatus::Lapsed(_)
+                | AckStatus::Unleased { .. }
                 | AckStatus::MayBeStored,
                 _,
             ) => queue.pause(now, is_probe, self.endpoints.random()),
@@ -572,6 +573,7 @@ fn probe<T>(id: QueueId, queue: &Queue<T>, routing: &Routing) -> Batch<'static> 
         follows_holes: false,
         wants_refused_keys: false,
         wants_moves: false,
+        lease: tidelog_protocol::wire::Lease::Endless,
         slot: Some(SlotAppend::default().into()),
         records: &[],
     }

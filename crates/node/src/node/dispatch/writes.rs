@@ -237,7 +237,10 @@ impl Node {
     }
 
     pub(super) fn learn_from_acks(&mut self, from: NodeId, acks: &WriteAcks) {
-        let Some(status @ (AckStatus::Unavailable | AckStatus::OutOfOrder { .. })) = acks.kind() else {
+        let Some(
+            status @ (AckStatus::Unavailable | AckStatus::OutOfOrder { .. } | AckStatus::Unleased { .. }),
+        ) = acks.kind()
+        else {
             return;
         };
         let (cx, log) = (&mut self.cx, LogId::Partition(acks.partition));

@@ -10,6 +10,7 @@
 //! sender: 0 if it is the last one's, or 1 and the `Sender`
 //! batch:  its source's number, from 1 | the source, if that is new | its producer XOR the source's first
 //!         | tag | first_seq | flags | if flagged: unsettled, the slot's header | its count of records, or else of bytes
+//!         a `Lease` that is not endless goes before `unsettled`, after a 0
 //! source: connection | producer: 16 bytes | 0 if stream and epoch are the last source's, or 1 and those
 //! ```
 //!

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use tidelog_protocol::codec::{self, Malformed, put_varint, take_scattered_varint, take_varint};
 use tidelog_protocol::compression::padded;
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::wire::{Batch, Tag, Writes};
+use tidelog_protocol::wire::{Batch, Lease, Tag, Writes};
 use tidelog_protocol::{HashFunction, KeyHash, ProducerId, Record, frame};
 
 use super::bundler::FULL_BYTES;
@@ -144,6 +144,11 @@ impl Columns<'_> {
             follows_holes: flags & FOLLOWS_HOLES != 0,
             wants_refused_keys: flags & WANTS_REFUSED_KEYS != 0,
             wants_moves: flags & WANTS_MOVES != 0,
+            lease: if flags & HAS_UNSETTLED != 0 && heads.first() == Some(&0) {
+                codec::take::<(u8, Lease)>(heads)?.1
+            } else {
+                Lease::Endless
+            },
             unsettled: if flags & HAS_UNSETTLED != 0 { narrow(take_varint(heads)?)? } else { 0 },
             slot: if flags & HAS_SLOT != 0 { Some(codec::take(heads)?) } else { None },
             records: &[],

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidelog_protocol::codec::{self, put_varint};
 use tidelog_protocol::compression::{Sampling, padded};
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::wire::{Batch, Writes};
+use tidelog_protocol::wire::{Batch, Lease, Writes};
 use tidelog_protocol::{FastMap, HashFunction, KeyHash, ProducerId, Records, StreamId};
 
 use super::bundler::FULL_BYTES;
@@ -16,9 +16,14 @@ use super::{
 };
 
 /// The encoded bundle of these writes. It is compressed only if there is a `sampling`, which has said to try.
-pub(super) fn write(writes: &[(Sender, Writes)], sampling: Option<&mut Sampling>) -> Bytes {
+pub(super) fn write(
+    writes: &[(Sender, Writes)],
+    sampling: Option<&mut Sampling>,
+    carries_leases: bool,
+) -> Bytes {
     thread_local!(static COLUMNS: RefCell<Columns> = RefCell::default());
     COLUMNS.with_borrow_mut(|columns| {
+        columns.carries_leases = carries_leases;
         writes.iter().for_each(|(sender, writes)| columns.put_writes(*sender, writes));
         columns.finish(writes.iter().map(|(_, writes)| writes.encoded.len()).sum(), sampling)
     })
@@ -27,6 +32,7 @@ pub(super) fn write(writes: &[(Sender, Writes)], sampling: Option<&mut Sampling>
 /// A bundle in the making. Each thread makes all of its bundles in the same memory, which stays in its cache.
 #[derive(Default)]
 struct Columns {
+    carries_leases: bool,
     heads: Vec<u8>,
     bodies: Vec<u8>,
     packed: Vec<u8>,
@@ -79,24 +85,29 @@ impl Columns {
             follows_holes,
             wants_refused_keys,
             wants_moves,
+            lease,
             ref slot,
             records,
         } = batch;
         self.put_source(Source { conn, producer, stream, epoch });
         let count = put_records(records, &mut self.bodies);
+        let has_lease = lease != Lease::Endless && self.carries_leases;
         let flag = |bit, is_set| if is_set { bit } else { 0 };
         let flags = flag(FRESH, fresh)
             | flag(FOLLOWS_HOLES, follows_holes)
             | flag(WANTS_REFUSED_KEYS, wants_refused_keys)
             | flag(WANTS_MOVES, wants_moves)
-            | flag(HAS_UNSETTLED, unsettled > 0)
+            | flag(HAS_UNSETTLED, unsettled > 0 || has_lease)
             | flag(HAS_SLOT, slot.is_some())
             | flag(LACKS_HASHES, count.is_some())
             | flag(HAS_ONE_RECORD, count == Some(1));
         let heads = &mut self.heads;
         [tag.0.into(), tag.1.into(), first_seq].into_iter().for_each(|number| put_varint(number, heads));
         heads.push(flags);
-        if unsettled > 0 {
+        if has_lease {
+            codec::encode_into(&(0u8, lease), heads);
+        }
+        if flags & HAS_UNSETTLED != 0 {
             put_varint(unsettled.into(), heads);
         }
         if let Some(header) = slot {

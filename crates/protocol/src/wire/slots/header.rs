@@ -102,6 +102,7 @@ mod tests {
             follows_holes: false,
             wants_refused_keys: false,
             wants_moves: false,
+            lease: crate::wire::Lease::Endless,
             slot,
             records: b"records",
         });

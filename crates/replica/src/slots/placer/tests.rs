@@ -46,6 +46,7 @@ pub(crate) fn batch(records: &[u8]) -> Batch<'_> {
         follows_holes: false,
         wants_refused_keys: false,
         wants_moves: false,
+        lease: tidelog_protocol::wire::Lease::Endless,
         slot: Some(SlotAppend::default().into()),
         records,
     }

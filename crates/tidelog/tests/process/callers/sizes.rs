@@ -103,6 +103,7 @@ const EMPTY_BATCH: Batch<'static> = Batch {
     follows_holes: false,
     wants_refused_keys: false,
     wants_moves: false,
+    lease: tidelog_protocol::wire::Lease::Endless,
     slot: None,
     records: &[],
 };

@@ -131,6 +131,7 @@ impl<'a> Inventor<'a> {
                 follows_holes: false,
                 wants_refused_keys: false,
                 wants_moves: false,
+                lease: tidelog_protocol::wire::Lease::Endless,
                 slot: None,
                 records,
             }

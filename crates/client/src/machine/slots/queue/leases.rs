@@ -14,17 +14,16 @@ use tidelog_protocol::wire::LeaderTime;
 use tidelog_protocol::{Instant, Random, marks};
 
 use super::{AppendError, Outcomes, Pending, Queue};
+use crate::machine::leader_clock::LeaderClock;
 
 /// How long a lease lasts, beside the time that batches have lately taken.
 const SHORTEST_LEASE: Duration = REQUEST_TIMEOUT;
-/// The leader's clock is taken to lose one part in so many, so that drift shortens leases and never lengthens them.
-const DRIFT: u32 = 2000;
 
 /// What a queue knows of its leader's clock.
 #[derive(Debug, Default)]
 pub(super) struct Leases {
-    /// The time in the last refusal, and when that came.
-    heard: Option<(LeaderTime, Instant)>,
+    /// By the last refusal.
+    heard: Option<LeaderClock>,
     /// Added to each lease, so that batches which are only slow do not lapse again and again.
     slack: Duration,
 }
@@ -32,12 +31,8 @@ pub(super) struct Leases {
 impl Leases {
     /// Until a leader has told its time, every lease has lapsed already.
     pub fn beginning_at(&self, now: Instant) -> LeaderTime {
-        let Some((time, heard_at)) = self.heard else { return LeaderTime::default() };
-        let passed = now - heard_at;
-        LeaderTime {
-            micros: (Instant(time.micros) + (passed - passed / DRIFT) + SHORTEST_LEASE + self.slack).0,
-            ..time
-        }
+        let Some(time) = self.heard.map(|it| it.at(now)) else { return LeaderTime::default() };
+        LeaderTime { micros: (Instant(time.micros) + SHORTEST_LEASE + self.slack).0, ..time }
     }
 
     /// A lease at most doubles at each step, since a freeze looks like one very slow answer.
@@ -91,7 +86,7 @@ impl<T> Queue<T> {
         outcomes: &mut Outcomes<T>,
         random: &mut Random,
     ) {
-        self.leases.heard = Some((time, now));
+        self.leases.heard = Some(LeaderClock { time, heard_at: now });
         let Some(batch) = self.get(serial).filter(|it| it.lease.is_some()) else { return };
         if self.follows_another(batch) {
             return self.pause_and_probe(now);
@@ -168,7 +163,7 @@ mod tests {
         /// It knows the clock of the leader of term 2.
         fn new() -> Self {
             let mut queue = Queue::new(StreamId(1), Place::new("readings", 0), KeyHash(0), 7);
-            queue.leases.heard = Some((leader_at(2, 0), at(0)));
+            queue.leases.heard = Some(LeaderClock { time: leader_at(2, 0), heard_at: at(0) });
             let outcomes = Outcomes { answers: VecDeque::new(), held_bytes: 0, holes: Holes::default() };
             Self { queue, outcomes, leaver: Arc::default() }
         }
