@@ -34,3 +34,8 @@ In the two that we traced, the disks of both survivors did nothing for 2 s but c
 |---|---|---|---|
 | two chunks in a job, not sixteen, with 32 gateways | none | 4.4 s, for 4.7 | Too little gain to risk the rate at which quick disks are written |
 | a leader looks through 4,096 batches, not 1,024, with 256 gateways | none | 4.1 s, for 5.2 | It is four times the work in each turn of an overloaded leader, which the simulator does not charge for. It wants a run on real nodes |
+
+## The fix
+
+The wait now ends at a leader's answer, for a queue that has no more than 16 KiB to send. The expected failure is now `a_light_producer_waits_for_no_record_in_doubt_once_a_leader_has_answered`.
+The floods of slow syncs passed 50 seeds with three nodes and 30 with five. But so they did without it, after the other changes of this release. So only that test shows the gain.

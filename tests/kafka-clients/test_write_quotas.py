@@ -111,10 +111,9 @@ KAFKAJS = """
     const ssl = { ca: [require("fs").readFileSync(ca)] }, sasl = { mechanism: "plain", username, password };
     const timeouts = { connectionTimeout: 30000, authenticationTimeout: 30000 };
     const kafka = new (require("kafkajs").Kafka)({ brokers: [broker], logLevel: 0, ssl, sasl, ...timeouts });
-    const producer = kafka.producer({ retry: { retries: 1 } });
+    const producer = kafka.producer({ retry: { retries: 0 } });
     const send = (value, timeout) => producer.send({ topic, timeout, messages: [{ key: "van", value }] });
     producer.connect().then(async () => {
-      await send("x".repeat(500000), 30000);
       await send("reading", 1000).catch((it) => console.log((it.cause ?? it).type));
       process.exit();
     });"""
@@ -125,12 +124,14 @@ def test_kafkajs_is_refused_what_its_quota_would_hold_beyond_its_timeout(secured
     site, topic = secured_site, secured_site.create("outwaited", 1)
     tenant = site.nodes.issue("outwaited", "--produce", topic, "--write-quota", "1kB")
     clients = [Connection(site.nodes, node, tenant) for node in range(3)]
+    for client in clients:
+        overdraw(client, topic)
     access = (*tenant, site.settings(credential=tenant)["ssl.ca.location"])
     kafkajs = site.start("kafkajs", "node", "-e", KAFKAJS, site.nodes.nodes[0]["kafka"], topic, *access)
     told = kafkajs.finish().lines()
     site.nodes.tidelog("credential", "quota", tenant[0], "--write-quota", "off")
     assert [it.produce(topic, batch("last"))[0] for it in clients] == [0] * 3
-    assert (values(site, topic)[1:], told) == (["last"] * 3, ["NOT_ENOUGH_REPLICAS"])
+    assert (values(site, topic).count("reading"), told) == (0, ["NOT_ENOUGH_REPLICAS"])
 
 
 @pytest.mark.xfail(

@@ -252,6 +252,6 @@ pub struct PartitionReport {
     pub must_roll: bool,
     /// How full its key table is. At 1 it refuses new keys.
     pub key_table_fullness: f32,
-    /// It has refused new keys in this interval, so its load is more than it has saved.
+    /// It has refused new keys in this interval, or has lately told producers to slow down. So its load may be more than it has saved.
     pub has_refused_keys: bool,
 }

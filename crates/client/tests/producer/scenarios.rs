@@ -286,8 +286,23 @@ fn having_been_busy_excuses_no_entry_node_that_finds_no_leader() {
 }
 
 #[test]
-#[should_panic(expected = "it can only meet the gap")]
-fn known_issue_a_record_is_sent_behind_a_batch_that_met_a_full_queue() {
+fn a_queue_whose_acks_are_late_does_not_send_its_backlog_past_the_window() {
+    let (mut world, producer) = start(1);
+    world.unreachable.insert(PartitionId(1));
+    world.submit(producer, Write::new("van", "x"));
+    world.run_ms(12_000);
+    let value = [0; 10_000];
+    let tokens = Vec::from_iter((0..1000).map(|_| world.submit(producer, Write::new("van", &value))));
+    world.run_ms(1000);
+    let highest = world.batches().map(|(_, it)| it.first_seq).max();
+    assert!(highest < Some(10), "it has sent {highest:?} records");
+    world.unreachable.clear();
+    world.run_ms(5000);
+    assert!(tokens.into_iter().all(|it| is_saved(&world, it)));
+}
+
+#[test]
+fn no_record_is_sent_behind_a_batch_that_met_a_full_queue() {
     let (mut world, producer) = start(1);
     world.conditions.loss = 1.0;
     world.submit(producer, Write::new("van", "x"));

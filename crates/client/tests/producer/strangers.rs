@@ -164,8 +164,7 @@ fn what_is_taken_in_during_an_outage_is_not_put_in_doubt_by_a_restore() {
 
 /// On slow disks, a commit more can take it past five seconds.
 #[test]
-#[should_panic(expected = "it still waits")]
-fn known_issue_it_waits_for_the_records_in_doubt_though_a_leader_has_answered() {
+fn a_light_producer_waits_for_no_record_in_doubt_once_a_leader_has_answered() {
     for answer in [AckStatus::Pending, AckStatus::OutOfOrder { expected_seq: 0 }] {
         let mut world = World::new(1, 1, PoolOptions::default());
         let producer = world.pool.open(STREAM);

@@ -110,7 +110,8 @@ impl Node {
     /// How it is, and how it has been in the `interval` since its last report.
     pub(super) fn report(&mut self, interval: Duration) -> Report {
         self.cx.wall_clock.on_report(self.cx.now, self.map.map().nodes().len());
-        let (led, commit_waits) = self.partitions.take_report(interval, self.cx.wall_clock.read(self.cx.now));
+        let now = tidelog_protocol::Now { wall: self.cx.wall_clock.read(self.cx.now), ..self.cx.now };
+        let (led, commit_waits) = self.partitions.take_report(interval, now);
         let (busy_percent, was_behind) = (
             self.load.take_busy_percent(interval),
             self.admission.take_was_behind() || self.cx.pace.is_behind(self.cx.now.instant),

@@ -257,7 +257,7 @@ impl Partitions {
     pub fn take_report(
         &mut self,
         interval: Duration,
-        wall: tidelog_protocol::Timestamp,
+        now: tidelog_protocol::Now,
     ) -> (Vec<PartitionReport>, Vec<(Duration, u64)>) {
         let open =
             self.replicas.active_mut().filter(|it| matches!(it.phase(), Phase::Open | Phase::Frozen(..)));
@@ -274,14 +274,14 @@ impl Partitions {
                 sample: load.sample,
                 producers: replica.producers(),
                 key_table_fullness: replica.key_table_fullness(),
-                has_refused_keys: load.has_refused_keys,
+                has_refused_keys: load.has_refused_keys || replica.slows_producers(now.instant),
                 must_roll: replica.must_roll(),
                 is_beyond_repair: self
                     .files
                     .archive
                     .dead_end(replica.spec().id)
                     .is_some_and(|it| it.unheard.is_empty()),
-                crowds_a_node: self.tables.wants_a_roll(replica) || replica.dates_far_ahead(wall),
+                crowds_a_node: self.tables.wants_a_roll(replica) || replica.dates_far_ahead(now.wall),
             })
         });
         (led.collect(), self.commit_waits.take_for_report())

@@ -144,12 +144,17 @@ impl Replicas {
         request: PartitionRequest,
         most_bytes: usize,
     ) -> Vec<PartitionRequest> {
-        let Some(replica) = self.touch(request.partition()).filter(|_| most_bytes > 0) else {
+        let Some(replica) = self.touch(request.partition()) else { return vec![request] };
+        if most_bytes == 0 {
+            replica.on_pushed_back(now);
             return vec![request];
-        };
+        }
         let before = replica.waiting_bytes();
         replica.submit(now, request);
         let refused = Vec::from_iter(std::iter::from_fn(|| replica.shed(most_bytes)));
+        if !refused.is_empty() {
+            replica.on_pushed_back(now);
+        }
         let after = replica.waiting_bytes();
         self.waiting_bytes = self.waiting_bytes + after - before;
         refused

@@ -38,6 +38,11 @@ pub(super) struct Finished {
 }
 
 impl Appender {
+    /// Since when its oldest entry's batches have waited for their acks.
+    pub fn owes_since(&self) -> Option<Instant> {
+        self.in_flight.front().map(|it| it.since)
+    }
+
     /// Has `make` draft an entry of these requests, which have waited `since` then, and begins to pack its block.
     /// Follow this with [`propose`](Self::propose).
     pub fn finish(

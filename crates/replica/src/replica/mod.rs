@@ -65,6 +65,8 @@ pub struct Replica {
     propose_at: Instant,
     /// They would have gone already, if the node's disk had room.
     is_held_back: bool,
+    /// It has told producers to slow down, so until then they may have more than they send.
+    slows_producers_until: Instant,
     /// The ending that the map has published, once this log is known to reach it.
     published: Option<Ending>,
     /// It was open and in no reshard when it was last advanced, and has applied only records since.
@@ -95,6 +97,7 @@ impl Replica {
             hold_time: REQUEST_TIMEOUT,
             propose_at: Instant::NEVER,
             is_held_back: false,
+            slows_producers_until: Instant(0),
             published: None,
             is_settled: false,
             room_for_receipts: usize::MAX,

@@ -243,6 +243,9 @@ impl Replica {
             }
             draft
         });
+        if credits.iter().any(|it| it.is_cut()) {
+            self.on_pushed_back(around.now.instant);
+        }
         bytes
     }
 }

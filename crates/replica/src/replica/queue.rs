@@ -6,6 +6,7 @@
 
 use tidelog_flow::FairQueue;
 use tidelog_protocol::net::ConnId;
+use tidelog_protocol::timing::{RECENT, REQUEST_TIMEOUT};
 use tidelog_protocol::{Instant, NodeId, marks};
 
 use super::Replica;
@@ -78,6 +79,24 @@ impl Replica {
         let (_, request) = self.backlog.requests.shed()?;
         self.waiting_bytes -= request.bytes();
         Some(request)
+    }
+
+    /// It has refused records for want of room, or has cut their credit.
+    pub fn on_pushed_back(&mut self, now: Instant) {
+        self.slows_producers_until = now + RECENT;
+    }
+
+    /// Whether it has lately done that, or been late with its acks, so that its load may be waiting in its producers.
+    pub fn slows_producers(&mut self, now: Instant) -> bool {
+        if self
+            .lead
+            .as_ref()
+            .and_then(|it| it.appender.owes_since())
+            .is_some_and(|since| now - since >= REQUEST_TIMEOUT)
+        {
+            self.on_pushed_back(now);
+        }
+        now < self.slows_producers_until
     }
 
     /// Has the callers of all that waits take turns, until none of it is left.

@@ -576,10 +576,9 @@ fn known_issue_a_light_producers_large_records_wait_out_a_fleets_flood() {
     });
 }
 
-/// Each has a backlog of 800 kB, and the cluster saves megabytes a second. This ends at the first seed that shows it.
+/// Each has a backlog of 800 kB, and the cluster saves megabytes a second.
 #[test]
-#[should_panic(expected = "a producer has nothing saved")]
-fn known_issue_some_of_a_crowd_of_producers_get_no_turn_on_slow_syncs() {
+fn each_of_a_crowd_of_producers_gets_a_turn_on_slow_syncs() {
     at_full_size(3, 6).with_nodes(|node| node.memory_bytes = 128 << 20).on_seeds(10).play(|s| {
         let producers: Vec<_> =
             (0..96).flat_map(|_| s.add_gateway(&[STREAM], Default::default(), None)).collect();

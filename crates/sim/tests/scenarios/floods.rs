@@ -142,12 +142,17 @@ fn a_node_that_lags_as_a_follower_still_takes_writes_for_what_it_leads() {
 
 #[test]
 fn partitions_are_not_merged_because_the_disks_take_less_than_is_offered() {
+    [0, 3, 11].into_iter().for_each(offer_more_than_the_disks_take);
+}
+
+fn offer_more_than_the_disks_take(seed: u64) {
     let autoscale =
         Autoscale { min: 1, max: 4, records_per_s: Some(50.0), bytes_per_s: None, merge_delay: secs(4) };
     Scenario::of(3, 4)
         .with_nodes(|node| (node.memory_bytes, node.storage.large_entry_bytes) = (256 << 10, 1 << 20))
         .with_stream(|stream| stream.autoscale = Some(autoscale))
         .on_seeds(1)
+        .skipping(seed)
         .play(|s| {
             let mut vans = (0..).map(|van| Reading { padding_bytes: 1000, ..Van(van).into() });
             for second in 0..25 {

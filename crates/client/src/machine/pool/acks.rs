@@ -141,7 +141,8 @@ impl<T> Pool<T> {
             }
             AckStatus::Busy => {
                 self.stats.busy += 1;
-                if queue.flowing_bytes() > 0 {
+                // A partition that refuses for ever must not keep the window shut for the others.
+                if queue.flowing_bytes() > 0 && !queue.has_failed_often() {
                     self.flow.on_refused(queue.flowing_bytes(), in_flight);
                 }
                 queue.on_refused(now, true, self.endpoints.random());

@@ -34,7 +34,7 @@ pub(super) type Slot = u32;
 
 /// One late ack is more likely a long queue, which sending yet more would not shorten.
 const FAILURES_OF_TROUBLE: u8 = 2;
-/// Rather than risk sending more than this twice for want of a lease, a queue first asks for its leader's time.
+/// A queue sends about this much where that may well be in vain: while it is in trouble, or may lack a lease.
 const MOST_RISKED_BYTES: usize = 16 << 10;
 
 /// One producer's records for one partition.
@@ -52,9 +52,13 @@ pub(super) struct Queue<T> {
     numbered: usize,
     /// No number from here on has been sent twice.
     resent_below: u64,
-    /// No new record is numbered until all below this are decided: fillers are outside the buffer's limit, and the answer to
-    /// a probe may be that nothing is known.
+    /// No new record is numbered until all below this are decided, since fillers are outside the buffer's limit.
     held_below: u64,
+    /// The same, but only until the leader says what it has. Behind a refused batch, a record would only meet the gap. And the
+    /// answer on a new connection may be that nothing is known.
+    asking_below: u64,
+    /// The leader has asked for what is in flight, since the last trouble.
+    is_asked_for: bool,
     /// The entry node owes an ack for the numbers from here on.
     owed_from: u64,
     /// The latest [deadline](Numbering::deadline) of the batches whose records are in doubt.
@@ -128,6 +132,8 @@ impl<T> Queue<T> {
             numbered: 0,
             resent_below: 0,
             held_below: 0,
+            asking_below: 0,
+            is_asked_for: false,
             owed_from: 0,
             last_deadline: Instant(0),
             withdrawn: None,
@@ -241,11 +247,15 @@ impl<T> Queue<T> {
 
     /// What it has in flight, unless it is in trouble. Then it must not take up the other queues' room.
     pub fn flowing_bytes(&self) -> usize {
-        if self.state != State::Paused && self.backoff.failures() < FAILURES_OF_TROUBLE {
+        if self.state != State::Paused && (self.is_asked_for || !self.has_failed_often()) {
             self.in_flight_bytes
         } else {
             0
         }
+    }
+
+    pub fn has_failed_often(&self) -> bool {
+        self.backoff.failures() >= FAILURES_OF_TROUBLE
     }
 
     /// With nothing in flight there is nothing to ask about, and its next batch takes its turn like any other.
@@ -253,9 +263,18 @@ impl<T> Queue<T> {
         self.state == State::OwesProbe && self.cursor > 0
     }
 
-    /// How many of its records may be in flight.
+    /// How many of its records may be in flight. What the window does not count must be bounded here.
     fn sendable(&self) -> usize {
-        if self.next_seq < self.held_below { self.numbered } else { self.records.len() }
+        // After a refusal it tries with little, which a fair queue takes ahead of those that are being served.
+        let is_outside_the_window = self.has_failed_often() && !self.is_asked_for;
+        if (self.was_busy || is_outside_the_window) && self.in_flight_bytes >= MOST_RISKED_BYTES {
+            return self.cursor;
+        }
+        if self.next_seq < self.held_below.max(self.asking_below) {
+            self.numbered
+        } else {
+            self.records.len()
+        }
     }
 
     pub fn wants_to_send(&self) -> bool {
@@ -466,6 +485,16 @@ impl<T> Queue<T> {
     /// The way to the leader works, so the wait is no fault of the entry node's.
     pub fn on_pending(&mut self, now: Instant) {
         self.progress_at = now;
+        if !self.was_busy {
+            self.let_a_little_follow();
+        }
+    }
+
+    /// A leader has answered on a new connection. Backlogs wait on, or they would all come at once to disks that are behind.
+    fn let_a_little_follow(&mut self) {
+        if self.has_at_most(MOST_RISKED_BYTES) {
+            self.asking_below = 0;
+        }
     }
 
     /// The leader lacks `expected_seq`, so it and all after it must be sent again.
@@ -476,7 +505,8 @@ impl<T> Queue<T> {
         if self.rewound_to.replace(expected_seq) != Some(expected_seq) {
             let lost = self.records.iter().take(self.cursor).skip(at as usize);
             self.in_flight_bytes -= lost.map(|record| record.weight).sum::<usize>();
-            self.cursor = at as usize;
+            (self.cursor, self.is_asked_for) = (at as usize, true);
+            if self.was_busy { self.asking_below = 0 } else { self.let_a_little_follow() }
         }
     }
 
@@ -513,6 +543,9 @@ impl<T> Queue<T> {
     /// Pauses, since its attempt met a full queue, or else found no leader.
     pub fn on_refused(&mut self, now: Instant, was_busy: bool, random: &mut Random) {
         (self.was_busy, self.is_leaderless) = (self.was_busy || was_busy, !was_busy);
+        if was_busy {
+            self.asking_below = self.end_seq();
+        }
         self.pause(now, random);
     }
 
@@ -532,14 +565,14 @@ impl<T> Queue<T> {
             self.backoff.relent();
         }
         // The new way may lead to a restored cluster, which can tell nothing of whatever has a number.
-        self.held_below = self.end_seq();
+        self.asking_below = self.end_seq();
         self.probe();
     }
 
     /// Asks what has become of the records in flight, without sending them again.
     pub fn probe(&mut self) {
         (self.state, self.due, self.rewound_to) = (State::OwesProbe, Instant::NEVER, None);
-        self.owed_from = self.end_seq();
+        (self.owed_from, self.is_asked_for) = (self.end_seq(), false);
     }
 
     /// Nobody can say any more what became of the records in doubt, except the key table.

@@ -72,7 +72,7 @@ impl<'a> Choice<'a> {
 
     pub fn wishes(mut self, trend: &mut Trend) -> Vec<Wish> {
         let load = self.worth * self.parts.iter().map(|part| part.load).sum::<f64>();
-        // While some partition is silent or refuses keys, its load may be waiting rather than gone.
+        // While some partition is silent, refuses keys or slows its producers, its load may be waiting rather than gone.
         let is_heard = |part: &Part| {
             self.survey.loads.get(part.partition.id).is_some_and(|load| {
                 self.survey.now - load.heard_at < self.survey.liveness.patience(self.survey.map)
