@@ -29,6 +29,8 @@ pub(super) struct Owed {
     acked_at: Instant,
     /// Acks have lately told of long queues.
     queues_until: Instant,
+    /// When each partition's last did.
+    queued: FastMap<PartitionId, Instant>,
     /// Nothing is overdue before this.
     due: Instant,
 }
@@ -52,8 +54,8 @@ struct Unanswered {
 
 impl Default for Owed {
     fn default() -> Self {
-        let (accounts, count, round_trip, acked_at, queues_until) = Default::default();
-        Self { accounts, count, round_trip, acked_at, queues_until, due: Instant::NEVER }
+        let (accounts, count, round_trip, acked_at, queues_until, queued) = Default::default();
+        Self { accounts, count, round_trip, acked_at, queues_until, queued, due: Instant::NEVER }
     }
 }
 
@@ -73,6 +75,7 @@ impl Owed {
     pub fn on_acks(&mut self, now: Instant, acks: &WriteAcks) {
         if acks.credit.is_cut() {
             self.queues_until = now + REQUEST_TIMEOUT;
+            self.queued.insert(acks.partition, now);
         }
         let Some(account) = self.accounts.get_mut(&acks.partition).filter(|it| !it.is_empty()) else {
             return;
@@ -115,13 +118,21 @@ impl Owed {
         if now < self.due {
             return Vec::new();
         }
-        let timeout = self.timeout(now);
-        let overdue = self.give_up(now, &AckStatus::Overdue, |_, it| {
-            it.waits_since().is_some_and(|since| now - since >= timeout)
-        });
-        let oldest = self.accounts.values().filter_map(Account::waits_since).min();
-        self.due =
-            oldest.map_or(Instant::NEVER, |since| (since + timeout).clamp(now + POLL, now + DOWN_AFTER));
+        let (usual, has_queues) = (self.timeout(now), now < self.queues_until);
+        self.queued.retain(|_, at| now - *at < RECENT * 2);
+        let queued = std::mem::take(&mut self.queued);
+        // A fair queue lets others pass a heavy caller, whose probes would only wait behind its batches.
+        let overdue_at = |partition, account: &Account| {
+            Some(
+                account.waits_since()?
+                    + if has_queues && queued.contains_key(&partition) { RECENT } else { usual },
+            )
+        };
+        let overdue =
+            self.give_up(now, &AckStatus::Overdue, |id, it| overdue_at(id, it).is_some_and(|at| now >= at));
+        let next = self.accounts.iter().filter_map(|(id, it)| overdue_at(*id, it)).min();
+        self.due = next.map_or(Instant::NEVER, |at| at.clamp(now + POLL, now + DOWN_AFTER));
+        self.queued = queued;
         overdue
     }
 
@@ -151,10 +162,6 @@ impl Owed {
     /// While acks keep coming, a late one is likely in a long queue. But a new leader must not wait for its producers.
     fn timeout(&self, now: Instant) -> Duration {
         let usual = if now - self.acked_at < REQUEST_TIMEOUT { self.round_trip } else { Duration::ZERO };
-        // A fair queue lets others pass a heavy caller, whose probes would only wait behind its batches.
-        if now < self.queues_until {
-            return RECENT;
-        }
         (usual * 3).clamp(SUSPECT_AFTER, DOWN_AFTER)
     }
 
@@ -195,7 +202,7 @@ impl Account {
 
 #[cfg(test)]
 mod tests {
-    use tidelog_protocol::wire::Batch;
+    use tidelog_protocol::wire::{Batch, Credit};
 
     use super::*;
     use crate::testing::{at, batch};
@@ -260,6 +267,17 @@ mod tests {
         owed.on_acks(at(400), &saved(1, 1));
         owed.on_sent(at(400), &writes(1, 1));
         assert_eq!(told_at(&mut owed, 650), [1]);
+    }
+
+    #[test]
+    fn one_partitions_queue_does_not_excuse_anothers_silence() {
+        let (mut owed, mut flooded) = (owing(&[(1, 0)]), writes(2, 1));
+        flooded.partition.0 += 1;
+        owed.on_sent(at(0), &flooded);
+        let mut cut = saved(2, 1);
+        (cut.partition, cut.credit) = (flooded.partition, Credit::after(RECENT, POLL));
+        owed.on_acks(at(5), &cut);
+        assert_eq!([250, 1000].map(|ms| told_at(&mut owed, ms)), [vec![1], vec![]]);
     }
 
     #[test]
