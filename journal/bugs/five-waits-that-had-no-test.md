@@ -8,7 +8,7 @@ The audit's backlogs too drained steadily, while light writers waited under 3 s.
 
 **A changing group beside a thin holder.** If sound holders need 2 s for a page, a member gives two holders a second each, and needs 2 s more at the third. One that lives 4 s gets nothing, and nor does the next:
 `known_issue_members_that_come_and_go_spend_their_time_changing_slow_holders`. That fits [what the audit saw](readers-stayed-with-a-thin-holder.md), but its record cannot show that this was the cause.
-The cure would be to keep the first subscription while a second is tried, which doubles what starved holders are asked for. It was not tried.
+The cure would be to keep the first subscription while a second is tried, which doubles what starved holders are asked for. It was not tried. [Smaller first pages](short-lived-members-got-no-page.md) have since fixed it.
 
 **A Kafka write among 120 nodes.** We cut off a zone of 40 simulated nodes that took 0, 2 and 10 µs over each byte. No write of clients that keep their node waited over 1.8 s, and every node of the zone sent its clients away.
 The simulator has no librdkafka, whose own pauses may be the rest. `tests/known-issues/kafka/a_cut_among_120_nodes_holds_librdkafka.py` has 120 real nodes on four cores.

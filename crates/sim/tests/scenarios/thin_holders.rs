@@ -138,11 +138,10 @@ fn a_large_record_crosses_a_readers_own_thin_link_beside_small_ones() {
     }
 }
 
-/// A sound holder needs 2 s for the page, as its share among thousands of readers, so a member that stayed with one would get on.
-/// But it gives two holders a second each, and has been replaced before the third is done.
+/// A sound holder needs 2 s for a full page, as its share among thousands of readers. A member gives two holders a second each,
+/// and would have been replaced before the third was done.
 #[test]
-#[should_panic(expected = "gets nothing for 15 s")]
-fn known_issue_members_that_come_and_go_spend_their_time_changing_slow_holders() {
+fn members_that_come_and_go_get_on_though_every_holder_is_slow() {
     with_full_pages(1).play(|s| {
         save_kilobytes(s, 100);
         s.rolled(P1);

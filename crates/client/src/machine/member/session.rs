@@ -69,6 +69,7 @@ impl Session {
     ) -> Self {
         Self {
             walk: Walk::new(&bounds.stream, options.eager, options.buffer_bytes)
+                .starting_slowly()
                 .only_committed(&bounds.stream)
                 .checking_ends()
                 .noting_gaps(),

@@ -36,6 +36,8 @@ const MAX_AHEAD_FEEDS: usize = 8;
 const BUFFER_BYTES_PER_AHEAD_FEED: usize = 4 << 10;
 const MIN_WINDOW_BYTES: usize = 256;
 const MAX_WINDOW_BYTES: usize = 1 << 20;
+/// What a walk that [starts slowly](Walk::starting_slowly) first asks for, in all.
+const FIRST_RAMP_BYTES: usize = 16 << 10;
 const AT_ONCE: Instant = Instant(0);
 
 #[derive(Debug)]
@@ -60,6 +62,8 @@ pub(crate) struct Walk {
     committed: Option<Box<Committed>>,
     buffer_bytes: usize,
     buffered_bytes: usize,
+    /// Its feeds' windows add up to no more. It grows by all that arrives.
+    ramp_bytes: usize,
     max_ahead_feeds: usize,
     checks_ends: bool,
     is_listed: bool,
@@ -90,6 +94,7 @@ impl Walk {
             committed: None,
             buffer_bytes,
             buffered_bytes: 0,
+            ramp_bytes: usize::MAX,
             max_ahead_feeds: (buffer_bytes / BUFFER_BYTES_PER_AHEAD_FEED).clamp(1, MAX_AHEAD_FEEDS),
             checks_ends: false,
             is_listed: false,
@@ -104,6 +109,11 @@ impl Walk {
     /// and numbers its subscriptions above `id`.
     pub fn for_probes(self, id: u64) -> Self {
         Self { subscriptions: Subscriptions::above(id), max_ahead_feeds: 0, ..self }
+    }
+
+    /// For a walk that may not last. Its first pages are small, since on a thin link it could end before a full one had come.
+    pub fn starting_slowly(self) -> Self {
+        Self { ramp_bytes: FIRST_RAMP_BYTES, ..self }
     }
 
     /// For a walk that hands out no marker, and no record of a transaction that is open or aborted.
@@ -481,6 +491,7 @@ impl Walk {
             return Ok(());
         };
         let buffered_before = feed.buffered_bytes();
+        self.ramp_bytes = self.ramp_bytes.saturating_add(credit_of(&push));
         match push {
             _ if feed.homing.on_push(id, &push, &mut self.subscriptions) => {}
             // Each subscription may overdraw by a record, and there may be thousands of both.
@@ -665,7 +676,9 @@ impl Walk {
         let room =
             if self.queue.is_empty() { self.buffer_bytes.saturating_sub(self.buffered_bytes) } else { 0 };
         let least = if is_ready { room.max(self.buffer_bytes / 4) / self.ready_feeds.max(1) } else { 0 };
-        even.max(least).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
+        even.max(least)
+            .min(self.ramp_bytes / self.feeds.len().max(1))
+            .clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
     }
 
     /// A buffer that holds nothing deliverable is never full, since nothing would ever empty it.
