@@ -27,7 +27,10 @@ If the tail begins with a change of members the append is empty, so it can end e
 **A seventh.** The candidate's log was not a prefix of the longer one, so nothing was sent. The tail now begins after the last entry that the two can share.
 It is still an append that the leader of its term could have sent, and Raft checks it as one. The scenario is `a_log_of_a_later_term_reaches_a_majority_only_with_a_hung_disk`.
 
-**Left.** A candidate that has begun a yet later term ignores that append: `known_issue_a_log_of_a_later_term_is_not_taken_after_a_failed_election`.
-To overwrite its entry anyway is unsafe, since that term's leader may have counted it, and would tell it to commit the wrong one. By reading, a tail that goes on with a change of members blocks too.
+**An eighth.** A candidate that had begun a yet later term ignored that append. To overwrite its entry is unsafe if that term's leader has counted it. So a replica now remembers the last term in which it has heard anything but votes.
+If that is no later than the tail's, it takes the tail and does not answer, as if it had had the append before those elections. The scenario is `a_log_of_a_later_term_is_taken_after_a_failed_election`.
+
+**Left.** That term is not on disk, so after a restart the replica must assume its latest: `known_issue_a_log_of_a_later_term_is_not_taken_after_a_failed_election_and_a_restart`. To save it would add a sync to every election.
+By reading, a tail that goes on with a change of members blocks too.
 
 A replica that has lost power must still hear three sound members itself. Answers are not passed on.

@@ -87,6 +87,8 @@ pub struct Group {
     leaderless_since: Instant,
     /// Its term, and about when that became durable.
     term_began: (u64, Instant),
+    /// No leader of a later term than this has counted on its log.
+    followed_term: u64,
     /// When to campaign, if there is still no leader.
     campaign_at: Instant,
     early_pre_vote: Option<election::EarlyPreVote>,
@@ -160,6 +162,7 @@ impl Group {
             tenure: None,
             leaderless_since: around.now.instant,
             term_began: Default::default(),
+            followed_term: 0,
             campaign_at: Instant::NEVER,
             early_pre_vote: None,
             stands_aside_until: Instant::default(),
@@ -173,6 +176,7 @@ impl Group {
             dismissed_at: None,
         };
         group.start_with(trust, around.now.instant);
+        group.followed_term = group.raw.raft.term;
         if let Some(mut inquiry) = group.inquiry.take() {
             group.heed_misgivings(&mut inquiry, around.misgivings);
             group.inquiry = Some(inquiry);
@@ -220,6 +224,9 @@ impl Group {
             return self.take_late_tail(from, message);
         }
         self.note_listening(from);
+        if !matches!(message, Raft::AskVote { .. } | Raft::Vote { .. }) {
+            self.followed_term = self.followed_term.max(term);
+        }
         match &mut message {
             Raft::AskVote { pre_vote, last } if !self.may_vote((from, term), *pre_vote, *last, around) => {
                 return;

@@ -405,17 +405,29 @@ fn members_restart_and_ask_for_tails_that_are_held_up() {
 /// `hub` has an entry that `later` lacks, so the later log must replace it. That one cannot win.
 #[test]
 fn a_log_of_a_later_term_reaches_a_majority_only_with_a_hung_disk() {
-    elect_beside_a_later_log(false);
+    elect_beside_a_later_log(Hub::Waits);
 }
 
-/// A leader of the term that `hub` has begun could be counting on its entry.
+#[test]
+fn a_log_of_a_later_term_is_taken_after_a_failed_election() {
+    elect_beside_a_later_log(Hub::Campaigns);
+}
+
+/// For all that `hub` remembers, a leader of the term that it has begun could be counting on its entry.
 #[test]
 #[should_panic(expected = "is not answered within 5 s")]
-fn known_issue_a_log_of_a_later_term_is_not_taken_after_a_failed_election() {
-    elect_beside_a_later_log(true);
+fn known_issue_a_log_of_a_later_term_is_not_taken_after_a_failed_election_and_a_restart() {
+    elect_beside_a_later_log(Hub::CampaignsAndRestarts);
 }
 
-fn elect_beside_a_later_log(hub_campaigns: bool) {
+#[derive(PartialEq)]
+enum Hub {
+    Waits,
+    Campaigns,
+    CampaignsAndRestarts,
+}
+
+fn elect_beside_a_later_log(conduct: Hub) {
     five().play(|s| {
         let [hub, later, hung, b, c] = s.members(P1);
         lengthen(s, hub, &[]);
@@ -427,7 +439,7 @@ fn elect_beside_a_later_log(hub_campaigns: bool) {
         s.stall_disk(hung, secs(60));
         s.wait(secs(2));
         s.reconnect_all();
-        if hub_campaigns {
+        if conduct != Hub::Waits {
             keep_only(s, &[(hub, b), (hub, c)]);
             let lost = s.hold(raft_to(Purpose::Vote, P1).to(hub));
             s.catch(lost);
@@ -436,6 +448,9 @@ fn elect_beside_a_later_log(hub_campaigns: bool) {
             s.lift(lost);
         }
         keep_only(s, &[(hub, b), (hub, later), (later, hung)]);
+        if conduct == Hub::CampaignsAndRestarts {
+            restart(s, &[hub]);
+        }
         rivals.into_iter().chain([first_entry]).for_each(|trap| s.lift(trap));
         s.write_through(hub);
         s.save(Van(2));

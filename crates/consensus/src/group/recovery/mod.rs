@@ -186,6 +186,8 @@ impl Group {
 
     pub(super) fn mind_inquiry(&mut self, around: &mut Surroundings<'_>) {
         let Some(mut inquiry) = self.inquiry.take() else { return };
+        // It may have forgotten whom it has followed.
+        self.followed_term = self.followed_term.max(self.raw.raft.term);
         self.heed_misgivings(&mut inquiry, around.misgivings);
         let Misgivings { awaits_roll_call, is_exposed, is_unregistered, .. } = *around.misgivings;
         // Every member may have gone back with the metadata group, and they would use their offsets again.

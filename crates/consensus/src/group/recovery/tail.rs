@@ -99,16 +99,24 @@ impl Group {
         }
     }
 
-    /// Whether `message` is such an append, from a term that is over, and would only lengthen this log.
+    /// Whether `message` is such an append, from a term that is over, and would replace nothing that a leader may count on.
     pub(in crate::group) fn is_late_tail(&self, from: NodeId, term: u64, message: &Raft) -> bool {
-        matches!(message, Raft::Append { after, commit: 0, .. } if *after == self.last())
+        // Any later term has seen only elections here. So it could as well have had the append before those, and lost the answer.
+        let may_replace = |after: LogPosition| {
+            self.followed_term <= term
+                && self.terms_in_doubt_below <= term
+                && self.last().term < term
+                && after.index >= self.raw.raft.raft_log.committed
+                && self.inquiry.is_none()
+        };
+        matches!(message, Raft::Append { after, commit: 0, .. } if *after == self.last() || may_replace(*after))
             && term < self.raw.raft.term
             && self.leader().is_none()
             && (self.raw.raft.state == StateRole::PreCandidate
                 || self.inquiry.as_ref().is_some_and(|inquiry| inquiry.answer_of(from).is_some()))
     }
 
-    /// It overwrites nothing and is not acknowledged, so it breaks no promise that was made in a later term.
+    /// It overwrites nothing that a later leader knows of, and is not acknowledged, so it breaks no promise that was made in a later term.
     pub(in crate::group) fn take_late_tail(&mut self, from: NodeId, append: Raft) {
         marks::reached("a replica took the last entries of an earlier term");
         let queued = self.raw.raft.msgs.len();
