@@ -7,6 +7,7 @@
 **Cause.** A client leaves its first three such nodes quickly. After that it gives one the usual second, since every node says that it is cut off while the metadata group is down,
 and [quick moves by all clients once overloaded the nodes](clients-moved-faster-than-nodes-could-greet-them.md). It picks the next at random, so it can be unlucky five times.
 
-**Open.** It is a wait under many faults at once, and no fix has been tried. One would be for a node that is cut off to name the voters first.
+**Fix.** A node that has lost most voters refers a call for the controller to one of those, as it already did for partitions and groups. The client tries that node next, and moves no sooner than before.
+To name the voters first to every client was not built, since all the clients of a lost zone would gather on those few.
 
-**Test.** `known_issue_a_client_can_take_over_five_seconds_to_find_a_node_that_is_not_cut_off`, with 30 nodes. The mutant of that scenario plays its usual three seeds.
+**Test.** `a_client_is_referred_to_a_voter_when_nearly_every_node_is_cut_off`, with 30 nodes on 30 seeds.

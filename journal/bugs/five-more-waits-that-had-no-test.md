@@ -12,7 +12,7 @@ Probably whoever is refused backs off, while those that are served go on, but we
 
 **A leader whose link falls to 100 kbit/s.** With 1 kB/s on each of its connections, writes waited over 5 s on six seeds of twelve, and up to 7.1 s. In the two that we traced, some peers found it slow within 2 s, and the last one only after 4.4 and 5.5 s.
 That one's connection carried little, so its queue was slow to grow, and deposing takes a majority. A real link has one queue for all, so the audit's single wait of 5.7 s may have had another cause.
-The test is `known_issue_a_leader_whose_link_falls_to_a_trickle_of_small_records_is_replaced_late`.
+The test is `known_issue_a_leader_whose_link_falls_to_a_trickle_of_small_records_is_replaced_late`. It has [since been fixed](a-trickling-leader-was-replaced-late.md).
 
 **1,000 nodes and a lost zone** is the one that has none. It was seen only in release 0.2, its likely cause is fixed, and [no test has shown it since](five-waits-that-had-no-test.md).
 `a_thousand_busy_nodes_get_over_a_lost_zone` was run again with these changes, and passed.

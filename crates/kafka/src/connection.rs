@@ -17,6 +17,7 @@ use tidelog_protocol::timing::IDLE_TIMEOUT;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite};
 
 use crate::arrival::{Answer, Arrival, Rest};
+use crate::brokers::choking::{self, HangUps, SentAway};
 use crate::brokers::redials;
 use crate::context::Connection;
 use crate::late::Calendar;
@@ -38,7 +39,8 @@ pub(crate) async fn serve(
     session: Arc<Session>,
     input: impl AsyncBufRead + Unpin + Send + 'static,
     output: impl AsyncWrite + Unpin + Send + 'static,
-    Standing { until_stopping, is_cut_off, .. }: Standing,
+    Standing { until_stopping, until_choked, reset_at_close, is_cut_off, .. }: Standing,
+    hang_ups: Arc<HangUps>,
 ) -> Result<()> {
     let connection = Arc::new(connection);
     // Clients send their batches to another node, and perhaps another slot. Once the cut had healed, they would be stored again.
@@ -47,11 +49,16 @@ pub(crate) async fn serve(
             session.writer.give_up_all();
         }
     });
-    let requests = Box::pin(read_and_answer(connection.clone(), session.clone(), input, output));
+    let requests =
+        Box::pin(read_and_answer(connection.clone(), session.clone(), input, output, hang_ups.clone()));
     let chores = async {
         tokio::select! {
             biased;
             () = connection.plain.stay.until_over(until_stopping) => Ok(()),
+            () = hang_ups.until_due(&connection, &until_choked) => {
+                reset_at_close();
+                Ok(())
+            }
             () = connection.announcer.until_stuck(&session.offsets_due) => Ok(()),
             never = connection.fetch.readers.close_unused() => match never {},
             never = connection.fetch.searches.end_unwanted() => match never {},
@@ -68,10 +75,17 @@ async fn read_and_answer(
     session: Arc<Session>,
     mut input: impl AsyncBufRead + Unpin,
     mut output: impl AsyncWrite + Unpin,
+    hang_ups: Arc<HangUps>,
 ) -> Result<()> {
     let turns = Turns::default();
-    let answering = pin!(answer(&turns, &mut output, &session.rooms, &connection.calendar));
-    turns.run(answering, pin!(read(&connection, &session, &mut input, &turns))).await
+    let ending = {
+        let answering = pin!(answer(&turns, &mut output, &session.rooms, &connection.calendar));
+        turns.run(answering, pin!(read(&connection, &session, &mut input, &turns))).await
+    };
+    if ending.as_ref().is_err_and(|error| error.is::<SentAway>()) {
+        Box::pin(hang_ups.after_answers(input, output)).await;
+    }
+    ending
 }
 
 struct OnDrop<F: Fn()>(F);
@@ -91,6 +105,10 @@ async fn read(
     let keeper = &connection.plain.keeper;
     while !input.fill_buf().await?.is_empty() {
         let date = connection.calendar.today();
+        if choking::take_mark(connection) && Box::pin(choking::settle(connection, turns)).await {
+            turns.push(Box::pin(async { Err(SentAway.into()) }));
+            return std::future::pending().await;
+        }
         let has_quota = session.throttle.limits_writes();
         if has_quota {
             lock(&connection.quota).on_request(Instant::now(), connection.plain.stay.quiet_for());

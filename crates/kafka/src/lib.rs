@@ -63,6 +63,7 @@ use tidelog_security::{ClusterKey, NodeIdentity};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 use tokio::time::timeout;
 
+use brokers::choking::HangUps;
 use brokers::probes::Probes;
 use clients::greetings::Greeting;
 use clients::kafkajs::contests::Contests;
@@ -97,10 +98,17 @@ pub type FindCredential = Arc<dyn Fn(CredentialId) -> BoxFuture<'static, Option<
 /// Keeps a stopping node running until what it gives is dropped.
 pub type BeginWrite = Box<dyn Fn() -> Result<Box<dyn Send + Sync>, TooLate> + Send + Sync>;
 
+/// Gives what ends when the node next sends its clients away, since its links are slow or lossy.
+pub type UntilChoked = Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
+
 /// How a connection's node is.
 pub struct Standing {
     /// It ends when the node has been told to stop.
     pub until_stopping: BoxFuture<'static, ()>,
+    /// See [`UntilChoked`].
+    pub until_choked: UntilChoked,
+    /// Has the connection's close drop what is still unsent, so that the client hears of it at once.
+    pub reset_at_close: Arc<dyn Fn() + Send + Sync>,
     /// Whether either side has closed the connection, even if requests are still unread.
     pub has_hung_up: Arc<dyn Fn() -> bool + Send + Sync>,
     /// Whether the client's kernel has acknowledged all that has been written to the connection.
@@ -143,6 +151,7 @@ pub struct Service {
     key: Option<ClusterKey>,
     /// Unless this is the node's first run.
     restarted_at: Option<Instant>,
+    hang_ups: Arc<HangUps>,
     /// For a credential that has none of its own, since it has not used this node lately.
     spare_ids: SpareIds,
     auto_create_slots: Option<u32>,
@@ -178,6 +187,7 @@ impl Service {
             deputy: Deputy::with(client.with(options).pinned(), identity.cloned(), session),
             key: identity.map(|identity| identity.cluster_key().clone()),
             restarted_at: is_restart.then(Instant::now),
+            hang_ups: Arc::default(),
             spare_ids: SpareIds::default(),
             auto_create_slots: None,
         }
@@ -217,6 +227,7 @@ impl Service {
         if let Some(restarted_at) = self.restarted_at {
             moves::let_clients_leave(restarted_at).await;
         }
+        self.hang_ups.let_clients_leave().await;
         let serving = async {
             let mut input = BufReader::with_capacity(READ_BUFFER_BYTES, input);
             let until_stopping = standing.until_stopping.shared();
@@ -263,7 +274,14 @@ impl Service {
                 room: session.rooms.for_connection(),
             };
             let refused = async { until_refused(caller?).map(Some).await };
-            let serving = Box::pin(connection::serve(connection, session, input, output, standing));
+            let serving = Box::pin(connection::serve(
+                connection,
+                session,
+                input,
+                output,
+                standing,
+                self.hang_ups.clone(),
+            ));
             tokio::select! {
                 biased;
                 Some(()) = refused => anyhow::bail!("its credential is no longer valid, or has too many connections"),

@@ -15,8 +15,10 @@ pub(crate) fn list(map: &Map, cx: &Context) -> Option<Brokers> {
         let started_at =
             if running.is_none_or(|it| it == *boot) { map.present_since(node) } else { u64::MAX };
         let is_up = health.is_reachable(member.id);
-        let is_usable =
-            is_up && !draining && !health.is_slow(member.id) && !health.is_in_a_lost_zone(member.id);
+        let is_usable = is_up
+            && !draining
+            && !health.is_slow_for_clients(member.id)
+            && !health.is_in_a_lost_zone(member.id);
         // Without the voters, the map will never say that it has gone.
         let is_silent = map.silent().contains(&member.id) || !is_up && !health.reaches_most_voters();
         Some(Broker {
@@ -55,13 +57,12 @@ pub(crate) fn is_isolated(map: &Map, cx: &Context) -> bool {
 }
 
 /// While most voters are out of reach, it keeps trying them and its witnesses. Otherwise it would forget that they are lost.
-/// Those that it has yet to try do not wait until it `is_maintenance`, but are not dialled while it is overloaded.
+/// Those that it has yet to try do not wait until it `is_maintenance`, but are not dialled while an overload may be all that is wrong.
 pub(crate) fn check_isolation(map: &Map, cx: &mut Context, is_maintenance: bool) {
     cx.was_isolated = is_isolated(map, cx);
-    let health = cx.peers.health();
+    let (health, is_cut_off) = (cx.peers.health(), clients::is_cut_off(cx));
     if !health.reaches_most_voters() {
-        let witnesses =
-            cx.router.witnesses(health).filter(|node| !health.is_overloaded() || health.knows(*node));
+        let witnesses = cx.router.witnesses(health).filter(|node| is_cut_off || health.knows(*node));
         let all = witnesses.chain(map.voters().iter().copied());
         let suspects: Vec<_> = all.filter(|node| is_maintenance || !health.knows(*node)).collect();
         suspects.into_iter().for_each(|node| cx.peers.check(node));

@@ -5,17 +5,21 @@ use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-/// Questions about a connection. Each makes a system call, and does not block.
+/// What can be asked of a connection's socket. Each makes a system call, and does not block.
 pub struct SocketView {
     /// Whether either side has closed it.
     pub has_hung_up: Arc<dyn Fn() -> bool + Send + Sync>,
     /// Whether the other side's kernel has acknowledged all that has been written.
     pub is_all_acknowledged: Arc<dyn Fn() -> bool + Send + Sync>,
+    /// Has its close drop what is still unsent, so that the other side hears of it at once.
+    pub reset_at_close: Arc<dyn Fn() + Send + Sync>,
 }
 
 /// A stream whose socket other tasks may look at. That takes no second descriptor.
@@ -24,11 +28,16 @@ pub(crate) struct Watched<S>(Arc<Mutex<S>>);
 impl<S: Send + 'static> Watched<S> {
     pub fn new(stream: S, socket: fn(&S) -> &TcpStream) -> (Self, SocketView) {
         let stream = Arc::new(Mutex::new(stream));
-        let (one, other) = (Arc::downgrade(&stream), Arc::downgrade(&stream));
+        let [one, other, third] = [(); 3].map(|()| Arc::downgrade(&stream));
         let view = SocketView {
             has_hung_up: Arc::new(move || one.upgrade().is_none_or(|it| is_closed(socket(&lock(&it))))),
             is_all_acknowledged: Arc::new(move || {
                 other.upgrade().is_some_and(|it| is_all_acknowledged(socket(&lock(&it))))
+            }),
+            reset_at_close: Arc::new(move || {
+                if let Some(stream) = third.upgrade() {
+                    _ = SockRef::from(socket(&lock(&stream))).set_linger(Some(Duration::ZERO));
+                }
             }),
         };
         (Self(stream), view)

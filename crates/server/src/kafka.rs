@@ -22,13 +22,14 @@ use tidelog_security::NodeIdentity;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::hang_ups::{SocketView, Watched};
 use crate::impatient::Impatient;
+use crate::kafka_choking::Choking;
 use crate::kafka_writes::Writes;
 use crate::places::{Place, Places};
 use crate::{NodeHandle, net, spare_descriptors};
@@ -89,6 +90,7 @@ pub struct KafkaNode {
     /// The index of its map, as of its last turn.
     pub map_index: Arc<AtomicU64>,
     standing: watch::Receiver<Standing>,
+    choked: Arc<Notify>,
     is_cut_off: Arc<AtomicBool>,
     has_ended: Arc<AtomicBool>,
     writes: Writes,
@@ -181,6 +183,11 @@ impl KafkaNode {
         _ = self.standing.wait_for(|it| *it == Standing::Stopping).await;
     }
 
+    /// Ends when it next sends its clients away, since its links are choked.
+    pub async fn until_choked(self) {
+        self.choked.notified().await;
+    }
+
     /// Whether it is hanging up on its clients, since it is cut off from most other nodes.
     pub fn is_cut_off(&self) -> bool {
         self.is_cut_off.load(Relaxed)
@@ -205,6 +212,8 @@ impl KafkaNode {
 /// The port, while it is being served.
 pub(crate) struct Port {
     standing: watch::Sender<Standing>,
+    choking: Choking,
+    choked: Arc<Notify>,
     revocations: watch::Sender<u64>,
     map_index: Arc<AtomicU64>,
     writes: Writes,
@@ -234,6 +243,14 @@ impl Port {
         };
         if *self.standing.borrow() != standing {
             self.standing.send_replace(standing);
+        }
+    }
+
+    /// Tells it how the node's links are.
+    pub fn follow_links(&mut self, are_choked: bool) {
+        if self.choking.on_turn(std::time::Instant::now(), are_choked) {
+            tracing::warn!("this node's links are slow or lossy, so it sends Kafka's clients to other nodes");
+            self.choked.notify_waiters();
         }
     }
 
@@ -277,6 +294,8 @@ pub(crate) fn start(
     let socket = runtime.block_on(async { TcpListener::from_std(socket) })?;
     let port = Port {
         standing: watch::Sender::new(Standing::Sound),
+        choking: Choking::default(),
+        choked: Arc::default(),
         revocations: watch::Sender::new(0),
         map_index: Arc::default(),
         writes: Writes::default(),
@@ -286,6 +305,7 @@ pub(crate) fn start(
         revocations: port.revocations.subscribe(),
         map_index: port.map_index.clone(),
         standing: port.standing.subscribe(),
+        choked: port.choked.clone(),
         is_cut_off: Arc::default(),
         has_ended: Arc::default(),
         writes: port.writes.clone(),

@@ -27,6 +27,7 @@ mod http;
 mod identity_file;
 mod impatient;
 mod kafka;
+mod kafka_choking;
 mod kafka_writes;
 mod lanes;
 mod mailbox;

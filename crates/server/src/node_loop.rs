@@ -74,9 +74,11 @@ impl NodeLoop {
             self.busy += took;
             self.stalls.on_step(took);
             wait = self.gate.node.on_turn_ended(took);
-            if let Some(port) = &self.kafka_port {
-                port.follow(self.is_stopping(), self.node().is_isolated());
-                port.follow_map(self.node().map());
+            let (is_stopping, node) = (self.is_stopping(), &self.gate.node);
+            if let Some(port) = &mut self.kafka_port {
+                port.follow(is_stopping, node.is_isolated());
+                port.follow_links(node.is_choked() && !is_stopping);
+                port.follow_map(node.map());
             }
             if let Some(old_topics) = &mut self.old_topics {
                 old_topics.follow(&self.gate.node).context("cannot start a thread to read old topics")?;

@@ -65,26 +65,51 @@ def one_of_five_loses_large_packets_both_ways() -> tuple[bool, str]:
     return a_leader_loses_large_packets(5, both_ways=True)
 
 
-def librdkafka_leaves_a_narrow_node() -> tuple[bool, str]:
-    """It has its defaults, so no idempotence. The traffic into one node is narrowed to 300 kbit/s."""
-    cluster = Cluster(flags=["--kafka", "0.0.0.0:9092"])
-    cluster.run("stream", "create", "s", "--slots", 12, "--partitions", 6)
-    producer = Producer({"bootstrap.servers": ",".join(f"{it.machine.ip}:9092" for it in cluster.nodes), "log_level": 0})
-    waits: list[float] = []
+class Librdkafka:
+    """A cluster, and a producer that sends it 500 small records a second."""
 
-    def send_for(seconds: int) -> None:
+    def __init__(self, is_idempotent: bool = False) -> None:
+        self.cluster = Cluster(flags=["--kafka", "0.0.0.0:9092"])
+        self.cluster.run("stream", "create", "s", "--slots", 12, "--partitions", 6)
+        servers = ",".join(f"{it.machine.ip}:9092" for it in self.cluster.nodes)
+        self.producer = Producer({"bootstrap.servers": servers, "enable.idempotence": is_idempotent, "log_level": 0})
+        self.waits: list[float] = []
+        self.send_for(3)
+
+    def send_for(self, seconds: int) -> None:
         for number in range(500 * seconds):
-            producer.produce("s", os.urandom(100), f"van-{number}", on_delivery=lambda _, it: waits.append(it.latency()))
+            self.producer.produce("s", os.urandom(100), f"van-{number}", on_delivery=lambda _, it: self.waits.append(it.latency()))
             time.sleep(0.002)
-            producer.poll(0)
+            self.producer.poll(0)
 
-    send_for(3)
-    leader(cluster).machine.shape("300kbit", "200ms", up=False)
-    send_for(25)
-    for node in cluster.nodes:
-        node.machine.unshape()
-    producer.flush(60)
-    return max(waits) > 10, f"a write waits {max(waits):.1f} s"
+    def send_beside(self, narrow: Node, seconds: int, is_outward: bool) -> None:
+        """One direction of that node's traffic is narrowed to 300 kbit/s."""
+        narrow.machine.shape("300kbit", "200ms", up=is_outward, down=not is_outward)
+        self.send_for(seconds)
+        narrow.machine.unshape()
+
+    def verdict(self, limit: int) -> tuple[bool, str]:
+        unanswered = self.producer.flush(60)
+        return max(self.waits) > limit or unanswered > 0, f"a write waits {max(self.waits):.1f} s, and {unanswered} still do"
+
+
+def librdkafka_leaves_a_narrow_node(is_outward: bool = False) -> tuple[bool, str]:
+    """It has its defaults, so no idempotence."""
+    client = Librdkafka()
+    client.send_beside(leader(client.cluster), 25, is_outward)
+    return client.verdict(10)
+
+
+def librdkafka_leaves_a_node_that_can_hardly_send() -> tuple[bool, str]:
+    return librdkafka_leaves_a_narrow_node(is_outward=True)
+
+
+def idempotent_librdkafka_leaves_one_narrow_node_after_another() -> tuple[bool, str]:
+    client = Librdkafka(is_idempotent=True)
+    for node in client.cluster.nodes:
+        client.send_beside(node, 12, is_outward=True)
+        client.send_for(6)
+    return client.verdict(5)
 
 
 def new_readers_pass_a_cut_off_node() -> tuple[bool, str]:

@@ -74,10 +74,18 @@ impl Quarantine {
             self.full_until = self.full_until.max(now + policy.gone_after);
         }
         let faulty = faulty(up);
+        let has_time_to_spare = up.iter().all(|it| !it.overloaded && it.busy_percent < FULL_PERCENT);
         for (&id, &since) in &self.accused_since {
             let is_excused = now < self.full_until && !faulty.contains(&id);
             if now - since < patience || is_excused || quarantined.contains_key(&id) {
                 continue;
+            }
+            // A quarantine outlasts its fault, and must not keep the next sick node at work.
+            if (has_time_to_spare || faulty.contains(&id)) && 3 * (quarantined.len() + 1) > nodes {
+                let recovered = quarantined.iter().filter(|(_, at)| has_recovered(at));
+                if let Some((&longest_well, _)) = recovered.min_by_key(|(_, at)| **at) {
+                    quarantined.remove(&longest_well);
+                }
             }
             // Whatever a full cluster is short of, its slowness moves with the work: each node that is quarantined
             // recovers, and leaves the next one fuller.
@@ -151,7 +159,13 @@ fn is_short_handed(up: &[&Report], nodes: usize, quarantined: usize) -> bool {
 fn faulty(up: &[&Report]) -> BTreeSet<NodeId> {
     let outliers = |least: Duration, figure: fn(&Report) -> Option<Duration>| {
         let known: Vec<_> = up.iter().copied().filter(|it| figure(it).is_some()).collect();
-        let limit = least.max(median(&known, figure).unwrap_or_default().saturating_mul(FAULT_FACTOR));
+        // Of two, the median would be the slower one's own figure.
+        let typical = if let [one, other] = known[..] {
+            figure(one).min(figure(other))
+        } else {
+            median(&known, figure)
+        };
+        let limit = least.max(typical.unwrap_or_default().saturating_mul(FAULT_FACTOR));
         known.into_iter().filter(move |it| figure(it) >= Some(limit)).map(|it| it.member.id)
     };
     let quickest_commit = |it: &Report| it.commit_waits.iter().map(|(wait, _)| *wait).min();

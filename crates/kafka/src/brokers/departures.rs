@@ -56,6 +56,7 @@ pub(crate) fn should_refuse_fetch(cx: &Context) -> bool {
 pub(crate) fn should_refuse_batch(cx: &Context, slot: (StreamId, u32), sequence: Option<Sequence>) -> bool {
     let mut prompts = lock(&cx.connection.prompts);
     prompts.may_repeat = Some(sequence.is_some() && prompts.may_repeat != Some(false));
+    prompts.has_written = true;
     let Some(sequence) = sequence else { return false };
     match prompts.batch {
         Some((_, _, at)) if at.elapsed() >= BACKOFF => prompts.batch = None,

@@ -5,6 +5,7 @@
 //! that it knows. They are chosen by rendezvous hashing, so all nodes name the same ones, and when one fails only its
 //! own share moves. They are those of the client's [zone], while any there can be used.
 
+pub(crate) mod choking;
 pub(crate) mod departures;
 pub(crate) mod dials;
 pub(crate) mod forwarding;

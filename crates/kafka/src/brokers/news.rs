@@ -27,6 +27,9 @@ pub(crate) struct Prompts {
     pub(super) informed_at: Option<Instant>,
     /// Whether its client can send again what it has in flight, with no harm. That is unknown until it reads or writes.
     pub may_repeat: Option<bool>,
+    pub(super) has_written: bool,
+    /// When the node last wanted to [send it away](super::choking), unless that has been tried since.
+    pub(super) choked_at: Option<Instant>,
     pub(super) checked_at: Option<Instant>,
     /// A checksum of the topics that it last asked about, and since when it has kept asking about those.
     question: Option<(u64, Instant)>,

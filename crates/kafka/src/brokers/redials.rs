@@ -18,7 +18,7 @@ use twox_hash::XxHash3_64;
 use crate::brokers::Cluster;
 use crate::brokers::dials::{PAUSE_LASTS, Producer, Redial, Reset, Resets};
 use crate::clients::table::Quirk;
-use crate::context::Context;
+use crate::context::{Connection, Context};
 use crate::lock;
 
 const MAX_RESETS: usize = 4096;
@@ -68,16 +68,19 @@ pub(crate) async fn left_out(cx: &Context, cluster: &Cluster) -> Vec<BrokerId> {
         return Vec::new();
     }
     let mut left_out = super::forwarding::ended(cx, cluster).await;
-    // A retry on another connection would not be known for one.
-    let may_hang_up =
-        !redial.wants_no_acks.load(Relaxed) && !lock(&cx.connection.plain.keeper).expects_repeats();
     if !redial.is_deciding.load(Relaxed) {
         return left_out;
     }
     // It has asked, so more prompts would gain nothing, whatever the answer.
     lock(&redial.producer).iter_mut().for_each(|it| it.prompt_at = it.since + PROMPTS_FOR);
-    if may_hang_up && cluster.brokers.len() > 1 {
+    if may_hang_up(&cx.connection) && cluster.brokers.len() > 1 {
         left_out.extend(cluster.own().inspect(|_| redial.has_left_itself_out.store(true, Relaxed)));
     }
     left_out
+}
+
+/// Whether a hang-up would lose or double nothing, once all its requests have been answered. A batch that has timed out may yet be
+/// stored, and its retry on another connection would not be known for one.
+pub(super) fn may_hang_up(connection: &Connection) -> bool {
+    !connection.redial.wants_no_acks.load(Relaxed) && !lock(&connection.plain.keeper).expects_repeats()
 }

@@ -18,7 +18,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tidelog_control::{Map, NodeInfo};
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::timing::RECENT;
+use tidelog_protocol::timing::{RECENT, REQUEST_TIMEOUT};
 use tidelog_protocol::wire::{Call, ClientZone, Contact, MAX_ZONES, Members, NodeFrame, Response};
 use tidelog_protocol::{FastMap, Instant, Member, NodeId};
 
@@ -212,7 +212,7 @@ impl Bulletin {
         // A node that reaches nobody says so, and does not vouch for those that it has merely not tried.
         let is_alone = health.connected().next().is_none();
         let is_in_reach = |node| if is_alone { node == cx.me } else { health.is_reachable(node) };
-        let usable = staying(map).filter(|it| is_alone || !health.is_slow(it.member.id));
+        let usable = staying(map).filter(|it| is_alone || !health.is_slow_for_clients(it.member.id));
         let (mut near, far): (Vec<_>, Vec<_>) = usable.partition(|it| is_in_reach(it.member.id));
         let first = self.next_of(self.choices_for(call.caller.conn, &near), cx.me);
         if let Some(place) = near.iter().position(|it| Some(&it.member) == first.map(|it| &it.member)) {
@@ -259,7 +259,9 @@ fn soon(cx: &mut Context) -> Instant {
     cx.now.instant + RECENT.mul_f64(cx.random.random_range(0.0..2.0))
 }
 
-/// An overloaded node is late in hearing its peers, and clients that moved would only add to the load.
+/// An overloaded node is late in hearing its peers, and clients that moved would only add to the load. So it first waits
+/// for longer than a turn takes.
 pub(crate) fn is_cut_off(cx: &Context) -> bool {
-    !cx.is_overloaded && !cx.peers.health().reaches_most_voters()
+    let patience = if cx.is_overloaded { REQUEST_TIMEOUT } else { Duration::ZERO };
+    cx.peers.health().has_lost_most_voters_for(patience)
 }

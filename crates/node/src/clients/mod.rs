@@ -152,7 +152,10 @@ impl Clients {
     /// Every write of a client passes through its entry node, so a slow entry node is slow whoever leads.
     fn warn_if_slow(&mut self, cx: &mut Context) {
         let health = cx.peers.health();
-        if !self.are_warned && health.is_slow(cx.me) && health.connected().any(|peer| !health.is_slow(peer)) {
+        if !self.are_warned
+            && health.is_slow(cx.me)
+            && health.connected().any(|peer| !health.is_slow_for_clients(peer))
+        {
             self.are_warned = true;
             self.greeted.iter().for_each(|conn| cx.answer(caller_on(*conn, cx), NodeFrame::Slow));
         }

@@ -5,18 +5,37 @@
 //! can act together without waiting for the controller, which may be the very node that lags.
 
 use tidelog_protocol::Instant;
-use tidelog_protocol::timing::RECENT;
+use tidelog_protocol::timing::{BACKOFF, RECENT, REQUEST_TIMEOUT};
 
 #[derive(Default)]
 pub(super) struct Lag {
     until: Option<Instant>,
-    /// The peer's last heartbeat said that this node lags.
+    /// The peer's latest heartbeats say that this node lags.
     pub accuses_me: bool,
+    accused_at: Instant,
+    next_word_at: Instant,
 }
 
 impl Lag {
     pub fn is_lagging(&self) -> bool {
         self.until.is_some()
+    }
+
+    /// One on the main connection may be older than an accusation that has taken the control connection.
+    pub fn on_heartbeat(&mut self, now: Instant, accuses_me: bool) {
+        if accuses_me {
+            self.accused_at = now;
+        }
+        self.accuses_me = accuses_me || self.accuses_me && now - self.accused_at < REQUEST_TIMEOUT;
+    }
+
+    /// Whether it is time to tell the peer that it lags.
+    pub fn take_word(&mut self, now: Instant) -> bool {
+        let is_due = self.is_lagging() && now >= self.next_word_at;
+        if is_due {
+            self.next_word_at = now + BACKOFF;
+        }
+        is_due
     }
 
     /// Notes whether the peer `is_late` just now. Returns whether it has begun or ceased to lag.

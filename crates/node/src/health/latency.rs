@@ -24,6 +24,12 @@ const DISTANCE_GAIN: u32 = 8;
 #[derive(Default)]
 pub(super) struct Latency {
     sent_at: Instant,
+    /// When a timing left that has yet to be echoed.
+    unechoed_since: Option<Instant>,
+    /// When the last echo came, when it was sent by the peer's clock, and the round trip that it ended.
+    last_echo: Option<(Instant, Instant, Duration)>,
+    /// When the first frame came that has followed the peer's last timing.
+    untimed_since: Option<Instant>,
     /// The peer's last `sent_at_us`, and when it arrived.
     to_echo: Option<(u64, Instant)>,
     least: Option<Duration>,
@@ -53,6 +59,7 @@ impl Latency {
     pub fn timing_to_send(&mut self, now: Instant, disk: DiskTimes) -> Option<Timing> {
         (now - self.sent_at >= RETRY).then(|| {
             self.sent_at = now;
+            self.unechoed_since.get_or_insert(now);
             let echo = self.to_echo.take().map(|(stamp, arrived_at)| (stamp, now - arrived_at));
             Timing { sent_at_us: now.0, echo, disk }
         })
@@ -60,7 +67,9 @@ impl Latency {
 
     pub fn on_timing(&mut self, now: Instant, timing: &Timing) {
         (self.to_echo, self.disk) = (Some((timing.sent_at_us, now)), timing.disk);
+        self.untimed_since = None;
         if let Some((stamp, held)) = timing.echo {
+            self.unechoed_since = Some(self.sent_at).filter(|latest| latest.0 > stamp);
             self.round_trip = (now - Instant(stamp)).saturating_sub(held);
             self.longest_round_trip = self.longest_round_trip.max(self.round_trip);
             if self.round_trip >= self.allowance() + ACK_TIMEOUT {
@@ -71,7 +80,37 @@ impl Latency {
             let delay = self.round_trip.saturating_add(timing.disk.write);
             self.least = Some(self.least.map_or(delay, |least| least.min(delay)));
             self.timings = self.timings.saturating_add(1);
+            self.last_echo = Some((now, Instant(timing.sent_at_us), self.round_trip));
+        } else if let Some(((came_at, sent_at, round_trip), since)) = self.last_echo.zip(self.unechoed_since)
+        {
+            // The next echo is at the end of the queue, and these show how much that has grown.
+            let growth = (now - came_at).saturating_sub(Instant(timing.sent_at_us) - sent_at);
+            if growth >= RETRY {
+                self.on_unfinished_round_trip((round_trip + growth).min(now - since));
+            }
         }
+    }
+
+    /// What was sent on an earlier connection may never be echoed, so the first envelope has a timing.
+    pub fn on_connected(&mut self) {
+        (self.sent_at, self.unechoed_since, self.untimed_since, self.last_echo) = Default::default();
+    }
+
+    /// A frame has come without a timing. All those up to the next timing were sent within a moment, so the time that they take to
+    /// come is spent in a queue. On a link that carries a hundredth of its load, that next timing is seconds away.
+    pub fn on_untimed_frame(&mut self, now: Instant) {
+        let first_at = *self.untimed_since.get_or_insert(now);
+        self.on_unfinished_round_trip((now - first_at).saturating_sub(RETRY));
+    }
+
+    /// Takes the time that an echo has been awaited for a round trip.
+    pub fn on_missing_echo(&mut self, now: Instant) {
+        self.on_unfinished_round_trip(now - self.unechoed_since.unwrap_or(now));
+    }
+
+    fn on_unfinished_round_trip(&mut self, so_far: Duration) {
+        self.round_trip = self.round_trip.max(so_far);
+        self.longest_round_trip = self.longest_round_trip.max(so_far);
     }
 
     /// What to add to a timeout for this peer. It is bounded, so that a slow peer cannot put off being found dead.

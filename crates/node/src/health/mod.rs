@@ -11,6 +11,7 @@ mod lag;
 mod latency;
 mod liveness;
 mod load;
+mod padding;
 mod pings;
 mod zones;
 

@@ -124,6 +124,12 @@ impl PeerMessage {
         }
     }
 
+    /// More than fits in a jumbo packet, and of no effect: every release ignores a verdict on itself.
+    pub fn padding_for(receiver: NodeId) -> Self {
+        const BYTES: usize = 9000;
+        Self::Verdicts(vec![receiver; BYTES.div_ceil(tidelog_protocol::codec::encoded_bytes(&receiver))])
+    }
+
     /// See [`Writes::unshare`].
     pub fn unshare(&mut self) {
         match self {

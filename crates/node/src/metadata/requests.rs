@@ -24,6 +24,11 @@ impl MetadataHost {
         {
             return do_without_controller(request, map, cx);
         }
+        if let (ControllerRequest::Call(call, _), 0) = (&request, hops)
+            && let Some(voter) = cx.referral(map.voters(), map)
+        {
+            cx.answer(call.caller, tidelog_protocol::wire::NodeFrame::Referral(voter));
+        }
         if let Some(request) = self.try_ask(hops, request, cx) {
             if self.parked.len() < MAX_WAITING && hops < MAX_HOPS {
                 self.parked.push_back((cx.now.instant + REQUEST_TIMEOUT, hops, request));

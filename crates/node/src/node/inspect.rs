@@ -72,6 +72,11 @@ impl Node {
         brokers::is_isolated(self.map(), &self.cx) || !self.may_serve()
     }
 
+    /// Whether its links are so slow or lossy that Kafka's clients would do better elsewhere.
+    pub fn is_choked(&self) -> bool {
+        self.cx.peers.health().is_choked()
+    }
+
     /// Whether `conn` has greeted it as a client.
     pub fn is_client(&self, conn: ConnId) -> bool {
         self.clients.contains(conn)

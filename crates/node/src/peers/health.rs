@@ -95,8 +95,11 @@ impl Peers {
         }
     }
 
-    /// A peer has found these down.
-    pub fn on_verdicts(&mut self, lost: Vec<NodeId>) {
+    /// A peer has found these down, or has sent [padding](PeerMessage::padding_for).
+    pub fn on_verdicts(&mut self, from: NodeId, lost: Vec<NodeId>) {
+        if lost.first() == Some(&self.me) && self.detector.on_padding(from) {
+            self.transport.wake(from);
+        }
         lost.into_iter()
             .filter(|node| self.detector.on_verdict(*node))
             .for_each(|node| self.transport.wake(node));

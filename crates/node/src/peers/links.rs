@@ -113,6 +113,7 @@ impl Peers {
             return Some(PeerEvent::Restarted(node));
         }
         let node = self.detector.next_changed()?;
+        self.transport.set_lagging(node, self.detector.is_lagging(node));
         let (address, status) = (self.transport.address_of(node), self.detector.status(node));
         if let Some(address) = address {
             tracing::info!(peer = %node, %address, ?status, "a peer's status changed");

@@ -68,7 +68,11 @@ impl Peers {
         self.has_records_to_release = self.transport.release_records(map, net);
         self.transport.seal_bundles(|node| self.detector.zones().is_near(node));
         while let Some((node, has_mail)) = self.transport.next_ready() {
-            if let Some(has_mail) = has_mail {
+            if let Some(mut has_mail) = has_mail {
+                if self.detector.take_padding(node, || self.transport.is_padded(node)) {
+                    self.transport.pad(node);
+                    has_mail = true;
+                }
                 let disk = self.disk.times(self.now, self.detector.is_slow(self.me));
                 if let Some(has_mail) = self.transport.has_control_mail(node)
                     && let Some(heartbeat) = self.detector.heartbeat(node, Channel::Control, has_mail, disk)

@@ -6,6 +6,7 @@ use tidelog_consensus::{Appending, Purpose};
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{CONNECT_TIMEOUT, REQUEST_TIMEOUT, RETRY};
 use tidelog_protocol::{Address, BootId, Instant, LogId, codec, marks};
+use tidelog_replica::Answer;
 use tidelog_storage::Watermark;
 
 use super::bundle::Bundler;
@@ -47,6 +48,10 @@ pub(super) struct Link {
     pace: Pace,
     pub thinness: Thinness,
     pub control: Control,
+    /// Acks then take the control connection, so that the peer's clients can settle their writes and leave.
+    pub is_lagging: bool,
+    /// The connection that was last given padding.
+    pub padded: Option<ConnId>,
     /// What the network had not taken yet, when last asked.
     pub backlog: usize,
     /// All that has ever been put in the outbox.
@@ -77,7 +82,9 @@ impl Link {
     }
 
     fn takes_control(&self, now: Instant, message: &PeerMessage) -> bool {
-        message.is_control() && self.control.works(now) && !self.conns.is_empty()
+        let is_awaited = self.is_lagging
+            && matches!(message, PeerMessage::DirectAcks(_) | PeerMessage::Answer(_, Answer::Acks(_)));
+        (message.is_control() || is_awaited) && self.control.works(now) && !self.conns.is_empty()
     }
 
     pub fn has_mail(&self) -> bool {
@@ -160,7 +167,8 @@ impl Link {
         }
     }
 
-    fn post(&mut self, now: Instant, message: &PeerMessage) {
+    /// Has `message` take the main connection, ahead of what waits in the lanes.
+    pub fn post(&mut self, now: Instant, message: &PeerMessage) {
         if self.bundler.add(message) {
             return;
         }

@@ -182,6 +182,25 @@ impl Transport {
         self.loaded.extend(link.is_loaded().then_some(to));
     }
 
+    /// Says whether the main connection to `node` has seconds of records ahead of whatever it is given.
+    pub fn set_lagging(&mut self, node: NodeId, is_lagging: bool) {
+        self.links.entry(node).and_modify(|link| link.is_lagging = is_lagging);
+    }
+
+    /// Makes the next envelope on the main connection to `node` a large one.
+    pub fn pad(&mut self, node: NodeId) {
+        let Some(link) = self.links.get_mut(&node) else { return };
+        self.waiting_bytes -= link.waiting_bytes();
+        link.post(self.now, &PeerMessage::padding_for(node));
+        link.padded = link.conns.last().copied();
+        self.waiting_bytes += link.waiting_bytes();
+    }
+
+    /// Whether that has been done on the connection that is now sent on.
+    pub fn is_padded(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.padded.as_ref() == link.conns.last())
+    }
+
     /// Lists the links that have room for records which were waiting. Returns whether more may follow in the next turn.
     pub fn release_records(&mut self, map: &tidelog_control::Map, net: &dyn Network) -> bool {
         let (mut released, mut has_more) = (Vec::new(), false);

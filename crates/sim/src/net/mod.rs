@@ -12,7 +12,7 @@ mod pipe;
 mod transit;
 mod traps;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
@@ -85,6 +85,8 @@ pub(crate) struct Net {
     pub handicaps: BTreeMap<Host, Duration>,
     /// The links that carry less than the others, and how many bytes in a millisecond.
     pub narrowed: BTreeMap<(Host, Host), u64>,
+    /// The links that lose every full-sized packet. A connection gets no further than its first large frame.
+    pub small_only: BTreeSet<(Host, Host)>,
     /// Where each node is.
     pub zones: FastMap<Host, usize>,
     /// Something between two nodes has been blocked, held back or long queued, so news may be stale.
@@ -120,6 +122,7 @@ impl Net {
         Self {
             conditions,
             narrowed: BTreeMap::new(),
+            small_only: BTreeSet::new(),
             fingerprint,
             packets,
             handicaps,

@@ -20,6 +20,8 @@ const LAST_BACKOFF: Duration = secs(30);
 const LONG_QUEUE: Duration = ms(100);
 /// A node's frame that takes longer than this is seen to arrive, so often.
 const BYTES_EVERY: Duration = ms(25);
+/// A longer frame has a full-sized packet.
+const SMALL_FRAME_BYTES: usize = 1400;
 
 pub(super) enum Transit {
     /// The first segment of the pipe is due.
@@ -46,6 +48,7 @@ impl Net {
         self.conditions = self.conditions.calmed();
         self.handicaps.clear();
         self.narrowed.clear();
+        self.small_only.clear();
         self.agenda.retain(|event| !matches!(event, Transit::Straggler(..)));
     }
 
@@ -154,12 +157,22 @@ impl Net {
         if pipe.conn.is_none() && !pipe.backoff.is_zero() && pipe.is_dialling() {
             return pipe.in_flight.clear();
         }
-        if self.is_blocked(id) {
+        let is_small_only =
+            self.small_only.contains(&(self.pipes[id.0].from, self.pipes[id.reverse().0].from));
+        let is_lost = |segment: &Segment| match segment {
+            Segment::Frame(frame) => is_small_only && frame.len() > SMALL_FRAME_BYTES,
+            Segment::Bytes(_) => is_small_only,
+            Segment::Connect | Segment::End(_) => false,
+        };
+        if self.is_blocked(id) || self.pipes[id.0].in_flight.front().is_some_and(|(_, first)| is_lost(first))
+        {
             return self.back_off(id);
         }
         self.pipes[id.0].backoff = Duration::ZERO;
         let now = self.now;
-        while let Some((_, segment)) = self.pipes[id.0].in_flight.pop_front_if(|(due, _)| *due <= now) {
+        while let Some((_, segment)) =
+            self.pipes[id.0].in_flight.pop_front_if(|(due, it)| *due <= now && !is_lost(it))
+        {
             self.arrive(id, segment);
         }
         self.schedule(id, now);

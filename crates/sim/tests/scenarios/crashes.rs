@@ -24,6 +24,8 @@ pub enum Crash {
     PowerLoss,
     /// Peers hear nothing, and it wakes at the end believing all that it believed.
     Pause,
+    /// Peers hear nothing, and it goes on answering its clients.
+    Cut,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,7 +43,7 @@ impl Kind {
 
 fn crash_at_every_step(kind: Kind, victim: Victim) {
     for step in kind.steps() {
-        for crash in [Crash::Kill, Crash::PowerLoss, Crash::Pause] {
+        for crash in [Crash::Kill, Crash::PowerLoss, Crash::Pause, Crash::Cut] {
             Scenario::of(5, 2)
                 .with_nodes(|node| node.tuning.piece_bytes = 512)
                 .variant(format!("{crash:?} of {victim:?} at {step:?} of a {kind:?}"))
@@ -101,6 +103,7 @@ impl Parties {
                 Crash::Kill => s.kill(*node),
                 Crash::PowerLoss => s.cut_power(*node),
                 Crash::Pause => s.pause(Host::Node(*node)),
+                Crash::Cut => s.isolate(*node),
             }
         }
         if victim == Victim::Everyone {

@@ -264,10 +264,9 @@ fn most_entry_nodes_are_cut_off_from_the_controller() {
     create_streams_from_afar(Scenario::of(12, 1));
 }
 
-/// A client tries nodes at random, and gives most a second. Among twelve, about one seed in twenty is as unlucky.
+/// A client gives most nodes a second, so it has no time to try them at random.
 #[test]
-#[should_panic(expected = "Majority: the answer is None")]
-fn known_issue_a_client_can_take_over_five_seconds_to_find_a_node_that_is_not_cut_off() {
+fn a_client_is_referred_to_a_voter_when_nearly_every_node_is_cut_off() {
     create_streams_from_afar(Scenario::of(30, 1).on_seeds(30));
 }
 

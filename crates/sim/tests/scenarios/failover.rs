@@ -180,3 +180,26 @@ fn long_turns_start_no_election_and_move_no_client() {
         s.nodes().for_each(|node| s.starve(node, Duration::ZERO));
     });
 }
+
+#[test]
+fn a_node_that_its_clients_keep_overloaded_finds_that_it_is_cut_off() {
+    Scenario::of(3, 1).play(|s| {
+        s.write_through(0);
+        s.starve(0, Duration::from_micros(10));
+        let keep_busy = |s: &mut Stage, rounds| {
+            for _ in 0..rounds {
+                s.send(Reading { padding_bytes: 8000, ..Van(1).into() });
+                s.wait(ms(200));
+            }
+            s.assume(s.node(0).is_some_and(|it| it.metrics().is_overloaded));
+        };
+        keep_busy(s, 5);
+        s.cut(&[Host::Node(0)], &[1, 2].map(Host::Node));
+        keep_busy(s, 15);
+        s.expect(
+            Promise::Majority,
+            s.node(0).is_some_and(|it| it.is_isolated()),
+            "it keeps its Kafka clients",
+        );
+    });
+}

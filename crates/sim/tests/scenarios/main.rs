@@ -93,6 +93,7 @@ mod salvage;
 mod script;
 mod sealing;
 mod settings;
+mod sick_links;
 mod sides;
 mod slowness;
 mod starts;

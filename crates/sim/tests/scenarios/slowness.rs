@@ -379,7 +379,7 @@ fn a_producer_sends_a_burst_while_every_disk_is_slow() {
 /// What waits for room on the disk moves with each sync.
 #[test]
 fn a_producer_sends_a_burst_while_a_sync_takes_longer_than_a_request_is_held() {
-    [1100, 1400].map(ms).into_iter().for_each(a_burst_meets_syncs_of);
+    [1100, 1400, 2200].map(ms).into_iter().for_each(a_burst_meets_syncs_of);
 }
 
 fn a_burst_meets_syncs_of(sync: std::time::Duration) {

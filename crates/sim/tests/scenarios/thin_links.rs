@@ -159,10 +159,9 @@ fn known_issue_a_flood_of_thin_links_can_hold_a_light_writer_for_over_five_secon
     Scenario::of(3, 4).on_seeds(200).play(|s| write_beside_a_flood(s, 250));
 }
 
-/// Its dozen connections carry about 100 kbit/s in all. About half the seeds show it, and it ends at the first.
+/// Its dozen connections carry about 100 kbit/s in all. Some have so little to carry that no queue would show it.
 #[test]
-#[should_panic(expected = "a write waits for over 5 s")]
-fn known_issue_a_leader_whose_link_falls_to_a_trickle_of_small_records_is_replaced_late() {
+fn a_leader_whose_link_falls_to_a_trickle_of_small_records_is_replaced_in_time() {
     Scenario::of(5, 6).on_seeds(40).play(|s| {
         let mut fleet = Fleet::start(s, 6, 1);
         fleet.send_for(s, secs(1));

@@ -1,6 +1,6 @@
 //! What the detector hears from peers, and what it tells them.
 
-use tidelog_protocol::timing::{BACKOFF, RECENT};
+use tidelog_protocol::timing::RECENT;
 use tidelog_protocol::{NodeId, marks};
 
 use super::Detector;
@@ -9,7 +9,21 @@ use crate::message::{Channel, DiskTimes, Heartbeat};
 
 impl Detector {
     pub fn on_connected(&mut self, node: NodeId) {
-        self.peers.entry(node).and_modify(|peer| peer.has_connection = true);
+        let Some(peer) = self.peers.get_mut(&node) else { return };
+        // If the peer gave a stalled connection up, word of that is stuck in it.
+        let has_stalled = peer.note_if_stalled(self.now, self.strain);
+        peer.has_connection = true;
+        peer.latency.on_connected();
+        peer.padding.on_connected();
+        let is_on_trial = (peer.liveness.is_down || has_stalled) && self.now < peer.distrusted_until;
+        peer.on_trial_since = is_on_trial.then_some(self.now);
+        if is_on_trial {
+            marks::reached("a connection that followed a silent one was put on trial");
+            peer.padding.insist(self.now);
+            peer.liveness.restart_wait(self.now);
+            peer.liveness.ping_now(self.now);
+            return self.set_down(node, true);
+        }
         self.on_heartbeat(
             node,
             Channel::Main,
@@ -20,10 +34,7 @@ impl Detector {
     /// The last main connection to `node` has closed, or a dial has failed. Returns whether it is down now.
     pub fn on_disconnected(&mut self, node: NodeId) -> bool {
         self.peers.entry(node).and_modify(|peer| {
-            // Either end may have given a stalled one up. The next may open at once, and stall as soon as it has records to carry.
-            if peer.has_connection && peer.main_silence(self.now, self.strain) >= BACKOFF {
-                peer.lag.judge(self.now, true);
-            }
+            peer.note_if_stalled(self.now, self.strain);
             (peer.has_connection, peer.pings) = Default::default();
         });
         if self.is_wanted(node) {
@@ -36,7 +47,7 @@ impl Detector {
     pub fn on_heartbeat(&mut self, node: NodeId, channel: Channel, heartbeat: &Heartbeat) {
         let Some(peer) = self.peers.get_mut(&node) else { return };
         peer.owes_pong[channel as usize] |= heartbeat.ping;
-        peer.lag.accuses_me = heartbeat.finds_you_lagging;
+        peer.lag.on_heartbeat(self.now, heartbeat.finds_you_lagging);
         heartbeat.timing.iter().for_each(|timing| peer.latency.on_timing(self.now, timing));
         if peer.pings.is_accused {
             self.verdicts_doubted_until = self.now + RECENT;
@@ -48,12 +59,24 @@ impl Detector {
         if channel == Channel::Control {
             return;
         }
-        peer.liveness.on_heard(self.now, heartbeat.hears_you);
+        let echo = heartbeat.timing.and_then(|timing| timing.echo);
+        match heartbeat.timing {
+            None => peer.latency.on_untimed_frame(self.now),
+            // What this node sends only trickles in there, and the echo that would show so must wait for it.
+            Some(_) if heartbeat.finds_you_lagging && echo.is_none() => {
+                peer.latency.on_missing_echo(self.now)
+            }
+            Some(_) => {}
+        }
+        // Such an echo shows that this node's padding has arrived, and comes behind the peer's.
+        peer.on_trial_since.take_if(|since| echo.is_some_and(|(sent_at_us, _)| sent_at_us >= since.0));
+        let hears_us = heartbeat.hears_you && peer.on_trial_since.is_none();
+        peer.liveness.on_heard(self.now, hears_us);
         peer.inflow.on_frame();
-        if heartbeat.hears_you {
+        if hears_us {
             self.zones.on_heard(node);
         }
-        if heartbeat.hears_you && peer.liveness.is_down {
+        if hears_us && peer.liveness.is_down {
             self.set_down(node, false);
         }
     }
@@ -68,6 +91,19 @@ impl Detector {
             peer.owes_pong[channel as usize] |= peer.inflow.on_bytes(self.now);
         }
         peer.owes_pong[channel as usize]
+    }
+
+    /// `node` has sent [padding](crate::health::padding). Returns whether it is due some in return.
+    pub fn on_padding(&mut self, node: NodeId) -> bool {
+        self.peers.get_mut(&node).is_some_and(|peer| peer.padding.on_received(self.now))
+            && self.want(node, Interest::Raft)
+    }
+
+    /// Whether the next envelope on its main connection is to have some. One on trial may have taken the place of the one that `is_padded`.
+    pub fn take_padding(&mut self, node: NodeId, is_padded: impl Fn() -> bool) -> bool {
+        self.peers
+            .get_mut(&node)
+            .is_some_and(|peer| peer.padding.take() || peer.on_trial_since.is_some() && !is_padded())
     }
 
     /// The [deputy](crate::Deputy) of `node` has spoken. It does so only where this node's bytes have arrived, so the link works both ways.

@@ -90,7 +90,9 @@ impl Detector {
             self.busy_at = now;
         }
         (self.is_watching, self.strain.is_overloaded, self.ping_due_at) = (false, own.is_overloaded, now);
-        self.judge_lag(received_bytes);
+        if self.judge_lag(received_bytes) {
+            actions.extend(self.pad_sound_links().into_iter().map(|node| (node, Action::Contact)));
+        }
         for (&node, peer) in &mut self.peers {
             let silence = peer.main_silence(now, self.strain);
             lost.extend((!peer.liveness.is_down && peer.is_long_silent(now, self.strain)).then_some(node));
@@ -156,8 +158,10 @@ impl Detector {
 
     /// A peer lags if it has just been silent for long, or if what comes from it is old. Time in which either node was short of
     /// the processor does not count. That is for the controller, which can tell one starved node from a starved cluster.
-    fn judge_lag(&mut self, received_bytes: impl Fn(NodeId) -> u64) {
-        let now = self.now;
+    ///
+    /// Returns whether a link has begun to seem sick.
+    fn judge_lag(&mut self, received_bytes: impl Fn(NodeId) -> u64) -> bool {
+        let (now, mut is_alarmed) = (self.now, false);
         let usual = latency::longest_usual(self.connected().map(|node| self.delays(node).0));
         let at_work = self.peers.values().filter(|peer| peer.liveness.is_watched(now));
         self.is_lagging = lag::is_accused_by_most(at_work.map(|peer| &peer.lag));
@@ -179,7 +183,29 @@ impl Detector {
             if peer.lag.judge(now, is_lost || is_late) && !is_lost && !peer.liveness.is_down {
                 self.changed.push(node);
             }
+            // It warns its clients once it hears that, and a repeated ping passes the queue.
+            peer.owes_repeat |= peer.has_connection && !peer.liveness.is_down && peer.lag.take_word(now);
+            let has_stalled = peer.main_silence(now, self.strain).min(unexcused) >= BACKOFF
+                && now - peer.pings.answered_at() < BACKOFF;
+            let is_sick = !peer.liveness.is_down && (is_late || has_stalled || peer.lag.accuses_me);
+            is_alarmed |= is_sick && peer.padding.raise_alarm(now);
         }
+        is_alarmed
+    }
+
+    /// Tries the links that groups and clients depend on, but for those that are known to be sick. Returns their peers.
+    fn pad_sound_links(&mut self) -> Vec<NodeId> {
+        let (now, mut padded) = (self.now, Vec::new());
+        for (node, peer) in &mut self.peers {
+            let is_needed = peer.liveness.has_common_group(now) || self.voters.contains(node);
+            let is_sound = peer.has_connection
+                && !peer.liveness.is_down
+                && !peer.lag.accuses_me
+                && !peer.lag.is_lagging();
+            padded.extend((is_needed && is_sound && peer.padding.ask(now)).then_some(*node));
+        }
+        padded.iter().for_each(|node| _ = self.want(*node, Interest::Raft));
+        padded
     }
 
     fn give_up_on(&mut self, lost: Vec<NodeId>, actions: &mut Vec<(NodeId, Action)>) {
@@ -208,7 +234,7 @@ impl Detector {
         let Some(peer) = self.peers.get_mut(&node).filter(|it| it.liveness.is_down != is_down) else {
             return;
         };
-        peer.liveness.is_down = is_down;
+        (peer.liveness.is_down, peer.changed_at) = (is_down, self.now);
         self.is_watching = true;
         self.changed.push(node);
         if is_down {

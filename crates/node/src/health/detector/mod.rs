@@ -11,7 +11,7 @@ mod tests;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidelog_protocol::timing::{DOWN_AFTER, SUSPECT_AFTER};
+use tidelog_protocol::timing::{ACK_TIMEOUT, BACKOFF, DOWN_AFTER, RECENT, REQUEST_TIMEOUT, SUSPECT_AFTER};
 use tidelog_protocol::{FastMap, Instant, NodeId};
 
 pub(crate) use self::judging::OwnState;
@@ -19,6 +19,7 @@ use super::inflow::Inflow;
 use super::lag::Lag;
 use super::latency::{self, Latency};
 use super::liveness::{Interest, Liveness};
+use super::padding::Padding;
 use super::pings::{Pings, Strain};
 use super::zones::Zones;
 
@@ -56,7 +57,14 @@ struct Peer {
     latency: Latency,
     lag: Lag,
     inflow: Inflow,
+    padding: Padding,
     has_connection: bool,
+    /// Its last main connection was closed for silence. Until then, a new one must carry padding both ways before it counts.
+    distrusted_until: Instant,
+    /// When one opened that has yet to.
+    on_trial_since: Option<Instant>,
+    /// When it last went down or came up.
+    changed_at: Instant,
     /// For each channel.
     owes_pong: [bool; 2],
     /// A ping is to be sent again.
@@ -81,6 +89,17 @@ impl Peer {
 
     fn main_silence(&self, now: Instant, strain: Strain) -> Duration {
         self.liveness.silent_for(now).saturating_sub(self.allowance(now, strain))
+    }
+
+    /// Its main connection is ending, and either end may have given it up for silence. The next may open at once, and stall as soon
+    /// as it has records to carry.
+    fn note_if_stalled(&mut self, now: Instant, strain: Strain) -> bool {
+        let has_stalled = self.has_connection && self.main_silence(now, strain) >= BACKOFF;
+        if has_stalled {
+            self.lag.judge(now, true);
+            self.distrusted_until = now + RECENT * 2;
+        }
+        has_stalled
     }
 
     /// Whether it has had all the time that any peer gets, on both connections. Only one that is being dialled needs that.
@@ -156,14 +175,32 @@ impl Detector {
 
     /// Whether `node`, which may be this one, should lead nothing. One late answer does not make it so.
     pub fn is_slow(&self, node: NodeId) -> bool {
-        self.is_presumed_dead(node)
-            || self.quarantined.contains(&node)
-            || self.has_stalled_disk(node)
-            || self.is_lagging(node)
+        self.is_slow_apart_from_lag(node) || self.is_lagging(node)
+    }
+
+    fn is_slow_apart_from_lag(&self, node: NodeId) -> bool {
+        self.is_presumed_dead(node) || self.quarantined.contains(&node) || self.has_stalled_disk(node)
     }
 
     pub fn is_lagging(&self, node: NodeId) -> bool {
         self.peers.get(&node).map_or(node == self.me && self.is_lagging, |peer| peer.lag.is_lagging())
+    }
+
+    /// Whether clients should be sent to others than `node`, which may be this one. To a node that lags, every peer seems to.
+    pub fn is_slow_for_clients(&self, node: NodeId) -> bool {
+        self.is_slow_apart_from_lag(node) || self.is_lagging(node) && (node == self.me || !self.is_lagging)
+    }
+
+    /// Whether this node is slow, and its links are to blame: most are queued or silent just now. After a pause or a cut it
+    /// is still called slow for a while, though its links are clear.
+    pub fn is_choked(&self) -> bool {
+        let at_work = || self.peers.values().filter(|peer| peer.liveness.is_watched(self.now));
+        let is_held_up = |peer: &&Peer| {
+            peer.latency.round_trip.max(peer.main_silence(self.now, self.strain)) >= ACK_TIMEOUT
+        };
+        self.is_slow(self.me)
+            && self.now - self.busy_at >= REQUEST_TIMEOUT
+            && at_work().filter(is_held_up).count() > at_work().count() / 2
     }
 
     /// Whether `node` lags, or round trips to it have lately been spent in queues.
@@ -224,8 +261,14 @@ impl Detector {
 
     /// Whether this node is in touch with the heart of the cluster, as far as it knows.
     pub fn reaches_most_voters(&self) -> bool {
-        let lost = self.voters.iter().filter(|voter| !self.is_reachable(**voter));
-        lost.count() <= self.voters.len().saturating_sub(1) / 2
+        !self.has_lost_most_voters_for(Duration::ZERO)
+    }
+
+    /// Whether it has not been for so long, without a break.
+    pub fn has_lost_most_voters_for(&self, time: Duration) -> bool {
+        let voters = self.voters.iter().filter_map(|voter| self.peers.get(voter));
+        let lost = voters.filter(|peer| peer.liveness.is_down && self.now - peer.changed_at >= time);
+        lost.count() > self.voters.len().saturating_sub(1) / 2
     }
 
     /// The latest round trip to `node`, and the time that its disk takes to make a write durable.

@@ -47,7 +47,14 @@ fn a_peer_whose_main_connection_is_closed_for_silence_lags_though_a_new_one_open
     }
     detector.on_disconnected(PEER);
     detector.on_connected(PEER);
-    assert_eq!(status_after(&mut detector, 1010), Status::Slow);
+    assert!(detector.take_padding(PEER, || false));
+    // It stays down until it has echoed what was sent on the new one.
+    for (echoed_ms, status) in [(1999, Status::Down), (2000, Status::Slow)] {
+        let echo = Some((at(echoed_ms).0, Duration::ZERO));
+        let timing = Some(Timing { sent_at_us: 0, echo, disk: DiskTimes::default() });
+        detector.on_heartbeat(PEER, Channel::Main, &Heartbeat { timing, ..PONG });
+        assert_eq!(status_after(&mut detector, 1010), status);
+    }
 }
 
 #[test]

@@ -103,7 +103,7 @@ impl Node {
             PeerMessage::History(id, history) => self.recovery.on_history((id, history)),
             PeerMessage::Look(look) => self.cx.tiering.on_look((from, self.cx.me), look, self.map.map()),
             PeerMessage::LostWrites(lost) => self.batcher.on_writes_lost(lost),
-            PeerMessage::Verdicts(lost) => self.cx.peers.on_verdicts(lost),
+            PeerMessage::Verdicts(lost) => self.cx.peers.on_verdicts(from, lost),
             // The transport has expanded those that came in an envelope, and they mean nothing elsewhere.
             PeerMessage::DirectWrites(_) | PeerMessage::DirectAcks(_) | PeerMessage::Bundle => {}
         }

@@ -85,6 +85,13 @@ impl World {
         self.net.narrowed.insert((Host::Node(node), client), bytes_per_ms);
     }
 
+    /// No full-sized packet gets from any of the nodes `from` to any of `to`, as with a wrong MTU.
+    pub fn lose_large_packets(&mut self, from: &[usize], to: &[usize]) {
+        tracing::info!("{from:?} -> {to:?} lose large packets");
+        let links = from.iter().flat_map(|from| to.iter().map(|to| (Host::Node(*from), Host::Node(*to))));
+        self.net.small_only.extend(links);
+    }
+
     /// All that a node sends from now on takes this much longer.
     pub fn slow_sending(&mut self, node: usize, extra: Duration) {
         tracing::info!("all that n{node} sends is {extra:?} late");

@@ -197,10 +197,12 @@ fn kafka(service: Arc<tidelog_kafka::Service>, pipes: PipeListener) -> KafkaServ
             None => Err(TooLate::Stale),
         });
         let (paused, metered, mapped) = (node.clone(), node.clone(), node.clone());
-        let (gate, watched, issuer) = (node.clone(), node.clone(), node.clone());
+        let (gate, watched, issuer, choked) = (node.clone(), node.clone(), node.clone(), node.clone());
         let until_stopping = Box::pin(node.clone().until_stopping());
         let standing = Standing {
             until_stopping,
+            until_choked: Box::new(move || Box::pin(choked.clone().until_choked())),
+            reset_at_close: socket.reset_at_close,
             has_hung_up: socket.has_hung_up,
             is_all_acknowledged: socket.is_all_acknowledged,
             map_index: node.map_index.clone(),

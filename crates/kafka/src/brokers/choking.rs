@@ -1,0 +1,107 @@
+//! Sending clients away from a node whose links are slow or lossy.
+//!
+//! A [prompt](super::departures) is not enough: a client may use no other node, or put its question to this one. But one that is
+//! hung up on asks another node who leads. It then sends again what it had in flight, so only two kinds are hung up on:
+//!
+//! - one that can repeat itself without harm, at once.
+//! - librdkafka without a producer id, once every write that was begun has been answered. It puts the rest back in their order.
+
+use std::fmt;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use tidelog_protocol::timing::{IDLE_TIMEOUT, RECENT, RETRY};
+use tokio::io::{AsyncBufRead, AsyncWrite, AsyncWriteExt};
+
+use super::redials::may_hang_up;
+use crate::arrival::Answer;
+use crate::clients::table::Quirk;
+use crate::context::Connection;
+use crate::produce::plain::keeping::unheard;
+use crate::produce::plain::moves;
+use crate::turns::Turns;
+use crate::{UntilChoked, lock};
+
+const LONGEST_SETTLING: Duration = RECENT.saturating_mul(2);
+
+/// Why such a connection has ended.
+#[derive(Debug)]
+pub(crate) struct SentAway;
+
+impl fmt::Display for SentAway {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("the node's links are slow or lossy")
+    }
+}
+
+impl std::error::Error for SentAway {}
+
+/// When a node last hung up for that reason.
+#[derive(Default)]
+pub(crate) struct HangUps(Mutex<Option<Instant>>);
+
+impl HangUps {
+    fn note(&self) {
+        *lock(&self.0) = Some(Instant::now());
+    }
+
+    /// The client dials again at once, and must have moved before it is greeted.
+    pub async fn let_clients_leave(&self) {
+        let Some(last) = *lock(&self.0) else { return };
+        moves::let_clients_leave(last).await;
+    }
+
+    /// Ends when a client of the first kind is to be hung up on. One of the second is only marked.
+    pub async fn until_due(&self, connection: &Connection, until_choked: &UntilChoked) {
+        loop {
+            until_choked().await;
+            let software = *lock(&connection.client.software);
+            let mut prompts = lock(&connection.prompts);
+            match prompts.may_repeat {
+                Some(true) if !prompts.has_written || software.has(Quirk::RetriesUnchanged) => {
+                    return self.note();
+                }
+                Some(false) if software.has(Quirk::WaitsOutAHangUp) => {
+                    prompts.choked_at = Some(Instant::now())
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Hangs up behind the last answer. A close with requests unread would be a reset, which can overtake that.
+    pub async fn after_answers(
+        &self,
+        mut input: impl AsyncBufRead + Unpin,
+        mut output: impl AsyncWrite + Unpin,
+    ) {
+        self.note();
+        let closing = async {
+            output.shutdown().await?;
+            tokio::io::copy_buf(&mut input, &mut tokio::io::sink()).await
+        };
+        _ = tokio::time::timeout(IDLE_TIMEOUT, closing).await;
+    }
+}
+
+/// Whether the connection has lately been marked, and is fit to be settled. It says so only once.
+pub(crate) fn take_mark(connection: &Connection) -> bool {
+    let is_marked = lock(&connection.prompts).choked_at.is_some_and(|at| at.elapsed() < RECENT);
+    is_marked && may_hang_up(connection) && lock(&connection.prompts).choked_at.take().is_some()
+}
+
+/// Waits for the answers to all its requests, and says whether it can then be hung up on.
+pub(crate) async fn settle(connection: &Connection, turns: &Turns) -> bool {
+    let (tell, mut answered) = tokio::sync::oneshot::channel();
+    turns.push(Box::pin(async {
+        _ = tell.send(());
+        Ok(Answer::new(Vec::new(), None))
+    }));
+    let (began, mut is_settled) = (Instant::now(), false);
+    // Once a batch has timed out, those behind it wait for its retry, so the connection must be read again.
+    while !is_settled && may_hang_up(connection) && began.elapsed() < LONGEST_SETTLING {
+        is_settled =
+            unheard(&connection.plain.keeper, tokio::time::timeout(RETRY, &mut answered)).await.is_ok();
+    }
+    is_settled && may_hang_up(connection)
+}
