@@ -47,6 +47,8 @@ struct Place {
     offset: Option<u64>,
     /// The slot was not known to reach it when it was chosen.
     is_a_guess: bool,
+    /// The last offset that it drew from below the end. That may be inside a jump.
+    drawn: Option<u64>,
     is_paused: bool,
     /// The slot's end, as a search that began after the consumer was told to finish found it.
     end: Option<u64>,
@@ -98,7 +100,7 @@ impl SlotConsumer {
             0..3 => place.is_paused = !place.is_paused,
             // Its fetches carry on unbroken, so one that began too early may yet be answered.
             3 | 4 if place.offset == Some(anywhere) => {}
-            3 | 4 => (place.offset, place.is_a_guess) = (Some(anywhere), false),
+            3 | 4 => (place.offset, place.drawn, place.is_a_guess) = (Some(anywhere), Some(anywhere), false),
             5 => (place.offset, place.is_a_guess) = (Some(end + self.random.magnitude(1, 100)), true),
             _ if self.searches.len() < 8 => {
                 let time = Timestamp(moment.local.wall.0 - self.random.magnitude(1, 20_000));
@@ -174,7 +176,8 @@ impl SlotConsumer {
                     (place.offset, place.is_a_guess) = (None, false);
                 }
                 Err(FetchError::OtherHistory(_)) => {
-                    checker.on_offset_of_another_history(slot, offset, place.is_a_guess)?;
+                    let is_made_up = place.is_a_guess || place.drawn == Some(offset);
+                    checker.on_offset_of_another_history(slot, offset, is_made_up)?;
                     (place.offset, place.is_a_guess) = (None, false);
                 }
                 Err(FetchError::OutOfRange) => {
