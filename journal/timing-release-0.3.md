@@ -68,6 +68,10 @@ The real peak was slowest on the rested disk. The generator's own lateness had a
 - A cut lasts 3 s, so one range may have waited until the ninth was healed. That would be a flaw in failover.
 - These disks slow down after about 25 GB, and this one had taken some 90 GB in nine minutes. That would fit the next two cuts' being slow too, and ever less so. We did not record the disk's stalls.
 
+**Later:** the wait does not last as long as the cut. The scenarios of `crashes.rs` now cut each party off for good, at each step of a split and of a merge, and writes resume in all of them.
+Five real nodes at a low rate, with six reshards a second, had nine cuts of 6 s, and no write waited over 0.8 s.
+A third guess fits the 3,043 ms: [any partition's queue gave every lost batch a timeout of 3 s](bugs/one-queue-excused-every-lost-ack.md). That is fixed, but the workload has not been run again.
+
 ### The searches
 
 | | thousands offered a second: delivery p99, in the order tried |

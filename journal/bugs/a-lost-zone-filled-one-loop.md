@@ -65,6 +65,18 @@ With that guard lifted it went from 15 leads to 10, but three partitions stalled
 Giving the election its own half second still left waits of 5.3 and 6.8 s on two of four seeds. With a replica away, a handover needs many turns of the very node that is too slow.
 Without shedding, the longest waits on those seeds are 5.3 to 7.7 s. That is a known issue.
 
+## An attempt to keep leads off a weaker node
+
+Since it cannot shed leads, we tried to have it win none. A node campaigned 3 ms later for each point by which its loop was over half busy, and answered a rival's early pre-vote. None of this was kept.
+
+| step | the weak node's leads, from 10 | the scenario |
+|---|---|---|
+| by the figure of its last report | 15. The figure was from before the load | fails on seed 0 |
+| by that of its last 150 ms | 14. It won no election, but the controller evened the leads out | fails on seed 0 |
+| and the controller gives no lead to a node that is about as busy as the giver | | passes on seeds 0 and 1. On seed 2 it still had 15 leads, and a write waited 7 s |
+
+We did not trace that seed. A replica with the longer log must win however busy it is, so no delay can be enough. It would also have slowed every busy cluster's failover by up to 150 ms.
+
 ## Wrong guesses
 
 - We first blamed the clients: dials into the lost zone, one after another. In the traces they left their entry nodes after 0.34 s, and had new ones 7 ms later.

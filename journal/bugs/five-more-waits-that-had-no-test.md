@@ -7,6 +7,7 @@ Probably whoever is refused backs off, while those that are served go on, but we
 
 **64 kbit/s with 5% loss.** In three runs at 4e9716c8, a backlog saved 2,490, 2,435 and 130 records in 90 s, where a paced producer saved about 2,500. The cause of the third is not known.
 `tests/known-issues/stalls/a_backlog_crosses_a_lossy_link_slowly.py` takes two minutes, and so runs only with `LONG=1`.
+Three later runs did not show it: the backlog saved 2,471 to 2,570 records. Both producers dialled 29 to 45 times in each, so dialling alone is not the cause.
 
 **Records of 20 kB in a fleet's flood.** They are [too large to be spared](a-light-write-was-refused-for-its-company.md#a-second-reading): `known_issue_a_light_producers_large_records_wait_out_a_fleets_flood`.
 

@@ -18,9 +18,8 @@ use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite};
 
 use crate::arrival::{Answer, Arrival, Rest};
 use crate::brokers::choking::{self, HangUps, SentAway};
-use crate::brokers::redials;
+use crate::brokers::{idlers, redials};
 use crate::context::Connection;
-use crate::late::Calendar;
 use crate::produce::plain::keeping::{keep_sweeping, unheard};
 use crate::room::Rooms;
 use crate::session::Session;
@@ -39,7 +38,7 @@ pub(crate) async fn serve(
     session: Arc<Session>,
     input: impl AsyncBufRead + Unpin + Send + 'static,
     output: impl AsyncWrite + Unpin + Send + 'static,
-    Standing { until_stopping, until_choked, reset_at_close, is_cut_off, .. }: Standing,
+    Standing { until_stopping, until_choked, until_peer_lost, reset_at_close, is_cut_off, .. }: Standing,
     hang_ups: Arc<HangUps>,
 ) -> Result<()> {
     let connection = Arc::new(connection);
@@ -59,6 +58,7 @@ pub(crate) async fn serve(
                 reset_at_close();
                 Ok(())
             }
+            () = idlers::until_due(&connection, &session, &until_peer_lost) => Ok(()),
             () = connection.announcer.until_stuck(&session.offsets_due) => Ok(()),
             never = connection.fetch.readers.close_unused() => match never {},
             never = connection.fetch.searches.end_unwanted() => match never {},
@@ -79,7 +79,7 @@ async fn read_and_answer(
 ) -> Result<()> {
     let turns = Turns::default();
     let ending = {
-        let answering = pin!(answer(&turns, &mut output, &session.rooms, &connection.calendar));
+        let answering = pin!(answer(&turns, &mut output, &session.rooms, &connection));
         turns.run(answering, pin!(read(&connection, &session, &mut input, &turns))).await
     };
     if ending.as_ref().is_err_and(|error| error.is::<SentAway>()) {
@@ -105,6 +105,7 @@ async fn read(
     let keeper = &connection.plain.keeper;
     while !input.fill_buf().await?.is_empty() {
         let date = connection.calendar.today();
+        connection.activity.on_request();
         if choking::take_mark(connection) && Box::pin(choking::settle(connection, turns)).await {
             turns.push(Box::pin(async { Err(SentAway.into()) }));
             return std::future::pending().await;
@@ -166,7 +167,7 @@ async fn answer(
     turns: &Turns,
     mut output: impl AsyncWrite + Unpin,
     rooms: &Rooms,
-    calendar: &Calendar,
+    Connection { calendar, activity, .. }: &Connection,
 ) -> Result<()> {
     let (mut unsent, mut sent_ahead) = (Vec::new(), Vec::<u8>::new());
     loop {
@@ -220,6 +221,7 @@ async fn answer(
             send(&mut output, std::mem::take(&mut unsent), rooms).await?;
         }
         drop(context);
+        activity.on_answer();
         tokio::task::consume_budget().await;
     }
 }

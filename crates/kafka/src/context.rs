@@ -40,6 +40,7 @@ pub(crate) struct Connection {
     pub quota: Box<Mutex<crate::quota::Account>>,
     pub prompts: Mutex<Prompts>,
     pub redial: Redial,
+    pub activity: crate::brokers::idlers::Activity,
     pub whereabouts: Whereabouts,
     pub idempotent: IdempotentState,
     pub plain: PlainState,

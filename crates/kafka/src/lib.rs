@@ -101,12 +101,17 @@ pub type BeginWrite = Box<dyn Fn() -> Result<Box<dyn Send + Sync>, TooLate> + Se
 /// Gives what ends when the node next sends its clients away, since its links are slow or lossy.
 pub type UntilChoked = Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
 
+/// Says when the node has last found a peer down, once that is after the time given.
+pub type UntilPeerLost = Box<dyn Fn(Instant) -> BoxFuture<'static, Instant> + Send + Sync>;
+
 /// How a connection's node is.
 pub struct Standing {
     /// It ends when the node has been told to stop.
     pub until_stopping: BoxFuture<'static, ()>,
     /// See [`UntilChoked`].
     pub until_choked: UntilChoked,
+    /// See [`UntilPeerLost`].
+    pub until_peer_lost: UntilPeerLost,
     /// Has the connection's close drop what is still unsent, so that the client hears of it at once.
     pub reset_at_close: Arc<dyn Fn() + Send + Sync>,
     /// Whether either side has closed the connection, even if requests are still unread.
@@ -260,6 +265,7 @@ impl Service {
                 quota: Default::default(),
                 prompts: Default::default(),
                 redial: Default::default(),
+                activity: Default::default(),
                 whereabouts: Default::default(),
                 idempotent: IdempotentState { spare_ids: self.spare_ids.clone(), ..Default::default() },
                 plain: PlainState::new(

@@ -43,6 +43,8 @@ const STILL_NAMED_FOR: Duration = RETRY;
 const BYTES_PER_CONNECTION: usize = 32 << 10;
 
 type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
+/// How often the node has found a peer down, and when it last did.
+type Losses = (u64, Option<std::time::Instant>);
 
 /// What runs behind the Kafka port. The default does nothing.
 #[derive(Clone)]
@@ -91,6 +93,7 @@ pub struct KafkaNode {
     pub map_index: Arc<AtomicU64>,
     standing: watch::Receiver<Standing>,
     choked: Arc<Notify>,
+    losses: watch::Receiver<Losses>,
     is_cut_off: Arc<AtomicBool>,
     has_ended: Arc<AtomicBool>,
     writes: Writes,
@@ -188,6 +191,15 @@ impl KafkaNode {
         self.choked.notified().await;
     }
 
+    /// Says when it has last found a peer down, once that is `after` then.
+    pub async fn until_peer_lost(mut self, after: std::time::Instant) -> std::time::Instant {
+        let lost_at = self.losses.wait_for(|(_, at)| *at > Some(after)).await.ok().and_then(|it| it.1);
+        match lost_at {
+            Some(at) => at,
+            None => std::future::pending().await,
+        }
+    }
+
     /// Whether it is hanging up on its clients, since it is cut off from most other nodes.
     pub fn is_cut_off(&self) -> bool {
         self.is_cut_off.load(Relaxed)
@@ -213,6 +225,7 @@ impl KafkaNode {
 pub(crate) struct Port {
     standing: watch::Sender<Standing>,
     choking: Choking,
+    losses: watch::Sender<Losses>,
     choked: Arc<Notify>,
     revocations: watch::Sender<u64>,
     map_index: Arc<AtomicU64>,
@@ -247,7 +260,10 @@ impl Port {
     }
 
     /// Tells it how the node's links are.
-    pub fn follow_links(&mut self, are_choked: bool) {
+    pub fn follow_links(&mut self, are_choked: bool, peers_lost: u64) {
+        if self.losses.borrow().0 != peers_lost {
+            self.losses.send_replace((peers_lost, Some(std::time::Instant::now())));
+        }
         if self.choking.on_turn(std::time::Instant::now(), are_choked) {
             tracing::warn!("this node's links are slow or lossy, so it sends Kafka's clients to other nodes");
             self.choked.notify_waiters();
@@ -295,6 +311,7 @@ pub(crate) fn start(
     let port = Port {
         standing: watch::Sender::new(Standing::Sound),
         choking: Choking::default(),
+        losses: watch::Sender::default(),
         choked: Arc::default(),
         revocations: watch::Sender::new(0),
         map_index: Arc::default(),
@@ -306,6 +323,7 @@ pub(crate) fn start(
         map_index: port.map_index.clone(),
         standing: port.standing.subscribe(),
         choked: port.choked.clone(),
+        losses: port.losses.subscribe(),
         is_cut_off: Arc::default(),
         has_ended: Arc::default(),
         writes: port.writes.clone(),

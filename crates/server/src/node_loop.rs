@@ -77,7 +77,7 @@ impl NodeLoop {
             let (is_stopping, node) = (self.is_stopping(), &self.gate.node);
             if let Some(port) = &mut self.kafka_port {
                 port.follow(is_stopping, node.is_isolated());
-                port.follow_links(node.is_choked() && !is_stopping);
+                port.follow_links(node.is_choked() && !is_stopping, node.peers_lost());
                 port.follow_map(node.map());
             }
             if let Some(old_topics) = &mut self.old_topics {

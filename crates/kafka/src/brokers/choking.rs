@@ -93,6 +93,7 @@ pub(crate) fn take_mark(connection: &Connection) -> bool {
 /// Waits for the answers to all its requests, and says whether it can then be hung up on.
 pub(crate) async fn settle(connection: &Connection, turns: &Turns) -> bool {
     let (tell, mut answered) = tokio::sync::oneshot::channel();
+    connection.activity.on_request();
     turns.push(Box::pin(async {
         _ = tell.send(());
         Ok(Answer::new(Vec::new(), None))

@@ -22,7 +22,7 @@ use crate::context::Context;
 use crate::lock;
 
 /// A client may well put its question to the frozen node, so it is prompted more than once.
-const NEWS_FOR: Duration = Duration::from_secs(4);
+pub(super) const NEWS_FOR: Duration = Duration::from_secs(4);
 /// A client that uses a single node cannot be prompted if that one freezes. So it is soon made to ask again.
 const LED_FOR: Duration = Duration::from_secs(3);
 

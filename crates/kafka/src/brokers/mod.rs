@@ -9,6 +9,7 @@ pub(crate) mod choking;
 pub(crate) mod departures;
 pub(crate) mod dials;
 pub(crate) mod forwarding;
+pub(crate) mod idlers;
 pub(crate) mod listers;
 pub(crate) mod news;
 pub(crate) mod probes;

@@ -107,6 +107,8 @@ table! {
         HangsUpOnUnlistedBrokers: Librdkafka,
         /// It puts the batches that it was hung up on back in order, and a dial that fails costs them no retry.
         WaitsOutAHangUp: Librdkafka,
+        /// It asks for Metadata whenever one of its connections closes, even an idle one.
+        AsksWhoLeadsAtAHangUp: Librdkafka,
         /// It has given no name that is known here, so it may be an old Java.
         IsUnknown: Other,
 

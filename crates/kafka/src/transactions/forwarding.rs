@@ -46,6 +46,7 @@ impl TransactionalClients {
 }
 
 pub(crate) fn note_client(cx: &Context) {
+    cx.connection.activity.on_transactional_request();
     if cx.client_has(Quirk::NeedsItsCoordinatorListed) {
         cx.session.transactional_clients.note(checksum(cx.connection.peer, &cx.client_id), Instant::now());
     }

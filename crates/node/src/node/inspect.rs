@@ -72,6 +72,11 @@ impl Node {
         brokers::is_isolated(self.map(), &self.cx) || !self.may_serve()
     }
 
+    /// How often it has found a peer down.
+    pub fn peers_lost(&self) -> u64 {
+        self.cx.peers.health().losses()
+    }
+
     /// Whether its links are so slow or lossy that Kafka's clients would do better elsewhere.
     pub fn is_choked(&self) -> bool {
         self.cx.peers.health().is_choked()

@@ -238,6 +238,7 @@ impl Detector {
         self.is_watching = true;
         self.changed.push(node);
         if is_down {
+            self.losses += 1;
             self.suspect_zone_of(node);
         } else {
             self.regained_at = self.now;

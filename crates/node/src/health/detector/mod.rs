@@ -140,6 +140,8 @@ pub(crate) struct Detector {
     busy_at: Instant,
     /// When a peer that was down last answered.
     regained_at: Instant,
+    /// How often a peer has gone down.
+    losses: u64,
     changed: Vec<NodeId>,
 }
 
@@ -254,6 +256,11 @@ impl Detector {
         self.peers.keys().copied().filter(|node| self.is_connected(*node))
     }
 
+    /// How often a peer has gone down.
+    pub fn losses(&self) -> u64 {
+        self.losses
+    }
+
     /// The peers that share a group with this node, and are down.
     pub fn lost_members(&self) -> impl Iterator<Item = NodeId> {
         self.peers.keys().copied().filter(|node| !self.is_reachable(*node) && self.has_common_group(*node))
@@ -327,6 +334,7 @@ impl Detector {
             strain: Strain::default(),
             busy_at: now,
             regained_at: now,
+            losses: 0,
             changed: Vec::new(),
         }
     }
