@@ -206,3 +206,19 @@ fn refusal(group: &str, error: kafka_group::Error) -> Error {
         error => Refusal::Invalid(format!("Kafka group `{group}` has refused this: {error:?}")),
     })
 }
+
+/// The group has read a quiet slot's ten records. The slot has since jumped nine times, and forgotten the first.
+#[test]
+#[should_panic(expected = "it has read everything")]
+fn known_issue_a_jump_that_a_slot_has_forgotten_counts_as_lag() {
+    use tidelog_protocol::{HashFunction, Partitioner, Slots, StreamId};
+
+    let (id, hash) = (StreamId(1), HashFunction::Slots(Slots::new(1, Partitioner::Murmur2).unwrap()));
+    let (name, created_at, settings, had_key_expiry, kinesis) = Default::default();
+    let topic = Stream { id, name, hash, created_at, settings, had_key_expiry, kinesis };
+    let slots = [(0, Committed { offset: 10, metadata: Default::default() })].into();
+    let offsets = [(topic.name.clone(), TopicOffsets { stream: id, slots })].into();
+    let group = KafkaGroup { name: "billing".into(), members: Vec::new(), offsets };
+    let jumps = (1..9).map(|n| Jump { from: n << 40, to: (n + 1) << 40 }).collect();
+    assert_eq!(group.whole_lag(&topic, &[(9 << 40, jumps)]), 0, "it has read everything");
+}
