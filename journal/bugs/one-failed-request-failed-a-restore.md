@@ -22,8 +22,9 @@ Seeds 9312476, 9315926, 9317407 and 7202661 still never got their claim.
 |---|---|
 | Append the finished claim behind the newer catalogue | Not built. The old cluster may have deleted objects that the claim names |
 | Fence the old cluster first | Not built. A restore that is then refused would have changed the store, and no folder could be salvaged any more |
-| Send each request twice at once, after the first failure | Chosen |
+| Send each request twice at once, after the first failure | Chosen. Alone, it still took up to 19 s beside fifty reshards |
+| Write the objects of `restored-from/` after the claim, and not in every try | Chosen too. The cluster starts only once they are there. A restore that finds a claim whose cluster has added no catalogue writes that one's first. Alone, this took up to 17 s, and both together under 9 s in thirty seeds |
 
 **Cost.** None in a sound store. In a failing one, [twice the requests](../../crates/tiering/src/wary.rs) of a claim.
 
-**Test.** `a_restore_beside_a_busy_cluster_claims_a_store_that_often_fails`.
+**Tests.** `a_restore_beside_a_busy_cluster_claims_a_store_that_often_fails` and `a_restore_that_fails_after_its_claim_has_its_horizon_written_by_the_next`.

@@ -2,7 +2,7 @@
 //!
 //! A claim is a catalogue. A new cluster's is the first of the chain. A restored cluster's follows the old one's
 //! newest, and has the restored map. So one conditional write both fences the old cluster and publishes the new
-//! offsets and ids, before any of them is used.
+//! offsets and ids, before any of them is used. Its horizons follow it, so that it has few requests to race the old cluster with.
 
 use std::collections::BTreeSet;
 
@@ -15,7 +15,6 @@ use crate::bucket::retried;
 use crate::catalogue::{self, Shards};
 use crate::name::DATA;
 use crate::recovery::{FindUndecided, Horizon, LostObjects, Undecided, choice};
-use crate::sizes::AT_ONCE;
 use crate::wary::Wary;
 use crate::{Bucket, Catalogue, Error, Name, Options, Stored, salvage};
 
@@ -41,9 +40,16 @@ pub(crate) async fn prepare(
     let is_restore = bootstrap.restore_from.as_ref() == Some(url);
     let bytes_to_read = CHUNKS_READ_BACK * options.chunk_bytes as u64;
     let mut lost = (LostObjects::new(*claim, bytes_to_read), Undecided::new(find_undecided));
+    let mut has_noted_choice = false;
     for _ in 0..CLAIM_TRIES {
         let (mut horizons, mut has_chosen) = (Vec::new(), false);
-        let (number, draft) = match Catalogue::newest(bucket).await? {
+        let newest = Catalogue::newest(bucket).await?;
+        // Its cluster has yet to add a catalogue, so that restore may have been cut short.
+        let is_bare_claim = |(_, it): &&(u64, Catalogue)| it.restored.is_some() && it.map_index == 0;
+        if let Some((_, earlier)) = newest.as_ref().filter(is_bare_claim).filter(|_| is_restore && *claim) {
+            Horizon::write_all(bucket, &Horizon::of_last_restore(&earlier.map()?)).await?;
+        }
+        let (number, draft) = match newest {
             // A cluster's id is that of its nodes, whether or not it is a restored one.
             Some((_, ours))
                 if ours.cluster == bootstrap.cluster && ours.restored.is_some() && !is_restore =>
@@ -80,16 +86,13 @@ pub(crate) async fn prepare(
             let why = "its cluster has revoked admin.toml: to restore that cluster, start this node with --allow-restore";
             return Err(Error::Failed(why.into()));
         }
-        for batch in horizons.chunks(AT_ONCE) {
-            let written = join_all(batch.iter().map(|it| retried(|| it.write(bucket)))).await;
-            written.into_iter().collect::<Result<(), _>>()?;
-        }
-        if has_chosen {
+        if has_chosen && !std::mem::replace(&mut has_noted_choice, true) {
             retried(|| choice::note(bucket, bootstrap.cluster, after_gaps)).await?;
         }
         match draft.append(bucket, number).await {
             Err(Error::Taken(_)) => marks::reached("a claim lost a race"),
-            appended => return appended.map(|_| draft.restored),
+            Err(error) => return Err(error),
+            Ok(_) => return Horizon::write_all(bucket, &horizons).await.map(|()| draft.restored),
         }
     }
     Err(Error::Failed("another cluster keeps writing to it: switch that cluster's nodes off".into()))

@@ -403,10 +403,14 @@ fn archiving_goes_on_after_a_halt_that_ends_within_one_term() {
 /// A request that hangs lasts longer than the old cluster takes to add a catalogue.
 #[test]
 fn a_restore_beside_a_busy_cluster_claims_a_store_that_often_fails() {
-    let scenario = archiving(3, 24).with_stream(|it| it.roll_age = Some(secs(1)));
-    scenario.losing_records().on_seeds(8).play(|s| {
+    archiving(3, 100).with_stream(|it| it.roll_age = Some(secs(1))).losing_records().on_seeds(4).play(|s| {
         s.start_traffic();
-        s.wait(secs(4));
+        // The claim writes an object for each child of these.
+        s.hold(outcomes());
+        (1..=90).for_each(|id| _ = s.split(PartitionId(id)));
+        s.until("a catalogue has them", |it| {
+            it.catalogued_map().is_some_and(|map| map.intents().count() >= 50)
+        });
         s.set_store(Service { failure_share: 0.1, delay: ms(20), ..Service::GOOD });
         let began = s.now();
         s.restore_beside(3);

@@ -80,6 +80,24 @@ fn a_drill_takes_a_new_clients_records_only_at_addresses_of_its_own() {
     cluster.save_numbers(20..21);
 }
 
+/// Without that object, the restored cluster would sweep what the old one had uploaded after its last catalogue.
+#[test]
+fn a_restore_that_fails_after_its_claim_has_its_horizon_written_by_the_next() {
+    let (_old, store) = lost_cluster(1, |_| {});
+    for has_other_nodes in [false, true] {
+        let (store, first) = (copy(&store, "copy"), TestCluster::planned(1));
+        let (restore, horizons) =
+            (format!("init --restore file://{}", store.display()), store.join("restored-from"));
+        let mut clusters = [first, TestCluster::planned(1)];
+        clusters.iter_mut().for_each(|it| it.start(0).unwrap());
+        fs::write(&horizons, "").unwrap();
+        clusters[0].tidelog(&restore).fails(1, "cannot use the object store");
+        fs::remove_file(&horizons).unwrap();
+        clusters[usize::from(has_other_nodes)].tidelog(&restore).succeeds();
+        assert_eq!(fs::read_dir(&horizons).unwrap().count(), 1 + usize::from(has_other_nodes));
+    }
+}
+
 #[test]
 fn a_checkpoint_of_a_drill_is_valid_only_there_and_in_what_is_restored_from_that() {
     let ((_original, store), mut cluster) = (lost_cluster(1, |_| {}), TestCluster::running(1));

@@ -4,9 +4,12 @@
 //! last copies of saved records, so the sweep leaves them. An empty object says which they are, by its name.
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use tidelog_control::{Attempt, JUMP, Map, Standing};
 use tidelog_protocol::PartitionId;
 
+use crate::bucket::retried;
+use crate::sizes::AT_ONCE;
 use crate::{Bucket, Error};
 
 const FOLDER: &str = "restored-from";
@@ -38,7 +41,23 @@ impl Horizon {
         }
     }
 
-    pub async fn write(self, bucket: &dyn Bucket) -> Result<(), Error> {
+    /// The same, from a map that has been restored at version 3 or later.
+    pub fn of_last_restore(map: &Map) -> Vec<Self> {
+        let Some(&(last, last_attempt, ref dropped)) = map.restored_from().last() else { return Vec::new() };
+        let unknown = dropped.iter().copied().map(Unknown::Only).chain([Unknown::Above(last)]);
+        unknown.map(|unknown| Self { unknown, last_attempt }).collect()
+    }
+
+    /// The restored cluster must not start before this has succeeded.
+    pub async fn write_all(bucket: &dyn Bucket, all: &[Self]) -> Result<(), Error> {
+        for batch in all.chunks(AT_ONCE) {
+            let written = join_all(batch.iter().map(|it| retried(|| it.write(bucket)))).await;
+            written.into_iter().collect::<Result<(), _>>()?;
+        }
+        Ok(())
+    }
+
+    async fn write(self, bucket: &dyn Bucket) -> Result<(), Error> {
         let name = match self.unknown {
             Unknown::Above(id) => format!("{FOLDER}/{id}-{}", self.last_attempt.0),
             Unknown::Only(id) => format!("{FOLDER}/{ONLY}{id}-{}", self.last_attempt.0),
