@@ -27,6 +27,8 @@ Keys are rewritten so soon that a scan may not miss them, so the next thing to t
 
 A third try added both direct checks, a producer whose transactions stay open for seconds, and a random delay before that deletion. With the rule of age put back, 3 of about 500 seeds of `--exactly-once` fail. The same seeds still do not show the race of `DeleteRecords`.
 
+A fourth try counted: on disks that were slow throughout, 1 of 74 racing seeds got as far as an absorbing round before its faults began. The owner now slows the disks for one second, just as it deletes. With the fix undone, 16 of the first 1,500 seeds fail before any other fault, the first being 37. With the fix, none does.
+
 One more of those 650, seed 629, lost a committed record for a reader on busy nodes. It was not traced, and passes with the fixes.
 
 ## What it found that was new

@@ -117,19 +117,24 @@ impl ExactlyOnce {
     /// In some runs the changelog has some seconds without faults, at times on slow disks. It then has several generations.
     fn build_history(&mut self, world: &mut World) -> Checked {
         let Some(owner) = &mut self.owner else { return Ok(()) };
-        // That race takes slow commits, and partitions that seem old enough to be absorbed.
-        let (races, random) = (owner.races_commits(), &mut owner.random);
+        // That race takes partitions that seem old enough to be absorbed.
+        let races = owner.races_commits();
+        owner.may_slow_disks = races;
+        let random = &mut owner.random;
         if races {
             self.leaps.0 = LEAP_CHANCE;
         }
         if random.chance(0.5) || races {
-            let slowness = (random.chance(0.3) || races).then(|| random.span(ms(100), ms(400)));
+            let slowness = (random.chance(0.3) && !races).then(|| random.span(ms(100), ms(400)));
             let duration = secs(2) + random.up_to(secs(10));
             slowness
                 .into_iter()
                 .for_each(|extra| world.nodes().for_each(|node| world.slow_disk(node, extra)));
             self.run_for(world, duration)?;
             world.nodes().for_each(|node| world.repair_disk(node));
+            self.owner
+                .iter_mut()
+                .for_each(|owner| (owner.may_slow_disks, owner.slowed_until) = (false, None));
         }
         Ok(())
     }

@@ -35,13 +35,25 @@ pub(super) struct TopicOwner {
     raced: Option<RoundId>,
     /// When it will do so, and below which offset.
     race: Option<(Instant, Offset)>,
+    /// Nobody else is making faults.
+    pub may_slow_disks: bool,
+    pub slowed_until: Option<Instant>,
     began_at: Instant,
 }
 
 impl TopicOwner {
     pub fn draw(now: Instant, mut random: Random) -> Self {
         let deeds = DEEDS.iter().filter(|(_, share)| random.chance(*share)).map(|(deed, _)| *deed).collect();
-        Self { deeds, awaits_absorbing: random.chance(0.6), raced: None, race: None, began_at: now, random }
+        Self {
+            deeds,
+            awaits_absorbing: random.chance(0.6),
+            raced: None,
+            race: None,
+            may_slow_disks: false,
+            slowed_until: None,
+            began_at: now,
+            random,
+        }
     }
 
     pub fn races_commits(&self) -> bool {
@@ -61,13 +73,22 @@ impl TopicOwner {
             .map(|(round, it)| (round, it.members[0].ending.offset));
         drop(drafts);
         if let Some((round, end)) = found {
-            // The holders have yet to copy the drafts.
-            (self.raced, self.race) = (Some(round), Some((world.now() + self.random.up_to(secs(1)), end)));
+            // The holders copy the drafts, and the controller's next tick proposes the commit.
+            (self.raced, self.race) = (Some(round), Some((world.now() + self.random.up_to(ms(250)), end)));
         }
         if let Some(((_, end), topic)) =
             self.race.take_if(|(at, _)| *at <= world.now()).and_then(|it| Some((it, map.stream(id)?.clone())))
         {
+            // The request must take until after that tick, and the commit until after the next.
+            if self.may_slow_disks {
+                let extra = self.random.span(ms(200), ms(400));
+                world.nodes().for_each(|node| world.slow_disk(node, extra));
+                self.slowed_until = Some(world.now() + secs(1));
+            }
             delete_below(world, log, &topic, end);
+        }
+        if self.slowed_until.take_if(|until| *until <= world.now()).is_some() {
+            world.nodes().for_each(|node| world.repair_disk(node));
         }
     }
 
