@@ -18,3 +18,19 @@
 **What is left.** Those keys have no value. A partition that is in a page of the map is not rescued, and neither is an object whose footer is over 1 MiB.
 
 **A tester of that fix** found that it [brought back an aborted transaction](a-rescue-brought-back-an-aborted-transaction.md).
+
+## Why a released partition has no fix
+
+A backup is made outside the cluster, at any time, and is kept for any time. So the cluster runs just the same with one as without. Without one, it must free a superseded record's object, which is promised. Once the partition is released, that is the record's only copy, and in the backup's history it is its key's latest.
+So either the space is never freed, or the nodes have the record. Both were built:
+
+| attempt | the backup | what broke |
+|---|---|---|
+| the sweep keeps every generation | has every key | `a_topic_is_compacted_across_splits_merges_and_rolls`: the store keeps 1,382 records for 162 live ones. A set time would break that promise for that long, and still lose an older backup |
+| no compacted topic is released for its age | has every key that the nodes held | The same test: nodes keep the files that `--local-retention` tells them to delete |
+
+**The second is now the default.** A compacted topic is released for its age only if it has been given another local retention. The map cannot tell 4 h that were asked for from the default.
+
+**Cost.** Nodes hold all of such a topic, as they do without a store, until a disk is nine tenths full.
+
+**Test:** `by_default_a_backup_of_the_nodes_has_all_of_a_compacted_topic`.

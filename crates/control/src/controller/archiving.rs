@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidelog_protocol::{Digest, FastMap, Instant, Member, NodeId, Partition, PartitionId, Retention, codec};
+use tidelog_protocol::{
+    Digest, FastMap, Instant, Member, NodeId, Partition, PartitionId, Retention, StreamSettings, codec,
+};
 
 use super::liveness::Fitness;
 use super::rolls::RETENTION_STEPS;
@@ -146,7 +148,7 @@ pub(super) fn warnings(survey: &Survey) -> Vec<String> {
         ));
     }
     let overdue = map.streams().filter_map(|stream| {
-        let kept_for = stream.settings.local_retention.max(survey.policy.linger);
+        let kept_for = local_retention(survey, &stream.settings)?.max(survey.policy.linger);
         (survey.time.earliest - map.held(stream.id).next()?.sealed_at).checked_sub(kept_for)
     });
     if let Some(late) =
@@ -269,6 +271,16 @@ fn enqueue((files, bytes): &mut (usize, u64), entry: &Entry) {
     (*files, *bytes) = (*files + 1, *bytes + entry.bytes());
 }
 
+/// Unless it is given another, a compacted topic has none. Rounds delete the objects that a backup of the nodes would need.
+/// But only what is released can leave a large map.
+fn local_retention(survey: &Survey, settings: &StreamSettings) -> Option<Duration> {
+    Some(settings.local_retention).filter(|it| {
+        !settings.added.compaction.is_on
+            || survey.is_map_large
+            || *it != StreamSettings::default().local_retention
+    })
+}
+
 fn releases(survey: &Survey) -> Option<Archival> {
     let (map, policy) = (survey.map, survey.policy);
     // Producers that have unacknowledged records ask soon after the seal, and must not have to wait for the store.
@@ -276,7 +288,8 @@ fn releases(survey: &Survey) -> Option<Archival> {
     let mut ids: Vec<PartitionId> = Vec::new();
     let has_every_voter = awaited_voter(survey).is_none();
     for stream in map.streams().filter(|_| has_every_voter) {
-        let old = map.held(stream.id).take_while(|entry| is_older(entry, stream.settings.local_retention));
+        let Some(kept_for) = local_retention(survey, &stream.settings) else { continue };
+        let old = map.held(stream.id).take_while(|entry| is_older(entry, kept_for));
         ids.extend(old.take(PARTITIONS_PER_TICK).map(|entry| entry.partition.id));
     }
     // Objects that cannot be read free nothing, and may be the first.

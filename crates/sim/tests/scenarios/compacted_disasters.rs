@@ -288,6 +288,37 @@ fn known_issue_compaction_deletes_an_object_that_a_backup_of_the_nodes_names() {
 }
 
 #[test]
+fn by_default_a_backup_of_the_nodes_has_all_of_a_compacted_topic() {
+    cluster(3).with_store().losing_records().play(|s| {
+        let topic = Topic::start(s, OFF);
+        topic.configure(s, |it| {
+            (it.local_retention, it.added.compaction.is_on) =
+                (StreamSettings::default().local_retention, true)
+        });
+        s.wait(secs(3));
+        topic.configure(s, |it| it.added.compaction.min_lag = secs(600));
+        s.wait(secs(2));
+        topic.log.set_paused(true);
+        s.wait(secs(5));
+        s.nodes().for_each(|node| s.skew_clock(Host::Node(node), 5 * 3_600_000));
+        s.wait(secs(5));
+        let (name, backups) = (s.object_of(topic.sealed(s)[0]).unwrap(), back_up(s));
+        topic.configure(s, |it| it.added.compaction.min_lag = ms(0));
+        s.until("a round replaces the object", |it| !it.objects_in("data/").contains(&name));
+        // The store's own check would notice first.
+        s.replace_object("none", None);
+        put_back(s, &backups, Restoration::DeclaredBlocks);
+        s.give_up(0).unwrap().unwrap();
+        s.wait(secs(5));
+        s.administer(AdminChange::TakeOverStore);
+        s.wait(secs(20));
+        s.until_healthy();
+        let (scanned, live) = (topic.scan(s, secs(3)), topic.log.live_values().len());
+        s.expect(Promise::Saved, scanned >= Some(live), format_args!("a scan has {scanned:?} of {live}"));
+    });
+}
+
+#[test]
 fn a_backup_whose_objects_a_later_round_has_replaced_is_rescued_from_that_rounds() {
     rescue_from_later_objects(|_, _| {});
 }
