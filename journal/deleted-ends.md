@@ -18,7 +18,15 @@ Retention cuts only between partitions, so a slot keeps only the voids that its 
 - An aborted transaction was still open at a jump, or when a record that counts followed it, or while over three overlapped.
 - The offsets were emptied by compaction.
 
-Native readers need none of this while they run, since their checkpoints move over empty pages. One that is stopped before a last resend until that expires is still told that it has expired.
+## Native readers
+
+They need none of this while they run, since their checkpoints move over empty pages. But one that was stopped before a last resend or marker, until that expired, was told that it had missed records.
+
+Their places are a partition's own offsets. So a leader also notes the [*lull*](../crates/replica/src/slots/lulls.rs) that its partition ends in, and one slot keeps that beside its voids, in as much room again.
+A reader that the floor has overtaken [asks the topic's leaders](../crates/client/src/machine/slots/lulls.rs) before it fails, and goes on if lulls lead from its place to the floor.
+The error stays in the cases above, if a leader gives no answer in a few seconds, and for the shorter parent of a merge whose child has expired too.
+
+That costs about 20 bytes in an entry that ends in a void. The tests are `test_a_native_checkpoint_has_expired_only_if_it_has_missed_a_record` and `no_lull_covers_a_record_that_counts`.
 
 ## The options that lost
 

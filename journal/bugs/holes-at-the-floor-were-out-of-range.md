@@ -23,8 +23,19 @@ A placeholder is the abort marker of transaction 0, which is never issued. A lea
 
 Compaction also makes holes. Where it drops a slot's first record in a file, it [leaves a placeholder](../../crates/compaction/src/starts.rs) too, if the topic has a retention or has had `DeleteRecords`.
 
-## What is left
+## A retention that came later
 
-A file that was compacted before its topic had either has no placeholders. To write them always would keep every file of a compacted topic from becoming empty.
-That was tried later, in one line. Eleven of the eighteen scenarios of compaction then failed, on the few placeholders that stay. They could allow those. But a compacted topic's partitions go to pages only once they are empty, so its splits and merges would stay in the map for ever, and it was not kept.
-`test_a_cut_among_records_that_were_compacted_before_the_retention_stays_in_range` shows the case.
+A file that was compacted before its topic had either had no placeholders, so its consumers could be out of range once it did.
+
+| attempt | outcome |
+|---|---|
+| Always write them | No file would become empty, and only empty ones go to pages. A compacted topic's splits and merges would stay in the map for ever |
+| **Write them in each file that follows one with records** | Kept. Such a file could not go to a page yet anyway. The others follow only emptied partitions, and from version 5 those do not raise the floor when they expire |
+
+Three scenarios counted every stored record against the live values, and so failed on the placeholders. They now count those apart, and allow one for each slot of a file.
+
+**Tests.** `test_a_cut_among_records_that_were_compacted_before_the_retention_stays_in_range` and `test_no_place_expires_with_a_partition_that_compaction_has_emptied`.
+
+**Cost.** Up to one small record for each slot in each file of a compacted topic.
+
+The error stays where nothing is known: for a file that release 0.3 compacted, and one whose ancestors had all gone to pages.

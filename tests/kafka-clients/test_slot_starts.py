@@ -1,5 +1,6 @@
 """Where a slot begins and ends for a consumer, once some of its records are deleted."""
 
+import contextlib
 import shutil
 import subprocess
 import time
@@ -89,11 +90,33 @@ def test_a_cut_among_compacted_records_stays_in_range(site: Site) -> None:
     assert not is_out_of_range(site, "cut-in-a-hole", 0, 2)
 
 
-@known_issue("a file that was compacted before its topic could delete any has no placeholders")
 def test_a_cut_among_records_that_were_compacted_before_the_retention_stays_in_range(site: Site) -> None:
     cut_among_compacted_records(site, "cut-in-an-old-hole", "compact")
-    if is_out_of_range(site, "cut-in-an-old-hole", 0, 2):
-        raise WrongLog("it has missed nothing")
+    assert not is_out_of_range(site, "cut-in-an-old-hole", 0, 2)
+
+
+def test_no_place_expires_with_a_partition_that_compaction_has_emptied(site: Site) -> None:
+    topic = site.create("expired-nothing", 2)
+    configure(site, topic, {"cleanup.policy": "compact", "min.cleanable.dirty.ratio": "0"})
+    (*_, last) = site.nodes.json("consume", topic, "--until-end")
+    (first,) = lineage(site, topic)
+
+    def write(value: str) -> None:
+        produce(site, topic, [{"key": f"van-{it}", "value": value, "partition": it} for it in [1, 1, 1, 0]])
+
+    write("old")
+    site.nodes.tidelog("partition", "split", topic, first)
+    write("new")
+    site.nodes.tidelog("partition", "merge", topic, *lineage(site, topic)[-2:])
+    wait_for(lambda: "old" not in site.nodes.tidelog("consume", topic, "--until-end"), lambda: "it is kept")
+    configure(site, topic, {"cleanup.policy": "compact,delete", "retention.ms": "86400000"})
+    assert (purge(site, topic, 1), purge(site, topic, 4, slot=1)) == (1, 4)
+    wait_for(lambda: first not in lineage(site, topic), lambda: "nothing is deleted")
+    assert not any(is_out_of_range(site, topic, 1, it) for it in [0, 3, 4])
+    assert (
+        site.nodes.tidelog("consume", topic, "--until-end", "--checkpoint", last["checkpoint"]).count("new")
+        == 2
+    )
 
 
 def test_a_consumer_before_a_deleted_marker_goes_on_and_one_before_a_record_does_not(site: Site) -> None:
@@ -187,18 +210,36 @@ def test_a_consumer_among_purged_records_is_out_of_range_though_their_object_is_
         assert answers[-1][topic, 0].error == OFFSET_OUT_OF_RANGE
 
 
-@known_issue("only a slot's leader knows which offsets had no record, and only by slot offsets")
-def test_a_native_checkpoint_before_an_expired_abort_goes_on(site: Site) -> None:
-    topic = site.create("native-abort", 1)
+@pytest.mark.parametrize("missed", [False, True])
+@pytest.mark.parametrize("kind", ["resends", "aborts"])
+def test_a_native_checkpoint_has_expired_only_if_it_has_missed_a_record(
+    site: Site, kind: str, missed: bool
+) -> None:
+    topic = site.create(f"native-{kind}-{missed}", 2, *["--key-seq-header"] * (kind == "resends"))
+
+    def write(counts: bool) -> None:
+        if kind == "resends":
+            produce(site, topic, readings("van", [1 + counts, 1]))
+        else:
+            producer = begin(site, topic, "undecided")
+            (producer.commit_transaction if counts else producer.abort_transaction)(60)
+            # This waits for the marker.
+            site.nodes.tidelog("consume", topic, "--until-end")
+
+    produce(site, topic, readings("van", [1]))
     (*_, last) = site.nodes.json("consume", topic, "--until-end")
-    begin(site, topic, "aborted").abort_transaction(60)
+    site.nodes.tidelog("consume", topic, "--until-end", "--group", "stopped")
+    write(counts=missed)
     roll(site, topic)
+    write(counts=False)
+    site.nodes.tidelog("partition", "split", topic, last_old := lineage(site, topic)[-1])
     site.nodes.tidelog("stream", "configure", topic, "--retention", "1s")
-    wait_for(lambda: len(lineage(site, topic)) == 1, lambda: "it is kept")
-    try:
-        site.nodes.tidelog("consume", topic, "--until-end", "--checkpoint", last["checkpoint"])
-    except subprocess.CalledProcessError:
-        raise WrongLog("it has missed nothing") from None
+    wait_for(lambda: lineage(site, topic)[0] > last_old, lambda: "it is kept")
+    site.nodes.tidelog("stream", "configure", topic, "--retention", "1d")
+    produce(site, topic, [{"value": "new", "partition": 0}])
+    for place in [["--checkpoint", last["checkpoint"]], ["--group", "stopped"]]:
+        with pytest.raises(subprocess.CalledProcessError) if missed else contextlib.nullcontext():
+            assert site.nodes.tidelog("consume", topic, "--until-end", *place).split() == ["new"]
 
 
 def test_a_new_native_reader_gets_no_purged_record(site: Site) -> None:

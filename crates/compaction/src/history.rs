@@ -6,18 +6,21 @@ use std::collections::BTreeSet;
 use tidelog_control::{Map, Round, Standing, Target};
 use tidelog_protocol::{HashRange, Offset, PartitionId, RangeMap, SavedRecord};
 
-/// Both are by hash.
+use crate::starts::Occupied;
+
+/// The first two are by hash.
 #[derive(Default)]
 pub(crate) struct History {
     /// A loss may have taken the marker of a record below this, or the ledger that would have written one.
     pub lossy_below: RangeMap<Offset>,
     /// Commit markers below this have had their time, and the round has every partition that could have their records.
     pub spent_below: RangeMap<Offset>,
+    pub occupied: Occupied,
 }
 
 impl History {
     pub fn of(round: &Round, map: &Map) -> Self {
-        let mut history = Self::default();
+        let mut history = Self { occupied: Occupied::of(round.stream, map), ..Self::default() };
         if !map.knows_of_transactions(Some(round.stream)) {
             return history;
         }

@@ -17,7 +17,7 @@ use tidelog_storage::{DraftFile, DraftWriter, TableKind, WriteError};
 use crate::history::History;
 use crate::judge::{Judge, Verdict, is_tombstone};
 use crate::latest::Latest;
-use crate::starts::Starts;
+use crate::starts::{Occupied, Starts};
 use crate::{Given, Want};
 
 pub(crate) struct Pass {
@@ -25,6 +25,7 @@ pub(crate) struct Pass {
     slots: Slots,
     /// Retention or `DeleteRecords` may delete the topic's files.
     deletes_files: bool,
+    occupied: Occupied,
     targets: Vec<Target>,
     steps: VecDeque<Step>,
     /// How far it has looked for markers in each hash. A topic without transactions is never surveyed.
@@ -85,7 +86,7 @@ impl Pass {
     pub fn new(
         round: &Round,
         (slots, deletes_files): (Slots, bool),
-        history: History,
+        mut history: History,
         key_bytes: usize,
     ) -> Self {
         let drops_markers = history.has_spent_markers();
@@ -96,6 +97,7 @@ impl Pass {
         let dirty: u64 = round.sources.iter().map(|(source, from)| source.ending.offset - from).sum();
         let most_keys = all.values().fold(dirty, |keys, it| keys.saturating_add(it.ending.offset));
         Self {
+            occupied: std::mem::take(&mut history.occupied),
             judge: Judge::new(slots, Latest::new(most_keys, key_bytes), history),
             slots,
             deletes_files,
@@ -175,7 +177,7 @@ impl Pass {
             .rev()
             .for_each(|step| self.steps.push_front(step));
         self.output = Some(Output {
-            starts: Starts::new(self.slots, self.deletes_files),
+            starts: Starts::new(self.slots, self.deletes_files || self.occupied.has_any_before(&first)),
             writer,
             drops_tombstones_below,
             has_changed: members.len() > 1,
@@ -194,6 +196,9 @@ impl Pass {
             unreachable!("it has asked to close");
         };
         let finished = output.has_changed.then(|| output.writer.finish()).transpose()?;
+        if finished.as_ref().is_some_and(|(_, ending)| ending.bytes == 0) {
+            self.occupied.on_emptied(&self.targets[target].members);
+        }
         let file = finished.map(|(file, ending)| (self.targets[target].id(), file, ending));
         Ok(Closed { target, has_tombstones: output.has_tombstones, file })
     }

@@ -2,9 +2,33 @@
 //!
 //! A fetch below a slot's first record is then out of range. That must not befall a consumer whose records were only compacted.
 
-use tidelog_protocol::{Record, Slots};
+use std::collections::BTreeMap;
+
+use tidelog_control::{Map, Sealed};
+use tidelog_protocol::{HashRange, PartitionId, Record, Slots, StreamId};
 
 use crate::judge::Verdict;
+
+/// A topic's sealed partitions that have records. It may get a retention later, so the files that follow those need their starts.
+/// The others must be able to become empty, or they would never leave the map for a page.
+#[derive(Default)]
+pub(crate) struct Occupied(BTreeMap<PartitionId, HashRange>);
+
+impl Occupied {
+    pub fn of(stream: StreamId, map: &Map) -> Self {
+        let sealed = map.history(stream, None, usize::MAX).into_iter().flat_map(|page| page.sealed);
+        let with_records = sealed.filter(|(it, _)| it.ending.is_some_and(|ending| ending.bytes > 0));
+        Self(with_records.map(|(it, _)| (it.id, it.range)).collect())
+    }
+
+    pub fn has_any_before(&self, file: &Sealed) -> bool {
+        self.0.range(..file.id).any(|(_, range)| range.overlaps(file.range))
+    }
+
+    pub fn on_emptied(&mut self, members: &[Sealed]) {
+        members.iter().for_each(|it| _ = self.0.remove(&it.id));
+    }
+}
 
 /// Of one file.
 pub(crate) struct Starts {
@@ -14,7 +38,6 @@ pub(crate) struct Starts {
 }
 
 impl Starts {
-    /// A topic that deletes no files needs none.
     pub fn new(slots: Slots, are_needed: bool) -> Self {
         Self { slots, are_due: vec![are_needed; slots.count() as usize] }
     }

@@ -29,7 +29,7 @@ use self::slot_batches::is_of_a_read;
 use crate::keys::KeysAhead;
 use crate::places::LOOKUPS_AT_ONCE;
 use crate::receipts;
-use crate::slots::{DraftPostdates, Stamper, Tails};
+use crate::slots::{DraftPostdates, PartitionTail, Stamper, Tails};
 use crate::state::State;
 use crate::{Load, Spec, Tuning};
 
@@ -61,6 +61,7 @@ pub(crate) struct Appender {
     unmet: Unmet,
     pub stamper: Stamper,
     tails: Tails,
+    tail: PartitionTail,
     postdates: DraftPostdates,
     /// The date of its last draft that had records.
     dated_at: Timestamp,
@@ -244,6 +245,7 @@ impl Appender {
             let slot = slots.of_hash(record.hash);
             let slot_offset = self.stamper.stamp(slot, &state.slots);
             self.tails.on_stored((slots, slot), (slot_offset, part), &state.slots);
+            self.tail.on_stored(spec.id, (offset, part), &state.slots);
             self.postdates.on_stored(slot, &saved);
             slot_offset
         });

@@ -256,8 +256,14 @@ pub enum Response {
     },
     /// The count, once it has ended.
     Busiest(Option<super::Busiest>),
-    /// The ends, and each jump, void and summary of postdated records after its slot.
-    SlotVoids(SlotEnds, Vec<(u32, super::Jump)>, Vec<(u32, super::Void)>, Vec<(u32, super::Postdated)>),
+    /// The ends, and each jump, void and summary of postdated records after its slot, and then the lulls.
+    SlotVoids(
+        SlotEnds,
+        Vec<(u32, super::Jump)>,
+        Vec<(u32, super::Void)>,
+        Vec<(u32, super::Postdated)>,
+        Vec<super::Lull>,
+    ),
     /// The end of a partition that is open.
     DatedEnd {
         /// Where its saved records end.

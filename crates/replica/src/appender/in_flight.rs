@@ -69,6 +69,7 @@ impl Appender {
         let postdates = std::mem::take(&mut self.postdates);
         if version >= tidelog_protocol::Version::FIFTH {
             self.tails.note_voids(&slots, &mut checks, &state.slots);
+            self.tail.note_lull(next_offset, &mut checks, &state.slots);
             postdates.note(&mut checks);
         }
         let command = (has_records || !advances.is_empty() || !checks.is_empty()).then(|| {

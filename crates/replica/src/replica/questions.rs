@@ -64,6 +64,7 @@ impl Replica {
                                 slots.jumps(),
                                 slots.voids(),
                                 slots.postdated(),
+                                slots.lulls().collect(),
                             )
                         }
                         &Question::SlotLedgers(from) => {

@@ -10,7 +10,7 @@
 //! - [`placer`] keeps a key out of a second slot, through a leader's [`claims`] and its [`gathering`].
 //! - [`ledger`] is what it knows of transactions.
 //! - [`aborts`] tells an aborted transaction's late batches from the next one's.
-//! - [`voids`] has the offsets without records that its partitions ended in.
+//! - [`voids`] has the offsets without records that its partitions ended in, and [`lulls`] the same for native readers.
 //! - [`postdated`] says where it has timestamps from the future.
 //! - [`slot`] is all that is kept for one.
 //! - [`rows`] keeps rows in little memory.
@@ -29,6 +29,7 @@ mod key_seqs;
 #[cfg(test)]
 mod kinds;
 mod ledger;
+mod lulls;
 pub(crate) mod old_batches;
 mod placer;
 mod postdated;
@@ -44,6 +45,7 @@ mod voids;
 
 pub(crate) use claims::refuse_keys;
 pub(crate) use gathering::Gathering;
+pub(crate) use lulls::PartitionTail;
 pub(crate) use postdated::DraftPostdates;
 #[cfg(test)]
 pub(crate) use slot::SlotSafeguards;

@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::{Batch, Jump, Postdated, Sequence, SlotEnds, SlotLedger, Void};
+use tidelog_protocol::wire::{Batch, Jump, Lull, Postdated, Sequence, SlotEnds, SlotLedger, Void};
 use tidelog_protocol::{HashRange, KeyHash, Offset, Records, Slots, Timestamp, marks};
 
 use super::after_loss::Refused;
@@ -207,6 +207,11 @@ impl SlotTable {
                         continue;
                     }
                 }
+                (Some(slot), Change::Lull(_, lull)) => {
+                    if !self.slot_mut(slot).voids.as_mut().is_some_and(|it| it.note_lull(lull)) {
+                        continue;
+                    }
+                }
                 (Some(slot), Change::Postdated(_, more)) => {
                     if !self.slot_mut(slot).postdates.get_or_insert_default().note(more) {
                         continue;
@@ -324,6 +329,11 @@ impl SlotTable {
     pub fn voids(&self) -> Vec<(u32, Void)> {
         let of = |slot| self.slot(slot).voids.iter().flat_map(|it| it.all()).map(move |it| (slot, it));
         self.numbers().flat_map(of).collect()
+    }
+
+    /// Its own and its ancestors', in no order.
+    pub fn lulls(&self) -> impl Iterator<Item = Lull> {
+        self.slots.iter().flat_map(|slot| &slot.voids).flat_map(|it| it.lulls()).copied()
     }
 
     /// Each summary of postdated records, after its slot.

@@ -5,7 +5,7 @@
 //! One that is not known, or has been forgotten, only has such a consumer told that it is out of range.
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::Void;
+use tidelog_protocol::wire::{Lull, Void};
 use tidelog_protocol::{Outcome, Slots, TransactionId, TransactionPart};
 
 use super::placer::Change;
@@ -28,13 +28,15 @@ pub(crate) struct Voids {
     last: Tail,
     /// Where the slot began in this partition, if it had a void by then.
     began_at: u64,
+    /// The latest that it was given in each partition, in order. They have as much room again.
+    lulls: Vec<Lull>,
 }
 
 impl Voids {
     /// An entry has ended in `last`. Returns whether they may take more memory.
     pub(super) fn note(voids: &mut Option<Box<Self>>, last: Tail, room: u8) -> bool {
         let Some(this) = voids else {
-            *voids = Some(Box::new(Self { kept: Vec::new(), room, last, began_at: 0 }));
+            *voids = Some(Box::new(Self { kept: Vec::new(), room, last, began_at: 0, lulls: Vec::new() }));
             return true;
         };
         let inherited = this.inherited().inspect(|it| this.keep(*it));
@@ -48,6 +50,22 @@ impl Voids {
         theirs.kept.iter().copied().chain(theirs.inherited()).for_each(|void| this.keep(void));
         this.last = std::cmp::max_by_key(this.last, theirs.last, |it| it.to);
         this.began_at = this.began_at.max(end);
+        theirs.lulls.iter().for_each(|lull| _ = this.note_lull(*lull));
+    }
+
+    /// Returns whether they may take more memory.
+    pub(super) fn note_lull(&mut self, lull: Lull) -> bool {
+        let place = self.lulls.binary_search_by_key(&lull.partition, |it| it.partition);
+        match place {
+            Ok(place) => self.lulls[place] = std::cmp::max_by_key(self.lulls[place], lull, |it| it.to),
+            Err(place) => self.lulls.insert(place, lull),
+        }
+        self.lulls.drain(..self.lulls.len().saturating_sub(self.room.into()));
+        place.is_err()
+    }
+
+    pub(super) fn lulls(&self) -> &[Lull] {
+        &self.lulls
     }
 
     pub(super) fn all(&self) -> impl Iterator<Item = Void> {
@@ -55,7 +73,7 @@ impl Voids {
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
-        size_of::<Self>() + size_of_val(&self.kept[..])
+        size_of::<Self>() + size_of_val(&self.kept[..]) + size_of_val(&self.lulls[..])
     }
 
     /// The last, if the parent ended in it.
@@ -110,12 +128,7 @@ impl Tails {
             let last = table.slot(slot).voids.as_ref().map(|it| it.last).filter(|it| it.to == slot_offset);
             last.unwrap_or(Tail::at(slot_offset))
         });
-        match part.map(|it| (it.id(), it.outcome())) {
-            None => *tail = Tail::at(slot_offset + 1),
-            Some((id, None)) => tail.on_undecided(id, slot_offset + 1),
-            Some((id, Some(Outcome::Aborted))) => _ = tail.take(id),
-            Some((id, Some(Outcome::Committed))) => tail.counted_to = tail.counted_to.max(tail.take(id)),
-        }
+        tail.on_stored(slot_offset, part);
     }
 
     /// Has a finished draft say which of its slots it leaves in a void, or in what an abort would make one.
@@ -129,12 +142,27 @@ impl Tails {
 
 impl Tail {
     /// Just after a record that counts.
-    fn at(end: u64) -> Self {
+    pub(super) fn at(end: u64) -> Self {
         Self { counted_to: end, open: [None; MOST_OPEN], stored_to: end, to: end }
     }
 
+    #[inline]
+    pub(super) fn on_stored(&mut self, offset: u64, part: Option<TransactionPart>) {
+        match part.map(|it| (it.id(), it.outcome())) {
+            None => *self = Self::at(offset + 1),
+            Some((id, None)) => self.on_undecided(id, offset + 1),
+            Some((id, Some(Outcome::Aborted))) => _ = self.take(id),
+            Some((id, Some(Outcome::Committed))) => self.counted_to = self.counted_to.max(self.take(id)),
+        }
+    }
+
+    /// Just after the last record that is committed, or may yet be.
+    pub(super) fn may_count_to(&self) -> u64 {
+        self.open[0].map_or(0, |(_, end)| end).max(self.counted_to)
+    }
+
     fn void(&self) -> Option<Void> {
-        let from = self.open[0].map_or(0, |(_, end)| end).max(self.counted_to);
+        let from = self.may_count_to();
         (from < self.to).then_some(Void { from, uncommitted_from: self.stored_to, to: self.to })
     }
 

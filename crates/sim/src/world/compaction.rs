@@ -37,25 +37,48 @@ impl World {
 
     /// How many records all sealed files unpack to, and how many all objects do.
     pub fn count_stored_records(&self) -> (u64, u64) {
+        self.count_stored(count_records)
+    }
+
+    /// How many of each are placeholders.
+    pub fn count_stored_placeholders(&self) -> (u64, u64) {
+        self.count_stored(count_placeholders)
+    }
+
+    fn count_stored(&self, count: fn(PartitionId, &[u8]) -> u64) -> (u64, u64) {
         let mut in_files = 0;
         for disk in self.servers.iter().map(|it| &it.disk) {
             for name in disk.list().unwrap_or_default() {
                 let FileName::Sealed(id) = name else { continue };
-                in_files += count_records(id, &disk.sealed_file(id).unwrap_or_default());
+                in_files += count(id, &disk.sealed_file(id).unwrap_or_default());
             }
         }
         let objects = self.copy_store();
         let in_objects = objects.iter().map(|(name, bytes)| match Name::parse(name) {
-            Some(Name::Data(id, _)) => count_records(id, bytes),
+            Some(Name::Data(id, _)) => count(id, bytes),
             _ => 0,
         });
         (in_files, in_objects.sum())
     }
 }
 
-fn count_records(id: PartitionId, file: &[u8]) -> u64 {
+fn dump(id: PartitionId, file: &[u8], mut print: impl FnMut(&[u8])) -> tidelog_storage::Dumped {
     let read = |_, at: u64, bytes| Ok::<_, ()>(file.iter().skip(at as usize).take(bytes).copied().collect());
-    let dumped = tidelog_storage::dump(id, file.len() as u64, &[], read, |_| Ok(())).expect("no read fails");
+    let print = |lines: &[u8]| {
+        print(lines);
+        Ok(())
+    };
+    tidelog_storage::dump(id, file.len() as u64, &[], read, print).expect("no read fails")
+}
+
+fn count_placeholders(id: PartitionId, file: &[u8]) -> u64 {
+    let mut count = 0;
+    dump(id, file, |lines| count += String::from_utf8_lossy(lines).matches(r#""transaction":0,"#).count());
+    count as u64
+}
+
+fn count_records(id: PartitionId, file: &[u8]) -> u64 {
+    let dumped = dump(id, file, |_| ());
     // A file that `dump` takes for damaged counts as having them all.
     if dumped.is_whole() {
         dumped.records

@@ -137,7 +137,8 @@ impl Topic {
         s.expect(Promise::Recovery, scanned.is_some(), "no scan gets to the end");
     }
 
-    /// Stops the writer, and demands that readers, disks and the store come to have each live value, and nothing else.
+    /// Stops the writer, and demands that readers, disks and the store come to have each live value. Beside those, a file may
+    /// have only a placeholder for each of its slots.
     #[track_caller]
     fn comes_clean(&self, s: &mut Stage) {
         self.log.set_paused(true);
@@ -148,8 +149,14 @@ impl Topic {
         loop {
             self.run(s, secs(1));
             let drafts = Vec::from_iter(s.nodes().flat_map(|node| s.drafts_on(node)));
-            let found = (self.log.scanned_since(since), s.count_stored_records(), drafts);
-            if found == (Some(live), wanted, Vec::new()) {
+            let (all, placeholders) = (s.count_stored_records(), s.count_stored_placeholders());
+            let slots = s.map().stream(self.id).and_then(|it| it.hash.slots()).unwrap();
+            let files = s.map().history(self.id, None, usize::MAX).unwrap().sealed;
+            let starts: u64 = files.iter().map(|(it, _)| slots.within(it.range).len() as u64).sum();
+            let surplus = (placeholders.0.div_ceil(3) + placeholders.1).saturating_sub(starts);
+            let values = (all.0 - placeholders.0, all.1 - placeholders.1);
+            let found = (self.log.scanned_since(since), values, surplus, drafts);
+            if found == (Some(live), wanted, 0, Vec::new()) {
                 break;
             }
             let lag = s.scanner_lag(self.scanners[0]);

@@ -8,6 +8,7 @@
 //! may come from nodes whose maps differ, so they say only what to fetch ahead, and move nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use tidelog_protocol::wire::{LineagePage, Succession};
 use tidelog_protocol::{
@@ -313,6 +314,28 @@ impl Position {
             for run in Vec::from_iter(unread.map(|(run, _)| run)) {
                 marks::reached("reader's partition had been absorbed");
                 self.at.set(run, UNPLACED);
+            }
+        }
+    }
+
+    /// Whether `floor` would fail a reader that has a place to keep, unless the offsets below it had no record.
+    pub fn is_overtaken_by(&self, floor: &RangeMap<Offset>) -> bool {
+        !self.skips_expired && self.follows_floor.is_none() && !self.has_reached(floor)
+    }
+
+    /// Moves the hashes up to `floor` that have only these `lulls` on the way, which are in order.
+    pub fn pass_lulls(&mut self, lulls: &[(HashRange, Range<Offset>)], floor: &RangeMap<Offset>) {
+        let mut reach = self.next.clone();
+        for (range, offsets) in lulls {
+            reach.update(*range, |at| *at = if offsets.contains(at) { offsets.end } else { *at });
+        }
+        for (whole, &floor) in self.reading.ranges().flat_map(|range| floor.within(range)) {
+            let behind = self.next.within(whole).filter(|(_, next)| **next < floor);
+            let passing = behind.flat_map(|(run, _)| reach.within(run)).filter(|(_, at)| **at >= floor);
+            for run in Vec::from_iter(passing.map(|(run, _)| run)) {
+                marks::reached("reader passed expired offsets that had no record");
+                self.next.raise(run, floor);
+                self.trail.note_dated(run);
             }
         }
     }

@@ -4,14 +4,16 @@
 //! position is always an exact checkpoint. A page costs the same however many feeds there are: the
 //! feeds are swept only when one of them needs something, and chosen anew only when the lineage moves.
 
+mod frames;
+mod listings;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::wire::{NodeFrame, Parcel, Push, Refusal, Response, SubscriptionId};
+use tidelog_protocol::wire::{LineagePage, NodeFrame, Push, SubscriptionId};
 use tidelog_protocol::{
-    HashRange, Instant, Offset, PartitionId, RangeMap, RestoreMark, Stream, Trail, marks, prefetch,
-    prefetch_room,
+    HashRange, Instant, Offset, PartitionId, RangeMap, RestoreMark, Stream, Trail, marks,
 };
 
 use super::committed::Committed;
@@ -26,7 +28,7 @@ use super::subscriptions::Subscriptions;
 use super::{Records, Waiting};
 use crate::Error;
 use crate::machine::Endpoints;
-use crate::machine::slots::Verdicts;
+use crate::machine::slots::Lulls;
 
 /// How many sealed partitions are read at once. Open ones all are, or their keys would wait for ever.
 const MAX_HISTORY_FEEDS: usize = 16;
@@ -57,8 +59,10 @@ pub(crate) struct Walk {
     quiet: QuietTails,
     spares: Spares,
     unlisted: Option<PartitionId>,
-    /// Its topic, if it is to hand out only committed records and has yet to meet a transaction. It then gets `committed`.
-    unscreened: Option<Box<Stream>>,
+    /// A listing whose floor has overtaken it, with the range that this places. It waits until the topic's leaders have answered.
+    overtaken: Option<Box<(LineagePage, Option<HashRange>, Lulls)>>,
+    /// Its topic, if it is to hand out only committed records. It gets `committed` when it first meets a transaction.
+    topic: Option<Box<Stream>>,
     committed: Option<Box<Committed>>,
     buffer_bytes: usize,
     buffered_bytes: usize,
@@ -90,7 +94,8 @@ impl Walk {
             quiet: QuietTails::default(),
             spares: Spares::default(),
             unlisted: None,
-            unscreened: None,
+            overtaken: None,
+            topic: None,
             committed: None,
             buffer_bytes,
             buffered_bytes: 0,
@@ -118,7 +123,7 @@ impl Walk {
 
     /// For a walk that hands out no marker, and no record of a transaction that is open or aborted.
     pub fn only_committed(self, stream: &Stream) -> Self {
-        Self { unscreened: stream.hash.slots().map(|_| stream.clone().into()), ..self }
+        Self { topic: stream.hash.slots().map(|_| stream.clone().into()), ..self }
     }
 
     /// Lets nodes leave out the records that do not pass the sieve.
@@ -232,9 +237,10 @@ impl Walk {
 
     /// Whether a call of [`poll`](Self::poll) that gave nothing has left work for a turn.
     pub fn wants_turn(&self) -> bool {
-        self.must_replan
+        let has_work = self.must_replan
             || self.sweep_at == AT_ONCE
-            || self.committed.as_ref().is_some_and(|it| it.verdicts.wants_turn())
+            || self.committed.as_ref().is_some_and(|it| it.verdicts.wants_turn());
+        has_work && self.overtaken.is_none()
     }
 
     pub fn waiting_for(&self, endpoints: &Endpoints) -> Option<Waiting> {
@@ -316,83 +322,6 @@ impl Walk {
         }
     }
 
-    /// As [`Endpoints::receive`], except that it takes a parcel itself, from where that lies in `body`.
-    pub fn receive(
-        &mut self,
-        now: Instant,
-        conn: ConnId,
-        body: &[u8],
-        endpoints: &mut Endpoints,
-        net: &mut dyn Network,
-    ) -> Option<NodeFrame> {
-        if let Some((id, parcel, bytes)) = Parcel::in_frame(body).filter(|_| !self.is_early(conn, endpoints))
-            && !Verdicts::is_scouts(id)
-        {
-            self.prefetch();
-            let frame =
-                endpoints.receive_decoded(now, conn, NodeFrame::Push(id, Push::Parcel(parcel)), net)?;
-            self.take_frame(now, conn, (frame, Some(bytes)), endpoints, net);
-            return None;
-        }
-        match self.spares.decode(now, body) {
-            Some(page) => endpoints.receive_decoded(now, conn, page, net),
-            None => endpoints.receive(now, conn, body, net),
-        }
-    }
-
-    /// Takes in a frame that `endpoints` had no use for.
-    pub fn on_frame(
-        &mut self,
-        now: Instant,
-        conn: ConnId,
-        frame: NodeFrame,
-        endpoints: &mut Endpoints,
-        net: &mut dyn Network,
-    ) {
-        let frame = match &mut self.committed {
-            Some(committed) => committed.verdicts.on_frame(now, conn, frame, endpoints, net),
-            None => Some(frame),
-        };
-        let Some(frame) = frame else { return };
-        if self.is_early(conn, endpoints) {
-            return self.early.push((conn, frame));
-        }
-        self.take_frame(now, conn, (frame, None), endpoints, net);
-    }
-
-    /// Asks at once for what a page will need. Among many readers, none of it is in the cache.
-    fn prefetch(&self) {
-        self.next().prefetch_runs();
-        self.trail().anchors().prefetch_runs();
-        prefetch_room(self.queue.as_slices().0.as_ptr(), 1);
-        self.feeds.values().take(2).for_each(prefetch);
-    }
-
-    fn is_early(&self, conn: ConnId, endpoints: &Endpoints) -> bool {
-        !endpoints.is_at_home(conn) || self.early.iter().any(|(waiting, _)| *waiting == conn)
-    }
-
-    /// A parcel's bytes may come beside its frame.
-    fn take_frame(
-        &mut self,
-        now: Instant,
-        conn: ConnId,
-        (frame, bytes): (NodeFrame, Option<&[u8]>),
-        endpoints: &mut Endpoints,
-        net: &mut dyn Network,
-    ) {
-        if let NodeFrame::Push(id, Push::Page(_) | Push::Parcel(_)) = &frame {
-            endpoints.on_page(now, conn, self.subscriptions.leg_of(*id).is_some());
-        }
-        let is_sound = match frame {
-            NodeFrame::Push(id, push) => self.on_push(now, id, (push, bytes), endpoints).is_ok(),
-            _ => false,
-        };
-        if !is_sound {
-            endpoints.fail(now, conn, "sends what a reader cannot use", net);
-        }
-    }
-
     /// Does what is due, and says when something next is. The endpoints are to be tended afterwards.
     pub fn turn(
         &mut self,
@@ -430,22 +359,8 @@ impl Walk {
         if std::mem::take(&mut self.is_torn) {
             return Err(Error::TornTransactions);
         }
-        while let Some((answer, places)) = self.lookups.take_answer(&self.position, endpoints)? {
-            match answer {
-                Ok(Response::Lineage(page)) => {
-                    // Had retention deleted an object, the page would have said so.
-                    self.position.on_lineage(page, places)?;
-                    self.is_listed |= places.is_some();
-                    self.lookups.minds_strays &= !self.is_placed();
-                    places
-                        .filter(|_| self.lookups.bad_page().is_none())
-                        .map_or(Ok(()), |range| self.check_objects(range))?;
-                }
-                Err(Refusal::UnknownStream(_)) => return Err(Error::StreamDeleted(self.stream_name.clone())),
-                Err(refusal) => return Err(refusal.into()),
-                Ok(_) => return Err(Error::Protocol),
-            }
-            self.must_replan = true;
+        if let Some(due) = self.take_listings(now, endpoints)? {
+            return Ok(due);
         }
         if self.must_replan {
             self.replan();
@@ -546,46 +461,13 @@ impl Walk {
         if let Some(page) =
             feed.latest_page().filter(|it| it.has_transactions && feed.buffered_bytes() > buffered_before)
         {
-            if let Some(stream) = self.unscreened.take() {
-                self.committed = Committed::new(&stream, self.subscriptions.sieve.is_some()).map(Box::new);
+            if let Some(stream) = self.topic.as_ref().filter(|_| self.committed.is_none()) {
+                self.committed = Committed::new(stream, self.subscriptions.sieve.is_some()).map(Box::new);
             }
             self.committed.iter_mut().for_each(|it| it.note_markers(page));
         }
         enqueue(&mut self.queue, leg, feed);
         Ok(())
-    }
-
-    /// Fails if some hashes of `range` can go no further, because an object or every copy of a file is missing or damaged.
-    fn check_objects(&self, range: HashRange) -> Result<(), Error> {
-        let mut legs = self.feeds.keys().filter(|leg| range.covers(leg.range));
-        legs.find_map(|leg| self.dead_end(*leg)).map_or(Ok(()), Err)
-    }
-
-    /// A leg that has been read to its end lacks only its children, and a listing may yet give some of those.
-    fn dead_end(&self, leg: Leg) -> Option<Error> {
-        let error = self.feeds.get(&leg)?.unreadable(self.position.known(leg.partition)?)?;
-        let is_final = !self.position.has_read(leg) || self.lookups.is_stuck(leg.range);
-        is_final.then_some(error)
-    }
-
-    /// Fails if some hashes are stuck at a bad page of the map, once the others have no history left that can be read.
-    fn check_pages(&mut self) -> Result<(), Error> {
-        let Some(refusal) = self.lookups.bad_page().cloned() else { return Ok(()) };
-        let can_go_on = |leg: &Leg| {
-            self.position.known(leg.partition).is_some_and(|known| known.is_sealed())
-                && self.dead_end(*leg).is_none()
-        };
-        if self.position.ready().iter().any(can_go_on)
-            || !self.position.unplaced().all(|it| self.lookups.is_stuck(it))
-        {
-            return Ok(());
-        }
-        self.check_objects(HashRange::ALL)?;
-        if self.is_placed() {
-            return Ok(());
-        }
-        self.sweep_at = AT_ONCE;
-        if self.lookups.recheck_bad_page() { Ok(()) } else { Err(refusal.into()) }
     }
 
     /// Chooses the legs to have feeds for.
@@ -647,6 +529,7 @@ impl Walk {
 
     fn start_afresh(&mut self, range: HashRange, endpoints: &mut Endpoints) {
         self.lookups.cancel_all(endpoints);
+        self.overtaken.take().map(|it| it.2.end(endpoints));
         self.drop_feeds(|leg, _| leg.range.overlaps(range));
         self.committed.iter_mut().for_each(|it| it.forget(range));
         self.replan();

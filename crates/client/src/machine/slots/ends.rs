@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::wire::{
-    CallId, End, Jump, Postdated, Refusal, Request, Response, Routes, SlotEnds, SlotLedger, Void,
+    CallId, End, Jump, Lull, Postdated, Refusal, Request, Response, Routes, SlotEnds, SlotLedger, Void,
 };
 use tidelog_protocol::{FastMap, Instant, Offset, PartitionId, Slots, Stream};
 
@@ -57,6 +57,8 @@ pub(super) struct Ends {
     pub wants_only_jumps: bool,
     voids: FastMap<u32, Voids>,
     postdated: FastMap<u32, Vec<Postdated>>,
+    /// If there is a list, it gathers those that come with voids.
+    pub lulls: Option<Vec<Lull>>,
     /// If there is one, calls ask for the slots' ledgers from this offset on.
     ledgers_from: Option<Offset>,
     ledgers: FastMap<u32, SlotLedger>,
@@ -80,6 +82,7 @@ impl Ends {
             lacking_voids: BTreeMap::new(),
             postdated: FastMap::default(),
             wants_only_jumps: false,
+            lulls: None,
             ledgers_from: None,
             ledgers: FastMap::default(),
             voids,
@@ -208,7 +211,8 @@ impl Ends {
                 Ok(Response::SlotEnds(ends)) => self.on_ends(call, ends, (Offset::MAX, Vec::new())),
                 Ok(Response::SlotLedgers(ends, from, ledgers)) => self.on_ends(call, ends, (from, ledgers)),
                 Ok(Response::SlotJumps(ends, jumps)) => self.on_voids(call, ends, &jumps, (&[], &[])),
-                Ok(Response::SlotVoids(ends, jumps, voids, postdated)) => {
+                Ok(Response::SlotVoids(ends, jumps, voids, postdated, lulls)) => {
+                    self.lulls.iter_mut().for_each(|all| all.extend(&lulls));
                     self.on_voids(call, ends, &jumps, (&voids, &postdated))
                 }
                 Ok(Response::End(End::Sealed(succession))) => {
@@ -228,8 +232,18 @@ impl Ends {
 
     /// The answers that were taken with a bad one are lost, so their calls must not be waited for.
     fn failure_of(&mut self, error: Error, endpoints: &mut Endpoints) -> Result<(), Error> {
-        std::mem::take(&mut self.open).into_values().for_each(|(call, ..)| endpoints.cancel(call));
+        self.cancel_questions(endpoints);
         Err(error)
+    }
+
+    fn cancel_questions(&mut self, endpoints: &mut Endpoints) {
+        std::mem::take(&mut self.open).into_values().for_each(|(call, ..)| endpoints.cancel(call));
+    }
+
+    /// Ends all its calls, before it is dropped.
+    pub fn cancel(&mut self, endpoints: &mut Endpoints) {
+        self.cancel_questions(endpoints);
+        self.routing.cancel(endpoints);
     }
 
     fn on_voids(

@@ -6,7 +6,7 @@
 //!   holding up the others.
 //! - [`search`] finds the native offset at which a slot offset or a time falls, below the [`ends`] that leaders give.
 //!   Some searches need the slot's [`ancestors`] too.
-//! - [`voids`] tells whether a consumer below retention's floor has missed anything.
+//! - [`voids`] tells whether a consumer below retention's floor has missed anything, and [`lulls`] does for a native reader.
 //! - [`isolation`] keeps uncommitted records in a cursor. [`verdicts`] finds out how a transaction has ended, for any reader.
 //! - [`routing`] knows which partition has each slot.
 
@@ -20,6 +20,7 @@ mod ends;
 mod failed_readings;
 mod holes;
 mod isolation;
+mod lulls;
 mod overtaking;
 mod queue;
 mod reader;
@@ -33,6 +34,7 @@ mod writer;
 pub use batch::{AppendError, BatchSender, Misnumbered, SlotBatch, TooLarge};
 pub use cursor::Fetched;
 pub use ends::Ticket as EndsTicket;
+pub(crate) use lulls::Lulls;
 pub use reader::{Fetch, FetchError, SlotReader};
 pub use search::{Found, Mark};
 pub use searches::SearchId;

@@ -43,6 +43,10 @@ impl Routing {
         self.call.get_or_insert_with(|| (endpoints.call(Request::Resolve(self.name.clone())), false));
     }
 
+    pub fn cancel(&mut self, endpoints: &mut Endpoints) {
+        self.call.take().into_iter().for_each(|(call, _)| endpoints.cancel(call));
+    }
+
     pub fn is_looking_up(&self) -> bool {
         self.call.is_some()
     }

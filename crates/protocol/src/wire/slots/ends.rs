@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Offset, Timestamp};
+use crate::{Offset, PartitionId, Timestamp};
 
 /// Where the slots of an open partition ended, at a moment after the question was asked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +42,19 @@ pub struct Void {
     pub uncommitted_from: u64,
     /// Where the slot then ended.
     pub to: u64,
+}
+
+/// The last native offsets of a partition, at some moment, if they have only resends, markers and aborted records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lull {
+    /// The partition.
+    pub partition: PartitionId,
+    /// Its first slot and its last.
+    pub slots: (u32, u32),
+    /// Just after the last record that may have been committed.
+    pub from: Offset,
+    /// Where the partition then ended.
+    pub to: Offset,
 }
 
 /// Some of a slot's records whose timestamps lay in the future when they were saved, all by much the same.

@@ -87,6 +87,8 @@ pub(super) enum Change {
     Void(u32, super::voids::Tail, u8),
     /// A slot has taken [postdated](super::postdated) records. Nor is that, and it too is from version 5 on.
     Postdated(u32, tidelog_protocol::wire::Postdated),
+    /// A slot that ends in a void keeps its partition's [lull](super::lulls). The same goes for that.
+    Lull(u32, tidelog_protocol::wire::Lull),
 }
 
 /// One slot's part.
@@ -126,6 +128,7 @@ impl Change {
             | Self::Ledger(slot, _)
             | Self::Void(slot, ..)
             | Self::Postdated(slot, _)
+            | Self::Lull(slot, _)
             | Self::Spill(slot) => Some(slot),
         }
     }
@@ -154,6 +157,7 @@ impl Placer {
             | Change::Begin(..)
             | Change::Ledger(..)
             | Change::Void(..)
+            | Change::Lull(..)
             | Change::Postdated(..) => {}
         }
     }
