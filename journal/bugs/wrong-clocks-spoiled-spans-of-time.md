@@ -30,6 +30,9 @@ Readers cannot tell a clock that was fast from one that has become slow. So reco
 | Note a fall in the slot's table, as a postdated record | It would need version 5, and miss old data |
 | Have a waiting reader give whatever is dated in its future | If its own clock were slow, it would give records from beyond its end |
 
+**An independent test** then put every clock right while the metadata group was down, and the old word misdated records for as long as that lasted. A word now lapses after 5 s if the node's own clock has stepped since: `a_word_from_before_its_own_clock_stepped_soon_lapses`.
+To believe a forward step at once would have one fast clock misdate every busy partition again.
+
 **Tests.** `tests/http/test_wrong_clocks.py`, `one_wrong_clock_among_three_misdates_no_record`, and those of `overdated.rs`. The third bug is a race, which only that check's own script shows.
 
 **Cost.** From version 5, about 15 bytes in the answer to each report. `--from` and Kafka's seek list the sealed partitions. After a misdated one, Kafka's seek scans from there. `--until` can give a record whose `saved_at_ms` is later.
@@ -37,7 +40,7 @@ When most clocks step together, as when one machine with all the nodes wakes, re
 
 ## What is left
 
-All of this takes most clocks, fewer than three nodes, version 4, or a node that has heard no controller since it started.
+All of this takes most clocks, fewer than three nodes, version 4, or a node that has heard no controller since it started or its clock stepped.
 
 - Once a fast clock's date has come, its records look like right ones from before a slow clock. A start stays before them, since a repeat is better than a skip.
 - Records that a slow clock has dated are in the span of that date.

@@ -11,18 +11,23 @@ use tidelog_protocol::{Now, Timestamp};
 const FEWEST_NODES: usize = 3;
 /// An answer that has taken longer would set the time back by as much.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(1);
+/// A word lasts this long if the node's own clock has stepped since. The others may all have stepped too.
+const LIFE_ACROSS_A_STEP: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub(crate) struct WallClock {
     reported_at: Option<Now>,
-    /// What most clocks showed at that instant.
-    agreed: Option<Now>,
+    /// What most clocks showed at that moment.
+    agreed: Option<(Now, Timestamp)>,
 }
 
 impl WallClock {
     pub fn read(&self, now: Now) -> Timestamp {
-        let agreed = self.agreed.map(|it| it.wall + (now.instant - it.instant));
-        agreed.filter(|it| (*it - now.wall).max(now.wall - *it) > CLOCK_SKEW).unwrap_or(now.wall)
+        let Some((then, agreed)) = self.agreed else { return now.wall };
+        let age = now.instant - then.instant;
+        let is_far_off = |time: Timestamp| (time - now.wall).max(now.wall - time) > CLOCK_SKEW;
+        let has_lapsed = age > LIFE_ACROSS_A_STEP && is_far_off(then.wall + age);
+        if is_far_off(agreed + age) && !has_lapsed { agreed + age } else { now.wall }
     }
 
     /// It tells the controller what its own clock shows, in a cluster of so many nodes.
@@ -39,7 +44,7 @@ impl WallClock {
             .reported_at
             .is_some_and(|at| at.wall == shown && now.instant - at.instant <= LONGEST_ROUND_TRIP)
         {
-            self.agreed = Some(Now { wall: agreed, ..now });
+            self.agreed = Some((now, agreed));
         }
     }
 }
@@ -57,6 +62,18 @@ mod tests {
         clock.on_report(at(0), nodes);
         clock.on_answer(at(round_trip_s), at(0).wall, Timestamp(100_000));
         clock.read(at(60)).0 / 1000
+    }
+
+    #[test]
+    fn a_word_from_before_its_own_clock_stepped_soon_lapses() {
+        let at = |s, wall_s: u64| Now {
+            instant: Instant(0) + Duration::from_secs(s),
+            wall: Timestamp(wall_s * 1000),
+        };
+        let mut clock = WallClock::default();
+        clock.on_report(at(0, 100), 3);
+        clock.on_answer(at(0, 100), at(0, 100).wall, at(0, 100).wall);
+        assert_eq!([at(1, 901), at(6, 906)].map(|now| clock.read(now).0 / 1000), [101, 906]);
     }
 
     #[test]
