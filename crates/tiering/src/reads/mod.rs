@@ -302,7 +302,8 @@ impl Reads {
         if is_last && (range != layout.range() || source.is_in_memory()) {
             let (pages, bytes) = self.runs.remove(&key);
             let is_probe = range.width() == 1 && from > layout.offsets(chunk).start;
-            if is_probe && bytes <= self.options.cache_bytes / 1024 {
+            // It has no pages if it has just been pushed out.
+            if is_probe && !pages.is_empty() && bytes <= self.options.cache_bytes / 1024 {
                 self.probed.insert(key, pages, bytes);
             }
         }

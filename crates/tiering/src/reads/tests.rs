@@ -306,3 +306,16 @@ fn a_run_that_arrives_answers_those_that_were_waiting_for_room_to_fetch_it() {
     let ticket = |event| if let Event::Read(ticket, Ok(_)) = event { Some(ticket) } else { None };
     assert_eq!(Vec::from_iter(events.into_iter().filter_map(ticket)), [0, 1, 3]);
 }
+
+#[test]
+fn a_keys_run_is_fetched_again_if_the_next_has_pushed_it_out() {
+    let (stored, content) = object_in_chunks((Version::FOURTH, OURS, 0), 10, 4 << 10);
+    let range = HashRange::only(KeyHash(u64::MAX / RECORDS));
+    let mut reads = Reads::new(&Options { cache_bytes: 1, small_bytes: 500, ..Options::default() });
+    (reads.probed, reads.max_fetches) = (Cache::new(1 << 20), 1);
+    for _ in 0..2 {
+        reads.ask(0, stored, Ask::Records(range, 1, 1 << 20));
+        assert_eq!(answer(&mut reads, stored, &[&content]).unwrap().iter().count(), 1);
+        reads.abandon(Instant(0), ID, range);
+    }
+}
