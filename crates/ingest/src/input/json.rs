@@ -133,6 +133,7 @@ pub fn parse(line: &[u8]) -> Line {
         key_seq: fields.key_seq.filter(|_| !fields.key_seq_may_repeat),
         may_be_first: fields.may_be_first,
         may_jump: fields.key_seq_jumps,
+        flaw: None,
         hash,
     })
 }

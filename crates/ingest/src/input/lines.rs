@@ -5,7 +5,7 @@ use std::io::BufRead;
 use anyhow::{Result, anyhow, ensure};
 use serde::de::IgnoredAny;
 
-use super::malformed::Malformed;
+use super::malformed::stand_in;
 use super::text::{Lines, NOT_TEXT, is_text};
 use super::{Line, Record, Sink, json};
 
@@ -18,15 +18,15 @@ const A_TABLE: &str = "has as many fields as a line before it, and looks like CS
 
 /// Every line is owed an answer, so none ends the input.
 pub fn read_json(input: impl BufRead, sink: &mut impl Sink) -> Result<()> {
-    let (mut lines, malformed) = (Lines::new(input, false), &mut Malformed::default());
+    let mut lines = Lines::new(input, false);
     while let Some(number) = lines.advance()? {
-        sink.take(number, || json_record(&lines, malformed));
+        sink.take(number, || json_record(&lines));
     }
     Ok(())
 }
 
 /// The record of the present line, which must be JSON.
-pub fn json_record(lines: &Lines<impl BufRead>, malformed: &mut Malformed) -> Line {
+pub fn json_record(lines: &Lines<impl BufRead>) -> Line {
     let line = lines.line();
     let explain = |why| match line.trim_ascii() {
         line if !is_text(line) => format!("the line {NOT_TEXT}"),
@@ -36,13 +36,16 @@ pub fn json_record(lines: &Lines<impl BufRead>, malformed: &mut Malformed) -> Li
         }
         _ => why,
     };
-    if lines.is_too_long() { Err(TOO_LONG.into()) } else { malformed.parse(line).map_err(explain) }
+    if lines.is_too_long() {
+        Err(TOO_LONG.into())
+    } else {
+        json::parse(line).or_else(|why| stand_in(line, explain(why)))
+    }
 }
 
 /// Each line is JSON, or a key and a value. Whatever suggests that the whole input is of another form is an error.
 pub fn read_json_or_text(input: impl BufRead, delimiter: Option<u8>, sink: &mut impl Sink) -> Result<()> {
     let (mut lines, mut first, mut start) = (Lines::new(input, true), None, Start::default());
-    let mut malformed = Malformed::default();
     while let Some(number) = lines.advance()? {
         let line = lines.line();
         let fault = |why| anyhow!("line {} {why}", number + 1);
@@ -67,7 +70,7 @@ pub fn read_json_or_text(input: impl BufRead, delimiter: Option<u8>, sink: &mut 
             );
             sink.take(number, || Ok(Record { key: key.into(), value: value.into(), ..Record::default() }));
         } else if !json::is_checkpoint(line) {
-            sink.take(number, || malformed.parse(line));
+            sink.take(number, || json::parse(line).or_else(|why| stand_in(line, why)));
         }
     }
     Ok(())

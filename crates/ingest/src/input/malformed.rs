@@ -1,35 +1,19 @@
-//! Numbered lines that are refused here, and so never reach a producer. As after any failure, none of a key's later numbers may
-//! then become its first, or the mended line could never be stored.
+//! Numbered lines that are no records. Their producer must hear of them, as of any failure, or a later number would pass one, and
+//! the mended line could never be stored.
 
 use serde::Deserialize;
-use tidelog_protocol::{FastMap, HashFunction, KeyHash};
+use tidelog_protocol::KeyHash;
 
-use super::{Line, json};
+use super::{Line, Record, json};
 
-/// The lowest such number of each key.
-#[derive(Default)]
-pub struct Malformed(FastMap<KeyHash, u64>);
-
-impl Malformed {
-    /// The record of the next line of JSON.
-    pub fn parse(&mut self, line: &[u8]) -> Line {
-        let mut record = json::parse(line).inspect_err(|_| {
-            if let Some((key, key_seq)) = numbering(line) {
-                self.0.entry(key).and_modify(|it| *it = key_seq.min(*it)).or_insert(key_seq);
-            }
-        })?;
-        if let Some(key_seq) = record.key_seq.filter(|_| !self.0.is_empty()) {
-            let key = HashFunction::default().hash(&record.key);
-            match self.0.get(&key) {
-                Some(lowest) if *lowest < key_seq => _ = record.may_be_first.get_or_insert(false),
-                _ => _ = self.0.remove(&key),
-            }
-        }
-        Ok(record)
-    }
+/// What to hand on for a line of JSON that is refused for this `flaw`.
+pub fn stand_in(line: &[u8], flaw: String) -> Line {
+    let Some((key, key_seq)) = numbering(line) else { return Err(flaw) };
+    // A producer never sends a record that has both a number and a hash.
+    Ok(Record { key, key_seq: Some(key_seq), hash: Some(KeyHash(0)), flaw: Some(flaw), ..Record::default() })
 }
 
-fn numbering(line: &[u8]) -> Option<(KeyHash, u64)> {
+fn numbering(line: &[u8]) -> Option<(Vec<u8>, u64)> {
     #[derive(Deserialize)]
     struct Fields {
         key: Option<String>,
@@ -37,5 +21,5 @@ fn numbering(line: &[u8]) -> Option<(KeyHash, u64)> {
         key_seq: u64,
     }
     let Fields { key, key_base64, key_seq } = serde_json::from_slice(line).ok()?;
-    Some((HashFunction::default().hash(&json::bytes("key", key, key_base64).ok()??), key_seq))
+    Some((json::bytes("key", key, key_base64).ok()??, key_seq))
 }

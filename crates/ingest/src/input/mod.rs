@@ -46,13 +46,18 @@ pub struct Record {
     null_value: bool,
     /// No line that is handed on is a marker, or of a transaction that has not committed.
     transaction: Option<TransactionPart>,
+    flaw: Option<String>,
 }
 
 impl Record {
+    /// Why its line is refused, if this only stands in for a malformed one. A producer turns it away, with another reason.
+    pub fn flaw(&self) -> Option<&String> {
+        self.flaw.as_ref()
+    }
+
     /// What to give a producer.
     pub fn write(&self, deadline: Option<Duration>) -> Write<'_> {
-        let Self { key, value, headers, key_seq, may_be_first, may_jump, hash, null_value, transaction: _ } =
-            self;
+        let Self { key, value, headers, key_seq, may_be_first, may_jump, hash, null_value, .. } = self;
         Write {
             key_seq: *key_seq,
             may_be_first: may_be_first.unwrap_or(true),
@@ -165,8 +170,7 @@ pub fn read_stdin(form: Form, answers_each_line: bool) -> Receiver<Result<Run>> 
 /// The lines of a text as `produce --json` reads them, unless there are more than `most`.
 pub(crate) fn read_json_lines(text: &[u8], most: usize) -> Option<Vec<Line>> {
     let mut lines = Lines::new(Decoded::new(text), false);
-    let malformed = &mut Default::default();
-    let next = || lines.advance().expect("memory can be read").map(|_| lines::json_record(&lines, malformed));
+    let next = || lines.advance().expect("memory can be read").map(|_| lines::json_record(&lines));
     let all = Some(Run::from_iter((0..).zip(std::iter::from_fn(next)).take(most + 1)))
         .filter(|all| all.len() <= most)?;
     Some(Deciding::new(true).pass(all, true).into_iter().map(|(_, line)| line).collect())

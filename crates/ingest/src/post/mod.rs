@@ -115,7 +115,10 @@ async fn save(producer: &Producer, lines: Vec<Line>, deadline: Duration) -> (Sta
     let (mut status, mut text) = (StatusCode::OK, Vec::new());
     for (line, record) in (0..).zip(lines) {
         let answer = match record {
-            Ok(_) => deliveries.next().expect("each record has one").await.into(),
+            Ok(record) => {
+                let outcome = deliveries.next().expect("each record has one").await;
+                record.flaw().cloned().map_or_else(|| outcome.into(), |reason| Answer::Refused { reason })
+            }
             Err(reason) => Answer::Refused { reason },
         };
         if !matches!(answer, Answer::Saved { .. }) {

@@ -14,10 +14,11 @@ use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::{HashFunction, Instant, KeyHash};
 
 use super::ProducerHandle;
+use super::jumps::GivenUp;
 use super::pending::Pending;
 use crate::Write;
 
-/// More than a whole fleet's keys. Each takes about 72 bytes, and only once it has failed.
+/// More than a whole fleet's keys. Each takes about 140 bytes, and only once it has failed.
 const MOST_HOLES: usize = 5_000_000;
 
 #[derive(Debug)]
@@ -33,14 +34,13 @@ pub(super) struct Holes {
     pub now: Instant,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 struct Hole {
     /// The lowest number that has failed.
     key_seq: u64,
     /// None has failed yet. The partition is only being asked again what became of some.
     is_being_asked: bool,
-    /// One was given up before the key table had judged it, and could never be stored behind a jump.
-    bars_jumps: bool,
+    given_up: GivenUp,
     /// When it opened, or when its key's last record was submitted.
     used_at: Instant,
     /// The longest time between two of those.
@@ -81,8 +81,10 @@ impl Holes {
 
     fn note_given_up(&mut self, numbered: Option<((ProducerHandle, KeyHash), u64)>) {
         self.note(numbered, false);
-        if let Some(hole) = numbered.and_then(|(key, _)| self.lowest.get_mut(&key)) {
-            hole.bars_jumps = true;
+        if let Some((key, key_seq)) = numbered
+            && let Some(hole) = self.lowest.get_mut(&key)
+        {
+            hole.given_up.add(key_seq);
         }
     }
 
@@ -90,7 +92,9 @@ impl Holes {
     pub fn bars_jump_of<T>(&self, record: &Pending<T>) -> bool {
         self.has_one_before(record)
             && record.record().jumps
-            && numbered(record).and_then(|(key, _)| self.lowest.get(&key)).is_none_or(|hole| hole.bars_jumps)
+            && numbered(record).is_some_and(|(key, key_seq)| {
+                self.lowest.get(&key).is_none_or(|hole| hole.given_up.has_any_below(key_seq))
+            })
     }
 
     fn note(&mut self, numbered: Option<((ProducerHandle, KeyHash), u64)>, is_being_asked: bool) {
@@ -103,7 +107,7 @@ impl Holes {
         let fresh = Hole {
             key_seq,
             is_being_asked,
-            bars_jumps: false,
+            given_up: GivenUp::default(),
             used_at: self.now,
             longest_rest: Duration::ZERO,
         };
@@ -128,6 +132,7 @@ impl Holes {
         let Some((key, hole)) = key.and_then(|key| Some((key, self.lowest.get_mut(&key)?))) else {
             return false;
         };
+        hole.given_up.on_submitted(write.key_seq.unwrap_or_default(), write.may_jump);
         hole.longest_rest = hole.longest_rest.max(now - std::mem::replace(&mut hole.used_at, now));
         let rest = hole.longest_rest;
         if key_expiry().is_some_and(|expiry| rest >= expiry) {
@@ -152,10 +157,14 @@ impl Holes {
     pub fn close<T>(&mut self, record: &Pending<T>, expected: Option<u64>) {
         if !self.lowest.is_empty()
             && let Some((key, key_seq)) = numbered(record)
-            && let Some(hole) = self.lowest.get(&key)
-            && (!hole.bars_jumps || expected.map_or(hole.key_seq <= key_seq, |it| hole.key_seq < it))
+            && let Some(hole) = self.lowest.get_mut(&key)
         {
-            self.lowest.remove(&key);
+            hole.given_up.forget_through(expected.map_or(key_seq, |it| it.saturating_sub(1)));
+            if hole.given_up.is_empty() {
+                self.lowest.remove(&key);
+            } else if expected.is_some() {
+                hole.given_up.on_refused(key_seq);
+            }
         }
     }
 

@@ -34,7 +34,6 @@ pub(super) struct Pending<T> {
     pub weight: usize,
     pub has_key_seq: bool,
     pub may_be_first: bool,
-    pub may_jump: bool,
     /// It has been sent without its leave to jump, and has had no answer since.
     pub was_barred: bool,
     /// It has been sent as one that [must not be its key's first](super::holes).
@@ -177,7 +176,6 @@ impl<T> Buffer<T> {
             weight,
             has_key_seq: key_seq.is_some(),
             may_be_first,
-            may_jump: write.may_jump,
             was_barred: false,
             followed_hole: false,
             may_be_stored: false,

@@ -22,7 +22,6 @@ use tidelog_protocol::{Instant, KeyHash, Offset, PartitionId, ProducerId, Random
 use super::ProducerHandle;
 use super::breakers::Circuit;
 use super::holes::Holes;
-use super::jumps::NumbersInFlight;
 use super::line::Line;
 use super::pending::{Buffer, Pending};
 use super::withdrawn::Withdrawn;
@@ -353,9 +352,7 @@ impl<T> Queue<T> {
     /// Says whether its `key_seq`s follow holes. Either all do or none does.
     fn load(&mut self, (batch, max_bytes): (&mut Vec<u8>, usize), holes: &Holes) -> bool {
         let (is_resend, mut follows_holes) = (self.cursor < self.numbered, None);
-        let mut in_flight = NumbersInFlight::default();
         while self.cursor < self.sendable()
-            && !self.hold_a_jump(&mut in_flight)
             && let Some(record) = self.records.get_mut(self.cursor)
             && batch.len() < max_bytes
         {
@@ -387,16 +384,6 @@ impl<T> Queue<T> {
         }
         self.numbered = self.numbered.max(self.cursor);
         follows_holes == Some(true)
-    }
-
-    /// Holds the next record back if it is new and would jump over one in flight. Says whether it has.
-    fn hold_a_jump(&mut self, in_flight: &mut NumbersInFlight) -> bool {
-        let next = self.records.get(self.cursor).filter(|_| self.cursor >= self.numbered);
-        let is_held = next.is_some_and(|it| in_flight.hold(it, self.records.iter().take(self.cursor)));
-        if is_held {
-            self.held_below = self.next_seq + self.cursor as u64;
-        }
-        is_held
     }
 
     /// Settles every number below `next_seq`.

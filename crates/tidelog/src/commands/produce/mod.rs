@@ -25,6 +25,8 @@ const SETTLING_TIME: Duration = Duration::from_secs(3);
 /// After this long without an answer, it says what it is waiting for.
 const SILENCE: Duration = Duration::from_secs(5);
 const QUEUED_BAD_LINES: usize = 4096;
+/// The token of a record that only stands in for a bad line.
+const NO_LINE: u64 = u64::MAX;
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -106,10 +108,18 @@ impl Producer {
         while let Some(run) = runs.recv().await {
             let run = run?;
             let numbered = || run.iter().map(|(n, line)| (*n, line));
-            let records = numbered()
-                .filter_map(|(n, line)| Some((self.handle, n, line.as_ref().ok()?.write(self.deadline))));
+            let records = numbered().filter_map(|(n, line)| {
+                let record = line.as_ref().ok()?;
+                Some((
+                    self.handle,
+                    if record.flaw().is_some() { NO_LINE } else { n },
+                    record.write(self.deadline),
+                ))
+            });
             self.pool.submit(records).await;
-            for (n, reason) in numbered().filter_map(|(n, line)| Some((n, line.as_ref().err()?))) {
+            for (n, reason) in
+                numbered().filter_map(|(n, line)| Some((n, line.as_ref().map_or_else(Some, |it| it.flaw())?)))
+            {
                 bad_lines.send((n, reason.clone())).await?;
             }
         }
@@ -128,6 +138,7 @@ impl Producer {
             }
             // A wait looks again only after the pool's next turn, and the feeder may finish before that.
             let _ = self.pool.outcomes(&mut outcomes).now_or_never();
+            outcomes.retain(|(line, _)| *line != NO_LINE);
             outcomes.drain(..).for_each(|(line, outcome)| answers.give(line, outcome.into()));
             refused.drain(..).for_each(|(line, reason)| answers.give(line, Answer::Refused { reason }));
             answers.flush().await?;
