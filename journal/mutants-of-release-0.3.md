@@ -1,13 +1,13 @@
 # The mutants of release 0.3
 
 All 783 [mutants](mutants.md) were run on `15ddac55`, twelve at a time on a very busy machine. **746 were killed, and 37 survived.**
-Twenty-five of those have been killed since, each by itself. Twelve are left, so `scripts/mutants` still fails. The whole run has not been repeated.
+On `ea447f6c`, 830 of 845 were killed. Nine more have been since, each by itself. Six are left, so `scripts/mutants` still fails.
 
 No survivor showed a loss or a wrong answer in the program, and no rule was changed. Beside that run, 2,000 fresh seeds of the random search and 800 with `--exactly-once` all passed.
 
 ## Three scenarios fail with their rule
 
-Each fails on a seed beyond those that `scripts/test` plays. Their limits and seeds are unchanged, so their mutants still count as survivors.
+Each failed on a seed beyond those that `scripts/test` plays. The second still does, so its mutant counts as a survivor.
 
 **`calls_pile_up_in_an_outage`, seed 25: a wait.** The rule is "only so many calls are repeated at a time". The scenario allows 2 s for 600 calls after the outage, and 522 have an answer by then.
 The trace shows ten repeats, and then 128 in each 0.3 s, though each is answered at once. `Calls::on_answer` puts off every later call by 0.3 s, since its answer may be queued behind this one.
@@ -18,7 +18,7 @@ The controller holds merges back while over a third of the nodes say that they a
 Probably the producer's narrow window keeps the backlog in the client, where no node sees it. It is a known issue.
 
 **`a_child_stops_answering_while_writes_wait_for_its_pieces`, seed 8: the script's error.** The rule is "a silent child holds no writes up". The writes are saved in time.
-The script then releases a trap that has caught nothing, and cannot go on. The run of 546 met the same on another seed.
+The script then releases a trap that has caught nothing, and cannot go on. It no longer demands a catch, and its mutant is killed.
 
 ## Eighteen that are killed now
 
@@ -45,16 +45,14 @@ Seven more are killed by unit tests of the rule itself, since other rules hide t
 
 Five mutants that were added or reworded after that release did not compile, so that none could be run. `--check` does not build them. They are mended.
 
-## Nine others that are left
+Four rules of elections have unit tests of their own too. Four rules that guard data had lost their tests to later changes: a move at version 5 takes another path, retention now waits for an heir, and one test failed without a broken promise. Each is killed again.
+
+## Five others that are left
 
 By reading, each of these rules guards against a wait or against waste. **The reasons are guesses from the code, and were not traced.**
 
 | the rule | the likely reason |
 |---|---|
-| a leader that has stalled is worse than a follower that lags | The followers' disks save the scenario's one write, so it needs no election. No other scenario of `slowness` needs the rule on two seeds. |
-| a stalled leader asks whether it has been deposed | The same. |
-| a stalled leader does not answer a pre-vote with a heartbeat | One of the retried elections wins within the 3 s allowed. No scenario of `slowness` needs it on two seeds. |
-| a split vote is settled by chance | The wait before a retry is random too, and breaks the tie. |
 | no leader is moved for balance while its partition is overloaded and a replica is away | The whole cluster counts as overloaded, which also stops the move. |
 | a coordinator says that a call is pending | A client gives each next node longer, which comes to outlast syncs of 700 ms. |
 | a busy node gives way to the elections that a peer's death brings | The same. Thirty seeds did not end in ten minutes, and three pass without the rule. |
