@@ -152,7 +152,8 @@ fn check_has_cause(id: WriteId, stream: Option<&str>, reason: Reason, checker: &
             let vans: FastSet<_> = numbered.map(|(_, other)| other.reading.van).collect();
             write.reading.key_seq.is_some()
                 && (vans.len() > KEYS_THAT_ALWAYS_FIT
-                    || checker.has_filled_key_tables && checker.topic.stream.is_some())
+                    || checker.has_filled_key_tables
+                        && (checker.topic.stream.is_some() || checker.transactions.topic.is_some()))
         }
         Reason::KeyMayHaveExpired => {
             write.reading.key_seq.is_some()
