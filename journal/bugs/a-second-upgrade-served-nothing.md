@@ -27,3 +27,5 @@ The same test followed the manual's advice to give `--migrate-now`, and then `no
 **Cost.** Such a cluster has no guard for a topic's old keys, as under release 0.2, and can only be salvaged and restored.
 
 **Test.** `partitions_serve_unmigrated_once_most_voters_are_given_up_and_a_restore_keeps_their_records`. It replaces a script that asked for version 4, which one voter of three cannot commit.
+
+An independent test then had `give-up` fail for ever, since it went on to force seals. Without most voters such a node now asks for none: `giving_up_most_voters_of_an_unmigrated_cluster_asks_for_no_seal`.

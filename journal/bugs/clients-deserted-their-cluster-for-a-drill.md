@@ -39,11 +39,13 @@ Kafka's, Kinesis's and any that had just started still saved into a drill at the
 | Every restore must be called real or a drill | Not built. Every existing restore script would fail, during a disaster |
 | No restore from a copy takes records until `--take-over-store` | Not built. A drill that follows the manual could no longer try a write, and its operator would reach for the command that calls the real clients |
 | Only the node at such an address refuses | Not built. It would tell the client of the drill's other nodes |
-| The whole drill refuses, while it has one of the original's addresses | Chosen. The manual had already ruled those addresses out, and asked for that command after a real restore |
+| The whole drill refuses, if it has begun at one of the original's addresses | Chosen. The manual had already ruled those addresses out, and asked for that command after a real restore |
 
-**Fix.** A map that is restored from a copy keeps the addresses of the original's nodes, Kafka listeners and founders. While one of them is its own, every node hangs up on a client that sends records, and says why. The gateways are such clients.
+**Fix.** A map that is restored from a copy keeps the addresses of the original's nodes and founders. If one of its own founders has one, every node hangs up on a client that sends records, and says why. The gateways are such clients.
 
-**Test.** `a_drill_takes_a_new_clients_records_only_at_addresses_of_its_own`.
+At first any node's address counted, and its Kafka listener's. An independent test then stopped all writes of a restored cluster that was in use, by adding one node at an old address. Now it is settled at the restore.
+
+**Tests.** `a_drill_takes_a_new_clients_records_only_at_addresses_of_its_own` and `only_a_founder_borrows_an_address`.
 
 **Cost.** A field of the map at version 5, which a restored cluster has. A script that restores from a copy at the old addresses, and then writes, must run `init --take-over-store`. Such a cluster reads its topics of release 0.2 only after that.
 

@@ -14,7 +14,11 @@ impl Node {
     ///
     /// Once most voters are given up, that map can never change. Its partitions then go on by its version's rules.
     pub fn is_migrating(&self) -> bool {
-        self.cx.version.build.must_migrate(self.map().version()) && !self.has_given_up_most_voters()
+        self.has_an_old_map() && !self.has_given_up_most_voters()
+    }
+
+    pub(super) fn has_an_old_map(&self) -> bool {
+        self.cx.version.build.must_migrate(self.map().version())
     }
 
     fn has_given_up_most_voters(&self) -> bool {
@@ -22,8 +26,21 @@ impl Node {
         !voters.is_empty() && 2 * voters.iter().filter(|it| given_up.contains(it)).count() >= voters.len()
     }
 
+    /// Adds its own to what its `groups` wait for. Without most voters no seal can be forced, so none is asked for.
+    pub(super) fn add_wait_of_a_migration(&self, groups: &mut Vec<WaitingGroup>) {
+        if !self.has_an_old_map() {
+            return;
+        }
+        let (own, given_up) = (self.wait_of_a_migration(), &self.cx.suspicion.misgivings.given_up);
+        if own.is_some() || self.has_given_up_most_voters() {
+            groups.retain(|group| !group.silent.iter().all(|it| given_up.contains(&it.id)));
+            groups.iter_mut().for_each(|group| group.to_seal = None);
+            groups.extend(own);
+        }
+    }
+
     /// The voters without which it cannot migrate.
-    pub(super) fn wait_of_a_migration(&self) -> Option<WaitingGroup> {
+    fn wait_of_a_migration(&self) -> Option<WaitingGroup> {
         let health = self.cx.peers.health();
         let silent = self.map().voters().iter().filter(|it| !health.is_reachable(**it));
         (self.is_migrating() && !health.reaches_most_voters()).then(|| WaitingGroup {

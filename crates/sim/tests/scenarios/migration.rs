@@ -244,6 +244,24 @@ fn partitions_serve_unmigrated_once_most_voters_are_given_up_and_a_restore_keeps
     }
 }
 
+/// The last node's disk has no proof, so its partitions wait for the others.
+#[test]
+fn giving_up_most_voters_of_an_unmigrated_cluster_asks_for_no_seal() {
+    cluster_of(3, OLD_BUILDS[1]).with_store().losing_records().play(|s| {
+        s.save_everywhere();
+        s.wait(secs(2));
+        s.nodes().for_each(|node| s.cut_power(node));
+        start_new_build(s, 2);
+        s.migrate_now(2).unwrap();
+        s.wait(secs(8));
+        (0..2).for_each(|node| drop(s.give_up(node).unwrap().unwrap()));
+        s.expect(Promise::Recovery, s.node(2).unwrap().waits().groups.is_empty(), "it asks for more");
+        s.kill(2);
+        s.salvage(2).unwrap();
+        s.restore_beside_with(3, |world| world.install(NEW));
+    });
+}
+
 /// `Upgrade` would be refused, since the map has that node's old build.
 #[test]
 fn a_cluster_migrates_without_a_voter_that_is_down_which_follows_later() {

@@ -99,7 +99,7 @@ pub async fn run(Args { store, take_over_store, session }: Args) -> Result<()> {
     if store.restore.is_some() && session.admin()?.may_be_a_drill().await.unwrap_or(false) {
         eprintln!(
             "That is a copy of the first cluster's store or folders, so this may be a drill, and that cluster's running \
-             clients will not come to it. At any of that cluster's addresses it takes no records. \
+             clients will not come to it. If it has begun at that cluster's addresses, it takes no records. \
              If it is the real one, run `tidelog init --take-over-store`."
         );
     }

@@ -13,16 +13,19 @@ impl Map {
         &self.safeguards.stamps.forebears
     }
 
-    /// An address of its own that is also that of a forebear which it has not replaced. That one's clients may come by mistake,
-    /// and go on to any other node. So no node takes records.
+    /// A founder's address that is also that of a forebear which it has not replaced. That one's clients may come by mistake, and
+    /// go on to any other node. So no node takes records. Later nodes do not count, or one could stop a cluster that is in use.
     pub fn borrowed_address(&self) -> Option<&Address> {
-        let theirs = Some(&self.fifth.forebears_addresses).filter(|it| !it.is_empty())?;
-        self.addresses().find(|it| theirs.contains(it))
+        self.founders_addresses().find(|it| self.fifth.forebears_addresses.contains(it))
     }
 
-    /// Where clients dial its nodes.
-    pub(super) fn addresses(&self) -> impl Iterator<Item = &Address> {
-        self.present().flat_map(|node| [&node.member.address].into_iter().chain(&node.kafka))
+    /// Where clients dial its nodes. A founder may have left, and still be among their seeds.
+    pub(super) fn addresses(&self) -> Vec<Address> {
+        self.present().map(|node| &node.member.address).chain(self.founders_addresses()).cloned().collect()
+    }
+
+    fn founders_addresses(&self) -> impl Iterator<Item = &Address> {
+        self.bootstrap().into_iter().flat_map(|it| &it.voters).map(|it| &it.address)
     }
 
     /// It has just been restored from `parent`, which had these `addresses`, from its own store or folders unless it `is_copy`.
@@ -64,6 +67,25 @@ mod tests {
             map = map.restored(&bootstrap(cluster, Some(url)), Default::default(), Timestamp(0), false).0;
         }
         map.forebears().iter().map(|it| it.is_replaced).collect()
+    }
+
+    #[test]
+    fn only_a_founder_borrows_an_address() {
+        let at = |cluster, address: &str, url| {
+            let voters = vec![Member { id: NodeId(cluster), address: address.into() }];
+            Bootstrap { voters, version: Version::FIFTH, ..bootstrap(cluster, url) }
+        };
+        let mut original = Map::default();
+        original.apply_bootstrap(&at(1, "old:1", None));
+        original.archive.url = Some("own".into());
+        let [there, mut elsewhere] = ["old:1", "new:1"].map(|address| {
+            original
+                .clone()
+                .restored(&at(2, address, Some("copy")), Default::default(), Timestamp(0), false)
+                .0
+        });
+        elsewhere.roster = there.roster.clone();
+        assert_eq!([there, elsewhere].map(|it| it.borrowed_address().is_some()), [true, false]);
     }
 
     #[test]

@@ -227,9 +227,7 @@ impl Map {
     }
 
     fn forget_the_old_cluster(&mut self, bootstrap: &Bootstrap, is_copy: bool) {
-        // A founder may have left, and still be among the clients' seeds.
-        let founders = self.bootstrap.iter().flat_map(|it| &it.voters).map(|it| &it.address);
-        let addresses = self.addresses().chain(founders).cloned().collect();
+        let addresses = self.addresses();
         let old = std::mem::take(self);
         let Self { streams, names, mut partitions, mut forcing, keyring, archive, inheritance, .. } = old;
         partitions.values_mut().for_each(|entry| entry.partition.replicas.clear());

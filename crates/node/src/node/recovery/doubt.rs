@@ -231,15 +231,15 @@ impl Node {
                     last_index: 0,
                 })
             });
-        let groups: Vec<_> = self
+        let mut groups: Vec<_> = self
             .groups()
             .filter_map(waiting)
             .chain(halted)
             .chain(alone)
             .chain(self.wait_of_a_superseded_log())
-            .chain(self.wait_of_a_migration())
             .chain(stale)
             .collect();
+        self.add_wait_of_a_migration(&mut groups);
         let silent: BTreeSet<_> = groups.iter().flat_map(|group| &group.silent).map(|it| it.id).collect();
         let is_only_copy = |id: &PartitionId| matches!(map.standing(*id), Standing::Open(it) | Standing::Sealed(it) if it.replicas.len() == 1);
         let count = |node| (node, map.placed_on(node).filter(is_only_copy).count() as u64);
@@ -295,6 +295,10 @@ impl Node {
             }
         }
         self.act_on_misgivings();
+        // It answers `status` itself, and must not go on asking for this.
+        if self.has_an_old_map() {
+            self.post_notices();
+        }
         Ok(Response::Admin(AdminResponse::Done))
     }
 

@@ -18,7 +18,7 @@ pub async fn run(session: &Session, address: &Address, accept_loss: bool) -> Res
     {
         output::note(
             "This cluster has yet to migrate. If most voters are given up it never can, and its map can never change. Partitions \
-             that have all their replicas then serve, until you salvage the folders and restore.",
+             that have all their replicas then serve, and the others may wait until you salvage the folders and restore.",
         );
     }
     let partition = |(stream, id): &(String, _)| json!({"stream": stream, "partition": id});
