@@ -27,3 +27,9 @@ A reader that already has a place before such records still gets them, until the
 
 With 16,384 cut slots, an independent test got a checkpoint of 160 KB, which Linux takes as no argument. `--checkpoint @FILE` now reads one: `test_a_checkpoint_among_cut_slots_can_be_given_in_a_file`.
 The known issues said that such a reader got the deleted records instead. No build did that.
+
+## A node that was paused
+
+An independent test paused a node for 3 s during a `DeleteRecords`. Five of six requests that waited for it then got the old earliest offset, as in release 0.3. A gateway answers from its node's map, and only a longer pause makes that node hear the others first.
+
+This is open, and no fix has been tried. To ask the metadata group each time would stop new consumers while that is down. A retriable error after any stall, until the map is confirmed, is left to try.

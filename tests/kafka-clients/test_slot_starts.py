@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import struct
 import subprocess
 import time
 from datetime import UTC, datetime
@@ -9,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from by_hand import Connection
+from by_hand import Connection, pack, text
 from confluent_kafka import Consumer, IsolationLevel, TopicPartition
 from confluent_kafka.admin import (
     AdminClient,
@@ -300,6 +301,30 @@ def test_a_checkpoint_among_cut_slots_can_be_given_in_a_file(site: Site, tmp_pat
     assert site.nodes.tidelog(
         "consume", topic, "--until-end", "--checkpoint", f"@{tmp_path}/place"
     ).split() == ["second"]
+
+
+@pytest.mark.xfail(
+    reason="a known issue, unless the map happens to come first", raises=WrongLog, strict=False
+)
+def test_a_node_that_wakes_gives_no_earliest_offset_from_before_a_purge(tmp_path: Path) -> None:
+    with cluster(tmp_path / "nodes") as site:
+        topic = site.create("purged-meanwhile", 1)
+        site.nodes.produce(topic, [("van", "reading")] * 2)
+        sleeper, other = Connection(site.nodes, 0), Connection(site.nodes, 1)
+        slot = pack("i", 1) + text(topic) + pack("ii", 1, 0)
+        list_earliest = (2, 1, pack("i", -1) + slot + pack("q", -2))
+        sleeper.ask(*list_earliest)
+        with paused(site.nodes.nodes[0]):
+            wait_for(
+                lambda: other.ask(21, 1, slot + pack("qi", 1, 5000)).endswith(pack("qh", 1, 0)),
+                lambda: "it is kept",
+            )
+            # Longer than the manual allows, and than a connection remembers a topic.
+            time.sleep(2)
+            sleeper.send(*list_earliest)
+        error, _, earliest = struct.unpack(">hqq", sleeper.receive()[-18:])
+        if (error, earliest) == (0, 0):
+            raise WrongLog("that offset is deleted")
 
 
 def first_answer(site: Site, topic: str, offset: int) -> Any:
