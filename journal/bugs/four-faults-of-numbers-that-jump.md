@@ -9,12 +9,13 @@
 | After one kill, 100 of 151 stored lines were `unknown` | Their acks were lost, and a later jump had made the key table forget them | None: see below | `known_issue_a_jump_waits_for_the_answers_to_its_keys_lower_numbers` |
 | A copy that was running when compaction was turned on stopped at each gap | `consume` read the setting once | It follows it in the background | `a_running_copy_learns_that_its_topic_is_compacted` |
 
-**Tried.** A second independent test broke three first attempts.
+**Tried.** A second independent test broke four first attempts.
 
 | attempt | what failed |
 |---|---|
 | Keep only the lowest number that was given up | That one is often stored after all, and a jump then passed the others |
 | Keep the bar until that reading is stored | The source had compacted it away, and a node refused the key's POSTs for good. A caller that sends a refused jump again is now let through |
+| Lift the bar when the reading is submitted again | A jump that was queued ahead of it passed it |
 | A jump waits for the answers to its key's lower numbers | One van's 5,000 jumps took 20 s, and held other callers' lines. That is worse than a needless `unknown`, so it was undone |
 
 **Cost.** One small call a second from `consume --json` of a topic, and twice the memory for each key that has failed.

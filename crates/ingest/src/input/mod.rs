@@ -6,7 +6,7 @@
 mod headers;
 mod json;
 mod lines;
-mod malformed;
+pub(crate) mod malformed;
 mod quotes;
 mod table;
 #[cfg(test)]

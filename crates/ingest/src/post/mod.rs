@@ -109,16 +109,14 @@ async fn serve(
 }
 
 /// A caller that looks only at the status must not take a lost line for a saved one. Nor may a proxy be told to send them all again.
-async fn save(producer: &Producer, lines: Vec<Line>, deadline: Duration) -> (StatusCode, Vec<u8>) {
+async fn save(producer: &Producer, mut lines: Vec<Line>, deadline: Duration) -> (StatusCode, Vec<u8>) {
+    input::malformed::settle_among(&mut lines);
     let writes = Vec::from_iter(lines.iter().flatten().map(|record| record.write(Some(deadline))));
     let mut deliveries = producer.send_all(&writes).await.into_iter();
     let (mut status, mut text) = (StatusCode::OK, Vec::new());
     for (line, record) in (0..).zip(lines) {
         let answer = match record {
-            Ok(record) => {
-                let outcome = deliveries.next().expect("each record has one").await;
-                record.flaw().cloned().map_or_else(|| outcome.into(), |reason| Answer::Refused { reason })
-            }
+            Ok(_) => deliveries.next().expect("each record has one").await.into(),
             Err(reason) => Answer::Refused { reason },
         };
         if !matches!(answer, Answer::Saved { .. }) {

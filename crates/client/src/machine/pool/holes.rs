@@ -88,6 +88,16 @@ impl Holes {
         }
     }
 
+    /// The record is about to be given its number, ahead of all that have none.
+    pub fn on_sending<T>(&mut self, record: &Pending<T>) {
+        if !self.lowest.is_empty()
+            && let Some((key, key_seq)) = numbered(record)
+            && let Some(hole) = self.lowest.get_mut(&key)
+        {
+            hole.given_up.on_sending(key_seq, record.record().jumps);
+        }
+    }
+
     /// Whether the record says that it may jump, and would pass a number that was given up.
     pub fn bars_jump_of<T>(&self, record: &Pending<T>) -> bool {
         self.has_one_before(record)
@@ -132,7 +142,6 @@ impl Holes {
         let Some((key, hole)) = key.and_then(|key| Some((key, self.lowest.get_mut(&key)?))) else {
             return false;
         };
-        hole.given_up.on_submitted(write.key_seq.unwrap_or_default(), write.may_jump);
         hole.longest_rest = hole.longest_rest.max(now - std::mem::replace(&mut hole.used_at, now));
         let rest = hole.longest_rest;
         if key_expiry().is_some_and(|expiry| rest >= expiry) {

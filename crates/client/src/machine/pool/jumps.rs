@@ -25,6 +25,7 @@ impl GivenUp {
     }
 
     pub fn add(&mut self, key_seq: u64) {
+        self.barred = 0;
         let touches =
             |run: &RangeInclusive<u64>| run.contains(&key_seq) || run.contains(&key_seq.wrapping_sub(1));
         let last_if_full = (self.runs.len() == MOST_RUNS).then_some(MOST_RUNS - 1);
@@ -46,7 +47,7 @@ impl GivenUp {
 
     /// The lowest is no longer given up once it is sent again. And a caller that was told which number is missing, and sends
     /// its jump once more, does not have that one.
-    pub fn on_submitted(&mut self, key_seq: u64, may_jump: bool) {
+    pub fn on_sending(&mut self, key_seq: u64, may_jump: bool) {
         if !self.has_any_below(key_seq) || may_jump && key_seq <= self.barred {
             self.forget_through(key_seq);
         }
@@ -82,7 +83,6 @@ mod tests {
 
         fn submit(&mut self, key_seq: u64) {
             let write = Write { may_jump: true, ..Write::new("van", "").key_seq(key_seq) };
-            self.1.holes.on_submitted(Instant(0), (self.0.owner, &write), || None);
             self.0.push(self.1.admit(Instant(0), self.0.owner, (), write));
             self.1.lots.close(self.0.records_mut().last().map(|it| &mut it.encoded).into_iter());
         }
@@ -94,7 +94,7 @@ mod tests {
             self.0.next_batch(
                 Instant(0),
                 (&mut batch, 1 << 20),
-                &self.1.holes,
+                &mut self.1.holes,
                 &mut Random::seed_from_u64(1),
             );
             Records(&batch).flatten().map(|(it, _)| (it.key_seq.unwrap(), it.jumps)).collect()
@@ -131,6 +131,11 @@ mod tests {
         assert_eq!(van.sends(&[10]), [(10, false)]);
         van.hears(Some(Skip::OutOfSequence { expected: 3 }));
         assert_eq!(van.sends(&[3, 7, 11]), [(3, true), (7, true), (11, true)]);
+    }
+
+    #[test]
+    fn a_jump_that_is_queued_ahead_of_the_missing_reading_does_not_pass_it() {
+        assert_eq!(Van::that_gave_up(&[2]).sends(&[3, 2]), [(3, false), (2, true)]);
     }
 
     #[test]

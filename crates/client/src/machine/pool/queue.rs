@@ -298,7 +298,7 @@ impl<T> Queue<T> {
         &mut self,
         now: Instant,
         records: (&mut Vec<u8>, usize),
-        holes: &Holes,
+        holes: &mut Holes,
         random: &mut Random,
     ) -> Numbering {
         let (first_seq, unsettled) = (self.next_seq + self.cursor as u64, self.cursor as u32);
@@ -350,13 +350,16 @@ impl<T> Queue<T> {
     }
 
     /// Says whether its `key_seq`s follow holes. Either all do or none does.
-    fn load(&mut self, (batch, max_bytes): (&mut Vec<u8>, usize), holes: &Holes) -> bool {
+    fn load(&mut self, (batch, max_bytes): (&mut Vec<u8>, usize), holes: &mut Holes) -> bool {
         let (is_resend, mut follows_holes) = (self.cursor < self.numbered, None);
         while self.cursor < self.sendable()
             && let Some(record) = self.records.get_mut(self.cursor)
             && batch.len() < max_bytes
         {
             if record.has_key_seq {
+                if self.cursor >= self.numbered {
+                    holes.on_sending(record);
+                }
                 let follows_hole = !record.may_be_first || holes.has_one_before(record);
                 if *follows_holes.get_or_insert(follows_hole) != follows_hole {
                     break;

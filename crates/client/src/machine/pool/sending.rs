@@ -111,7 +111,7 @@ impl<T> Pool<T> {
             queue.next_batch(
                 now,
                 (records, self.flow.batch_bytes()),
-                &self.buffer.holes,
+                &mut self.buffer.holes,
                 self.endpoints.random(),
             )
         };
