@@ -135,7 +135,8 @@ mod tests {
 
     #[test]
     fn a_jump_that_is_queued_ahead_of_the_missing_reading_does_not_pass_it() {
-        assert_eq!(Van::that_gave_up(&[2]).sends(&[3, 2]), [(3, false), (2, true)]);
+        let mut van = Van::that_gave_up(&[2]);
+        assert_eq!([van.sends(&[3, 2]), van.sends(&[])], [[(3, false)], [(2, true)]]);
     }
 
     #[test]

@@ -357,14 +357,14 @@ impl<T> Queue<T> {
             && batch.len() < max_bytes
         {
             if record.has_key_seq {
-                if self.cursor >= self.numbered {
-                    holes.on_sending(record);
-                }
                 let follows_hole = !record.may_be_first || holes.has_one_before(record);
                 if *follows_holes.get_or_insert(follows_hole) != follows_hole {
                     break;
                 }
                 record.followed_hole |= follows_hole;
+                if self.cursor >= self.numbered {
+                    holes.on_sending(record);
+                }
             }
             let seq = self.next_seq + self.cursor as u64;
             match self.withdrawn.as_ref().and_then(|it| it.reason_for(seq, record)) {
