@@ -694,11 +694,15 @@ Independent tests found about sixty bugs in what that release had added, mostly 
 - [Where a batch is called stored already](repeats.md)
 - [Searching what production runs](searching-what-production-runs.md)
 - [Each table of transactions has an owner, a share and a way to be freed](shares-of-a-shard.md)
+- [Sick links](sick-links.md)
 - [What can delete a record, and what proves its case](what-can-delete.md)
 - [What a node's partitions share](what-partitions-share.md)
 - Bugs:
   - [A backup compacted into the real store](bugs/a-backup-compacted-into-the-real-store.md)
+  - [A bad object stopped compaction in silence](bugs/a-bad-object-stopped-compaction-in-silence.md)
+  - [A busy node never found itself cut off](bugs/a-busy-node-never-found-itself-cut-off.md)
   - [A change of `--key-seq-header` hid a retry from its slot](bugs/a-change-of-numbering-hid-a-retry.md)
+  - [A native checkpoint expired though it had missed nothing](bugs/a-checkpoint-expired-before-a-marker.md)
   - [A checksum opened another team's group](bugs/a-checksum-opened-a-group.md)
   - [A clock that jumped had records compacted within their least lag](bugs/a-clock-jump-compacted-within-the-least-lag.md)
   - [`force-seal` kept nothing of a compacted file whose footer or tables were damaged](bugs/a-compacted-file-without-a-footer-kept-nothing.md)
@@ -707,12 +711,16 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A copy of a compacted topic stopped at a reading that had been dropped](bugs/a-copy-stopped-at-a-compacted-reading.md)
   - [A cut gave new clients wrong answers](bugs/a-cut-gave-new-clients-wrong-answers.md)
   - [A deleted snapshot was not missed](bugs/a-deleted-snapshot-was-not-missed.md)
+  - [A departing voter without a log never answered](bugs/a-departing-voter-without-a-log-never-answered.md)
+  - [A give-up that failed had taken effect](bugs/a-failed-give-up-had-taken-effect.md)
   - [A folder that died just after a round could not be salvaged](bugs/a-folder-that-died-in-a-round-could-not-be-salvaged.md)
   - [A follower unpacked its whole backlog in one turn](bugs/a-follower-unpacked-its-backlog-in-one-turn.md)
   - [A forced seal aborted a committed transaction whose records it kept](bugs/a-forced-seal-aborted-a-committed-transaction.md)
   - [A name that the cluster had lost or forgotten used its offsets again](bugs/a-forgotten-name-used-its-offsets-again.md)
   - [A node of a forked history won a shard's election](bugs/a-forked-node-won-a-shards-election.md)
   - [A frozen node fenced a task of Connect's](bugs/a-frozen-node-fenced-a-connect-task.md)
+  - [A frozen node held librdkafka's small transactions for a minute](bugs/a-frozen-node-held-small-transactions.md)
+  - [A key jumps over its readings in doubt](bugs/a-key-jumped-over-its-readings-in-doubt.md)
   - [A command that came late undid later work](bugs/a-late-command-undid-later-work.md)
   - [A leader that lost large packets kept its leads](bugs/a-leader-that-lost-large-packets-kept-its-leads.md)
   - [A live reader got another partition's records](bugs/a-live-reader-got-another-partitions-records.md)
@@ -720,6 +728,8 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A look at a slot needed an administrator](bugs/a-look-at-a-slot-needed-an-administrator.md)
   - [A loss during a repair was forgotten](bugs/a-loss-during-a-repair-was-forgotten.md)
   - [A lost node deleted what a forced seal had cut off, once the rest was deleted](bugs/a-lost-node-deleted-what-a-forced-seal-had-cut-off.md)
+  - [A member gave up its leave in an outage, and its records were repeated](bugs/a-member-gave-up-its-leave-in-an-outage.md)
+  - [A migration's writes waited for a child that had no majority](bugs/a-migration-waited-for-a-child-without-a-majority.md)
   - [A migration's roll went to nodes whose disks had stalled](bugs/a-migrations-roll-went-to-stalled-disks.md)
   - [A monitor saw no lag](bugs/a-monitor-saw-no-lag.md)
   - [A move dropped unanswered readings where there had been a loss](bugs/a-move-dropped-readings-after-a-loss.md)
@@ -728,9 +738,16 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A reader of one key filled a follower's memory](bugs/a-narrow-reader-filled-a-followers-memory.md)
   - [A narrow reader's checkpoint outran its anchor](bugs/a-narrow-readers-checkpoint-outran-its-anchor.md)
   - [A native record's `key_seq` header was not checked](bugs/a-native-key-seq-header-was-not-checked.md)
+  - [A new credential doubled an idempotent retry](bugs/a-new-credential-doubled-a-retry.md)
+  - [A producer that had no room held up the others of its pool](bugs/a-newcomer-held-up-its-pool.md)
+  - [A ninth jump counted as lag](bugs/a-ninth-jump-counted-as-lag.md)
+  - [A queue in trouble escaped its pool's window](bugs/a-queue-in-trouble-escaped-the-window.md)
   - [A quick abort after a restart was fatal to librdkafka](bugs/a-quick-abort-after-a-restart-was-fatal.md)
   - [A read quota stopped `DeleteRecords` and seeks by time](bugs/a-read-quota-stopped-searches.md)
   - [A read went to a later subscription with the same id](bugs/a-read-went-to-a-later-subscription.md)
+  - [A reader began where another history's retention had got to](bugs/a-reader-began-at-another-historys-floor.md)
+  - [A reader of the object store waited for room that was kept for it](bugs/a-reader-of-the-store-waited-for-its-own-run.md)
+  - [A node that had recovered kept the next sick one out of quarantine](bugs/a-recovered-node-kept-its-place-in-quarantine.md)
   - [A transaction that was done again committed without its records](bugs/a-redone-transaction-committed-without-its-records.md)
   - [A topic that was made again stopped Java's transactions for good](bugs/a-remade-topic-stopped-javas-transactions.md)
   - [An object that compaction had replaced stopped its reader](bugs/a-replaced-object-stopped-its-reader.md)
@@ -742,8 +759,10 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A restore did not list the archived records whose marker it had lost](bugs/a-restore-did-not-list-undecided-records.md)
   - [A restore emptied compacted history without asking](bugs/a-restore-emptied-compacted-history-unasked.md)
   - [A returning node's compacted file took a backup's keys](bugs/a-returning-nodes-compacted-file-took-a-backups-keys.md)
+  - [A revocation denied what had been done](bugs/a-revocation-denied-what-was-done.md)
   - [A round of compaction gave its files back to drained nodes](bugs/a-round-gave-files-back-to-drained-nodes.md)
   - [A round of compaction trusted its worker's store](bugs/a-round-trusted-its-workers-store.md)
+  - [A salvage lost the last changes to the map](bugs/a-salvage-lost-the-last-changes.md)
   - [A salvage lost a revocation from just before the disaster](bugs/a-salvage-lost-the-last-revocation.md)
   - [A second upgrade from release 0.2 served nothing](bugs/a-second-upgrade-served-nothing.md)
   - [A signal could not stop an asyncio reader](bugs/a-signal-could-not-stop-an-asyncio-reader.md)
@@ -752,6 +771,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A slow reader fetched each record 28 times](bugs/a-slow-reader-fetched-each-record-many-times.md)
   - [A slow reader skipped a committed record that compaction had made plain](bugs/a-slow-reader-skipped-a-record-that-was-made-plain.md)
   - [A slow planned stop doubled and reordered records without an id](bugs/a-slow-stop-doubled-and-reordered-records.md)
+  - [`--from` waited two seconds while the metadata group was down](bugs/a-start-by-time-waited-for-better-routes.md)
   - [Another credential added records to an open transaction](bugs/a-stranger-wrote-into-a-transaction.md)
   - [A stray quote swallowed rows](bugs/a-stray-quote-swallowed-rows.md)
   - [A suspected loss in MirrorMaker's copy](bugs/a-suspected-loss-in-mirrormakers-copy.md)
@@ -761,6 +781,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A transaction brought a deleted group back](bugs/a-transaction-brought-a-deleted-group-back.md)
   - [A transaction locked another team out of its group](bugs/a-transaction-locked-a-team-out-of-its-group.md)
   - [A transaction's tombstone stayed](bugs/a-transactions-tombstone-never-went.md)
+  - [A leader whose links trickled was replaced late](bugs/a-trickling-leader-was-replaced-late.md)
   - [A trimmed topic deleted the objects that a restore had left](bugs/a-trimmed-topic-deleted-what-a-restore-had-left.md)
   - [A wide topic refused `DeleteRecords`, or every later setting](bugs/a-wide-topic-refused-trims-and-settings.md)
   - [A write quota doubled the KPL's records](bugs/a-write-quota-doubled-the-kpls-records.md)
@@ -768,6 +789,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A write quota starved a light librdkafka, which then doubled records](bugs/a-write-quota-starved-a-light-librdkafka.md)
   - [aiokafka with a `client.id` of its own stopped before a marker](bugs/aiokafka-with-its-own-id-stopped-before-a-marker.md)
   - [An abandoned `DeleteTopics` deleted the next topic of that name](bugs/an-abandoned-deletion-took-the-next-topic.md)
+  - [An aborted upload lost an export's file](bugs/an-aborted-upload-lost-an-exports-file.md)
   - [An `async def` as a callback hid refused records](bugs/an-async-callback-hid-refused-records.md)
   - [A consumer was reset once an aborted transaction had expired](bugs/an-expired-abort-reset-a-consumer.md)
   - [An expiry took what a round had just absorbed](bugs/an-expiry-took-what-a-round-had-just-absorbed.md)
@@ -775,6 +797,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [An export that had missed nothing expired](bugs/an-export-that-missed-nothing-expired.md)
   - [An export went to another prefix](bugs/an-export-went-to-another-prefix.md)
   - [An heir's ancestor was deleted under it, and resends were stored again](bugs/an-heirs-ancestor-was-deleted-under-it.md)
+  - [An idle producer doubts new records](bugs/an-idle-producer-doubts-new-records.md)
   - [A partition whose object and files were all damaged could not be ended](bugs/an-object-and-its-files-were-all-damaged.md)
   - [A Kafka offset from another restore was taken across the jump](bugs/an-offset-of-another-restore-was-taken-across.md)
   - [An old `EndTxn` committed the next transaction](bugs/an-old-commit-ended-the-next-transaction.md)
@@ -792,11 +815,16 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [`DeleteRecords` put consumers out of range that had missed nothing](bugs/delete-records-put-consumers-out-of-range.md)
   - [An erasure took eight times as long beside a stream of many partitions](bugs/erasure-was-slow-beside-many-partitions.md)
   - [`force-seal` kept nothing of a compacted file, and a lost holder deleted its tail](bugs/force-seal-kept-nothing-of-a-compacted-file.md)
+  - [Four faults of numbers that jump](bugs/four-faults-of-numbers-that-jump.md)
   - [franz-go could lose its coordinator for good](bugs/franz-go-lost-its-coordinator.md)
   - [franz-go's successor skipped records of a topic that was made again](bugs/franz-gos-successor-skipped-a-topic-made-again.md)
   - [With full key tables, a new van or a restart stopped known vans](bugs/full-key-tables-stopped-known-vans.md)
+  - [Full leaders served a producer's slots unevenly](bugs/full-leaders-served-slots-unevenly.md)
   - [Going on without an ancestor's keys aborted a committed transaction](bugs/going-on-without-keys-aborted-a-committed-transaction.md)
   - [Headers and totals were stored as vans](bugs/headers-and-totals-were-stored-as-vans.md)
+  - [A cluster was healthy before its partitions had rolled to fewer replicas](bugs/healthy-before-the-roll-to-fewer-replicas.md)
+  - [Holders' footers named different parents](bugs/holders-footers-named-different-parents.md)
+  - [Kafka's clients stayed with a node whose links were choked](bugs/kafka-clients-stayed-with-a-choked-node.md)
   - [KafkaJS committed a retry without a key twice](bugs/kafkajs-committed-a-keyless-retry-twice.md)
   - [A transactional KafkaJS was refused after a pause, and could crash after a move](bugs/kafkajs-was-refused-after-a-pause.md)
   - [Kafka's consumers stopped at markers and holes](bugs/kafkas-consumers-stopped-at-markers.md)
@@ -809,25 +837,33 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A job that took a new id for each transaction stopped](bugs/new-transactional-ids-stopped-their-job.md)
   - [`consume --json` held numbered records until it had its stream's settings](bugs/numbered-records-waited-for-the-settings.md)
   - [`ListOffsets` gave offsets that an open transaction ruled out](bugs/offsets-passed-an-open-transaction.md)
+  - [Old producer ids passed for fresh ones](bugs/old-producer-ids-passed-for-fresh.md)
   - [An older commit undid confirmed ones, in three more ways](bugs/older-commits-undid-confirmed-ones.md)
   - [One abort hung or failed later transactions](bugs/one-abort-failed-later-transactions.md)
   - [One failed read hid a damaged object from a restore](bugs/one-failed-read-hid-a-damaged-object.md)
   - [One failed request failed a whole restore](bugs/one-failed-request-failed-a-restore.md)
+  - [One bad line, or one stream that was down, harmed others](bugs/one-line-or-stream-harmed-others.md)
+  - [One partition's queue excused every lost ack](bugs/one-queue-excused-every-lost-ack.md)
   - [One team's transactions filled a shard, and a node's memory](bugs/one-teams-transactions-filled-a-shard.md)
   - [One unanswered request stopped an export](bugs/one-unanswered-request-stopped-an-export.md)
   - [Other users of a machine could read a store in a folder, and old files in a shared one](bugs/other-users-could-read-a-store-in-a-folder.md)
   - [Calls that had piled up were repeated slowly](bugs/piled-up-calls-were-repeated-slowly.md)
   - [POSTs got the wrong status](bugs/posts-got-wrong-statuses.md)
+  - [Python's `since` overrode `start` without a word](bugs/pythons-since-overrode-its-start.md)
+  - [Readers of one key stopped every node](bugs/readers-of-one-key-stopped-every-node.md)
   - [Numbered readings made idempotent librdkafka double its other records](bugs/readings-made-librdkafka-double-its-other-records.md)
   - [Readings were doubled long after the `key_seq` header was turned on](bugs/readings-were-doubled-long-after-the-header-was-turned-on.md)
   - [Retention deleted young records of a partition that had absorbed others](bugs/retention-deleted-young-records-of-an-absorbed-partition.md)
   - [Retention stopped after a restore](bugs/retention-stopped-after-a-restore.md)
   - [Saved `key_seq` headers vanished when numbering was switched off](bugs/saved-headers-vanished-with-their-setting.md)
   - [A deleted stream's records stayed in set-aside files and orphans](bugs/set-aside-files-outlived-their-stream.md)
+  - [Members that came and went on slow links got no records](bugs/short-lived-members-got-no-page.md)
+  - [Slow disks caused needless merges](bugs/slow-disks-caused-needless-merges.md)
   - [Two stalled POSTs shut out all others of their credential](bugs/stalled-posts-shut-others-out.md)
   - [Four stuck reads kept every old topic from writes](bugs/stuck-reads-held-up-a-migration.md)
   - [The consumer protocol refused sound requests](bugs/the-consumer-protocol-refused-sound-requests.md)
   - [The example gateways dropped readings](bugs/the-example-gateways-dropped-readings.md)
+  - [The KPL's retries were taken for new records](bugs/the-kpls-retries-were-new-records.md)
   - [The upgrade from release 0.2 doubled a Kinesis SDK's retries](bugs/the-migration-doubled-kinesis-retries.md)
   - [The start of an answer crashed KafkaJS](bugs/the-start-of-an-answer-crashed-kafkajs.md)
   - [Three kinds of checkpoint skipped records after snapshots went back](bugs/three-kinds-of-checkpoint-had-no-anchor.md)
