@@ -25,8 +25,15 @@ None changes a format. Padding is a list of verdicts on its own receiver, which 
 | **Keep it down until a large frame has crossed** | Kept. Small records no longer pass such a link between its stalls |
 | End that trial at the first heartbeat that says "I hear you" | Failed. The other end may not know of the stall, since the hang-up is stuck behind it. It now takes an echo of the padded frame |
 | Pad once for each new connection | Failed. Both ends dial, one connection is closed, and a node fell back on the one that it had not padded |
+| Keep a narrow link on trial until all the padding has crossed | Failed. At 100 kbit/s its node closed its Kafka port for 10 s, and in that run 68 records without an id were doubled. Padding that is seen to trickle now ends the trial |
 | Padded pings alone, for a trickling leader | Failed on the first seed. The padding waits in the same queue |
 | Count only frames without a timing, for that | Failed. A link with just a little too much load has a timing in every frame. Their growing delay is counted too |
 | Stop sending records to a lagging follower that no majority needs | It would free a narrow link for acks. But a follower also lags while it catches up, and would then never finish. Not built |
 | **Send a lagging peer's acks on the control connection** | Kept. librdkafka without idempotence had waited 11.6 s for its last answers, and then waited 5.2 and 6.2 s |
 | Close a choked node's Kafka port, as for a cut | It doubles what producers without an id have in flight. Not built |
+
+## What is left
+
+- A link that loses 10 to 30% of its packets stalls and recovers by turns, so a majority finds it lagging only after several seconds. In about one such fault of three, a native or idempotent client waited 5 to 9 s.
+- A narrow link can still seem cut for half a second, as it could before. Its node then closes its Kafka port, and a producer without an id can store twice what it had in flight.
+- Beside a node of release 0.3, one loss of large inbound packets held Kafka's clients for 6 to 7 s.

@@ -112,6 +112,18 @@ def idempotent_librdkafka_leaves_one_narrow_node_after_another() -> tuple[bool, 
     return client.verdict(5)
 
 
+def idempotent_librdkafka_leaves_one_lossy_node_after_another() -> tuple[bool, str]:
+    client, one_in_five = Librdkafka(is_idempotent=True), "numgen random mod 5 eq 0"
+    for lossy in client.cluster.nodes:
+        for node in client.cluster.nodes:
+            node.machine.drop(one_in_five if node is lossy else f"ip saddr {lossy.machine.ip} {one_in_five}")
+        client.send_for(12)
+        for node in client.cluster.nodes:
+            node.machine.heal()
+        client.send_for(6)
+    return client.verdict(5)
+
+
 def new_readers_pass_a_cut_off_node() -> tuple[bool, str]:
     """Clients still reach it. Retention deletes the partition that is open in its map."""
     cluster = Cluster()

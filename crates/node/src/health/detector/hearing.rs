@@ -1,6 +1,6 @@
 //! What the detector hears from peers, and what it tells them.
 
-use tidelog_protocol::timing::RECENT;
+use tidelog_protocol::timing::{PING_AFTER, RECENT};
 use tidelog_protocol::{NodeId, marks};
 
 use super::Detector;
@@ -70,6 +70,8 @@ impl Detector {
         }
         // Such an echo shows that this node's padding has arrived, and comes behind the peer's.
         peer.on_trial_since.take_if(|since| echo.is_some_and(|(sent_at_us, _)| sent_at_us >= since.0));
+        // This node's pings are behind its padding, so a late pong says that that is trickling in.
+        peer.on_trial_since.take_if(|since| heartbeat.pong && self.now - *since >= PING_AFTER);
         let hears_us = heartbeat.hears_you && peer.on_trial_since.is_none();
         peer.liveness.on_heard(self.now, hears_us);
         peer.inflow.on_frame();
@@ -90,7 +92,13 @@ impl Detector {
             peer.liveness.on_heard(self.now, true);
             peer.owes_pong[channel as usize] |= peer.inflow.on_bytes(self.now);
         }
-        peer.owes_pong[channel as usize]
+        let owes_pong = peer.owes_pong[channel as usize];
+        // Such a link is narrow, and not cut. To take it for cut would have producers without an id send their records twice.
+        let is_trickling = peer.inflow.frame_time(self.now) >= PING_AFTER;
+        if peer.on_trial_since.take_if(|_| is_trickling).is_some() {
+            self.set_down(node, false);
+        }
+        owes_pong
     }
 
     /// `node` has sent [padding](crate::health::padding). Returns whether it is due some in return.

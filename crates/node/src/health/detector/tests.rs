@@ -58,6 +58,23 @@ fn a_peer_whose_main_connection_is_closed_for_silence_lags_though_a_new_one_open
 }
 
 #[test]
+fn a_connection_on_trial_counts_as_soon_as_either_padding_is_seen_to_trickle() {
+    let signs: [fn(&mut Detector); 2] =
+        [|it| _ = it.on_bytes(PEER, Channel::Main), |it| it.on_heartbeat(PEER, Channel::Main, &PONG)];
+    for sign in signs {
+        let mut detector = waiting_for_a_peer(ms(0));
+        status_after(&mut detector, 1500);
+        detector.on_disconnected(PEER);
+        detector.on_connected(PEER);
+        for (at_ms, is_up) in [(2500, false), (2700, true)] {
+            detector.set_time(at(at_ms));
+            sign(&mut detector);
+            assert_eq!(detector.is_reachable(PEER), is_up);
+        }
+    }
+}
+
+#[test]
 fn a_far_peer_is_given_its_round_trip_on_top() {
     let mut detector = waiting_for_a_peer(ms(80));
     let statuses = [310, 330, 770, 790].map(|waited| status_after(&mut detector, waited));
