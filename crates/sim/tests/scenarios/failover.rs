@@ -184,11 +184,13 @@ fn long_turns_start_no_election_and_move_no_client() {
 #[test]
 fn a_node_that_its_clients_keep_overloaded_finds_that_it_is_cut_off() {
     Scenario::of(3, 1).play(|s| {
-        s.write_through(0);
+        // One that gets no ack soon sends nothing, so each has only one record.
+        let producers = Vec::from_iter((0..20).map(|van| (s.write_through(0), s.save(Van(van))).0));
         s.starve(0, Duration::from_micros(10));
-        let keep_busy = |s: &mut Stage, rounds| {
-            for _ in 0..rounds {
-                s.send(Reading { padding_bytes: 8000, ..Van(1).into() });
+        let mut producers = producers.into_iter().zip(0..);
+        let mut keep_busy = |s: &mut Stage, rounds| {
+            for (producer, van) in producers.by_ref().take(rounds) {
+                s.write(producer, Reading { padding_bytes: 8000, ..Van(van).into() }, None);
                 s.wait(ms(200));
             }
             s.assume(s.node(0).is_some_and(|it| it.metrics().is_overloaded));

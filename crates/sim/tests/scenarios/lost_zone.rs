@@ -118,6 +118,21 @@ fn known_issue_a_weaker_node_that_a_lost_zone_overloads_keeps_its_leads() {
     });
 }
 
+/// The records alone take four fifths of each loop that is left. It ends at the first seed that shows it.
+#[test]
+#[should_panic(expected = "a write waits")]
+fn known_issue_loops_that_a_lost_zone_leaves_nearly_full_fall_behind() {
+    play_on(4, |s, mut load, zone| {
+        for node in s.nodes() {
+            s.starve(node, Duration::from_nanos(100));
+            s.starve_as_leader(node, Duration::from_micros(1600));
+        }
+        cut_off(s, zone);
+        load.go_on(s, secs(16));
+        load.expect_all_within(s, secs(5));
+    });
+}
+
 /// The nodes that kept their leads are overloaded, and so the whole cluster counts as that.
 #[test]
 fn a_zone_that_returns_relieves_full_loops() {
