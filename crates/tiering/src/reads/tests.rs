@@ -319,3 +319,12 @@ fn a_keys_run_is_fetched_again_if_the_next_has_pushed_it_out() {
         reads.abandon(Instant(0), ID, range);
     }
 }
+
+/// No time passes, so nothing may wait for another run's stay to end.
+#[test]
+#[should_panic(expected = "it is answered")]
+fn known_issue_a_run_that_proves_larger_waits_behind_its_own_look_ahead() {
+    let (stored, content) = object_in_chunks((Version::FOURTH, OURS, 0), 10, 4 << 10);
+    let mut reads = Reads::new(&Options { cache_bytes: 1, small_bytes: 0, ..Options::default() });
+    assert_eq!(read(&mut reads, stored, narrow(), &[&content]), Ok(OURS));
+}
