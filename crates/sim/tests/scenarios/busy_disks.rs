@@ -596,3 +596,14 @@ fn each_of_a_crowd_of_producers_gets_a_turn_on_slow_syncs() {
         s.slow_all_disks(ms(1));
     });
 }
+
+/// Each node sends 150 Mbit/s to its two peers together.
+#[test]
+fn a_node_dies_while_sixty_gateways_flood_slow_syncs_and_narrow_links() {
+    at_full_size(3, 6).play(|s| {
+        let flood = Flood::start(s, 60, 32);
+        s.slow_all_disks(ms(100));
+        s.narrow(&[0, 1, 2], &[0, 1, 2], 9400);
+        a_node_dies_in_a_flood(s, flood, 30);
+    });
+}

@@ -183,3 +183,28 @@ fn median_wait(s: &mut Stage) -> Duration {
     waits.sort();
     waits[waits.len() / 2].expect("it is saved")
 }
+
+/// A new connection takes a node as long as twenty system calls.
+#[test]
+#[should_panic(expected = "after their return")]
+fn known_issue_gateways_that_return_to_full_nodes_hold_another_stream_for_seconds() {
+    at_full_size(3, 8).on_seeds(5).play(|s| {
+        let mut load = Load::start(s, 1000, 150);
+        s.nodes().for_each(|node| s.starve_of_system_calls(node, ms(2)));
+        for when in ["before the outage", "after their return"] {
+            load.offer(s, 500, 6);
+            let light_writes = load.light_writes.clone();
+            load.offer(s, 500, 1);
+            let wait = light_writes.iter().map(|write| s.wait_of(*write).unwrap_or(Duration::MAX)).max();
+            s.expect(
+                Promise::Overload,
+                wait <= Some(secs(1)),
+                format_args!("a light write waits {wait:?} {when}"),
+            );
+            for producer in load.producers.iter().chain([&load.light]) {
+                s.break_connections(Host::Gateway(producer.gateway), Closing::Reset);
+            }
+        }
+        s.nodes().for_each(|node| s.starve_of_system_calls(node, Duration::ZERO));
+    });
+}

@@ -124,6 +124,16 @@ fn such_a_merge_ends_within_ten_seconds_on_slower_disks_too() {
 /// It offers several times what the pieces carry, and waits behind its own records.
 #[test]
 fn a_producer_that_outruns_a_merges_pieces_waits_for_five_seconds_at_most() {
+    outrun_a_merges_pieces(secs(5));
+}
+
+#[test]
+#[should_panic(expected = "a write waits for")]
+fn known_issue_a_producer_that_outruns_a_merges_pieces_waits_for_over_a_second() {
+    outrun_a_merges_pieces(secs(1));
+}
+
+fn outrun_a_merges_pieces(limit: std::time::Duration) {
     Scenario::of(3, 2).with_nodes(|node| node.tuning.piece_bytes = 4096).on_seeds(10).play(|s| {
         save_keys(s, 1000, 0);
         s.slow_all_disks(ms(100));
@@ -131,7 +141,7 @@ fn a_producer_that_outruns_a_merges_pieces_waits_for_five_seconds_at_most() {
         let writes = outrun_the_pieces(s, |world| merge.has_reached(Step::Published, world));
         hands_every_row_on(s, &merge, writes.clone());
         let wait = writes.iter().filter_map(|write| s.wait_of(*write)).max().unwrap_or_default();
-        s.expect(Promise::Overload, wait <= secs(5), format_args!("a write waits for {wait:?}"));
+        s.expect(Promise::Overload, wait <= limit, format_args!("a write waits for {wait:?}"));
     });
 }
 
@@ -320,5 +330,32 @@ fn a_child_that_the_map_has_not_heard_of_says_what_a_keys_last_number_is() {
         s.expect(Promise::Majority, is_right, format_args!("it answers {answer:?}"));
         s.assume(!split.has_reached(Step::Published, s));
         s.lift(held);
+    });
+}
+
+/// A piece takes a node most of a second. Without the split, two seeds waited under 3 s. This ends at the first seed that shows it.
+#[test]
+#[should_panic(expected = "a small write waits")]
+fn known_issue_a_split_of_a_large_table_holds_writes_on_starved_nodes() {
+    let scenario = Scenario::of(3, 1)
+        .with_nodes(|node| (node.tuning.piece_bytes, node.storage) = (32_000, Default::default()));
+    scenario.on_seeds(20).play(|s| {
+        let [heavy, light] = [(); 2].map(|()| s.add_gateway(&[STREAM], Default::default(), None)[0]);
+        save_keys(s, 5000, 0);
+        s.nodes().for_each(|node| s.starve(node, std::time::Duration::from_micros(20)));
+        let mut light_writes = Vec::new();
+        for step in 0..200 {
+            if step == 30 {
+                s.split(P1);
+            }
+            for n in (step * 200..).take(200) {
+                s.write(heavy, numbered(n % 5000, u64::from(1 + n / 5000)), None);
+            }
+            light_writes.extend(s.write(light, Van(5000 + step), None));
+            s.wait(ms(100));
+            let is_in_time = light_writes.iter().rev().nth(50).is_none_or(|it| s.answer(*it).is_some());
+            s.expect(Promise::Majority, is_in_time, "a small write waits for over 5 s");
+        }
+        s.nodes().for_each(|node| s.starve(node, Default::default()));
     });
 }

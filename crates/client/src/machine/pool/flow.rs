@@ -182,6 +182,17 @@ mod tests {
         assert_eq!(settled_kib, [23, 5, 2]);
     }
 
+    /// Commits took so long when twelve machines lost a zone, and each pool had so much to send.
+    #[test]
+    #[should_panic(expected = "it falls behind")]
+    fn known_issue_a_pool_takes_slow_commits_at_a_busy_node_for_a_queue() {
+        let (mut flow, commit) = (Flow::new(6 << 20), Duration::from_millis(300));
+        for _ in 0..50 {
+            flow.on_ack(Instant(0), commit, Credit::UNTIMED, flow.window_bytes(), flow.window_bytes());
+        }
+        assert!(flow.window_bytes() as f64 / commit.as_secs_f64() >= 600_000.0, "it falls behind");
+    }
+
     #[test]
     fn frames_are_cut_to_a_part_of_what_the_last_connection_carried() {
         let mut flow = Flow::new(6 << 20);
