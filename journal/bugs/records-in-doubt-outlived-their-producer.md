@@ -33,7 +33,8 @@ A leader refuses a batch whose lease has ended, or is another leader's, or is on
 | The batch's first deadline | In an overload the head of a backlog is always about to expire, so every batch would lapse with it |
 | The clock of the day | A leader whose clock is slow would store the record late |
 | Always ask for the time first | A small batch costs no more to send twice, and below version 5 the question would be a wasted commit |
-| Never ask first | A first window of megabytes would cross a thin link twice, and be charged to a quota twice. So a queue with over 16 KiB asks |
+| Never ask first | A first window of megabytes would cross a thin link twice, and be charged to a quota twice. So a pool risks 8 KiB in 3 s on leaders that it has not just heard from, and asks beyond that |
+| Such a limit for each queue | That was built first. An independent test showed that a `POST` to 256 partitions was then charged twice, and lost half its lines to its deadline |
 
 **Cost.** For records with deadlines, which include Kinesis's and a `POST`'s: about eight bytes a batch, and one more round trip for each pool and leader. After a failover the probe's answer brings the time.
 The flag that asks is ignored by release 0.3, and is left out of bundles below version 5. A lease is sent only after a leader has told its time.

@@ -73,7 +73,9 @@ impl<T> Pool<T> {
         }
         let in_flight = self.queues.flowing_bytes();
         let queue = &mut self.queues[slot];
-        if !matches!(status, AckStatus::Committed { .. }) {
+        if matches!(status, AckStatus::Committed { .. }) {
+            self.leases.on_committed(now, partition);
+        } else {
             queue.keep_time(now);
         }
         if let AckStatus::Unleased { time, .. } = status {

@@ -17,9 +17,13 @@ use crate::machine::leader_clock::LeaderClock;
 const GRACE: Duration = RECENT;
 /// The oldest are forgotten, which costs a round trip if they are still open.
 const MOST_PARTITIONS: usize = 16 << 10;
+/// A batch that is refused for its lease crosses its link twice, and is charged to a quota twice. A pool risks so much at a time.
+const MOST_RISKED_BYTES: usize = 8 << 10;
 
 #[derive(Debug, Default)]
 pub(super) struct Leases {
+    /// What it may still risk, and when that is renewed.
+    allowance: (usize, Instant),
     leaders: BTreeMap<PartitionId, Leader>,
     /// A leader has told its time, so the cluster heeds leases.
     are_heeded: bool,
@@ -28,13 +32,14 @@ pub(super) struct Leases {
 #[derive(Debug, Default)]
 struct Leader {
     clock: Option<LeaderClock>,
-    may_ask_at: Instant,
+    /// Until then it counts as still leading.
+    known_until: Instant,
 }
 
 impl Leases {
     pub fn on_told(&mut self, now: Instant, time: LeaderTime) {
         let clock = Some(LeaderClock { time, heard_at: now });
-        *self.leader(time.partition) = Leader { clock, may_ask_at: now + RECENT };
+        *self.leader(time.partition) = Leader { clock, known_until: now + RECENT };
         self.are_heeded = true;
     }
 
@@ -52,14 +57,25 @@ impl Leases {
         end.map_or(Lease::Wanted, |LeaderTime { term, micros, .. }| Lease::Until { term, micros })
     }
 
-    /// Whether the partition's leader is to be asked for its time now, since it has not lately been.
-    pub fn begin_asking(&mut self, now: Instant, partition: PartitionId) -> bool {
-        let leader = self.leader(partition);
-        let is_due = leader.may_ask_at <= now;
-        if is_due {
-            leader.may_ask_at = now + RECENT;
+    /// The partition has taken a batch, so its leader is likely to take the next.
+    pub fn on_committed(&mut self, now: Instant, partition: PartitionId) {
+        self.leaders.get_mut(&partition).into_iter().for_each(|it| it.known_until = now + RECENT);
+    }
+
+    /// Whether records of these `sizes` may be sent without first asking for their leader's time.
+    pub fn may_risk(
+        &mut self,
+        now: Instant,
+        partition: PartitionId,
+        mut sizes: impl Iterator<Item = usize>,
+    ) -> bool {
+        if now < self.leader(partition).known_until {
+            return true;
         }
-        is_due
+        if self.allowance.1 <= now {
+            self.allowance = (MOST_RISKED_BYTES, now + RECENT);
+        }
+        sizes.try_fold(self.allowance.0, usize::checked_sub).map(|left| self.allowance.0 = left).is_some()
     }
 
     /// Whether no batch with this `deadline` can be appended any more.
@@ -73,4 +89,16 @@ impl Leases {
         }
         self.leaders.entry(partition).or_default()
     }
+}
+
+#[test]
+fn a_pool_risks_little_however_many_partitions_it_writes() {
+    let (mut leases, now) = (Leases::default(), Instant(0));
+    let mut may_risk = |partition| leases.may_risk(now, PartitionId(partition), [4000].into_iter());
+    assert_eq!((1..=256).filter(|it| may_risk(*it)).count(), 2);
+    leases.on_told(now, LeaderTime { partition: PartitionId(9), ..LeaderTime::default() });
+    assert_eq!(
+        [now, now + RECENT].map(|at| leases.may_risk(at, PartitionId(9), [1 << 20].into_iter())),
+        [true, false]
+    );
 }

@@ -33,7 +33,7 @@ pub(super) type Slot = u32;
 
 /// One late ack is more likely a long queue, which sending yet more would not shorten.
 const FAILURES_OF_TROUBLE: u8 = 2;
-/// A queue sends about this much where that may well be in vain: while it is in trouble, or may lack a lease.
+/// A queue sends about this much where that may well be in vain, as while it is in trouble.
 const MOST_RISKED_BYTES: usize = 16 << 10;
 
 /// One producer's records for one partition.
@@ -58,6 +58,7 @@ pub(super) struct Queue<T> {
     asking_below: u64,
     /// The leader has asked for what is in flight, since the last trouble.
     is_asked_for: bool,
+    has_asked_the_time: bool,
     /// The entry node owes an ack for the numbers from here on.
     owed_from: u64,
     /// The latest [deadline](Numbering::deadline) of the batches whose records are in doubt.
@@ -133,6 +134,7 @@ impl<T> Queue<T> {
             held_below: 0,
             asking_below: 0,
             is_asked_for: false,
+            has_asked_the_time: false,
             owed_from: 0,
             last_deadline: Instant(0),
             withdrawn: None,
@@ -324,16 +326,17 @@ impl<T> Queue<T> {
         Numbering { first_seq, unsettled, fresh, follows_holes, deadline }
     }
 
-    /// Whether it has sent nothing yet, and has much that needs a lease.
-    pub fn has_much_to_lease(&self) -> bool {
+    /// Whether it has sent nothing yet, and needs a lease, and has not asked for the time.
+    pub fn may_ask_the_time(&self) -> bool {
         self.numbered == 0
             && self.records.get(0).is_some_and(|it| it.deadline != Instant::NEVER)
-            && !self.has_at_most(MOST_RISKED_BYTES)
+            && !self.has_asked_the_time
     }
 
     /// An empty batch, which asks for the leader's time. It pauses until that is answered, or is late.
     pub fn ask_the_time(&mut self, now: Instant) -> Numbering {
         (self.state, self.due, self.progress_at) = (State::Paused, now + BACKOFF, now);
+        self.has_asked_the_time = true;
         Numbering { first_seq: self.next_seq, unsettled: 0, fresh: true, follows_holes: false, deadline: now }
     }
 

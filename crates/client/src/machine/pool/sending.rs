@@ -104,7 +104,8 @@ impl<T> Pool<T> {
         let (producer, stream, partition, epoch) = (queue.id, target.stream, queue.partition, target.epoch);
         let wants_refused_keys = target.hash.slots().is_some();
         records.clear();
-        let asks = queue.has_much_to_lease() && self.leases.begin_asking(now, partition);
+        let asks = queue.may_ask_the_time()
+            && !self.leases.may_risk(now, partition, queue.records().map(|it| it.weight));
         let Numbering { first_seq, unsettled, fresh, follows_holes, deadline } = if asks {
             queue.ask_the_time(now)
         } else {
