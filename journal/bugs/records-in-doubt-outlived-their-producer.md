@@ -35,6 +35,7 @@ A leader refuses a batch whose lease has ended, or is another leader's, or is on
 | Always ask for the time first | A small batch costs no more to send twice, and below version 5 the question would be a wasted commit |
 | Never ask first | A first window of megabytes would cross a thin link twice, and be charged to a quota twice. So a pool risks 8 KiB in 3 s on leaders that it has not just heard from, and asks beyond that |
 | Such a limit for each queue | That was built first. An independent test showed that a `POST` to 256 partitions was then charged twice, and lost half its lines to its deadline |
+| Forget the leaders' clocks at every change of node | That test showed this too, since a quota makes a pool move. They are forgotten only after 6 s without an ack |
 
 **Cost.** For records with deadlines, which include Kinesis's and a `POST`'s: about eight bytes a batch, and one more round trip for each pool and leader. After a failover the probe's answer brings the time.
 The flag that asks is ignored by release 0.3, and is left out of bundles below version 5. A lease is sent only after a leader has told its time.

@@ -14,6 +14,7 @@ use crate::Reason;
 impl<T> Pool<T> {
     pub(super) fn on_acks(&mut self, now: Instant, conn: ConnId, acks: Acks, net: &mut dyn Network) {
         let credit = acks.credit;
+        self.leases.on_acks(now);
         self.buffer.holes.now = now;
         self.timetable.on_acks(acks.iter().nth(1).is_some(), self.queues.flowing_bytes());
         if acks.iter().any(|ack| matches!(ack.status, AckStatus::Committed { .. })) {

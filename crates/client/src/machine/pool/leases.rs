@@ -27,6 +27,7 @@ pub(super) struct Leases {
     leaders: BTreeMap<PartitionId, Leader>,
     /// A leader has told its time, so the cluster heeds leases.
     are_heeded: bool,
+    answered_at: Instant,
 }
 
 #[derive(Debug, Default)]
@@ -43,9 +44,15 @@ impl Leases {
         self.are_heeded = true;
     }
 
-    /// The next node may be a restored cluster's, of a build that cannot read a lease.
-    pub fn on_connection_changed(&mut self) {
-        self.leaders.clear();
+    pub fn on_acks(&mut self, now: Instant) {
+        self.answered_at = now;
+    }
+
+    /// After an outage the next node may be a restored cluster's, of a build that cannot read a lease.
+    pub fn on_connection_changed(&mut self, now: Instant) {
+        if now - self.answered_at >= 2 * RECENT {
+            self.leaders.clear();
+        }
     }
 
     /// For a batch whose records have all been given up by `deadline`.

@@ -411,7 +411,7 @@ impl<T> Endpoint for Pool<T> {
                 self.flow.on_connection_lost();
             }
             if self.endpoints.take_changed() {
-                self.leases.on_connection_changed();
+                self.leases.on_connection_changed(now);
                 self.queues.probe_all();
                 self.probed_at = now;
                 self.hurry(now);
