@@ -59,6 +59,8 @@ pub(super) struct Queue<T> {
     /// The leader has asked for what is in flight, since the last trouble.
     is_asked_for: bool,
     has_asked_the_time: bool,
+    /// When it did, until a leader answers.
+    asking_since: Instant,
     /// The entry node owes an ack for the numbers from here on.
     owed_from: u64,
     /// The latest [deadline](Numbering::deadline) of the batches whose records are in doubt.
@@ -135,6 +137,7 @@ impl<T> Queue<T> {
             asking_below: 0,
             is_asked_for: false,
             has_asked_the_time: false,
+            asking_since: Instant::NEVER,
             owed_from: 0,
             last_deadline: Instant(0),
             withdrawn: None,
@@ -214,9 +217,9 @@ impl<T> Queue<T> {
         (self.cursor > 0 && self.state != State::Paused).then(|| now - self.waiting_since)
     }
 
-    /// Whether it has sent records, and has had no ack for this long.
+    /// Whether it has sent records or asked for the time, and has had no ack for this long.
     pub fn is_stuck(&self, now: Instant, wait: Duration) -> bool {
-        self.has_unconfirmed() && now - self.waiting_since >= wait
+        self.has_unconfirmed() && now - self.waiting_since >= wait || now - self.asking_since > wait
     }
 
     fn ack_timeout(&self) -> Duration {
@@ -336,12 +339,13 @@ impl<T> Queue<T> {
     /// An empty batch, which asks for the leader's time. It pauses until that is answered, or is late.
     pub fn ask_the_time(&mut self, now: Instant) -> Numbering {
         (self.state, self.due, self.progress_at) = (State::Paused, now + BACKOFF, now);
-        self.has_asked_the_time = true;
+        (self.has_asked_the_time, self.asking_since) = (true, now);
         Numbering { first_seq: self.next_seq, unsettled: 0, fresh: true, follows_holes: false, deadline: now }
     }
 
     /// A leader has answered. With nothing in doubt, a pause has no more reason.
     pub fn resume_if_fresh(&mut self) {
+        self.asking_since = Instant::NEVER;
         if self.state == State::Paused && self.numbered == 0 {
             (self.state, self.due) = (State::Flowing, Instant::NEVER);
         }
@@ -407,7 +411,7 @@ impl<T> Queue<T> {
         }
         if count > 0 {
             (self.progress_at, self.waiting_since, self.was_busy) = (now, now, false);
-            self.is_shut_out = false;
+            (self.is_shut_out, self.asking_since) = (false, Instant::NEVER);
             self.backoff.reset();
             if self.state == State::Flowing {
                 self.due = if self.cursor > 0 { now + self.ack_timeout() } else { Instant::NEVER };
