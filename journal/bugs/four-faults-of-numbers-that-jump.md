@@ -15,9 +15,9 @@
 |---|---|
 | Keep only the lowest number that was given up | That one is often stored after all, and a jump then passed the others |
 | Keep the bar until that reading is stored | The source had compacted it away, and a node refused the key's POSTs for good. A caller that sends a refused jump again is now let through |
-| Lift the bar when the reading is submitted again | A jump that was queued ahead of it passed it |
+| Lift the bar when the reading is submitted again | A jump that was queued ahead of it passed it. A later one could also pass a barred record in flight |
 | A jump waits for the answers to its key's lower numbers | One van's 5,000 jumps took 20 s, and held other callers' lines. That is worse than a needless `unknown`, so it was undone |
 
-**Cost.** One small call a second from `consume --json` of a topic, and twice the memory for each key that has failed.
+**Cost.** One small call a second from `consume --json` of a topic, and over twice the memory for each key that has failed.
 
 **Left.** A gap that is read before `consume` has heard of the setting is still refused. A holder could say that its file is compacted, but that takes a new message.

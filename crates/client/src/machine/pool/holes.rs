@@ -18,7 +18,7 @@ use super::jumps::GivenUp;
 use super::pending::Pending;
 use crate::Write;
 
-/// More than a whole fleet's keys. Each takes about 140 bytes, and only once it has failed.
+/// More than a whole fleet's keys. Each takes about 190 bytes, and only once it has failed.
 const MOST_HOLES: usize = 5_000_000;
 
 #[derive(Debug)]
@@ -88,13 +88,13 @@ impl Holes {
         }
     }
 
-    /// The record is about to be given its number, ahead of all that have none.
-    pub fn on_sending<T>(&mut self, record: &Pending<T>) {
+    /// Tells what its key has given up, if anything, of the record's number.
+    pub fn tell<T>(&mut self, record: &Pending<T>, news: impl FnOnce(&mut GivenUp, u64)) {
         if !self.lowest.is_empty()
             && let Some((key, key_seq)) = numbered(record)
             && let Some(hole) = self.lowest.get_mut(&key)
         {
-            hole.given_up.on_sending(key_seq, record.record().jumps);
+            news(&mut hole.given_up, key_seq);
         }
     }
 

@@ -13,19 +13,22 @@ pub(super) struct GivenUp {
     runs: SmallVec<[RangeInclusive<u64>; 1]>,
     /// The highest number that has been refused for them.
     barred: u64,
+    /// Those that are on their way without their leave to jump. They may be sent again with it, so none may be passed either.
+    in_flight: Option<RangeInclusive<u64>>,
 }
 
 impl GivenUp {
     pub fn is_empty(&self) -> bool {
-        self.runs.is_empty()
+        self.runs.is_empty() && self.in_flight.is_none()
     }
 
     pub fn has_any_below(&self, key_seq: u64) -> bool {
-        self.runs.iter().any(|run| *run.start() < key_seq)
+        self.runs.iter().chain(&self.in_flight).any(|run| *run.start() < key_seq)
     }
 
     pub fn add(&mut self, key_seq: u64) {
         self.barred = 0;
+        self.on_answered(key_seq);
         let touches =
             |run: &RangeInclusive<u64>| run.contains(&key_seq) || run.contains(&key_seq.wrapping_sub(1));
         let last_if_full = (self.runs.len() == MOST_RUNS).then_some(MOST_RUNS - 1);
@@ -39,6 +42,16 @@ impl GivenUp {
     pub fn forget_through(&mut self, key_seq: u64) {
         self.runs.retain(|run| *run.end() > key_seq);
         self.runs.iter_mut().for_each(|run| *run = (key_seq + 1).max(*run.start())..=*run.end());
+    }
+
+    pub fn on_barred(&mut self, key_seq: u64) {
+        let (first, last) = self.in_flight.take().map_or((key_seq, key_seq), RangeInclusive::into_inner);
+        self.in_flight = Some(first.min(key_seq)..=last.max(key_seq));
+    }
+
+    pub fn on_answered(&mut self, key_seq: u64) {
+        let rest = self.in_flight.take().filter(|run| *run.end() > key_seq);
+        self.in_flight = rest.map(|run| (key_seq + 1).max(*run.start())..=*run.end());
     }
 
     pub fn on_refused(&mut self, key_seq: u64) {
@@ -136,7 +149,14 @@ mod tests {
     #[test]
     fn a_jump_that_is_queued_ahead_of_the_missing_reading_does_not_pass_it() {
         let mut van = Van::that_gave_up(&[2]);
-        assert_eq!([van.sends(&[3, 2]), van.sends(&[])], [[(3, false)], [(2, true)]]);
+        assert_eq!(
+            [van.sends(&[3, 2]), van.sends(&[]), van.sends(&[4])],
+            [[(3, false)], [(2, true)], [(4, false)]]
+        );
+        [Some(2), None, Some(3)]
+            .into_iter()
+            .for_each(|it| van.hears(it.map(|expected| Skip::OutOfSequence { expected })));
+        assert_eq!(van.sends(&[]), [(3, true), (4, true)]);
     }
 
     #[test]

@@ -22,6 +22,7 @@ use tidelog_protocol::{Instant, KeyHash, Offset, PartitionId, ProducerId, Random
 use super::ProducerHandle;
 use super::breakers::Circuit;
 use super::holes::Holes;
+use super::jumps::GivenUp;
 use super::line::Line;
 use super::pending::{Buffer, Pending};
 use super::withdrawn::Withdrawn;
@@ -370,7 +371,7 @@ impl<T> Queue<T> {
                 }
                 record.followed_hole |= follows_hole;
                 if self.cursor >= self.numbered {
-                    holes.on_sending(record);
+                    holes.tell(record, |it, key_seq| it.on_sending(key_seq, record.record().jumps));
                 }
             }
             let seq = self.next_seq + self.cursor as u64;
@@ -378,6 +379,7 @@ impl<T> Queue<T> {
                 Some(_) => Record::FILLER.encode_into(batch),
                 None if record.was_barred || follows_holes == Some(true) && holes.bars_jump_of(record) => {
                     record.was_barred = true;
+                    holes.tell(record, GivenUp::on_barred);
                     Record { jumps: false, ..record.record() }.encode_into(batch)
                 }
                 None => batch.extend_from_slice(record.encoded()),
@@ -427,6 +429,9 @@ impl<T> Queue<T> {
     ) {
         let saved = |offset| Outcome::Saved { partition: self.partition, offset };
         let was_barred = std::mem::take(&mut record.was_barred);
+        if was_barred {
+            buffer.holes.tell(&record, GivenUp::on_answered);
+        }
         match place {
             _ if record.is_answered() => return,
             Some(Ok(_) | Err(Skip::AlreadySaved)) => buffer.holes.close(&record, None),
