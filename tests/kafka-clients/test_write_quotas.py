@@ -110,11 +110,15 @@ KAFKAJS = """
     const [broker, topic, username, password, ca] = process.argv.slice(1);
     const ssl = { ca: [require("fs").readFileSync(ca)] }, sasl = { mechanism: "plain", username, password };
     const timeouts = { connectionTimeout: 30000, authenticationTimeout: 30000 };
-    const kafka = new (require("kafkajs").Kafka)({ brokers: [broker], logLevel: 0, ssl, sasl, ...timeouts });
+    // After a refusal it asks any broker for metadata, and may first sit out that one's pause of minutes.
+    const logCreator = () => ({ log }) => {
+      if (log.message.startsWith("Response Produce")) console.log(log.error), process.exit();
+    };
+    const kafka = new (require("kafkajs").Kafka)({ brokers: [broker], logCreator, ssl, sasl, ...timeouts });
     const producer = kafka.producer({ retry: { retries: 0 } });
     const send = (value, timeout) => producer.send({ topic, timeout, messages: [{ key: "van", value }] });
     producer.connect().then(async () => {
-      await send("reading", 1000).catch((it) => console.log((it.cause ?? it).type));
+      await send("reading", 1000).catch((it) => console.log(it.message));
       process.exit();
     });"""
 
@@ -131,7 +135,7 @@ def test_kafkajs_is_refused_what_its_quota_would_hold_beyond_its_timeout(secured
     told = kafkajs.finish().lines()
     site.nodes.tidelog("credential", "quota", tenant[0], "--write-quota", "off")
     assert [it.produce(topic, batch("last"))[0] for it in clients] == [0] * 3
-    assert (values(site, topic).count("reading"), told) == (0, ["NOT_ENOUGH_REPLICAS"])
+    assert "fewer in-sync replicas" in "".join(told) and "reading" not in values(site, topic)
 
 
 @pytest.mark.xfail(
