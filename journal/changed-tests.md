@@ -780,7 +780,7 @@ The seeds are of bbd0a62c, with `--exactly-once`. No second reader has checked t
 | `put_a_backup_back` | The operator names a metadata voter of the backup | In 9400727 and 9401163, with `--going-back`, it named a drained node that was in no group, and was rightly refused |
 | `KafkaMember` | Its timeout of 600 ms doubles up to 2.4 s, until a commit succeeds | **Milder timing.** In 9309821, 9310501 and plain 9200038, the coordinator's syncs took 310 to 440 ms and a link was cut. A commit took two syncs, and was given up every time. Nothing promises 600 ms, and the group's deadline is unchanged |
 | `a_damaged_compacted_file_keeps_its_start…` | It skips no seed, damages the middle of a chunk, and demands that records are cut off | Stricter. In seed 10 every holder mended the file by itself, as it can where the damage is between records. That case now has its own test |
-| The cause of `NoRoomForKey` | Fewer than 1,000 vans may be refused beside the topic of transactions too, if a small node has said that its tables are full | **Slightly wider.** It had allowed that only beside the usual topic. 10300823 and 10301218 have none, and nodes of about 400 kB. What filled their tables was not measured |
+| The cause of `NoRoomForKey` | Fewer than 1,000 vans may be refused beside the topic of transactions too, if a small node has said that its tables are full | **Slightly wider.** It had allowed that only beside the usual topic. 10300823, 10301218 and 10305635 of 89561b28 have none. Their other two topics had taken 29 to 36 kB of the 64 KiB for keys |
 
 ## The scripts of earlier releases' bugs
 
