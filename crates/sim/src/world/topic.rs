@@ -213,7 +213,8 @@ impl World {
             self.accept_torn_transactions();
             let is_overdue = self.now > deadline + ms(200);
             let stuck = self.topic_clients.iter().zip(before).filter(|(it, before)| {
-                let read = it.records_read() - before;
+                // It may have started over.
+                let read = it.records_read().saturating_sub(*before);
                 let is_trickling = it.has_tiny_buffer() && read >= LEAST_TRICKLE;
                 !(is_trickling || self.has_bottleneck() && *before >= MANY_RECORDS && read >= LEAST_RATE)
             });
