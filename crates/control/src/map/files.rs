@@ -17,7 +17,6 @@ impl Map {
 
     /// What a forced seal has cut off must be set aside by the nodes that have it, however late they return.
     pub(super) fn expire(&mut self, stream: StreamId, through: PartitionId, applied: &mut Applied) {
-        let version = self.version();
         let Some(lineage) = self.streams.get(&stream) else { return };
         let last = lineage.sealed().position(|id| id == through);
         let last_page = lineage.pages.iter().position(|page| page.last == through);
@@ -45,7 +44,7 @@ impl Map {
             if let (Some(partition), Some(lineage)) =
                 (self.remove(id, applied), self.streams.get_mut(&stream))
             {
-                lineage.expire(&partition, version);
+                lineage.expire(&partition);
             }
         }
     }

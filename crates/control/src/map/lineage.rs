@@ -6,7 +6,7 @@ use std::ops::Bound;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::Routes;
 use tidelog_protocol::{Ending, HashRange, KeyHash, Offset, Partition, PartitionId};
-use tidelog_protocol::{RangeMap, Stream, Version, marks};
+use tidelog_protocol::{RangeMap, Stream, marks};
 
 use super::pages::PageSummary;
 use super::progress::Progress;
@@ -132,15 +132,14 @@ impl Lineage {
     }
 
     /// Drops `partition`, which must be the oldest sealed one.
-    pub(super) fn expire(&mut self, partition: &Partition, version: Version) {
+    pub(super) fn expire(&mut self, partition: &Partition) {
         let oldest = self.sealed.pop_front();
         assert_eq!(oldest, Some(partition.id), "parents expire before their children");
         self.spans.remove(self.place_of(partition.id));
         let Some(ending) = &partition.ending else { return };
         self.sealed_bytes = self.sealed_bytes.saturating_sub(ending.bytes);
-        // An empty partition takes no record with it, so it must not expire anyone's checkpoint. Nor does one that compaction has emptied.
-        let is_emptied = ending.bytes == 0 && ending.position.index > 0 && version >= Version::FIFTH;
-        if ending.offset > partition.start && !is_emptied {
+        // An empty partition takes no record with it, so it must not expire anyone's checkpoint.
+        if ending.offset > partition.start {
             self.floor.raise(partition.range, ending.offset);
         }
     }
