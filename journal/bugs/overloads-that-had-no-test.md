@@ -19,6 +19,6 @@ To subtract the usual round trip was considered. But that is measured too long j
 
 **16,384 partitions, and late checkpoints.** Both need real processes that are short of time: [`overloads.py`](../../tests/known-issues/stalls/overloads.py). Simulated nodes with 512 partitions refused nothing.
 Each had a likely cause that is now fixed: [queues outside the window](a-queue-in-trouble-escaped-the-window.md), and [a needless call](numbered-records-waited-for-the-settings.md).
-But with 16,384 partitions and under two cores for six nodes, the rate still fell to next to nothing in two runs of three, as it did in all three without that fix. With three cores the backlog was left in two runs of two with the fix, and in neither without it. The machine was too busy to tell whether that is chance.
+But with 16,384 partitions and under two cores for six nodes, the rate still fell to next to nothing in two runs of three, as it did in all three without that fix. With three cores a backlog was left in four runs of four with the fix, and in two of four without it. The machine was too busy to tell whether that is chance.
 
 **Sixty producers on syncs of 100 ms and links of 150 Mbit/s** [once held light writes for 15.8 s](../promise-checks.md) around faults. That load, with a node's death, is now `a_node_dies_while_sixty_gateways_flood_slow_syncs_and_narrow_links`. It kept to 5 s on all seven seeds that were played. The real run was not repeated.
