@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{ACK_TIMEOUT, POLL, RECENT, REQUEST_TIMEOUT};
-use tidelog_protocol::wire::{NodeFrame, SlotLedger, SubscriptionId};
+use tidelog_protocol::wire::{Jump, NodeFrame, SlotLedger, SubscriptionId};
 use tidelog_protocol::{
     FastMap, HashRange, Instant, Offset, Outcome, RangeMap, SavedRecord, Slots, Stream, TransactionId, marks,
 };
@@ -117,6 +117,14 @@ impl Scouted {
         run.is_some_and(|run| run.contains(&slot_offset))
     }
 
+    /// The scout is so many offsets `beyond` where the ledger ended. If that is a jump, the marker may have been lost there.
+    fn verdict_without_a_marker(&self, doubt: Doubt, ledger: &SlotLedger, beyond: Offset) -> Verdict {
+        if beyond >= Jump::SHORTEST {
+            return Verdict::Unknown;
+        }
+        Verdict::Decided(self.outcome_without_a_marker(doubt, ledger))
+    }
+
     /// A slot that has lost its ledger writes no marker. Otherwise only compaction removes one, and only a commit's.
     /// A move loses no ledger. But a backup that is put back without a word passes for one, and then lacks the record too.
     fn outcome_without_a_marker(&self, doubt: Doubt, ledger: &SlotLedger) -> Outcome {
@@ -171,7 +179,9 @@ impl Verdicts {
 
         let scouted = scouted.filter(|it| it.jumped_to == ledger.jumped_to);
         match scouted.filter(|it| it.from <= offset && self.scouted_to(slot) >= end.offset) {
-            Some(scouted) => Verdict::Decided(scouted.outcome_without_a_marker(doubt, ledger)),
+            Some(scouted) => {
+                scouted.verdict_without_a_marker(doubt, ledger, self.scouted_to(slot) - end.offset)
+            }
             None => Verdict::Unlisted,
         }
     }

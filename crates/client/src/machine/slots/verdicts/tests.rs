@@ -35,3 +35,10 @@ fn a_record_that_compaction_has_since_made_plain_is_committed_across_any_jump() 
         assert_eq!(outcomes, [Outcome::Committed, Outcome::Aborted, Outcome::Committed]);
     }
 }
+
+#[test]
+fn a_ledger_from_before_a_jump_does_not_commit_a_record_without_a_marker() {
+    let doubt = Doubt { transaction: TransactionId(16), slot: 0, slot_offset: 5, offset: 5 };
+    let verdict = |beyond| Scouted::default().verdict_without_a_marker(doubt, &SlotLedger::default(), beyond);
+    assert_eq!([100, Jump::SHORTEST].map(verdict), [Verdict::Decided(Outcome::Committed), Verdict::Unknown]);
+}
