@@ -28,3 +28,7 @@ Seeds 9312476, 9315926, 9317407 and 7202661 still never got their claim.
 **Cost.** None in a sound store. In a failing one, [twice the requests](../../crates/tiering/src/wary.rs) of a claim.
 
 **Tests.** `a_restore_beside_a_busy_cluster_claims_a_store_that_often_fails` and `a_restore_that_fails_after_its_claim_has_its_horizon_written_by_the_next`.
+
+## What is left
+
+Only a claim sends its requests twice. A read of history still waits out each one that hangs, which has outlasted the simulator's patience in a few seeds of `--exactly-once`. No fix has been tried.
