@@ -89,11 +89,9 @@ fn resend_after_a_sweep(s: &mut Stage) {
 
 #[test]
 fn a_leader_whose_clock_is_fast_looks_for_silent_keys() {
-    use tidelog_protocol::Versions;
-    for versions in [Versions::OF_RELEASE_0_3, Versions::OF_THIS_BUILD] {
-        let scenario = Scenario::of(3, 1).with_nodes(|node| node.storage.versions = versions);
-        look_for_silent_keys_by_a_fast_clock(scenario.variant(format!("{versions:?}")));
-    }
+    let old = Scenario::of(3, 1)
+        .with_nodes(|node| node.storage.versions = tidelog_protocol::Versions::OF_RELEASE_0_3);
+    [old, Scenario::of(3, 1)].into_iter().for_each(look_for_silent_keys_by_a_fast_clock);
 }
 
 fn look_for_silent_keys_by_a_fast_clock(scenario: Scenario) {
