@@ -785,3 +785,40 @@ The seeds are of bbd0a62c, with `--exactly-once`. No second reader has checked t
 ## The scripts of earlier releases' bugs
 
 Two outside scripts on a sealed partition without holders failed on release 0.3.0 and since. The scripts are out of date: they lack `--give-up-history`, which that release's manual asks for and the command's error names. With it both pass.
+
+## A second reading of the changes since ea447f6c
+
+A model that wrote none of them read the tests that changed from ea447f6c to e3420e2c, [the search's mistakes](#mistakes-of-the-random-search) included. It ran nothing.
+
+| test | verdict |
+|---|---|
+| `a_leader_whose_clock_is_fast_looks_for_silent_keys` | **Weaker.** `variant` takes the seeds from its name, and plays one. So this build's three seeds became one other. As strict: no variant for this build |
+| `a_commit_that_its_participants…` | **Its seeds changed** in the same way. It still plays six, and six more at version 4 |
+| `a_child_stops_answering…` | **Weaker.** Its trap may be empty on every seed, so it can pass with no silent child. As strict: demand a catch on three seeds, and check the others too |
+| `KafkaMember` | **Milder timing, after failures.** Commits that always take 0.6 to 2.4 s now pass, on fast disks too |
+| `check_size_kept` | **Weaker.** If the map before had an age, any expiry passes this check, however young. Counting what went on request in the same step is right |
+| `check_failures_after_losses` | **Wider.** Any number of renumbered batches may fail if they are read after the loss. That can hide needless failures, and no loss |
+| `Stored::orphan` | **Wider.** An object of an emptied partition may keep records that were deleted on request |
+| The cause of `NoRoomForKey` | **Wider.** A needless refusal beside the topic of transactions now passes too, on the node's own word |
+| `on_offset_of_another_history` | Stricter after a loss. **Wider** for a drawn offset, which now needs no loss |
+| `comes_clean` | **Wider, for the new rule.** It limits placeholders in all, and not in each file |
+| The racing owner | **Milder disks:** slow for a second at each deletion, and no longer for 2 to 12 s. It finds its race, which it did not. Other seeds keep the long slowness |
+| Two scenarios of clocks in `positions.rs` | **Narrower.** They run only at version 4, though version 5 needs their rules if most clocks are wrong |
+| `a_doubtful_seal_refutes_only…` | **Deleted with its rule.** A start is now too early once a wrong date has come, which is a known issue |
+| `retention_does_not_wait_for_a_read…` | It must pass, and checks consumers. **Milder timing:** 90 s, for 13 |
+| `a_migration_without_most_voters…` | **Deleted.** Its successor demands service, but is simulated, with no real folders of release 0.2 |
+| `a_checkpoint_of_a_drill…`, `a_topic_that_a_restore_lost…`, `Nodes` | The same demands, for the new rule. Writes to a copy at the original's addresses now need `--take-over-store` |
+| Two expected failures of write quotas | They moved to what is left. KafkaJS's single request has a plain test, which ends at the refusal, so its retry is not played |
+| Six mutants | Five name unit tests, which show that a rule is there, and not that a cluster needs it. One names a new scenario |
+| `receive`, `a_damaged_compacted_file_keeps_its_start…`, the detector's test, `sick_links.py`, `test_wrong_clocks.py`, added cases, and other former expected failures | Stricter. But the clocks' tests now wait for the nodes to hear the time, so they miss the second after a step |
+| The rest, and `tests/golden/` | As strict. Only forms of version 5 changed |
+
+`docs/promises.md` is unchanged, and `docs/limits.md` weakens nothing: its two cuts are known issues now.
+`docs/recovery.md` promises less. A misdated record counts as saved at its seal only until its date has come, now in every stream.
+
+Each entry that left the known issues has a test that must pass, except for these parts:
+
+- **A slow read of history after a restore from a failing store** left with no fix or test. Only the claim has those.
+- **A new native reader beyond 4,096 cut slots** left as never true. Its test has two slots.
+- **Seed 8401160** is not traced. It only looks like the entry that now covers it.
+- **Retention that waits for a lost page** has no test, as a lost object has.
