@@ -793,8 +793,8 @@ A model that wrote none of them read the tests that changed from ea447f6c to e34
 | test | verdict |
 |---|---|
 | `a_leader_whose_clock_is_fast_looks_for_silent_keys` | **Weaker.** `variant` takes the seeds from its name, and plays one. So this build's three seeds became one other. As strict: no variant for this build |
-| `a_commit_that_its_participants…` | **Its seeds changed** in the same way. It still plays six, and six more at version 4 |
-| `a_child_stops_answering…` | **Weaker.** Its trap may be empty on every seed, so it can pass with no silent child. As strict: demand a catch on three seeds, and check the others too |
+| `a_commit_that_its_participants…` | Its seeds had changed in the same way, and are restored. It plays six more at version 4 |
+| `a_child_stops_answering…` | **Weaker.** Its trap may be empty on every seed, so it can pass with no silent child. It has since been made to demand a catch on three seeds |
 | `KafkaMember` | **Milder timing, after failures.** Commits that always take 0.6 to 2.4 s now pass, on fast disks too |
 | `check_size_kept` | **Weaker.** If the map before had an age, any expiry passes this check, however young. Counting what went on request in the same step is right |
 | `check_failures_after_losses` | **Wider.** Any number of renumbered batches may fail if they are read after the loss. That can hide needless failures, and no loss |

@@ -197,6 +197,7 @@ fn writes_do_not_wait_for_pieces_of_a_few_rows() {
 
 #[test]
 fn a_child_stops_answering_while_writes_wait_for_its_pieces() {
+    let silenced = std::sync::Mutex::new(0);
     let scenario = Scenario::of(5, 1).with_nodes(|node| node.tuning.piece_bytes = 4096);
     scenario.reaches("writes outran a key table's pieces").play(|s| {
         save_keys(s, 1000, 0);
@@ -208,11 +209,13 @@ fn a_child_stops_answering_while_writes_wait_for_its_pieces() {
         let are_saved = s.comes_true(secs(4), |world| writes.iter().all(|it| world.answer(*it).is_some()));
         s.expect(Promise::Majority, are_saved, "writes wait for a child that is silent");
         // On some seeds the last piece had been answered already.
+        *silenced.lock().unwrap() += usize::from(s.has_caught(answers));
         s.lift(answers);
         s.deliver(answers);
         s.slow_all_disks(ms(1));
         s.ends(&roll);
     });
+    assert!(*silenced.lock().unwrap() >= 3, "too few seeds had a silent child");
 }
 
 #[test]

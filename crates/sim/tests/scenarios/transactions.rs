@@ -289,9 +289,12 @@ fn a_restore_that_has_only_one_of_two_slots_stops_every_reader_until_it_is_accep
 #[test]
 fn a_commit_that_its_participants_have_yet_to_hear_of_outlasts_a_move() {
     for versions in [Versions::OF_THIS_BUILD, Versions::OF_RELEASE_0_3] {
-        let scenario = Scenario::of(3, 1)
-            .with_nodes(|node| node.storage.versions = versions)
-            .variant(format!("{versions}"));
+        let scenario = Scenario::of(3, 1).with_nodes(|node| node.storage.versions = versions);
+        let scenario = if versions == Versions::OF_THIS_BUILD {
+            scenario
+        } else {
+            scenario.variant(format!("{versions}"))
+        };
         scenario.losing_records().on_seeds(6).reaches("partition sealed by force").play(|s| {
             s.transactions_topic((4, 2));
             s.add_transactor(BRISK);
