@@ -803,6 +803,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [An old `EndTxn` committed the next transaction](bugs/an-old-commit-ended-the-next-transaction.md)
   - [A disk from before a seal deleted the log of a partition that was compacted since](bugs/an-old-disk-deleted-a-compacted-partitions-log.md)
   - [A disk from before a round deleted the partitions that the round had absorbed](bugs/an-old-disk-deleted-absorbed-partitions.md)
+  - [A ledger from before a jump committed an aborted record](bugs/an-old-ledger-committed-an-aborted-record.md)
   - [An old loss made a later move abort transactions, and stop readers again](bugs/an-old-loss-spoilt-a-later-move.md)
   - [Another credential took a committed transaction's records or offsets](bugs/another-credential-took-a-transactions-records.md)
   - [kafka-python 2.3's administrator failed on every description](bugs/authorized-operations-were-not-given.md)
@@ -847,6 +848,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [One team's transactions filled a shard, and a node's memory](bugs/one-teams-transactions-filled-a-shard.md)
   - [One unanswered request stopped an export](bugs/one-unanswered-request-stopped-an-export.md)
   - [Other users of a machine could read a store in a folder, and old files in a shared one](bugs/other-users-could-read-a-store-in-a-folder.md)
+  - [Waits in an overload that had no test](bugs/overloads-that-had-no-test.md)
   - [Calls that had piled up were repeated slowly](bugs/piled-up-calls-were-repeated-slowly.md)
   - [POSTs got the wrong status](bugs/posts-got-wrong-statuses.md)
   - [Python's `since` overrode `start` without a word](bugs/pythons-since-overrode-its-start.md)
