@@ -517,7 +517,7 @@ A reader who wrote none of them read every change that alters or deletes lines o
 | change | verdict |
 |---|---|
 | Tests of two builds in one cluster, of old clients, and of serving below version 3, with `workloads/upgrade.toml` and eight mutants | Their subject is [gone on purpose](migration.md). Old data has more tests: three real builds' samples, and `scenarios/migration.rs`. |
-| The audit's upgrades | **Weaker.** `migration` has no topic, and its load ends before the stop. `test_migration.py` now takes librdkafka through one, from nodes that pose as old builds. No test does so for Kinesis. |
+| The audit's upgrades | **Weaker.** `migration` has no topic, and its load ends before the stop. `test_migration.py` now takes librdkafka through one, from nodes that pose as old builds. No test does so for Kinesis. The two `…-rolling-upgrade` scenarios now take every API from release 0.3, under load. |
 | The search's start at version 1, and the key table that is sent again in `cuts.rs` | Both had been dropped, and are back. |
 | The check of restored prefixes | **Looser, and rightly.** With `--accept-gaps` it allowed only a partition that was emptied, but cec5bfce also kept a salvaged start. A hole within that start still fails, as does a gap that was not accepted or not listed. Seed 4 is still played. |
 | The count of Kafka batches that a loss may fail | [The old check was wrong.](bugs/the-checker-blamed-a-loss-for-a-kept-batch.md) The limit is still five, with a new mutant. It is looser in that a renumbered batch is counted only if the topic is read whole afterwards. |
@@ -605,7 +605,7 @@ It covers every test, checker rule, audit script and mutant that lost or changed
 | file | verdict |
 |---|---|
 | `scenarios/goodput.rs` | **New, and eased after it failed:** narrow disks went from 32 partitions to 8 and from 2 s to 5 s. Catching up went from 60 readers and 3 ms a call to 40 and 0.5 ms, with free dials. The first loads and limits are back beside those, as plain tests or known issues |
-| `sim/tests/waits.rs` | **New, and eased:** two limits went from 37 to 39 ms with the longer interval. Not restored |
+| `sim/tests/waits.rs` | **New, and eased:** two limits went from 37 to 39 ms with the longer interval. Both are 37 ms again |
 | `replica/src/keys/tests.rs` | **Weaker in one point:** a sweep may now rebuild the index, and a table's fixed allowance is 200 bytes, not 64. The limit for a key is tighter, 36 bytes for 64, but holds from 20,000 keys, not 1,000 |
 | `slots/stamper.rs` | **Eased with its subject:** rows are smaller, so a full node refuses within ten rounds of reuse, not six |
 | `sim/src/check/topic.rs` | As strict without numbered readings. **With them it is weaker:** skipped offsets are judged at the end, and not in a slot that was cut short. A search is not judged just after a hole |
@@ -654,7 +654,7 @@ These are weaker:
 | test | verdict |
 |---|---|
 | `check_last_copies` | **Weaker.** Once either cluster has compacted a partition, it may have no object at all. A check as strict would demand one of some generation. Scans still judge the records, but may get them from nodes. Other topics are checked as before |
-| The known issue of a thousand gateways on narrow disks, in `goodput.rs`, which was deleted | **Fewer seeds.** It looked for a wait over 2 s in 20 seeds, and the test that now denies it plays 3. That test itself is stricter: 2 s, where it had 5 |
+| The known issue of a thousand gateways on narrow disks, in `goodput.rs`, which was deleted | **Fewer seeds.** It looked for a wait over 2 s in 20 seeds, and the test that now denies it plays 3. That test itself is stricter: 2 s, where it had 5. It plays 20 seeds again |
 | The simulator's handshakes, in `world/receiving.rs` | **A milder fault, and a truer one.** A starved node now begins only a few in a turn, newest first, as the real one does. So `readers_that_dial_and_catch_up…` meets 5 s because the model changed. Its known issue for the median stays |
 | `start_backup_beside` | **Slightly wider, and rightly.** A jump is excused only for a copy that really has `--restored` |
 | The compacted topic's scanners | **Slightly wider.** They may stop at a missing object or page beside a restored cluster, and at damage once every copy is ruined. The vans' readers have the same excuses |

@@ -161,13 +161,13 @@ impl Figures {
 
 #[test]
 fn wall_clocks_need_not_agree() -> Checked {
-    Machines { have_skewed_clocks: true, ..APART }.measure("skewed clocks")?.expect(ms(39), 1000, 14_500);
+    Machines { have_skewed_clocks: true, ..APART }.measure("skewed clocks")?.expect(ms(37), 1000, 14_500);
     Ok(())
 }
 
 #[test]
 fn nothing_waits_for_the_slowest_replica() -> Checked {
-    Machines { slow_disk: ms(15), ..APART }.measure("a slow disk")?.expect(ms(39), 1000, 14_500);
+    Machines { slow_disk: ms(15), ..APART }.measure("a slow disk")?.expect(ms(37), 1000, 14_500);
     Ok(())
 }
 

@@ -100,7 +100,7 @@ fn narrow_disks_hold_up_under_ten_times_their_capacity_from_ten_gateways() {
 
 #[test]
 fn narrow_disks_hold_up_under_ten_times_their_capacity_from_a_thousand_gateways() {
-    flood_narrow_disks(1000, secs(2), 3);
+    flood_narrow_disks(1000, secs(2), 20);
 }
 
 #[test]
