@@ -172,3 +172,45 @@ def test_a_member_can_be_abandoned_during_another_tasks_commit(stream: str, clus
                 await commit
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize("in_a_task", [False, True])
+def test_a_commit_covers_no_batch_that_another_task_gets_after_the_call(stream: str, in_a_task: bool) -> None:
+    async def main() -> None:
+        client = aio.Client()
+        member = await client.join(stream, "billing", auto_commit=False)
+        await let_it_wait(read := asyncio.create_task(member.__anext__()))
+        with tidelog.Client().producer(stream) as producer:
+            producer.send("van", "first")
+        assert [it.value for it in await read] == [b"first"]
+        with tidelog.Client().producer(stream) as producer:
+            producer.send("van", "later")
+        # The member fetches that record meanwhile, so a read would not have to wait.
+        await asyncio.sleep(1)
+
+        earlier = [] if in_a_task else [asyncio.create_task(member.commit())]
+        read = asyncio.create_task(member.__anext__())
+        # The read is about to begin, or waits for the earlier commit.
+        for _ in range(1 + len(earlier)):
+            await asyncio.sleep(0)
+        await (asyncio.create_task(member.commit()) if in_a_task else member.commit())
+        await asyncio.gather(*earlier)
+        assert [it.value for it in await read] == [b"later"]
+        await member.leave()
+        async with await client.join(stream, "billing", until_end=True) as successor:
+            assert [it.value async for batch in successor for it in batch] == [b"later"]
+
+    asyncio.run(main())
+
+
+def test_one_commit_after_another_starves_no_read(stream: str) -> None:
+    async def main() -> None:
+        with tidelog.Client().producer(stream) as producer:
+            producer.send("van", "x")
+        async with await aio.Client().join(stream, "billing", auto_commit=False) as member:
+            read = asyncio.create_task(asyncio.wait_for(member.__anext__(), 30))
+            while not read.done():
+                await member.commit()
+            assert [it.value for it in await read] == [b"x"]
+
+    asyncio.run(main())

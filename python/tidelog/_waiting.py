@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import itertools
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 from weakref import WeakKeyDictionary
 
@@ -46,26 +46,50 @@ async def finish(call: Call[T]) -> T:
         call.cancel()
 
 
+async def _awaiting(make: Callable[[], Awaitable[T]]) -> T:
+    return await make()
+
+
 class Reads:
     """Lets another task use a reader that a read is waiting on. That read begins again afterwards."""
 
     def __init__(self) -> None:
         self._waiting: Call[Any] | None = None
         self._turn = asyncio.Lock()
+        self._cutting_in: set[asyncio.Task[Any]] = set()
 
     async def read(self, begin: Callable[[], Call[T]]) -> T:
         while True:
             async with self._turn:
-                call = self._waiting = begin()
+                pass
+            if self._is_cut_in_on():
+                await asyncio.sleep(0)
+                continue
+            call = self._waiting = begin()
             try:
                 return await finish(call)
             except RuntimeError:
                 if self._waiting is call:
                     raise
 
-    async def cut_in(self, begin: Callable[[], Call[T]]) -> T:
-        async with self._turn:
+    def cut_in(self, begin: Callable[[], Call[T]]) -> Coroutine[Any, Any, T]:
+        """No read ends from now until that call has. So it is not `async`: `wait_for` would start it a turn later."""
+        try:
+            loop = asyncio.get_running_loop()
+        except RuntimeError:
+            return _awaiting(lambda: self.cut_in(begin))
+        if not self._is_cut_in_on():
             self.interrupt()
+        task = loop.create_task(self._take_turn(begin))
+        self._cutting_in.add(task)
+        task.add_done_callback(self._cutting_in.discard)
+        return _awaiting(lambda: task)
+
+    def _is_cut_in_on(self) -> bool:
+        return not all(task.done() for task in self._cutting_in)
+
+    async def _take_turn(self, begin: Callable[[], Call[T]]) -> T:
+        async with self._turn:
             call = self._waiting = begin()
             try:
                 return await finish(call)

@@ -7,7 +7,7 @@ from __future__ import annotations
 
 import asyncio
 import itertools
-from collections.abc import AsyncIterator, Generator
+from collections.abc import AsyncIterator, Coroutine, Generator
 from datetime import datetime
 from typing import Any
 
@@ -280,13 +280,13 @@ class GroupMember(MemberBase):
         self._native.taken = offer
         return event
 
-    async def commit(self) -> None:
+    def commit(self) -> Coroutine[Any, Any, None]:
         """Commit every record handed out so far, or raise `Replaced`."""
-        await self._reads.cut_in(self._native.commit)
+        return self._reads.cut_in(self._native.commit)
 
-    async def leave(self) -> None:
+    def leave(self) -> Coroutine[Any, Any, None]:
         """Give its keys to the others. With `auto_commit`, first commit every record handed out so far."""
-        await self._reads.cut_in(self._native.leave)
+        return self._reads.cut_in(self._native.leave)
 
     def __aiter__(self) -> AsyncIterator[list[Record]]:
         return self
