@@ -347,6 +347,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Narrow subscriptions froze the nodes](bugs/narrow-subscriptions-froze-the-nodes.md)
   - [A gzip batch froze the Kafka port](bugs/a-gzip-batch-froze-the-kafka-port.md)
   - [Small OffsetFetch requests filled the memory](bugs/small-offset-fetches-filled-the-memory.md)
+  - [librdkafka gave up on its group's offsets](bugs/librdkafka-gave-up-on-its-offsets.md)
   - [Reused numbers filled every replica's memory](bugs/reused-numbers-filled-the-memory.md)
   - [A backup of the cluster destroyed the archive](bugs/a-backup-of-the-cluster-destroyed-the-archive.md)
   - [A backup that started first took the store](bugs/a-backup-that-started-first-took-the-store.md)
@@ -766,6 +767,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A salvage lost a revocation from just before the disaster](bugs/a-salvage-lost-the-last-revocation.md)
   - [A second upgrade from release 0.2 served nothing](bugs/a-second-upgrade-served-nothing.md)
   - [A signal could not stop an asyncio reader](bugs/a-signal-could-not-stop-an-asyncio-reader.md)
+  - [An asyncio commit covered a later batch](bugs/an-asyncio-commit-covered-a-later-batch.md)
   - [One record from a slow clock hid its partition from `--from`](bugs/a-slow-clock-hid-a-partition.md)
   - [A slow control connection stopped every election](bugs/a-slow-control-connection-stopped-elections.md)
   - [A slow reader fetched each record 28 times](bugs/a-slow-reader-fetched-each-record-many-times.md)

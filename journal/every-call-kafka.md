@@ -26,7 +26,7 @@ Kafka's calls have no id. So one that something else holds up, without its hang-
 | SyncGroup, Heartbeat | They name a member and a generation | The same | |
 | LeaveGroup | It names a member. By an instance alone, it costs that one's successor a rebalance | The same | |
 | OffsetCommit | A later connection's [ticket](bugs/an-older-commit-undid-a-newer-one.md) wins. A connection's first is refused. Held, that one can undo a later commit, unless it names an old generation | The same | Refused by its epoch. Without one it is taken for the new topic's |
-| OffsetFetch | It only reads | The same, and each topic afresh | None |
+| OffsetFetch | It only reads | The same, and each topic is confirmed | None |
 | OffsetDelete, DeleteGroups | Refused. Held, they delete what has been committed since, unless the group has members | The same | They name no offset, and so mean the same |
 | DescribeGroups | It only reads | The same | |
 | ListGroups | It only reads | Every shard answers, or it fails. [A client that may not know the lister gets an error](bugs/three-wrong-answers-to-kafkas-administrators.md) | |

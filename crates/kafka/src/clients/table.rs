@@ -154,6 +154,8 @@ table! {
         CommitsOnlyToTheTopicItKnew: Franz,
         /// It retries a commit behind its later ones.
         RetriesCommitsOutOfOrder: Librdkafka,
+        /// If its `OffsetFetch` finds no coordinator, it never asks again, and keeps those slots without reading them.
+        GivesUpOnItsOffsets: Librdkafka,
         /// It retries a commit to an unknown topic for a minute, and reads nothing meanwhile.
         RetriesCommitsToUnknownTopics: Java,
         /// Kafka Connect's workers are built on it.

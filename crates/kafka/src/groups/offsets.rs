@@ -22,7 +22,8 @@ use tidelog_protocol::wire::Refusal;
 use tidelog_protocol::wire::kafka_consumers::Subscription;
 use tidelog_protocol::wire::kafka_group::{Action, Answer, Committed, MemberDescription, Offsets, Slots};
 
-use super::{Result, ask, code, trouble};
+use super::{Result, TRY_AGAIN, ask, code, trouble};
+use crate::clients::table::Quirk;
 use crate::context::Context;
 use crate::fetch::epochs;
 use crate::lock;
@@ -63,6 +64,10 @@ async fn fetch_group(
     must_be_stable: bool,
 ) -> OffsetFetchResponseGroup {
     let found = current_offsets(cx, group, wanted.as_deref().map(slots), must_be_stable).await;
+    let found = found.map_err(|error| match error {
+        ResponseError::CoordinatorNotAvailable if cx.client_has(Quirk::GivesUpOnItsOffsets) => TRY_AGAIN,
+        other => other,
+    });
     let (error_code, (offsets, unstable)) = (code(&found), found.unwrap_or_default());
     if offsets.values().any(|topic| !topic.slots.is_empty()) {
         lock(&cx.connection.groups).uses_offsets = true;
@@ -116,7 +121,7 @@ async fn denied_among(cx: &Context, topics: BTreeSet<TopicName>) -> BTreeSet<Top
 }
 
 /// The coordinator forgets a deleted topic's offsets only after a moment. Meanwhile a consumer of its namesake would
-/// skip records, so the metadata group is asked which stream has each name. If they `must_be_stable`, it also gives the slots
+/// skip records, so each name's stream is confirmed, as for a new reader. If they `must_be_stable`, it also gives the slots
 /// whose offsets a transaction may be about to change.
 async fn current_offsets(
     cx: &Context,
@@ -132,7 +137,7 @@ async fn current_offsets(
     };
     let mut current = Offsets::new();
     for (name, topic) in stored {
-        match Box::pin(cx.session.admin.stream_afresh(&name)).await {
+        match Box::pin(cx.session.admin.current_stream(&name)).await {
             Ok(stream) if stream.id == topic.stream => _ = current.insert(name, topic),
             Ok(_) | Err(ClientError::Refused(Refusal::UnknownStream(_))) => {}
             Err(error) => return Err(trouble(error)),
