@@ -822,3 +822,8 @@ Each entry that left the known issues has a test that must pass, except for thes
 - **A new native reader beyond 4,096 cut slots** left as never true. Its test has two slots.
 - **Seed 8401160** is not traced. It only looks like the entry that now covers it.
 - **Retention that waits for a lost page** has no test, as a lost object has.
+
+## A word on the time no longer lapses
+
+`a_word_from_before_its_own_clock_stepped_soon_lapses` has gone with its rule, which allowed 5 s of wrong dates. `no_record_is_misdated_once_most_clocks_have_been_put_right` allows none.
+`test_a_node_that_wakes_gives_no_earliest_offset_from_before_a_purge` was expected to fail. It now pauses each node twice, for two lengths of time, with three connections, and demands the exact offset.

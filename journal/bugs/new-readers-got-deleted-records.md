@@ -32,4 +32,10 @@ The known issues said that such a reader got the deleted records instead. No bui
 
 An independent test paused a node for 3 s during a `DeleteRecords`. Five of six requests that waited for it then got the old earliest offset, as in release 0.3. A gateway answers from its node's map, and only a longer pause makes that node hear the others first.
 
-This is open, and no fix has been tried. To ask the metadata group each time would stop new consumers while that is down. A retriable error after any stall, until the map is confirmed, is left to try.
+**Fix.** For a second after a pause of over 1.15 s, a node passes the questions that say where a topic begins to the metadata group, as it does after a start. So it does for a new native reader.
+A gateway also let requests use a topic for 2 s while one of them renewed it. They now all wait if none came to renew it in time.
+To ask the metadata group each time would stop new consumers while that is down.
+
+**Tests.** `test_a_node_that_wakes_gives_no_earliest_offset_from_before_a_purge` and `no_request_that_has_lain_through_a_short_pause_gets_the_topic_as_it_was_before`.
+
+**Cost.** A node that wakes while the metadata group is down keeps its Kafka clients waiting for up to 2 s more.

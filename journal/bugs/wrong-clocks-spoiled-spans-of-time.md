@@ -19,7 +19,7 @@ And Kafka's seek bisected a whole slot, though saved times can fall at a reshard
 
 Readers cannot tell a clock that was fast from one that has become slow. So records are now dated rightly where that can be done, and readers no longer guess.
 
-- **A wrong clock is outvoted.** The controller answers each report with the median of the clocks. A node that is over 10 s from that [dates records by it](../../crates/node/src/wall_clock.rs), run on by its monotonic clock. It takes only an answer that came within a second. No write waits for one.
+- **A wrong clock is outvoted.** The controller answers each report with the median of the clocks. A node that is over 10 s from that [dates records by it](../../crates/node/src/wall_clock.rs), run on by its monotonic clock. It takes only an answer that came within a second. No write waits for the controller.
 - **No seal refutes a date that has come.** A start passes a partition only if all its records from that time on are dated in the future.
 - **Kafka's seek** bisects only up to the end of the first partition that has reached its time. Kinesis's bisects one shard, in which times never fall, and needed no change.
 - **A waiting `--until`** that has dropped records which turn out to be misdated fails, and says so.
@@ -30,13 +30,12 @@ Readers cannot tell a clock that was fast from one that has become slow. So reco
 | Note a fall in the slot's table, as a postdated record | It would need version 5, and miss old data |
 | Have a waiting reader give whatever is dated in its future | If its own clock were slow, it would give records from beyond its end |
 
-**An independent test** then put every clock right while the metadata group was down, and the old word misdated records for as long as that lasted. A word now lapses after 5 s if the node's own clock has stepped since: `a_word_from_before_its_own_clock_stepped_soon_lapses`.
-To believe a forward step at once would have one fast clock misdate every busy partition again.
+**An independent test** then put every clock right while the metadata group was down, and the old word misdated records for as long as that lasted. So did any word that was [a moment old](an-old-word-on-the-time-made-readers-skip.md).
 
 **Tests.** `tests/http/test_wrong_clocks.py`, `one_wrong_clock_among_three_misdates_no_record`, and those of `overdated.rs`. The third bug is a race, which only that check's own script shows.
 
 **Cost.** From version 5, about 15 bytes in the answer to each report. `--from` and Kafka's seek list the sealed partitions. After a misdated one, Kafka's seek scans from there. `--until` can give a record whose `saved_at_ms` is later.
-When most clocks step together, as when one machine with all the nodes wakes, records keep the old time until the next reports are answered. Two wrong clocks that agree outvote a right one.
+Two wrong clocks that agree outvote a right one.
 
 ## What is left
 

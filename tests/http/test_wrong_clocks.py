@@ -214,6 +214,28 @@ def test_a_start_passes_no_record_from_before_every_clock_went_back(vans: Vans) 
     assert vans.read(since, moment()) == ["right"]
 
 
+@pytest.mark.parametrize(
+    ("error_s", "wrong"), [(-3600, "all"), (-3600, "followers"), (3600, "all"), (3600, "followers")]
+)
+def test_a_start_passes_no_record_from_after_the_clocks_were_put_right(
+    vans: Vans, error_s: int, wrong: str
+) -> None:
+    nodes = vans.nodes
+    vans.set_every_clock(error_s)
+    nodes.tidelog("stream", "create", "trips", "--partitions", 1)
+    nodes.produce("trips", [("van", "misdated")])
+    if wrong == "followers":
+        vans.set_clock(nodes.leader_of("trips"), 0)
+        vans.await_dates(error_s)
+    for node in range(3):
+        vans.set_clock(node, 0)
+    since, values = moment(), [f"right-{it}" for it in range(10)]
+    for value in values:
+        nodes.produce("trips", [("van", value)])
+    read = nodes.json("consume", "trips", "--from", since, "--until-end")
+    assert [it["value"] for it in read if "right" in it.get("value", "")] == values
+
+
 @pytest.mark.skipif(not shutil.which("kcat"), reason="it needs kcat")
 def test_kafkas_seek_finds_a_record_from_before_a_slow_clock(vans: Vans) -> None:
     nodes = vans.nodes

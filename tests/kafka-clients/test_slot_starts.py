@@ -304,28 +304,40 @@ def test_a_checkpoint_among_cut_slots_can_be_given_in_a_file(site: Site, tmp_pat
     ).split() == ["second"]
 
 
-@pytest.mark.xfail(
-    reason="a known issue, unless the map happens to come first", raises=WrongLog, strict=False
-)
-def test_a_node_that_wakes_gives_no_earliest_offset_from_before_a_purge(tmp_path: Path) -> None:
+@pytest.mark.parametrize("pause_s", [1.3, 3])
+def test_a_node_that_wakes_gives_no_earliest_offset_from_before_a_purge(
+    tmp_path: Path, pause_s: float
+) -> None:
+    """The map may happen to come first, so each node sleeps twice."""
     with cluster(tmp_path / "nodes") as site:
         topic = site.create("purged-meanwhile", 1)
-        site.nodes.produce(topic, [("van", "reading")] * 2)
-        sleeper, other = Connection(site.nodes, 0), Connection(site.nodes, 1)
+        site.nodes.produce(topic, [("van", "reading")] * 9)
         slot = pack("i", 1) + text(topic) + pack("ii", 1, 0)
         list_earliest = (2, 1, pack("i", -1) + slot + pack("q", -2))
-        sleeper.ask(*list_earliest)
-        with paused(site.nodes.nodes[0]):
+
+        def purge_while_asleep(node: int, cut: int) -> None:
+            sleepers = [Connection(site.nodes, node) for _ in range(3)]
+            other = Connection(site.nodes, (node + 1) % 3)
+            for sleeper in sleepers:
+                sleeper.ask(*list_earliest)
+            with paused(site.nodes.nodes[node]):
+                wait_for(
+                    lambda: other.ask(21, 1, slot + pack("qi", cut, 5000)).endswith(pack("qh", cut, 0)),
+                    lambda: "it is kept",
+                )
+                time.sleep(pause_s)
+                for sleeper in sleepers:
+                    sleeper.send(*list_earliest)
+            for sleeper in sleepers:
+                error, _, earliest = struct.unpack(">hqq", sleeper.receive()[-18:])
+                assert error or earliest == cut
             wait_for(
-                lambda: other.ask(21, 1, slot + pack("qi", 1, 5000)).endswith(pack("qh", 1, 0)),
-                lambda: "it is kept",
+                lambda: sleepers[0].ask(*list_earliest).endswith(pack("hqq", 0, -1, cut)),
+                lambda: "it gives no offset",
             )
-            # Longer than the manual allows, and than a connection remembers a topic.
-            time.sleep(2)
-            sleeper.send(*list_earliest)
-        error, _, earliest = struct.unpack(">hqq", sleeper.receive()[-18:])
-        if (error, earliest) == (0, 0):
-            raise WrongLog("that offset is deleted")
+
+        for cut in range(1, 7):
+            purge_while_asleep(cut % 3, cut)
 
 
 def first_answer(site: Site, topic: str, offset: int) -> Any:

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use tidelog_protocol::timing::REQUEST_TIMEOUT;
+use tidelog_protocol::timing::{HEARTBEAT, REQUEST_TIMEOUT};
 
 /// With more topics than this in use, some are looked up again.
 const MAX_TOPICS: usize = 4096;
@@ -11,6 +11,8 @@ const MAX_TOPICS: usize = 4096;
 const RENEW_AFTER: Duration = REQUEST_TIMEOUT;
 /// Every request waits then. A topic's settings decide what its records mean, and it may have rested for any time.
 const USABLE_FOR: Duration = RENEW_AFTER.saturating_mul(2);
+/// The same if no request has come to renew it, as when the node is paused.
+const USABLE_UNRENEWED_FOR: Duration = RENEW_AFTER.saturating_add(HEARTBEAT);
 
 pub(crate) struct RecentTopics<T>(BTreeMap<String, Known<T>>);
 
@@ -29,7 +31,8 @@ impl<T> Default for RecentTopics<T> {
 impl<T: Clone> RecentTopics<T> {
     /// Given none, the caller must look the topic up.
     pub fn get(&mut self, now: Instant, name: &str) -> Option<T> {
-        let known = self.0.get_mut(name).filter(|it| now - it.told_at < USABLE_FOR)?;
+        let life = |it: &Known<T>| if it.is_being_renewed { USABLE_FOR } else { USABLE_UNRENEWED_FOR };
+        let known = self.0.get_mut(name).filter(|it| now - it.told_at < life(it))?;
         let is_usable =
             now - known.told_at < RENEW_AFTER || std::mem::replace(&mut known.is_being_renewed, true);
         is_usable.then(|| known.topic.clone())
@@ -62,5 +65,12 @@ mod tests {
             "one request renews it for the others"
         );
         assert_eq!([10_000, 10_000].map(get), [false; 2]);
+    }
+
+    #[test]
+    fn no_request_that_has_lain_through_a_short_pause_gets_the_topic_as_it_was_before() {
+        let (mut topics, start) = (RecentTopics::default(), Instant::now());
+        topics.remember(start, "mileage", "whole");
+        assert_eq!([1500; 2].map(|ms| topics.get(start + Duration::from_millis(ms), "mileage")), [None; 2]);
     }
 }

@@ -47,6 +47,8 @@ pub(crate) struct Context {
     pub me: NodeId,
     pub now: Now,
     pub started_at: Instant,
+    /// When it last went on after a pause.
+    pub resumed_at: Option<Instant>,
     /// The controller's last word on the time of day, which rests on several clocks, and when it came.
     pub heard_time: Option<(Instant, TimeOfDay)>,
     pub wall_clock: WallClock,

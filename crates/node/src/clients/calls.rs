@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidelog_control::{Attempt, Map, MapPage, Unloaded};
 use tidelog_protocol::PartitionId;
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::wire::{AfterGaps, Call, CallId, GroupResponse, Identity, Refusal, Request, Response};
+use tidelog_protocol::wire::{AfterGaps, Call, CallId, GroupResponse, Identity, LineagePage, Refusal, Request, Response};
 use tidelog_replica::first_undecided;
 use tidelog_replica::{PartitionRequest, Question, Task};
 use tidelog_tiering::Error;
@@ -129,6 +129,9 @@ impl Clients {
             Request::Resolve(_) if is_catching_up(map, cx) => {
                 cx.ask_controller(ControllerRequest::Call(call, request))
             }
+            _ if may_have_missed_a_trim(&request, map, cx) => {
+                cx.ask_controller(ControllerRequest::Call(call, request))
+            }
             Request::Admin(_) | Request::ResolveAfresh(_) | Request::ByteCounts => {
                 cx.ask_controller(ControllerRequest::Call(call, request))
             }
@@ -195,6 +198,17 @@ fn give_up(Listing { call, request, is_passed_on, .. }: Listing, cx: &mut Contex
 /// group may be down, and old routes are better than none.
 pub(crate) fn is_catching_up(map: &Map, cx: &Context) -> bool {
     cx.now.instant - cx.started_at < REQUEST_TIMEOUT && registered_at(map, &cx.store).is_none()
+}
+
+/// Whether the answer says where a topic begins, and the map may be from before a pause. That too lasts only for a moment.
+fn may_have_missed_a_trim(request: &Request, map: &Map, cx: &Context) -> bool {
+    let stream = || match request {
+        Request::Resolve(name) => map.stream_named(name),
+        Request::Lineage { from, after: LineagePage::ONLY_THE_EARLIEST } => map.stream(from.stream),
+        _ => None,
+    };
+    cx.resumed_at.is_some_and(|at| cx.now.instant - at < REQUEST_TIMEOUT)
+        && stream().is_some_and(|it| it.hash.slots().is_some())
 }
 
 fn ask_leader(call: Call, partition: PartitionId, question: Question, cx: &mut Context) {

@@ -112,6 +112,10 @@ pub(crate) enum PeerMessage {
     LostWrites(LostWrites),
     /// From the controller, in answer to the report that had `shown`: what most nodes' clocks show. Since version 5.
     AgreedTime { shown: Timestamp, agreed: Timestamp },
+    /// "What does your own clock show?", with a number for the answer. Since version 5.
+    WantClock(u64),
+    /// The answer.
+    Clock(u64, Timestamp),
 }
 
 impl PeerMessage {
@@ -120,6 +124,7 @@ impl PeerMessage {
         match self {
             Self::Raft(log, message) => *log == LogId::Metadata || message.decides_an_election(),
             Self::Map(_) | Self::WantMap(_) | Self::Verdicts(_) | Self::Causes(_) => true,
+            Self::WantClock(_) | Self::Clock(..) => true,
             _ => false,
         }
     }

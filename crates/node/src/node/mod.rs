@@ -1,6 +1,7 @@
 //! The node, and the order of things in one turn.
 
 mod access;
+mod dating;
 mod dispatch;
 mod inspect;
 mod migration;
@@ -39,10 +40,13 @@ use crate::recovery::suspicion::Suspicion;
 use crate::reporting::Reporter;
 use crate::routing::{Cells, Parking, PassedOn, Router};
 use crate::version::VersionCheck;
+use crate::wall_clock::recount::Recount;
 use crate::{Config, MAINTENANCE_EVERY, ReadBudget, Wait, bootstrap, brokers};
 
 /// The map and group state change slowly, and are replayed in one go.
 const SMALL_SNAPSHOT_DIVISOR: u64 = 16;
+/// Longer than an idle node rests.
+const PAUSE: Duration = MAINTENANCE_EVERY.saturating_add(PING_AFTER);
 
 /// One node. See the [crate's introduction](crate).
 pub struct Node {
@@ -52,6 +56,7 @@ pub struct Node {
     load: Load,
     admission: Admission,
     batcher: Batcher,
+    recount: Recount,
     arrivals: dispatch::bundles::Arrivals,
     parking: Parking,
     passed_on: PassedOn,
@@ -98,6 +103,7 @@ impl Node {
             recovery: Recovery::at_start(&config, &mut store),
             load: Load::default(),
             admission: Admission::new(budget, (&store).into()),
+            recount: Recount::default(),
             batcher: Batcher::new(&config, now),
             arrivals: Default::default(),
             parking: Parking::default(),
@@ -119,6 +125,7 @@ impl Node {
                 me: me.id,
                 now,
                 started_at: now.instant,
+                resumed_at: None,
                 heard_time: None,
                 wall_clock: Default::default(),
                 is_overloaded: false,
@@ -258,6 +265,9 @@ impl Node {
 
     fn set_time(&mut self, now: Now) {
         self.recovery.on_time(now, self.config.strict_recovery);
+        if now.instant - self.cx.now.instant >= PAUSE {
+            self.cx.resumed_at = Some(now.instant);
+        }
         (self.cx.now, self.cx.is_overloaded) = (now, self.load.is_overloaded(now.instant));
         self.cx.peers.set_time(now.instant);
         self.batcher.set_time(now.instant);
@@ -378,6 +388,7 @@ impl Node {
         for (call, request) in self.batcher.take_group_calls() {
             self.shards.ask(0, call, *request, self.map.map(), &mut self.cx);
         }
+        self.mind_recount();
         self.batcher.take_proposals().into_iter().for_each(|request| self.propose(request));
         self.carry_out_effects();
         // News of a partition goes ahead of its first call for votes, which peers would otherwise drop.
@@ -488,6 +499,7 @@ impl Endpoint for Node {
             self.cx.peers.health().wake_at(),
             self.reporter.due_at(),
             self.batcher.wake_at(),
+            self.recount.wake_at().max(now.instant),
             self.partitions.wake_at(now.instant),
         ];
         wake_times.into_iter().fold(hosts_at, Instant::min)

@@ -130,6 +130,25 @@ fn one_wrong_clock_among_three_misdates_no_record() {
 }
 
 #[test]
+fn no_record_is_misdated_once_most_clocks_have_been_put_right() {
+    for (skew_ms, was_leader_wrong) in
+        [(-HOUR_MS, true), (-HOUR_MS, false), (HOUR_MS, true), (HOUR_MS, false)]
+    {
+        Scenario::of(3, 1).variant(format!("{skew_ms} {was_leader_wrong}")).play(|s| {
+            let leader = s.leader(P1);
+            let wrong = Vec::from_iter(s.nodes().into_iter().filter(|it| was_leader_wrong || *it != leader));
+            wrong.iter().for_each(|it| s.skew_clock(Host::Node(*it), skew_ms));
+            s.wait(secs(8));
+            wrong.iter().for_each(|it| s.skew_clock(Host::Node(*it), 0));
+            s.save(Van(1));
+            s.wait(secs(2));
+            s.rolled(P1);
+            s.expect(Promise::Checkpoints, s.is_rightly_dated(P1), "it is in another span of time");
+        });
+    }
+}
+
+#[test]
 fn a_slow_clock_dates_no_record_before_the_last() {
     where_no_clock_is_outvoted().play(|s| {
         s.save(Van(1));

@@ -66,6 +66,10 @@ impl Node {
             PeerMessage::AgreedTime { shown, agreed } => {
                 self.cx.wall_clock.on_answer(self.cx.now, shown, agreed)
             }
+            PeerMessage::WantClock(number) => {
+                self.cx.peers.post(from, PeerMessage::Clock(number, self.cx.now.wall))
+            }
+            PeerMessage::Clock(number, shown) => self.on_clock(from, number, shown),
             PeerMessage::ZoneCounts(counts) => self.clients.on_zone_counts(counts),
             PeerMessage::KafkaZone(message) => {
                 self.clients.on_kafka_zone(from, message, self.map.map(), &mut self.cx)

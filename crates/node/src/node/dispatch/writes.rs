@@ -148,7 +148,7 @@ impl Node {
     }
 
     /// Gives a request to the replica here, if there still is one and there is room.
-    pub(in crate::node) fn propose(&mut self, request: PartitionRequest) {
+    pub(in crate::node) fn submit(&mut self, request: PartitionRequest) {
         let (id, caller, cx) = (request.partition(), request.caller, &mut self.cx);
         let Some(replica) = self.partitions.replica(id).filter(|replica| !replica.is_final()) else {
             return self.route(request);

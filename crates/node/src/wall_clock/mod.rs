@@ -1,33 +1,47 @@
 //! The time of day by which a node dates records. That is its own clock's, unless most other clocks are far from it.
 //!
-//! Writes never wait for the controller's word on that. The last one runs on by the monotonic clock.
+//! Writes never wait for the controller's word on that. The last one runs on by the monotonic clock, unless a [`recount`] ends it.
+
+pub(crate) mod recount;
 
 use std::time::Duration;
 
 use tidelog_protocol::timing::CLOCK_SKEW;
-use tidelog_protocol::{Now, Timestamp};
+use tidelog_protocol::{Instant, Now, Timestamp};
 
 /// With fewer, none can be outvoted.
 const FEWEST_NODES: usize = 3;
 /// An answer that has taken longer would set the time back by as much.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(1);
-/// A word lasts this long if the node's own clock has stepped since. The others may all have stepped too.
-const LIFE_ACROSS_A_STEP: Duration = Duration::from_secs(5);
+/// The controller's word may rest on reports of this age.
+const OLDEST_WORD: Duration = Duration::from_secs(5);
+
+pub(crate) fn are_far_apart(one: Timestamp, other: Timestamp) -> bool {
+    (one - other).max(other - one) > CLOCK_SKEW
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct WallClock {
     reported_at: Option<Now>,
     /// What most clocks showed at that moment.
-    agreed: Option<(Now, Timestamp)>,
+    agreed: Option<(Instant, Timestamp)>,
+    /// Until then, the last recount is newer than what the controller says.
+    deaf_until: Instant,
 }
 
 impl WallClock {
     pub fn read(&self, now: Now) -> Timestamp {
-        let Some((then, agreed)) = self.agreed else { return now.wall };
-        let age = now.instant - then.instant;
-        let is_far_off = |time: Timestamp| (time - now.wall).max(now.wall - time) > CLOCK_SKEW;
-        let has_lapsed = age > LIFE_ACROSS_A_STEP && is_far_off(then.wall + age);
-        if is_far_off(agreed + age) && !has_lapsed { agreed + age } else { now.wall }
+        let agreed = self.agreed.map(|(then, agreed)| agreed + (now.instant - then));
+        agreed.filter(|it| are_far_apart(*it, now.wall)).unwrap_or(now.wall)
+    }
+
+    pub fn is_outvoted(&self, now: Now) -> bool {
+        self.read(now) != now.wall
+    }
+
+    /// Most clocks have turned out to agree with its own.
+    pub fn on_borne_out(&mut self, now: Now) {
+        (self.agreed, self.deaf_until) = (Some((now.instant, now.wall)), now.instant + OLDEST_WORD);
     }
 
     /// It tells the controller what its own clock shows, in a cluster of so many nodes.
@@ -43,16 +57,15 @@ impl WallClock {
         if self
             .reported_at
             .is_some_and(|at| at.wall == shown && now.instant - at.instant <= LONGEST_ROUND_TRIP)
+            && now.instant >= self.deaf_until
         {
-            self.agreed = Some((now, agreed));
+            self.agreed = Some((now.instant, agreed));
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidelog_protocol::Instant;
-
     use super::*;
 
     /// A node whose clock shows 500 s is told, so long after, that the others' showed 100 s. This is what it reads a minute on.
@@ -62,18 +75,6 @@ mod tests {
         clock.on_report(at(0), nodes);
         clock.on_answer(at(round_trip_s), at(0).wall, Timestamp(100_000));
         clock.read(at(60)).0 / 1000
-    }
-
-    #[test]
-    fn a_word_from_before_its_own_clock_stepped_soon_lapses() {
-        let at = |s, wall_s: u64| Now {
-            instant: Instant(0) + Duration::from_secs(s),
-            wall: Timestamp(wall_s * 1000),
-        };
-        let mut clock = WallClock::default();
-        clock.on_report(at(0, 100), 3);
-        clock.on_answer(at(0, 100), at(0, 100).wall, at(0, 100).wall);
-        assert_eq!([at(1, 901), at(6, 906)].map(|now| clock.read(now).0 / 1000), [101, 906]);
     }
 
     #[test]
