@@ -5,7 +5,9 @@ use std::sync::Arc;
 use tidelog_control::{Attempt, Map, MapPage, Unloaded};
 use tidelog_protocol::PartitionId;
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::wire::{AfterGaps, Call, CallId, GroupResponse, Identity, LineagePage, Refusal, Request, Response};
+use tidelog_protocol::wire::{
+    AfterGaps, Call, CallId, GroupResponse, Identity, LineagePage, Refusal, Request, Response,
+};
 use tidelog_replica::first_undecided;
 use tidelog_replica::{PartitionRequest, Question, Task};
 use tidelog_tiering::Error;

@@ -73,8 +73,15 @@ pub(super) fn installs_first(sealed: &Partition, map: &Map, store: &mut Store) -
 pub(super) fn may_have_deleted_values(id: PartitionId, map: &Map, cx: &Context) -> bool {
     let compaction = map.stream_of(id).and_then(|it| map.stream(it)).map(|it| &it.settings.added.compaction);
     compaction.filter(|it| it.is_on).is_some_and(|it| {
-        let heard_at = cx.heard_time.map_or(cx.started_at, |(at, _)| at);
-        registered_at(map, &cx.store).is_none()
-            || cx.now.instant - heard_at > LEAST_TRUST.max(it.tombstone_life / 2)
+        registered_at(map, &cx.store).is_none() || unheard_for(cx) > LEAST_TRUST.max(it.tombstone_life / 2)
     })
+}
+
+/// Whether most nodes may have gone on without this one, for longer than any settings allow.
+pub(super) fn is_long_cut_off(cx: &Context) -> bool {
+    cx.was_isolated && unheard_for(cx) > LEAST_TRUST
+}
+
+fn unheard_for(cx: &Context) -> Duration {
+    cx.now.instant - cx.heard_time.map_or(cx.started_at, |(at, _)| at)
 }

@@ -45,6 +45,16 @@ impl Partitions {
 }
 
 impl Records<'_> {
+    /// Whether a topic may have been given compaction, or a shorter life for tombstones, while this node has been cut off.
+    /// It still serves one that goes on taking writes on its side of the cut.
+    fn may_have_missed_compaction(&self, id: PartitionId) -> bool {
+        let is_led = |id| self.replicas.get(id).is_some_and(|it| it.group.leader().is_some());
+        super::compacting::is_long_cut_off(self.cx)
+            && self.map.stream_of(id).and_then(|it| self.map.stream(it)).is_some_and(|stream| {
+                stream.hash.slots().is_some() && !self.map.open_partitions(stream.id).any(|it| is_led(it.id))
+            })
+    }
+
     fn needs_object(&self, id: PartitionId) -> bool {
         released::is_released(id, self.map)
             || self.map.is_only_in_store(id) && !self.cx.store.has_sealed(id)
@@ -62,6 +72,9 @@ impl Source for Records<'_> {
         }
         let has_leader = self.replicas.get(id).is_some_and(|it| it.group.leader().is_some());
         if !has_leader && super::compacting::may_have_deleted_values(id, self.map, self.cx) {
+            return Supply::Absent;
+        }
+        if !has_leader && self.may_have_missed_compaction(id) {
             return Supply::Absent;
         }
         if !self.needs_object(id) {

@@ -136,7 +136,7 @@ fn no_record_is_misdated_once_most_clocks_have_been_put_right() {
     {
         Scenario::of(3, 1).variant(format!("{skew_ms} {was_leader_wrong}")).play(|s| {
             let leader = s.leader(P1);
-            let wrong = Vec::from_iter(s.nodes().into_iter().filter(|it| was_leader_wrong || *it != leader));
+            let wrong = Vec::from_iter(s.nodes().filter(|it| was_leader_wrong || *it != leader));
             wrong.iter().for_each(|it| s.skew_clock(Host::Node(*it), skew_ms));
             s.wait(secs(8));
             wrong.iter().for_each(|it| s.skew_clock(Host::Node(*it), 0));
