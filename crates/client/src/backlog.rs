@@ -13,7 +13,7 @@ use crate::client::fresh_random;
 use crate::{Admin, Driver, Error, GroupDescription, ReaderOptions, Start, machine};
 
 /// Only the first record or few of each partition are wanted.
-const BUFFER_BYTES: usize = 64 << 10;
+pub(crate) const BUFFER_BYTES: usize = 64 << 10;
 
 /// A record that a group has not committed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,7 +31,7 @@ pub struct Uncommitted {
 }
 
 impl Uncommitted {
-    fn new(partition: PartitionId, saved: &SavedRecord<'_>, slots: Option<Slots>) -> Self {
+    pub(crate) fn new(partition: PartitionId, saved: &SavedRecord<'_>, slots: Option<Slots>) -> Self {
         let SavedRecord { saved_at, record, .. } = *saved;
         let in_slot = slots.map(|it| it.of_hash(record.hash)).zip(record.slot_offset);
         Self { partition, id: RecordId::of(saved), in_slot, key: record.key.into(), saved_at }

@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 
 use bytes::Buf;
 use rand::Rng;
+use tidelog_protocol::timing::RECENT;
 use tidelog_protocol::wire::kafka_group::{self, Action, Answer, Committed, Offsets, TopicOffsets};
 use tidelog_protocol::wire::{Jump, Nonce, Refusal};
 use tidelog_protocol::{Checkpoint, HashRange, RangeMap, Stream};
 
-use crate::backlog::Owner;
+use crate::backlog::{BUFFER_BYTES, Owner};
 use crate::client::fresh_random;
-use crate::{Admin, Backlog, Error, Mark, ReaderMemory, Uncommitted};
+use crate::{Admin, Backlog, Error, Fetch, Fetched, Mark, ReaderMemory, Uncommitted};
 
 /// One of Kafka's consumer groups at one moment.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,7 +49,7 @@ impl KafkaGroup {
         self.offsets.keys().chain(assigned).map(String::as_str).collect()
     }
 
-    /// How many offsets it has yet to commit in `slots`, given the topic's [ends](Admin::slot_ends). As in Kafka's tools,
+    /// How many offsets it has yet to commit in `slots`, given the topic's [ends](Admin::slot_ends_for). As in Kafka's tools,
     /// a slot in which it has never committed does not count.
     pub fn lag(&self, topic: &Stream, ends: &[(u64, Vec<Jump>)], slots: impl Iterator<Item = u32>) -> u64 {
         let behind = |slot: u32| {
@@ -134,6 +135,8 @@ impl Admin {
         let group = self.kafka_group(name).await?;
         let group = group.ok_or_else(|| refusal(name, kafka_group::Error::GroupNotFound))?;
         let from = group.next_offset(topic, slot).unwrap_or(0);
+        // This comes first, so that the read below meets every committed record before it.
+        let decided = self.decided_record(topic, slot, offset).await?.filter(|_| from <= offset);
         let found = self.first_in_slots(topic, vec![(slot, from, Some(Owner::Nobody))]).await?;
         let record = match found.oldest().and_then(|it| Some((it, it.in_slot?.1))) {
             Some((record, first)) if first == offset => record.clone(),
@@ -141,15 +144,46 @@ impl Admin {
                 "Kafka group `{name}` has not committed offset {first} of partition {slot}, and would skip all from there on: \
                  have a consumer commit each record until it gets to offset {offset}"
             )))?,
-            _ => Err(Refusal::Invalid(format!(
-                "Kafka group `{name}` has no uncommitted record at offset {offset} of partition {slot}"
-            )))?,
+            _ => decided.ok_or_else(|| {
+                Refusal::Invalid(format!(
+                    "Kafka group `{name}` has no uncommitted record at offset {offset} of partition {slot}"
+                ))
+            })?,
         };
         let metadata = group.committed(topic, slot).map(|it| it.metadata.clone()).unwrap_or_default();
         let slots = [(slot, Committed { offset: offset as i64 + 1, metadata })].into();
         let offsets = [(topic.name.clone(), TopicOffsets { stream: topic.id, slots })].into();
         let answer = self.ask_kafka_group(name, Action::Commit(None, ticket.into(), offsets)).await?;
         answer.map(|_| record).map_err(|error| refusal(name, error))
+    }
+
+    /// The record at an offset, unless a transaction is open there or before. It may be aborted: some consumers get those too.
+    async fn decided_record(
+        &self,
+        topic: &Stream,
+        slot: u32,
+        offset: u64,
+    ) -> Result<Option<Uncommitted>, Error> {
+        let reader = self.client.slot_reader(topic, ReaderMemory::new(BUFFER_BYTES))?;
+        reader.read_uncommitted(true);
+        let finding = async {
+            let stable = reader.search(slot, Mark::Stable).outcome().await?.offset;
+            if !(topic.slot_start(slot)..stable).contains(&offset) {
+                return Ok(None);
+            }
+            let fetch = [Fetch { slot, offset, max_bytes: BUFFER_BYTES }];
+            let fetched = reader.fetch(&fetch, BUFFER_BYTES, RECENT).await.remove(0);
+            let first = fetched.iter().flat_map(Fetched::iter).next();
+            let Some(saved) = first.filter(|it| it.record.slot_offset == Some(offset)) else {
+                return Ok(None);
+            };
+            let slots = topic.hash.slots().expect("only a topic has a slot reader");
+            let lineage = self.partitions_above(topic, slots.range(slot), saved.offset).await?;
+            Ok(lineage.first().map(|it| Uncommitted::new(it.id, &saved, Some(slots))))
+        };
+        let waited = self.client.options().call_timeout;
+        let timed_out = |_| Error::TimedOut { waited, trouble: "the slot is not being served".into() };
+        tokio::time::timeout(waited, finding).await.map_err(timed_out)?
     }
 
     /// Each owner's oldest record from these offsets of these slots on.
@@ -205,20 +239,4 @@ fn refusal(group: &str, error: kafka_group::Error) -> Error {
         )),
         error => Refusal::Invalid(format!("Kafka group `{group}` has refused this: {error:?}")),
     })
-}
-
-/// The group has read a quiet slot's ten records. The slot has since jumped nine times, and forgotten the first.
-#[test]
-#[should_panic(expected = "it has read everything")]
-fn known_issue_a_jump_that_a_slot_has_forgotten_counts_as_lag() {
-    use tidelog_protocol::{HashFunction, Partitioner, Slots, StreamId};
-
-    let (id, hash) = (StreamId(1), HashFunction::Slots(Slots::new(1, Partitioner::Murmur2).unwrap()));
-    let (name, created_at, settings, had_key_expiry, kinesis) = Default::default();
-    let topic = Stream { id, name, hash, created_at, settings, had_key_expiry, kinesis };
-    let slots = [(0, Committed { offset: 10, metadata: Default::default() })].into();
-    let offsets = [(topic.name.clone(), TopicOffsets { stream: id, slots })].into();
-    let group = KafkaGroup { name: "billing".into(), members: Vec::new(), offsets };
-    let jumps = (1..9).map(|n| Jump { from: n << 40, to: (n + 1) << 40 }).collect();
-    assert_eq!(group.whole_lag(&topic, &[(9 << 40, jumps)]), 0, "it has read everything");
 }

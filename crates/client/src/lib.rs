@@ -19,6 +19,7 @@ mod dispatcher;
 mod driver;
 mod error;
 mod filtered;
+mod forgotten_jumps;
 mod give_up;
 mod groups;
 mod init;

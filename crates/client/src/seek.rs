@@ -68,6 +68,15 @@ impl Admin {
         self.start_for(&Filter::default(), stream, range, time).await
     }
 
+    /// For each hash in `range`, the offset below which retention or a request has deleted every record. It is from a node's own map.
+    pub async fn earliest(&self, stream: &Stream, range: HashRange) -> Result<RangeMap<Offset>, Error> {
+        let (from, after) = (Checkpoint::origin(stream.id, range), LineagePage::ONLY_THE_EARLIEST);
+        match self.call(Request::Lineage { from, after }).await? {
+            Response::Lineage(page) => Ok(page.floor),
+            _ => Err(Error::Protocol),
+        }
+    }
+
     pub(crate) async fn start_for(
         &self,
         filter: &Filter,
@@ -159,11 +168,10 @@ impl Admin {
             }
         }
         if edge == Edge::Start && !stream.settings.added.slot_starts.is_empty() {
-            let (from, after) = (Checkpoint::origin(stream.id, range), LineagePage::ONLY_THE_EARLIEST);
-            let Response::Lineage(page) = self.call(Request::Lineage { from, after }).await? else {
-                return Err(Error::Protocol);
-            };
-            page.floor.within(range).for_each(|(run, earliest)| next.raise(run, *earliest));
+            self.earliest(stream, range)
+                .await?
+                .within(range)
+                .for_each(|(run, earliest)| next.raise(run, *earliest));
         }
         Ok(Place {
             checkpoint: Checkpoint::in_stream(stream, self.mark(), range, &next).past(&trail),

@@ -1,5 +1,6 @@
 //! Reading a topic's slots by their dense offsets, as a gateway does for one of Kafka's consumers.
 
+use std::ops::Range;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -137,6 +138,17 @@ impl SlotReader {
     /// Begins to look for one place.
     pub fn search(&self, slot: u32, mark: Mark) -> Search {
         Search { reader: self.clone(), id: Some(self.driver.with(|it, _| it.reader.search(slot, mark))) }
+    }
+
+    /// The slot offsets from a slot's first record among these native offsets to its last. The search begins at once.
+    pub(crate) fn span(
+        &self,
+        slot: u32,
+        offsets: Range<u64>,
+    ) -> impl Future<Output = Result<Range<u64>, Error>> + use<> {
+        let ids = self.driver.with(|it, _| it.reader.search_span(slot, offsets));
+        let [mut first, mut last] = ids.map(|id| Search { reader: self.clone(), id: Some(id) });
+        async move { Ok(first.outcome().await?.offset..last.take(machine::SlotReader::take_end).await?) }
     }
 
     /// Has the next search of this slot learn its [voids](Self::voids) too.

@@ -44,8 +44,10 @@ async fn lags(session: &Session, stream: &str) -> Result<(Value, f64), Error> {
     native.retain(|group| group.stream == stream);
     let (began, topic) = (Instant::now(), &open.value.stream);
     let kafka = kafka_groups(admin, topic).await;
-    let ends =
-        OptionFuture::from((!kafka.is_empty()).then(|| admin.slot_ends(topic))).await.and_then(Result::ok);
+    let groups = Vec::from_iter(&kafka);
+    let ends = OptionFuture::from((!kafka.is_empty()).then(|| admin.slot_ends_for(topic, &groups)))
+        .await
+        .and_then(Result::ok);
 
     let readers = &Semaphore::new(READERS_AT_ONCE);
     let native_rows = native.iter().take(MAX_GROUPS).map(|listed| async {

@@ -165,7 +165,8 @@ async fn kafka_lags<'a>(
     if own.is_empty() {
         return Vec::new();
     }
-    let Ok(ends) = admin.slot_ends(topic).await else { return Vec::new() };
+    let readers = Vec::from_iter(own.iter().map(|(group, _)| group));
+    let Ok(ends) = admin.slot_ends_for(topic, &readers).await else { return Vec::new() };
     own.into_iter().map(|(group, members)| (&*group.name, *members, group.whole_lag(topic, &ends))).collect()
 }
 

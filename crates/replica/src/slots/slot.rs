@@ -14,7 +14,7 @@ use super::row::{PackedRow, take};
 use super::voids::Voids;
 
 /// A slot remembers this many of its latest jumps. Only a disaster makes one.
-pub(super) const MAX_JUMPS: usize = 8;
+pub(super) const MAX_JUMPS: usize = Jump::REMEMBERED;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Slot {

@@ -121,6 +121,16 @@ impl SlotReader {
         self.searches.begin(slot, mark, &mut self.ends)
     }
 
+    /// Begins to look for a slot's first record among these native offsets, and for the [end](Self::take_end) of its records there.
+    pub(crate) fn search_span(&mut self, slot: u32, offsets: std::ops::Range<u64>) -> [SearchId; 2] {
+        self.wants_turn = true;
+        self.searches.begin_for_span(slot, offsets)
+    }
+
+    pub(crate) fn take_end(&mut self, id: SearchId) -> Option<Result<u64, Error>> {
+        Some(self.searches.take(id)?.map(|place| place.below))
+    }
+
     /// Has the next search of this slot learn its voids too.
     pub fn want_voids(&mut self, slot: u32) {
         self.ends.want_voids(slot);

@@ -58,6 +58,8 @@ pub(super) struct Place {
     pub from: Offset,
     /// Retention has deleted whatever came just before it.
     pub is_at_floor: bool,
+    /// The slot offset that follows the last record that it met before the mark.
+    pub below: u64,
     /// For a slot offset, no later one of the slot's lies below this native offset, not even one that has no record.
     pub mark_at: Offset,
     /// For a slot offset, the first start of a sealed partition from there on, if the search was [given those](Search::among).
@@ -133,7 +135,15 @@ impl Search {
         }
     }
 
-    /// The same, knowing the slot's sealed partitions, in order.
+    /// For the slot's first record among these native `offsets`, and for where its records there [end](Place::below).
+    pub fn for_span(slot: u32, offsets: Range<Offset>) -> [Self; 2] {
+        [Mark::Earliest, Mark::Offset(u64::MAX)].map(|mark| Self {
+            offsets: offsets.clone(),
+            ..Self::below(slot, mark, 0..u64::MAX, offsets.end)
+        })
+    }
+
+    /// The same search, knowing the slot's sealed partitions, in order.
     pub fn among<'a>(mut self, mut ancestors: impl Iterator<Item = &'a Ancestor>) -> Self {
         match self.mark {
             Mark::Time(time) => {
@@ -159,6 +169,7 @@ impl Search {
             is_at_floor,
             mark_at: self.offsets.start,
             next_start,
+            below: self.below,
         })
     }
 
@@ -182,7 +193,7 @@ impl Search {
                 self.unlisted_below.midpoint(end)
             }
             _ if self.is_scanning() => start,
-            Mark::Offset(wanted) if !self.probes.is_multiple_of(3) => {
+            Mark::Offset(wanted) if wanted < u64::MAX && !self.probes.is_multiple_of(3) => {
                 let ahead = wanted.saturating_sub(self.below).saturating_sub(AIM_SHORT);
                 // A bisection that lands in a jump finds no record, and lowers only `end`. No slot offset below it is higher.
                 let between = self.above.offset.min(end).saturating_sub(self.below);

@@ -3,11 +3,12 @@
 //! Each has a walk of its own. In a shared one, neighbouring slots would be read together, from the lowest guess of any.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::{NodeFrame, SubscriptionId};
-use tidelog_protocol::{FastMap, HashRange, Instant, RangeMap, SavedRecord, Slots, Stream};
+use tidelog_protocol::{FastMap, HashRange, Instant, Offset, RangeMap, SavedRecord, Slots, Stream};
 
 use super::Mark;
 use super::ancestors::Listing;
@@ -77,6 +78,15 @@ impl Searches {
     /// For a slot offset, and the [next start](Place::next_start) of a partition.
     pub fn begin_among_ancestors(&mut self, slot: u32, offset: u64, ends: &mut Ends) -> SearchId {
         self.begin_with(slot, (Mark::Offset(offset), true), ends)
+    }
+
+    /// See [`Search::for_span`].
+    pub fn begin_for_span(&mut self, slot: u32, offsets: Range<Offset>) -> [SearchId; 2] {
+        Search::for_span(slot, offsets).map(|search| {
+            self.last_id += 1;
+            self.queued.push_back((SearchId(self.last_id), search));
+            SearchId(self.last_id)
+        })
     }
 
     fn begin_with(&mut self, slot: u32, (mark, needs_ancestors): (Mark, bool), ends: &mut Ends) -> SearchId {

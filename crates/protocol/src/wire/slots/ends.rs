@@ -31,6 +31,8 @@ impl Jump {
     pub const LEAST: u64 = 1 << 31;
     /// Each passes over at least so many offsets. One that soon follows another goes only as far as the clock has moved.
     pub const SHORTEST: u64 = 1 << 20;
+    /// A slot remembers this many of its latest.
+    pub const REMEMBERED: usize = 8;
 }
 
 /// Slot offsets that have nothing to deliver: those of resends, markers and aborted records.

@@ -46,8 +46,9 @@ pub async fn run(admin: &Admin, stream: &str, group: Group, json: bool) -> Resul
             })),
         },
         Group::Kafka(topic, group) => {
+            let groups = [&group];
             let (ends, backlog) = tokio::join!(
-                if_at_hand("the topic's end", admin.slot_ends(&topic)),
+                if_at_hand("the topic's end", admin.slot_ends_for(&topic, &groups)),
                 if_at_hand("the oldest record", admin.kafka_backlog(&topic, &group)),
             );
             let slots = 0..topic.hash.slots().map_or(0, |it| it.count());
