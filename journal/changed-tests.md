@@ -827,3 +827,8 @@ Each entry that left the known issues has a test that must pass, except for thes
 
 `a_word_from_before_its_own_clock_stepped_soon_lapses` has gone with its rule, which allowed 5 s of wrong dates. `no_record_is_misdated_once_most_clocks_have_been_put_right` allows none.
 `test_a_node_that_wakes_gives_no_earliest_offset_from_before_a_purge` was expected to fail. It now pauses each node twice, for two lengths of time, with three connections, and demands the exact offset.
+
+## Forgotten jumps and emptied partitions
+
+`known_issue_a_jump_that_a_slot_has_forgotten_counts_as_lag` gave the sum its jumps by hand, so it could not see them being found. `test_a_jump_that_a_slot_has_forgotten_is_no_lag` demands exact lags of real nodes.
+`test_no_place_expires_with_a_partition_that_compaction_has_emptied` waited for that partition to go, which it no longer does alone. It waits for a later one of another topic, makes the same demands, and then demands that it goes with its children.

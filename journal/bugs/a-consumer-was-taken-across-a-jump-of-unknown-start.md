@@ -20,3 +20,5 @@ Such a consumer gets all that is kept, and misses only what no longer exists.
 
 A second reader agrees about zero. Where only an older end is known, the same holds for a consumer at just that end: it is told nothing, and misses only what has expired.
 For one beyond that end, a flag in each stored jump is left to try. It takes a restore from a store without tables, which only release 0.2 writes.
+
+To stop a consumer at zero was then built, and tried on a restore of a real store of release 0.2. A new kcat from the beginning got `POLICY_VIOLATION` and none of the 20 new records, so it was undone. The flag was not built.

@@ -31,11 +31,12 @@ A file that was compacted before its topic had either had no placeholders, so it
 |---|---|
 | Always write them | No file would become empty, and only empty ones go to pages. A compacted topic's splits and merges would stay in the map for ever |
 | **Write them in each file that follows one with records** | Kept. Such a file could not go to a page yet anyway. The others follow only emptied partitions |
-| Let an emptied partition expire without raising the floor | Undone. An independent test found that the earliest offset then stayed at 0, where kafka-python 2.0 rested, and that a fetch below a `DeleteRecords` was served. So the false alarm stays there |
+| Let an emptied partition expire without raising the floor | Undone. An independent test found that the earliest offset then stayed at 0, where kafka-python 2.0 rested, and that a fetch below a `DeleteRecords` was served |
+| **Delete an emptied partition only together with one that has records** | Kept. It frees nothing anyway, and a reader of the whole topic has then missed something. It is the controller's choice, so it needs no version. It does not help another slot's consumer, since partitions go in one order. At most 512 wait so, and none if no sealed partition has records |
 
 Three scenarios counted every stored record against the live values, and so failed on the placeholders. They now count those apart, and allow one for each slot of a file.
 
-**Tests.** `test_a_cut_among_records_that_were_compacted_before_the_retention_stays_in_range`. `test_no_place_expires_with_a_partition_that_compaction_has_emptied` shows what is left.
+**Tests.** `test_a_cut_among_records_that_were_compacted_before_the_retention_stays_in_range` and `test_no_place_expires_with_a_partition_that_compaction_has_emptied`. `test_no_place_expires_when_an_emptied_partition_goes_with_another_slots_records` shows what is left.
 
 **Cost.** Up to one small record for each slot in each file of a compacted topic.
 

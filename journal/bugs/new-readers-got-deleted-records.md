@@ -22,6 +22,8 @@ A reader that already has a place before such records still gets them, until the
 - A Kinesis iterator has one offset for all of a shard's slots. For a while, one that had begun at the trim horizon or at a time left out what was below each slot's start. An independent test showed that it then skipped in silence whatever was purged while it ran. That is worse, so it was undone.
 - An iterator could carry the starts as they were when it was made. That would not be enough, and was not built. A running consumer asks for each next shard with `TRIM_HORIZON`, just as a new one does, and the request says no more.
   So either both get its purged records, or the running one skips them in silence. `test_a_kinesis_consumer_that_was_behind_a_purge_skips_nothing_in_the_next_shard` holds us to the first.
+- A third attempt had a new iterator begin at the lowest of its slots' starts, which needs no new token. For every shard, it failed that test. It was kept for shards without parents, which no consumer comes to from another:
+  `test_a_new_kinesis_consumer_begins_after_what_all_of_a_first_shards_slots_have_lost`. That costs one lookup for such an iterator, in a topic that has been trimmed.
 
 ## A checkpoint that was too long
 

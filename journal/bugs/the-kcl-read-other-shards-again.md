@@ -21,3 +21,5 @@ To refuse would stop every KCL after a restore or a long stop, though the answer
 
 A second reader agrees, for a shard of which the KCL has read nothing. Its request has only the id. Two histories, in one of which the first two shards' ids are swapped, leave the same map and the same request, and call for different successors.
 For a shard that it has read from, one way is left to try: a sequence number that carries its shard's hashes. That changes every number, and helps none that has been given out.
+
+The refusal was then built, for any unknown shard with more than one possible successor. After a restore of a stream of two shards, a request for a lost shard got `InvalidArgumentException` and no way on, so it was undone. The longer numbers were not built.

@@ -1,6 +1,7 @@
 """Where a slot begins and ends for a consumer, once some of its records are deleted."""
 
 import contextlib
+import os
 import shutil
 import struct
 import subprocess
@@ -96,29 +97,54 @@ def test_a_cut_among_records_that_were_compacted_before_the_retention_stays_in_r
     assert not is_out_of_range(site, "cut-in-an-old-hole", 0, 2)
 
 
-@known_issue("a partition raises the floor even if it has no record left")
+def write_vans(site: Site, topic: str, value: str) -> None:
+    produce(site, topic, [{"key": f"van-{it}", "value": value, "partition": it} for it in [1, 1, 1, 0]])
+
+
 def test_no_place_expires_with_a_partition_that_compaction_has_emptied(site: Site) -> None:
     topic = site.create("expired-nothing", 2)
     configure(site, topic, {"cleanup.policy": "compact", "min.cleanable.dirty.ratio": "0"})
     (*_, last) = site.nodes.json("consume", topic, "--until-end")
     (first,) = lineage(site, topic)
-
-    def write(value: str) -> None:
-        produce(site, topic, [{"key": f"van-{it}", "value": value, "partition": it} for it in [1, 1, 1, 0]])
-
-    write("old")
+    write_vans(site, topic, "old")
     site.nodes.tidelog("partition", "split", topic, first)
-    write("new")
+    write_vans(site, topic, "new")
     site.nodes.tidelog("partition", "merge", topic, *lineage(site, topic)[-2:])
     wait_for(lambda: "old" not in site.nodes.tidelog("consume", topic, "--until-end"), lambda: "it is kept")
     configure(site, topic, {"cleanup.policy": "compact,delete", "retention.ms": "86400000"})
     assert (purge(site, topic, 1), purge(site, topic, 4, slot=1)) == (1, 4)
-    wait_for(lambda: first not in lineage(site, topic), lambda: "nothing is deleted")
+    # Once a partition that was sealed and purged later has gone, the emptied one has been judged too.
+    witness = site.create("expired-later", 1)
+    produce(site, witness, [{"value": "purged"}])
+    roll(site, witness)
+    assert purge(site, witness, 1) == 1
+    wait_for(lambda: len(lineage(site, witness)) == 1, lambda: "nothing is deleted")
     assert not is_out_of_range(site, topic, 1, 4)
-    try:
-        site.nodes.tidelog("consume", topic, "--until-end", "--checkpoint", last["checkpoint"])
-    except subprocess.CalledProcessError:
-        raise WrongLog("it has missed nothing") from None
+    read = site.nodes.tidelog("consume", topic, "--until-end", "--checkpoint", last["checkpoint"])
+    assert read.count("new") >= 2
+    assert (purge(site, topic, 2), purge(site, topic, 6, slot=1)) == (2, 6)
+    wait_for(lambda: first not in lineage(site, topic), lambda: "it does not go with the next")
+
+
+@known_issue("an emptied partition raises the floor of all its slots")
+def test_no_place_expires_when_an_emptied_partition_goes_with_another_slots_records(site: Site) -> None:
+    topic = site.create("expired-beside", 2)
+    configure(site, topic, {"cleanup.policy": "compact", "min.cleanable.dirty.ratio": "0"})
+    (first,) = lineage(site, topic)
+    write_vans(site, topic, "old")
+    # With native offsets that are hardly above the slot's, a search would not meet the floor.
+    produce(site, topic, [{"key": "van-0", "value": "old", "partition": 0}] * 8)
+    site.nodes.tidelog("partition", "split", topic, first)
+    write_vans(site, topic, "new")
+    produce(site, topic, [{"key": "large", "value": os.urandom(9000).hex(), "partition": 1}])
+    for child in lineage(site, topic)[-2:]:
+        site.nodes.tidelog("partition", "roll", topic, child)
+    wait_for(lambda: "old" not in site.nodes.tidelog("consume", topic, "--until-end"), lambda: "it is kept")
+    configure(site, topic, {"cleanup.policy": "compact,delete", "retention.bytes": "5000"})
+    wait_for(lambda: first not in lineage(site, topic), lambda: "nothing is deleted", 60)
+    assert not is_out_of_range(site, topic, 1, 5)
+    if is_out_of_range(site, topic, 1, 4):
+        raise WrongLog("it has missed nothing")
 
 
 def test_a_consumer_before_a_deleted_marker_goes_on_and_one_before_a_record_does_not(site: Site) -> None:
@@ -270,6 +296,17 @@ def test_a_new_kinesis_consumer_gets_no_purged_record(site: Site) -> None:
     assert purge(site, topic, 1) == 1
     if b"purged" in [it["Data"] for page in first_pages(site, topic) for it in page["Records"]]:
         raise WrongLog("it is read")
+
+
+def test_a_new_kinesis_consumer_begins_after_what_all_of_a_first_shards_slots_have_lost(site: Site) -> None:
+    topic = site.create("kinesis-whole-purge", 2)
+    (running,) = first_pages(site, topic)
+    for value in ["purged", "kept"]:
+        produce(site, topic, [{"value": value, "partition": it} for it in range(2)])
+    assert [purge(site, topic, 1, slot) for slot in range(2)] == [1, 1]
+    pages = first_pages(site, topic) + first_pages(site, topic, kind="AT_TIMESTAMP", Timestamp=1)
+    assert [[it["Data"] for it in page["Records"]] for page in pages] == [[b"kept"] * 2] * 2
+    assert len(site.nodes.kinesis().get_records(ShardIterator=running["NextShardIterator"])["Records"]) == 4
 
 
 def test_a_native_reader_that_was_behind_a_purge_skips_nothing(site: Site) -> None:

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidelog_client::Error;
 use tidelog_protocol::wire::End;
-use tidelog_protocol::{Located, MAX_VALUE_BYTES, Offset, Page, PartitionId, StreamId, Timestamp};
+use tidelog_protocol::{Located, MAX_VALUE_BYTES, Offset, Page, PartitionId, Stream, StreamId, Timestamp};
 use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 
@@ -44,6 +44,16 @@ impl<'a> View<'a> {
 
     pub fn stream(&self) -> StreamId {
         self.located.partition.stream
+    }
+
+    /// Where a consumer without a place begins. One that is running asks for a child just as a new one does, and must skip nothing.
+    pub async fn horizon(&self, stream: &Stream) -> Result<Offset> {
+        let partition = &self.located.partition;
+        if stream.settings.added.slot_starts.is_empty() || !partition.parents.is_empty() {
+            return Ok(self.offsets.start);
+        }
+        let earliest = self.session.admin.earliest(stream, partition.range).await?.lowest(partition.range);
+        Ok(earliest.min(self.offsets.end).max(self.offsets.start))
     }
 
     pub fn is_closed(&self) -> bool {

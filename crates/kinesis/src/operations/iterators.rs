@@ -132,7 +132,7 @@ impl Position {
         };
         let mut not_before = Timestamp(0);
         let next = match (self.r#type, &self.sequence_number, self.timestamp) {
-            (Type::TrimHorizon, None, _) => shard.offsets.start,
+            (Type::TrimHorizon, None, _) => shard.horizon(stream).await?,
             (Type::Latest, None, _) => shard.offsets.end,
             (Type::AtSequenceNumber | Type::AfterSequenceNumber, Some(text), _)
                 if let Some(Waiting { offset, until }) = Waiting::parse(text) =>
@@ -146,7 +146,7 @@ impl Position {
             }
             (Type::AtTimestamp, None, Some(Time(time))) => {
                 not_before = time;
-                shard.first_since(time).await?
+                shard.first_since(time).await?.max(shard.horizon(stream).await?)
             }
             _ => {
                 return Err(Kind::InvalidArgument.because(
