@@ -1,0 +1,296 @@
+//! A compacted topic goes on from backups of its nodes, whose maps, files and objects are of different generations.
+
+use tidelog_control::Standing;
+use tidelog_protocol::wire::{AdminChange, AdminRequest, Request, Reshard};
+use tidelog_protocol::{Compaction, Instant, PartitionId, StreamSettings};
+use tidelog_sim::Transacting;
+use tidelog_storage::{Disk, FileName, MemoryDisk, Orphaned};
+
+use super::{OFF, RESCUED, compact, end, expect_all_rescued, keep_what_is_left, roll_all, sealed, written};
+use crate::compaction::{EAGER, TOPIC, Topic, cluster};
+use crate::histories::{back_up, put_back};
+use crate::script::*;
+
+/// The cluster goes on with the `maps` of one moment, and the sealed files of another.
+fn mix(s: &mut Stage, maps: &[MemoryDisk], files: &[MemoryDisk]) {
+    let sealed_files =
+        |disk: &MemoryDisk| disk.list().unwrap().into_iter().filter(|it| matches!(it, FileName::Sealed(_)));
+    for (disk, other) in maps.iter().zip(files) {
+        sealed_files(disk).for_each(|name| disk.remove(name).unwrap());
+        for name in sealed_files(other) {
+            disk.write(name, 0, &other.read(name, 0, usize::MAX).unwrap()).unwrap();
+            disk.sync(name).unwrap();
+        }
+        disk.sync_folder().unwrap();
+    }
+    s.allow_damage();
+    put_back(s, maps, Restoration::Files);
+    s.wait(secs(15));
+}
+
+fn ends(s: &Stage, topic: &Topic) -> Vec<(PartitionId, u64)> {
+    topic.sealed(s).into_iter().map(|id| (id, end(s, id))).collect()
+}
+
+#[test]
+fn holders_that_were_backed_up_before_a_round_keep_the_partitions_that_it_has_absorbed() {
+    cluster(3).losing_records().reaches(RESCUED).play(|s| {
+        let topic = written(s, 3);
+        let files = back_up(s);
+        compact(s, &topic);
+        let (maps, ends) = (back_up(s), ends(s, &topic));
+        s.expect(Promise::Scenario, ends.len() == 2, "nothing was absorbed");
+        mix(s, &maps, &files);
+        expect_all_rescued(s, &topic, &ends);
+    });
+}
+
+#[test]
+fn orphans_are_rescued_though_the_map_is_from_before_compaction_was_switched_on() {
+    cluster(3).losing_records().reaches(RESCUED).play(|s| {
+        let topic = written(s, 2);
+        let (maps, ends) = (back_up(s), ends(s, &topic));
+        compact(s, &topic);
+        let files = back_up(s);
+        mix(s, &maps, &files);
+        expect_all_rescued(s, &topic, &ends);
+    });
+}
+
+#[test]
+fn orphans_are_erased_with_their_topic_and_with_no_other_stream() {
+    cluster(3).losing_records().play(|s| {
+        let topic = written(s, 2);
+        let (maps, ends) = (back_up(s), ends(s, &topic));
+        compact(s, &topic);
+        let files = back_up(s);
+        mix(s, &maps, &files);
+        expect_all_rescued(s, &topic, &ends);
+        for (name, is_theirs) in [(STREAM, false), (TOPIC, true)] {
+            s.administer(AdminChange::DeleteStream(name.into()));
+            s.wait(secs(15));
+            let mut files = s.nodes().flat_map(|node| s.back_up(node).list().unwrap());
+            let are_gone = !files.any(|it| matches!(it, FileName::Orphan(..)));
+            s.expect(Promise::Saved, are_gone == is_theirs, format_args!("gone with `{name}`: {are_gone}"));
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "the object that the backup names is gone")]
+fn known_issue_compaction_deletes_an_object_that_a_backup_of_the_nodes_names() {
+    cluster(3).with_store().losing_records().play(|s| {
+        let topic = written(s, 1);
+        let first = topic.sealed(s)[0];
+        let (name, backups) = (s.object_of(first).unwrap(), back_up(s));
+        compact(s, &topic);
+        s.wait(secs(20));
+        // The store's own check would notice first.
+        s.replace_object("none", None);
+        put_back(s, &backups, Restoration::DeclaredBlocks);
+        s.give_up(0).unwrap().unwrap();
+        s.wait(secs(10));
+        let is_there = s.object_of(first).is_some_and(|it| s.copy_store().contains_key(&it));
+        s.expect(Promise::Saved, is_there, format_args!("the object that the backup names is gone: {name}"));
+    });
+}
+
+#[test]
+fn by_default_a_backup_of_the_nodes_has_all_of_a_compacted_topic() {
+    cluster(3).with_store().losing_records().play(|s| {
+        let topic = Topic::start(s, OFF);
+        topic.configure(s, |it| {
+            (it.local_retention, it.added.compaction.is_on) =
+                (StreamSettings::default().local_retention, true)
+        });
+        s.wait(secs(3));
+        topic.configure(s, |it| it.added.compaction.min_lag = secs(600));
+        s.wait(secs(2));
+        topic.log.set_paused(true);
+        s.wait(secs(5));
+        s.nodes().for_each(|node| s.skew_clock(Host::Node(node), 5 * 3_600_000));
+        s.wait(secs(5));
+        let (name, backups) = (s.object_of(topic.sealed(s)[0]).unwrap(), back_up(s));
+        topic.configure(s, |it| it.added.compaction.min_lag = ms(0));
+        s.until("a round replaces the object", |it| !it.objects_in("data/").contains(&name));
+        // The store's own check would notice first.
+        s.replace_object("none", None);
+        put_back(s, &backups, Restoration::DeclaredBlocks);
+        s.give_up(0).unwrap().unwrap();
+        s.wait(secs(5));
+        s.administer(AdminChange::TakeOverStore);
+        s.wait(secs(20));
+        s.until_healthy();
+        let (scanned, live) = (topic.scan(s, secs(3)), topic.log.live_values().len());
+        s.expect(Promise::Saved, scanned >= Some(live), format_args!("a scan has {scanned:?} of {live}"));
+    });
+}
+
+#[test]
+fn a_backup_whose_objects_a_later_round_has_replaced_is_rescued_from_that_rounds() {
+    rescue_from_later_objects(|_, _| {});
+}
+
+#[test]
+fn a_rescue_that_has_found_nothing_looks_again_for_a_later_command() {
+    rescue_from_later_objects(|s, id| {
+        let names = s.objects_in("data/");
+        let objects = Vec::from_iter(names.iter().map(|name| s.replace_object(name, None)));
+        let assess = Request::Admin(AdminRequest::AssessForceSeal(TOPIC.into(), id));
+        let is_told = (0..40).any(|_| {
+            s.wait(ms(500));
+            s.ask(assess.clone()).unwrap().is_ok()
+        });
+        s.expect(Promise::Scenario, is_told, "the operator is not told what is left");
+        names.iter().zip(objects).for_each(|(name, bytes)| _ = s.replace_object(name, Some(bytes)));
+        s.wait(secs(15));
+    });
+}
+
+/// The operator first does something about the earliest partition.
+#[track_caller]
+fn rescue_from_later_objects(first: fn(&mut Stage, PartitionId)) {
+    let unpaged = cluster(3).with_store().with_nodes(|it| it.control.page_partitions = 1000);
+    unpaged.losing_records().reaches(RESCUED).play(|s| {
+        let topic = written(s, 2);
+        s.until("all is released", |it| topic.sealed(it).iter().all(|id| it.is_released(*id)));
+        s.wait(secs(2));
+        let (backups, ends) = (back_up(s), ends(s, &topic));
+        let names = Vec::from_iter(ends.iter().map(|(id, _)| s.object_of(*id).unwrap()));
+        compact(s, &topic);
+        s.until("they are deleted", |it| it.objects_in("data/").iter().all(|name| !names.contains(name)));
+        // The store's own check would notice first.
+        s.replace_object("none", None);
+        put_back(s, &backups, Restoration::DeclaredBlocks);
+        s.give_up(0).unwrap().unwrap();
+        s.wait(secs(5));
+        s.administer(AdminChange::TakeOverStore);
+        topic.run(s, secs(5));
+        first(s, ends[0].0);
+        // Readers may meet a later partition only once the earlier ones are back.
+        keep_what_is_left(s, &Vec::from_iter(ends.iter().map(|it| it.0)));
+        topic.run(s, secs(5));
+        expect_all_rescued(s, &topic, &ends);
+    });
+}
+
+#[test]
+fn a_rescue_gives_readers_no_transaction_that_committed_only_in_the_lost_history() {
+    cluster(3).losing_records().reaches("a rescued record got its transaction back").play(|s| {
+        let mut settings = StreamSettings::default();
+        let id = s.create_transactions_topic((2, 1), settings.clone()).unwrap()[0];
+        let roll = |s: &mut Stage, id| {
+            s.administer(AdminChange::Reshard(World::TRANSACTIONS.into(), Reshard::Roll(id)))
+        };
+        let (pause, timeout) = (ms(200), secs(600));
+        let conduct = Transacting { id: "job", pause, timeout, aborts: 0.0, stalls: 0.0, value_bytes: 8 };
+        let job = s.add_transactor(conduct);
+        s.until("it has written", |it| it.has_undecided_records());
+        s.pause(job);
+        s.assume(s.transactions_committed() == 0);
+        roll(s, id);
+        s.wait(secs(3));
+        let (backups, whole) = (back_up(s), end(s, id));
+
+        s.resume(job);
+        s.finish_topic_clients().unwrap();
+        s.assume(s.transactions_committed() == 1);
+        let open = s.map().open_partitions(sealed(s, id).stream).next().unwrap().id;
+        roll(s, open);
+        settings.added.compaction = EAGER;
+        s.administer(AdminChange::ConfigureStream(World::TRANSACTIONS.into(), settings));
+        s.until("it is compacted", |it| it.map().generation(id).is_some());
+        s.wait(secs(1));
+
+        let later = back_up(s);
+        later.iter().for_each(|disk| disk.remove(FileName::Sealed(open)).unwrap());
+        mix(s, &backups, &later);
+
+        s.undo_all_commits();
+        s.add_transactor(conduct);
+        s.accept_torn_transactions();
+        keep_what_is_left(s, &[id]);
+        s.expect(Promise::Saved, end(s, id) == whole, "it is not rescued");
+        s.accept_torn_transactions();
+        s.wait(secs(1));
+        s.add_committed_readers(1 << 20);
+        s.finish_topic_clients().unwrap();
+    });
+}
+
+#[test]
+fn holders_keep_the_log_of_a_partition_that_was_compacted_or_absorbed_after_their_backup() {
+    for is_absorbed in [false, true] {
+        cluster(5).variant(format!("absorbed: {is_absorbed}")).losing_records().play(|s| {
+            let topic = Topic::start(s, Compaction { segment_age: secs(600), ..OFF });
+            s.wait(secs(2));
+            if is_absorbed {
+                roll_all(s, &topic);
+                s.wait(secs(2));
+            }
+            topic.log.set_paused(true);
+            s.wait(secs(3));
+            let (id, early) = (topic.open(s)[0], back_up(s));
+            roll_all(s, &topic);
+            let (holders, whole) = (s.nodes_of(&sealed(s, id).replicas), end(s, id));
+            s.wait(secs(5));
+            compact(s, &topic);
+            s.wait(secs(2));
+            s.assume(is_absorbed == (s.map().standing(id) == Standing::Gone));
+            let late = back_up(s);
+            let backup = |node| if holders.contains(&node) { &early } else { &late }[node].clone();
+            let voter = s.cast_one((0..3).filter(|it| !holders.contains(it)));
+            let backups = Vec::from_iter(s.nodes().map(backup));
+            s.allow_damage();
+            put_back(s, &backups, Restoration::DeclaredBlocks);
+            s.give_up(voter).unwrap().unwrap();
+            s.wait(secs(15));
+            let orphan = FileName::Orphan(Orphaned::Sealed, id.0, 0);
+            let have_it = holders.iter().all(|node| s.back_up(*node).size(orphan).unwrap() > 0);
+            s.expect(Promise::Saved, have_it, "no file has the records that a holder's backup had");
+            if !is_absorbed {
+                let all = topic.sealed(s);
+                keep_what_is_left(s, &all);
+                s.expect(Promise::Saved, end(s, id) == whole, "they are not brought back");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_returning_nodes_compacted_file_does_not_take_the_place_of_a_backups_log() {
+    cluster(5).losing_records().play(|s| {
+        let topic = Topic::start(s, Compaction { segment_age: secs(600), ..OFF });
+        s.wait(secs(2));
+        topic.log.set_paused(true);
+        s.wait(secs(1));
+        let first =
+            s.map().open_partitions(topic.id).find(|it| s.nodes_of(&it.replicas).iter().any(|it| *it > 2));
+        let (first, backups) = (first.map(|it| it.id), back_up(s));
+        s.assume(first.is_some());
+        roll_all(s, &topic);
+        compact(s, &topic);
+        s.wait(secs(1));
+        let compacted = first.and_then(|id| sealed(s, id).ending);
+        s.write_off_since(Instant(0));
+        s.nodes().for_each(|node| s.kill(node));
+        (0..3).for_each(|node| s.restore(node, &backups[node], Restoration::DeclaredBlocks));
+        (0..3).for_each(|node| s.start(node));
+        s.wait(secs(3));
+        s.give_up(0).unwrap().unwrap();
+        s.wait(secs(3));
+        (3..5).for_each(|node| s.start(node));
+        s.wait(secs(10));
+        // The first covered no partition of the other stream that was waiting for those two.
+        (0..3).for_each(|node| _ = s.give_up(node).unwrap());
+        s.until_healthy();
+        let kept = first.and_then(|id| sealed(s, id).ending);
+        let is_whole =
+            kept.zip(compacted).is_some_and(|(it, less)| it.offset == less.offset && it.bytes > less.bytes);
+        s.expect(
+            Promise::Saved,
+            is_whole,
+            format_args!("it ends with {kept:?}, and had been compacted to {compacted:?}"),
+        );
+    });
+}
