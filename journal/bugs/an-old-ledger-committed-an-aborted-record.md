@@ -10,4 +10,4 @@
 
 **Cost.** One more call after a jump.
 
-**Test.** `a_ledger_from_before_a_jump_does_not_commit_a_record_without_a_marker` has only the rule. No scenario plays the case. The seed passes with that rule added to 89561b28.
+**Test.** `a_ledger_from_before_a_jump_does_not_commit_a_record_without_a_marker` has the rule. `a_scout_that_crosses_a_jump_does_not_commit_a_record_whose_abort_is_lost` plays the case, and reads the aborted record without the fix. The seed passes with that rule added to 89561b28.

@@ -78,6 +78,7 @@ mod missing_pages;
 mod moves;
 mod near_readers;
 mod object_store;
+mod old_ledgers;
 mod other_stores;
 mod overtaking;
 mod positions;
