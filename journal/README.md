@@ -806,6 +806,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A disk from before a seal deleted the log of a partition that was compacted since](bugs/an-old-disk-deleted-a-compacted-partitions-log.md)
   - [A disk from before a round deleted the partitions that the round had absorbed](bugs/an-old-disk-deleted-absorbed-partitions.md)
   - [A ledger from before a jump committed an aborted record](bugs/an-old-ledger-committed-an-aborted-record.md)
+  - [The search took an expiry that a salvage had committed for a loss](bugs/a-salvage-committed-an-expiry.md)
   - [An old loss made a later move abort transactions, and stop readers again](bugs/an-old-loss-spoilt-a-later-move.md)
   - [Another credential took a committed transaction's records or offsets](bugs/another-credential-took-a-transactions-records.md)
   - [kafka-python 2.3's administrator failed on every description](bugs/authorized-operations-were-not-given.md)

@@ -832,3 +832,21 @@ Each entry that left the known issues has a test that must pass, except for thes
 
 `known_issue_a_jump_that_a_slot_has_forgotten_counts_as_lag` gave the sum its jumps by hand, so it could not see them being found. `test_a_jump_that_a_slot_has_forgotten_is_no_lag` demands exact lags of real nodes.
 `test_no_place_expires_with_a_partition_that_compaction_has_emptied` waited for that partition to go, which it no longer does alone. It waits for a later one of another topic, makes the same demands, and then demands that it goes with its children.
+
+## What was restored after that reading
+
+No second reader has checked these yet.
+
+| test | now |
+|---|---|
+| `retention_does_not_wait_for_a_read…` | **Restored:** 13 s, and it still checks consumers |
+| The racing owner | **Restored.** After its race, every racing seed has 2 to 12 s on slow disks, with deletions up to a second after the drafts |
+| Two scenarios of clocks in `positions.rs` | **Restored** for this build, on their earlier seeds. They also run at version 4, and with all clocks wrong |
+| `on_offset_of_another_history` | **Restored.** A drawn offset needs a slot that was cut short again |
+| `a_migration_without_most_voters…` | **Back,** on the same real folder. It demands that the node lists its streams, since one voter of three can commit neither a version nor a record |
+| `KafkaMember` | 600 ms again, unless a disk is slow just then. After a timeout it adds twice that disk's handicap, which is what two syncs cost |
+| `check_size_kept` | A partition that went below the size must be as old as the age of the map before, by the true time since it last grew |
+| `check_failures_after_losses` | A renumbered batch is left out of the five only if it was in the log when its producer was told. That fails without any loss too |
+| The cause of `NoRoomForKey` | The 1,000 vans shrink only by the share that topics' tables have taken on a full node. That is stricter than at first beside the usual topic, where any refusal passed |
+| `comes_clean` | It limits the placeholders in each file and object |
+| `Stored::orphan` | **Narrowed, and not restored.** The old form contradicted the older `an_object_that_a_restore_has_left_outlasts_a_deletion_on_request…`. A request must now have covered that very partition, and the map must list the object as a last copy |

@@ -129,4 +129,6 @@ pub struct ReplicaView<'a> {
     pub partition: Option<(&'a Phase, Offset, Digest)>,
     /// For a partition: the size of its records.
     pub bytes: u64,
+    /// For a partition: the size of its key table.
+    pub key_table_bytes: usize,
 }

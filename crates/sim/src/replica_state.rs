@@ -36,7 +36,7 @@ fn leading_term(group: &Group) -> Option<u64> {
 }
 
 impl ReplicaState {
-    pub(crate) fn of(ReplicaView { group, partition, bytes }: ReplicaView<'_>) -> Self {
+    pub(crate) fn of(ReplicaView { group, partition, bytes, .. }: ReplicaView<'_>) -> Self {
         Self {
             log: group.id(),
             bytes,

@@ -257,7 +257,13 @@ impl Node {
             group: &it.group,
             partition: Some((it.phase(), it.offsets().end, it.digest())),
             bytes: it.bytes(),
+            key_table_bytes: it.key_table_bytes(),
         });
-        partitions.chain(self.system_groups().map(|group| ReplicaView { group, partition: None, bytes: 0 }))
+        partitions.chain(self.system_groups().map(|group| ReplicaView {
+            group,
+            partition: None,
+            bytes: 0,
+            key_table_bytes: 0,
+        }))
     }
 }

@@ -88,7 +88,15 @@ impl Clocks {
 }
 
 impl Checker {
-    pub(super) fn check_retention_was_due(&self) -> Checked {
+    pub(super) fn check_ages_below_size(&mut self) -> Checked {
+        for (id, grown_at, life) in self.lineage.gone_below_size.drain(..) {
+            let age = self.clocks.apparent_age(grown_at, self.clocks.now);
+            require!(Saved, age >= life, "p{id} was deleted below its stream's size, at {age:?} of {life:?}");
+        }
+        Ok(())
+    }
+
+    pub fn check_retention_was_due(&self) -> Checked {
         for (id, write) in self.history.iter() {
             // A numbered reading may be answered by a later partition than the one that holds it.
             let answered = write.saved_in().filter(|_| write.reading.key_seq.is_none());

@@ -12,7 +12,7 @@ use tidelog_protocol::{
 };
 
 use super::Checked;
-use crate::require;
+use crate::{ReplicaState, broken, require};
 
 /// What became of a partition id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,8 +72,16 @@ pub(crate) struct Lineage {
     /// The digest of the map at each index.
     digests: FastMap<u64, u32>,
     fully_read: BTreeSet<StreamId>,
-    /// The most that any replica of each partition has held.
-    sizes: FastMap<PartitionId, u64>,
+    extents: FastMap<PartitionId, Extent>,
+    /// Those that a limit on size would have kept, and so have gone for an age: when each last grew, and that age.
+    pub gone_below_size: Vec<(PartitionId, Instant, Duration)>,
+}
+
+/// The most that any replica of a partition has held.
+struct Extent {
+    bytes: u64,
+    end: Offset,
+    grown_at: Instant,
 }
 
 impl Lineage {
@@ -148,26 +156,33 @@ impl Lineage {
     }
 
     /// Whether those requests cover all the records of a sealed partition, which may have none.
-    fn is_cut_away(&self, id: PartitionId) -> bool {
+    pub fn is_cut_away(&self, id: PartitionId) -> bool {
         let cut =
             self.get(id).and_then(|it| Some(self.cuts.get(&it.partition.stream)?.lowest(it.partition.range)));
         let start = self.get(id).map_or(0, |it| it.partition.start);
         cut.zip(self.ends.get(&id)).is_some_and(|(cut, end)| cut.max(start) >= *end)
     }
 
-    pub fn note_size(&mut self, id: PartitionId, bytes: u64) {
-        let size = self.sizes.entry(id).or_default();
-        *size = bytes.max(*size);
+    pub fn note_extent(&mut self, now: Instant, id: PartitionId, replica: &ReplicaState) {
+        let extent = self.extents.entry(id).or_insert(Extent { bytes: 0, end: 0, grown_at: now });
+        extent.end = extent.end.max(replica.content.0);
+        if replica.bytes > extent.bytes {
+            (extent.bytes, extent.grown_at) = (replica.bytes, now);
+        }
+    }
+
+    /// One past the last record that any replica of a partition has applied.
+    pub fn applied_end(&self, id: PartitionId) -> Option<Offset> {
+        self.extents.get(&id).map(|it| it.end)
     }
 
     /// A limit on size alone leaves a stream with at least that much. A forced seal may shorten what is left, and so may a deletion on request.
-    fn check_size_kept(&self, expired: PartitionId, together_with: &[PartitionId]) -> Checked {
+    fn check_size_kept(&mut self, expired: PartitionId, together_with: &[PartitionId]) -> Checked {
         let Some(stream) = self.stream_of(expired).and_then(|id| self.map.stream(id)) else { return Ok(()) };
         let Retention { age: None, bytes: Some(limit) } = stream.settings.retention else { return Ok(()) };
-        let size = |it: &Partition| it.ending.map(|ending| ending.bytes).or(self.sizes.get(&it.id).copied());
-        if self.last_retentions.get(&stream.id).is_some_and(|it| it.age.is_some()) {
-            return Ok(());
-        }
+        let size = |it: &Partition| {
+            it.ending.map(|ending| ending.bytes).or(self.extents.get(&it.id).map(|it| it.bytes))
+        };
         // One entry may delete a partition for the size, and then a later one on request.
         let may_be_later = |it: &Partition| {
             it.id > expired
@@ -179,11 +194,14 @@ impl Lineage {
         };
         let kept = self.iter().filter(|it| it.partition.stream == stream.id && was_left(it));
         let kept: u64 = kept.filter_map(|known| size(&known.partition)).sum();
-        require!(
-            Saved,
-            kept >= limit || self.may_be_forced(stream.id) || self.is_cut_away(expired),
-            "p{expired} was deleted, which left {kept} bytes of a stream that keeps {limit}"
-        );
+        if kept >= limit || self.may_be_forced(stream.id) || self.is_cut_away(expired) {
+            return Ok(());
+        }
+        let age = self.last_retentions.get(&stream.id).and_then(|it| it.age);
+        let Some((age, extent)) = age.zip(self.extents.get(&expired)) else {
+            broken!(Saved, "p{expired} was deleted, which left {kept} bytes of a stream that keeps {limit}");
+        };
+        self.gone_below_size.push((expired, extent.grown_at, age));
         Ok(())
     }
 

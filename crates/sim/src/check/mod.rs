@@ -38,7 +38,7 @@ pub(crate) use self::checkpoints::Sink;
 pub(crate) use self::kafka_groups::SlotOffsets;
 pub(crate) use self::lineage::{Fate, Lineage};
 pub(crate) use self::topic::{BatchId, FAR_AHEAD, Reading, value_of};
-use crate::objects::ObjectStore;
+use crate::objects::Objects;
 use crate::{Checked, History, ReplicaState, Violation, WriteId};
 
 /// Everything that has been observed, from above.
@@ -63,6 +63,10 @@ pub(crate) struct Checker {
     pub has_ruined_every_copy: bool,
     /// A node with little memory has had no room for more keys, of whichever streams.
     pub has_filled_key_tables: bool,
+    /// The most that topics' key tables have held on such a node.
+    pub topics_key_bytes: usize,
+    /// How much longer the slowest disk's jobs take just now.
+    pub worst_disk_handicap: std::time::Duration,
     /// Saved writes that are on no disk any more, since all have gone back in time.
     pub written_off: std::collections::BTreeSet<WriteId>,
     /// Its nodes began with a history that the checks have not seen, and only what they do to the store matters.
@@ -73,16 +77,16 @@ pub(crate) struct Checker {
 
 impl Checker {
     /// Some node's map has changed.
-    pub fn observe_map(&mut self, now: Instant, map: &Map, store: &ObjectStore) -> Checked {
+    pub fn observe_map(&mut self, now: Instant, map: &Map, objects: &Objects) -> Checked {
         self.transactions.was_torn |= map.torn_topics().next().is_some();
-        let checked = self.lineage.observe(now, map, &mut self.stored.pages(&store.state().objects));
+        let checked = self.lineage.observe(now, map, &mut self.stored.pages(objects));
         let forced = &self.lineage.without_cause;
         crate::require!(
             Saved,
             forced.is_empty(),
             "{forced:?} are sealed by force, unasked and without cause"
         );
-        checked.or_else(|broken| self.unless_forked(broken))
+        checked.and_then(|()| self.check_ages_below_size()).or_else(|broken| self.unless_forked(broken))
     }
 
     /// One of a node's replicas has changed.
@@ -92,8 +96,20 @@ impl Checker {
         }
         self.agreement.observe(node, replica).or_else(|broken| self.unless_forked(broken))?;
         let LogId::Partition(id) = replica.log else { return Ok(()) };
-        self.lineage.note_size(id, replica.bytes);
+        self.lineage.note_extent(self.clocks.now, id, replica);
         if self.reuses_offsets { Ok(()) } else { self.check_seals(id, replica) }
+    }
+
+    /// A node with little memory refuses new keys.
+    pub fn on_full_key_tables(&mut self, node: &tidelog_node::Node) {
+        let is_of_a_topic = |log| {
+            let LogId::Partition(id) = log else { return false };
+            let stream = self.lineage.stream_of(id).and_then(|it| node.map().stream(it));
+            stream.is_some_and(|it| it.hash.slots().is_some())
+        };
+        let bytes =
+            node.inspect().filter(|it| is_of_a_topic(it.group.id())).map(|it| it.key_table_bytes).sum();
+        (self.has_filled_key_tables, self.topics_key_bytes) = (true, self.topics_key_bytes.max(bytes));
     }
 
     fn unless_forked(&self, broken: Violation) -> Checked {

@@ -91,9 +91,9 @@ impl Stored {
         let is_orphan = |text: &&String| match Name::parse(text) {
             Some(Name::Catalogue(_) | Name::CatalogueCopy(_)) | None => false,
             Some(Name::Data(id, _)) if matches!(map.recall(id, &mut pages), Ok(Some((_, None)))) => false,
-            Some(Name::Data(id, _))
+            Some(Name::Data(id, attempt))
                 if is_emptied(id)
-                    && (!has_deleted(id) || is_trimmed(id))
+                    && (!has_deleted(id) || is_trimmed(id) && map.may_be_a_last_copy(id, attempt))
                     && has_records(id, &objects[*text]) =>
             {
                 false

@@ -78,6 +78,8 @@ struct FailureAfterLoss {
     loss_start: Offset,
     /// It had a try without an answer in an earlier epoch. If the log has kept that try, the loss is not why it failed.
     may_be_a_repeat: bool,
+    /// Where its slot's log ended when it was told.
+    log_end: Offset,
 }
 
 /// What a record holds.
@@ -115,10 +117,6 @@ impl Topic {
 
     pub fn on_implied(&mut self, id: BatchId) {
         self.batches[id as usize].is_implied = true;
-    }
-
-    pub fn on_failed_after_loss(&mut self, batch: BatchId, loss_start: Offset, may_be_a_repeat: bool) {
-        self.failures.push(FailureAfterLoss { batch, loss_start, may_be_a_repeat });
     }
 
     /// One past the last record of `slot` that is known.
@@ -385,11 +383,17 @@ impl Checker {
         self.topic.searches.iter().try_for_each(|&(slot, mark, found)| self.check_search(slot, mark, found))
     }
 
+    pub fn on_failed_after_loss(&mut self, batch: BatchId, loss_start: Offset, may_be_a_repeat: bool) {
+        let chain = self.chain_of(self.topic.batches[batch as usize].slot);
+        let log_end = chain.filter_map(|it| self.lineage.applied_end(it.partition.id)).max().unwrap_or(0);
+        self.topic.failures.push(FailureAfterLoss { batch, loss_start, may_be_a_repeat, log_end });
+    }
+
     /// A loss fails no more of a producer's batches in a slot than can be in flight. Call this once the topic has been read.
     pub fn check_failures_after_losses(&self) -> Checked {
         let mut counts = FastMap::default();
-        for &FailureAfterLoss { batch, loss_start, may_be_a_repeat } in &self.topic.failures {
-            if may_be_a_repeat && self.may_be_stored(batch, loss_start) {
+        for &FailureAfterLoss { batch, loss_start, may_be_a_repeat, log_end } in &self.topic.failures {
+            if may_be_a_repeat && self.may_be_stored(batch, loss_start, log_end) {
                 continue;
             }
             let Batch { sender, slot, .. } = self.topic.batches[batch as usize];
@@ -404,12 +408,12 @@ impl Checker {
         Ok(())
     }
 
-    /// Whether a batch has been read from after a loss or from the part of its slot that the loss kept, or that part can no longer
-    /// be read whole.
-    fn may_be_stored(&self, id: BatchId, loss_start: Offset) -> bool {
+    /// Whether a batch has been read from between a loss and `log_end`, or from the part of its slot that the loss kept, or that
+    /// part can no longer be read whole.
+    fn may_be_stored(&self, id: BatchId, loss_start: Offset, log_end: Offset) -> bool {
         let Batch { slot, base, .. } = self.topic.batches[id as usize];
         let read = base.and_then(|base| self.topic.records.get(&(slot, base))?.read);
-        if read.is_some_and(|(offset, _)| offset >= loss_start) {
+        if read.is_some_and(|(offset, _)| (loss_start..log_end).contains(&offset)) {
             return true;
         }
         self.chain_of(slot).filter(|it| it.partition.start < loss_start).any(|known| {

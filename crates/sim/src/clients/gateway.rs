@@ -135,6 +135,8 @@ impl Client for Gateway {
 
 /// In the least memory that a node can be given.
 const KEYS_THAT_ALWAYS_FIT: usize = 1000;
+/// What key tables may hold there, without the tenth that is kept for small streams. Topics' tables take their part of it.
+const LEAST_KEY_BYTES: usize = (64 << 10) * 9 / 10;
 
 /// A producer that gave up at will would break no other promise, so each failure must have its cause.
 fn check_has_cause(id: WriteId, stream: Option<&str>, reason: Reason, checker: &Checker) -> Checked<Reason> {
@@ -150,10 +152,9 @@ fn check_has_cause(id: WriteId, stream: Option<&str>, reason: Reason, checker: &
             checker.check_last_key_seq(&write.reading.van.key(), write.sent_at, None)?;
             let numbered = checker.history.iter().filter(|(_, other)| other.reading.key_seq.is_some());
             let vans: FastSet<_> = numbered.map(|(_, other)| other.reading.van).collect();
+            let room_bytes = LEAST_KEY_BYTES.saturating_sub(checker.topics_key_bytes);
             write.reading.key_seq.is_some()
-                && (vans.len() > KEYS_THAT_ALWAYS_FIT
-                    || checker.has_filled_key_tables
-                        && (checker.topic.stream.is_some() || checker.transactions.topic.is_some()))
+                && vans.len() > KEYS_THAT_ALWAYS_FIT * room_bytes / LEAST_KEY_BYTES
         }
         Reason::KeyMayHaveExpired => {
             write.reading.key_seq.is_some()

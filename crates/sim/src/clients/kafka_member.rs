@@ -30,8 +30,8 @@ const REBALANCE_TIMEOUT: Duration = secs(4);
 const PAUSE: Duration = ms(100);
 /// After this it gives a commit or a beat up and sends the next, as a client does on a new connection.
 const COMMIT_TIMEOUT: Duration = ms(600);
-/// It doubles that up to this, until a commit succeeds. One may take two syncs of a disk that is not slow enough to be avoided.
-const LONGEST_COMMIT_TIMEOUT: Duration = ms(2400);
+/// A commit may take two syncs. So after a timeout, it also allows for what a slow disk adds to those, up to this for each.
+const SLOWEST_SYNC: Duration = ms(900);
 
 /// How the members of a group get their slots.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -283,7 +283,7 @@ impl Client for KafkaMember {
                 }
                 Some(other) => broken!(Sanity, "{} is answered {other:?}", self.host),
                 None if give_up_at <= now => {
-                    self.commit_timeout = LONGEST_COMMIT_TIMEOUT.min(2 * self.commit_timeout);
+                    self.commit_timeout = COMMIT_TIMEOUT + 2 * checker.worst_disk_handicap.min(SLOWEST_SYNC);
                     self.endpoints.cancel(call);
                     (self.action, self.state) = (Action::TakeTicket, State::DueAt(now));
                 }

@@ -119,23 +119,28 @@ impl ExactlyOnce {
         let Some(owner) = &mut self.owner else { return Ok(()) };
         // That race takes partitions that seem old enough to be absorbed.
         let races = owner.races_commits();
-        owner.may_slow_disks = races;
-        let random = &mut owner.random;
         if races {
             self.leaps.0 = LEAP_CHANCE;
         }
-        if random.chance(0.5) || races {
-            let slowness = (random.chance(0.3) && !races).then(|| random.span(ms(100), ms(400)));
-            let duration = secs(2) + random.up_to(secs(10));
-            slowness
-                .into_iter()
-                .for_each(|extra| world.nodes().for_each(|node| world.slow_disk(node, extra)));
-            self.run_for(world, duration)?;
-            world.nodes().for_each(|node| world.repair_disk(node));
-            self.owner
-                .iter_mut()
-                .for_each(|owner| (owner.may_slow_disks, owner.slowed_until) = (false, None));
+        if owner.random.chance(0.5) || races {
+            let is_slow = owner.random.chance(0.3) && !races;
+            self.run_without_faults(world, is_slow)?;
         }
+        // Disks that are slow from the start seldom get as far as an absorbing round.
+        if races { self.run_without_faults(world, true) } else { Ok(()) }
+    }
+
+    fn run_without_faults(&mut self, world: &mut World, are_disks_slow: bool) -> Checked {
+        let Some(owner) = &mut self.owner else { return Ok(()) };
+        owner.may_slow_disks = !are_disks_slow;
+        if are_disks_slow {
+            let extra = owner.random.span(ms(100), ms(400));
+            world.nodes().for_each(|node| world.slow_disk(node, extra));
+        }
+        let duration = secs(2) + owner.random.up_to(secs(10));
+        self.run_for(world, duration)?;
+        world.nodes().for_each(|node| world.repair_disk(node));
+        self.owner.iter_mut().for_each(|owner| (owner.may_slow_disks, owner.slowed_until) = (false, None));
         Ok(())
     }
 

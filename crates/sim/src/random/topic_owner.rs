@@ -74,7 +74,8 @@ impl TopicOwner {
         drop(drafts);
         if let Some((round, end)) = found {
             // The holders copy the drafts, and the controller's next tick proposes the commit.
-            (self.raced, self.race) = (Some(round), Some((world.now() + self.random.up_to(ms(250)), end)));
+            let delay = self.random.up_to(if self.may_slow_disks { ms(250) } else { secs(1) });
+            (self.raced, self.race) = (Some(round), Some((world.now() + delay, end)));
         }
         if let Some(((_, end), topic)) =
             self.race.take_if(|(at, _)| *at <= world.now()).and_then(|it| Some((it, map.stream(id)?.clone())))

@@ -45,7 +45,14 @@ impl World {
         self.count_stored(count_placeholders)
     }
 
-    fn count_stored(&self, count: fn(PartitionId, &[u8]) -> u64) -> (u64, u64) {
+    /// How many placeholders all files and objects have beyond those that each is `allowed`.
+    pub fn count_surplus_placeholders(&self, allowed: impl Fn(PartitionId) -> u64) -> u64 {
+        let (in_files, in_objects) =
+            self.count_stored(|id, file| count_placeholders(id, file).saturating_sub(allowed(id)));
+        in_files + in_objects
+    }
+
+    fn count_stored(&self, count: impl Fn(PartitionId, &[u8]) -> u64) -> (u64, u64) {
         let mut in_files = 0;
         for disk in self.servers.iter().map(|it| &it.disk) {
             for name in disk.list().unwrap_or_default() {

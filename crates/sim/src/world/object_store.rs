@@ -194,7 +194,9 @@ impl World {
         // A request to delete what was kept of a partition says nothing of what was cut off.
         let may_be_trimmed = |id| {
             let stream = lineage.stream_of(id).and_then(|it| map.stream(it));
-            lineage.was_forced(id) && stream.is_some_and(|it| !it.settings.added.slot_starts.is_empty())
+            lineage.was_forced(id)
+                && lineage.is_cut_away(id)
+                && stream.is_some_and(|it| !it.settings.added.slot_starts.is_empty())
         };
         let (has_deleted, is_trimmed) =
             (|id| lineage.has_dropped(id), |id| lineage.has_dropped(id) && may_be_trimmed(id));

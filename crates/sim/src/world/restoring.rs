@@ -9,20 +9,21 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidelog_client::machine::PoolOptions;
+use tidelog_control::{Map, Standing};
 use tidelog_node::{Salvage, SalvageError, SalvageReport};
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::{AdminChange, AfterGaps, Request, Restored, StorePlan};
-use tidelog_protocol::{Checkpoint, HashRange, Instant, PartitionId, Stream, Versions};
+use tidelog_protocol::{Checkpoint, HashRange, Instant, PartitionId, Stream, Versions, marks};
 use tidelog_storage::MemoryDisk;
-use tidelog_tiering::{Bucket, Catalogue, Name};
+use tidelog_tiering::{Bucket, Catalogue, Name, salvage};
 
 use super::cluster::RECOVERY_TIME;
 use super::object_store::URL;
 use super::server::Server;
 use super::{Restoration, Setup, World};
-use crate::check::Lineage;
+use crate::check::{Fate, Lineage};
 use crate::net::Closing;
-use crate::objects::{Service, Snapshot, at_once};
+use crate::objects::{Objects, Service, Snapshot, at_once};
 use crate::{Checked, Host, Place, Progress, Van, WriteId, broken, require};
 
 impl World {
@@ -215,6 +216,9 @@ impl World {
             broken!(Saved, "a restore has left no catalogue");
         };
         let map = claim.map().expect("it is intact");
+        if let Some(old) = &mut self.predecessor {
+            old.take_last_deletions(&map, &state.objects)?;
+        }
         checker.stored.awaits_claim = false;
         checker.stored.later_attempts =
             self.predecessor.iter().flat_map(|old| old.checker.stored.later_attempts.clone()).collect();
@@ -234,6 +238,24 @@ impl World {
         let sealed = checker.lineage.iter().map(|it| &it.partition).filter(|it| it.ending.is_some());
         checker.topic.without_gaps = sealed.map(|it| it.id).filter(|id| !may_be_a_gap(id)).collect();
         checker.inherited = Some((checker.history.next_id(), restored));
+        Ok(())
+    }
+
+    /// A salvage commits the rest of the best voter's log, as the next leader would have. If that has deleted a partition from the
+    /// `restored` map, it is checked like any change of this cluster's.
+    fn take_last_deletions(&mut self, restored: &Map, objects: &Objects) -> Checked {
+        let Some(ours) = self.map().bootstrap().map(|it| it.cluster) else { return Ok(()) };
+        let lists = at_once(salvage::lists(&Snapshot(objects), ours)).unwrap_or_default();
+        let Some(best) = lists.iter().flat_map(|it| &it.proposed).max_by_key(|it| it.last) else {
+            return Ok(());
+        };
+        let is_deleted = |id| [&best.map, restored].iter().all(|map| map.standing(id) == Standing::Gone);
+        if self.checker.lineage.iter().any(|it| it.fate == Fate::Opened && is_deleted(it.partition.id)) {
+            marks::reached("sim: a salvage committed a deletion");
+            tracing::info!("the salvage takes the map from {} to {}", self.map().index(), best.map.index());
+            self.checker.observe_map(self.now, &best.map, objects)?;
+            self.checker.check_retention_was_due()?;
+        }
         Ok(())
     }
 

@@ -297,15 +297,17 @@ impl World {
         let Some(process) = &mut self.servers[index].process else { return Ok(()) };
         let map = process.node.map();
         if std::mem::replace(&mut process.map_index, map.index()) != map.index() {
-            self.checker.observe_map(self.now, map, &self.objects)?;
+            self.checker.observe_map(self.now, map, &self.objects.state().objects)?;
         }
         if self.setup.store.is_some() {
             self.checker.stored.observe(&self.objects.state(), &self.checker.lineage.map)?;
         }
         // No run has enough keys to fill the tables of a larger one.
-        self.checker.has_filled_key_tables |= self.setup.config.memory_bytes
-            <= super::setup::SMALL_MEMORY_BYTES
-            && process.node.refuses_new_keys();
+        if self.setup.config.memory_bytes <= super::setup::SMALL_MEMORY_BYTES
+            && process.node.refuses_new_keys()
+        {
+            self.checker.on_full_key_tables(&process.node);
+        }
         self.checker.topic.may_be_short_of_memory |= self.checker.has_filled_key_tables;
         let mut earlier = process.replicas.iter();
         let is_unchanged =

@@ -152,8 +152,12 @@ impl Topic {
             let (all, placeholders) = (s.count_stored_records(), s.count_stored_placeholders());
             let slots = s.map().stream(self.id).and_then(|it| it.hash.slots()).unwrap();
             let files = s.map().history(self.id, None, usize::MAX).unwrap().sealed;
-            let starts: u64 = files.iter().map(|(it, _)| slots.within(it.range).len() as u64).sum();
-            let surplus = (placeholders.0.div_ceil(3) + placeholders.1).saturating_sub(starts);
+            let surplus = s.count_surplus_placeholders(|id| {
+                files
+                    .iter()
+                    .find(|(it, _)| it.id == id)
+                    .map_or(0, |(it, _)| slots.within(it.range).len() as u64)
+            });
             let values = (all.0 - placeholders.0, all.1 - placeholders.1);
             let found = (self.log.scanned_since(since), values, surplus, drafts);
             if found == (Some(live), wanted, 0, Vec::new()) {

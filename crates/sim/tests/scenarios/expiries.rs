@@ -163,3 +163,26 @@ fn a_deletion_on_request_leaves_no_earlier_generation_of_a_partition_that_a_rest
         s.expect(Promise::Recovery, is_swept, "deleted records stay in the store");
     });
 }
+
+#[test]
+fn an_expiry_that_only_the_voters_logs_have_is_salvaged() {
+    without_pages(archiving(3, 1)).losing_records().reaches("sim: a salvage committed a deletion").play(
+        |s| {
+            s.save(Van(1));
+            s.rolled(P1);
+            s.until("it is archived", |it| it.map().is_archived(P1));
+            (0..2).for_each(|_| _ = s.save(Van(1)));
+            s.wait(secs(3));
+            let mut settings = s.map().stream_named(STREAM).unwrap().settings.clone();
+            settings.retention.bytes = Some(1);
+            s.administer(AdminChange::ConfigureStream(STREAM.into(), settings));
+            s.hold(acks(METADATA));
+            s.wait(secs(1));
+            s.nodes().for_each(|node| s.cut_power(node));
+            s.assume(s.map().standing(P1) != Standing::Gone);
+            s.nodes().for_each(|node| s.salvage(node).unwrap());
+            s.restore_beside(3);
+            s.review_restore(|_| true);
+        },
+    );
+}

@@ -97,12 +97,25 @@ fn a_dated_end_tells_of_the_records_that_are_still_being_saved() {
 
 const HOUR_MS: i64 = 3_600_000;
 
+/// Whose clocks are.
+#[derive(Clone, Copy, PartialEq)]
+enum Wrong {
+    Leader,
+    All,
+}
+
 impl Stage {
-    fn save_by_a_wrong_clock(&mut self, skew_ms: i64) {
-        let leader = Host::Node(self.leader(P1));
-        self.skew_clock(leader, skew_ms);
-        self.save(Van(1));
-        self.skew_clock(leader, 0);
+    fn save_by_wrong_clocks(&mut self, wrong: Wrong, skew_ms: i64) -> tidelog_protocol::PartitionId {
+        let leader = self.leader(P1);
+        let nodes = self.nodes().filter(|it| *it == leader || wrong == Wrong::All).map(Host::Node);
+        nodes.clone().for_each(|node| self.skew_clock(node, skew_ms));
+        if wrong == Wrong::All {
+            // Each hears the others' time.
+            self.wait(secs(3));
+        }
+        let partition = self.save(Van(1));
+        nodes.for_each(|node| self.skew_clock(node, 0));
+        partition
     }
 
     /// Whether a sealed partition's last record is dated about when it was sealed.
@@ -113,8 +126,13 @@ impl Stage {
     }
 }
 
-fn where_no_clock_is_outvoted() -> Scenario {
-    Scenario::of(3, 1).with_nodes(|node| node.storage.versions = tidelog_protocol::Versions::OF_RELEASE_0_3)
+/// From version 5 on, one wrong clock is outvoted.
+#[track_caller]
+fn with_any_wrong_clocks(script: impl Fn(&mut Stage, Wrong)) {
+    let (old, new) = (Versions::OF_RELEASE_0_3, Versions::OF_THIS_BUILD);
+    for (build, wrong) in [(old, Wrong::Leader), (new, Wrong::Leader), (new, Wrong::All)] {
+        Scenario::of(3, 1).with_nodes(|node| node.storage.versions = build).play(|s| script(s, wrong));
+    }
 }
 
 #[test]
@@ -122,7 +140,7 @@ fn one_wrong_clock_among_three_misdates_no_record() {
     for skew_ms in [-HOUR_MS, HOUR_MS] {
         Scenario::of(3, 1).variant(format!("{skew_ms}")).play(|s| {
             s.wait(secs(3));
-            s.save_by_a_wrong_clock(skew_ms);
+            s.save_by_wrong_clocks(Wrong::Leader, skew_ms);
             s.rolled(P1);
             s.expect(Promise::Checkpoints, s.is_rightly_dated(P1), "it is in another span of time");
         });
@@ -150,18 +168,18 @@ fn no_record_is_misdated_once_most_clocks_have_been_put_right() {
 
 #[test]
 fn a_slow_clock_dates_no_record_before_the_last() {
-    where_no_clock_is_outvoted().play(|s| {
+    with_any_wrong_clocks(|s, wrong| {
         s.save(Van(1));
-        s.save_by_a_wrong_clock(-HOUR_MS);
-        s.rolled(P1);
-        s.expect(Promise::Checkpoints, s.is_rightly_dated(P1), "a search by time would pass over it");
+        let id = s.save_by_wrong_clocks(wrong, -HOUR_MS);
+        s.rolled(id);
+        s.expect(Promise::Checkpoints, s.is_rightly_dated(id), "a search by time would pass over it");
     });
 }
 
 #[test]
 fn a_fast_clock_misdates_later_records_only_until_a_roll() {
-    where_no_clock_is_outvoted().play(|s| {
-        s.save_by_a_wrong_clock(HOUR_MS);
+    with_any_wrong_clocks(|s, wrong| {
+        s.save_by_wrong_clocks(wrong, HOUR_MS);
         s.wait(secs(15));
         let open = s.save(Van(1));
         s.rolled(open);

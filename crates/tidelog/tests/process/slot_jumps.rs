@@ -247,7 +247,8 @@ async fn retention_does_not_wait_for_a_read_of_history_that_is_lost_later() {
     let id = oldest();
     new.tidelog("stream configure s --retention 1s").succeeds();
     _ = upgrade_and_read(&new).await;
-    eventually("it expires", || (oldest() != id).then_some(()));
+    tokio::time::sleep(Duration::from_secs(13)).await;
+    assert_ne!(oldest(), id, "retention waits");
     upgrade_and_read(&new).await.unwrap();
     expect_only_those_behind_to_be_told(&new).await;
 }

@@ -183,7 +183,7 @@ pub(crate) fn folders_for(map: &Map, lists: &[List]) -> Vec<Folder> {
 }
 
 /// All that has been salvaged of a cluster.
-pub(crate) async fn lists(bucket: &dyn Bucket, cluster: ClusterId) -> Result<Vec<List>, Error> {
+pub async fn lists(bucket: &dyn Bucket, cluster: ClusterId) -> Result<Vec<List>, Error> {
     let mut lists = Vec::new();
     for name in
         retried(|| bucket.list_all(SALVAGE)).await?.iter().filter_map(|name| Name::parse_finished(name))

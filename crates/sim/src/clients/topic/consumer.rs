@@ -176,7 +176,8 @@ impl SlotConsumer {
                     (place.offset, place.is_a_guess) = (None, false);
                 }
                 Err(FetchError::OtherHistory(_)) => {
-                    let is_made_up = place.is_a_guess || place.drawn == Some(offset);
+                    let is_made_up =
+                        place.is_a_guess || place.drawn == Some(offset) && checker.was_cut_short(slot);
                     checker.on_offset_of_another_history(slot, offset, is_made_up)?;
                     (place.offset, place.is_a_guess) = (None, false);
                 }

@@ -296,7 +296,7 @@ impl SlotProducer {
             (Err(AppendError::MayBeStored), Some(_)) if may_have_been_lost => {
                 queue.has_had_refusal = true;
                 queue.doubted.1 += usize::from(!may_be_a_repeat);
-                checker.topic.on_failed_after_loss(id, loss.start, may_be_a_repeat);
+                checker.on_failed_after_loss(id, loss.start, may_be_a_repeat);
                 true
             }
             // No two of its batches are alike, so it is. The producer fails it, and raises its epoch.

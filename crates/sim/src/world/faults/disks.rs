@@ -44,6 +44,12 @@ impl World {
     pub fn slow_disk(&mut self, node: usize, extra: Duration) {
         tracing::info!("n{node}'s disk takes {extra:?} more");
         self.servers[node].disk_handicap = extra;
+        self.note_handicaps();
+    }
+
+    fn note_handicaps(&mut self) {
+        self.checker.worst_disk_handicap =
+            self.servers.iter().map(|it| it.disk_handicap).max().unwrap_or_default();
     }
 
     /// From now on a node's disk writes only so much.
@@ -88,6 +94,7 @@ impl World {
     /// Ends a stall, slowness, a lack of room and a failure to sync. The last takes a reboot.
     pub fn repair_disk(&mut self, node: usize) {
         let handicap = std::mem::take(&mut self.servers[node].disk_handicap);
+        self.note_handicaps();
         if let Some(process) = self.servers[node].process.as_mut().filter(|_| !handicap.is_zero()) {
             process.hasten_jobs(self.now + handicap + self.setup.disk_speed.slowest);
         }
