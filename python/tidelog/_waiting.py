@@ -46,8 +46,8 @@ async def finish(call: Call[T]) -> T:
         call.cancel()
 
 
-async def _awaiting(make: Callable[[], Awaitable[T]]) -> T:
-    return await make()
+async def _awaiting(make: Callable[[], Awaitable[object]]) -> None:
+    await make()
 
 
 class Reads:
@@ -72,8 +72,8 @@ class Reads:
                 if self._waiting is call:
                     raise
 
-    def cut_in(self, begin: Callable[[], Call[T]]) -> Coroutine[Any, Any, T]:
-        """No read ends from now until that call has. So it is not `async`: `wait_for` would start it a turn later."""
+    def cut_in(self, begin: Callable[[], Call[object]]) -> Coroutine[Any, Any, None]:
+        """No read ends from now until that call has. If it were `async`, `wait_for` would start it late."""
         try:
             loop = asyncio.get_running_loop()
         except RuntimeError:
