@@ -94,6 +94,21 @@ def test_a_static_member_gets_its_range_of_each_topic_back(site: Site, join: Cal
     assert slots_of(first) == {(topic, slot) for topic in topics for slot in (0, 1)}
 
 
+@pytest.mark.parametrize("form", ["", "^"])
+def test_a_static_member_that_returns_for_another_topic_gets_none_of_the_old(
+    site: Site, join: Callable[..., Consumer], form: str
+) -> None:
+    old, new = (site.create(f"{name}-{len(form)}", 2) for name in ("forsaken", "chosen"))
+    static = NEW | {"group.instance.id": "a"}
+    first = join(old, [form + old], static)
+    share([first], 2)
+    first.close()
+    second, given = join(old, [], static), set[str]()
+    second.subscribe([new], on_assign=lambda _, slots: given.update(it.topic for it in slots))
+    wait_for(lambda: second.poll(0.05) or new in given, lambda: f"it was given {given}")
+    assert given == {new}
+
+
 def test_a_group_has_one_protocol_at_a_time_and_keeps_its_offsets(
     site: Site, join: Callable[..., Consumer]
 ) -> None:

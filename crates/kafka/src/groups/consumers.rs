@@ -86,7 +86,12 @@ async fn beat(cx: &Context, request: &Request) -> Result<Option<Assigned>> {
     }
     let topics = resolve(cx, &assigned.subscription).await;
     if topics != assigned.subscription.topics {
+        let has_unwanted = assigned.slots.iter().any(|(topic, _)| !topics.contains_key(topic));
         ask(cx, group, Action::Resolve(id, stamp, topics)).await?;
+        // It has its predecessor's slots, and librdkafka would read them. A second join gives those up.
+        if has_unwanted && request.member_epoch == JOINING {
+            return Box::pin(self::beat(cx, request)).await;
+        }
         assigned.is_settled = false;
     }
     Ok(Some(assigned))
@@ -135,12 +140,15 @@ fn translate(cx: &Context, request: &Request) -> Result<Beat> {
         let slots = topics.iter().flat_map(|it| it.partitions.iter().map(|slot| (it.topic_id, *slot as u32)));
         slots.map(|(id, slot)| (StreamId(id.as_u64_pair().1), slot)).collect()
     });
+    let names = names.as_ref().map(|all| all.iter().map(|name| name.to_string()).collect());
+    // What a later beat leaves out stays as it was. A join inherits no subscription.
+    let is_joining = epoch == JOINING;
     Ok(Beat {
         speaker: speaker(&request.member_id, instance, epoch),
         stamp: Stamp::default(),
         profile,
-        names: names.as_ref().map(|all| all.iter().map(|name| name.to_string()).collect()),
-        pattern: pattern.map(String::from),
+        names: names.or(is_joining.then(Default::default)),
+        pattern: pattern.map(String::from).or(is_joining.then(String::new)),
         owned,
     })
 }
