@@ -348,6 +348,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A gzip batch froze the Kafka port](bugs/a-gzip-batch-froze-the-kafka-port.md)
   - [Small OffsetFetch requests filled the memory](bugs/small-offset-fetches-filled-the-memory.md)
   - [librdkafka gave up on its group's offsets](bugs/librdkafka-gave-up-on-its-offsets.md)
+  - [A static member read the topic that it had left](bugs/a-static-member-read-its-old-topic.md)
   - [Reused numbers filled every replica's memory](bugs/reused-numbers-filled-the-memory.md)
   - [A backup of the cluster destroyed the archive](bugs/a-backup-of-the-cluster-destroyed-the-archive.md)
   - [A backup that started first took the store](bugs/a-backup-that-started-first-took-the-store.md)
@@ -677,6 +678,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Retention overtook a start from a time](bugs/retention-overtook-a-start-from-a-time.md)
   - [A later backup made readers skip its records](bugs/a-later-backup-made-readers-skip.md)
   - [A drill made readers skip records in the real restore](bugs/a-drill-made-readers-skip.md)
+  - [A drill made a consumer skip in the original cluster](bugs/a-drill-reset-a-consumer-of-the-original.md)
   - [After a rollback, release 0.2 called checkpoints damaged](bugs/a-rollback-called-checkpoints-damaged.md)
   - [Frames of many small parts took a node past its memory](bugs/small-parts-took-much-memory.md)
   - [Five more known issues that had no test](bugs/five-more-waits-that-had-no-test.md)

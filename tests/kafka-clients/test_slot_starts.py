@@ -384,6 +384,24 @@ def first_answer(site: Site, topic: str, offset: int) -> Any:
     return fetch_until(Connection(site.nodes), [(topic, 0, offset)], is_answered)[-1][topic, 0]
 
 
+def test_a_place_in_a_drill_skips_no_record_of_the_original(tmp_path: Path) -> None:
+    with cluster(tmp_path / "original", "--object-store", f"file://{tmp_path}/store") as site:
+        topic = site.create("drilled", 1)
+        site.nodes.produce(topic, [("van", "archived")])
+        archive(site, topic)
+        with paused(*site.nodes.nodes):
+            shutil.copytree(tmp_path / "store", tmp_path / "copy")
+        with cluster(tmp_path / "drill", "--restore", f"file://{tmp_path}/copy") as drill:
+            place = offset_of(drill, topic, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED)
+            (shard,) = ids(open_shards(drill.nodes.kinesis(), topic))
+        site.nodes.produce(topic, [("van", "unread")])
+        errors = [first_answer(site, topic, it).error for it in [place, 9, 2**63 - 1]]
+        assert errors == [POLICY_VIOLATION, OFFSET_OUT_OF_RANGE, OFFSET_OUT_OF_RANGE]
+        kinesis = site.nodes.kinesis()
+        with pytest.raises(kinesis.exceptions.InvalidArgumentException, match="another restore"):
+            iterator(kinesis, topic, shard)
+
+
 def test_a_place_in_an_earlier_restore_skips_no_record_of_a_later_one(tmp_path: Path) -> None:
     with cluster(tmp_path / "old", "--object-store", f"file://{tmp_path}/store") as site:
         topic = site.create("two-restores", 1)

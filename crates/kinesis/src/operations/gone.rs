@@ -17,8 +17,12 @@ use super::{Context, LONG_ANSWER_BYTES, shards};
 use crate::error::{Kind, Result, made_again};
 use crate::session::lock;
 
-/// A restore leaves far more ids out than this, and nothing else does.
-const LEAST_JUMP: u64 = 1 << 32;
+/// A restore leaves more ids out than this, however soon it follows another.
+const LEAST_JUMP: u64 = 1 << 18;
+/// No history makes so many partitions.
+const FAR: u64 = 1 << 32;
+/// Only a jump leads to such ids. They have more than Kinesis's twelve digits.
+const LEAST_JUMPED_ID: u64 = 1 << 40;
 /// The most that one answer names. The KCL keeps a shard's in its lease, and looks each up while it waits.
 const MAX_ANCESTORS: usize = 10_000;
 
@@ -71,7 +75,7 @@ async fn possible_successors(
     let kept = lock(&kept);
     Kind::ServiceUnavailable.unless(!kept.contains_key(&gone), "the shard has only just opened")?;
     let later = Vec::from_iter(description.partitions.into_iter().map(|it| it.partition));
-    Kind::InvalidArgument.unless(!is_of_another_history(gone, &later, &kept), OF_ANOTHER_HISTORY)?;
+    Kind::InvalidArgument.unless(!is_of_another_history(gone, &kept), OF_ANOTHER_HISTORY)?;
     let successors = among(later, gone, &kept);
     let was_here = gone >= description.stream.kinesis.first_partition && !successors.is_empty();
     Kind::ResourceNotFound.unless(was_here, &format!("stream `{name}` has no such shard"))?;
@@ -86,9 +90,9 @@ fn jumps_over(partition: &Partition, id: PartitionId) -> bool {
 }
 
 /// A shard that was only lost has an id near those that were kept. This one followed a jump that the stream has never made.
-fn is_of_another_history(gone: PartitionId, later: &[Partition], kept: &Kept) -> bool {
-    let is_far = |(nearest, _): (&PartitionId, _)| gone.0 - nearest.0 > LEAST_JUMP;
-    kept.range(..gone).next_back().is_some_and(is_far) && later.iter().any(|it| jumps_over(it, gone))
+fn is_of_another_history(gone: PartitionId, kept: &Kept) -> bool {
+    let is_far = |(nearest, _): (&PartitionId, _)| gone.0 - nearest.0 > FAR;
+    kept.range(..gone).next_back().is_some_and(is_far) && gone.0 >= LEAST_JUMPED_ID
 }
 
 fn among(mut later: Vec<Partition>, gone: PartitionId, kept: &Kept) -> Vec<Partition> {
@@ -165,8 +169,10 @@ mod tests {
 
     #[test]
     fn a_shard_that_a_restore_has_lost_leads_to_those_that_the_restore_made() {
-        let heir = 1 << 40;
-        assert_eq!(after(2, &[(1, &[]), (heir, &[1]), (heir + 1, &[heir])]), [(heir, vec![1])]);
+        // Ids jump by the time since their last jump, and the first is for a tenth of a second.
+        for heir in [409_600, 1 << 40] {
+            assert_eq!(after(2, &[(1, &[]), (heir, &[1]), (heir + 1, &[heir])]), [(heir, vec![1])]);
+        }
     }
 
     #[test]

@@ -47,7 +47,7 @@ pub enum FetchError {
     #[error("records after this offset may have expired before a restore or a forced seal")]
     MayHaveMissed,
     /// The offset is from beyond a jump that this cluster has never made. The history that gave it may have lacked records which this
-    /// one has. It comes with where the slot ended before the jump that the offset is in.
+    /// one has. It comes with where the slot ended before the jump that the offset is in, or else where it ends.
     #[error("the offset is from another restore or backup, which may have lacked records below offset {0}")]
     OtherHistory(u64),
     /// Anything else.
@@ -299,7 +299,7 @@ impl SlotReader {
         {
             (cursor.source, cursor.provenance) = match place {
                 Ok(Place { found, next_start, .. })
-                    if found.offset < cursor.offsets.end
+                    if found.timestamp.is_some() && found.offset < cursor.offsets.end
                         || next_start.is_some_and(|it| it <= cursor.offsets.end) =>
                 {
                     (Source::Unknown, Provenance::ThisHistory)
@@ -464,6 +464,9 @@ impl SlotReader {
     }
 }
 
+/// No history gets this far before 2090. A consumer that asks for more wants to be reset.
+const BEYOND_ANY_JUMP: u64 = 1 << 53;
+
 /// Where to read from, for a cursor whose place has been searched for. It is unknown if that depends on the slot's voids.
 fn source_of(
     (cursor, reads_uncommitted): (&Cursor, bool),
@@ -478,9 +481,13 @@ fn source_of(
     let offset = cursor.offsets.end;
     let may_be_foreign = cursor.provenance == Provenance::Unknown
         && offset.saturating_sub(first) > Jump::LEAST
-        && found.offset.saturating_sub(offset) >= Jump::SHORTEST;
+        && offset < BEYOND_ANY_JUMP
+        && found.offset.abs_diff(offset) >= Jump::SHORTEST;
     let is_inexact = |jump: &Jump| jump.from == first && (first + 1..jump.to).contains(&offset);
     match voids {
+        _ if found.offset < offset && may_be_foreign => {
+            Source::Failed(FetchError::OtherHistory(found.offset))
+        }
         _ if found.offset < offset => Source::Failed(FetchError::OutOfRange),
         None if may_be_foreign => Source::Unknown,
         Some(voids) if may_be_foreign && let Some(jump) = voids.jump_far_around(offset, first) => {
