@@ -741,6 +741,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A reader of one key filled a follower's memory](bugs/a-narrow-reader-filled-a-followers-memory.md)
   - [A narrow reader's checkpoint outran its anchor](bugs/a-narrow-readers-checkpoint-outran-its-anchor.md)
   - [A native record's `key_seq` header was not checked](bugs/a-native-key-seq-header-was-not-checked.md)
+  - [A copy was refused for its own header](bugs/a-copy-was-refused-for-its-own-header.md)
   - [A new credential doubled an idempotent retry](bugs/a-new-credential-doubled-a-retry.md)
   - [A producer that had no room held up the others of its pool](bugs/a-newcomer-held-up-its-pool.md)
   - [A ninth jump counted as lag](bugs/a-ninth-jump-counted-as-lag.md)

@@ -2,7 +2,7 @@
 
 use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
-use tidelog_protocol::HeaderBuf;
+use tidelog_protocol::{HeaderBuf, KEY_SEQ_HEADER};
 
 use super::json::bytes;
 
@@ -47,4 +47,12 @@ impl<'de> Visitor<'de> for Headers {
         }
         Ok(self)
     }
+}
+
+pub(super) fn without_key_seq(headers: &HeaderBuf) -> HeaderBuf {
+    let mut others = HeaderBuf::default();
+    for header in headers.as_headers().iter().filter(|it| it.name != KEY_SEQ_HEADER) {
+        others.push(header.name, header.value);
+    }
+    others
 }

@@ -9,7 +9,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use tidelog_protocol::{Checkpoint, Outcome, TransactionId, TransactionPart};
 
-use super::headers::Headers;
+use super::headers::{Headers, without_key_seq};
 use super::text::{NOT_TEXT, is_text};
 use super::{Line, Record, Sink};
 
@@ -124,12 +124,17 @@ pub fn parse(line: &[u8]) -> Line {
     if fields.null_value && !value.is_empty() {
         return Err("a line with `null_value` must have an empty `value`".into());
     }
+    let mut headers = fields.headers.0?;
+    // A topic would refuse the header of a number that is left out.
+    if fields.key_seq_may_repeat && headers.as_headers().key_seq().is_ok_and(|it| it == fields.key_seq) {
+        headers = without_key_seq(&headers);
+    }
     Ok(Record {
         key,
         value,
         null_value: fields.null_value,
         transaction: fields.transaction.map(|id| TransactionPart::new(TransactionId(id), outcome)),
-        headers: fields.headers.0?,
+        headers,
         key_seq: fields.key_seq.filter(|_| !fields.key_seq_may_repeat),
         may_be_first: fields.may_be_first,
         may_jump: fields.key_seq_jumps,

@@ -54,6 +54,23 @@ fn a_key_that_expired_and_began_again_is_copied_whole() {
 }
 
 #[test]
+fn a_number_that_may_repeat_is_left_out_with_its_header() {
+    let cluster = TestCluster::running(1);
+    let flags = "--replicas 1 --slots 1 --key-seq-header --key-expiry 90d";
+    for topic in ["t", "copy"] {
+        cluster.tidelog(&format!("stream create {topic} {flags}")).succeeds();
+    }
+    let headers = r#"[{"name": "key_seq", "value": "1"}, {"name": "trace", "value": "x"}]"#;
+    let line = format!(r#"{{"key": "van-7", "value": "monday", "key_seq": 1, "headers": {headers}}}"#);
+    cluster.tidelog("produce t").input(line).succeeds();
+    let read = |topic| cluster.tidelog(&format!("consume {topic} --json --until-end")).succeeds();
+    assert!(read("t").contains(r#""name":"key_seq""#));
+    cluster.tidelog("produce copy").input(read("t")).succeeds();
+    let copied = read("copy");
+    assert!(copied.contains("monday") && copied.contains("trace") && !copied.contains("key_seq"), "{copied}");
+}
+
+#[test]
 fn a_running_copy_hears_that_its_source_has_been_given_a_key_expiry() {
     let cluster = TestCluster::with_stream(1, 1);
     let reader = cluster.tidelog("consume s --json").spawn();
