@@ -11,3 +11,8 @@
 **Test.** `test_a_copy_keeps_a_tombstone_apart_from_an_empty_value`.
 
 **Cost.** Release 0.3's `produce` refuses such a line. A null key is still copied as an empty one.
+
+## Python
+
+An independent test of clients found that Python could still not tell the two apart. A ninth field would break programs that unpack a `Record`, and `None` those that use its value.
+So a null is an empty `bytes` of a subclass, which `null_value` and `send` recognise. It costs one check for each empty value. The test is `test_a_null_value_is_told_from_an_empty_one_and_copied_as_it_is`.

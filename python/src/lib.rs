@@ -9,6 +9,7 @@ mod call;
 mod client;
 mod doorbell;
 mod errors;
+mod null_value;
 mod place;
 mod producer;
 mod reader;

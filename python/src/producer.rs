@@ -6,12 +6,14 @@ use std::task::{Context, Poll, Waker};
 
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
+use pyo3::types::PyBytes;
 use tidelog_client::protocol::{HeaderBuf, KeyHash};
 use tidelog_client::{Error, Outcome, Write};
 use tokio::sync::{Mutex, OnceCell};
 
 use crate::call::{Call, Unforked, runtime};
 use crate::errors::{self, raise};
+use crate::null_value::is_null;
 
 /// Any number of threads and tasks may share it.
 #[pyclass(frozen)]
@@ -82,17 +84,25 @@ fn completion(
 
 #[pymethods]
 impl Producer {
-    fn send(&self, key: PyBackedBytes, value: PyBackedBytes, extras: Extras) -> PyResult<Call> {
+    fn send(&self, key: PyBackedBytes, value: Bound<'_, PyBytes>, extras: Extras) -> PyResult<Call> {
+        let (null_value, value) = (is_null(&value)?, PyBackedBytes::from(value));
         let (this, (write, headers)) = (self.clone(), completion(extras)?);
         Ok(Call::new(async move {
-            this.take(Write { key: &key, value: &value, ..write }.headers(headers.as_headers())).await
+            this.take(Write { key: &key, value: &value, null_value, ..write }.headers(headers.as_headers()))
+                .await
         }))
     }
 
     /// One poll of `send`, without the cost of a [`Call`]. `None` means that the record would have to wait, and is not taken.
-    fn send_at_once(&self, key: &[u8], value: &[u8], extras: Extras) -> PyResult<Option<Delivery>> {
+    fn send_at_once(
+        &self,
+        key: &[u8],
+        value: &Bound<'_, PyBytes>,
+        extras: Extras,
+    ) -> PyResult<Option<Delivery>> {
+        let (null_value, value) = (is_null(value)?, value.as_bytes());
         let (_inside, (write, headers)) = (runtime()?.enter(), completion(extras)?);
-        let taking = pin!(self.take(Write { key, value, ..write }.headers(headers.as_headers())));
+        let taking = pin!(self.take(Write { key, value, null_value, ..write }.headers(headers.as_headers())));
         match taking.poll(&mut Context::from_waker(Waker::noop())) {
             Poll::Ready(delivery) => delivery.map(Some),
             Poll::Pending => Ok(None),

@@ -19,6 +19,7 @@ use tokio::sync::{Mutex, OwnedMappedMutexGuard, OwnedMutexGuard};
 
 use crate::call::{Call, Unforked, runtime, suspend_interrupted};
 use crate::errors::{self, raise};
+use crate::null_value;
 use crate::slip::Slip;
 
 /// Something that one thread or task uses at a time, until it is closed.
@@ -265,7 +266,7 @@ impl<'py> IntoPyObject<'py> for Rows {
             let headers = PyTuple::new(py, Vec::from_iter(headers))?;
             rows.append((
                 record.key,
-                record.value,
+                null_value::to_python(py, record.value, record.null_value)?,
                 &partition,
                 offset,
                 saved_at.0,

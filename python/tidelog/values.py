@@ -12,6 +12,10 @@ class Saved(NamedTuple):
     """None if it took a retry to learn that the record was saved."""
 
 
+class NullValue(bytes):
+    """Kafka's null value. It equals `b""`, but is sent on as a null."""
+
+
 class Record(NamedTuple):
     """A saved record. A key's offsets only ever rise, so `(key, offset)` names it for good."""
 
@@ -25,6 +29,11 @@ class Record(NamedTuple):
     hash: int
     headers: tuple[tuple[str, bytes | None], ...]
     """Names and values, in the order sent. A name may repeat."""
+
+    @property
+    def null_value(self) -> bool:
+        """Whether its empty value is Kafka's null, which in a compacted topic deletes the key."""
+        return isinstance(self.value, NullValue)
 
 
 class HashRange(NamedTuple):
