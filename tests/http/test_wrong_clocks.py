@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 from nodes import Nodes
+from shards import ids, iterator, open_shards
 
 from cluster import PROGRAM, ROOT, wait_until
 
@@ -234,6 +235,15 @@ def test_a_start_passes_no_record_from_after_the_clocks_were_put_right(
         nodes.produce("trips", [("van", value)])
     read = nodes.json("consume", "trips", "--from", since, "--until-end")
     assert [it["value"] for it in read if "right" in it.get("value", "")] == values
+
+
+def test_a_slow_clock_tells_no_kinesis_consumer_that_it_has_caught_up(vans: Vans) -> None:
+    vans.write("unread")
+    vans.set_clock(0, -3600)
+    kinesis = vans.nodes.kinesis(0)
+    (shard,) = ids(open_shards(kinesis, "vans"))
+    page = kinesis.get_records(ShardIterator=iterator(kinesis, "vans", shard), Limit=1)
+    assert len(page["Records"]) == 1 and page["MillisBehindLatest"] > 0
 
 
 @pytest.mark.skipif(not shutil.which("kcat"), reason="it needs kcat")
