@@ -268,9 +268,7 @@ def test_large_posts_to_streams_that_are_down_hold_up_no_small_one(tmp_path: Pat
             time.sleep(0.2)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="nobody can say what an expired partition has taken")
-def test_known_issue_an_idle_producer_saves_what_it_sends_to_a_paused_node(tmp_path: Path) -> None:
-    """It passes if the producer happens to have heard of the split."""
+def test_an_idle_producer_saves_what_it_sends_to_a_paused_node(tmp_path: Path) -> None:
     with Nodes(tmp_path) as nodes:
         nodes.tidelog("stream", "create", "s", "--partitions", 1, "--retention", "5s")
         command = [PROGRAM, "produce", "s", "--json"]

@@ -84,6 +84,48 @@ fn each_stale_producer_needs_one_redirect_of_its_own() {
 }
 
 #[test]
+fn a_rested_producer_puts_nothing_in_doubt_at_a_partition_that_has_expired() {
+    let (mut world, producer) = start(1);
+    world.submit(producer, Write::new("van", "1"));
+    world.run_ms(10);
+    world.model.reshard(&[PartitionId(1)], vec![HashRange::ALL]);
+    world.model.expire(PartitionId(1));
+    world.run_ms(11_000);
+    let entry = world.batches().last().unwrap().0.clone();
+    world.paused.insert(entry);
+    let next = world.submit(producer, Write::new("van", "2"));
+    world.run_ms(3000);
+    assert!(is_saved(&world, next), "{:?}", world.outcomes);
+    assert_eq!(world.model.log.len(), 2);
+}
+
+#[test]
+fn a_rested_producer_leaves_a_node_that_is_cut_off() {
+    let (mut world, producer) = start(1);
+    world.submit(producer, Write::new("van", "1"));
+    world.run_ms(11_000);
+    let entry = world.batches().last().unwrap().0.clone();
+    world.cut_off.insert(entry);
+    let next = world.submit(producer, Write::new("van", "2"));
+    world.run_ms(3000);
+    assert!(is_saved(&world, next), "{:?}", world.outcomes);
+}
+
+#[test]
+fn only_a_rested_producer_asks_before_it_sends() {
+    for (rest_ms, batches) in [(9_000, 3), (11_000, 6)] {
+        let (mut world, producer) = start(1);
+        for _ in 0..3 {
+            world.run_ms(rest_ms);
+            let record = world.submit(producer, Write::new("van", "x"));
+            world.run_ms(20);
+            assert!(is_saved(&world, record));
+        }
+        assert_eq!(world.batches().count(), batches);
+    }
+}
+
+#[test]
 fn only_a_key_in_doubt_waits_for_an_unreachable_parent() {
     let (mut world, producer) = start(2);
     let at = |hash| Write::new("", "x").hash(KeyHash(hash));

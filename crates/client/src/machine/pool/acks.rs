@@ -79,13 +79,22 @@ impl<T> Pool<T> {
         } else {
             queue.keep_time(now);
         }
+        // No routes are pushed for a probe.
+        if matches!(status, AckStatus::Committed { first_seq, next_seq, .. } if first_seq < next_seq)
+            || status.is_redirect()
+        {
+            self.producers[owner].heard_at = now;
+        }
         if let AckStatus::Unleased { time, .. } = status {
             self.leases.on_told(now, time);
             queue.resume_if_fresh();
         }
         match status {
             // Below version 5, that is the answer when the time is asked for.
-            AckStatus::Committed { .. } if !queue.has_unconfirmed() => queue.resume_if_fresh(),
+            AckStatus::Committed { .. } if !queue.has_unconfirmed() => {
+                queue.resume_if_fresh();
+                self.hurry(now);
+            }
             AckStatus::Committed { first_seq, next_seq, first_offset, skipped } => {
                 self.producers[owner].is_bound = true;
                 let (waited, bytes) = (queue.waited(now), queue.flowing_bytes());

@@ -69,6 +69,11 @@ impl Leases {
         self.leaders.get_mut(&partition).into_iter().for_each(|it| it.known_until = now + RECENT);
     }
 
+    /// Whether the partition's leader has answered any of the pool's producers just now.
+    pub fn is_known(&mut self, now: Instant, partition: PartitionId) -> bool {
+        now < self.leader(partition).known_until
+    }
+
     /// Whether records of these `sizes` may be sent without first asking for their leader's time.
     pub fn may_risk(
         &mut self,
@@ -76,7 +81,7 @@ impl Leases {
         partition: PartitionId,
         mut sizes: impl Iterator<Item = usize>,
     ) -> bool {
-        if now < self.leader(partition).known_until {
+        if self.is_known(now, partition) {
             return true;
         }
         if self.allowance.1 <= now {

@@ -288,7 +288,7 @@ impl<T> Pool<T> {
         self.endpoints.trouble()
     }
 
-    fn on_resolved(&mut self, waiting: Vec<ProducerHandle>, answer: Answer) {
+    fn on_resolved(&mut self, now: Instant, waiting: Vec<ProducerHandle>, answer: Answer) {
         self.place_incoming();
         let target = answer.and_then(|response| match response {
             Response::Resolve(stream, routes) => {
@@ -303,7 +303,7 @@ impl<T> Pool<T> {
                 Ok(target) if Some(target.stream) <= self.producers[producer].stream.deleted => {
                     self.producers.look_up_afresh(producer, &mut self.endpoints)
                 }
-                Ok(target) => self.producers[producer].resolve(target),
+                Ok(target) => self.producers[producer].resolve(now, target),
                 Err(gone @ Refusal::UnknownStream(_))
                     if self.producers[producer].was_in_a_deleted_stream() =>
                 {
@@ -386,7 +386,7 @@ impl<T> Endpoint for Pool<T> {
         self.pushed.expire(now);
         while let Some((call, answer)) = self.endpoints.next_answer() {
             match self.producers.end_lookup(call) {
-                Some(waiting) => self.on_resolved(waiting, answer),
+                Some(waiting) => self.on_resolved(now, waiting, answer),
                 None => self.on_refreshed(call, answer),
             }
         }

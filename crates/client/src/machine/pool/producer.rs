@@ -28,6 +28,8 @@ pub(super) struct Producer<T> {
     pub closed: bool,
     /// Its stream has answered for a record. Until then, a node that is behind may have given it one that was long deleted.
     pub is_bound: bool,
+    /// When it last had an answer that came with any routes which it lacked.
+    pub heard_at: Instant,
     pub stream: Box<StreamName>,
 }
 
@@ -66,6 +68,7 @@ impl<T> Producer<T> {
             needs_reroute: false,
             closed: false,
             is_bound: false,
+            heard_at: Instant(0),
         }
     }
 
@@ -139,9 +142,9 @@ impl<T> Producer<T> {
         Some(slot)
     }
 
-    pub fn resolve(&mut self, target: Target) {
+    pub fn resolve(&mut self, now: Instant, target: Target) {
         self.waiting().held.iter_mut().for_each(|record| record.set_hash(target.hash, &mut []));
-        (self.lookup, self.is_bound) = (StreamLookup::Resolved(target), false);
+        (self.lookup, self.is_bound, self.heard_at) = (StreamLookup::Resolved(target), false, now);
     }
 
     /// Takes in the routes of a redirect. The caller must see that it is rerouted.

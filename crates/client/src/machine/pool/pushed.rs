@@ -1,7 +1,7 @@
 //! Routes that the entry node has sent unasked, with the acks of batches that showed an old epoch.
 //!
 //! A producer takes them in before its next record is placed, so a busy one is not redirected. They are kept only for a
-//! while: one that has been silent for longer learns from its own acks.
+//! while: one that has been silent for longer asks its partition first, and learns from the answer.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use tidelog_protocol::{Instant, PartitionId, marks};
 
 use super::routes::{Lesson, RouteMap, Target};
 
-const KEPT_FOR: Duration = Duration::from_secs(10);
+pub(super) const KEPT_FOR: Duration = Duration::from_secs(10);
 const MOST_KEPT: usize = 64;
 
 #[derive(Debug, Default)]

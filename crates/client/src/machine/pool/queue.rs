@@ -60,7 +60,9 @@ pub(super) struct Queue<T> {
     /// The leader has asked for what is in flight, since the last trouble.
     is_asked_for: bool,
     has_asked_the_time: bool,
-    /// When it did, until a leader answers.
+    /// Its partition may have ended long ago, so it numbers nothing until a leader has answered.
+    doubts_its_route: bool,
+    /// When it asked either, until a leader answers.
     asking_since: Instant,
     /// The entry node owes an ack for the numbers from here on.
     owed_from: u64,
@@ -138,6 +140,7 @@ impl<T> Queue<T> {
             asking_below: 0,
             is_asked_for: false,
             has_asked_the_time: false,
+            doubts_its_route: false,
             asking_since: Instant::NEVER,
             owed_from: 0,
             last_deadline: Instant(0),
@@ -240,7 +243,8 @@ impl<T> Queue<T> {
 
     /// The entry node owes nothing more for what has been sent.
     pub fn keep_time(&mut self, now: Instant) {
-        if self.next_seq >= std::mem::replace(&mut self.owed_from, self.next_seq + self.numbered as u64) {
+        let owed_from = std::mem::replace(&mut self.owed_from, self.next_seq + self.numbered as u64);
+        if self.next_seq >= owed_from && !self.doubts_its_route {
             // The node was at work on it until now, and has failed only from here on.
             self.progress_at =
                 self.progress_at.max(Instant(0) + (now - Instant(0)).saturating_sub(ACK_TIMEOUT));
@@ -330,6 +334,17 @@ impl<T> Queue<T> {
         Numbering { first_seq, unsettled, fresh, follows_holes, deadline }
     }
 
+    /// Its producer has had no news for a while. A partition that has expired since could not say that it has stored nothing.
+    pub fn doubt_its_route(&mut self, now: Instant) {
+        if self.numbered == 0 && !self.has_asked_the_time && !self.doubts_its_route {
+            (self.doubts_its_route, self.progress_at, self.asking_since) = (true, now, now);
+        }
+    }
+
+    pub fn doubts_its_route(&self) -> bool {
+        self.doubts_its_route
+    }
+
     /// Whether it has sent nothing yet, and needs a lease, and has not asked for the time.
     pub fn may_ask_the_time(&self) -> bool {
         self.numbered == 0
@@ -339,14 +354,19 @@ impl<T> Queue<T> {
 
     /// An empty batch, which asks for the leader's time. It pauses until that is answered, or is late.
     pub fn ask_the_time(&mut self, now: Instant) -> Numbering {
-        (self.state, self.due, self.progress_at) = (State::Paused, now + BACKOFF, now);
-        (self.has_asked_the_time, self.asking_since) = (true, now);
+        (self.state, self.due, self.has_asked_the_time) = (State::Paused, now + BACKOFF, true);
+        if self.doubts_its_route {
+            // It may ask several times, and a late bounce of a question must not be taken for the records'.
+            (self.resent_below, self.due) = (self.next_seq + 1, now + ACK_TIMEOUT);
+        } else {
+            (self.progress_at, self.asking_since) = (now, now);
+        }
         Numbering { first_seq: self.next_seq, unsettled: 0, fresh: true, follows_holes: false, deadline: now }
     }
 
     /// A leader has answered. With nothing in doubt, a pause has no more reason.
     pub fn resume_if_fresh(&mut self) {
-        self.asking_since = Instant::NEVER;
+        (self.asking_since, self.doubts_its_route) = (Instant::NEVER, false);
         if self.state == State::Paused && self.numbered == 0 {
             (self.state, self.due) = (State::Flowing, Instant::NEVER);
         }
@@ -532,7 +552,7 @@ impl<T> Queue<T> {
     /// Whether a bounce of `first_seq` proves that nothing here is stored: that record's only attempt
     /// went nowhere, and the partition takes no later number without it.
     pub fn is_cleared_by_bounce(&self, first_seq: u64) -> bool {
-        first_seq == self.next_seq && first_seq >= self.resent_below
+        first_seq == self.next_seq && (first_seq >= self.resent_below || self.numbered == 0)
     }
 
     /// Sends nothing for a while, and then only a probe.

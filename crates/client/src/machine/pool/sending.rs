@@ -7,6 +7,7 @@ use tidelog_protocol::timing::{POLL, RETRY};
 use tidelog_protocol::wire::{Batch, ClientFrame, Lease};
 
 use super::Pool;
+use super::pushed::KEPT_FOR;
 use super::queue::{Numbering, Slot};
 use crate::scratch;
 
@@ -104,8 +105,12 @@ impl<T> Pool<T> {
         let (producer, stream, partition, epoch) = (queue.id, target.stream, queue.partition, target.epoch);
         let wants_refused_keys = target.hash.slots().is_some();
         records.clear();
-        let asks = queue.may_ask_the_time()
-            && !self.leases.may_risk(now, partition, queue.records().map(|it| it.weight));
+        if now - self.producers[queue.owner].heard_at >= KEPT_FOR && !self.leases.is_known(now, partition) {
+            queue.doubt_its_route(now);
+        }
+        let asks = queue.doubts_its_route()
+            || queue.may_ask_the_time()
+                && !self.leases.may_risk(now, partition, queue.records().map(|it| it.weight));
         let Numbering { first_seq, unsettled, fresh, follows_holes, deadline } = if asks {
             queue.ask_the_time(now)
         } else {
