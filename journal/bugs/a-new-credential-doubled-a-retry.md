@@ -15,13 +15,27 @@
 | Take the row over once a retry has matched it | Followers would have to know of that, and a producer with no retry gains nothing |
 | **Refuse the copy** | Chosen. A forger would have to foresee the records and their timestamps |
 
-**Left.** A client that stamps each try anew, as Sarama does, is not recognised. Nor is a producer whose very first batch has yet to commit.
+**Left.** A producer whose very first batch has yet to commit is not recognised.
 
 **Cost.** The retry fails, though it is stored.
 
 **Test.** `test_a_retry_under_a_new_credential_is_not_stored_again`.
 
+## Sarama
+
+It stamps each try anew. So its batch also counts as a retry if it has the number and the first record of one in the other row.
+Test: `test_saramas_restamped_retry_under_a_new_credential_is_not_stored_again`.
+
+In a new epoch it can begin with a later record of that batch, of which the row has no mark. Under one credential, any such batch is refused on suspicion.
+Between credentials that would let a forged row fail 16 batches of another's producer, so that case is open.
+
 ## Kinesis
 
-The same test doubled an SDK's retry whose credential was refreshed between two attempts, since a receipt is a digest of the caller too. That is open, and no fix has been tried.
-To leave the caller out would mend it. But nodes of release 0.3 would then give other receipts, so it must wait for version 5, and a retry that spans the switch needs both.
+The same test doubled an SDK's retry whose credential was refreshed between two attempts, since a receipt was a digest of the caller too.
+
+**Fix.** From version 5 [the caller is left out](../../crates/kinesis/src/receipts.rs). Below that, nodes of release 0.3 would give other receipts, so the bug stays there.
+A retry in a secured cluster first asks its shards for the receipts of the other form, until half an hour after its node's first call at version 5.
+
+**Cost.** One more round trip for such a retry, and a shard that is down holds up its other records. A retry that spans the switch is stored again if its first attempt is still on its way from another node, or its receipt has had to make way.
+
+**Tests.** `test_a_retry_with_a_new_credential_is_stored_once` and `test_a_retry_across_the_switch_of_versions_is_stored_once`.

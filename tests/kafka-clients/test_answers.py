@@ -5,6 +5,7 @@ import json
 import os
 import signal
 
+import pytest
 from by_hand import Connection, batch
 from confluent_kafka import Consumer, Producer, TopicPartition
 from programs import Site, wait_for
@@ -78,6 +79,21 @@ def test_a_retry_under_a_new_credential_is_not_stored_again(secured_site: Site) 
     for first, epoch in (1, 0), (0, 1):
         assert new.produce(topic, batch("km 1", producer, first, epoch, 1001))[0] == UNKNOWN_SERVER_ERROR
     assert new.produce(topic, batch("km 1", producer, 0, 2, 1002)) == (0, 2)
+
+
+@pytest.mark.parametrize("epoch", [0, 1])
+def test_saramas_restamped_retry_under_a_new_credential_is_not_stored_again(
+    secured_site: Site, epoch: int
+) -> None:
+    nodes, topic = secured_site.nodes, secured_site.create(f"rotated-sarama-{epoch}", 1)
+    old, new = (
+        Connection(nodes, 0, nodes.issue(f"{it}-{topic}", "--produce", topic)).name_library("sarama")
+        for it in ["outgoing", "incoming"]
+    )
+    producer = old.producer_id()
+    assert old.produce(topic, batch("km 0", producer, 0, timestamp=1000)) == (0, 0)
+    assert new.produce(topic, batch("km 0", producer, 0, epoch, 1001))[0] == UNKNOWN_SERVER_ERROR
+    assert new.produce(topic, batch("km 1", producer, 0, epoch + 1, 1002)) == (0, 1)
 
 
 def test_a_revocation_denies_no_batch_that_is_stored(secured_site: Site) -> None:

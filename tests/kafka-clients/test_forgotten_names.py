@@ -5,15 +5,13 @@ Those take a while, so the tests share them: each story yields its topic to be d
 name is forgotten.
 """
 
-import contextlib
-import subprocess
 from collections.abc import Callable, Iterator
 
 import pytest
 from by_hand import Connection, array, batch, blob, pack, take_text, text
 from confluent_kafka import Consumer, KafkaException, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
-from nodes import Nodes
+from nodes import Nodes, at_version_4
 from programs import Site, wait_for
 from test_fetches import OFFSET_OUT_OF_RANGE, fetch_until, write
 from test_made_again import FENCED_LEADER_EPOCH, make
@@ -27,21 +25,7 @@ Story = Iterator[str]
 
 @pytest.fixture(scope="module")
 def nodes(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Nodes]:
-    """A migration leaves them at version 4."""
-    nodes, pose = Nodes(tmp_path_factory.mktemp("migrated")), "--pose-as-version=3"
-    nodes.node_flags = [pose]
-    with nodes, contextlib.ExitStack() as stack:
-        nodes.tidelog("cluster", "down", "--dir", nodes.folder / "data")
-        for node in nodes.nodes:
-            process = stack.enter_context(subprocess.Popen([it for it in node["argv"] if it != pose]))
-            stack.callback(process.kill)
-
-        def is_ready() -> bool:
-            with contextlib.suppress(subprocess.CalledProcessError):
-                return nodes.json("status")[0]["version"] == 4 and all(map(nodes.is_listening, range(3)))
-            return False
-
-        wait_for(is_ready, lambda: "it does not migrate")
+    with at_version_4(Nodes(tmp_path_factory.mktemp("migrated"))) as nodes:
         yield nodes
 
 

@@ -30,8 +30,13 @@ pub(crate) struct CallId(KeyHash, KeyHash);
 
 impl CallId {
     pub fn of(caller: Option<CredentialId>, invocation: &str, body: &[u8]) -> Self {
+        Self(KeyHash(0), HashFunction::default().hash(body)).made_by(caller, invocation)
+    }
+
+    /// The call of this `caller` that has the same body.
+    pub fn made_by(self, caller: Option<CredentialId>, invocation: &str) -> Self {
         let name = format!("{}/{invocation}", caller.map(|id| id.to_string()).unwrap_or_default());
-        Self(HashFunction::default().hash(name.as_bytes()), HashFunction::default().hash(body))
+        Self(HashFunction::default().hash(name.as_bytes()), self.1)
     }
 
     pub fn random() -> Self {

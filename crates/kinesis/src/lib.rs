@@ -34,6 +34,7 @@ mod operations;
 mod pages;
 mod quota;
 mod reading;
+mod receipts;
 mod room;
 mod session;
 mod signature;
@@ -42,7 +43,7 @@ mod unconfirmed;
 mod view;
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use axum::extract::{Request, State};
 use axum::http::{Extensions, HeaderMap, header};
@@ -71,6 +72,7 @@ struct Service {
     /// With it, requests must be signed.
     key: Option<ClusterKey>,
     arrivals: Arrivals,
+    switch: receipts::Switch,
 }
 
 /// Serves `POST /` through `client`. Given a node's identity, it checks each request's signature, and its
@@ -84,6 +86,7 @@ pub fn routes(client: &Client, identity: Option<&NodeIdentity>, memory_bytes: us
         deputy: Deputy::with(client, identity.cloned(), move |client| Session::new(client, &rooms)),
         key: identity.map(|identity| identity.cluster_key().clone()),
         arrivals: Arrivals::within(memory_bytes),
+        switch: receipts::Switch::default(),
     };
     Router::new().route("/", post(serve)).with_state(Arc::new(service))
 }
@@ -131,11 +134,14 @@ impl Service {
         let (_space, (caller, session), body) = self.arrivals.run(admit).await.map_err(doubted)?;
         let unjoined =
             || Kind::ServiceUnavailable.because("this node is starting, or has not joined a cluster");
-        head.extensions.get::<Version>().ok_or_else(unjoined)?;
+        let version = *head.extensions.get::<Version>().ok_or_else(unjoined)?;
         let write = is_put.then(|| begin_write(&head.extensions)).transpose().map_err(doubted)?;
         let operation = Operation::decode(target, encoding, &body)?;
         let subject: Subject = encoding.decode(&body)?;
-        let call = calls::invocation(&head.headers).map(|id| CallId::of(caller, id, &body));
+        let invocation = calls::invocation(&head.headers);
+        let call = invocation.map(|id| CallId::of(caller, id, &body));
+        let ids = call.zip(invocation).map(|(call, id)| [call, call.made_by(None, id)]);
+        let receipts = ids.map(|ids| self.switch.forms(Instant::now(), version, ids));
         let is_from_kpl = text(&head.headers, header::USER_AGENT.as_str()).is_some_and(kpl::is_named_in);
         drop(body);
         let times = signature
@@ -145,7 +151,7 @@ impl Service {
         let region = signature.map_or(DEFAULT_REGION, |signature| signature.region);
         let quota = session.backlog.quota(caller.filter(|_| is_put), &head.extensions).await;
         let context = Context::new(session, subject, region, (call, attempt), is_from_kpl);
-        operation.run(context.dated(times).writing(write, quota), encoding).await
+        operation.run(context.dated(times).writing(write, quota, receipts), encoding).await
     }
 }
 

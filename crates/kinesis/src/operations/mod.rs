@@ -30,6 +30,7 @@ use crate::error::{Error, Kind, Result};
 use crate::late::Times;
 use crate::names;
 use crate::quota::WriteQuota;
+use crate::receipts::Forms;
 use crate::room::{self, Space};
 use crate::session::{Session, lock};
 
@@ -152,6 +153,8 @@ pub(crate) struct Context {
     /// Keeps a stopping node running until the answer has been sent.
     write: Option<Arc<dyn Send + Sync>>,
     quota: Option<WriteQuota>,
+    /// If the call has an id.
+    receipts: Option<Forms>,
 }
 
 impl Context {
@@ -173,6 +176,7 @@ impl Context {
             space: Mutex::default(),
             write: None,
             quota: None,
+            receipts: None,
         }
     }
 
@@ -180,8 +184,13 @@ impl Context {
         Self { times, ..self }
     }
 
-    pub fn writing(self, write: Option<Box<dyn Send + Sync>>, quota: Option<WriteQuota>) -> Self {
-        Self { write: write.map(Into::into), quota, ..self }
+    pub fn writing(
+        self,
+        write: Option<Box<dyn Send + Sync>>,
+        quota: Option<WriteQuota>,
+        receipts: Option<Forms>,
+    ) -> Self {
+        Self { write: write.map(Into::into), quota, receipts, ..self }
     }
 
     /// An operation calls this before it fetches what may make a long answer.

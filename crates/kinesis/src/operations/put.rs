@@ -19,7 +19,7 @@ use crate::kpl::UserRecord;
 use crate::layout::Layout;
 use crate::names::{HashKey, SequenceNumber, ShardId};
 use crate::session::{Lane, Session, Writer};
-use crate::{PATIENCE, kpl};
+use crate::{PATIENCE, kpl, receipts};
 
 const MAX_RECORDS: usize = 500;
 const MAX_TOTAL_BYTES: usize = 5 << 20;
@@ -190,7 +190,7 @@ async fn put_admitted(entries: &[PutRecord], context: &Context) -> Result<Vec<Re
     let has_explicit_hash = records.iter().any(|record| record.explicit_hash.is_some());
     let mut results: Vec<Result<Placed>> = Vec::with_capacity(entries.len());
     // A call without an id still has its records found by their receipts.
-    let receipts = context.call.unwrap_or_else(CallId::random);
+    let receipts = context.receipts.map_or_else(CallId::random, |it| it.own);
     let stream = context.stream()?;
     let mut doubts = context.is_from_kpl.then(|| context.session.unconfirmed.recognise(stream, &records));
     for (first, records) in (0..).step_by(PART_RECORDS).zip(records.chunks(PART_RECORDS)) {
@@ -372,7 +372,7 @@ async fn send(
         check_hashes_with_md5(&stream)?;
     }
     // Taken together, they all go to the same stream, even if it turns out to have been deleted.
-    let writes = sending.writes(&stream);
+    let mut writes = sending.writes(&stream);
     let bytes = records.iter().map(|it| RECORD_BYTES + it.key.len() + it.data.len()).sum();
     let (writing, mut kept_back) = (&context.session.writing, vec![false; writes.len()]);
     let mut kind = (stream.id, if bytes <= SMALL_BYTES { Lane::Small } else { Lane::Large });
@@ -391,7 +391,12 @@ async fn send(
     }
     // From here they count as records on their way, so those of a shard that is down keep no other aggregate waiting.
     drop(unpacked);
-    let outcomes = call.attempt(writes, &kept_back, (&writer.producer, writing.take(kind, bytes))).await;
+    let share = writing.take(kind, bytes);
+    if let Some(other) = context.receipts.and_then(|it| it.other).filter(|_| sending.is_retry) {
+        let receipt = |at| other.receipt(sending.part.first + at);
+        receipts::adopt_known((&mut writes, &mut kept_back), receipt, &writer.producer).await;
+    }
+    let outcomes = call.attempt(writes, &kept_back, (&writer.producer, share)).await;
     Ok((stream, outcomes))
 }
 

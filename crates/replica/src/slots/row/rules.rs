@@ -108,12 +108,26 @@ impl Claim<'_> {
     }
 
     /// Whether it may be a retry of a batch in `row`, which is its producer's under another credential. Anybody can name any
-    /// producer, so only the very same records and timestamps count.
+    /// producer, so only the very same records and timestamps count, unless the producer stamps each try anew.
     pub fn may_repeat(&self, row: &Row) -> bool {
         let kept = Self { contents: self.contents.kept(), ..*self };
         let is_same =
             |it: &Stored| matches!(it.proof, Proof::Contents(_)) && kept.likeness(it) == Likeness::Same;
-        !self.caution.is_transactional && row.batches().any(is_same)
+        !self.caution.is_transactional && (row.batches().any(is_same) || kept.may_restamp_any_of(row))
+    }
+
+    /// Such a retry keeps its first record's number, even in a new epoch.
+    fn may_restamp_any_of(&self, row: &Row) -> bool {
+        let Self { sequence: Sequence { epoch, first, .. }, caution, .. } = *self;
+        let begins_alike = |it: &Stored| {
+            it.first == first
+                && matches!(it.proof, Proof::Contents(theirs) if theirs.last_record == self.contents.last_record)
+        };
+        caution.habits.has(Habit::RestampsRetries)
+            && row.batches().filter(|it| begins_alike(it)).any(|it| {
+                epoch == row.epoch
+                    || epoch > row.epoch && caution.may_repeat_old_epoch && row.may_come_as_zero(it)
+            })
     }
 
     /// Whether nothing suggests that a transactional batch is from before its producer's latest `abort`.

@@ -1,0 +1,80 @@
+//! What the receipts of a call's records are made from.
+//!
+//! An SDK may be given a new credential between two attempts, so they must not depend on the caller. But those of release 0.3
+//! do, and all nodes must agree. So the caller is left out from [`Version::FIFTH`] on, and a retry that may span the switch
+//! first asks its shards for the receipts of the other form.
+
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
+
+use tidelog_client::{Outcome, Producer, Reason, Receipt, Write};
+use tidelog_protocol::Version;
+
+use crate::PATIENCE;
+use crate::calls::CallId;
+
+/// No shard keeps a receipt for longer.
+const SWITCHING_TIME: Duration = Duration::from_mins(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Forms {
+    pub own: CallId,
+    /// What another attempt may have gone by.
+    pub other: Option<CallId>,
+}
+
+/// When this node served its first call at the fifth version.
+#[derive(Default)]
+pub(crate) struct Switch(OnceLock<Instant>);
+
+impl Switch {
+    pub fn forms(&self, now: Instant, version: Version, [with_caller, without]: [CallId; 2]) -> Forms {
+        if version < Version::FIFTH {
+            // This node may only have yet to hear of the switch.
+            return Forms { own: with_caller, other: (without != with_caller).then_some(without) };
+        }
+        let is_recent = now < *self.0.get_or_init(|| now) + SWITCHING_TIME;
+        Forms { own: without, other: (is_recent && without != with_caller).then_some(with_caller) }
+    }
+}
+
+/// Gives each of `writes` that is not `kept_back` its `other` receipt, if its shard has that. It keeps back those whose
+/// shards do not say.
+pub(crate) async fn adopt_known(
+    (writes, kept_back): (&mut [Write<'_>], &mut [bool]),
+    other: impl Fn(usize) -> u64,
+    producer: &Producer,
+) {
+    let mut open = Vec::from_iter((0..writes.len()).filter(|at| !kept_back[*at]));
+    kept_back.fill(true);
+    let asking = async {
+        while !open.is_empty() {
+            let question =
+                |at: &usize| Write { value: &[], receipt: Some(Receipt::Find(other(*at))), ..writes[*at] };
+            let questions = Vec::from_iter(open.iter().map(question));
+            let answers = producer.send_all(&questions).await;
+            for (at, answer) in std::mem::take(&mut open).into_iter().zip(answers) {
+                match answer.await {
+                    Outcome::Saved { offset: Some(_), .. } => {
+                        (writes[at].receipt, kept_back[at]) = (Some(Receipt::Retry(other(at))), false);
+                    }
+                    // The question's own ack was lost.
+                    Outcome::Saved { offset: None, .. } | Outcome::Unknown(Reason::Expired) => open.push(at),
+                    Outcome::Refused(Reason::Deadline) | Outcome::Unknown(Reason::Deadline) => {}
+                    Outcome::Refused(_) | Outcome::Unknown(_) => kept_back[at] = false,
+                }
+            }
+        }
+    };
+    _ = tokio::time::timeout(PATIENCE, asking).await;
+}
+
+#[test]
+fn a_retry_near_the_switch_knows_both_forms() {
+    let (switch, now) = (Switch::default(), Instant::now());
+    let ids @ [with_caller, without] = [CallId::random(), CallId::random()];
+    let forms = |after, version| switch.forms(now + after * SWITCHING_TIME, version, ids);
+    assert_eq!(forms(0, Version::FOURTH), Forms { own: with_caller, other: Some(without) });
+    assert_eq!(forms(5, Version::FIFTH), Forms { own: without, other: Some(with_caller) });
+    assert_eq!(forms(6, Version::FIFTH), Forms { own: without, other: None });
+}
