@@ -850,3 +850,7 @@ No second reader has checked these yet.
 | The cause of `NoRoomForKey` | The 1,000 vans shrink only by the share that topics' tables have taken on a full node. That is stricter than at first beside the usual topic, where any refusal passed |
 | `comes_clean` | It limits the placeholders in each file and object |
 | `Stored::orphan` | **Narrowed, and not restored.** The old form contradicted the older `an_object_that_a_restore_has_left_outlasts_a_deletion_on_request…`. A request must now have covered that very partition, and the map must list the object as a last copy |
+
+## Lost acks before a jump
+
+`known_issue_a_jump_waits_for_the_answers_to_its_keys_lower_numbers` demanded a fix that was undone, and not an outcome. The two tests of `tests/http/test_lost_acks.py` replace it, on real processes. No second reader has checked that yet.

@@ -16,3 +16,13 @@
 **Cost.** The leader of such a topic reads each native record's headers. A program that sets only the header is now refused.
 
 **Test.** `test_a_native_record_is_refused_if_its_header_is_not_its_key_seq`.
+
+## Older producers
+
+Release 0.3's producer withdraws every record in flight of a key that is refused. So this check also fails its sound records of that key, which that release's nodes stored. These were weighed by reading:
+
+| option | why not |
+|---|---|
+| Pass over the one record, and say so in the ack | If that ack is lost, the producer calls a record without a number saved |
+| Store the records before it first | Those behind it still fail |
+| Do not check that release's producers | Their resends are doubled for Kafka's consumers again, in silence |

@@ -74,6 +74,9 @@ impl Appender {
         let may_jump = jumps && draft.marks_jumps;
         let known = self.keys_ahead.get(key, &state.keys).map(|it| it.before(may_jump));
         let status = Span::admit(known, key_seq);
+        if may_be_stored && status == Err(Skip::MayBeForgotten) && state.keys.has_had(key, key_seq) {
+            return Err(Skip::AlreadySaved);
+        }
         // However long ago it was first sent, it must not be stored twice, nor called refused.
         if may_be_stored && draft.may_forget_keys && status != Err(Skip::AlreadySaved) {
             return Err(Skip::MayBeForgotten);
@@ -96,4 +99,36 @@ impl Appender {
         self.keys_ahead.set((self.drafts, draft.likely_records), key, status?);
         Ok(draft.is_a_jump(known, key_seq))
     }
+}
+
+/// That release's producer withdraws every record in flight of a key that is named.
+#[test]
+#[should_panic(expected = "a sound record's key is refused")]
+fn known_issue_an_untrue_header_fails_no_other_record_of_release_0_3s_producer() {
+    use tidelog_protocol::{HeaderBuf, KEY_SEQ_HEADER, KeyHash};
+    let (sound, mut records) = (Record::new(KeyHash(1), b"van", b""), Vec::new());
+    let mut headers = HeaderBuf::default();
+    headers.push(KEY_SEQ_HEADER, Some(b"x"));
+    [sound, Record { headers: headers.as_headers(), ..sound }]
+        .iter()
+        .for_each(|it| it.encode_into(&mut records));
+    let (tag, lease) = (tidelog_protocol::wire::Tag(0, 0), tidelog_protocol::wire::Lease::Endless);
+    let batch = Batch {
+        tag,
+        producer: tidelog_protocol::ProducerId(1),
+        stream: tidelog_protocol::StreamId(1),
+        partition: tidelog_protocol::PartitionId(1),
+        epoch: 1,
+        first_seq: 0,
+        unsettled: 0,
+        fresh: true,
+        follows_holes: false,
+        wants_refused_keys: true,
+        wants_moves: false,
+        lease,
+        slot: None,
+        records: &records,
+    };
+    let names_it = matches!(check_headers(&batch, 0), Err(AckStatus::KeysRefused(keys, _)) if keys.contains(&sound.hash));
+    assert!(!names_it, "a sound record's key is refused");
 }

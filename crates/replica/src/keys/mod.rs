@@ -4,6 +4,7 @@
 //! [index] holds only their places. A key costs its own length and at most 20 bytes, or 30 if its numbers need over 32 bits.
 
 mod ahead;
+mod earlier;
 mod index;
 mod pages;
 mod row;
@@ -19,6 +20,7 @@ use tidelog_block::Block;
 use tidelog_protocol::{Records, SavedRecord, Timestamp};
 
 pub(crate) use self::ahead::KeysAhead;
+use self::earlier::EarlierSpans;
 use self::index::{Hash, Index};
 use self::pages::Pages;
 use self::row::rows;
@@ -35,6 +37,7 @@ pub(crate) struct KeyTable {
     changes: Option<Vec<u32>>,
     /// How many records it has taken in since it was loaded.
     saved_count: u64,
+    pub earlier: EarlierSpans,
 }
 
 impl KeyTable {
@@ -46,6 +49,12 @@ impl KeyTable {
 
     pub fn get(&self, key: &[u8]) -> Option<Span> {
         Some(self.find(self.index.hash(key), key)?.1.span)
+    }
+
+    /// Whether the number is known to be saved, though its key may have jumped since.
+    pub fn has_had(&self, key: &[u8], key_seq: u64) -> bool {
+        self.get(key).is_some_and(|it| (it.first..=it.last).contains(&key_seq))
+            || self.earlier.contains(key, key_seq)
     }
 
     /// Starts loading the rows of those records that have a `key_seq`.
@@ -110,13 +119,16 @@ impl KeyTable {
     fn rewrite(&mut self, hash: Hash, key: &[u8], (key_seq, jumps): (u64, bool)) {
         // The block's date is from its leader's clock, which may be wrong. So the row waits for the cluster's.
         let (saved_in_second, is_undated) = (self.clock, true);
+        let mut left_behind = None;
         self.update(hash, key, |old| {
             let known = old.map(|row| row.span.before(jumps));
+            left_behind = known.filter(|it| jumps && it.is_skipped_by(key_seq));
             debug_assert!(known.is_none_or(|known| known.last < key_seq), "a key_seq is stored once");
             let span = Span::admit(known, key_seq)
                 .unwrap_or(Span::from(known.map_or(key_seq, |it| it.first)..=key_seq));
             Row { key, span, saved_in_second, is_undated }.unless_outranked_by(old)
         });
+        left_behind.into_iter().for_each(|span| self.earlier.add(key, span));
     }
 
     pub fn saved_count(&self) -> u64 {
@@ -165,6 +177,8 @@ impl KeyTable {
             let row = Row { saved_in_second, is_undated: false, ..row };
             if !row.is_older_than(silent_since) {
                 self.pages.put(None, row);
+            } else if row.span.has_jumped {
+                self.earlier.remove(row.key);
             }
         });
         self.pages.shrink_to_fit();
@@ -174,6 +188,7 @@ impl KeyTable {
 
     /// Any of the numbers of the keys that are `affected` may be of a record that is lost.
     pub fn note_gap(&mut self, affected: impl Fn(&[u8]) -> bool) {
+        self.earlier = EarlierSpans::default();
         let (mut place, end, mut key) = (0, self.end(), Vec::new());
         while place < end {
             let (row, length) = self.rows_in(place..end).next().expect("rows fill their places");

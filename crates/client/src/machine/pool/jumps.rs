@@ -127,16 +127,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the key table will have forgotten")]
-    fn known_issue_a_jump_waits_for_the_answers_to_its_keys_lower_numbers() {
-        assert_eq!(
-            Van::new().sends(&[1, 7]),
-            [(1, true)],
-            "if its ack is lost, the key table will have forgotten it"
-        );
-    }
-
-    #[test]
     fn every_reading_that_was_given_up_bars_a_jump_until_it_is_stored_or_sent_again() {
         let mut van = Van::that_gave_up(&[2, 3, 7]);
         van.sends(&[9]);
