@@ -449,10 +449,12 @@ impl<T> SlotWriter<T> {
 
     /// Fails all of a topic's batches. Its next one starts from the topic's name.
     fn abandon(&mut self, stream: StreamId, why: &AppendError) {
-        // Every other cause has held for all attempts, or has deleted what they stored.
+        // Every other cause has held for all attempts, or has deleted what they stored. But what is invalid is one
+        // attempt at one batch, or a look-up.
         let is_revoked =
             matches!(why, AppendError::Denied(it) if Refusal::Denied(it.clone()) == Refusal::revoked());
-        let why = (why, if is_revoked { &AppendError::MayBeStored } else { why });
+        let may_be_stored = is_revoked || matches!(why, AppendError::Invalid(_));
+        let why = (why, if may_be_stored { &AppendError::MayBeStored } else { why });
         let ids = self.topics.remove(&stream).into_iter().flat_map(|topic| topic.queues.into_values());
         ids.filter_map(|id| self.queues.remove(&id)).for_each(|queue| queue.abandon(why, &mut self.outcomes));
     }
@@ -634,5 +636,35 @@ impl<T> Endpoint for SlotWriter<T> {
         frames.send(net);
         sweep_at = sweep_at.min(self.probe_at).max(self.may_sweep_at);
         wake.min(sweep_at).min(if self.listed.is_empty() { Instant::NEVER } else { send_at })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use tidelog_protocol::{Address, HashFunction, KeyHash, Partitioner, Random, Record, Slots};
+
+    use super::*;
+
+    #[test]
+    fn no_batch_that_has_been_sent_is_called_invalid() {
+        let endpoints = Endpoints::new([Address::from("a")], Random::seed_from_u64(1));
+        let (mut writer, slots) =
+            (SlotWriter::new(endpoints, 1 << 20), Slots::new(2, Partitioner::Murmur2).unwrap());
+        let (name, created_at, settings, had_key_expiry, kinesis) = Default::default();
+        let (id, hash) = (StreamId(1), HashFunction::Slots(slots));
+        let topic = Stream { id, name, hash, created_at, settings, had_key_expiry, kinesis };
+        for slot in 0..2 {
+            let mut batch = SlotBatch::new(slots, slot).unwrap();
+            batch.push(Record::new(KeyHash(0), b"van", b"")).unwrap();
+            writer.submit(slot, &topic, (batch, None), Instant::NEVER);
+        }
+        let first = writer.topics[&id].queues[&0];
+        assert!(writer.queues.get_mut(&first).unwrap().next_to_send(Instant(0)).is_some());
+        let invalid = AppendError::Invalid("the partition is of another stream".into());
+        writer.abandon(id, &invalid);
+        let mut answers = Vec::from(writer.outcomes.answers);
+        answers.sort_by_key(|(slot, _)| *slot);
+        assert_eq!(answers, [(0, Err(AppendError::MayBeStored)), (1, Err(invalid))]);
     }
 }
