@@ -121,6 +121,20 @@ def test_a_kafkajs_retry_without_a_key_is_committed_once(site: Site) -> None:
     assert values(site, job.topic) == ["debit"]
 
 
+def test_a_held_first_try_without_a_key_is_refused_once_its_retry_is_stored(site: Site) -> None:
+    job = Job(Connection(site.nodes), site.create("held-behind-its-retry", 4))
+    old, new = (Connection(site.nodes, it) for it in (0, 1))
+    for slot in range(4):
+        job.add(slot)
+    assert job.send(old, "alive", 0, 0) == 0
+    rest()
+    assert [job.send(old, "alive", 0, 3), job.send(new, "debit", 0, 1)] == [0, 0]
+    rest()
+    assert job.send(old, "debit", 0, 2) == UNKNOWN_SERVER_ERROR
+    job.end(commits=True)
+    assert values(site, job.topic) == ["alive", "alive", "debit"]
+
+
 def test_kafkajs_may_repeat_a_record_of_an_ended_transaction_or_of_its_own_connection(site: Site) -> None:
     job = Job(Connection(site.nodes), site.create("heartbeats", 4))
     for slots in [(0, 1), (2, 3)]:

@@ -2,6 +2,7 @@
 //!
 //! A new connection asks every slot for its producer's latest batch in the open transaction. That one may have had no answer,
 //! until the producer goes on from it. A request that has its first record again fails, so that the producer aborts.
+//! A request that may have been held on its way asks again, since it may itself be the first try of what another connection has stored.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,24 +21,53 @@ use crate::{PATIENCE, lock};
 /// One that is forgotten is asked about again.
 const MAX_TOPICS: usize = 64;
 
-/// For one connection, the batches of earlier ones that may have had no answer, each with its slot.
+/// What one connection knows of its producers' latest batches.
 #[derive(Default)]
-pub(crate) struct FirstTries(BTreeMap<Writer, Vec<(u32, Unheard)>>);
+pub(crate) struct FirstTries(BTreeMap<Writer, Known>);
+
+#[derive(Default)]
+struct Known {
+    /// Other connections' that may have had no answer, each with its slot.
+    suspects: Option<Vec<(u32, Unheard)>>,
+    /// For each slot, the mark of the first record of its own.
+    own: BTreeMap<u32, u32>,
+}
+
+impl FirstTries {
+    fn of(&mut self, writer: Writer) -> &mut Known {
+        if self.0.len() >= MAX_TOPICS && !self.0.contains_key(&writer) {
+            self.0.pop_first();
+        }
+        self.0.entry(writer).or_default()
+    }
+
+    /// The connection sends batches to these slots, whose first records have these marks.
+    pub(super) fn on_passed(&mut self, writer: Writer, marks: Vec<(u32, u32)>) {
+        self.of(writer).own.extend(marks);
+    }
+}
 
 /// Fails if some of a request's records for a topic may be stored in other batches than these.
 pub(super) async fn refuse_if_moved(
     cx: &Context,
     (topic, producer): (&Topic, u64),
     (slots, batches): (&[u32], &[Batch<'_>]),
+    is_prompt: bool,
 ) -> Result<()> {
     let (tries, writer) = (&cx.connection.client.first_tries, (topic.stream.id, producer));
     let look = |slots: Vec<u32>| async move {
         cx.session.writer.look(&topic.stream, (&slots, producer), Look::IN_TRANSACTION, PATIENCE).await
     };
-    let known = lock(tries).0.remove(&writer);
+    let known = lock(tries).of(writer).suspects.take();
     let mut suspects = match known {
-        Some(suspects) => suspects,
-        None => look((0..topic.slots.count()).collect()).await?,
+        Some(suspects) if is_prompt => suspects,
+        known => {
+            let mut latest = look((0..topic.slots.count()).collect()).await?;
+            let mut tries = lock(tries);
+            let own = &tries.of(writer).own;
+            latest.retain(|(slot, batch)| known.is_none() || own.get(slot) != Some(&batch.number()));
+            latest
+        }
     };
     let marks = BTreeSet::from_iter(suspects.iter().map(|(_, it)| it.number()));
     let (mut repeated, mut prints) = (BTreeSet::new(), BTreeMap::new());
@@ -61,10 +91,6 @@ pub(super) async fn refuse_if_moved(
     let is_stored = latest.iter().any(|(slot, batch)| moved[slot] == *batch);
     // A slot judges by itself what follows its batch.
     suspects.retain(|(slot, _)| is_stored || !prints.contains_key(slot));
-    let mut tries = lock(tries);
-    if tries.0.len() >= MAX_TOPICS {
-        tries.0.pop_first();
-    }
-    tries.0.insert(writer, suspects);
+    lock(tries).of(writer).suspects = Some(suspects);
     if is_stored { Err(AppendError::MayBeStored.into()) } else { Ok(()) }
 }

@@ -10,6 +10,7 @@ use kafka_protocol::messages::ProduceResponse;
 use kafka_protocol::messages::produce_request::TopicProduceData;
 use tidelog_client::AppendError;
 use tidelog_protocol::timing::RETRY;
+use tidelog_protocol::wire::Look;
 
 use super::respread;
 use crate::clients::software::is_pythons_id;
@@ -47,10 +48,14 @@ impl Transactional {
     async fn add(&mut self, cx: &Context, data: &TopicProduceData) -> Result<()> {
         let Ok(topic) = cx.session.topic(&data.name).await else { return Ok(()) };
         let (mut slots, mut writer, mut batches, mut made_at) = (Vec::new(), None, Vec::new(), None);
+        let mut marks = Vec::new();
         for it in data.partition_data.iter().filter(|it| (it.index as u32) < topic.slots.count()) {
             let Ok(batch) = Batch::decode(it.records.as_deref().unwrap_or_default()) else { continue };
             let Some(sequence) = batch.sequence.filter(|_| batch.has_latest_time) else { continue };
             _ = batch.within(topic.bounds()).for_each::<ResponseError>(|record| {
+                if marks.last().is_none_or(|(slot, _)| *slot != it.index as u32) {
+                    marks.push((it.index as u32, Look::mark_of(&record) as u32));
+                }
                 made_at = made_at.max(record.created_at);
                 self.lacks_a_key |= record.null_key && topic.slots.count() > 1;
                 Ok(())
@@ -73,8 +78,9 @@ impl Transactional {
             return Err(aborts::refusal());
         }
         if self.lacks_a_key && topic.slots.count() > 1 {
-            respread::refuse_if_moved(cx, (&topic, producer), (&slots, &batches)).await?;
+            respread::refuse_if_moved(cx, (&topic, producer), (&slots, &batches), is_prompt).await?;
         }
+        lock(&cx.connection.client.first_tries).on_passed((topic.stream.id, producer), marks);
         Ok(())
     }
 
