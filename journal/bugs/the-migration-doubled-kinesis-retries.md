@@ -18,4 +18,7 @@ If the log since its snapshot spans under two minutes, the child doubts all retr
 **An SDK then retried for minutes,** since the refusal had status 500: ten attempts take boto3 up to 17. None could succeed, and one that outlasted the doubt would be stored again.
 So that `InternalFailure` now has status 400, which SDKs do not retry. The test is `test_an_sdk_does_not_go_on_retrying_a_record_that_its_shard_cannot_judge`.
 
-**Left.** A parent that release 0.2 had itself sealed between the write and the stop hands on no doubt.
+**A parent that release 0.2 had itself sealed** hands on no doubt. So a log that is whole but spans under two minutes now has all retries doubted too, unless the stream began with it.
+That fails more retries in shards that are young or nearly idle. Test: `a_retry_of_what_release_0_2_stored_in_a_busy_partitions_parent_is_not_stored`.
+
+**Left.** A child that has no records does not roll, and nothing in it says which release opened it.

@@ -330,7 +330,7 @@ impl State {
         self.bytes += block.counted_bytes();
         self.is_packed = block.header().is_some();
         if !self.is_packed {
-            self.unreceipted.add(block, block.first_offset() == self.start);
+            self.unreceipted.add(block);
         }
         if may_have_key_seqs {
             self.keys.add(block);

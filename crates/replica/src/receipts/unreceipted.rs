@@ -21,12 +21,12 @@ pub(crate) struct Unreceipted {
 }
 
 impl Unreceipted {
-    /// Takes in an old build's block, which `is_first` if the partition has none before it.
-    pub fn add(&mut self, block: &Block, is_first: bool) {
+    /// Takes in an old build's block. A partition's first block is not enough, since its parents' records may be just as recent.
+    pub fn add(&mut self, block: &Block) {
         let Ok(records) = block.records() else { return *self = Self::default() };
         self.checks.extend(records.into_iter().map(|it| Row::check_of(&it.record)));
         let since = *self.first_saved_at.get_or_insert(block.saved_at());
-        self.reaches_far_enough |= is_first || since + STOPPING_TIME <= block.saved_at();
+        self.reaches_far_enough |= block.first_offset() == 0 || since + STOPPING_TIME <= block.saved_at();
     }
 
     /// Writes which retries a child must doubt: those with these contents, or all if there may be others.

@@ -192,6 +192,14 @@ fn a_retry_of_what_release_0_2_stored_is_not_stored_after_the_migration() {
 }
 
 #[test]
+fn a_retry_of_what_release_0_2_stored_in_a_busy_partitions_parent_is_not_stored() {
+    retry_across_the_migration(|s| {
+        s.rolled(P1);
+        s.save(Van(2));
+    });
+}
+
+#[test]
 #[should_panic(expected = "a retry was answered [Saved")]
 fn known_issue_a_retry_of_what_release_0_2_stored_before_a_roll_is_stored_again() {
     retry_across_the_migration(|s| _ = s.rolled(P1));
