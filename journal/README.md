@@ -349,6 +349,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Small OffsetFetch requests filled the memory](bugs/small-offset-fetches-filled-the-memory.md)
   - [librdkafka gave up on its group's offsets](bugs/librdkafka-gave-up-on-its-offsets.md)
   - [A static member read the topic that it had left](bugs/a-static-member-read-its-old-topic.md)
+  - [A second assignment moves librdkafka](bugs/a-second-assignment-moves-librdkafka.md)
   - [Reused numbers filled every replica's memory](bugs/reused-numbers-filled-the-memory.md)
   - [A backup of the cluster destroyed the archive](bugs/a-backup-of-the-cluster-destroyed-the-archive.md)
   - [A backup that started first took the store](bugs/a-backup-that-started-first-took-the-store.md)
@@ -742,6 +743,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A narrow reader's checkpoint outran its anchor](bugs/a-narrow-readers-checkpoint-outran-its-anchor.md)
   - [A native record's `key_seq` header was not checked](bugs/a-native-key-seq-header-was-not-checked.md)
   - [A copy was refused for its own header](bugs/a-copy-was-refused-for-its-own-header.md)
+  - [A Kafka mirror cannot follow a jump in a key's numbers](bugs/a-mirror-cannot-follow-a-jump.md)
   - [A new credential doubled an idempotent retry](bugs/a-new-credential-doubled-a-retry.md)
   - [A producer that had no room held up the others of its pool](bugs/a-newcomer-held-up-its-pool.md)
   - [A ninth jump counted as lag](bugs/a-ninth-jump-counted-as-lag.md)
@@ -846,6 +848,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A job that took a new id for each transaction stopped](bugs/new-transactional-ids-stopped-their-job.md)
   - [`consume --json` held numbered records until it had its stream's settings](bugs/numbered-records-waited-for-the-settings.md)
   - [`ListOffsets` gave offsets that an open transaction ruled out](bugs/offsets-passed-an-open-transaction.md)
+  - [A start at the end halves an open transaction](bugs/a-start-at-the-end-halves-a-transaction.md)
   - [Old producer ids passed for fresh ones](bugs/old-producer-ids-passed-for-fresh.md)
   - [An older commit undid confirmed ones, in three more ways](bugs/older-commits-undid-confirmed-ones.md)
   - [One abort hung or failed later transactions](bugs/one-abort-failed-later-transactions.md)

@@ -9,6 +9,7 @@ import pytest
 from confluent_kafka import KafkaError
 from confluent_kafka.admin import AdminClient, ConfigResource, NewTopic
 from programs import JAVA, TOOLS, Program, Site, read, wait_for
+from test_known_issues import WrongLog, known_issue
 from test_records import consumer_at, produce
 from upheaval import reshard
 
@@ -180,3 +181,12 @@ def test_a_native_record_is_refused_if_its_header_is_not_its_key_seq(site: Site)
         assert [it["outcome"] for it in answers] == ["refused", "refused", "saved"]
         assert "`key_seq` field" in answers[0]["reason"]
     assert stored(site, topic) == [(0, "agrees", 1)]
+
+
+@known_issue("a Kafka record cannot say that its number jumps")
+def test_a_mirror_goes_on_after_a_reading_that_compaction_has_dropped(site: Site) -> None:
+    mirror = site.create("mirror", 1, "--key-seq-header", "--compaction", "on")
+    assert produce(site, mirror, readings("van", [1])) == [0]
+    # The second has gone from the source meanwhile.
+    if (answers := produce(site, mirror, readings("van", [3]))) != [1]:
+        raise WrongLog(answers)

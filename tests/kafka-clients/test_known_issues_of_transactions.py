@@ -64,3 +64,16 @@ def test_a_batch_that_is_given_up_at_once_does_not_commit_with_the_next_transact
     job.end(commits=True)
     if (stored := values(site, job.topic)) != ["kept"]:
         raise WrongLog(stored)
+
+
+@known_issue("a place cannot be before a transaction's records and after the others among them")
+def test_a_native_reader_from_the_end_gets_all_of_an_open_transaction(site: Site) -> None:
+    topic = site.create("halves", 1)
+    producer = begin(site, topic, "debit")
+    *_, last = site.nodes.json("consume", topic, "--from", "latest", "--until-end")
+    producer.produce(topic, "credit", "van")
+    producer.commit_transaction(60)
+    assert sorted(values(site, topic)) == ["credit", "debit"]
+    lines = site.nodes.json("consume", topic, "--checkpoint", last["checkpoint"], "--until-end")
+    if (read := [it["value"] for it in lines if "value" in it]) == ["credit"]:
+        raise WrongLog(read)
