@@ -21,6 +21,12 @@ The real KPL, with a sole replica down for 22 s, had 2,606 of 29,100 records dou
 
 **Tests.** `test_records_that_the_kpl_hangs_up_on_and_packs_anew_are_stored_once` and `test_a_record_that_the_quota_holds_until_the_kpl_hangs_up_is_stored_once`.
 
+## A receipt that has made way
+
+Another independent test doubled up to 1,518 of 98,000 records at one node, with a shard down for 14 s. The backlog pushed the first tries' receipts out before their retries were judged.
+A record now also keeps the calls that have sent it. If its shard cannot tell, it is answered with the outcome that one of those has heard. That about triples the memory.
+Test: `test_the_kpls_retry_is_stored_once_though_its_receipt_has_made_way`.
+
 ## What is left
 
-A retry at another node, or after a restart, is stored again. So is one whose answer was sent and lost, or whose receipt its shard has had to drop. To refuse the last would have the KPL drop a record that may not be stored.
+A retry at another node, or after a restart, is stored again. So is one whose answer was sent and lost, or whose receipt its shard has had to drop before this node heard its outcome. To refuse the last would have the KPL drop a record that may not be stored.

@@ -67,7 +67,7 @@ def test_a_record_that_is_in_doubt_when_its_request_fails_is_stored_once(own, na
     assert values(own, name) == ["first", "second"]
 
 
-def hang_up_and_pack_anew(own: Nodes, name: str, nodes_on: int) -> list[str]:
+def hang_up_and_pack_anew(own: Nodes, name: str, nodes_on: int, calls_between: int = 0) -> list[str]:
     """As the KPL does, with one new record and one equal one. Gives the keys that are stored."""
     own.kinesis().create_stream(StreamName=name, ShardCount=1)
     leader = own.leader_of(name)
@@ -83,9 +83,14 @@ def hang_up_and_pack_anew(own: Nodes, name: str, nodes_on: int) -> list[str]:
             hasty.put_records(StreamName=name, Records=[aggregate(["a", "b"])])
 
     def stored() -> list[str]:
-        return sorted(it["key"] for it in own.json("consume", name, "--until-end") if "key" in it)
+        return sorted(
+            it["key"] for it in own.json("consume", name, "--until-end") if it.get("key", "-") != "-"
+        )
 
     wait_until(lambda: "a" in stored(), "the first call is stored")
+    other = own.kinesis()
+    for _ in range(calls_between):
+        other.put_records(StreamName=name, Records=[{"PartitionKey": "-", "Data": b"other"}] * 500)
     for keys in (["b", "c"], ["a", "a"]):
         retrying.put_record(StreamName=name, **aggregate(keys))
     return stored()
@@ -93,6 +98,10 @@ def hang_up_and_pack_anew(own: Nodes, name: str, nodes_on: int) -> list[str]:
 
 def test_records_that_the_kpl_hangs_up_on_and_packs_anew_are_stored_once(own: Nodes, name: str) -> None:
     assert hang_up_and_pack_anew(own, name, 0) == ["a", "a", "b", "c", "first"]
+
+
+def test_the_kpls_retry_is_stored_once_though_its_receipt_has_made_way(own: Nodes, name: str) -> None:
+    assert hang_up_and_pack_anew(own, name, 0, calls_between=70) == ["a", "a", "b", "c", "first"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one node knows that it was not answered")

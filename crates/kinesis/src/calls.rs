@@ -208,6 +208,14 @@ impl Call {
         self.outcomes.clone()
     }
 
+    /// What has become of the record at this place, once all have had their time.
+    pub async fn outcome(&mut self, place: usize) -> Option<Outcome> {
+        if !self.on_their_way.is_empty() {
+            self.settle().await;
+        }
+        self.outcomes.get(place).cloned()
+    }
+
     /// Waits for the records that are on their way, until just after their deadline. Says whether all have an outcome.
     async fn settle(&mut self) -> bool {
         let deadline = Instant::now() + PATIENCE + Duration::from_secs(1);

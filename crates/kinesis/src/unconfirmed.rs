@@ -3,23 +3,52 @@
 //! It sends those again in a new call, packed into other aggregates, so only their contents show them to be retries. Each record that
 //! is remembered here lends its receipt to one that comes, which its shard then stores only if the first is not stored. If that one
 //! is only an equal record, the true retry is stored in its place, and the KPL keeps no order.
+//!
+//! A backlog can push the first try's receipt out of its shard's table. So a record also keeps the calls that have sent it, which hear its outcome.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use md5::{Digest, Md5};
+use tidelog_client::Outcome;
 
+use crate::calls::SharedCall;
 use crate::kpl::UserRecord;
 use crate::session::lock;
 
 /// The KPL retries at once, and by default gives a record up after 30 s. One is kept for once to twice this.
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
-/// About 5 MB.
+/// About 15 MB.
 const FULL_GENERATION: usize = 96 << 10;
 
 /// A record's digest, and the receipt that it was sent with.
 type Row = ([u8; 16], u64);
+
+/// The calls that have sent a record, each with its place there.
+#[derive(Clone, Default)]
+pub(crate) struct Tries(Vec<(SharedCall, usize)>);
+
+impl Tries {
+    /// Beyond so many, only the first ones and the latest are kept.
+    const MOST: usize = 6;
+
+    pub fn add(&mut self, call: SharedCall, place: usize) {
+        self.0.truncate(Self::MOST - 1);
+        self.0.reserve_exact(1);
+        self.0.push((call, place));
+    }
+
+    /// The outcome of the first that was saved. Its caller must hold no call.
+    pub async fn saved(&self) -> Option<Outcome> {
+        for (call, place) in &self.0 {
+            if let Some(saved) = call.lock().await.outcome(*place).await.filter(Outcome::is_saved) {
+                return Some(saved);
+            }
+        }
+        None
+    }
+}
 
 /// One caller's.
 #[derive(Default)]
@@ -28,7 +57,7 @@ pub(crate) struct Unconfirmed(Mutex<Generations>);
 #[derive(Default)]
 struct Generations {
     /// The newer is first.
-    rows: [BTreeSet<Row>; 2],
+    rows: [BTreeMap<Row, Tries>; 2],
     began: Option<Instant>,
 }
 
@@ -42,9 +71,9 @@ impl Generations {
         }
     }
 
-    fn take(&mut self, digest: [u8; 16]) -> Option<u64> {
+    fn take(&mut self, digest: [u8; 16]) -> Option<(Row, Tries)> {
         let equal = (digest, 0)..=(digest, u64::MAX);
-        self.rows.iter_mut().rev().find_map(|it| Some(it.extract_if(equal.clone(), |_| true).next()?.1))
+        self.rows.iter_mut().rev().find_map(|it| it.extract_if(equal.clone(), |_, _| true).next())
     }
 }
 
@@ -55,6 +84,7 @@ pub(crate) struct Doubts<'a> {
     records: &'a [UserRecord<'a>],
     /// For each record that is in doubt, the receipt that it may be stored with.
     pub receipts: Vec<Option<u64>>,
+    pub tries: Vec<Tries>,
 }
 
 impl Unconfirmed {
@@ -64,16 +94,21 @@ impl Unconfirmed {
         known.age(Instant::now());
         let receipt_of = |record| {
             let has_any = known.rows.iter().any(|it| !it.is_empty());
-            has_any.then(|| known.take(digest(stream, record))).flatten()
+            let row = has_any.then(|| known.take(digest(stream, record))).flatten();
+            row.map(|((_, receipt), tries)| (Some(receipt), tries)).unwrap_or_default()
         };
-        Doubts { unconfirmed: self, stream, records, receipts: records.iter().map(receipt_of).collect() }
+        let (receipts, tries) = records.iter().map(receipt_of).unzip();
+        Doubts { unconfirmed: self, stream, records, receipts, tries }
     }
 }
 
 impl Drop for Doubts<'_> {
     fn drop(&mut self) {
-        let row = |(record, receipt): (_, &Option<u64>)| receipt.map(|it| (digest(self.stream, record), it));
-        let rows = Vec::from_iter(self.records.iter().zip(&self.receipts).filter_map(row));
+        let row = |((record, receipt), tries): ((_, &Option<u64>), _)| {
+            receipt.map(|it| ((digest(self.stream, record), it), tries))
+        };
+        let rows =
+            Vec::from_iter(self.records.iter().zip(&self.receipts).zip(self.tries.drain(..)).filter_map(row));
         if !rows.is_empty() {
             let mut known = lock(&self.unconfirmed.0);
             known.age(Instant::now());

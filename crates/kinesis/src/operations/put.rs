@@ -19,6 +19,7 @@ use crate::kpl::UserRecord;
 use crate::layout::Layout;
 use crate::names::{HashKey, SequenceNumber, ShardId};
 use crate::session::{Lane, Session, Writer};
+use crate::unconfirmed::Tries;
 use crate::{PATIENCE, kpl, receipts};
 
 const MAX_RECORDS: usize = 500;
@@ -195,10 +196,27 @@ async fn put_admitted(entries: &[PutRecord], context: &Context) -> Result<Vec<Re
     let mut doubts = context.is_from_kpl.then(|| context.session.unconfirmed.recognise(stream, &records));
     for (first, records) in (0..).step_by(PART_RECORDS).zip(records.chunks(PART_RECORDS)) {
         let is_last = Some(&(first + records.len())) == ends.last();
-        let in_doubt = doubts.as_mut().map_or(&mut [][..], |it| &mut it.receipts[first..][..records.len()]);
+        let call = context
+            .call
+            .map_or_else(SharedCall::default, |id| context.session.calls.join(id.part(first), records.len()));
+        let places = first..first + records.len();
+        let (in_doubt, tries) = doubts
+            .as_mut()
+            .map(|it| (&mut it.receipts[places.clone()], &mut it.tries[places]))
+            .unwrap_or_default();
+        tries.iter_mut().enumerate().for_each(|(place, it)| it.add(call.clone(), place));
         let earlier = in_doubt.to_vec();
         (first..).zip(&mut *in_doubt).for_each(|(place, it)| _ = it.get_or_insert(receipts.receipt(place)));
-        let part = Part { records, first, has_explicit_hash, began, receipts, earlier: &earlier };
+        let part = Part {
+            records,
+            first,
+            has_explicit_hash,
+            began,
+            receipts,
+            earlier: &earlier,
+            call: &call,
+            tries,
+        };
         let stored = match first > 0 && began.elapsed() >= PATIENCE {
             true => Err(too_many("the records before it took too long", context)),
             false => store(part, share.take_if(|_| is_last), context).await,
@@ -282,19 +300,18 @@ struct Part<'a> {
     receipts: CallId,
     /// If they are the KPL's: the receipt that each may be stored with already, by another call.
     earlier: &'a [Option<u64>],
+    tries: &'a [Tries],
+    call: &'a SharedCall,
 }
 
 async fn store(
-    part @ Part { records, began, .. }: Part<'_>,
+    part @ Part { began, .. }: Part<'_>,
     unpacked: Option<Share<StreamId>>,
     context: &Context,
 ) -> Result<Vec<Result<Placed>>> {
     let writer = context.session.writer(context.stream()?).await?;
-    let shared = context.call.map_or_else(SharedCall::default, |id| {
-        context.session.calls.join(id.part(part.first), records.len())
-    });
-    let _settler = Settler(shared.clone());
-    let mut call = shared.lock().await;
+    let _settler = Settler(part.call.clone());
+    let mut call = part.call.lock().await;
     let has_missed_any = call.has_missed_any_before(context.attempt);
     let doubted = |error: Error| if has_missed_any { error.in_doubt() } else { error };
     let is_retry = call.must_retry(context.attempt);
@@ -305,6 +322,16 @@ async fn store(
     if outcomes.iter().all(was_deleted) {
         *call = Call::default();
         (stream, outcomes) = send(sending, (&mut call, None), &writer, context).await.map_err(doubted)?;
+    }
+    if context.is_from_kpl {
+        drop(call);
+        for (outcome, tries) in outcomes.iter_mut().zip(part.tries) {
+            if *outcome == Outcome::Unknown(Reason::KeyMayHaveExpired)
+                && let Some(saved) = tries.saved().await
+            {
+                *outcome = saved;
+            }
+        }
     }
     let producer = &writer.producer;
     let ask = |questions: Vec<_>| async move { producer.send_all(&questions).await };
