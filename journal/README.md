@@ -699,6 +699,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
 - [Searching what production runs](searching-what-production-runs.md)
 - [Each table of transactions has an owner, a share and a way to be freed](shares-of-a-shard.md)
 - [Sick links](sick-links.md)
+- [Waits that were seen once, repeated](waits-repeated.md)
 - [What can delete a record, and what proves its case](what-can-delete.md)
 - [What a node's partitions share](what-partitions-share.md)
 - Bugs:

@@ -854,3 +854,7 @@ No second reader has checked these yet.
 ## Lost acks before a jump
 
 `known_issue_a_jump_waits_for_the_answers_to_its_keys_lower_numbers` demanded a fix that was undone, and not an outcome. The two tests of `tests/http/test_lost_acks.py` replace it, on real processes. No second reader has checked that yet.
+
+## Awaiting a second reader: the faked syncs
+
+`faked-syncs-…` now wait until every node writes to the kind of file whose syncs they fake, and fail if that takes two minutes. The faking lasts as long, and the same breach must be found. [Why](waits-repeated.md#a-control-that-missed-its-breach).

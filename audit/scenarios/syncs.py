@@ -10,7 +10,7 @@ from harness import syncs
 from harness.apis import LARGE, SMALL, EveryApi
 from harness.bulk import Bulk
 from harness.record import within
-from harness.stage import scenario
+from harness.stage import Stage, scenario
 from harness.topic import open_kafka_ports
 
 from .kafka import WITH_KAFKA
@@ -88,6 +88,12 @@ def _is_in(write, kind):
     return any(file == kind for _, file in write["synced"])
 
 
+def _all_write_to(s: Stage, kind: str) -> bool:
+    """A node begins a shared file only after so many bytes, which take the longer the busier the machine is."""
+    latest = (max(syncs.first_durable(node).values(), default=(0, None)) for node in s.cluster.nodes)
+    return all(file == kind for _, file in latest)
+
+
 def delayed_syncs(s, load):
     kind = LOADS[load][0]
     with _watched_writes(s, load) as apis:
@@ -101,8 +107,10 @@ def delayed_syncs(s, load):
 def faked_syncs(s, load):
     """Syncs of one kind of file return before they are done, which is just what an early ack would look like."""
     kind = LOADS[load][0]
-    with _watched_writes(s, load) as apis, _disks(s, s.cluster.nodes, lies_about=kind):
-        time.sleep(3 * TURN_S)
+    with _watched_writes(s, load) as apis:
+        assert within(120, lambda: _all_write_to(s, kind)), f"the load is too light for {kind}-N"
+        with _disks(s, s.cluster.nodes, lies_about=kind):
+            time.sleep(3 * TURN_S)
     early = [
         w for w in _saved(apis) if len(w["synced"]) > 1 and w["answered_at"] < w["synced"][1][0] and _is_in(w, kind)
     ]
