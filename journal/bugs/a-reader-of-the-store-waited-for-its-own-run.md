@@ -18,4 +18,4 @@ None of these has been worked on.
 
 - A run that proves larger than was reserved gives its room up, and then waits for a second behind its own look-ahead. That showed in a unit test whose cache had no room at all.
 - In seed 10304739 of 89561b28, with `--exactly-once`, each of two consumers got about three pages a second for 30 s. Each had a dozen subscriptions waiting, at a node whose cache was half a chunk. That seed failed before the fix too. With the deadline lifted, for that trial only, they got every record.
-- In seed 10301767 of 89561b28, with `--exactly-once`, a consumer read pages of 63 bytes steadily for 45 s. At a jump it searched for its slots' ends, and the check ended the run after 0.8 s without a record. Those searches were still moving.
+- In seed 10301767 of 89561b28, with `--exactly-once`, a consumer read pages of 63 bytes steadily for 45 s. At a jump it searched for its slots' ends, and the check ended the run after 0.8 s without a record. Those searches were still moving. With the deadline lifted, for that trial only, they ended after 13 s and the seed passed. `known_issue_a_consumer_of_tiny_pages_on_a_narrow_link_rests_at_a_jump` has a rest of 6 s.

@@ -5,7 +5,7 @@
 **How it showed.** One slot saved no new batch for 5 s after a heal, while the same producer's other slots saved dozens. The nodes had under 160 kB of memory, and the program demands at least 1 MiB.
 
 **Cause.** A leader whose queues have used up their memory answers `Busy`, and keeps no note of whom it has refused. Each slot pauses by itself, for longer after each refusal. Whichever comes at a free moment is served.
-Seed 8401160 looks alike for a native producer, with 165 kB. There a migration had used up half of the 5 s. So does 10303459 of 89561b28, with `--exactly-once` and 140 kB.
+Seed 8401160 looks alike for a native producer, with 165 kB. There a migration had used up half of the 5 s. So does 10303459 of 89561b28, with `--exactly-once` and 140 kB. In 10501520 of d7784109, with 183 kB, one slot was answered `Busy` on every try for 3 s.
 
 ## Two attempts
 

@@ -276,6 +276,21 @@ fn a_commit_does_nothing_if_its_holders_have_changed_on_its_way() {
 }
 
 #[test]
+#[should_panic(expected = "it commits on a draining holder")]
+fn known_issue_a_commit_follows_a_drain_of_its_holder_into_the_log_at_version_4() {
+    let mut cluster = topic(Version::FOURTH, 6, 1);
+    cluster.write_and_roll(0);
+    let ((round, _), leaver) = (cluster.reach_a_commit(), cluster.holders()[0]);
+    let drain = AdminChange::Drain(cluster.map.member(leaver).unwrap().address.clone());
+    cluster.send(wire::AdminRequest::Change(Nonce(0), drain, None));
+    cluster.step_without_commits(3);
+    cluster.run_until(10, |it| !it.map.rounds().contains_key(&round));
+    assert_eq!(cluster.map.generation(FIRST), None, "it commits on a draining holder");
+    cluster.run_until(120, |it| it.map.generation(FIRST).is_some());
+    assert!(!cluster.holders().contains(&leaver));
+}
+
+#[test]
 fn a_node_is_not_drained_while_a_commit_that_names_it_may_be_on_its_way() {
     let mut cluster = topic(Version::FOURTH, 7, 1);
     cluster.write_and_roll(0);

@@ -96,6 +96,7 @@ mod sealing;
 mod settings;
 mod sick_links;
 mod sides;
+mod slow_seeks;
 mod slowness;
 mod starts;
 mod starving;
