@@ -274,3 +274,22 @@ The first five rows run whole clusters in the simulator. The rest test one part 
 | 31, 55; 54; 1030 | The checks |
 
 Of 900 seeds after the other fixes, only 1030 failed. 617 committed a round of compaction, 321 timed a transaction out, 99 forced a seal and 89 ended in a restore. That is a short search.
+
+## With the checks strict again
+
+These ran on the product of `d7784109`, with the simulator of `67c05a60`, but for the last row. None lost a record or gave a wrong answer.
+
+| seeds | search | failed |
+|---|---|---|
+| 5,000 from 11100000 | usual | none |
+| 2,250 from 11200000 | `--exactly-once` | 2 |
+| 900 from 11300000 | `--exactly-once --going-back` | none |
+| 150 from 11202250, on a commit soon after `67c05a60` | `--exactly-once` | 1 |
+
+- In 11201670 [a round gave a file to a node that was being drained](bugs/a-round-gave-files-back-to-drained-nodes.md#the-fix), at version 4. That is open.
+- In 11202044 the simulator found a frame over its limit, just as a node with `--strict-recovery` woke from a pause.
+- In 11202362 a consumer read steadily from the store, in pages of 35 bytes through a window of 1 KiB, and needed over 30 s. It has no test.
+
+An earlier search of 20,000 seeds on `6e9bc2c2` failed 11, and its list was not kept. Four are known, all with `--exactly-once`, and they fail on `d7784109` too.
+In 10502679 and 10506697 [the check was wrong](bugs/a-salvage-committed-an-expiry.md). In 10501520 [full leaders served slots unevenly](bugs/full-leaders-served-slots-unevenly.md).
+In 10506111 a slot took nothing for 5 s on flooded links of 4 Mbit/s with windows of 1 KiB, which is [a known issue](bugs/a-thin-link-held-more-than-it-carried.md#one-frame-at-a-time). It passes if the links are widened at the heal.

@@ -24,6 +24,6 @@ An independent test of this fix found that it could stop compaction. An archived
 The plan now begins a new file there. **Test:** `a_partition_absorbs_none_that_has_more_copies_and_compaction_goes_on`.
 
 The random search found one more order at version 4, with `--exactly-once` and seed 11201670. A drain was in the log and not yet applied, so the commit was proposed behind it. The node had not been called drained, so nothing was at risk, but it was given a file to move again.
-That is open. An attempt held the commit back while the agenda had a holder's drain. It failed the test, which holds the log for 3 s: the agenda forgets a proposal that is slow. **Test:** `known_issue_a_commit_follows_a_drain_of_its_holder_into_the_log_at_version_4`.
+That is open. An attempt held the commit back while the agenda had a holder's drain. It failed the test, which holds the log for 3 s: the agenda forgets a proposal after 2 s. **Test:** `known_issue_a_commit_follows_a_drain_of_its_holder_into_the_log_at_version_4`.
 
 **Cost.** Any move of one of its files makes a round start again.
