@@ -277,7 +277,7 @@ Of 900 seeds after the other fixes, only 1030 failed. 617 committed a round of c
 
 ## With the checks strict again
 
-These ran on the product of `d7784109`, with the simulator of `67c05a60`, but for the last row. None lost a record or gave a wrong answer.
+These ran on the product of `d7784109`, with the simulator of `67c05a60`, but for the last two rows. None lost a record or gave a wrong answer.
 
 | seeds | search | failed |
 |---|---|---|
@@ -285,9 +285,10 @@ These ran on the product of `d7784109`, with the simulator of `67c05a60`, but fo
 | 2,250 from 11200000 | `--exactly-once` | 2 |
 | 900 from 11300000 | `--exactly-once --going-back` | none |
 | 150 from 11202250, on a commit soon after `67c05a60` | `--exactly-once` | 1 |
+| 500 from 11105000, on the same | usual | none |
 
 - In 11201670 [a round gave a file to a node that was being drained](bugs/a-round-gave-files-back-to-drained-nodes.md#the-fix), at version 4. That is open.
-- In 11202044 the simulator found a frame over its limit, just as a node with `--strict-recovery` woke from a pause.
+- In 11202044 the simulator found a frame over its limit, just as a node with `--strict-recovery` woke from a pause. That was its own error: the node ignores every frame until it has started again, the hello too. It is now handed none, and the seed passes on that commit.
 - In 11202362 a consumer read steadily from the store, in pages of 35 bytes through a window of 1 KiB, and needed over 30 s. It has no test.
 
 An earlier search of 20,000 seeds on `6e9bc2c2` failed 11, and its list was not kept. Four are known, all with `--exactly-once`, and they fail on `d7784109` too.

@@ -201,6 +201,10 @@ impl Receiving<'_, '_> {
     fn read(&mut self, arrival: Arrival) -> Checked<Duration> {
         let took = self.costs.of(&arrival);
         self.sockets.on_read(&arrival);
+        // A node that is about to start again ignores every frame. That may have been the hello which would lift the limit.
+        if self.node.suspended().is_some() && matches!(arrival, Arrival::Frame(..)) {
+            return Ok(took);
+        }
         if let Arrival::Accepted(conn) = arrival {
             self.node.on_accepted(self.now, conn);
         }
