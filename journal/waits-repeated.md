@@ -30,3 +30,8 @@ The audit's `blocking-under-fire` and `delayed-syncs-large` both passed with see
 `faked-syncs-busy` faked the syncs of shared files for 12 s, beginning 3 s after its load. But a node begins such a file only after so many bytes. That took half of the 12 s in a run that passed.
 On one crowded core, two runs of two failed. In the one that we read, no node had a shared file until the syncs were honest again.
 The faking now begins once every node writes to that kind of file. A run on the same core at the same time passed.
+
+## A run of deep history that did not end
+
+`deep-history.toml` with a tenth of its records, on two crowded cores, ended by itself after 14 minutes. It failed its limits of time: the readers of history were far from done when it stopped them after 154 s, with 6.6 million deliveries to go.
+No record was lost, doubled or reordered. So the benchmark did not hang, but this run cannot tell slow readers from stuck ones.
