@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_node::Gist;
-use tidelog_sim::{Answer, Producer, WriteId};
+use tidelog_sim::{Answer, Conditions, Producer, WriteId};
 
 use crate::script::*;
 
@@ -286,4 +286,25 @@ fn a_third_leader_whose_links_trickle_is_replaced() {
         });
         widen(s, thin);
     });
+}
+
+/// It takes 10 s to cross once. Records come all at once, or one by one before the first is answered.
+#[test]
+fn a_backlog_with_deadlines_crosses_a_thin_link_only_once() {
+    for (partitions, pause) in [(1, ms(0)), (1, ms(1)), (8, ms(0)), (8, ms(1))] {
+        Scenario::of(3, partitions).variant(format!("{partitions} partitions, {pause:?} apart")).play(|s| {
+            let producer = s.write_through(0);
+            s.save(Van(0));
+            s.set_conditions(Conditions { bytes_per_ms: 32, latency: ms(100), ..Conditions::FAIR });
+            narrow_all(s, Conditions::FAIR.bytes_per_ms);
+            // The nodes must get used to that distance.
+            s.wait(secs(10));
+            let writes = Vec::from_iter((0..300).map(|van| {
+                s.wait(pause);
+                s.write(producer, large(van, 1000), Some(secs(13)))
+                    .expect("that is too little to fill a buffer")
+            }));
+            writes.into_iter().for_each(|write| expect_saved_within(s, write, secs(13)));
+        });
+    }
 }

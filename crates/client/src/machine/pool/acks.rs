@@ -89,6 +89,9 @@ impl<T> Pool<T> {
             self.leases.on_told(now, time);
             queue.resume_if_fresh();
         }
+        if !matches!(status, AckStatus::Pending | AckStatus::Overdue) {
+            queue.on_answer();
+        }
         match status {
             // Below version 5, that is the answer when the time is asked for.
             AckStatus::Committed { .. } if !queue.has_unconfirmed() => {

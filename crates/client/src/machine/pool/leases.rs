@@ -48,6 +48,10 @@ impl Leases {
         self.answered_at = now;
     }
 
+    pub fn are_acks_coming(&self, now: Instant) -> bool {
+        now - self.answered_at < RECENT
+    }
+
     /// After an outage the next node may be a restored cluster's, of a build that cannot read a lease.
     pub fn on_connection_changed(&mut self, now: Instant) {
         if now - self.answered_at >= 2 * RECENT {
@@ -72,6 +76,11 @@ impl Leases {
     /// Whether the partition's leader has answered any of the pool's producers just now.
     pub fn is_known(&mut self, now: Instant, partition: PartitionId) -> bool {
         now < self.leader(partition).known_until
+    }
+
+    /// Whether any ever has. If not, a batch has no lease at all.
+    pub fn has_heard_from(&mut self, partition: PartitionId) -> bool {
+        self.is_known(Instant(0), partition)
     }
 
     /// Whether records of these `sizes` may be sent without first asking for their leader's time.

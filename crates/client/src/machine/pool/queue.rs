@@ -52,13 +52,14 @@ pub(super) struct Queue<T> {
     numbered: usize,
     /// No number from here on has been sent twice.
     resent_below: u64,
-    /// No new record is numbered until all below this are decided, since fillers are outside the buffer's limit.
+    /// No new record is numbered until all below this are decided, since fillers are outside the buffer's limit, or for a lease.
     held_below: u64,
     /// The same, but only until the leader says what it has. Behind a refused batch, a record would only meet the gap. And the
     /// answer on a new connection may be that nothing is known.
     asking_below: u64,
     /// The leader has asked for what is in flight, since the last trouble.
     is_asked_for: bool,
+    has_had_an_answer: bool,
     has_asked_the_time: bool,
     /// Its partition may have ended long ago, so it numbers nothing until a leader has answered.
     doubts_its_route: bool,
@@ -139,6 +140,7 @@ impl<T> Queue<T> {
             held_below: 0,
             asking_below: 0,
             is_asked_for: false,
+            has_had_an_answer: false,
             has_asked_the_time: false,
             doubts_its_route: false,
             asking_since: Instant::NEVER,
@@ -345,11 +347,23 @@ impl<T> Queue<T> {
         self.doubts_its_route
     }
 
-    /// Whether it has sent nothing yet, and needs a lease, and has not asked for the time.
-    pub fn may_ask_the_time(&self) -> bool {
-        self.numbered == 0
-            && self.records.get(0).is_some_and(|it| it.deadline != Instant::NEVER)
-            && !self.has_asked_the_time
+    /// Whether it has sent nothing yet, and needs a lease.
+    pub fn needs_first_lease(&self) -> bool {
+        self.numbered == 0 && self.records.get(0).is_some_and(|it| it.deadline != Instant::NEVER)
+    }
+
+    /// Its question may be seconds behind other queues' records, so it asks again while those `are_answered`.
+    pub fn may_ask_the_time(&self, are_answered: bool) -> bool {
+        !self.has_had_an_answer && (are_answered || self.asking_since == Instant::NEVER)
+    }
+
+    pub fn on_answer(&mut self) {
+        self.has_had_an_answer = true;
+    }
+
+    /// What it has sent may be refused for its lease, and whatever followed would then cross the link twice.
+    pub fn await_leader(&mut self) {
+        self.held_below = self.end_seq();
     }
 
     /// An empty batch, which asks for the leader's time. It pauses until that is answered, or is late.
@@ -359,7 +373,7 @@ impl<T> Queue<T> {
             // It may ask several times, and a late bounce of a question must not be taken for the records'.
             (self.resent_below, self.due) = (self.next_seq + 1, now + ACK_TIMEOUT);
         } else {
-            (self.progress_at, self.asking_since) = (now, now);
+            (self.progress_at, self.asking_since) = (now, self.asking_since.min(now));
         }
         Numbering { first_seq: self.next_seq, unsettled: 0, fresh: true, follows_holes: false, deadline: now }
     }
