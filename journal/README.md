@@ -837,6 +837,8 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A cluster was healthy before its partitions had rolled to fewer replicas](bugs/healthy-before-the-roll-to-fewer-replicas.md)
   - [Holders' footers named different parents](bugs/holders-footers-named-different-parents.md)
   - [Kafka's clients stayed with a node whose links were choked](bugs/kafka-clients-stayed-with-a-choked-node.md)
+  - [A sick link doubled and reordered Kafka's records](bugs/a-sick-link-doubled-kafka-records.md)
+  - [A backlog with deadlines crossed a thin link twice](bugs/a-backlog-with-deadlines-crossed-twice.md)
   - [KafkaJS committed a retry without a key twice](bugs/kafkajs-committed-a-keyless-retry-twice.md)
   - [A transactional KafkaJS was refused after a pause, and could crash after a move](bugs/kafkajs-was-refused-after-a-pause.md)
   - [Kafka's consumers stopped at markers and holes](bugs/kafkas-consumers-stopped-at-markers.md)

@@ -35,7 +35,7 @@ None changes a format. Padding is a list of verdicts on its own receiver, which 
 ## What is left
 
 - A link that loses 10 to 30% of its packets stalls and recovers by turns, so a majority finds it lagging only after several seconds. In about one such fault of three, a native or idempotent client waited 5 to 9 s.
-- A narrow link can still seem cut for half a second, as it could before. Its node then closes its Kafka port, and a producer without an id can store twice what it had in flight.
+- A narrow link can still seem cut. Its node then closes its Kafka port, but [keeps the producers without an id](bugs/a-sick-link-doubled-kafka-records.md).
 - Beside a node of release 0.3, one loss of large inbound packets held Kafka's clients for 6 to 7 s.
 - An independent test narrowed both nodes of one zone to 200 kbit/s. A native writer waited out the 14 s in 2 runs of 18, and in none of 10 before these changes. That is not traced. Those two ran before trickling padding ended a trial.
-  Another suspect is that a node which lags now names its lagging neighbour to clients.
+  Another suspect is that a node which lags now names its lagging neighbour to clients. [We repeated it](waits-repeated.md#a-narrow-zone).

@@ -22,6 +22,6 @@ Among five nodes, with the loss in both directions, three faults of five still h
 **Fix.** A connection that follows a silent one is *on trial*: its peer stays down until 9 kB have crossed both ways. So the fault is handled as a cut. A node with one stalled link [tries its others at once](../sick-links.md).
 
 **Cost.** 9 kB each way and up to 0.2 s when a link returns from a silence of over 1.5 s. 9 kB on each of a node's links when one of them is sick, at most every 3 s.
-Such a node now closes its Kafka port, so a producer without an id can store twice what it had in flight, as after a cut.
+Such a node now closes its Kafka port, which at first [doubled the records](a-sick-link-doubled-kafka-records.md) of producers without an id.
 
 **Tests.** `writes_go_round_a_leader_that_loses_large_packets`, `a_producer_that_keeps_its_node_goes_round_one_link_that_loses_large_packets`, `a_node_closes_its_kafka_port_for_as_long_as_it_loses_large_packets`, and `one_of_five_loses_large_packets_both_ways` on real processes.

@@ -38,7 +38,16 @@ pub(crate) async fn serve(
     session: Arc<Session>,
     input: impl AsyncBufRead + Unpin + Send + 'static,
     output: impl AsyncWrite + Unpin + Send + 'static,
-    Standing { until_stopping, until_choked, until_peer_lost, reset_at_close, is_cut_off, .. }: Standing,
+    Standing {
+        until_stopping,
+        until_choked,
+        until_port_closed,
+        until_peer_lost,
+        reset_at_close,
+        is_all_acknowledged,
+        is_cut_off,
+        ..
+    }: Standing,
     hang_ups: Arc<HangUps>,
 ) -> Result<()> {
     let connection = Arc::new(connection);
@@ -58,6 +67,7 @@ pub(crate) async fn serve(
                 reset_at_close();
                 Ok(())
             }
+            () = hang_ups.until_free_to_go(&connection, &until_port_closed, &*is_all_acknowledged) => Ok(()),
             () = idlers::until_due(&connection, &session, &until_peer_lost) => Ok(()),
             () = connection.announcer.until_stuck(&session.offsets_due) => Ok(()),
             never = connection.fetch.readers.close_unused() => match never {},

@@ -49,7 +49,7 @@ mod turns;
 mod wire;
 
 use std::net::IpAddr;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -110,6 +110,8 @@ pub struct Standing {
     pub until_stopping: BoxFuture<'static, ()>,
     /// See [`UntilChoked`].
     pub until_choked: UntilChoked,
+    /// Gives what ends as soon as its port is closed for such links.
+    pub until_port_closed: UntilChoked,
     /// See [`UntilPeerLost`].
     pub until_peer_lost: UntilPeerLost,
     /// Has the connection's close drop what is still unsent, so that the client hears of it at once.
@@ -118,6 +120,8 @@ pub struct Standing {
     pub has_hung_up: Arc<dyn Fn() -> bool + Send + Sync>,
     /// Whether the client's kernel has acknowledged all that has been written to the connection.
     pub is_all_acknowledged: Arc<dyn Fn() -> bool + Send + Sync>,
+    /// Whether most of its links have lately been slow or lossy.
+    pub has_sick_links: Arc<AtomicBool>,
     /// The index of its map.
     pub map_index: Arc<AtomicU64>,
     /// Looks a name up in that map.
@@ -270,6 +274,7 @@ impl Service {
                 idempotent: IdempotentState { spare_ids: self.spare_ids.clone(), ..Default::default() },
                 plain: PlainState::new(
                     session.writer.clone(),
+                    standing.has_sick_links.clone(),
                     self.restarted_at.is_some_and(moves::may_be_moving_back),
                     Presence::new(standing.has_hung_up.clone()),
                 ),

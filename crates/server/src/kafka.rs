@@ -91,9 +91,12 @@ pub struct KafkaNode {
     revocations: watch::Receiver<u64>,
     /// The index of its map, as of its last turn.
     pub map_index: Arc<AtomicU64>,
+    /// Whether most of its links had lately been slow or lossy then.
+    pub has_sick_links: Arc<AtomicBool>,
     standing: watch::Receiver<Standing>,
     choked: Arc<Notify>,
     losses: watch::Receiver<Losses>,
+    is_port_closed: watch::Sender<bool>,
     is_cut_off: Arc<AtomicBool>,
     has_ended: Arc<AtomicBool>,
     writes: Writes,
@@ -191,6 +194,11 @@ impl KafkaNode {
         self.choked.notified().await;
     }
 
+    /// Ends once its port is closed for links that are sick. After a cut, the connection is dropped instead.
+    pub async fn until_port_closed(self) {
+        _ = self.is_port_closed.subscribe().wait_for(|it| *it).await;
+    }
+
     /// Says when it has last found a peer down, once that is `after` then.
     pub async fn until_peer_lost(mut self, after: std::time::Instant) -> std::time::Instant {
         let lost_at = self.losses.wait_for(|(_, at)| *at > Some(after)).await.ok().and_then(|it| it.1);
@@ -225,6 +233,7 @@ impl KafkaNode {
 pub(crate) struct Port {
     standing: watch::Sender<Standing>,
     choking: Choking,
+    has_sick_links: Arc<AtomicBool>,
     losses: watch::Sender<Losses>,
     choked: Arc<Notify>,
     revocations: watch::Sender<u64>,
@@ -235,6 +244,8 @@ pub(crate) struct Port {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Standing {
     Sound,
+    /// It is isolated by links that are sick, and not cut.
+    Limping,
     Isolated,
     Stopping,
 }
@@ -247,10 +258,11 @@ impl Port {
     }
 
     /// Tells it how the node is.
-    pub fn follow(&self, is_stopping: bool, is_isolated: bool) {
+    pub fn follow(&self, is_stopping: bool, is_isolated: bool, is_limping: bool) {
         self.writes.on_turn(std::time::Instant::now());
         let standing = match (is_stopping, is_isolated) {
             (true, _) => Standing::Stopping,
+            (_, true) if is_limping => Standing::Limping,
             (_, true) => Standing::Isolated,
             _ => Standing::Sound,
         };
@@ -260,7 +272,10 @@ impl Port {
     }
 
     /// Tells it how the node's links are.
-    pub fn follow_links(&mut self, are_choked: bool, peers_lost: u64) {
+    pub fn follow_links(&mut self, are_choked: bool, are_sick: bool, peers_lost: u64) {
+        if self.has_sick_links.load(Relaxed) != are_sick {
+            self.has_sick_links.store(are_sick, Relaxed);
+        }
         if self.losses.borrow().0 != peers_lost {
             self.losses.send_replace((peers_lost, Some(std::time::Instant::now())));
         }
@@ -311,6 +326,7 @@ pub(crate) fn start(
     let port = Port {
         standing: watch::Sender::new(Standing::Sound),
         choking: Choking::default(),
+        has_sick_links: Arc::default(),
         losses: watch::Sender::default(),
         choked: Arc::default(),
         revocations: watch::Sender::new(0),
@@ -321,9 +337,11 @@ pub(crate) fn start(
         node,
         revocations: port.revocations.subscribe(),
         map_index: port.map_index.clone(),
+        has_sick_links: port.has_sick_links.clone(),
         standing: port.standing.subscribe(),
         choked: port.choked.clone(),
         losses: port.losses.subscribe(),
+        is_port_closed: watch::Sender::default(),
         is_cut_off: Arc::default(),
         has_ended: Arc::default(),
         writes: port.writes.clone(),
@@ -355,8 +373,8 @@ async fn serve(
     places: Arc<Places>,
     greeter: Greeter,
 ) {
+    let mut tasks = JoinSet::new();
     loop {
-        let mut tasks = JoinSet::new();
         tokio::select! {
             () = accept(socket, &mut tasks, &places, &greeter) => {}
             () = until_unfit(&mut standing) => {}
@@ -367,10 +385,17 @@ async fn serve(
             return tasks.detach_all();
         }
         // The port has gone first, so that no client comes straight back.
-        greeter.node.is_cut_off.store(true, Relaxed);
-        tasks.shutdown().await;
-        greeter.node.is_cut_off.store(false, Relaxed);
+        let is_cut_off = *standing.borrow() == Standing::Isolated;
+        greeter.node.is_port_closed.send_replace(!is_cut_off);
         tracing::info!("closed the Kafka port");
+        // Meanwhile the service hangs up on the clients that can bear it.
+        let is_clear = |it: &Standing| matches!(it, Standing::Sound | Standing::Isolated);
+        if is_cut_off || standing.wait_for(is_clear).await.is_ok_and(|it| *it == Standing::Isolated) {
+            greeter.node.is_cut_off.store(true, Relaxed);
+            tasks.shutdown().await;
+            greeter.node.is_cut_off.store(false, Relaxed);
+            tracing::info!("hung up on all of Kafka's clients");
+        }
         socket = loop {
             if standing.wait_for(|it| *it == Standing::Sound).await.is_err() {
                 return;
@@ -381,6 +406,7 @@ async fn serve(
             }
             tokio::time::sleep(BACKOFF).await;
         };
+        greeter.node.is_port_closed.send_replace(false);
         tracing::info!("reopened the Kafka port");
     }
 }
@@ -389,8 +415,9 @@ async fn serve(
 ///
 /// The others name a stopping node until they have seen it end. A client could use up its retries on a port that closed sooner.
 async fn until_unfit(standing: &mut watch::Receiver<Standing>) {
-    while standing.has_changed().is_ok() && standing.wait_for(|it| *it == Standing::Isolated).await.is_ok() {
-        if timeout(BACKOFF, standing.wait_for(|it| *it != Standing::Isolated)).await.is_err() {
+    let is_unfit = |it: &Standing| matches!(it, Standing::Limping | Standing::Isolated);
+    while standing.has_changed().is_ok() && standing.wait_for(is_unfit).await.is_ok() {
+        if timeout(BACKOFF, standing.wait_for(|it| !is_unfit(it))).await.is_err() {
             return;
         }
     }

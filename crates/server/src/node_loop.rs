@@ -76,8 +76,8 @@ impl NodeLoop {
             wait = self.gate.node.on_turn_ended(took);
             let (is_stopping, node) = (self.is_stopping(), &self.gate.node);
             if let Some(port) = &mut self.kafka_port {
-                port.follow(is_stopping, node.is_isolated());
-                port.follow_links(node.is_choked() && !is_stopping, node.peers_lost());
+                port.follow(is_stopping, node.is_isolated(), node.is_limping());
+                port.follow_links(node.is_choked() && !is_stopping, node.has_sick_links(), node.peers_lost());
                 port.follow_map(node.map());
             }
             if let Some(old_topics) = &mut self.old_topics {

@@ -1,5 +1,6 @@
 """Clients get round one node whose links are sick. The argument names the case."""
 
+import json
 import os
 import sys
 import threading
@@ -122,6 +123,28 @@ def idempotent_librdkafka_leaves_one_lossy_node_after_another() -> tuple[bool, s
             node.machine.heal()
         client.send_for(6)
     return client.verdict(5)
+
+
+def librdkafka_doubles_nothing_at_a_node_that_loses_large_packets() -> tuple[bool, str]:
+    """They are lost on their way in from its peers, so its clients' batches are stored, and the acks do not come."""
+    cluster = Cluster(flags=["--kafka", "0.0.0.0:9092"])
+    cluster.run("stream", "create", "s", "--slots", 12, "--partitions", 6)
+    servers, sent = ",".join(f"{it.machine.ip}:9092" for it in cluster.nodes), 0
+    for sick in cluster.nodes:
+        producer = Producer({"bootstrap.servers": servers, "log_level": 0})
+        for step in range(3000):
+            if step == 400:
+                sick.machine.drop(*(f"ip saddr {it.machine.ip} meta length gt 1400" for it in cluster.nodes if it is not sick))
+            producer.produce("s", f"{sent} {os.urandom(50 if step % 20 else 1500).hex()}", f"van-{sent % 64}")
+            sent += 1
+            time.sleep(0.005)
+        sick.machine.heal()
+        producer.flush(60)
+        time.sleep(4)
+    lines = map(json.loads, cluster.run("consume", "s", "--until-end", "--json").splitlines())
+    stored = [int(it["value"].split()[0]) for it in lines if "value" in it]
+    is_right = sorted(stored, key=lambda it: it % 64) == sorted(range(sent), key=lambda it: it % 64)
+    return not is_right, f"{sent} records were sent and {len(stored)} stored. Each once, and in order: {is_right}"
 
 
 def new_readers_pass_a_cut_off_node() -> tuple[bool, str]:

@@ -8,11 +8,13 @@
 
 use std::fmt;
 use std::sync::Mutex;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use tidelog_protocol::timing::{IDLE_TIMEOUT, RECENT, RETRY};
 use tokio::io::{AsyncBufRead, AsyncWrite, AsyncWriteExt};
 
+use super::news::Prompts;
 use super::redials::may_hang_up;
 use crate::arrival::Answer;
 use crate::clients::table::Quirk;
@@ -69,6 +71,32 @@ impl HangUps {
         }
     }
 
+    /// Ends when the node is so sick that it has closed its port, and a hang-up would double and reorder nothing.
+    pub async fn until_free_to_go(
+        &self,
+        connection: &Connection,
+        until_port_closed: &UntilChoked,
+        is_all_acknowledged: &(dyn Fn() -> bool + Send + Sync),
+    ) {
+        loop {
+            until_port_closed().await;
+            let software = *lock(&connection.client.software);
+            let Prompts { may_repeat, has_written, .. } = *lock(&connection.prompts);
+            let is_settled =
+                connection.activity.has_answered_all() && is_all_acknowledged() && may_hang_up(connection);
+            let is_free = match may_repeat.filter(|_| has_written) {
+                None => true,
+                Some(true) => is_settled || software.has(Quirk::RetriesUnchanged),
+                Some(false) => is_settled && software.has(Quirk::WaitsOutAHangUp),
+            };
+            // One that wants no acks sends nothing again, and would go on losing its records here.
+            if is_free || connection.redial.wants_no_acks.load(Relaxed) {
+                return self.note();
+            }
+            tokio::time::sleep(RETRY).await;
+        }
+    }
+
     /// Hangs up behind the last answer. A close with requests unread would be a reset, which can overtake that.
     pub async fn after_answers(
         &self,
@@ -81,6 +109,8 @@ impl HangUps {
             tokio::io::copy_buf(&mut input, &mut tokio::io::sink()).await
         };
         _ = tokio::time::timeout(IDLE_TIMEOUT, closing).await;
+        // Behind a narrow link, the client has only now heard of it.
+        self.note();
     }
 }
 

@@ -35,6 +35,10 @@ impl Activity {
         self.answers.fetch_add(1, Relaxed);
     }
 
+    pub(super) fn has_answered_all(&self) -> bool {
+        self.requests.load(Relaxed) == self.answers.load(Relaxed)
+    }
+
     pub fn on_transactional_request(&self) {
         self.is_transactional.store(true, Relaxed);
     }

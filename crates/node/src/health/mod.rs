@@ -9,6 +9,7 @@ mod disk;
 mod inflow;
 mod lag;
 mod latency;
+mod limp;
 mod liveness;
 mod load;
 mod padding;

@@ -72,6 +72,16 @@ impl Node {
         brokers::is_isolated(self.map(), &self.cx) || !self.may_serve()
     }
 
+    /// Whether it is out of touch though its links are not cut, but only too sick to carry records.
+    pub fn is_limping(&self) -> bool {
+        self.cx.peers.health().is_limping() && self.may_serve()
+    }
+
+    /// Whether most of its links have lately been slow or lossy, so that its clients' may be too.
+    pub fn has_sick_links(&self) -> bool {
+        self.cx.peers.health().has_sick_links()
+    }
+
     /// How often it has found a peer down.
     pub fn peers_lost(&self) -> u64 {
         self.cx.peers.health().losses()

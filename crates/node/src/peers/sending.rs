@@ -69,6 +69,9 @@ impl Peers {
         self.transport.seal_bundles(|node| self.detector.zones().is_near(node));
         while let Some((node, has_mail)) = self.transport.next_ready() {
             if let Some(mut has_mail) = has_mail {
+                if !has_mail && self.detector.is_too_soon_to_pad(node) {
+                    continue;
+                }
                 if self.detector.take_padding(node, || self.transport.is_padded(node)) {
                     self.transport.pad(node);
                     has_mail = true;

@@ -116,6 +116,43 @@ fn a_node_closes_its_kafka_port_for_as_long_as_it_loses_large_packets() {
     }
 }
 
+/// Only after a cut does it hang up on the Kafka producers that would then store records twice.
+#[test]
+fn a_node_tells_the_loss_of_large_packets_from_a_cut() {
+    for way in [Way::In, Way::Out, Way::Both] {
+        Scenario::of(5, 6).variant(format!("{way:?}")).play(|s| {
+            let sick = s.leader(P1);
+            let hangs_up =
+                |world: &World| world.node(sick).is_some_and(|it| it.is_isolated() && !it.is_limping());
+            let producers = gateways(s);
+            write(s, &producers, 2000, (1, secs(1)));
+            way.apply(s, sick, |s, from, to| s.lose_large_packets(from, to));
+            write(s, &producers, 2000, (3, secs(4)));
+            let keeps_them = !s.comes_true(secs(10), hangs_up);
+            s.expect(Promise::Majority, keeps_them, "it takes that for a cut");
+            s.isolate(sick);
+            let lets_them_go = s.comes_true(secs(16), hangs_up);
+            s.expect(Promise::Majority, lets_them_go, "it keeps them after a cut");
+            heal(s, sick);
+        });
+    }
+}
+
+#[test]
+fn a_cut_is_never_taken_for_sick_links() {
+    for way in [Way::In, Way::Out, Way::Both] {
+        Scenario::of(5, 6).variant(format!("{way:?}")).play(|s| {
+            let lonely = s.leader(P1);
+            let producers = gateways(s);
+            write(s, &producers, 2000, (1, secs(1)));
+            let hosts = |nodes: &[usize]| Vec::from_iter(nodes.iter().copied().map(Host::Node));
+            way.apply(s, lonely, |s, from, to| s.cut_one_way(&hosts(from), &hosts(to)));
+            let limps = s.comes_true(secs(5), |world| world.node(lonely).is_some_and(|it| it.is_limping()));
+            s.expect(Promise::Majority, !limps, "it keeps its Kafka producers");
+        });
+    }
+}
+
 /// Only one node of three may be in quarantine, and that lasts for a minute.
 #[test]
 fn a_node_that_has_recovered_leaves_its_place_in_quarantine_to_the_next_sick_one() {

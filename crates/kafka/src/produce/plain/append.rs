@@ -134,9 +134,11 @@ pub(crate) async fn append_and_keep(
         (kept, refusal)
     };
     let has_strays = terms.may_be_refused() || !ours.strays().is_empty();
+    // A client that asked who leads might be moved from here, and overtake what it has in flight.
+    let may_prompt = !lock(&connection.plain.keeper).has_sick_links();
     let admitted = if let Some(refusal) = refusal.filter(|_| !kept.new.is_empty()) {
         Err(refusal.into())
-    } else if !kept.new.is_empty() && redials::should_prompt(cx) {
+    } else if !kept.new.is_empty() && may_prompt && redials::should_prompt(cx) {
         Err(ResponseError::NotLeaderOrFollower.into())
     } else if terms.is_unclaimed || ours.strays().is_empty() {
         Ok(())

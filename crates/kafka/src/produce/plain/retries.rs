@@ -107,6 +107,11 @@ impl<F: Clone> Retries<F> {
         self.failures.extend(last.map(|last| (before + 1, Failure { told_at: now, missing, last })));
     }
 
+    /// Its producer may only now be hearing of the failures.
+    pub fn wait_afresh(&mut self, now: Instant) {
+        self.failures.values_mut().for_each(|it| it.told_at = now);
+    }
+
     /// New records have come. Gives a batch that their producer has thereby shown to be given up. Its records are still known.
     pub fn take_given_up(&mut self, now: Instant) -> Option<F> {
         let oldest = self.failures.first_entry()?;

@@ -25,9 +25,14 @@ pub(crate) struct PlainState {
 }
 
 impl PlainState {
-    pub fn new(writer: SlotWriter, may_be_moving_back: bool, presence: Presence) -> Self {
+    pub fn new(
+        writer: SlotWriter,
+        has_sick_links: Arc<AtomicBool>,
+        may_be_moving_back: bool,
+        presence: Presence,
+    ) -> Self {
         Self {
-            keeper: Keeper::new(writer).into(),
+            keeper: Keeper::new(writer).minding(has_sick_links).into(),
             stay: Stay::default(),
             presence: presence.into(),
             stalled: Mutex::default(),

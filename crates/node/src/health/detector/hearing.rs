@@ -1,6 +1,6 @@
 //! What the detector hears from peers, and what it tells them.
 
-use tidelog_protocol::timing::{PING_AFTER, RECENT};
+use tidelog_protocol::timing::{PING_AFTER, POLL, RECENT};
 use tidelog_protocol::{NodeId, marks};
 
 use super::Detector;
@@ -19,6 +19,7 @@ impl Detector {
         peer.on_trial_since = is_on_trial.then_some(self.now);
         if is_on_trial {
             marks::reached("a connection that followed a silent one was put on trial");
+            peer.note_if_limping(self.now);
             peer.padding.insist(self.now);
             peer.liveness.restart_wait(self.now);
             peer.liveness.ping_now(self.now);
@@ -55,6 +56,7 @@ impl Detector {
         }
         if heartbeat.hears_you {
             peer.pings.on_answer(self.now);
+            peer.note_if_limping(self.now);
         }
         if channel == Channel::Control {
             return;
@@ -88,6 +90,7 @@ impl Detector {
     pub fn on_bytes(&mut self, node: NodeId, channel: Channel) -> bool {
         let Some(peer) = self.peers.get_mut(&node) else { return false };
         peer.pings.on_answer(self.now);
+        peer.note_if_limping(self.now);
         if channel == Channel::Main {
             peer.liveness.on_heard(self.now, true);
             peer.owes_pong[channel as usize] |= peer.inflow.on_bytes(self.now);
@@ -105,6 +108,14 @@ impl Detector {
     pub fn on_padding(&mut self, node: NodeId) -> bool {
         self.peers.get_mut(&node).is_some_and(|peer| peer.padding.on_received(self.now))
             && self.want(node, Interest::Raft)
+    }
+
+    /// Whether padding would share a packet with this node's hello. If that were lost, the peer would take the link for cut.
+    pub fn is_too_soon_to_pad(&self, node: NodeId) -> bool {
+        self.peers
+            .get(&node)
+            .and_then(|peer| peer.on_trial_since)
+            .is_some_and(|since| self.now - since < POLL)
     }
 
     /// Whether the next envelope on its main connection is to have some. One on trial may have taken the place of the one that `is_padded`.

@@ -93,6 +93,7 @@ impl Detector {
         if self.judge_lag(received_bytes) {
             actions.extend(self.pad_sound_links().into_iter().map(|node| (node, Action::Contact)));
         }
+        self.note_if_links_are_sick();
         for (&node, peer) in &mut self.peers {
             let silence = peer.main_silence(now, self.strain);
             lost.extend((!peer.liveness.is_down && peer.is_long_silent(now, self.strain)).then_some(node));
@@ -119,6 +120,16 @@ impl Detector {
         lost.extend(self.hopeless_dials());
         self.give_up_on(lost, &mut actions);
         actions
+    }
+
+    fn note_if_links_are_sick(&mut self) {
+        let at_work = || self.peers.values().filter(|peer| peer.liveness.is_watched(self.now));
+        let unsound = at_work().filter(|peer| peer.limp.limps(self.now) || peer.liveness.is_down);
+        if at_work().any(|peer| peer.limp.has_limped_for_long(self.now))
+            && unsound.count() > at_work().count() / 2
+        {
+            self.sick_until = self.now + IDLE_TIMEOUT;
+        }
     }
 
     /// A dial usually gets [`DOWN_AFTER`], and requests wait behind it. That is not worth it for a node that is thought lost anyway,

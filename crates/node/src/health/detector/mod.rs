@@ -18,6 +18,7 @@ pub(crate) use self::judging::OwnState;
 use super::inflow::Inflow;
 use super::lag::Lag;
 use super::latency::{self, Latency};
+use super::limp::{Crossing, Limp};
 use super::liveness::{Interest, Liveness};
 use super::padding::Padding;
 use super::pings::{Pings, Strain};
@@ -63,6 +64,7 @@ struct Peer {
     distrusted_until: Instant,
     /// When one opened that has yet to.
     on_trial_since: Option<Instant>,
+    limp: Limp,
     /// When it last went down or came up.
     changed_at: Instant,
     /// For each channel.
@@ -102,6 +104,18 @@ impl Peer {
         has_stalled
     }
 
+    /// Something has just crossed its link both ways.
+    fn note_if_limping(&mut self, now: Instant) {
+        let crossing = if self.liveness.is_down || self.lag.is_lagging() || self.lag.accuses_me {
+            Crossing::Sick
+        } else if self.latency.has_queued(now) || self.liveness.silent_for(now) >= BACKOFF {
+            Crossing::Late
+        } else {
+            Crossing::Sound
+        };
+        self.limp.on_crossing(now, crossing);
+    }
+
     /// Whether it has had all the time that any peer gets, on both connections. Only one that is being dialled needs that.
     fn is_long_silent(&self, now: Instant, strain: Strain) -> bool {
         self.main_silence(now, strain).min(now - self.pings.answered_at()) >= DOWN_AFTER
@@ -135,6 +149,7 @@ pub(crate) struct Detector {
     has_missed_an_answer: bool,
     /// Most of the peers that this node works with find it lagging.
     is_lagging: bool,
+    sick_until: Instant,
     strain: Strain,
     /// When this node was last paused or overloaded. A round trip that began before then says nothing of the peer.
     busy_at: Instant,
@@ -205,6 +220,11 @@ impl Detector {
             && at_work().filter(is_held_up).count() > at_work().count() / 2
     }
 
+    /// Whether some of its links have lately limped, while most did or were down. Its clients' connections may not have got over that yet.
+    pub fn has_sick_links(&self) -> bool {
+        self.now < self.sick_until
+    }
+
     /// Whether `node` lags, or round trips to it have lately been spent in queues.
     pub fn is_congested(&self, node: NodeId) -> bool {
         self.is_lagging(node) || self.peers.get(&node).is_some_and(|peer| peer.latency.has_queued(self.now))
@@ -273,8 +293,17 @@ impl Detector {
 
     /// Whether it has not been for so long, without a break.
     pub fn has_lost_most_voters_for(&self, time: Duration) -> bool {
+        self.are_most_voters_down_and(|peer| self.now - peer.changed_at >= time)
+    }
+
+    /// Whether it is out of touch only because links are sick. Small frames still cross those.
+    pub fn is_limping(&self) -> bool {
+        !self.reaches_most_voters() && !self.are_most_voters_down_and(|peer| !peer.limp.limps(self.now))
+    }
+
+    fn are_most_voters_down_and(&self, is_so: impl Fn(&Peer) -> bool) -> bool {
         let voters = self.voters.iter().filter_map(|voter| self.peers.get(voter));
-        let lost = voters.filter(|peer| peer.liveness.is_down && self.now - peer.changed_at >= time);
+        let lost = voters.filter(|peer| peer.liveness.is_down && is_so(peer));
         lost.count() > self.voters.len().saturating_sub(1) / 2
     }
 
@@ -332,6 +361,7 @@ impl Detector {
             has_missed_an_answer: false,
             is_lagging: false,
             strain: Strain::default(),
+            sick_until: now,
             busy_at: now,
             regained_at: now,
             losses: 0,

@@ -198,15 +198,17 @@ fn kafka(service: Arc<tidelog_kafka::Service>, pipes: PipeListener) -> KafkaServ
         });
         let (paused, metered, mapped) = (node.clone(), node.clone(), node.clone());
         let (gate, watched, issuer, choked) = (node.clone(), node.clone(), node.clone(), node.clone());
-        let bereft = node.clone();
+        let (bereft, closed) = (node.clone(), node.clone());
         let until_stopping = Box::pin(node.clone().until_stopping());
         let standing = Standing {
             until_stopping,
             until_choked: Box::new(move || Box::pin(choked.clone().until_choked())),
+            until_port_closed: Box::new(move || Box::pin(closed.clone().until_port_closed())),
             until_peer_lost: Box::new(move |after| Box::pin(bereft.clone().until_peer_lost(after))),
             reset_at_close: socket.reset_at_close,
             has_hung_up: socket.has_hung_up,
             is_all_acknowledged: socket.is_all_acknowledged,
+            has_sick_links: node.has_sick_links.clone(),
             map_index: node.map_index.clone(),
             find_name: Arc::new(move |name| Box::pin(mapped.clone().name_in_map(name))),
             find_credential: Arc::new(move |id| Box::pin(issuer.clone().credential(id))),

@@ -9,6 +9,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
@@ -51,6 +52,7 @@ pub(crate) struct Keeper {
     /// When a slot's batch last failed, and the first record of each that is to come again since.
     recalled: BTreeMap<Slot, (Instant, Vec<Sum>)>,
     hearing: Hearing,
+    has_sick_links: Arc<AtomicBool>,
     swept_at: Instant,
 }
 
@@ -90,8 +92,19 @@ impl Keeper {
             unclaimed: BTreeMap::new(),
             recalled: BTreeMap::new(),
             hearing,
+            has_sick_links: Arc::default(),
             swept_at: Instant::now(),
         }
+    }
+
+    /// While its node `has_sick_links`, an answer or a retry may be seconds on its way. So no batch is then taken for given up.
+    pub fn minding(mut self, has_sick_links: Arc<AtomicBool>) -> Self {
+        self.has_sick_links = has_sick_links;
+        self
+    }
+
+    pub fn has_sick_links(&self) -> bool {
+        self.has_sick_links.load(Relaxed)
     }
 
     fn now(&self) -> Instant {
@@ -164,6 +177,9 @@ impl Keeper {
     pub fn on_seen(&mut self, Kept { slot, new, .. }: &Kept) {
         let now = self.now();
         let Some(account) = self.slots.get_mut(slot) else { return };
+        if self.has_sick_links.load(Relaxed) {
+            return account.retries.wait_afresh(now);
+        }
         let given_up =
             std::iter::from_fn(|| (!new.is_empty()).then(|| account.retries.take_given_up(now))?);
         if let Some(last) = given_up.map(|(number, _)| number).max() {

@@ -48,6 +48,21 @@ async fn a_connection_that_has_fallen_silent_gives_its_memory_back() {
 }
 
 #[tokio::test]
+async fn a_retry_that_is_late_on_sick_links_is_still_expected() {
+    for has_sick_links in [false, true] {
+        let (keeper, kept) = keeping_a_batch();
+        let mut keeper = keeper.minding(Arc::new(has_sick_links.into()));
+        keeper.hearing.stop(Instant::now() - Duration::from_secs(5));
+        keeper.on_failed(kept, &Room::of(1 << 20));
+        keeper.hearing = Hearing::default();
+        let mut next = keeper.begin(SLOT);
+        assert!(keeper.is_new(&mut next, &Record::new(KeyHash(0), b"van", b"moving")));
+        keeper.on_seen(&next);
+        assert_eq!(keeper.may_retry(), has_sick_links);
+    }
+}
+
+#[tokio::test]
 async fn a_batch_that_is_forgotten_for_want_of_memory_is_not_kept_with_the_next() {
     let (mut keeper, kept) = keeping_a_batch();
     let (_, fate) = kept.fate.clone().unwrap();
