@@ -11,6 +11,7 @@ We played 12 s of such a link, in one direction or both, or of the loss of a nod
 | with 3 s of patience | 4 of 15 | 1 of 5 |
 | with patience that grew with the sickness, and a memory of 30 s | 0 of 24 | 1 of 8 |
 | with 15 s of patience | 0 of 12 | 2 of 12 |
+| and with padding apart from the hello | not run | 0 of 36, of 8 s each |
 
 | cause | fix |
 |---|---|
