@@ -1,13 +1,13 @@
 # The mutants of release 0.3
 
 All 783 [mutants](mutants.md) were run on `15ddac55`, twelve at a time on a very busy machine. **746 were killed, and 37 survived.**
-On `ea447f6c`, 830 of 845 were killed. Nine more have been since, each by itself. Six are left, so `scripts/mutants` still fails.
+On `ea447f6c`, 830 of 845 were killed. The other fifteen have been since, each by itself. The whole run has not been repeated.
 
 No survivor showed a loss or a wrong answer in the program, and no rule was changed. Beside that run, 2,000 fresh seeds of the random search and 800 with `--exactly-once` all passed.
 
 ## Three scenarios fail with their rule
 
-Each failed on a seed beyond those that `scripts/test` plays. The second still does, so its mutant counts as a survivor.
+Each failed on a seed beyond those that `scripts/test` plays.
 
 **`calls_pile_up_in_an_outage`, seed 25: a wait.** The rule is "only so many calls are repeated at a time". The scenario allows 2 s for 600 calls after the outage, and 522 have an answer by then.
 The trace shows ten repeats, and then 128 in each 0.3 s, though each is answered at once. `Calls::on_answer` puts off every later call by 0.3 s, since its answer may be queued behind this one.
@@ -15,7 +15,7 @@ That includes calls that were overdue and only waited for room. Leaving those du
 
 **`partitions_are_not_merged_because_the_disks_take_less_than_is_offered`, seed 3: needless merges, and so a wait.** The rule is "a node whose disk holds producers back says that it is overloaded". One seed of the first sixteen fails.
 The controller holds merges back while over a third of the nodes say that they are overloaded. In the six seconds before it merged, the two other nodes said so in 3 reports of 26, and never together.
-Probably the producer's narrow window keeps the backlog in the client, where no node sees it. It is a known issue.
+Probably the producer's narrow window keeps the backlog in the client, where no node sees it. It has since been [fixed](bugs/slow-disks-caused-needless-merges.md).
 
 **`a_child_stops_answering_while_writes_wait_for_its_pieces`, seed 8: the script's error.** The rule is "a silent child holds no writes up". The writes are saved in time.
 The script then releases a trap that has caught nothing, and cannot go on. It no longer demands a catch, and its mutant is killed.
@@ -47,14 +47,15 @@ Five mutants that were added or reworded after that release did not compile, so 
 
 Four rules of elections have unit tests of their own too. Four rules that guard data had lost their tests to later changes: a move at version 5 takes another path, retention now waits for an heir, and one test failed without a broken promise. Each is killed again.
 
-## Five others that are left
+## The last six
 
-By reading, each of these rules guards against a wait or against waste. **The reasons are guesses from the code, and were not traced.**
+Each guards against a wait or against waste, and no rule was deleted. They were switched in a copy of the source, on one to three seeds, and not by `scripts/mutants`.
 
-| the rule | the likely reason |
+| the rule | what kills it |
 |---|---|
-| no leader is moved for balance while its partition is overloaded and a replica is away | The whole cluster counts as overloaded, which also stops the move. |
-| a coordinator says that a call is pending | A client gives each next node longer, which comes to outlast syncs of 700 ms. |
-| a busy node gives way to the elections that a peer's death brings | The same. Thirty seeds did not end in ten minutes, and three pass without the rule. |
-| pieces beyond the brake's limit lower it too | Without the rule the merge took close to its limit of 10 s, and later changes of timing have put it just under. |
-| store: an emptied store is looked through until nothing is missing | The look in every twelfth round now asks a sole holder to write its objects again. So the rule only fills the store sooner. |
+| no leader is moved for balance while its partition is overloaded and a replica is away | A test of the controller with one overloaded node of five, so that the whole cluster does not count as overloaded. |
+| a coordinator says that a call is pending | Syncs of 1.4 s. A new member delivers after 12 s, and without the rule not within a minute. |
+| a node whose disk holds producers back says that it is overloaded | Late acks now stop the merges too. But only this rule makes flooded disks ask for more nodes. |
+| a busy node gives way to the elections that a peer's death brings | The dead node leads only the metadata group, so no partition expects an election. It takes 0.5 to 0.6 s, and 0.8 to 1.1 s without the rule. |
+| pieces beyond the brake's limit lower it too | A unit test of the rule itself. |
+| store: an emptied store is looked through until nothing is missing | Its scenario now allows 5 s. It takes under 4 s, and over 5 s without the rule. |

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use tidelog_control::Order;
 use tidelog_protocol::wire::{AdminChange, AdminRequest, NodeStatus, Nonce, Refusal};
 use tidelog_protocol::{HashFunction, LogId, NodeId, StreamSettings};
 
@@ -153,6 +154,26 @@ fn a_short_restart_moves_no_data_and_the_node_gets_its_leaders_back() {
     cluster.run(20);
     assert_eq!(Tally { transfers: 0, ..cluster.tally }, Tally::default());
     assert!(cluster.is_healthy() && status_of(&mut cluster, 1).leads >= 4);
+}
+
+/// Too few nodes are overloaded for the whole cluster to count as that.
+#[test]
+fn no_leader_is_moved_back_while_one_replica_is_overloaded_and_another_is_away() {
+    for is_overloaded in [false, true] {
+        let mut cluster = busy(3, 0);
+        (0..2).for_each(|_| cluster.add_node());
+        cluster.nodes[3..].iter_mut().for_each(|it| it.disk_full = true);
+        cluster.run(20);
+        (cluster.nodes[0].overloaded, cluster.nodes[2].up) = (is_overloaded, false);
+        cluster.run(3);
+        let to = cluster.nodes[0].member.id;
+        for open in cluster.open() {
+            cluster.obey(Order::TransferLeader { log: open.id.into(), from: to, to });
+        }
+        cluster.tally = Tally::default();
+        cluster.run(6);
+        assert_eq!(cluster.tally.transfers == 0, is_overloaded);
+    }
 }
 
 #[test]

@@ -110,6 +110,14 @@ struct Brake {
     until: Instant,
 }
 
+impl Brake {
+    /// Its limit once a piece has brought what the child lacks from `lacked_bytes` down to `left_bytes`.
+    fn lowered(self, lacked_bytes: usize, left_bytes: usize) -> usize {
+        let carried_bytes = lacked_bytes.saturating_sub(left_bytes);
+        self.most_left_bytes.saturating_sub(carried_bytes / 2)
+    }
+}
+
 impl Recipient {
     /// When it is next sent a piece, unless that may be at once.
     fn send_at(&self) -> Option<Instant> {
@@ -203,15 +211,14 @@ impl StateTransfer {
         let is_outrun = left_bytes + half_a_piece / 2 > recipient.left_before_bytes
             && left_bytes > turn.tuning.piece_bytes;
         let (most_left_bytes, lows) = match recipient.brake {
-            Some(Brake { most_left_bytes, lows, .. }) => {
+            Some(brake @ Brake { most_left_bytes, lows, .. }) => {
                 // One large batch can put it far beyond its last low. Writes wait while that is worked off.
                 let is_working_off = left_bytes > most_left_bytes && left_bytes < recipient.left_before_bytes;
                 if is_working_off && lows < MOST_LOWS {
                     self.least_left_bytes = usize::MAX;
                 }
-                let carried_bytes = lacked_bytes.saturating_sub(left_bytes);
                 let lows = lows.saturating_add(u8::from(left_bytes <= half_a_piece));
-                (most_left_bytes.saturating_sub(carried_bytes / 2).max(half_a_piece), lows)
+                (brake.lowered(lacked_bytes, left_bytes).max(half_a_piece), lows)
             }
             None if is_outrun && half_a_piece >= LEAST_BRAKED_BYTES => {
                 marks::reached("writes outran a key table's pieces");
@@ -423,4 +430,19 @@ impl StateTransfer {
 
 fn receipt_bytes(serials: Range<u64>) -> usize {
     (serials.end - serials.start) as usize * receipts::Row::BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Brake, Instant};
+
+    /// Otherwise a high limit would let one large batch in after another.
+    #[test]
+    fn the_pieces_that_work_off_a_large_batch_lower_the_brakes_limit() {
+        let mut brake = Brake { most_left_bytes: 20_000, lows: 0, until: Instant::NEVER };
+        for lacked_bytes in [60_000, 56_000, 52_000] {
+            brake.most_left_bytes = brake.lowered(lacked_bytes, lacked_bytes - 4000);
+        }
+        assert_eq!(brake.most_left_bytes, 14_000);
+    }
 }

@@ -114,6 +114,48 @@ fn a_node_dies_while_disks_with_slow_syncs_are_flooded() {
     });
 }
 
+/// No partition loses its leader, so only the lost peer says that an election is due.
+#[test]
+fn the_controllers_node_dies_while_narrow_disks_are_flooded() {
+    at_full_size(3, 1).on_seeds(3).play(|s| {
+        let controller = s.leader(METADATA);
+        if s.leader(P1) == controller {
+            s.kill(controller);
+            s.save(Van(1));
+            s.start(controller);
+            s.wait(secs(5));
+        }
+        let controller = s.leader(METADATA);
+        let is_apart = s.leader(P1) != controller;
+        s.assume(is_apart);
+        let mut flood = Flood::start(s, 4, 48);
+        s.nodes().for_each(|node| s.throttle_disk(node, 6000));
+        flood.go_on(s, secs(8));
+        s.kill_silently(controller);
+        let began = s.now();
+        while s.leader_of(METADATA).is_none_or(|it| it == controller) && s.now() - began < secs(20) {
+            flood.go_on(s, ms(100));
+        }
+        let took = s.now() - began;
+        s.expect(Promise::Majority, took <= ms(900), format_args!("the election takes {took:?}"));
+        s.nodes().for_each(|node| s.repair_disk(node));
+    });
+}
+
+#[test]
+fn nodes_whose_disks_are_flooded_ask_for_more() {
+    at_full_size(3, 4).play(|s| {
+        let mut flood = Flood::start(s, 4, 8);
+        s.nodes().for_each(|node| s.throttle_disk(node, 3000));
+        let began = s.now();
+        while s.map().wanted_nodes() <= 3 {
+            s.expect(Promise::Overload, s.now() - began < secs(30), "it wants no more nodes");
+            flood.go_on(s, secs(1));
+        }
+        s.nodes().for_each(|node| s.repair_disk(node));
+    });
+}
+
 /// Their queues are full, though the disks have room: each has only so many entries in flight.
 #[test]
 fn a_node_dies_while_a_few_partitions_on_slow_syncs_are_flooded() {

@@ -39,16 +39,16 @@ fn a_store_that_is_emptied_during_an_upload_is_claimed_again() {
 
 #[test]
 fn an_emptied_store_gets_back_more_objects_than_one_look_finds_missing() {
-    refill_an_emptied_store(without_pages(3, 64));
+    refill_an_emptied_store(without_pages(3, 64), 40);
 }
 
-/// No other voter makes it look again, and the look in every twelfth round only names a sole holder's objects.
+/// No other voter makes it look again, and the look in every twelfth round would come later than this.
 #[test]
 fn an_emptied_store_gets_them_all_back_from_one_node_too() {
-    refill_an_emptied_store(without_pages(1, 64).bootstrapped_by(1).with_stream(|it| it.replicas = 1));
+    refill_an_emptied_store(without_pages(1, 64).bootstrapped_by(1).with_stream(|it| it.replicas = 1), 5);
 }
 
-fn refill_an_emptied_store(scenario: Scenario) {
+fn refill_an_emptied_store(scenario: Scenario, within_seconds: u32) {
     let scenario = scenario.with_stream(|it| it.local_retention = secs(3600));
     scenario.variant("1,088 objects".into()).play(|s| {
         let stream = s.map().stream_named(STREAM).unwrap().id;
@@ -65,7 +65,7 @@ fn refill_an_emptied_store(scenario: Scenario) {
         s.wait(secs(3));
         empty_the_store(s);
         s.claim_store_again().unwrap();
-        for _ in 0..40 {
+        for _ in 0..within_seconds {
             if s.objects_in("data/").len() < 17 * 64 {
                 s.wait(secs(1));
             }

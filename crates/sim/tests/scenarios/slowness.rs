@@ -414,6 +414,18 @@ fn a_groups_member_reads_on_while_every_disk_is_slow() {
     });
 }
 
+#[test]
+fn a_member_joins_its_group_while_a_sync_takes_longer_than_a_call_is_waited_for() {
+    Scenario::of(3, 1).play(|s| {
+        s.slow_all_disks(ms(1400));
+        s.add_worker(STREAM, Default::default());
+        s.save(Van(1));
+        let is_delivered = s.comes_true(secs(30), |world| world.consumer_lag().is_none());
+        s.expect(Promise::Recovery, is_delivered, "the member delivers nothing");
+        s.slow_all_disks(ms(1));
+    });
+}
+
 /// The node that leads the metadata group hears of new partitions first, and used to stand before the others
 /// had.
 #[test]
