@@ -858,3 +858,12 @@ No second reader has checked these yet.
 ## Awaiting a second reader: the faked syncs
 
 `faked-syncs-…` now wait until every node writes to the kind of file whose syncs they fake, and fail if that takes two minutes. The faking lasts as long, and the same breach must be found. [Why](waits-repeated.md#a-control-that-missed-its-breach).
+
+## With the map's late commits
+
+No second reader has checked these.
+
+| test | change |
+|---|---|
+| `test_a_restore_keeps_a_prefix_of_a_key_whose_marker_was_not_archived` | It is still expected to fail, as `…_whose_commit_is_in_no_catalogue`. It restores the store as it was just before the commit, since a catalogue may now follow that in time |
+| `an_emptied_store_gets_them_all_back_from_one_node_too` | Stricter: 5 s, where it was 40 |

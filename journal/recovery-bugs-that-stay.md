@@ -1,6 +1,6 @@
 # Recovery bugs whose proposed fixes were turned down
 
-Each was weighed by reading the code and the script that shows it. None of these fixes was built.
+Each was weighed by reading the code and the script that shows it. [Others were built](#attempts).
 
 | bug | proposal | why not |
 |---|---|---|
@@ -9,6 +9,15 @@ Each was weighed by reading the code and the script that shows it. None of these
 | [The first node's old disk](bugs/the-first-nodes-old-disk-forked-the-metadata.md) | Add no second voter until the first node's seeds name another | A cluster that grows as the manual says would keep one voter, and lose its map with one disk |
 | Nodes that reach only each other honour a revoked credential | Refuse clients after 30 s without a majority of voters | Such nodes get the same inputs when most voters are dead, and writes must then go on |
 | [Damage holds up an erasure](bugs/deleted-records-stayed-on-every-disk.md#what-is-left) | Write what is left of the chunk in place of its stub | A chunk's table needs the checksums of the damaged entries too. Without one, `dump` and `force-seal` would no longer find the intact entries, and a made-up one would mislead a repair. It needs a new format |
+
+## Attempts
+
+| bug | what was built | result |
+|---|---|---|
+| The first node's old disk | A sole voter that is in doubt, and has nobody to call, waits | The old disk no longer goes on alone. But a cluster of one node takes no write after a loss of power: three scenarios of `first_node.rs` fail |
+| An unheard revocation | A node refuses clients after 30 s in which it has lost most of its peers | Three of five real nodes were killed. A partition with two replicas left took no write after 45 s, as it does without the rule |
+| Damage holds up an erasure | Go past the stub, and keep only the shared files that it names | Deleted records stay in one shared file, and not three. The stored references are one range, so they cannot keep that file. After a restart it was deleted, with 180 intact records |
+| | Write the chunk's intact entries in place of its stub | The erasure ends, `dump` finds as many records as before, and a read still fails at the damage. But what is left of the damaged entries goes, and replicas can mend an entry from such remains. A shared file that is only missing for a while could not be put back either. A node cannot tell that no repair will come, so this is left to `force-seal` |
 
 ## Two that no fix can close
 
@@ -21,5 +30,5 @@ Each is a pair of runs in which a node has the same disk, settings and inputs, a
 
 ## A script that can no longer set itself up
 
-The script that showed holders deleting absorbed partitions' files moves every clock six minutes on, so that a least lag of 330 s ends, and partitions are old enough to be absorbed. A jump of the clocks must not end that lag, which was another bug. So no build can pass both.
+The script that showed holders deleting absorbed partitions' files moves every clock six minutes on, so that a least lag of 330 s ends, and partitions are old enough to be absorbed. A jump of the clocks must not end that lag, which was another bug. So no build can pass both. With a real wait of 335 s in place of the jump it passes, with all 500 keys served.
 `holders_that_were_backed_up_before_a_round_keep_the_partitions_that_it_has_absorbed` keeps the case.

@@ -13,7 +13,23 @@ They are now read 24 at a time, and at most eight deep. Where one is not read, t
 
 **Cost.** A slower restore. With 256 such partitions and 100 ms a request, it took 19 s on a busy machine, where release 0.3 took 8.
 
-## What has no fix
+## The map keeps the commit
 
-The key still has a hole, so the script that found it still fails. The store has the same bytes whether that transaction committed or aborted.
-To deliver 2 may deliver an aborted record. To drop 3 loses a committed and archived one, and all that followed it for as long as any transaction had been open. So the topic is not read until an operator accepts torn transactions.
+The key still had a hole, since the store had the same bytes whether that transaction committed or aborted. With twelve busy producers and one roll, a restore hid 36 of 666 committed and archived records.
+
+**Fix.** A leader notes each commit of a transaction that had records before its term, and so perhaps in an earlier partition. It repeats those to the controller until the map has them, and the map is in every catalogue.
+An heir that would abort a transaction which its coordinator has lost commits it instead if the map has it. That run now hides none, also with a node killed, and shows no aborted record. The script that found the bug passes.
+
+| option | why not |
+|---|---|
+| roll again, to archive the marker | Not built. Beside busy producers each roll parts other transactions from their markers |
+| cut the slot at the first undecided record | It loses committed and archived records |
+
+**Cost.** A message and an entry of the map, at version 5 and only beside a store. The map keeps the latest 8,192 ids, which adds up to 80 kB to it and to each catalogue.
+
+**Test:** `test_a_restore_keeps_the_outcomes_whose_markers_were_not_archived`.
+
+## What is left
+
+A commit that no catalogue has is still lost: one of the last seconds, one whose slot changed its leader or was sealed before the next report, and one that 8,192 later ones have pushed out.
+So the restore still lists all such records as possibly lost, and the topic is not read until an operator accepts torn transactions.

@@ -9,6 +9,8 @@ Commits of offsets and of transactions, and a new topic, were denied and made in
 
 **Fix.** A batch that has been sent gets `UNKNOWN_SERVER_ERROR`, and a coordinator's call gets an error that is retried. A creation succeeds without its topic's id if the look fails.
 
+**Cost.** A batch that was under way at a revocation is in doubt even if it was not stored, and a commit is retried once before it is denied. A creation's answer may lack the topic's id. No format has changed.
+
 **Left.** A client's own retry is denied, which says nothing of its first attempt. That is so in Kafka too.
 
-**Tests.** `test_a_revocation_denies_no_batch_that_is_stored` and `a_change_is_called_refused_only_if_no_node_can_have_made_it`. The creation has none.
+**Tests.** `test_a_revocation_denies_no_batch_that_is_stored` and `a_change_is_called_refused_only_if_no_node_can_have_made_it`. The creation has none. Two were written, and both passed on release 0.3.0 too: a race of six connections missed the moment between the creation and its look, and with the other voters paused the call is denied before it makes anything.

@@ -22,4 +22,4 @@ It waits while the disk has less than 128 MiB free. No format has changed, but f
 **A tester** found that this lost another stream's records. Shared files were emptied past a stub that could not be rebuilt, which had been so only of wasteful ones, and then deleted with the only good copies of its chunk's other entries.
 With rot in different records on each replica, 68 to 340 were lost. Emptying now waits for the repair, [on a full disk too](a-full-disk-destroyed-records-that-could-be-repaired.md):
 `a_shared_file_stays_while_a_chunk_that_is_partly_in_it_cannot_be_rebuilt`. So damage that nobody can repair holds up that node's erasures: `known_issue_damage_that_nobody_repairs_holds_up_an_erasure`.
-To go on with other partitions would free nothing that the damaged one spans. Left to try: copy that chunk's intact entries to a file of their own.
+To go on with other partitions would free nothing that the damaged one spans. [Two fixes were built, and not kept](../recovery-bugs-that-stay.md#attempts).

@@ -32,3 +32,4 @@ Seeds 9312476, 9315926, 9317407 and 7202661 still never got their claim.
 ## What is left
 
 Only a claim sends its requests twice. A read of history still waits out each one that hangs, which has outlasted the simulator's patience in a few seeds of `--exactly-once`. No fix has been tried.
+It needs no restore: `known_issue_history_is_read_slowly_from_a_store_that_often_fails` does not read 90 small partitions in 5 s, as it does from a sound store.

@@ -1,26 +1,32 @@
 """Wrong answers that are left in transactions."""
 
+import shutil
 from pathlib import Path
 
 import pytest
 from by_hand import Connection
 from programs import Site
 from test_after_an_abort import Job, rest, values
+from test_failover import paused
 from test_known_issues import WrongLog, known_issue
 from test_restores import archive, cluster
 from test_transactions import begin
 
 
-@known_issue("the marker is lost with the open partition, and nothing else says how it ended")
-def test_a_restore_keeps_a_prefix_of_a_key_whose_marker_was_not_archived(tmp_path: Path) -> None:
+@known_issue("the marker is lost with the open partition, and no catalogue says yet how it ended")
+def test_a_restore_keeps_a_prefix_of_a_key_whose_commit_is_in_no_catalogue(tmp_path: Path) -> None:
     store = f"file://{tmp_path}/store"
     with cluster(tmp_path / "old", "--object-store", store) as site:
         topic = site.create("pay", 1)
         slow = begin(site, topic, "1")
         begin(site, topic, "2", **{"transactional.id": "quick"}).commit_transaction(60)
         archive(site, topic)
+        with paused(*site.nodes.nodes):
+            shutil.copytree(tmp_path / "store", tmp_path / "before")
         slow.commit_transaction(60)
         del slow
+    shutil.rmtree(tmp_path / "store")
+    (tmp_path / "before").rename(tmp_path / "store")
     with cluster(tmp_path / "new", "--restore", store) as site:
         site.nodes.tidelog("stream", "accept-torn-transactions", topic)
         site.nodes.produce(topic, [("later", "3")])

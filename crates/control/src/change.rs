@@ -103,6 +103,8 @@ pub enum Change {
     Transacting(Option<StreamId>),
     /// As [`ExpireUnder`](Self::ExpireUnder), unless a partition has been rewritten since. From [`Version::FIFTH`] on.
     ExpireAsJudged(Expiry),
+    /// Adds to the [late commits](Map::late_commits). From [`Version::FIFTH`] on.
+    LateCommits(std::collections::BTreeSet<tidelog_protocol::TransactionId>),
 }
 
 /// A deletion of a stream's oldest sealed partitions, and what the controller went by.

@@ -15,7 +15,7 @@ fn golden_formats() {
         .layout::<MapPage>("a page of the map")
         .layout::<List>("a salvage list")
         .layout::<tidelog_storage::Accepted>("what may follow it")
-        .layout::<crate::salvage::Proposed>("what may follow that")
+        .layout::<(Option<crate::salvage::Proposed>, crate::salvage::Untold)>("what may follow that")
         .bytes("what each of those is wrapped in", &record::encode(Name::Catalogue(1), &"value"))
         .text("a catalogue's name", Name::Catalogue(1))
         .text("its copy's name", Name::CatalogueCopy(1))

@@ -72,6 +72,7 @@ impl Map {
             Change::Branch(branch) => self.branch(parent, branch),
             Change::Migrate(version, opening) => self.migrate(parent, *version, opening),
             Change::Compact(step) => self.compact(step, &mut applied),
+            Change::LateCommits(transactions) => self.note_late_commits(transactions),
             Change::Transacting(topic) => self.note_transactions(*topic),
             Change::DeletionHeard(stream) => _ = self.safeguards.deletions.remove(stream),
         }

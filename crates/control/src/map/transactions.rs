@@ -7,9 +7,12 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{PartitionId, StreamId, Version};
+use tidelog_protocol::{PartitionId, StreamId, TransactionId, Version};
 
 use super::Map;
+
+/// Each is needed only until the partition that has its marker is archived.
+const MOST_LATE_COMMITS: usize = 8192;
 
 /// What the map knows of transactions, once the cluster has had any.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -47,6 +50,22 @@ impl Map {
     /// It rises whenever a slot may have lost the end of a transaction. It is `None` until the cluster has had one.
     pub fn last_heir_of_transactions(&self) -> Option<PartitionId> {
         self.additions.transacted.as_ref().map(|it| it.last_heir)
+    }
+
+    /// The latest transactions that may have committed after a seal had parted them from their first records, the oldest first.
+    /// Those records are archived before the marker is, and a restore would otherwise have to abort them.
+    pub fn late_commits(&self) -> &[TransactionId] {
+        &self.fifth.late_commits
+    }
+
+    /// Adds to those. Only a restore does so without an entry.
+    pub fn note_late_commits(&mut self, transactions: &BTreeSet<TransactionId>) {
+        if self.version >= Version::FIFTH {
+            let known = &mut self.fifth.late_commits;
+            known.retain(|it| !transactions.contains(it));
+            known.extend(transactions);
+            known.drain(..known.len().saturating_sub(MOST_LATE_COMMITS));
+        }
     }
 
     pub(super) fn note_transactions(&mut self, topic: Option<StreamId>) {

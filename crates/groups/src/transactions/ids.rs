@@ -320,6 +320,15 @@ impl Ids {
         self.ids.iter().filter(|(_, id)| !id.unfinished.is_empty()).map(|(name, _)| name)
     }
 
+    pub fn untold_commits(&self) -> impl Iterator<Item = TransactionId> {
+        let unfinished = self.ids.values().flat_map(|id| &id.unfinished);
+        unfinished
+            .filter(|it| {
+                matches!(it.news.outcome, Some(Outcome::Committed)) && it.participants.groups.is_empty()
+            })
+            .map(|it| it.news.transaction)
+    }
+
     pub fn is_unfinished(&self, transaction: TransactionId) -> bool {
         self.unfinished.contains(&transaction)
     }

@@ -71,6 +71,12 @@ pub(crate) fn vet(request: &Request) -> Result<(), Error> {
 }
 
 impl Transactions {
+    /// Those that have committed, though some of their slots may not have heard. It leaves out those with offsets: a restore drops
+    /// offsets that are only staged, and the job would then write the records again.
+    pub fn untold_commits(&self) -> Vec<TransactionId> {
+        self.ids.untold_commits().collect()
+    }
+
     /// Whether the shard has ever had one.
     pub fn is_unused(&self) -> bool {
         *self == Self::default()

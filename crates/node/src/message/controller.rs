@@ -33,6 +33,8 @@ pub(crate) enum ControllerRequest {
     Holding((NodeId, BootId), (PartitionId, Ending), tidelog_control::Holding),
     /// A coordinator waits to begin a transaction in this topic, or else in a group.
     Transacting(Option<tidelog_protocol::StreamId>),
+    /// [Late commits](tidelog_control::Map::late_commits) that the sender's map lacks. Since [`Version::FIFTH`].
+    LateCommits(std::collections::BTreeSet<tidelog_protocol::TransactionId>),
 }
 
 impl ControllerRequest {

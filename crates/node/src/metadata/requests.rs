@@ -122,6 +122,9 @@ impl MetadataHost {
             ControllerRequest::Transacting(topic) => {
                 office.controller.on_transacting(now, map, topic, orders)
             }
+            ControllerRequest::LateCommits(transactions) => {
+                office.controller.on_late_commits(now, map, transactions, orders)
+            }
             ControllerRequest::Copied(partitions) => office.controller.on_copied(partitions),
             ControllerRequest::HandedOn(node, files) => {
                 let is_news = |id: &_| map.node(node).is_some() && !map.should_hold(node, *id);

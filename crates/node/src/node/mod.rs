@@ -370,6 +370,7 @@ impl Node {
             // What it lacks must be as of the index that it gives.
             self.follow_map();
             self.partitions.report_survivors(&mut self.cx);
+            self.partitions.report_late_commits(self.map.map(), &mut self.cx);
             let report = self.report(interval);
             self.cx.ask_controller(ControllerRequest::of(report));
         }

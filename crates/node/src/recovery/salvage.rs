@@ -30,6 +30,7 @@ pub struct Salvage {
     accepted: Accepted,
     map: Map,
     proposed: Option<salvage::Proposed>,
+    untold: salvage::Untold,
     cluster: ClusterId,
     attempt: Attempt,
     chunk_bytes: usize,
@@ -78,6 +79,7 @@ impl Salvage {
         let (mut store, accepted) = Store::open_to_salvage(disk.clone(), config.storage, random)?;
         let mut map = MapCopy::load(&mut store, u64::MAX).map().clone();
         // A change is confirmed before any node's own copy of the map has it on disk.
+        let untold = untold_commits(&mut store);
         let proposed =
             replay(&mut store, LogId::Metadata).map(|(Metadata(map), last)| salvage::Proposed { map, last });
         proposed.iter().for_each(|it| map.adopt_revocations(&it.map));
@@ -92,6 +94,7 @@ impl Salvage {
             store,
             accepted,
             map,
+            untold,
             proposed,
             cluster,
             attempt,
@@ -184,7 +187,12 @@ impl Salvage {
         }
         for (folder, attempt) in [(without_tails, second_attempt), (before_elections, third_attempt)] {
             if !folder.logs.is_empty() {
-                let list = salvage::List { map: self.map.clone(), folder, proposed: None };
+                let list = salvage::List {
+                    untold: Default::default(),
+                    map: self.map.clone(),
+                    folder,
+                    proposed: None,
+                };
                 salvage::publish(bucket, (self.cluster, attempt), &list).await?;
             }
         }
@@ -269,7 +277,12 @@ impl Salvage {
     }
 
     async fn publish(&self, bucket: &dyn Bucket, folder: Folder) -> Result<Folder, SalvageError> {
-        let list = salvage::List { map: self.map.clone(), folder, proposed: self.proposed.clone() };
+        let list = salvage::List {
+            untold: self.untold.clone(),
+            map: self.map.clone(),
+            folder,
+            proposed: self.proposed.clone(),
+        };
         salvage::publish(bucket, (self.cluster, self.attempt), &list).await?;
         Ok(list.folder)
     }
@@ -418,6 +431,14 @@ fn surviving_commits(store: &mut Store, map: &Map) -> Vec<(u32, (u64, Commits))>
         }
     }
     found
+}
+
+fn untold_commits(store: &mut Store) -> salvage::Untold {
+    let of_shard = |number| {
+        let (state, last) = replay::<ShardState>(store, LogId::CoordinatorShard(number))?;
+        Some((number, (last, state.0.transactions.untold_commits())))
+    };
+    (0..COORDINATOR_SHARDS).filter_map(of_shard).collect()
 }
 
 /// A group's state after all of its log, committed or not, and where that ends.

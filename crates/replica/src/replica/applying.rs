@@ -2,7 +2,7 @@
 
 use tidelog_consensus::Committed;
 use tidelog_protocol::thresholds::Threshold;
-use tidelog_protocol::{PartitionId, codec};
+use tidelog_protocol::{PartitionId, TransactionId, codec};
 
 use super::Replica;
 use crate::appender::Appender;
@@ -89,6 +89,11 @@ impl Replica {
     /// Whether it leads, and must roll before its records can be dated by this clock again.
     pub fn dates_far_ahead(&self, wall: tidelog_protocol::Timestamp) -> bool {
         self.lead.as_ref().is_some_and(|lead| lead.appender.dates_far_ahead(&self.state, wall))
+    }
+
+    /// The transactions that it has heard to commit as the leader, whose records may be in an earlier partition, and that are not `known`.
+    pub fn late_commits(&mut self, known: &[TransactionId]) -> &[TransactionId] {
+        self.lead.as_mut().map_or(&[], |lead| lead.appender.late_commits(known))
     }
 
     /// The memory that records hold outside the log: waiting requests, and the unpacked frames of entries in flight.

@@ -227,6 +227,7 @@ impl Replica {
                         &mut draft,
                         (request.caller, notice),
                         (&self.spec, &self.state),
+                        outlook.late_commits,
                         around,
                     );
                     continue;

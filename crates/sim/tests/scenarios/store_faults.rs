@@ -435,3 +435,31 @@ fn a_restore_in_the_middle_of_many_reshards_gets_through_a_store_that_often_fail
         s.expect(Promise::Recovery, s.restored().is_some(), "it is not restored");
     });
 }
+
+#[test]
+fn history_is_read_quickly_from_a_sound_store() {
+    read_from_a_store_that_fails(0.0);
+}
+
+#[test]
+#[should_panic(expected = "it has yet to get to the end")]
+fn known_issue_history_is_read_slowly_from_a_store_that_often_fails() {
+    read_from_a_store_that_fails(0.1);
+}
+
+fn read_from_a_store_that_fails(failure_share: f64) {
+    archiving(3, 1).play(|s| {
+        let mut open = P1;
+        for _ in 0..90 {
+            s.save(Van(1));
+            open = s.rolled(open);
+        }
+        s.rolled(open);
+        until_released(s, open);
+        s.set_store(Service { failure_share, ..Service::GOOD });
+        let reader = s.read_to_end_through(0, HashRange::ALL);
+        let has_read = s.comes_true(secs(5), |world| *world.progress(reader) == Progress::Finished);
+        s.expect(Promise::Recovery, has_read, "it has yet to get to the end");
+        s.set_store(Service::GOOD);
+    });
+}

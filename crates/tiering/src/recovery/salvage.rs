@@ -3,10 +3,12 @@
 //! Each folder is salvaged by itself, and nothing is decided here. The restore takes the newest of the nodes' maps,
 //! and [the best log](Map::restored) of each partition.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
 use tidelog_control::{Attempt, Folder, JUMP, Kinship, Map, Object};
 use tidelog_protocol::wire::Commits;
-use tidelog_protocol::{ClusterId, Ending, LogPosition, PartitionId, Timestamp, Version};
+use tidelog_protocol::{ClusterId, Ending, LogPosition, PartitionId, Timestamp, TransactionId, Version};
 use tidelog_storage::{Accepted, Export};
 
 use crate::bucket::retried;
@@ -26,7 +28,13 @@ pub struct List {
     /// Where its log of the metadata group leads, if that is further. It is written apart.
     #[serde(skip)]
     pub proposed: Option<Proposed>,
+    /// It is written apart too.
+    #[serde(skip)]
+    pub untold: Untold,
 }
+
+/// For each coordinator shard: where a folder's log of it ends, and the commits that it had yet to tell their slots there.
+pub type Untold = BTreeMap<u32, (LogPosition, Vec<TransactionId>)>;
 
 /// The map after all of a voter's log. A change is confirmed before any folder shows it to be committed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,22 +87,20 @@ pub async fn publish(
     let name = Name::Salvage(cluster, list.folder.node, attempt);
     let accepted =
         Accepted::from_iter(list.folder.logs.iter().filter_map(|(id, it)| Some((*id, it.accepted?))));
-    match &list.proposed {
-        Some(proposed) if list.map.version() >= Version::FIFTH => {
-            record::write(bucket, name, &(list, accepted, proposed)).await
-        }
-        _ if list.map.has_safeguards() && !accepted.is_empty() => {
-            record::write(bucket, name, &(list, accepted)).await
-        }
-        _ => record::write(bucket, name, list).await,
+    if list.map.version() >= Version::FIFTH {
+        record::write(bucket, name, &(list, accepted, &list.proposed, &list.untold)).await
+    } else if list.map.has_safeguards() && !accepted.is_empty() {
+        record::write(bucket, name, &(list, accepted)).await
+    } else {
+        record::write(bucket, name, list).await
     }
 }
 
-/// From cluster version 3 on, a list may be followed by what its logs have [`Accepted`], and from version 5 on that by what was [`Proposed`].
+/// From cluster version 3 on, a list may be followed by what its logs have [`Accepted`], and from version 5 on that by what was [`Proposed`] and is [`Untold`].
 pub(crate) async fn read(bucket: &dyn Bucket, name: Name) -> Result<List, Error> {
     let bytes = bucket.get(&name.to_string(), None).await?;
-    let longest = record::decode::<(List, Accepted, Proposed)>(name, &bytes)
-        .map(|(list, accepted, proposed)| (List { proposed: Some(proposed), ..list }, accepted));
+    let longest = record::decode::<(List, Accepted, Option<Proposed>, Untold)>(name, &bytes)
+        .map(|(list, accepted, proposed, untold)| (List { proposed, untold, ..list }, accepted));
     let Ok((mut list, accepted)) = longest.or_else(|_| record::decode::<(List, Accepted)>(name, &bytes))
     else {
         return record::decode::<List>(name, &bytes);
@@ -161,7 +167,24 @@ pub(crate) fn newest_map(catalogued: Map, lists: &[List]) -> Map {
     let best = lists.iter().flat_map(|list| &list.proposed).filter(goes_on).max_by_key(|it| it.last);
     let mut map = best.map_or(committed, |it| &it.map).clone();
     lists.iter().for_each(|list| map.adopt_revocations(&list.map));
+    map.note_late_commits(&untold_commits(&map, lists));
     map
+}
+
+/// A commit is confirmed before its markers are written. Only the best log of a majority says what a shard has decided.
+fn untold_commits(map: &Map, lists: &[List]) -> BTreeSet<TransactionId> {
+    let mut commits = BTreeSet::new();
+    for (shard, voters) in (0..).zip(map.coordinator_shards()) {
+        let ours = lists.iter().filter(|list| !is_of_another_history(&list.map, map));
+        let logs = Vec::from_iter(ours.filter_map(|list| Some((list.folder.node, list.untold.get(&shard)?))));
+        if 2 * voters.iter().filter(|voter| logs.iter().any(|(node, _)| node == *voter)).count()
+            > voters.len()
+        {
+            let best = logs.iter().map(|(_, log)| *log).max_by_key(|(last, _)| last);
+            commits.extend(best.into_iter().flat_map(|(_, untold)| untold));
+        }
+    }
+    commits
 }
 
 fn is_of_another_history(map: &Map, ours: &Map) -> bool {

@@ -1,5 +1,7 @@
 //! A leader's judgement of coordinators' notices, and of transactional batches.
 
+use std::collections::BTreeSet;
+
 use tidelog_protocol::wire::kafka_transaction::{News, Notice, NoticeDate, Producer};
 use tidelog_protocol::wire::{AckStatus, Sequence};
 use tidelog_protocol::{FastMap, Offset, Outcome, Slots, TransactionId, TransactionPart, marks};
@@ -23,6 +25,10 @@ pub(crate) struct Ledgers {
     ahead: FastMap<u32, Ledger>,
     /// What the draft does to them.
     events: Vec<(u32, Event)>,
+    /// The transactions that had undecided records in those before this term, and so perhaps in an earlier partition.
+    inherited: BTreeSet<TransactionId>,
+    /// Those of them that have committed since, until the map has them.
+    pub late_commits: Vec<TransactionId>,
 }
 
 impl Ledgers {
@@ -143,6 +149,9 @@ impl Ledgers {
         if let Some(News { transaction, producer, outcome }) = news {
             let event = if outcome.is_some() { Event::End } else { Event::Begin };
             self.note(slot, event(transaction, producer), table);
+            if outcome == Some(Outcome::Committed) && self.inherited.remove(&transaction) {
+                self.late_commits.push(transaction);
+            }
         }
         if has_risen {
             self.note(slot, Event::Floor(floor), table);
@@ -201,7 +210,11 @@ impl Ledgers {
     }
 
     fn note(&mut self, slot: u32, event: Event, table: &SlotTable) {
-        let committed = || table.slot(slot).ledger.as_deref().cloned().unwrap_or_default();
+        let committed = || {
+            let ledger = table.slot(slot).ledger.as_deref().cloned().unwrap_or_default();
+            self.inherited.extend(ledger.undecided().map(|(_, transaction, _)| transaction));
+            ledger
+        };
         self.ahead.entry(slot).or_insert_with(committed).apply(event);
         self.events.push((slot, event));
     }

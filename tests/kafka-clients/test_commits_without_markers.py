@@ -1,0 +1,64 @@
+"""A transaction has committed, and a restore gets its records without its marker."""
+
+import contextlib
+import os
+import select
+import signal
+import time
+from pathlib import Path
+
+from confluent_kafka import KafkaException
+from programs import wait_for
+from test_after_an_abort import values
+from test_restores import archive, cluster
+from test_transactions import begin
+
+THREE_CATALOGUES_S = 15
+
+
+def test_a_restore_keeps_the_outcomes_whose_markers_were_not_archived(tmp_path: Path) -> None:
+    store = f"file://{tmp_path}/store"
+    with cluster(tmp_path / "old", "--object-store", store) as site:
+        topic = site.create("pay", 1)
+        names = ["late", "aborted", "open", "early"]
+        jobs = {it: begin(site, topic, it, **{"transactional.id": it}) for it in names}
+        jobs["early"].commit_transaction(60)
+        archive(site, topic)
+        jobs["late"].commit_transaction(60)
+        jobs["aborted"].abort_transaction(60)
+        time.sleep(THREE_CATALOGUES_S)
+        del jobs
+    # The first restore's markers are not archived either.
+    for name in ("first", "second"):
+        with cluster(tmp_path / name, "--restore", store) as site:
+            site.nodes.tidelog("stream", "accept-torn-transactions", topic)
+            site.nodes.produce(topic, [("van", name)])
+            wait_for(lambda name=name: name in values(site, topic), lambda: values(site, topic))
+            assert values(site, topic) == sorted(["late", "early", name])
+
+
+def test_a_salvage_keeps_a_commit_that_its_slot_had_not_heard_of(tmp_path: Path) -> None:
+    store = f"file://{tmp_path}/store"
+    with cluster(tmp_path / "old", "--object-store", store) as site:
+        nodes, topic = site.nodes, site.create("pay", 1, "--replicas", 1)
+        jobs = {it: begin(site, topic, it, **{"transactional.id": it}) for it in "abcdefgh"}
+        holder, committed = nodes.leader_of(topic), []
+        os.kill(nodes.nodes[holder]["pid"], signal.SIGSTOP)
+        for name in "abcdefg":
+            # Some are connected to the paused node.
+            with contextlib.suppress(KafkaException):
+                jobs[name].commit_transaction(2)
+                committed.append(name)
+        for node in range(3):
+            nodes.kill(node)
+        del jobs
+        for dying in nodes.dying:
+            select.select([dying], [], [], 60)
+        for node in nodes.nodes:
+            nodes.tidelog("salvage", node["dir"])
+    with cluster(tmp_path / "new", "--restore", store) as site:
+        site.nodes.tidelog("stream", "accept-torn-transactions", topic)
+        site.nodes.produce(topic, [("van", "last")])
+        wait_for(lambda: "last" in values(site, topic), lambda: values(site, topic))
+        stored = set(values(site, topic))
+        assert committed and stored >= set(committed) and "h" not in stored
