@@ -29,8 +29,8 @@ So either the space is never freed, or the nodes have the record. Both were buil
 | the sweep keeps every generation | has every key | `a_topic_is_compacted_across_splits_merges_and_rolls`: the store keeps 1,382 records for 162 live ones. A set time would break that promise for that long, and still lose an older backup |
 | no compacted topic is released for its age | has every key that the nodes held | The same test: nodes keep the files that `--local-retention` tells them to delete |
 
-**The second is now the default.** A compacted topic is released for its age only if it has been given a local retention. Every release sends the default as 4 h, so 4 h that are given are stored as a nanosecond more. A new field would have had to wait for version 5, and release 0.3's clients could not have read it.
+**The second is now the default.** A compacted topic is released for its age only if it has been given another local retention. The map cannot tell 4 h that were asked for from the default, and release 0.3's clients could not read a new field. Storing them as a nanosecond more worked, and was left out: it gives one value a hidden meaning, only to free disk sooner.
 
 **Cost.** Nodes hold all of such a topic, as they do without a store, until a disk is nine tenths full.
 
-**Tests:** `by_default_a_backup_of_the_nodes_has_all_of_a_compacted_topic` and `a_compacted_topic_is_released_after_a_local_retention_that_is_as_long_as_the_default`.
+**Test:** `by_default_a_backup_of_the_nodes_has_all_of_a_compacted_topic`.

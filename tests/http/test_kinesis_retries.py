@@ -361,6 +361,25 @@ def test_a_retry_with_a_new_credential_is_stored_once(secured: SecuredNodes, nam
     assert put_under_two_credentials(secured, name) == ["once"]
 
 
+def test_a_shard_that_is_down_fails_no_other_shards_part_of_a_retry(tmp_path: Path, name: str) -> None:
+    def number(request: AWSPreparedRequest, **_: object) -> None:
+        request.headers["amz-sdk-request"] = "attempt=2"
+
+    with SecuredNodes(tmp_path) as nodes:
+        nodes.tidelog("stream", "create", name, "--partitions", 3, "--replicas", 1)
+        records = [{"PartitionKey": f"van-{it}", "Data": b"x"} for it in range(60)]
+        leaders = {it["id"]: it["leader"] for it in nodes.led_partitions(name)}
+        kinesis = nodes.kinesis(0, nodes.admin)
+        shards = [it["ShardId"] for it in kinesis.put_records(StreamName=name, Records=records)["Records"]]
+        are_down = [leaders[int(it.removeprefix("shardId-"))] == nodes.nodes[1]["listen"] for it in shards]
+        assert set(are_down) == {True, False}
+        nodes.kill(1)
+        kinesis.meta.events.register("before-send.kinesis", number)
+        with ThreadPoolExecutor(8) as pool:
+            for answer in pool.map(lambda _: kinesis.put_records(StreamName=name, Records=records), range(8)):
+                assert ["ErrorCode" in it for it in answer["Records"]] == are_down
+
+
 def put_under_two_credentials(nodes: SecuredNodes, name: str) -> list[str]:
     nodes.tidelog("stream", "create", name)
     for owner in "outgoing", "incoming":

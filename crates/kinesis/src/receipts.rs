@@ -7,6 +7,7 @@
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use tidelog_client::{Outcome, Producer, Reason, Receipt, Write};
 use tidelog_protocol::Version;
 
@@ -53,8 +54,11 @@ pub(crate) async fn adopt_known(
                 |at: &usize| Write { value: &[], receipt: Some(Receipt::Find(other(*at))), ..writes[*at] };
             let questions = Vec::from_iter(open.iter().map(question));
             let answers = producer.send_all(&questions).await;
-            for (at, answer) in std::mem::take(&mut open).into_iter().zip(answers) {
-                match answer.await {
+            let answers = std::mem::take(&mut open).into_iter().zip(answers);
+            let mut answers =
+                FuturesUnordered::from_iter(answers.map(|(at, it)| async move { (at, it.await) }));
+            while let Some((at, answer)) = answers.next().await {
+                match answer {
                     Outcome::Saved { offset: Some(_), .. } => {
                         (writes[at].receipt, kept_back[at]) = (Some(Receipt::Retry(other(at))), false);
                     }
