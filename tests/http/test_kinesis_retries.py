@@ -370,8 +370,9 @@ def test_a_shard_that_is_down_fails_no_other_shards_part_of_a_retry(tmp_path: Pa
         records = [{"PartitionKey": f"van-{it}", "Data": b"x"} for it in range(60)]
         leaders = {it["id"]: it["leader"] for it in nodes.led_partitions(name)}
         kinesis = nodes.kinesis(0, nodes.admin)
-        shards = [it["ShardId"] for it in kinesis.put_records(StreamName=name, Records=records)["Records"]]
-        are_down = [leaders[int(it.removeprefix("shardId-"))] == nodes.nodes[1]["listen"] for it in shards]
+        kinesis.put_records(StreamName=name, Records=records)
+        homes = {it.get("key"): it.get("partition") for it in nodes.json("consume", name, "--until-end")}
+        are_down = [leaders[homes[it["PartitionKey"]]] == nodes.nodes[1]["listen"] for it in records]
         assert set(are_down) == {True, False}
         nodes.kill(1)
         kinesis.meta.events.register("before-send.kinesis", number)
