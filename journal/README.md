@@ -312,6 +312,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [One history checker](one-history-checker.md)
 - [Mutants in place of switches](mutants.md)
 - [The mutants of release 0.3](mutants-of-release-0.3.md)
+- [Earlier reproductions that no longer reached a verdict](earlier-reproductions.md)
 - [Power loss on separate machines](power-loss.md)
 - [An hour of faults](soaks.md)
 - [Are the tests that changed as strict as they were?](changed-tests.md)

@@ -9,7 +9,7 @@ retention or an object store help, since both take only what is sealed. The manu
 | A leader with room had accepted records that its followers dropped, and the seal waited behind them. | A full follower takes uncommitted records during a reshard. | `a_partition_leaves_two_full_followers` |
 | A new leader with such records could not even begin its term. | The follower takes those of earlier terms too. | `a_leader_restarts_with_records_that_its_full_followers_refused` |
 | Nothing rolled a full partition for the object store's sake. | That is a reason to roll. | `an_object_store_makes_room_on_full_disks` |
-| Emptying shared files writes something for each partition before it frees anything. It took the whole reserve, and then not even a stream could be deleted. | A step is taken only if the round that it is part of leaves half of what is free. It is one chunk when room is short. | `compaction_leaves_a_full_disk_its_reserve` |
+| Emptying shared files writes something for each partition before it frees anything. It took the whole reserve, and then not even a stream could be deleted. | A step is taken only if the round that it is part of leaves half of what is free. It is one chunk when room is short. | `rewriting_leaves_a_full_disk_its_reserve` |
 | The write-ahead log then grew to twice what it carries, in large files, before it began to go round. | When room is short it begins sooner, and adds small files. | `the_write_ahead_log_goes_round_in_the_room_that_is_left` |
 | A disk lost its last byte just when the write-ahead log needed another file. It could then write no checkpoint, and so never go round. This showed in a later run of the first case. | The spare file becomes that file. | `the_write_ahead_log_goes_on_whenever_the_last_byte_is_taken` |
 | Found by reading: syncing a segment that there was no room to create stopped the node. | Such a file has nothing to sync. | `a_file_that_there_is_no_room_to_create_has_nothing_to_sync` |
