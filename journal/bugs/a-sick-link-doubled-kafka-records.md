@@ -25,12 +25,14 @@ We played 12 s of such a link, in one direction or both, or of the loss of a nod
 | That, and three times as long as it has been sick | A node that lost large packets heard no peer for 5 s. The patience is now 15 s for any link that has been sick for half a second |
 | Those 15 s alone | Such a node could hear nothing from the start. The likely cause is that a hello shared its packet with padding, so padding now waits for a later turn |
 | Expect retries only while the links are sick | A client's connection stalled for up to 10 s after the link was mended |
+| Keep every producer that a hang-up could harm | An independent test found that Java and kafka-python moved all the same, and then reordered. Sarama and franz-go still doubled, and idempotent Sarama waited up to 30 s. So only librdkafka is kept |
 
-**Cost.** Such a producer now waits out most of these faults, as it did in release 0.3 where that doubled nothing. Idempotent Sarama and KafkaJS wait for their answers, which take up to 8 s.
-If a sick link is then cut, they all leave after 15 s. They leave after 3 s if the link had only been slow.
+**Cost.** librdkafka without idempotence now waits out most of these faults, as it did in release 0.3 where that doubled nothing.
+If a link is cut just after it was sick at either end, it leaves after 15 s, or after 3 s if that had only been slow.
 
 **Tests.** `librdkafka_doubles_nothing_at_a_node_that_loses_large_packets` on real processes, `a_node_tells_the_loss_of_large_packets_from_a_cut`, `a_cut_is_never_taken_for_sick_links` and `a_retry_that_is_late_on_sick_links_is_still_expected`. The third cause has none.
 
 ## What is left
 
+Other producers without idempotence are hung up on when large packets are lost, and can double what was in flight. In release 0.3 they waited for as long as the fault lasted.
 A link that falls silent at once is a cut, and doubles what is in flight. Nodes can disagree about a narrow one, so a producer that asks twice can have a slot moved twice, and [overtake itself](a-frozen-node-stored-an-old-batch.md#what-is-left).

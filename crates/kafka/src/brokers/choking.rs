@@ -71,7 +71,7 @@ impl HangUps {
         }
     }
 
-    /// Ends when the node is so sick that it has closed its port, and a hang-up would double and reorder nothing.
+    /// Ends when the node is so sick that it has closed its port, and staying would spare the client no double.
     pub async fn until_free_to_go(
         &self,
         connection: &Connection,
@@ -84,11 +84,10 @@ impl HangUps {
             let Prompts { may_repeat, has_written, .. } = *lock(&connection.prompts);
             let is_settled =
                 connection.activity.has_answered_all() && is_all_acknowledged() && may_hang_up(connection);
-            let is_free = match may_repeat.filter(|_| has_written) {
-                None => true,
-                Some(true) => is_settled || software.has(Quirk::RetriesUnchanged),
-                Some(false) => is_settled && software.has(Quirk::WaitsOutAHangUp),
-            };
+            // Another library would move all the same, and overtake the batches that it has here.
+            let gains_by_staying =
+                has_written && may_repeat == Some(false) && software.has(Quirk::WaitsOutAHangUp);
+            let is_free = is_settled || !gains_by_staying;
             // One that wants no acks sends nothing again, and would go on losing its records here.
             if is_free || connection.redial.wants_no_acks.load(Relaxed) {
                 return self.note();
