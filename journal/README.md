@@ -809,6 +809,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [An heir's ancestor was deleted under it, and resends were stored again](bugs/an-heirs-ancestor-was-deleted-under-it.md)
   - [An idle producer doubts new records](bugs/an-idle-producer-doubts-new-records.md)
   - [franz-go gives up after two refused dials](bugs/franz-go-gives-up-after-two-dials.md)
+  - [Two transactional copiers stalled](bugs/two-transactional-copiers-stalled.md)
   - [Batches in flight were called invalid](bugs/batches-in-flight-were-called-invalid.md)
   - [A partition whose object and files were all damaged could not be ended](bugs/an-object-and-its-files-were-all-damaged.md)
   - [A Kafka offset from another restore was taken across the jump](bugs/an-offset-of-another-restore-was-taken-across.md)

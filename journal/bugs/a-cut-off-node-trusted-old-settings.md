@@ -14,4 +14,4 @@ To refuse whenever the controller is silent would stop reads of history while on
 
 **Cost.** While most nodes are down, a running native reader no longer gets a topic's history from a survivor that has no leader of it. No new reader could begin without one anyway.
 
-**Limits.** A node still goes by its old settings if it is cut off together with a leader of the topic, or with most nodes. That was not tried.
+**Limits.** A node still goes by its old settings if it is cut off together with a leader of the topic, or with most nodes. That was not tried. It is a known issue, without a test.

@@ -11,3 +11,5 @@ That alone made writes wait 3.8 s instead of 1.4, since it was by those checks t
 **Test.** `an_entry_node_does_not_dial_the_whole_cluster_when_a_zone_is_lost`. Among 240 nodes both counts are now under 100.
 
 **Cost.** With very many partitions behind a cut, the last are checked later. The run of 1,000 real nodes has not been repeated, so its 22 s stay among the limits.
+
+`stalls/overloads lost_zone` cuts a zone off among 240 real nodes on four cores. It has been run only at a smaller size: with 30 nodes on two cores, writes stalled for 0.7 s.

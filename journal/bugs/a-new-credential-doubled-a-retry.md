@@ -39,5 +39,7 @@ A retry in a secured cluster first asks its shards for the receipts of the other
 **Cost.** One more round trip for such a retry, and a shard that is down holds up its other records. A retry that spans the switch is stored again if its first attempt is still on its way from another node, or its receipt has had to make way.
 
 An independent test of that fix found that those other records could also fail, since the answers were awaited in order. They are now taken as they come: `test_a_shard_that_is_down_fails_no_other_shards_part_of_a_retry`.
+The wait is still open: nothing is sent until every shard has answered, or 20 s have passed. So three retries with a timeout of 5 s stored none of the healthy shards' 60 records.
+`test_known_issue_a_shard_that_is_down_holds_up_no_other_part_of_a_retry` is expected to fail.
 
 **Tests.** `test_a_retry_with_a_new_credential_is_stored_once` and `test_a_retry_across_the_switch_of_versions_is_stored_once`.

@@ -17,3 +17,4 @@ No reader missed a record that the final log had, or got a key's records out of 
 ## What is left
 
 A transaction with a group's offsets is left out, and can be torn as before. Its offsets may only have been staged, and a restore drops those. To commit its records then would have the job write them twice.
+`test_a_salvage_keeps_a_last_commit_that_has_a_groups_offsets` is expected to fail.

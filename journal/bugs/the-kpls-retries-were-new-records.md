@@ -25,7 +25,7 @@ The real KPL, with a sole replica down for 22 s, had 2,606 of 29,100 records dou
 
 Another independent test doubled up to 1,518 of 98,000 records at one node, with a shard down for 14 s. The backlog pushed the first tries' receipts out before their retries were judged.
 A record now also keeps the calls that have sent it. If its shard cannot tell, it is answered with the outcome that one of those has heard. That about triples the memory.
-One run of that test then doubled none of 99,000. Before the fix, a run at a lower rate had doubled 128, which is not explained.
+One run of that test then doubled none of 99,000. Before the fix, one run of eleven at 2,000 records a second had doubled 128. That rate pushes out no receipts, so it is not explained, and the fix may not cover it.
 Test: `test_the_kpls_retry_is_stored_once_though_its_receipt_has_made_way`.
 
 ## What is left

@@ -361,24 +361,50 @@ def test_a_retry_with_a_new_credential_is_stored_once(secured: SecuredNodes, nam
     assert put_under_two_credentials(secured, name) == ["once"]
 
 
-def test_a_shard_that_is_down_fails_no_other_shards_part_of_a_retry(tmp_path: Path, name: str) -> None:
-    def number(request: AWSPreparedRequest, **_: object) -> None:
-        request.headers["amz-sdk-request"] = "attempt=2"
+def as_second_attempt(request: AWSPreparedRequest, **_: object) -> None:
+    request.headers["amz-sdk-request"] = "attempt=2"
 
+
+def kill_one_of_three_shards(
+    nodes: SecuredNodes, name: str, records: list[dict[str, str]]
+) -> tuple[list[bool], str]:
+    """Says which of the records' shards are down, and gives an iterator at the end of a healthy one."""
+    nodes.tidelog("stream", "create", name, "--partitions", 3, "--replicas", 1)
+    leaders = {it["id"]: it["leader"] for it in nodes.led_partitions(name)}
+    kinesis = nodes.kinesis(0, nodes.admin)
+    places = kinesis.put_records(StreamName=name, Records=records)["Records"]
+    homes = {it.get("key"): it.get("partition") for it in nodes.json("consume", name, "--until-end")}
+    are_down = [leaders[homes[it["PartitionKey"]]] == nodes.nodes[1]["listen"] for it in records]
+    assert set(are_down) == {True, False}
+    end = iterator(kinesis, name, places[are_down.index(False)]["ShardId"], "LATEST")
+    nodes.kill(1)
+    return are_down, end
+
+
+def test_a_shard_that_is_down_fails_no_other_shards_part_of_a_retry(tmp_path: Path, name: str) -> None:
     with SecuredNodes(tmp_path) as nodes:
-        nodes.tidelog("stream", "create", name, "--partitions", 3, "--replicas", 1)
-        records = [{"PartitionKey": f"van-{it}", "Data": b"x"} for it in range(60)]
-        leaders = {it["id"]: it["leader"] for it in nodes.led_partitions(name)}
+        records = [{"PartitionKey": f"van-{it}", "Data": "x"} for it in range(60)]
+        are_down, _ = kill_one_of_three_shards(nodes, name, records)
         kinesis = nodes.kinesis(0, nodes.admin)
-        kinesis.put_records(StreamName=name, Records=records)
-        homes = {it.get("key"): it.get("partition") for it in nodes.json("consume", name, "--until-end")}
-        are_down = [leaders[homes[it["PartitionKey"]]] == nodes.nodes[1]["listen"] for it in records]
-        assert set(are_down) == {True, False}
-        nodes.kill(1)
-        kinesis.meta.events.register("before-send.kinesis", number)
+        kinesis.meta.events.register("before-send.kinesis", as_second_attempt)
         with ThreadPoolExecutor(8) as pool:
             for answer in pool.map(lambda _: kinesis.put_records(StreamName=name, Records=records), range(8)):
                 assert ["ErrorCode" in it for it in answer["Records"]] == are_down
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="it first asks all its shards for old receipts")
+def test_known_issue_a_shard_that_is_down_holds_up_no_other_part_of_a_retry(
+    tmp_path: Path, name: str
+) -> None:
+    with SecuredNodes(tmp_path) as nodes:
+        records = [{"PartitionKey": f"van-{it}", "Data": "x"} for it in range(60)]
+        _, end = kill_one_of_three_shards(nodes, name, records)
+        hasty = nodes.kinesis(0, nodes.admin, read_timeout=5)
+        hasty.meta.events.register("before-send.kinesis", as_second_attempt)
+        with contextlib.suppress(BotoCoreError):
+            hasty.put_records(StreamName=name, Records=records)
+        if not nodes.kinesis(0, nodes.admin).get_records(ShardIterator=end)["Records"]:
+            raise TimeoutError("the healthy shard has nothing after 5 s")
 
 
 def put_under_two_credentials(nodes: SecuredNodes, name: str) -> list[str]:

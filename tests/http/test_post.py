@@ -11,7 +11,7 @@ import ssl
 import subprocess
 import time
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from subprocess import PIPE
@@ -268,6 +268,18 @@ def test_large_posts_to_streams_that_are_down_hold_up_no_small_one(tmp_path: Pat
             time.sleep(0.2)
 
 
+@contextlib.contextmanager
+def paused_node_of(nodes: Nodes, client_pid: int) -> Iterator[None]:
+    sockets = subprocess.check_output(["ss", "-tnpH"], text=True).splitlines()
+    used = {it.split()[4] for it in sockets if f"pid={client_pid}," in it}
+    entry = max(nodes.nodes, key=lambda it: it["listen"] in used)
+    os.kill(entry["pid"], signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(entry["pid"], signal.SIGCONT)
+
+
 def test_an_idle_producer_saves_what_it_sends_to_a_paused_node(tmp_path: Path) -> None:
     with Nodes(tmp_path) as nodes:
         nodes.tidelog("stream", "create", "s", "--partitions", 1, "--retention", "5s")
@@ -289,11 +301,43 @@ def test_an_idle_producer_saves_what_it_sends_to_a_paused_node(tmp_path: Path) -
             nodes.tidelog("stream", "configure", "s", "--retention", "1h")
             # Its holders answer for it a little longer.
             time.sleep(10)
-            sockets = subprocess.check_output(["ss", "-tnpH"], text=True).splitlines()
-            used = {it.split()[4] for it in sockets if f"pid={producer.pid}," in it}
-            entry = max(nodes.nodes, key=lambda it: it["listen"] in used)
-            os.kill(entry["pid"], signal.SIGSTOP)
-            try:
+            with paused_node_of(nodes, producer.pid):
                 assert send() == "saved"
-            finally:
-                os.kill(entry["pid"], signal.SIGCONT)
+
+
+class Dropped(Exception):
+    """A record has ended as unknown, and is not stored."""
+
+
+@pytest.mark.xfail(raises=Dropped, reason="a node pushes the routes of at most 128 reshards")
+def test_known_issue_a_producer_that_has_missed_many_reshards_outlasts_a_pause(tmp_path: Path) -> None:
+    """It passes if the producer happens to have changed its node, or to have rested again."""
+    with Nodes(tmp_path) as nodes:
+        nodes.tidelog("stream", "create", "s", "--partitions", 2, "--retention", "5s")
+        command = [PROGRAM, "produce", "s", "--json"]
+        with subprocess.Popen(command, stdin=PIPE, stdout=PIPE, text=True, env=nodes.environment) as producer:
+
+            def send(key: str, value: str = "") -> Any:
+                assert producer.stdout
+                print(json.dumps({"key": key, "value": value}), file=producer.stdin, flush=True)
+                return json.loads(producer.stdout.readline())
+
+            def is_kept(partition: int) -> bool:
+                (stream,) = nodes.json("stream", "describe", "s", "--lineage")
+                return any(it["id"] == partition for it in stream["partitions"])
+
+            first = last = send("van")["partition"]
+            for _ in range(70):
+                children = nodes.json("partition", "split", "s", last)[0]["children"]
+                (last,) = nodes.json("partition", "merge", "s", *children)[0]["children"]
+            wait_until(lambda: not is_kept(first), "it has expired")
+            nodes.tidelog("stream", "configure", "s", "--retention", "1h")
+            # Its holders answer for it a little longer.
+            time.sleep(10)
+            assert send("cab")["partition"] != last, "that key is in the other half"
+            with paused_node_of(nodes, producer.pid):
+                answer = send("van", "last")
+        stored = [it.get("value") for it in nodes.json("consume", "s", "--until-end")].count("last")
+        if (answer["outcome"], stored) == ("unknown", 0):
+            raise Dropped(answer)
+        assert (answer["outcome"], stored) == ("saved", 1)

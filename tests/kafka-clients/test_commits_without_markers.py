@@ -7,9 +7,10 @@ import signal
 import time
 from pathlib import Path
 
-from confluent_kafka import KafkaException
+from confluent_kafka import Consumer, KafkaException, TopicPartition
 from programs import wait_for
 from test_after_an_abort import values
+from test_known_issues import WrongLog, known_issue
 from test_restores import archive, cluster
 from test_transactions import begin
 
@@ -37,11 +38,17 @@ def test_a_restore_keeps_the_outcomes_whose_markers_were_not_archived(tmp_path: 
             assert values(site, topic) == sorted(["late", "early", name])
 
 
-def test_a_salvage_keeps_a_commit_that_its_slot_had_not_heard_of(tmp_path: Path) -> None:
+def salvage_untold_commits(tmp_path: Path, with_offsets: bool) -> set[str]:
+    """Gives the confirmed transactions whose records are then missing."""
     store = f"file://{tmp_path}/store"
     with cluster(tmp_path / "old", "--object-store", store) as site:
         nodes, topic = site.nodes, site.create("pay", 1, "--replicas", 1)
         jobs = {it: begin(site, topic, it, **{"transactional.id": it}) for it in "abcdefgh"}
+        if with_offsets:
+            for name in jobs:
+                with contextlib.closing(Consumer(site.settings() | {"group.id": name})) as consumer:
+                    group = consumer.consumer_group_metadata()
+                jobs[name].send_offsets_to_transaction([TopicPartition(topic, 0, 1)], group, 60)
         holder, committed = nodes.leader_of(topic), []
         os.kill(nodes.nodes[holder]["pid"], signal.SIGSTOP)
         for name in "abcdefg":
@@ -61,4 +68,15 @@ def test_a_salvage_keeps_a_commit_that_its_slot_had_not_heard_of(tmp_path: Path)
         site.nodes.produce(topic, [("van", "last")])
         wait_for(lambda: "last" in values(site, topic), lambda: values(site, topic))
         stored = set(values(site, topic))
-        assert committed and stored >= set(committed) and "h" not in stored
+        assert committed and "h" not in stored
+        return set(committed) - stored
+
+
+def test_a_salvage_keeps_a_commit_that_its_slot_had_not_heard_of(tmp_path: Path) -> None:
+    assert not salvage_untold_commits(tmp_path, with_offsets=False)
+
+
+@known_issue("its offsets may only have been staged, so a salvage does not list it")
+def test_a_salvage_keeps_a_last_commit_that_has_a_groups_offsets(tmp_path: Path) -> None:
+    if missing := salvage_untold_commits(tmp_path, with_offsets=True):
+        raise WrongLog(missing)
