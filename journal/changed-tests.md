@@ -835,8 +835,6 @@ Each entry that left the known issues has a test that must pass, except for thes
 
 ## What was restored after that reading
 
-No second reader has checked these yet.
-
 | test | now |
 |---|---|
 | `retention_does_not_wait_for_a_read…` | **Restored:** 13 s, and it still checks consumers |
@@ -853,17 +851,36 @@ No second reader has checked these yet.
 
 ## Lost acks before a jump
 
-`known_issue_a_jump_waits_for_the_answers_to_its_keys_lower_numbers` demanded a fix that was undone, and not an outcome. The two tests of `tests/http/test_lost_acks.py` replace it, on real processes. No second reader has checked that yet.
+`known_issue_a_jump_waits_for_the_answers_to_its_keys_lower_numbers` demanded a fix that was undone, and not an outcome. The two tests of `tests/http/test_lost_acks.py` replace it, on real processes.
 
-## Awaiting a second reader: the faked syncs
+## The faked syncs
 
 `faked-syncs-…` now wait until every node writes to the kind of file whose syncs they fake, and fail if that takes two minutes. The faking lasts as long, and the same breach must be found. [Why](waits-repeated.md#a-control-that-missed-its-breach).
 
 ## With the map's late commits
 
-No second reader has checked these.
-
 | test | change |
 |---|---|
 | `test_a_restore_keeps_a_prefix_of_a_key_whose_marker_was_not_archived` | It is still expected to fail, as `…_whose_commit_is_in_no_catalogue`. It restores the store as it was just before the commit, since a catalogue may now follow that in time |
 | `an_emptied_store_gets_them_all_back_from_one_node_too` | Stricter: 5 s, where it was 40 |
+
+## A second reading of the changes since d7784109
+
+These verdicts are model-labelled. A model that wrote none of the changes read those from d7784109 to 6d545b68, which include the seven sections above. It ran no Rust test or mutant. Each is compared with its form at d7784109.
+
+| test | verdict |
+|---|---|
+| `…_whose_commit_is_in_no_catalogue` | As strict, for the case that is left. Its old case must now pass, after 15 s |
+| `known_issue_a_jump_waits_for_the_answers…` | Stricter for the fixed case. **Weaker for what is left:** it failed every time, and its successor is allowed to pass |
+| `test_no_place_expires_with_a_partition_that_compaction_has_emptied` | **Milder, with its rule:** the partition is now kept while places are judged. A new expected failure has it deleted, but judges only a Kafka offset, and no native checkpoint |
+| `a_word_from_before_its_own_clock_stepped_soon_lapses` | Deleted with its rule. Its successor allows no wrong date. **Narrower:** nothing now bounds an old word's life at a node whose peers do not answer |
+| The mutants of the brake's limit and of moves for balance | **Weaker in kind.** They name a unit test and a test of the controller, which show that the rule is there, and not that a cluster needs it. Their old scenarios stay, and had stopped killing them |
+| Four more mutants | Stricter, since they had survived. Fewer seeds make a kill no easier. `scripts/mutants` has run none of the six |
+| `check_size_kept`, `check_failures_after_losses`, `Stored::orphan`, `KafkaMember` | Stricter. Each still excuses a narrow case that it did not at ea447f6c |
+| The cause of `NoRoomForKey` | Stricter, unless topics' tables fill the node. Any refusal passes then, as before |
+| The check of a restore, with `take_last_deletions` | **Wider, and rightly.** A partition may be missing if the best salvaged log had deleted it. That deletion must pass the checks of retention |
+| `world/receiving.rs` | As strict. It withholds frames only from a suspended node, whose real process ends |
+| `faked-syncs-…` | As strict. The fault starts later, lasts as long, and must still be found |
+| The racing owner, `on_offset_of_another_history`, `comes_clean`, the clocks in `positions.rs`, `waits.rs`, `goodput.rs`, `emptied_stores.rs`, `retention_does_not_wait_for_a_read…`, `a_shard_that_a_restore_has_lost…` | Stricter: more faults, cases or seeds, or tighter limits |
+| The former expected failures of a waking node, a forgotten jump, an idle producer and a new credential | Stricter. They must pass |
+| `compacted_disasters/`, `test_forgotten_names.py`, the audit's harness, `tests/golden/` | As strict. Code was moved or added, and only forms of version 5 changed |
