@@ -824,6 +824,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A new stream's cold neighbours merged 8 s early](bugs/cold-neighbours-merged-early.md)
   - [Compaction deleted the objects that a backup of the nodes named](bugs/compaction-deleted-a-backups-objects.md)
   - [Compaction made archiving look late](bugs/compaction-made-archiving-look-late.md)
+  - [A node that was cut off trusted a topic's old settings](bugs/a-cut-off-node-trusted-old-settings.md)
   - [Compaction passed a transaction by its age, and it vanished](bugs/compaction-passed-a-transaction-by-its-age.md)
   - [CSV with spaces passed for plain lines](bugs/csv-with-spaces-passed-for-plain-lines.md)
   - [`DeleteRecords` emptied a topic that is only compacted](bugs/delete-records-emptied-a-compacted-topic.md)
@@ -894,3 +895,4 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A repair filled the disk, and another could not line footers up](bugs/two-repairs-that-failed.md)
   - [`--until` left out records that were being saved](bugs/until-left-out-records-that-were-being-saved.md)
   - [Wrong clocks spoiled later spans of time](bugs/wrong-clocks-spoiled-spans-of-time.md)
+  - [An old word on the time made readers skip](bugs/an-old-word-on-the-time-made-readers-skip.md)

@@ -38,6 +38,6 @@ Three scenarios counted every stored record against the live values, and so fail
 
 **Tests.** `test_a_cut_among_records_that_were_compacted_before_the_retention_stays_in_range` and `test_no_place_expires_with_a_partition_that_compaction_has_emptied`. `test_no_place_expires_when_an_emptied_partition_goes_with_another_slots_records` shows what is left.
 
-**Cost.** Up to one small record for each slot in each file of a compacted topic.
+**Cost.** Up to one small record for each slot in each file of a compacted topic. Up to 512 emptied partitions stay in the map past their retention.
 
 The error stays where nothing is known: for a file that release 0.3 compacted, and one whose ancestors had all gone to pages.
