@@ -884,3 +884,6 @@ These verdicts are model-labelled. A model that wrote none of the changes read t
 | The racing owner, `on_offset_of_another_history`, `comes_clean`, the clocks in `positions.rs`, `waits.rs`, `goodput.rs`, `emptied_stores.rs`, `retention_does_not_wait_for_a_read…`, `a_shard_that_a_restore_has_lost…` | Stricter: more faults, cases or seeds, or tighter limits |
 | The former expected failures of a waking node, a forgotten jump, an idle producer and a new credential | Stricter. They must pass |
 | `compacted_disasters/`, `test_forgotten_names.py`, the audit's harness, `tests/golden/` | As strict. Code was moved or added, and only forms of version 5 changed |
+
+That reader then changed `test_a_salvage_keeps_a_commit_that_its_slot_had_not_heard_of`, whose set-up failed in 2 runs of 8: its producers share one coordinator, which could be the paused node.
+They now avoid that node, and all seven commits must be confirmed and kept, where one was enough. Each may take 60 s, and not 2. No second reader has checked that.

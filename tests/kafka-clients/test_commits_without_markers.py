@@ -4,10 +4,13 @@ import contextlib
 import os
 import select
 import signal
+import struct
 import time
 from pathlib import Path
 
-from confluent_kafka import Consumer, KafkaException, TopicPartition
+from by_hand import Connection, text
+from confluent_kafka import Consumer, TopicPartition
+from nodes import Nodes
 from programs import wait_for
 from test_after_an_abort import values
 from test_known_issues import WrongLog, known_issue
@@ -38,24 +41,34 @@ def test_a_restore_keeps_the_outcomes_whose_markers_were_not_archived(tmp_path: 
             assert values(site, topic) == sorted(["late", "early", name])
 
 
+def client_id_that_avoids(nodes: Nodes, node: int) -> str:
+    """A client's coordinator goes by that id."""
+
+    def coordinator(client_id: str) -> str:
+        (port,) = struct.unpack(">i", Connection(nodes, client_id=client_id).ask(10, 0, text("any"))[-4:])
+        return f"127.0.0.1:{port}"
+
+    ids = (f"job-{it}" for it in range(100))
+    return next(it for it in ids if coordinator(it) != nodes.nodes[node]["kafka"])
+
+
 def salvage_untold_commits(tmp_path: Path, with_offsets: bool) -> set[str]:
     """Gives the confirmed transactions whose records are then missing."""
     store = f"file://{tmp_path}/store"
     with cluster(tmp_path / "old", "--object-store", store) as site:
         nodes, topic = site.nodes, site.create("pay", 1, "--replicas", 1)
-        jobs = {it: begin(site, topic, it, **{"transactional.id": it}) for it in "abcdefgh"}
+        holder = nodes.leader_of(topic)
+        settings = {"client.id": client_id_that_avoids(nodes, holder)}
+        jobs = {it: begin(site, topic, it, **settings, **{"transactional.id": it}) for it in "abcdefgh"}
         if with_offsets:
             for name in jobs:
                 with contextlib.closing(Consumer(site.settings() | {"group.id": name})) as consumer:
                     group = consumer.consumer_group_metadata()
                 jobs[name].send_offsets_to_transaction([TopicPartition(topic, 0, 1)], group, 60)
-        holder, committed = nodes.leader_of(topic), []
         os.kill(nodes.nodes[holder]["pid"], signal.SIGSTOP)
-        for name in "abcdefg":
-            # Some are connected to the paused node.
-            with contextlib.suppress(KafkaException):
-                jobs[name].commit_transaction(2)
-                committed.append(name)
+        committed = "abcdefg"
+        for name in committed:
+            jobs[name].commit_transaction(60)
         for node in range(3):
             nodes.kill(node)
         del jobs
@@ -68,7 +81,7 @@ def salvage_untold_commits(tmp_path: Path, with_offsets: bool) -> set[str]:
         site.nodes.produce(topic, [("van", "last")])
         wait_for(lambda: "last" in values(site, topic), lambda: values(site, topic))
         stored = set(values(site, topic))
-        assert committed and "h" not in stored
+        assert "h" not in stored
         return set(committed) - stored
 
 
