@@ -7,10 +7,11 @@
 **Cause.** A leader refuses every batch until its producer has heard its time. The pool bounded what it risked only in a queue's first batch. If that was small, a backlog of any size followed it before the answer came.
 And a queue whose question was not answered within half a second, as behind another's backlog, sent all its records unasked.
 
-**Fix.** After a first batch to a leader that it has not lately heard, a queue numbers nothing until that is decided. A question is repeated while other acks are coming. If it brings no time, one record is sent.
+**Fix.** After a first batch that has no lease, or a large one whose lease is old, a queue numbers nothing until that is decided, or the leader has told its time. A question is repeated while other acks are coming. If it brings no time, one record is sent.
 
-**Cost.** After 3 s of quiet, a partition's second batch with deadlines waits until the first is saved.
+**Cost.** The batch behind such a one waits.
+At first every batch after 3 s of quiet held the next until it was saved. An independent test found that on slow disks the next then missed its deadline.
 
-**Test.** `a_backlog_with_deadlines_crosses_a_thin_link_only_once`.
+**Tests.** `a_backlog_with_deadlines_crosses_a_thin_link_only_once` and `test_a_second_record_after_a_rest_does_not_wait_for_the_first`.
 
 **Left.** What is on its way when a leader changes has the old one's lease, and is sent again.

@@ -65,3 +65,26 @@ def test_known_issue_lines_before_a_jump_are_called_saved_after_a_split(tmp_path
         nodes.tidelog("partition", "split", "s", nodes.led_partitions("s")[0]["id"])
 
     assert copy_through_a_kill(tmp_path, split) == {"saved": len(NUMBERS)}
+
+
+def test_a_second_record_after_a_rest_does_not_wait_for_the_first(tmp_path: Path) -> None:
+    """The disks hang, so the first is never saved. A record that was never sent would be `refused`."""
+    with Nodes(tmp_path) as nodes:
+        nodes.tidelog("stream", "create", "s", "--partitions", 1)
+        command = [PROGRAM, "produce", "s", "--json", "--deadline", "5"]
+        with subprocess.Popen(command, env=nodes.environment, text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as producer:
+            assert producer.stdin and producer.stdout
+            line = json.dumps({"key": "van", "value": ""})
+            print(line, file=producer.stdin, flush=True)
+            assert json.loads(producer.stdout.readline())["outcome"] == "saved"
+            delays = [Path(node["dir"], "sync-delay-ms") for node in nodes.nodes]
+            time.sleep(3)
+            for delay in delays:
+                delay.write_text("60000")
+            for pause in (2, 0.1):
+                time.sleep(pause)
+                print(line, file=producer.stdin, flush=True)
+            outcomes = [json.loads(producer.stdout.readline())["outcome"] for _ in range(2)]
+            for delay in delays:
+                delay.unlink()
+        assert outcomes[0] == outcomes[1]

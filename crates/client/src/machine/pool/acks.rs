@@ -87,7 +87,7 @@ impl<T> Pool<T> {
         }
         if let AckStatus::Unleased { time, .. } = status {
             self.leases.on_told(now, time);
-            queue.resume_if_fresh();
+            queue.on_told_the_time();
         }
         if !matches!(status, AckStatus::Pending | AckStatus::Overdue) {
             queue.on_answer();

@@ -52,8 +52,10 @@ pub(super) struct Queue<T> {
     numbered: usize,
     /// No number from here on has been sent twice.
     resent_below: u64,
-    /// No new record is numbered until all below this are decided, since fillers are outside the buffer's limit, or for a lease.
+    /// No new record is numbered until all below this are decided, since fillers are outside the buffer's limit.
     held_below: u64,
+    /// The same, unless the leader tells its time first.
+    unleased_below: u64,
     /// The same, but only until the leader says what it has. Behind a refused batch, a record would only meet the gap. And the
     /// answer on a new connection may be that nothing is known.
     asking_below: u64,
@@ -138,6 +140,7 @@ impl<T> Queue<T> {
             numbered: 0,
             resent_below: 0,
             held_below: 0,
+            unleased_below: 0,
             asking_below: 0,
             is_asked_for: false,
             has_had_an_answer: false,
@@ -281,7 +284,7 @@ impl<T> Queue<T> {
         if (self.was_busy || is_outside_the_window) && self.in_flight_bytes >= MOST_RISKED_BYTES {
             return self.cursor;
         }
-        if self.next_seq < self.held_below.max(self.asking_below) {
+        if self.next_seq < self.held_below.max(self.unleased_below).max(self.asking_below) {
             self.numbered
         } else {
             self.records.len()
@@ -363,7 +366,12 @@ impl<T> Queue<T> {
 
     /// What it has sent may be refused for its lease, and whatever followed would then cross the link twice.
     pub fn await_leader(&mut self) {
-        self.held_below = self.end_seq();
+        self.unleased_below = self.end_seq();
+    }
+
+    pub fn on_told_the_time(&mut self) {
+        self.unleased_below = 0;
+        self.resume_if_fresh();
     }
 
     /// An empty batch, which asks for the leader's time. It pauses until that is answered, or is late.

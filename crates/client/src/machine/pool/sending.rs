@@ -114,14 +114,14 @@ impl<T> Pool<T> {
             is_risky && !self.leases.may_risk(now, partition, queue.records().map(|it| it.weight));
         let asks = queue.doubts_its_route()
             || is_too_risky && queue.may_ask_the_time(self.leases.are_acks_coming(now));
-        let is_in_vain = is_too_risky && !self.leases.has_heard_from(partition);
-        let batch_bytes = if is_in_vain { 1 } else { self.flow.batch_bytes() };
+        let is_in_vain = is_risky && !self.leases.has_heard_from(partition);
+        let batch_bytes = if is_in_vain && is_too_risky { 1 } else { self.flow.batch_bytes() };
         let Numbering { first_seq, unsettled, fresh, follows_holes, deadline } = if asks {
             queue.ask_the_time(now)
         } else {
             queue.next_batch(now, (records, batch_bytes), &mut self.buffer.holes, self.endpoints.random())
         };
-        if is_risky {
+        if is_in_vain || is_too_risky {
             queue.await_leader();
         }
         let lease = if asks { Lease::Wanted } else { self.leases.lease(partition, deadline) };
