@@ -8,11 +8,14 @@ No reader missed a record that the final log had, or got a key's records out of 
 
 **Cause.** A commit is confirmed once its coordinator has saved it, before the slots have their markers. A salvage took only groups' offsets from the coordinators' logs.
 
-**Fix.** From version 5, a folder's list has each shard's unfinished commits. The restore takes those of the best log, if it has a majority of that shard's folders, and [puts them in the map](a-restore-did-not-list-undecided-records.md#the-map-keeps-the-commit).
+**Fix.** From version 5, a folder's list has each shard's unfinished commits. The restore takes those of the best log, if it has a majority of that shard's logs intact, and [puts them in the map](a-restore-did-not-list-undecided-records.md#the-map-keeps-the-commit).
 
 **Cost.** A salvage replays each coordinator's log once more, and its list has a new form at version 5.
 
 **Test:** `test_a_salvage_keeps_a_commit_that_its_slot_had_not_heard_of`.
+
+**An independent test** of that fix had aborted records read. A backup that was salvaged with `--restored` counted towards the majority, so a deposed leader's unconfirmed commits won.
+Only intact logs count now: `test_backups_do_not_vouch_for_a_commit`.
 
 ## What is left
 

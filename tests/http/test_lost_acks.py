@@ -72,7 +72,9 @@ def test_a_second_record_after_a_rest_does_not_wait_for_the_first(tmp_path: Path
     with Nodes(tmp_path) as nodes:
         nodes.tidelog("stream", "create", "s", "--partitions", 1)
         command = [PROGRAM, "produce", "s", "--json", "--deadline", "5"]
-        with subprocess.Popen(command, env=nodes.environment, text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as producer:
+        with subprocess.Popen(
+            command, env=nodes.environment, text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        ) as producer:
             assert producer.stdin and producer.stdout
             line = json.dumps({"key": "van", "value": ""})
             print(line, file=producer.stdin, flush=True)

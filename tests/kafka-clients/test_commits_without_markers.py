@@ -52,7 +52,7 @@ def client_id_that_avoids(nodes: Nodes, node: int) -> str:
     return next(it for it in ids if coordinator(it) != nodes.nodes[node]["kafka"])
 
 
-def salvage_untold_commits(tmp_path: Path, with_offsets: bool) -> set[str]:
+def salvage_untold_commits(tmp_path: Path, with_offsets: bool, has_backups: bool = False) -> set[str]:
     """Gives the confirmed transactions whose records are then missing."""
     store = f"file://{tmp_path}/store"
     with cluster(tmp_path / "old", "--object-store", store) as site:
@@ -74,8 +74,8 @@ def salvage_untold_commits(tmp_path: Path, with_offsets: bool) -> set[str]:
         del jobs
         for dying in nodes.dying:
             select.select([dying], [], [], 60)
-        for node in nodes.nodes:
-            nodes.tidelog("salvage", node["dir"])
+        for place, node in enumerate(nodes.nodes):
+            nodes.tidelog("salvage", node["dir"], *["--restored"] * (has_backups and place != holder))
     with cluster(tmp_path / "new", "--restore", store) as site:
         site.nodes.tidelog("stream", "accept-torn-transactions", topic)
         site.nodes.produce(topic, [("van", "last")])
@@ -87,6 +87,11 @@ def salvage_untold_commits(tmp_path: Path, with_offsets: bool) -> set[str]:
 
 def test_a_salvage_keeps_a_commit_that_its_slot_had_not_heard_of(tmp_path: Path) -> None:
     assert not salvage_untold_commits(tmp_path, with_offsets=False)
+
+
+def test_backups_do_not_vouch_for_a_commit(tmp_path: Path) -> None:
+    """The two nodes might have gone on without the third, and aborted what its log commits."""
+    assert salvage_untold_commits(tmp_path, with_offsets=False, has_backups=True)
 
 
 @known_issue("its offsets may only have been staged, so a salvage does not list it")

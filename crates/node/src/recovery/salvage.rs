@@ -435,7 +435,8 @@ fn surviving_commits(store: &mut Store, map: &Map) -> Vec<(u32, (u64, Commits))>
 
 fn untold_commits(store: &mut Store) -> salvage::Untold {
     let of_shard = |number| {
-        let (state, last) = replay::<ShardState>(store, LogId::CoordinatorShard(number))?;
+        let id = LogId::CoordinatorShard(number);
+        let (state, last) = replay::<ShardState>(store, id).filter(|_| !store.log(id).is_demoted())?;
         Some((number, (last, state.0.transactions.untold_commits())))
     };
     (0..COORDINATOR_SHARDS).filter_map(of_shard).collect()

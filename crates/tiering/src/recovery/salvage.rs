@@ -171,11 +171,12 @@ pub(crate) fn newest_map(catalogued: Map, lists: &[List]) -> Map {
     map
 }
 
-/// A commit is confirmed before its markers are written. Only the best log of a majority says what a shard has decided.
+/// A commit is confirmed before its markers are written. Only the best log of an intact majority says what a shard has decided.
 fn untold_commits(map: &Map, lists: &[List]) -> BTreeSet<TransactionId> {
     let mut commits = BTreeSet::new();
     for (shard, voters) in (0..).zip(map.coordinator_shards()) {
-        let ours = lists.iter().filter(|list| !is_of_another_history(&list.map, map));
+        let ours =
+            lists.iter().filter(|list| list.folder.is_intact && !is_of_another_history(&list.map, map));
         let logs = Vec::from_iter(ours.filter_map(|list| Some((list.folder.node, list.untold.get(&shard)?))));
         if 2 * voters.iter().filter(|voter| logs.iter().any(|(node, _)| node == *voter)).count()
             > voters.len()
