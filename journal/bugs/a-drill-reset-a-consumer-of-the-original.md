@@ -9,7 +9,9 @@ Kinesis likewise called the drill's shard "not found", which the KCL takes for i
 
 **Fix.** An offset that only a jump leads to, and that is far beyond the end, gets `POLICY_VIOLATION`. Such a shard gets `InvalidArgumentException`. An offset from 2⁵³ up is still out of range, since programs seek there to be reset.
 
-**The same test** found a lost shard "not found" if ids had jumped less than 17 minutes before. A jump was known only by a step of 2³², and the least is 409,600. A step of 2¹⁸ now counts.
+**A test of that fix** still had a running consumer reset. If the search outlasted the fetch, the gateway went by the slot's end alone. Such a fetch is now answered empty: `an_offset_far_beyond_the_end_waits_for_its_readers_verdict`.
+
+**The first test** also found a lost shard "not found" if ids had jumped less than 17 minutes before. A jump was known only by a step of 2³², and the least is 409,600. A step of 2¹⁸ now counts.
 
 **Cost.** A consumer that brings an offset above 2³¹ from another cluster is stopped, and not reset. If a quarter of a million partitions are made during one shard's life, a forgotten shard also leads to that one's children.
 

@@ -13,7 +13,7 @@ use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, Partition
 use kafka_protocol::messages::{FetchRequest, FetchResponse, TopicName};
 use tidelog_client::{Fetch, FetchError, Fetched, headroom};
 use tidelog_protocol::timing::{BACKOFF, RECENT, RETRY};
-use tidelog_protocol::wire::ClientZone;
+use tidelog_protocol::wire::{ClientZone, Jump};
 use tidelog_protocol::{FastSet, Slots, StreamId};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
@@ -366,6 +366,8 @@ fn describe(
     (form, limit): (Form, Limit),
 ) -> (PartitionData, Option<u64>) {
     let slot = fetch.slot as i32;
+    // Only its reader can say whether an offset that is a jump beyond the end is from another history.
+    let end = end.filter(|end| fetch.offset < Jump::LEAST.max(end.high_watermark + Jump::SHORTEST));
     let error = match found {
         Ok(_) if end.is_some_and(|end| end.high_watermark < fetch.offset) => ResponseError::OffsetOutOfRange,
         Ok(fetched) => {
@@ -393,4 +395,16 @@ fn refusal(slot: i32, error: ResponseError) -> PartitionData {
 
 fn size(number: i32) -> usize {
     number.max(0) as usize
+}
+
+#[test]
+fn an_offset_far_beyond_the_end_waits_for_its_readers_verdict() {
+    let answer = |offset| {
+        let form = Form { epoch: epochs::NONE, has_key_seq_header: false, gap: Gap::Marker };
+        let (fetch, end) = (Fetch { slot: 0, offset, max_bytes: 1 }, End { high_watermark: 7, stable: 7 });
+        let (slot, _) =
+            describe(&fetch, Ok(Fetched::default()), Some(end), (form, Limit { bytes: 1, is_first: true }));
+        (slot.error_code, slot.high_watermark)
+    };
+    assert_eq!([7, 8, 1 << 40].map(answer), [(0, 7), (ResponseError::OffsetOutOfRange.code(), -1), (0, -1)]);
 }
