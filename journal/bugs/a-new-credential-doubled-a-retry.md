@@ -29,6 +29,10 @@ Test: `test_saramas_restamped_retry_under_a_new_credential_is_not_stored_again`.
 In a new epoch it can begin with a later record of that batch, of which the row has no mark. Under one credential, any such batch is refused on suspicion.
 Between credentials that would let a forged row fail 16 batches of another's producer, so that case is open.
 
+**Cost.** New records that equal the producer's first are refused too, while the other row has that batch. Each failure raises the epoch, so the next record has number 0 again, until the gateway has refused 16.
+An independent test with Sarama 1.45 and 1.62 lost the answer to the second of 80 equal records. 16 sends failed, of which 15 were new and not stored. With the loss at the 31st record, only the retry failed.
+That is open: `test_known_issue_saramas_equal_record_under_a_new_credential_is_stored` is expected to fail.
+
 ## Kinesis
 
 The same test doubled an SDK's retry whose credential was refreshed between two attempts, since a receipt was a digest of the caller too.

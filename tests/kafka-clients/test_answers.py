@@ -96,6 +96,28 @@ def test_saramas_restamped_retry_under_a_new_credential_is_not_stored_again(
     assert new.produce(topic, batch("km 1", producer, 0, epoch + 1, 1002)) == (0, 1)
 
 
+class TakenForARetry(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=TakenForARetry, reason="it is the same bytes as a restamped retry")
+def test_known_issue_saramas_equal_record_under_a_new_credential_is_stored(secured_site: Site) -> None:
+    nodes, topic = secured_site.nodes, secured_site.create("rotated-heartbeat", 1)
+    old, new = (
+        Connection(nodes, 0, nodes.issue(f"{it}-{topic}", "--produce", topic)).name_library("sarama")
+        for it in ["outgoing", "incoming"]
+    )
+    producer = old.producer_id()
+    for n in range(2):
+        assert old.produce(topic, batch("alive", producer, n, timestamp=1000 + n)) == (0, n)
+    assert new.produce(topic, batch("alive", producer, 1, 0, 1002))[0] == UNKNOWN_SERVER_ERROR
+    # Sarama gives that retry up, and begins an epoch with its next record.
+    answer = new.produce(topic, batch("alive", producer, 0, 1, 1003))
+    if answer[0] == UNKNOWN_SERVER_ERROR:
+        raise TakenForARetry
+    assert answer == (0, 2)
+
+
 def test_a_revocation_denies_no_batch_that_is_stored(secured_site: Site) -> None:
     nodes, topic = secured_site.nodes, secured_site.create("revoked", 1, "--replicas", 1)
     holder, writer = nodes.leader_of(topic), nodes.issue(topic, "--produce", topic)
