@@ -896,3 +896,4 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [`--until` left out records that were being saved](bugs/until-left-out-records-that-were-being-saved.md)
   - [Wrong clocks spoiled later spans of time](bugs/wrong-clocks-spoiled-spans-of-time.md)
   - [An old word on the time made readers skip](bugs/an-old-word-on-the-time-made-readers-skip.md)
+  - [A seal was dated by clocks that had since been put right](bugs/a-seal-was-dated-by-clocks-since-put-right.md)

@@ -887,3 +887,9 @@ These verdicts are model-labelled. A model that wrote none of the changes read t
 
 That reader then changed `test_a_salvage_keeps_a_commit_that_its_slot_had_not_heard_of`, whose set-up failed in 2 runs of 8: its producers share one coordinator, which could be the paused node.
 They now avoid that node, and all seven commits must be confirmed and kept, where one was enough. Each may take 60 s, and not 2. No second reader has checked that.
+
+## With a seal that old reports had dated
+
+| test | change |
+|---|---|
+| `Vans.await_dates` in `test_wrong_clocks.py` | It also waits until the controller dates a new stream by the clocks as they are set, as it did before the recount. No check has changed. [The case that it had reached by chance](bugs/a-seal-was-dated-by-clocks-since-put-right.md) has an expected failure of its own |

@@ -104,7 +104,7 @@ class Vans:
             mapped.write(struct.pack("q", error_s))
 
     def set_every_clock(self, error_s: int) -> None:
-        """Waits until each node dates records so."""
+        """Waits until each node dates records so, and the controller its seals."""
         for node in range(3):
             self.set_clock(node, error_s)
         self.await_dates(error_s)
@@ -121,6 +121,7 @@ class Vans:
             dates = [
                 it["saved_at_ms"] for it in self.nodes.json("consume", stream, "--until-end") if "value" in it
             ]
+            dates.append(self.nodes.json("stream", "describe", stream)[0]["created_at_ms"])
             are_enough = len(leaders) == 3 or time.monotonic() > all_are_tried_until
             return are_enough and all(abs(it / 1000 - time.time() - error_s) < 600 for it in dates)
 
@@ -190,6 +191,16 @@ def test_a_start_passes_records_that_every_clock_has_dated_in_the_future(vans: V
     second = moment()
     vans.write("monday")
     assert [vans.read(first, second), vans.read(second, moment())] == [["fast"], ["monday"]]
+
+
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+def test_a_record_is_in_the_span_of_a_seal_that_every_clock_has_misdated(vans: Vans) -> None:
+    first = moment()
+    vans.set_every_clock(86_400)
+    vans.write("fast")
+    wait_until(vans.roll, "it has rolled")
+    vans.set_every_clock(0)
+    assert vans.read(first, moment()) == ["fast"]
 
 
 @pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
