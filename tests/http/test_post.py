@@ -90,6 +90,13 @@ def test_lines_get_the_answers_that_produce_gives(nodes: Nodes, name: str, encod
     assert stored(nodes, name) == {"a": ["é"], "b": ["last"]}
 
 
+def test_a_wrong_method_is_told_why(nodes: Nodes) -> None:
+    with contextlib.closing(http.client.HTTPConnection(nodes.nodes[0]["http"], timeout=60)) as connection:
+        connection.request("PUT", "/streams/any/records")
+        answer = connection.getresponse()
+        assert (answer.status, answer.getheader("allow"), b"Allow" in answer.read()) == (405, "POST", True)
+
+
 def test_a_request_that_is_turned_away_or_cut_short_stores_nothing(nodes: Nodes, name: str) -> None:
     good = readings([1], 0)
     assert post(nodes, name, good)[0] == 404
@@ -98,6 +105,7 @@ def test_a_request_that_is_turned_away_or_cut_short_stores_nothing(nodes: Nodes,
     assert post(nodes, name, good, content_length=str(2**23 + 1))[0] == 413
     assert post(nodes, name, iter([good, b" " * (2**23 + 1 - len(good))]))[0] == 413
     assert post(nodes, name, good, content_encoding="gzip")[0] == 415
+    assert post(nodes, name, b"", padding="x" * 2**15)[0] == 431
     assert post(nodes, name, good, origin="http://another.example")[0] == 403
     for query in "deadline=0", "deadline=-1", "deadline=NaN", "deadline=301", "dedline=1":
         assert post(nodes, name, good, query=f"?{query}")[0] == 400

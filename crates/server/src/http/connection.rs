@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Result, anyhow, ensure};
 use axum::Router;
-use axum::http::{HeaderValue, Request, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, Request, StatusCode, header};
 use axum::response::IntoResponse;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
@@ -57,12 +57,13 @@ impl Connection {
         let (refusal, node) = (unwelcome.clone(), self.node.clone());
         let service = service_fn(move |request: Request<Incoming>| {
             let in_hand = requests.upgrade().inspect(|asked| asked.notify_one());
-            let answering = (request.headers().len() <= MAX_HEADERS).then(|| routes.call(with_host(request)));
+            let answering = are_within_limits(request.headers()).then(|| routes.call(with_host(request)));
             let (place, refusal, node) =
                 (place.clone().filter(|it| it.caller().is_none()), refusal.clone(), node.clone());
             async move {
                 let Some(answering) = answering else {
-                    return Ok(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE.into_response());
+                    let why = "a request has at most 100 headers, and 32 KiB of them\n";
+                    return Ok((StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, why).into_response());
                 };
                 let (answer, _in_hand) = (answering.await, in_hand);
                 let caller =
@@ -107,6 +108,12 @@ impl Connection {
 /// A signature is still good when its credential has been revoked, or if that was never issued.
 async fn is_refused(node: &NodeHandle, id: CredentialId) -> bool {
     node.look_at_loop(move |it| it.gate.honours(id) != Some(true)).await == Some(true)
+}
+
+/// The library limits only its buffer, which one read may overfill.
+fn are_within_limits(headers: &HeaderMap) -> bool {
+    let bytes: usize = headers.iter().map(|(name, value)| name.as_str().len() + value.len()).sum();
+    headers.len() <= MAX_HEADERS && bytes <= MAX_HEADER_BYTES as usize
 }
 
 fn builder() -> Builder<TokioExecutor> {

@@ -12,8 +12,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use axum::Router;
-use axum::http::StatusCode;
-use axum::middleware::{from_fn, from_fn_with_state};
+use axum::http::{StatusCode, header};
+use axum::middleware::{from_fn, from_fn_with_state, map_response};
+use axum::response::Response;
 use axum::routing::get;
 use tidelog_protocol::Credential;
 use tokio::net::TcpListener;
@@ -80,6 +81,7 @@ pub(crate) fn start(
     let self_guarding = self_guarding.layer(axum::Extension(standing::meters_of(node.clone(), clock_start)));
     let checks = checks.with_state(node.clone());
     routes = checks.clone().merge(self_guarding).merge(routes).layer(from_fn(guard::refuse_other_sites));
+    routes = routes.layer(map_response(explain_wrong_method));
     if identity.is_none() {
         let state = (extra.names.into(), socket.local_addr()?.ip().is_loopback());
         routes = routes.layer(from_fn_with_state(state, guard::refuse_other_hosts));
@@ -93,4 +95,13 @@ pub(crate) fn start(
     let socket = runtime.block_on(async { TcpListener::from_std(socket) })?;
     runtime.spawn(Listener { socket, places, identity, node, routes, overflow_routes }.run());
     Ok(runtime)
+}
+
+/// The router's own refusal has no body.
+async fn explain_wrong_method(mut answer: Response) -> Response {
+    if answer.status() == StatusCode::METHOD_NOT_ALLOWED {
+        answer.headers_mut().remove(header::CONTENT_LENGTH);
+        *answer.body_mut() = "this path takes only the methods in the Allow header\n".into();
+    }
+    answer
 }
