@@ -254,7 +254,9 @@ impl CoordinatorShards {
             }
             return;
         }
-        let next = shard.membership.route(cx).filter(|next| *next != cx.me && hops < MAX_HOPS);
+        let detour = || shard.membership.detour(cx).filter(|_| hops == 0);
+        let next =
+            shard.membership.route(cx).or_else(detour).filter(|next| *next != cx.me && hops < MAX_HOPS);
         if let Some(next) = next.filter(|next| cx.peers.has_room_to_relay(*next)) {
             return cx.peers.post(next, PeerMessage::GroupCall(hops + 1, call, Box::new(request)));
         }

@@ -213,6 +213,12 @@ impl<M: StateMachine, Office> GroupMembership<M, Office> {
         }
     }
 
+    /// A voter that has long seen no leader may only be cut off from it. Another voter would then pass a request on.
+    pub fn detour(&self, cx: &Context) -> Option<NodeId> {
+        self.group().filter(|group| group.is_adrift(cx.now.instant))?;
+        cx.likely_leader(self.id, &self.wanted)
+    }
+
     pub fn wanted(&self) -> &[NodeId] {
         &self.wanted
     }

@@ -58,14 +58,11 @@ impl MetadataHost {
                 .next()
                 .filter(|_| membership.group().is_none() && membership.wanted().is_empty())
         };
-        // A voter that has long seen no leader may only be cut off from it.
-        let is_adrift = membership.group().is_some_and(|group| group.is_adrift(cx.now.instant));
         let detour = || {
-            let voter = cx.likely_leader(LogId::Metadata, membership.wanted());
             // Nodes on its side of the cut send it their reports, and would be called down.
             let is_report =
                 matches!(request, ControllerRequest::Report(_) | ControllerRequest::ReportWithWaits(..));
-            voter.filter(|_| is_adrift && hops == 0 || is_adrift && hops == 1 && is_report)
+            membership.detour(cx).filter(|_| hops == 0 || hops == 1 && is_report)
         };
         let next = membership.route(cx).or_else(guide).or_else(detour);
         match next.filter(|next| *next != cx.me && hops < MAX_HOPS) {

@@ -65,6 +65,19 @@ fn a_stable_kafka_group_keeps_its_generation_when_every_node_restarts() {
     });
 }
 
+/// A gateway cannot go to another node, as a native client does.
+#[test]
+fn a_gateways_node_is_a_voter_that_cannot_reach_the_coordinator() {
+    Scenario::of(3, 1).on_seeds(4).play(|s| {
+        start(s, 2, false);
+        let [coordinator, entry_node, _] = s.members(shard());
+        s.connect_operator(Some(entry_node));
+        s.cut(&[Host::Node(entry_node)], &[Host::Node(coordinator)]);
+        s.wait(secs(3));
+        s.demand(Request::Group(request(Action::Describe)));
+    });
+}
+
 /// It wakes with a commit in hand, for slots in which its successor has got much further.
 #[test]
 fn a_kafka_member_commits_after_it_has_been_expelled() {
