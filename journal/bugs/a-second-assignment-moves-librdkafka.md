@@ -6,4 +6,4 @@
 
 **Cause,** from its debug log. The first `ListOffsets` is answered late, and that starts a timer. The client fetches by the second answer, and when the timer fires it moves to the new end. Every answer was right, so a node cannot prevent it. Apache Kafka was not tried.
 
-It did not show in nine runs of a group that rebalanced early. That a slot's move to another node can set it off is an untried guess.
+It did not show in nine runs of a group that rebalanced early. [A slot's move to another node](a-moved-slot-made-a-starting-librdkafka-skip.md) can set it off too.

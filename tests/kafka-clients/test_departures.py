@@ -98,6 +98,22 @@ def test_a_client_that_was_led_to_one_node_is_soon_made_to_ask_again(site):
     wait_for(lambda: error() == NOT_LEADER_OR_FOLLOWER, lambda: "it is not prompted", 30)
 
 
+@pytest.mark.parametrize(("library", "shown"), [("librdkafka", [1, 2, 2]), ("kgo", [3, 3, 3])])
+def test_a_consumer_that_is_led_to_one_node_is_shown_only_that_and_its_coordinator(
+    site: Site, library: str, shown: list[int]
+) -> None:
+    """librdkafka drops what waits for the others. A late answer about an end would make it skip records."""
+    topic = site.create("relieved", 12)
+
+    def shown_by(node: int) -> int:
+        connection = Connection(site.nodes, node).name_library(library)
+        connection.fetch(topic, 0, 0)
+        wait_for(lambda: len(connection.leaders(topic, 12)) == 1, lambda: "it is not led", 30)
+        return struct.unpack_from(">ii", connection.ask(3, 7, array([text(topic)]) + b"\0"))[1]
+
+    wait_for(lambda: sorted(map(shown_by, range(3))) == shown, lambda: "it is shown others", 30)
+
+
 def test_a_client_that_keeps_asking_about_a_lost_node_is_not_led_to_one(site):
     topic, connection = site.create("spread", 12), Connection(site.nodes)
     assert connection.produce(topic, batch("first", connection.producer_id(), 0))[0] == 0

@@ -1,5 +1,6 @@
 """Clients of a cluster that has a node in each of three zones."""
 
+import contextlib
 import json
 import os
 import signal
@@ -12,7 +13,8 @@ import test_departures
 from by_hand import Connection
 from confluent_kafka import Consumer, TopicPartition
 from nodes import Nodes
-from programs import CLIENTS, read, wait_for
+from programs import CLIENTS, Site, read, wait_for
+from test_failover import paused
 
 
 @pytest.fixture(scope="module")
@@ -115,3 +117,31 @@ def test_idempotent_librdkafka_leaves_its_zone_when_that_freezes(site):
     settings = site.settings() | {"client.id": "zone=zone-0"}
     site.settings = lambda: settings
     test_departures.test_idempotent_librdkafka_leaves_a_frozen_node_long_before_its_requests_time_out(site)
+
+
+@pytest.mark.parametrize("rack", [1, 2])
+def test_librdkafka_leaves_a_frozen_rack_outside_its_zone(tmp_path: Path, rack: int) -> None:
+    """Its lookout is in one of the two. The cluster is new, as news of an earlier freeze would prompt it."""
+    nodes = Nodes(tmp_path / "nodes")
+    nodes.up_flags = ["--zones", 3]
+    settings = {"group.id": "rack", "client.id": "zone=zone-0", "client.rack": f"zone-{rack}"}
+
+    def write_and_read(value: str) -> None:
+        nodes.produce(topic, [(f"van-{n}", value) for n in range(200)])
+        values = []
+
+        def has_all() -> bool:
+            values.extend(it.value() for it in consumer.consume(1000, 0.1))
+            return values.count(value.encode()) >= 200
+
+        wait_for(has_all, lambda: "it stays with its rack", 60)
+
+    with nodes, Site(nodes, tmp_path) as site:
+        topic = site.create("frozen-rack", 12, partitions=3)
+        settings |= site.settings() | {"socket.timeout.ms": 300_000}
+        with contextlib.closing(Consumer(settings)) as consumer:
+            consumer.assign([TopicPartition(topic, slot, 0) for slot in range(12)])
+            write_and_read("referred")
+            write_and_read("in the rack")
+            with paused(nodes.nodes[rack]):
+                write_and_read("frozen")

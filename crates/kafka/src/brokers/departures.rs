@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
+use kafka_protocol::messages::BrokerId;
 use tidelog_client::Sequence;
 use tidelog_protocol::timing::{ACK_TIMEOUT, BACKOFF};
 use tidelog_protocol::{Address, Brokers, StreamId};
@@ -44,6 +45,19 @@ pub(crate) fn still_listed(cx: &Context, unusable: Vec<(Broker, bool)>, names_to
     let may_be_a_producer = names_topics || cx.client_has(Quirk::HangsUpOnUnlistedBrokers);
     let is_listed = |is_up| may_repeat.map_or(is_up && may_be_a_producer, |may_repeat| !may_repeat);
     unusable.into_iter().filter(|(_, is_up)| is_listed(*is_up)).map(|(broker, _)| broker).collect()
+}
+
+/// The brokers that a stuck consumer is not shown while this node takes over their slots.
+///
+/// A question about a slot's end may wait in librdkafka for a broker that it cannot dial. It would ask here too and begin to read,
+/// and then move to the end again when the first question came to anything. It drops that together with the broker.
+pub(crate) fn relieved(cx: &Context, cluster: &Cluster) -> Vec<BrokerId> {
+    let has_written = lock(&cx.connection.prompts).has_written;
+    if has_written || !cx.client_has(Quirk::HangsUpOnUnlistedBrokers) {
+        Vec::new()
+    } else {
+        cluster.other_leaders()
+    }
 }
 
 pub(crate) fn should_refuse_fetch(cx: &Context) -> bool {
@@ -116,9 +130,12 @@ fn should_prompt(cx: &Context, first_version: i16) -> bool {
     let is_due = !news.is_empty() && prompts.checked_at.is_none_or(|at| at.elapsed() >= BACKOFF);
     let Some(brokers) = seen.brokers.clone().filter(|_| is_due) else { return false };
     prompts.checked_at = Some(Instant::now());
+    let is_in_rack = |it: &&tidelog_protocol::Broker| prompts.rack.as_ref() == Some(&it.zone);
+    let is_news_of_rack =
+        brokers.all.iter().filter(is_in_rack).any(|it| !it.is_usable && news.contains(&it.address));
     drop((prompts, seen));
     let cluster = cx.view_of(Brokers::clone(&brokers));
-    let is_news = cluster.passed_over.iter().any(|address| news.contains(address));
+    let is_news = is_news_of_rack || cluster.passed_over.iter().any(|address| news.contains(address));
     if is_news && producer.is_some_and(|it| it.has(Quirk::AsksWhoLeadsSeldom)) {
         // It sends a refused slot nothing until it has asked, which it does every five seconds at most. So it is prompted
         // once, and not for a node that has ended, which it finds for itself. It asks through another connection.

@@ -227,6 +227,13 @@ impl Cluster {
         self.own.into_iter().for_each(|own| (self.entry_nodes, self.lookout) = (vec![own], None));
     }
 
+    /// Those that lose their slots by [that](Self::lead_from_here), but for the client's coordinator.
+    pub fn other_leaders(&self) -> Vec<BrokerId> {
+        let is_other =
+            |place: &&usize| self.own.is_some_and(|own| ![own, self.entry_nodes[0]].contains(place));
+        self.entry_nodes.iter().chain(&self.lookout).filter(is_other).map(|it| self.brokers[*it].id).collect()
+    }
+
     /// Whether the others may take this node for the lister.
     pub fn may_be_lister(&self) -> bool {
         self.listers.may_be_here()

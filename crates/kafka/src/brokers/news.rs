@@ -35,6 +35,8 @@ pub(crate) struct Prompts {
     question: Option<(u64, Instant)>,
     /// When it was last told that this node leads everything, unless it has been prompted since.
     pub led_at: Option<Instant>,
+    /// The zone that its consumer fetches other slots from, if it can be prompted to leave a broker there.
+    pub rack: Option<String>,
     /// The batch that was refused for the last one, until it comes again, and when that was.
     pub(super) batch: Option<((StreamId, u32), Sequence, Instant)>,
 }

@@ -23,6 +23,9 @@ pub(crate) struct Referrals(FastMap<(StreamId, u32), Instant>);
 pub(super) async fn refer(cx: &Context, rack: &str, answers: &mut [FetchableTopicResponse]) {
     let (referrals, now) = (&cx.connection.fetch.referrals, Instant::now());
     lock(referrals).0.retain(|_, at| now - *at < SERVED_HERE_FOR);
+    if cx.client_has(Quirk::LeavesAFrozenBrokerIfPrompted) {
+        lock(&cx.connection.prompts).rack.get_or_insert_with(|| rack.into());
+    }
     let mut cluster = None;
     for answer in answers.iter_mut().filter(|it| it.partitions.iter().any(has_records)) {
         let Ok(topic) = cx.topic(&answer.topic).await else { continue };

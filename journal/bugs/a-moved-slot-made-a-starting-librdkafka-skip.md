@@ -1,0 +1,16 @@
+# A moved slot made a starting librdkafka skip
+
+**Found by** an independent record of clients' requests. Release 0.3 has it too.
+
+**How it showed.** New groups with default settings started while clients could not reach one node. They read for some seconds, and when the cut ended 12 of 30 skipped about 30 records of a slot, with no error.
+
+**Cause.** A `ListOffsets` waited in the client for the broker that it could not dial. Another node [took the slots over](librdkafka-paused-before-it-dialled.md), and still listed that broker.
+So the question was asked after the cut, and its late answer made the client [look up the end again](a-second-assignment-moves-librdkafka.md).
+
+**Fix.** The answer that takes over a librdkafka consumer's slots leaves out their other leaders. The client drops what waits for those, before it has read anything. None of 60 groups then skipped.
+
+**Test.** `test_a_consumer_that_is_led_to_one_node_is_shown_only_that_and_its_coordinator` checks the answer, and not the client.
+
+**Cost.** Such a consumer dials its other nodes again, about every 4 s while it is stuck.
+
+**Limits.** The consumer's coordinator stays listed, since a lag monitor looks stuck too, and would lose its coordinator every second. So a consumer that is assigned slots without a group can still skip if that is the node which it cannot reach. So can a librdkafka before 2.10, which drops no broker.
