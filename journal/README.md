@@ -897,3 +897,8 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [Wrong clocks spoiled later spans of time](bugs/wrong-clocks-spoiled-spans-of-time.md)
   - [An old word on the time made readers skip](bugs/an-old-word-on-the-time-made-readers-skip.md)
   - [A seal was dated by clocks that had since been put right](bugs/a-seal-was-dated-by-clocks-since-put-right.md)
+  - [A fast reader's span ended early](bugs/a-fast-readers-span-ended-early.md)
+  - [One cut link stopped Kafka's groups and transactions](bugs/one-cut-link-stopped-kafkas-groups.md)
+  - [A moved slot made a starting librdkafka skip](bugs/a-moved-slot-made-a-starting-librdkafka-skip.md)
+  - [A frozen rack held librdkafka for a minute](bugs/a-frozen-rack-held-librdkafka.md)
+  - [The limit on headers was inexact](bugs/the-limit-on-headers-was-inexact.md)

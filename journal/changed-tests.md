@@ -893,3 +893,5 @@ They now avoid that node, and all seven commits must be confirmed and kept, wher
 | test | change |
 |---|---|
 | `Vans.await_dates` in `test_wrong_clocks.py` | It also waits until the controller dates a new stream by the clocks as they are set, as it did before the recount. No check has changed. [The case that it had reached by chance](bugs/a-seal-was-dated-by-clocks-since-put-right.md) has an expected failure of its own |
+| `test_a_start_passes_no_record_from_before_every_clock_went_back` | It reads with `--until-end`, since [an `--until` now waits](bugs/a-fast-readers-span-ended-early.md) for the nodes' slow clocks. It checks the same start |
+| `read_while` in `test_wrong_clocks.py` | It moves every clock on, and not only the reader's, for the same reason. No check has changed |

@@ -158,8 +158,24 @@ def test_a_slow_clocks_own_record_is_in_its_span(vans: Vans) -> None:
     assert "slow" in vans.nodes.tidelog("consume", "trips", "--from", since, "--until-end")
 
 
+def test_a_reader_whose_clock_is_fast_waits_until_its_end_has_come_at_the_nodes(vans: Vans) -> None:
+    vans.clock(READER).write_bytes(struct.pack("q", 7200))
+    command = [PROGRAM, "consume", "vans", "--until", moment(ahead_s=3600)]
+    environment = vans.nodes.environment | vans.preloading(READER)
+    with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as reader:
+        try:
+            assert "early" in reader.stdout.readline()
+            vans.write("in its span")
+            vans.set_every_clock(7200)
+            vans.write("beyond it")
+            rest, _ = reader.communicate(timeout=120)
+        finally:
+            reader.kill()
+    assert (reader.returncode, "in its span" in rest, "beyond it" in rest) == (0, True, False)
+
+
 def read_while(vans: Vans, work: Callable[[], None]) -> subprocess.CompletedProcess[str]:
-    """The reader's end is an hour away until `work` is done. Its own clock is then moved on."""
+    """The reader's end is an hour away until `work` is done. Every clock is then moved on."""
     vans.clock(READER).write_bytes(bytes(8))
     command, pipe = [PROGRAM, "consume", "vans", "--until", moment(ahead_s=3600)], subprocess.PIPE
     environment = vans.nodes.environment | vans.preloading(READER)
@@ -169,7 +185,8 @@ def read_while(vans: Vans, work: Callable[[], None]) -> subprocess.CompletedProc
             work()
             vans.write("later")
             lines = "".join(itertools.takewhile(lambda line: "later" not in line, reader.stdout))
-            vans.set_clock(READER, 3600)
+            for clock in [0, 1, 2, READER]:
+                vans.set_clock(clock, 3600)
             return subprocess.CompletedProcess(command, reader.wait(120), lines, reader.stderr.read())
         finally:
             reader.kill()
@@ -223,7 +240,8 @@ def test_a_start_passes_no_record_from_before_every_clock_went_back(vans: Vans) 
     vans.write("right")
     vans.set_every_clock(-3600)
     wait_until(vans.roll, "it has rolled")
-    assert vans.read(since, moment()) == ["right"]
+    read = vans.nodes.json("consume", "vans", "--from", since, "--until-end")
+    assert [it["value"] for it in read if "value" in it] == ["right"]
 
 
 @pytest.mark.parametrize(

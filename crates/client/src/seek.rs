@@ -216,7 +216,8 @@ impl Admin {
     }
 
     /// A partition's end, once all its records from before `time` are below that. A record is dated before it is saved, and
-    /// on full disks it may never be. So a start does not wait for long, and for an end the time [has yet to come](Error::TimeToCome).
+    /// on full disks it may never be. The leader's clock may also be far behind this machine's.
+    /// So a start does not wait for long, and for an end the time [has yet to come](Error::TimeToCome).
     async fn end_at(
         &self,
         id: PartitionId,
@@ -234,7 +235,7 @@ impl Admin {
             let is_worth_waiting = if is_saving { !patience.is_zero() } else { time - next_date <= patience };
             match next_date < time {
                 true if is_worth_waiting => tokio::time::sleep(timing::POLL).await,
-                true if is_saving && edge == Edge::End => return Err(Error::TimeToCome),
+                true if edge == Edge::End => return Err(Error::TimeToCome),
                 _ => return Ok(End::Open(offset, Timestamp(0))),
             }
         }

@@ -1,0 +1,14 @@
+# A fast reader's span ended early
+
+**Found by** an independent test of reads by time. Release 0.3 has it too.
+
+**How it showed.** A job read adjoining spans with `--from` and `--until`, on a machine whose clock was 4 s ahead. Each exited with 0 and lacked its last 4 s, which no later span gave: 159 records of 237.
+
+**Cause.** A search for an end waited only 3 s for a leader's dates to reach it. It then took the leader for slow, and used the present end.
+
+**Fix.** That guess has gone. An end has yet to come until every leader dates its next record at or after it, and the reader reads on meanwhile.
+
+**Test.** `test_a_reader_whose_clock_is_fast_waits_until_its_end_has_come_at_the_nodes`.
+
+**Cost.** `--until` exits later by as much as a leader's dates are behind the reader's clock. From version 5 and with three nodes, one slow clock adds at most 10 s.
+Otherwise there is no bound: a reader cannot tell a slow cluster from its own fast clock, and either way the records that are dated in its span are in no other. Nodes of release 0.3 do not tell their dates, so the old guess stays with them.
