@@ -678,6 +678,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A backup lost the partitions that other nodes had ended since](bugs/a-backup-lost-what-later-nodes-had-ended.md)
   - [An upgrade split a cluster of two builds](bugs/an-upgrade-split-a-cluster-of-two-builds.md)
   - [Retention overtook a start from a time](bugs/retention-overtook-a-start-from-a-time.md)
+  - [A new group was born expired](bugs/a-new-group-was-born-expired.md)
   - [A later backup made readers skip its records](bugs/a-later-backup-made-readers-skip.md)
   - [A drill made readers skip records in the real restore](bugs/a-drill-made-readers-skip.md)
   - [A drill made a consumer skip in the original cluster](bugs/a-drill-reset-a-consumer-of-the-original.md)

@@ -77,6 +77,7 @@ mod migration;
 mod missing_pages;
 mod moves;
 mod near_readers;
+mod new_groups;
 mod object_store;
 mod old_ledgers;
 mod other_stores;
