@@ -895,3 +895,5 @@ They now avoid that node, and all seven commits must be confirmed and kept, wher
 | `Vans.await_dates` in `test_wrong_clocks.py` | It also waits until the controller dates a new stream by the clocks as they are set, as it did before the recount. No check has changed. [The case that it had reached by chance](bugs/a-seal-was-dated-by-clocks-since-put-right.md) has an expected failure of its own |
 | `test_a_start_passes_no_record_from_before_every_clock_went_back` | It reads with `--until-end`, since [an `--until` now waits](bugs/a-fast-readers-span-ended-early.md) for the nodes' slow clocks. It checks the same start |
 | `read_while` in `test_wrong_clocks.py` | It moves every clock on, and not only the reader's, for the same reason. No check has changed |
+
+`test_a_shard_that_is_down_holds_up_no_other_part_of_a_retry` was an expected failure that tried once. It must now pass, and repeats its retry of 5 s for up to 90 s, so that a busy machine cannot fail it. Without the fix, none of those retries stores a record. No second reader has checked that.

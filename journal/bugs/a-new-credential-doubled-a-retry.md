@@ -40,10 +40,12 @@ The same test doubled an SDK's retry whose credential was refreshed between two 
 **Fix.** From version 5 [the caller is left out](../../crates/kinesis/src/receipts.rs). Below that, nodes of release 0.3 would give other receipts, so the bug stays there.
 A retry in a secured cluster first asks its shards for the receipts of the other form, until half an hour after its node's first call at version 5.
 
-**Cost.** One more round trip for such a retry, and a shard that is down holds up its other records. A retry that spans the switch is stored again if its first attempt is still on its way from another node, or its receipt has had to make way.
+**Cost.** One more round trip for such a retry, and a shard that is down holds up its other records for a second. A retry that spans the switch is stored again if its first attempt is still on its way from another node, or its receipt has had to make way.
 
 An independent test of that fix found that those other records could also fail, since the answers were awaited in order. They are now taken as they come: `test_a_shard_that_is_down_fails_no_other_shards_part_of_a_retry`.
-The wait is still open: nothing is sent until every shard has answered, or 20 s have passed. So three retries with a timeout of 5 s stored none of the healthy shards' 60 records.
-`test_known_issue_a_shard_that_is_down_holds_up_no_other_part_of_a_retry` is expected to fail.
+Nothing was sent until every shard had answered, or 20 s had passed. So three retries with a timeout of 5 s stored none of the healthy shards' 60 records.
+After a second, the records whose shards have answered now go, and the other shards are asked again meanwhile. No record goes ahead of an unanswered one of its key. A sound shard that takes over a second waits with one that is down.
+To fail the silent shards' records after that second was rejected: in an ordinary failover the application would send them in a new call, and so twice.
+Tests: `test_a_shard_that_is_down_holds_up_no_other_part_of_a_retry` and `no_record_goes_ahead_of_an_unanswered_one_of_its_key`.
 
 **Tests.** `test_a_retry_with_a_new_credential_is_stored_once` and `test_a_retry_across_the_switch_of_versions_is_stored_once`.

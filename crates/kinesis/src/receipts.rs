@@ -4,6 +4,7 @@
 //! do, and all nodes must agree. So the caller is left out from [`Version::FIFTH`] on, and a retry that may span the switch
 //! first asks its shards for the receipts of the other form.
 
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
@@ -11,11 +12,12 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use tidelog_client::{Outcome, Producer, Reason, Receipt, Write};
 use tidelog_protocol::Version;
 
-use crate::PATIENCE;
 use crate::calls::CallId;
 
 /// No shard keeps a receipt for longer.
 const SWITCHING_TIME: Duration = Duration::from_mins(30);
+/// The records of shards that have answered wait this long for the other shards.
+pub(crate) const WAIT_FOR_ALL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Forms {
@@ -40,13 +42,15 @@ impl Switch {
 }
 
 /// Gives each of `writes` that is not `kept_back` its `other` receipt, if its shard has that. It keeps back those whose
-/// shards do not say.
+/// shards do not say `within` that time, and any that might overtake those.
 pub(crate) async fn adopt_known(
     (writes, kept_back): (&mut [Write<'_>], &mut [bool]),
     other: impl Fn(usize) -> u64,
     producer: &Producer,
+    within: Duration,
 ) {
     let mut open = Vec::from_iter((0..writes.len()).filter(|at| !kept_back[*at]));
+    let asked = open.clone();
     kept_back.fill(true);
     let asking = async {
         while !open.is_empty() {
@@ -70,7 +74,26 @@ pub(crate) async fn adopt_known(
             }
         }
     };
-    _ = tokio::time::timeout(PATIENCE, asking).await;
+    _ = tokio::time::timeout(within, asking).await;
+    keep_order(writes, &asked, kept_back);
+}
+
+/// Keeps back each of the `asked` that follows one of its key which is kept back.
+fn keep_order(writes: &[Write<'_>], asked: &[usize], kept_back: &mut [bool]) {
+    let mut held = BTreeSet::new();
+    for &at in asked {
+        if kept_back[at] || held.contains(writes[at].key) {
+            kept_back[at] = true;
+            held.insert(writes[at].key);
+        }
+    }
+}
+
+#[test]
+fn no_record_goes_ahead_of_an_unanswered_one_of_its_key() {
+    let mut kept_back = [false, true, false, false];
+    keep_order(&["a", "a", "b", "a"].map(|key| Write::new(key, "")), &[0, 1, 2, 3], &mut kept_back);
+    assert_eq!(kept_back, [false, true, false, true]);
 }
 
 #[test]

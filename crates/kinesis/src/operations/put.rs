@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use futures_util::future::join;
 use serde::de::{Error as _, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidelog_client::{Outcome, Reason, Receipt, Share, Write};
@@ -18,9 +19,10 @@ use crate::error::{Error, Kind, Result};
 use crate::kpl::UserRecord;
 use crate::layout::Layout;
 use crate::names::{HashKey, SequenceNumber, ShardId};
+use crate::receipts::{WAIT_FOR_ALL, adopt_known};
 use crate::session::{Lane, Session, Writer};
 use crate::unconfirmed::Tries;
-use crate::{PATIENCE, kpl, receipts};
+use crate::{PATIENCE, kpl};
 
 const MAX_RECORDS: usize = 500;
 const MAX_TOTAL_BYTES: usize = 5 << 20;
@@ -421,7 +423,20 @@ async fn send(
     let share = writing.take(kind, bytes);
     if let Some(other) = context.receipts.and_then(|it| it.other).filter(|_| sending.is_retry) {
         let receipt = |at| other.receipt(sending.part.first + at);
-        receipts::adopt_known((&mut writes, &mut kept_back), receipt, &writer.producer).await;
+        let (producer, lacks_room) = (&writer.producer, kept_back.clone());
+        adopt_known((&mut writes, &mut kept_back), receipt, producer, WAIT_FOR_ALL).await;
+        if kept_back != lacks_room {
+            // The others go now, since the caller may hang up long before a shard that is down would answer.
+            let mut is_done =
+                Vec::from_iter(kept_back.iter().zip(lacks_room).map(|(it, lacks)| !it || lacks));
+            let others = call.attempt(writes.clone(), &kept_back, (producer, writing.take(kind, bytes)));
+            join(
+                others,
+                adopt_known((&mut writes, &mut is_done), receipt, producer, PATIENCE - WAIT_FOR_ALL),
+            )
+            .await;
+            kept_back = is_done;
+        }
     }
     let outcomes = call.attempt(writes, &kept_back, (&writer.producer, share)).await;
     Ok((stream, outcomes))
