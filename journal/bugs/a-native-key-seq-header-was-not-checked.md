@@ -26,3 +26,11 @@ Release 0.3's producer withdraws every record in flight of a key that is refused
 | Pass over the one record, and say so in the ack | If that ack is lost, the producer calls a record without a number saved |
 | Store the records before it first | Those behind it still fail |
 | Do not check that release's producers | Their resends are doubled for Kafka's consumers again, in silence |
+| Store the record without its header | It would be called saved, and come back changed |
+
+That release's source shows that no other answer would do. It has three ways to hear that a record is refused while its producer goes on:
+
+- `KeysRefused` names hashes, and withdraws every record of each that it has sent. `Invalid` does that for all hashes. The leader cannot limit how many those are.
+- A `Committed` ack can pass over one record, but only as a fault of its `key_seq`. If that ack is lost and the partition seals, the producer is told only how far its numbers were used. It then calls a record without a `key_seq` saved.
+
+So either sound records are refused, and truly reported so, or a refused one can be called saved. The first is the lesser fault.

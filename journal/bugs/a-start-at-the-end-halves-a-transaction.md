@@ -12,4 +12,17 @@
 - Waiting for open transactions to end loses what is saved meanwhile, which it promises too. And they may always overlap.
 - A place that also lists the open transactions keeps both promises. It changes the formats of checkpoints, of groups' commits and of Kinesis's iterators.
 
+**No choice of place can fix it.** A checkpoint, a commit and a sequence number each stand for all of a key's records from some offset on.
+Let one key have the transaction's `debit`, another producer's `earlier`, the start, the transaction's `credit`, and then `later`. The right answer is `debit, credit, later`. On real nodes, each place was tried:
+
+| place | gives | fault |
+|---|---|---|
+| before `debit` | `debit, earlier, credit, later` | a record that was saved and acknowledged before the start |
+| before `earlier` | `earlier, credit, later` | that, and half of the transaction |
+| before `credit`, as now | `credit, later` | half of the transaction |
+| before `later` | `later` | it lacks a record that was saved after the start |
+
+A reader could leave `earlier` out while it runs, but would get it on resuming from the place after `debit`. So only the third option is left for native readers. It is a redesign, and release 0.3's members would ignore its list.
+It cannot work for the KCL, which stores only the sequence number that `debit` has for every reader.
+
 **Test.** `test_a_native_reader_from_the_end_gets_all_of_an_open_transaction` is expected to fail.

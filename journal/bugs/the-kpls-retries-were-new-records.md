@@ -31,3 +31,14 @@ Test: `test_the_kpls_retry_is_stored_once_though_its_receipt_has_made_way`.
 ## What is left
 
 A retry at another node, or after a restart, is stored again. So is one whose answer was sent and lost, or whose receipt its shard has had to drop before this node heard its outcome. To refuse the last would have the KPL drop a record that may not be stored.
+
+**No fix is possible after a restart.** Let a node store a record and die just before, or just after, its answer leaves. In the first case the KPL sends the record again. In the second its application may send an equal one, such as a heartbeat.
+The next node gets the same request in both, with a new invocation id, and every disk is the same. It must either double the first or lose the second. A note on disk of each answer only moves the moment, since no write is one step with a send.
+
+While the first node lives, it does know of most hang-ups. These ways to pass that on were weighed, and not built:
+
+| option | why not |
+|---|---|
+| It tells the others at the hang-up | The KPL retries at once, so the retry can come first. And a call takes 6 s mostly when nodes cannot reach each other |
+| Each node asks all others before each of the KPL's calls | One node that is down or cut off would either stop every KPL or bring the doubles back |
+| One node serves all of a credential's calls | That limits a fleet to one node's rate, and each change of that node is a restart |
