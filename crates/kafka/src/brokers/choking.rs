@@ -17,7 +17,7 @@ use tokio::io::{AsyncBufRead, AsyncWrite, AsyncWriteExt};
 use super::news::Prompts;
 use super::redials::may_hang_up;
 use crate::arrival::Answer;
-use crate::clients::table::Quirk;
+use crate::clients::table::{Quirk, Software};
 use crate::context::Connection;
 use crate::produce::plain::keeping::unheard;
 use crate::produce::plain::moves;
@@ -81,13 +81,9 @@ impl HangUps {
         loop {
             until_port_closed().await;
             let software = *lock(&connection.client.software);
-            let Prompts { may_repeat, has_written, .. } = *lock(&connection.prompts);
             let is_settled =
                 connection.activity.has_answered_all() && is_all_acknowledged() && may_hang_up(connection);
-            // Another library would move all the same, and overtake the batches that it has here.
-            let gains_by_staying =
-                has_written && may_repeat == Some(false) && software.has(Quirk::WaitsOutAHangUp);
-            let is_free = is_settled || !gains_by_staying;
+            let is_free = is_free_to_go(software, &lock(&connection.prompts), is_settled);
             // One that wants no acks sends nothing again, and would go on losing its records here.
             if is_free || connection.redial.wants_no_acks.load(Relaxed) {
                 return self.note();
@@ -113,6 +109,14 @@ impl HangUps {
     }
 }
 
+/// A client `is_settled` once it has had every answer, and so has nothing to send again.
+fn is_free_to_go(software: Software, prompts: &Prompts, is_settled: bool) -> bool {
+    // Another library would move all the same, and overtake the batches that it has here.
+    let gains_by_staying =
+        prompts.has_written && prompts.may_repeat == Some(false) && software.has(Quirk::WaitsOutAHangUp);
+    is_settled || !gains_by_staying
+}
+
 /// Whether the connection has lately been marked, and is fit to be settled. It says so only once.
 pub(crate) fn take_mark(connection: &Connection) -> bool {
     let is_marked = lock(&connection.prompts).choked_at.is_some_and(|at| at.elapsed() < RECENT);
@@ -134,4 +138,29 @@ pub(crate) async fn settle(connection: &Connection, turns: &Turns) -> bool {
             unheard(&connection.plain.keeper, tokio::time::timeout(RETRY, &mut answered)).await.is_ok();
     }
     is_settled && may_hang_up(connection)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Software::*;
+    use super::*;
+
+    fn kept(may_repeat: Option<bool>, has_written: bool, is_settled: bool) -> Vec<Software> {
+        let mut prompts = Prompts::default();
+        (prompts.may_repeat, prompts.has_written) = (may_repeat, has_written);
+        let libraries = [Librdkafka, Java, Franz, Sarama, KafkaJs, Other];
+        libraries.into_iter().filter(|it| !is_free_to_go(*it, &prompts, is_settled)).collect()
+    }
+
+    #[test]
+    fn only_librdkafka_without_an_id_stays_at_a_closed_port_and_only_for_its_answers() {
+        assert_eq!(kept(Some(false), true, false), [Librdkafka]);
+        assert_eq!(kept(Some(false), true, true), []);
+        assert_eq!(kept(Some(true), true, false), [], "idempotent producers");
+        assert_eq!(
+            [None, Some(true)].map(|it| kept(it, false, false)),
+            [[], []],
+            "clients that only ask or read"
+        );
+    }
 }
