@@ -22,7 +22,8 @@ class Group:
         return self._cli.spawn("member", *self._args, *flags, group=self._name)
 
     def churn(self, rng, stop):
-        self.members += [self.join() for _ in range(3)]
+        with self.lock:
+            self.members += [self.join() for _ in range(3)]
         while not stop.wait(rng.uniform(2, 5)):
             with self.lock:
                 leaver = self.members.pop(rng.randrange(len(self.members)))
