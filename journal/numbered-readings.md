@@ -72,4 +72,5 @@ A second run was cut off after four minutes, with one failure. In seed 493 at 66
 - A failed first reading is known only to the node that failed it. A client without idempotence that moves and reorders can still have it refused.
   No node can prevent that. If the first node dies before it passes reading 1 on, the others see just what they would of a van that begins at 2, which they must store. To store 1 afterwards would reorder the key.
   Only the client knows, so it would take a header like the native `may_be_first`.
+  Idempotence does not help Sarama, which fails a batch and goes on in a new epoch. [The audit has seen that](a-starved-audit.md#a-vans-reading-4-in-the-place-of-0).
 - Java's batch of over 3.5 MiB without an id is stored in pieces, and a gap refuses only its piece.

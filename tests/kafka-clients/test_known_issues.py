@@ -213,6 +213,20 @@ def test_a_first_reading_that_failed_at_one_node_is_not_locked_out_through_anoth
     expect(site, topic, ["1", "2"])
 
 
+@known_issue("Sarama goes on from a failed batch in a new epoch, and only the first node knows of that")
+def test_a_first_reading_that_an_idempotent_sarama_gives_up_is_not_locked_out(site: Site) -> None:
+    topic = site.create("given-up", 1, "--key-seq-header")
+    old, new = (Connection(site.nodes, it).name_library("sarama") for it in (0, 1))
+    wait_for(lambda: all(it.fetch(topic, 0, 0)[0] == 0 for it in (old, new)), lambda: "no fetch is served")
+    producer = old.producer_id()
+    assert old.produce(topic, batch("1", producer, 5, key="van", key_seq="1"))[0] != 0
+    # The node that knows of the failure keeps the second reading out.
+    assert old.produce(topic, batch("2", producer, 0, 1, key="van", key_seq="2"))[0] != 0
+    for epoch, number in enumerate("212", start=1):
+        new.produce(topic, batch(number, producer, 0, epoch, key="van", key_seq=number))
+    expect(site, topic, ["1", "2"])
+
+
 @known_issue("another credential's row may be forged, and has a mark only of each batch's first record")
 def test_saramas_recut_retry_under_a_new_credential_is_stored_once(secured_site: Site) -> None:
     nodes, topic = secured_site.nodes, secured_site.create("rotated-and-recut", 1)
