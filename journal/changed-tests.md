@@ -898,7 +898,6 @@ They now avoid that node, and all seven commits must be confirmed and kept, wher
 
 `test_a_shard_that_is_down_holds_up_no_other_part_of_a_retry` was an expected failure that tried once. It must now pass, and repeats its retry of 5 s for up to 90 s, so that a busy machine cannot fail it. Without the fix, none of those retries stores a record. No second reader has checked that.
 
-
 ## The first members of the audit's groups
 
 They now join under the group's lock. `asyncio-dying-members` had [taken that lock first](a-starved-audit.md), found no member and stopped. No limit, load or check changed. No second reader has checked that.

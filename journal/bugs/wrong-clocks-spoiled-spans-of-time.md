@@ -19,7 +19,7 @@ And Kafka's seek bisected a whole slot, though saved times can fall at a reshard
 
 Readers cannot tell a clock that was fast from one that has become slow. So records are now dated rightly where that can be done, and readers no longer guess.
 
-- **A wrong clock is outvoted.** The controller answers each report with the median of the clocks. A node that is over 10 s from that [dates records by it](../../crates/node/src/wall_clock.rs), run on by its monotonic clock. It takes only an answer that came within a second. No write waits for the controller.
+- **A wrong clock is outvoted.** The controller answers each report with the median of the clocks. A node that is over 10 s from that [dates records by it](../../crates/node/src/wall_clock/mod.rs), run on by its monotonic clock. It takes only an answer that came within a second. No write waits for the controller.
 - **No seal refutes a date that has come.** A start passes a partition only if all its records from that time on are dated in the future.
 - **Kafka's seek** bisects only up to the end of the first partition that has reached its time. Kinesis's bisects one shard, in which times never fall, and needed no change.
 - **A waiting `--until`** that has dropped records which turn out to be misdated fails, and says so.
