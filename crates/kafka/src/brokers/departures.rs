@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use kafka_protocol::messages::BrokerId;
 use tidelog_client::Sequence;
 use tidelog_protocol::timing::{ACK_TIMEOUT, BACKOFF};
 use tidelog_protocol::{Address, Brokers, StreamId};
@@ -45,19 +44,6 @@ pub(crate) fn still_listed(cx: &Context, unusable: Vec<(Broker, bool)>, names_to
     let may_be_a_producer = names_topics || cx.client_has(Quirk::HangsUpOnUnlistedBrokers);
     let is_listed = |is_up| may_repeat.map_or(is_up && may_be_a_producer, |may_repeat| !may_repeat);
     unusable.into_iter().filter(|(_, is_up)| is_listed(*is_up)).map(|(broker, _)| broker).collect()
-}
-
-/// The brokers that a stuck consumer is not shown while this node takes over their slots.
-///
-/// A question about a slot's end may wait in librdkafka for a broker that it cannot dial. It would ask here too and begin to read,
-/// and then move to the end again when the first question came to anything. It drops that together with the broker.
-pub(crate) fn relieved(cx: &Context, cluster: &Cluster) -> Vec<BrokerId> {
-    let has_written = lock(&cx.connection.prompts).has_written;
-    if has_written || !cx.client_has(Quirk::HangsUpOnUnlistedBrokers) {
-        Vec::new()
-    } else {
-        cluster.other_leaders()
-    }
 }
 
 pub(crate) fn should_refuse_fetch(cx: &Context) -> bool {

@@ -13,7 +13,7 @@ use crate::lock;
 /// librdkafka's pause ends by itself if it has not dialled for twice its longest.
 pub(super) const PAUSE_LASTS: Duration = Duration::from_secs(20);
 /// A librdkafka that asks in an older version may keep its handle.
-const FIRST_METADATA_TO_DROP: i16 = 13;
+pub(super) const FIRST_METADATA_TO_DROP: i16 = 13;
 
 /// An address, and a checksum of a `client.id`. Several producers may share one.
 type Name = (IpAddr, u64);

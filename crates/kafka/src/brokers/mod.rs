@@ -14,6 +14,7 @@ pub(crate) mod listers;
 pub(crate) mod news;
 pub(crate) mod probes;
 pub(crate) mod redials;
+pub(crate) mod renaming;
 pub(crate) mod zone;
 
 use std::collections::BTreeMap;

@@ -152,6 +152,8 @@ table! {
         TakesNewEpochsUnchecked: Franz,
         /// In a topic that is made again, it refuses its own commits, since the topic's id is new.
         CommitsOnlyToTheTopicItKnew: Franz,
+        /// If a slot's former leader answers its `ListOffsets`, it [asks again and moves there](crate::brokers::renaming), though it is reading.
+        SeeksAgainAfterAFormerLeadersAnswer: Librdkafka,
         /// It retries a commit behind its later ones.
         RetriesCommitsOutOfOrder: Librdkafka,
         /// If its `OffsetFetch` finds no coordinator, it never asks again, and keeps those slots without reading them.

@@ -16,8 +16,9 @@ use kafka_protocol::messages::{
 use twox_hash::XxHash3_64;
 use uuid::Uuid;
 
-use crate::brokers::departures::{self, still_listed};
+use crate::brokers::departures::still_listed;
 use crate::brokers::redials;
+use crate::brokers::renaming::Renaming;
 use crate::brokers::{Broker, Cluster, forwarding};
 use crate::clients::kafkajs::contests::LATEST_METADATA_OF_KAFKAJS;
 use crate::context::Context;
@@ -50,7 +51,7 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
     }
     // A node that is lost is reason enough to keep asking, and its slots have moved already.
     let is_stuck = is_stuck && cluster.passed_over.is_empty();
-    let mut relieved = Vec::new();
+    let mut renaming = Renaming::default();
     // When KafkaJS retries a send, it drops the records of slots that have moved to a broker which has answered already,
     // and reports success. With one broker that cannot happen. Nothing but its versions tells it from other clients.
     if lock(&cx.connection.client.contests).may_be_kafkajs_asking(cx.version) {
@@ -59,7 +60,7 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
         cluster.keep_one_entry_node();
     } else if is_stuck {
         lock(&cx.connection.prompts).led_at = Some(Instant::now());
-        relieved = departures::relieved(cx, &cluster);
+        renaming = Renaming::for_a_takeover(cx, &cluster);
         cluster.lead_from_here();
     } else if request.topics.is_none()
         && let Some(of_a_worker) = workers::cluster(cx).await
@@ -117,7 +118,8 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
                 .brokers
                 .into_iter()
                 .chain(idle)
-                .filter(|it| !left_out.contains(&it.id) && !relieved.contains(&it.id))
+                .filter(|it| !left_out.contains(&it.id))
+                .filter_map(|it| renaming.apply(it, cx.version))
                 .chain(forwarded)
                 .map(broker)
                 .collect(),
