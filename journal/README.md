@@ -777,6 +777,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A second upgrade from release 0.2 served nothing](bugs/a-second-upgrade-served-nothing.md)
   - [A signal could not stop an asyncio reader](bugs/a-signal-could-not-stop-an-asyncio-reader.md)
   - [An asyncio commit covered a later batch](bugs/an-asyncio-commit-covered-a-later-batch.md)
+  - [A burst of keys took the last tenth](bugs/a-burst-of-keys-took-the-last-tenth.md)
   - [One record from a slow clock hid its partition from `--from`](bugs/a-slow-clock-hid-a-partition.md)
   - [A slow control connection stopped every election](bugs/a-slow-control-connection-stopped-elections.md)
   - [A slow reader fetched each record 28 times](bugs/a-slow-reader-fetched-each-record-many-times.md)

@@ -13,3 +13,18 @@
 **Cost.** A task for each commit. One that is called and never awaited is made all the same.
 
 **Tests.** `test_a_commit_covers_no_batch_that_another_task_gets_after_the_call` fails in both its forms without the fix. `test_one_commit_after_another_starves_no_read` guards the fix.
+
+## What is left
+
+Another independent test put the read under `asyncio.wait_for`. On Python 3.10 and 3.11, 7 of 36 kills then skipped over 1,000 records. On 3.12, and with `asyncio.timeout`, none did.
+Those versions run the read in a task of its own, whose caller goes on two turns of the loop later. A commit in between covers the batch.
+
+No rule is right for every program. The coroutine under `wait_for` may return the batch, or pass it to the writer itself. A commit in the next turn must leave it out in the first case and cover it in the second, and the library sees the same calls.
+A read that is given to `wait_for` directly could be told apart. These ways were weighed for it, and neither was built:
+
+| option | why not |
+|---|---|
+| Other tasks' commits leave such a batch out for two turns | A task that is awaited directly hands it over after one. A commit would then miss what was written, and leaving would repeat it |
+| A read is a future, and its batch is handed out by `result()` | It would be exact. But `create_task` needs a coroutine, so a read would have to be both, and be cancelled as both |
+
+`test_known_issue_a_commit_covers_no_batch_that_wait_for_has_yet_to_return` is expected to fail before 3.12.

@@ -2,6 +2,7 @@ import asyncio
 import collections
 import contextlib
 import itertools
+import sys
 
 import pytest
 
@@ -212,5 +213,36 @@ def test_one_commit_after_another_starves_no_read(stream: str) -> None:
             while not read.done():
                 await member.commit()
             assert [it.value for it in await read] == [b"x"]
+
+    asyncio.run(main())
+
+
+@pytest.mark.xfail(
+    sys.version_info < (3, 12), strict=True, raises=AssertionError, reason="it reads in a task"
+)
+def test_known_issue_a_commit_covers_no_batch_that_wait_for_has_yet_to_return(stream: str) -> None:
+    async def main() -> None:
+        with tidelog.Client().producer(stream) as producer:
+            producer.send("van", "x")
+        client, ended, gathered = aio.Client(), [], []
+        member = await client.join(stream, "billing", auto_commit=False)
+
+        async def read() -> list[tidelog.Record]:
+            records = await member.__anext__()
+            ended.append(True)
+            return records
+
+        async def gather() -> None:
+            gathered.extend(await asyncio.wait_for(read(), 600))
+
+        gathering = asyncio.create_task(gather())
+        while not ended and not gathering.done():
+            await asyncio.sleep(0)
+        written = [it.value for it in gathered]
+        await member.commit()
+        await gathering
+        await member.leave()
+        async with await client.join(stream, "billing", until_end=True) as successor:
+            assert written + [it.value async for batch in successor for it in batch] == [b"x"]
 
     asyncio.run(main())
