@@ -21,8 +21,6 @@ def test_librdkafka_is_made_to_drop_the_leaders_that_it_leaves_but_not_its_coord
     """A lookup of an offset that waited for one of those would later make it skip records."""
     topic, ports = site.create("taken", 12), [int(it["kafka"].split(":")[1]) for it in site.nodes.nodes]
     onlooker = Connection(site.nodes).name_library("librdkafka", "2.16.0")
-    wait_for(lambda: len(onlooker.leaders(topic, 12)) == 3, lambda: "a node leads nothing")
-    usual = brokers(onlooker, topic)
 
     def has_renamed_just_the_third_node() -> bool:
         answer = onlooker.ask(10, 0, text("billing"))
@@ -31,8 +29,9 @@ def test_librdkafka_is_made_to_drop_the_leaders_that_it_leaves_but_not_its_coord
         consumer = Connection(site.nodes, ports.index(own)).name_library("librdkafka", "2.16.0")
         consumer.fetch(topic, 0, 0)
         wait_for(lambda: len(consumer.leaders(topic, 12)) == 1, lambda: "its slots are not taken over")
-        listed = brokers(consumer, topic)
-        return listed.keys() == usual.keys() and [it for it in ports if listed[it] != usual[it]] == [third]
+        listed, usual = brokers(consumer, topic), brokers(onlooker, topic)
+        has_all = listed.keys() == usual.keys() == set(ports)
+        return has_all and [it for it in ports if listed[it] != usual[it]] == [third]
 
     # On a busy machine a node may count as slow for a moment.
     wait_for(has_renamed_just_the_third_node, lambda: "its former leader keeps its id")
