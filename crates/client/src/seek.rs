@@ -112,6 +112,11 @@ impl Admin {
                 {
                     tokio::time::sleep(timing::RETRY).await
                 }
+                // The caller gave no checkpoint, and may have missed nothing.
+                Err(Error::Expired { .. }) => {
+                    let trouble = "retention kept overtaking the search for a time".into();
+                    return Err(Error::TimedOut { waited: self.client.options().call_timeout, trouble });
+                }
                 found => return found,
             }
         }

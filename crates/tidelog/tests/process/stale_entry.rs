@@ -329,6 +329,16 @@ async fn a_search_for_a_time_begins_again_if_retention_overtakes_it() {
     let first = || cluster.tidelog("consume s -n 1").run().stdout.concat();
     eventually("it has expired", || first().ends_with("10").then_some(()));
 
+    let old = listing.clone();
+    let always_late = proxy(cluster.addresses(), move |frame| {
+        if let NodeFrame::Reply(_, Ok(answer @ Response::Lineage(_))) = frame {
+            *answer = old.clone();
+        }
+    });
+    let admin = Client::new(&always_late).unwrap().pinned().admin();
+    let start = admin.start_at("s", HashRange::ALL, Timestamp(1)).await;
+    assert!(matches!(start, Err(tidelog_client::Error::TimedOut { .. })), "{start:?}");
+
     let listing = Arc::new(Mutex::new(Some(listing)));
     let late = proxy(cluster.addresses(), move |frame| {
         if let NodeFrame::Reply(_, Ok(answer @ Response::Lineage(_))) = frame {
