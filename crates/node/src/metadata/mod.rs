@@ -18,6 +18,7 @@ use crate::map_copy::MapCopy;
 use crate::membership::GroupMembership;
 use crate::message::{ControllerRequest, PeerMessage};
 use crate::signals;
+use crate::wall_clock::poll::Poll;
 
 /// The map, as the state of a Raft group.
 #[derive(Default, Serialize, Deserialize)]
@@ -43,6 +44,8 @@ pub(crate) struct MetadataHost {
     /// The last term in which it proposed its stamp, and the last in which it proposed a branch, with the causes.
     stamped_in: Option<u64>,
     branched_in: Option<(u64, BTreeSet<Cause>)>,
+    /// The one that a branch waits for.
+    poll: Option<Poll>,
     /// Since when it has led though it knows of a map that its log has not led to. It changes nothing meanwhile.
     halted_since: Option<Instant>,
     /// The term and the round that it began on finding the node's own map to be such a one. A leader that has merely been deposed is never confirmed.
@@ -63,7 +66,17 @@ impl MetadataHost {
     pub fn new(policy: Policy, snapshot_after_bytes: u64) -> Self {
         let membership = GroupMembership::new(LogId::Metadata, snapshot_after_bytes);
         let (parked, orders, stamped_in, branched_in, halted_since, halt_round) = Default::default();
-        Self { policy, membership, parked, orders, stamped_in, branched_in, halted_since, halt_round }
+        Self {
+            policy,
+            membership,
+            parked,
+            orders,
+            stamped_in,
+            branched_in,
+            poll: None,
+            halted_since,
+            halt_round,
+        }
     }
 
     pub fn group(&self) -> Option<&Group> {
@@ -151,7 +164,8 @@ impl MetadataHost {
         if self.has_confirmed_calls() {
             cx.now.instant
         } else {
-            group_due.min(controller_due).min(parked_until)
+            let polled_at = self.poll.as_ref().map_or(Instant::NEVER, Poll::due_at);
+            group_due.min(controller_due).min(parked_until).min(polled_at)
         }
     }
 

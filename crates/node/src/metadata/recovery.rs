@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 
 use tidelog_control::{Branch, Cause, Change, Kinship, Map};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::{Digest, Instant, codec, marks};
+use tidelog_protocol::{Digest, Instant, NodeId, Timestamp, Version, codec, marks};
 
 use super::MetadataHost;
 use crate::context::Context;
+use crate::message::PeerMessage;
+use crate::wall_clock::poll::Poll;
 
 impl MetadataHost {
     /// Proposes what must come before any other change. Returns whether a controller may be in office.
@@ -18,6 +20,7 @@ impl MetadataHost {
         copy: &Map,
         cx: &mut Context,
     ) -> bool {
+        let poll = self.poll.take();
         let Some(replica) = self.membership.replica() else { return true };
         let map = &replica.state().0;
         let must_migrate = cx.version.build.must_migrate(map.version());
@@ -57,13 +60,26 @@ impl MetadataHost {
             *then == term && causes.iter().any(|cause| !map.has_settled(*cause))
         };
         if !self.branched_in.as_ref().is_some_and(is_under_way) {
-            tracing::warn!(?causes, "beginning a new history, in which no id, fence or offset is used again");
-            let branch = Branch { causes: causes.clone(), stamp: stamp(map.index()), at: cx.now.wall };
-            (self.stamped_in, self.branched_in) = (Some(term), Some((term, causes)));
-            self.membership.propose(Change::Branch(branch));
+            let stamp = stamp(map.index());
+            let poll = poll.unwrap_or_else(|| ask_for_clocks(map, cx));
+            if cx.now.instant < poll.due_at() {
+                self.poll = Some(poll);
+            } else {
+                tracing::warn!(
+                    ?causes,
+                    "beginning a new history, in which no id, fence or offset is used again"
+                );
+                let branch = Branch { causes: causes.clone(), stamp, at: poll.time(cx.now) };
+                (self.stamped_in, self.branched_in) = (Some(term), Some((term, causes)));
+                self.membership.propose(Change::Branch(branch));
+            }
         }
         self.membership.vacate_office();
         false
+    }
+
+    pub fn on_clock(&mut self, now: Instant, from: NodeId, number: u64, shown: Timestamp) {
+        self.poll.iter_mut().for_each(|poll| poll.on_answer(now, from, number, shown));
     }
 
     /// Whether it leads with a log that has gone back in time. The node's own `copy` may have come from a peer, and show that.
@@ -136,4 +152,14 @@ impl MetadataHost {
             self.membership.begin_again(map, cx);
         }
     }
+}
+
+/// Nodes of earlier releases cannot be asked.
+fn ask_for_clocks(map: &Map, cx: &mut Context) -> Poll {
+    let may_ask =
+        |it: &NodeId| map.version() >= Version::FIFTH && *it != cx.me && cx.peers.health().is_connected(*it);
+    let voters = Vec::from_iter(map.voters().iter().copied().filter(may_ask));
+    let poll = Poll::new(cx.now.instant, voters.clone());
+    voters.into_iter().for_each(|it| cx.peers.post(it, PeerMessage::WantClock(poll.number())));
+    poll
 }

@@ -28,6 +28,7 @@ impl Node {
     }
 
     pub(super) fn on_clock(&mut self, from: NodeId, number: u64, shown: Timestamp) {
+        self.metadata.on_clock(self.cx.now.instant, from, number, shown);
         if self.recount.on_answer(from, number, !are_far_apart(shown, self.cx.now.wall)) {
             self.cx.wall_clock.on_borne_out(self.cx.now);
         }

@@ -2,6 +2,7 @@
 //!
 //! Writes never wait for the controller's word on that. The last one runs on by the monotonic clock, unless a [`recount`] ends it.
 
+pub(crate) mod poll;
 pub(crate) mod recount;
 
 use std::time::Duration;

@@ -43,6 +43,27 @@ fn a_move_stores_the_readings_in_doubt_and_lets_no_key_jump() {
     });
 }
 
+/// A jump that is dated ahead leaves later ones no clock to go by, and two from one backup would be the same.
+#[test]
+fn one_fast_clock_does_not_lengthen_the_jump_of_a_move() {
+    const DAY_MS: i64 = 86_400_000;
+    Scenario::of(3, 1).play(|s| {
+        s.save(Van(1));
+        let rises = [None, Some(0), Some(1), Some(2)].map(|fast| {
+            let before = s.map().branched_at();
+            s.nodes().for_each(|node| s.stop(node));
+            copy_folders(s, 0..3);
+            s.nodes().for_each(|it| s.skew_clock(Host::Node(it), DAY_MS * i64::from(fast == Some(it))));
+            s.nodes().for_each(|node| s.start(node));
+            s.wait(secs(10));
+            s.map().branched_at() - before
+        });
+        // It rises by four million a second.
+        let are_right = rises[1..].iter().all(|rise| (1..4_000_000 * 600).contains(rise));
+        s.expect(Promise::Checkpoints, are_right, format_args!("the floor has risen by {rises:?}"));
+    });
+}
+
 #[test]
 fn two_replicas_that_have_no_vote_are_moved() {
     Scenario::of(5, 1).reaches("copies went on after a jump").play(|s| {
