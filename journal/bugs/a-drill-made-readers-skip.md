@@ -18,6 +18,11 @@ Now a place gets the name only once it has passed, and both of those check it: `
 
 **Cost.** A restored cluster's tokens are about 20 characters longer. A reader gets the error even if the drill had kept as much as the real restore, since nothing says what it had.
 
+## The log named the slot's end
+
+**Found by** an independent test of that fix. The node's log said that the drill may have lacked records below the slot's present end, and a consumer that was moved there skipped 100.
+The log now names an offset only if the consumer's lies in one of this cluster's jumps. It costs nothing. **Test:** `test_a_place_in_a_drill_skips_no_record_of_the_original`.
+
 ## What is left
 
 - An earlier build's checkpoint has only the first fix, and none if an earlier build resets a group to it: `known_issue_a_place_in_a_drill_of_days_before_is_accepted`. Nothing in it can tell.

@@ -397,6 +397,14 @@ def test_a_place_in_a_drill_skips_no_record_of_the_original(tmp_path: Path) -> N
         site.nodes.produce(topic, [("van", "unread")])
         errors = [first_answer(site, topic, it).error for it in [place, 9, 2**63 - 1]]
         assert errors == [POLICY_VIOLATION, OFFSET_OUT_OF_RANGE, OFFSET_OUT_OF_RANGE]
+
+        def advice() -> str:
+            logs = "".join(Path(it["log"]).read_text() for it in site.nodes.nodes)
+            return "".join(it for it in logs.splitlines() if "POLICY_VIOLATION" in it)
+
+        # The slot's end is no place to go on from.
+        wait_for(advice, lambda: "no log has advice")
+        assert "offset 2" not in advice() and "to a time before its backup" in advice()
         kinesis = site.nodes.kinesis()
         with pytest.raises(kinesis.exceptions.InvalidArgumentException, match="another restore"):
             iterator(kinesis, topic, shard)

@@ -173,7 +173,12 @@ impl Session {
     ) {
         if lock(&self.warned_of_jumps).insert(stream) {
             let advice = match why {
-                FetchError::OtherHistory(_) => "move it back to where that one ended",
+                FetchError::OtherHistory(Some(jump)) => &format!(
+                    "move it back to where that one ended, which is offset {jump} if both came from one backup"
+                ),
+                FetchError::OtherHistory(None) => {
+                    "move it back to where that one ended, or to a time before its backup"
+                }
                 _ => {
                     "move it to the earliest offset, from which it gets all that is kept, and repeats nothing"
                 }

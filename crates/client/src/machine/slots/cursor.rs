@@ -39,8 +39,8 @@ pub(super) enum Source {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Provenance {
     Unknown,
-    /// The cursor's search is for a record or a partition's start shortly before it, in the jump that begins here.
-    InQuestion(u64),
+    /// The cursor's search is for a record or a partition's start shortly before it, in the jump that begins here, if any.
+    InQuestion(Option<u64>),
     /// There is one.
     ThisHistory,
 }

@@ -47,9 +47,11 @@ pub enum FetchError {
     #[error("records after this offset may have expired before a restore or a forced seal")]
     MayHaveMissed,
     /// The offset is from beyond a jump that this cluster has never made. The history that gave it may have lacked records which this
-    /// one has. It comes with where the slot ended before the jump that the offset is in, or else where it ends.
-    #[error("the offset is from another restore or backup, which may have lacked records below offset {0}")]
-    OtherHistory(u64),
+    /// one has. It comes with where the slot ended before the jump that the offset is in, if it is in one.
+    #[error(
+        "the offset is from another restore or backup, which may have lacked some of this cluster's records"
+    )]
+    OtherHistory(Option<u64>),
     /// Anything else.
     #[error(transparent)]
     Failed(Error),
@@ -485,13 +487,11 @@ fn source_of(
         && found.offset.abs_diff(offset) >= Jump::SHORTEST;
     let is_inexact = |jump: &Jump| jump.from == first && (first + 1..jump.to).contains(&offset);
     match voids {
-        _ if found.offset < offset && may_be_foreign => {
-            Source::Failed(FetchError::OtherHistory(found.offset))
-        }
+        _ if found.offset < offset && may_be_foreign => Source::Failed(FetchError::OtherHistory(None)),
         _ if found.offset < offset => Source::Failed(FetchError::OutOfRange),
         None if may_be_foreign => Source::Unknown,
         Some(voids) if may_be_foreign && let Some(jump) = voids.jump_far_around(offset, first) => {
-            Source::Failed(FetchError::OtherHistory(jump.from))
+            Source::Failed(FetchError::OtherHistory(Some(jump.from)))
         }
         // Anywhere but at the floor, the offsets in between have no records. There, they may have had some.
         _ if found.offset == offset || !is_at_floor => Source::Parked(from),
