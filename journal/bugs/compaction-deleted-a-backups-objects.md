@@ -34,3 +34,16 @@ So either the space is never freed, or the nodes have the record. Both were buil
 **Cost.** Nodes hold all of such a topic, as they do without a store, until a disk is nine tenths full.
 
 **Test:** `by_default_a_backup_of_the_nodes_has_all_of_a_compacted_topic`.
+
+## After a restore
+
+**Found by** an independent test of restores. With default settings, a backup of a restored cluster had none of a compacted topic's 100 keys once 90 had been written again.
+
+**Cause.** A restore leaves every partition released, and nodes got one back only if a round changed it.
+
+**Fix.** From version 5, a family that is due no other round gets one that only *fetches* its released partitions: it writes each as a new generation, and drops nothing. That also mends what a drain, a full disk or a time without compaction has released.
+The object that it replaces stays until a later round rewrites the partition. Otherwise the fetch itself would spoil an earlier backup, such as one from before the upgrade.
+
+**Cost.** Such a topic is read and uploaded once more after a restore or a drain, and the store has it twice until its next round. A backup that is made before the fetch has ended is no better than before. Nothing is fetched to a disk that would be over four fifths full.
+
+**Tests:** `after_a_restore_nodes_fetch_a_compacted_topic_so_that_their_backup_is_whole` and `fetching_a_compacted_topic_spoils_no_earlier_backup`.

@@ -25,6 +25,8 @@ pub(crate) struct Pass {
     slots: Slots,
     /// Retention or `DeleteRecords` may delete the topic's files.
     deletes_files: bool,
+    /// See [`Round::only_fetches`].
+    only_fetches: bool,
     occupied: Occupied,
     targets: Vec<Target>,
     steps: VecDeque<Step>,
@@ -101,6 +103,7 @@ impl Pass {
             judge: Judge::new(slots, Latest::new(most_keys, key_bytes), history),
             slots,
             deletes_files,
+            only_fetches: round.only_fetches(),
             targets: round.targets.clone(),
             steps: surveying
                 .chain(recalling)
@@ -153,7 +156,8 @@ impl Pass {
     /// Whether a target was planned only for sources that the round has not got to.
     fn is_out_of_reach(&self, target: &Target) -> bool {
         let mut sources = self.last_source.within(target.members[0].range);
-        target.members.len() == 1
+        !self.only_fetches
+            && target.members.len() == 1
             && target.drops_tombstones_below == 0
             && sources.all(|(_, last)| *last < target.id())
     }
@@ -180,7 +184,7 @@ impl Pass {
             starts: Starts::new(self.slots, self.deletes_files || self.occupied.has_any_before(&first)),
             writer,
             drops_tombstones_below,
-            has_changed: members.len() > 1,
+            has_changed: members.len() > 1 || self.only_fetches,
             has_tombstones: false,
         });
     }

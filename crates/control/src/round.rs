@@ -118,6 +118,12 @@ impl Round {
         self.sources.iter().map(|(source, _)| source).chain(members)
     }
 
+    /// Whether it is only to bring released partitions back to nodes. It then writes every target, and has nothing to drop.
+    pub fn only_fetches(&self) -> bool {
+        self.sources.is_empty()
+            && self.targets.iter().all(|it| it.members.len() == 1 && it.drops_tombstones_below == 0)
+    }
+
     /// The new files, once they have been made.
     pub fn drafts(&self) -> impl Iterator<Item = (&Target, Draft)> {
         let filtered = self.outcome.iter().flat_map(|outcome| &outcome.filtered);

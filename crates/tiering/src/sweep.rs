@@ -112,6 +112,7 @@ impl Sweep<'_> {
             Name::Data(_, attempt) | Name::Page(attempt) if map.keeps(attempt) => false,
             Name::Data(_, attempt) if map.is_compacting(attempt) => false,
             Name::Data(id, attempt) if map.may_be_a_last_copy(id, attempt) => false,
+            Name::Data(id, attempt) if map.was_fetched_from(id, attempt) => false,
             // Every restore from now on has this map or a later one, and so no use for it.
             Name::Data(id, attempt) if salvage::may_have_drawn(map, attempt) => {
                 map.standing(id) == Standing::Gone && !self.awaits_its_absorber(id).await?

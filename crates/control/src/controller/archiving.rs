@@ -273,7 +273,7 @@ fn enqueue((files, bytes): &mut (usize, u64), entry: &Entry) {
 
 /// Unless it is given another, a compacted topic has none. Rounds delete the objects that a backup of the nodes would need.
 /// But only what is released can leave a large map.
-fn local_retention(survey: &Survey, settings: &StreamSettings) -> Option<Duration> {
+pub(super) fn local_retention(survey: &Survey, settings: &StreamSettings) -> Option<Duration> {
     Some(settings.local_retention).filter(|it| {
         !settings.added.compaction.is_on
             || survey.is_map_large

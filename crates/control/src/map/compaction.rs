@@ -67,6 +67,15 @@ impl Map {
         self.additions.later.compactions.generations.get(&id).copied()
     }
 
+    /// Whether a round has [fetched](Round::only_fetches) this object's records, and none has dropped any of them since.
+    /// The object then stays, since a backup from before that round names it.
+    pub fn was_fetched_from(&self, id: PartitionId, attempt: Attempt) -> bool {
+        self.fifth
+            .fetched_from
+            .get(&id)
+            .is_some_and(|it| it.0 == attempt && Some(it.1) == self.generation(id))
+    }
+
     /// The partitions that may have absorbed one that is gone. Only its stream and its hashes, which the map has forgotten,
     /// could say which has.
     pub fn may_have_absorbed(&self, gone: PartitionId) -> impl Iterator<Item = &Partition> {
@@ -213,10 +222,20 @@ impl Map {
             let fresh = Tombstones { below: clean.lowest(target.members[0].range), since: at };
             let start = self.entry(target.id()).map_or(0, |it| it.partition.start);
             let note = Some(waiting.unwrap_or(fresh)).filter(|it| has_tombstones && it.below > start);
+            let (id, replaced) = (target.id(), self.object(target.id()).map(|it| it.attempt));
+            let first =
+                self.fifth.fetched_from.get(&id).map(|it| it.0).filter(|it| self.was_fetched_from(id, *it));
             draft.into_iter().for_each(|draft| self.adopt_draft(target, draft, applied));
+            if round.only_fetches() && self.version >= Version::FIFTH {
+                self.fifth
+                    .fetched_from
+                    .extend(first.or(replaced).zip(self.generation(id)).map(|it| (id, it)));
+            }
             self.compactions().tombstones.remove(&target.id());
             self.compactions().tombstones.extend(note.map(|note| (target.id(), note)));
         }
+        let generations = &self.additions.later.compactions.generations;
+        self.fifth.fetched_from.retain(|id, (_, generation)| generations.get(id) == Some(generation));
     }
 
     fn adopt_draft(&mut self, target: &Target, draft: Draft, applied: &mut Applied) {

@@ -24,6 +24,9 @@ pub struct Fifth {
     pub(super) last_older_partition: tidelog_protocol::PartitionId,
     /// Where the clients of each forebear that it has not replaced dial their nodes.
     pub(super) forebears_addresses: std::collections::BTreeSet<tidelog_protocol::Address>,
+    /// See [`Map::was_fetched_from`](super::Map::was_fetched_from).
+    pub(super) fetched_from:
+        BTreeMap<tidelog_protocol::PartitionId, (super::Attempt, super::compaction::Generation)>,
     /// See [`Map::late_commits`](super::Map::late_commits).
     pub(super) late_commits: Vec<tidelog_protocol::TransactionId>,
 }

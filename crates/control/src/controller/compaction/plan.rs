@@ -5,12 +5,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidelog_protocol::{BootId, NodeId, Offset, PartitionId, RangeMap, Retention, Stream, Timestamp};
+use tidelog_protocol::{
+    BootId, NodeId, Offset, PartitionId, RangeMap, Retention, Stream, Timestamp, Version,
+};
 
+use crate::controller::archiving::local_retention;
 use crate::controller::liveness::Fitness;
 use crate::controller::survey::Survey;
 use crate::map::{Entry, Lineage};
-use crate::{Map, Round, Sealed, Target};
+use crate::{Capacity, Map, Round, Sealed, Target};
 
 /// An absorbed partition can no longer tell producers what it saved, so each stays for so many lingers after its seal.
 const LINGERS_BEFORE_ABSORBING: u32 = 30;
@@ -55,7 +58,7 @@ pub(super) fn due(survey: &Survey, lineage: &Lineage, steady_time: Timestamp) ->
     });
     families(ready.collect())
         .iter()
-        .filter_map(|family| topic.round(family))
+        .filter_map(|family| topic.round(family).or_else(|| topic.fetch(family)))
         .filter(|it| map.stands(&it.1))
         .collect()
 }
@@ -153,8 +156,41 @@ impl Topic<'_> {
         let is_due = !sources.is_empty()
             || absorbed >= ABSORBED_FOR_A_ROUND
             || targets.iter().any(|it| it.drops_tombstones_below > 0);
+        self.round_of(sources, targets).filter(|_| is_due)
+    }
+
+    /// A restore, a drain or a full disk has released some of a topic that nodes are to keep, so that their backups are whole.
+    fn fetch(&self, family: &[&Entry]) -> Option<(Timestamp, Round)> {
+        let Survey { now, map, liveness, policy, .. } = *self.survey;
+        if map.version() < Version::FIFTH
+            || !map.is_archiving()
+            || local_retention(self.survey, &self.stream.settings).is_some()
+        {
+            return None;
+        }
+        let (mut targets, mut bytes) = (Vec::new(), 0);
+        for entry in family.iter().filter(|it| it.is_released() && it.bytes() > 0) {
+            // It stops well short of where a disk has files released again.
+            let has_room = |node: &NodeId| {
+                liveness.latest(now, map, *node).is_some_and(|heard| {
+                    let Capacity { free_bytes, used_bytes, .. } = heard.report.capacity;
+                    !heard.report.disk_filling
+                        && free_bytes.saturating_sub(2 * (bytes + entry.bytes()))
+                            >= free_bytes.saturating_add(used_bytes) / 5
+                })
+            };
+            let holders = self.holders(entry);
+            if bytes < policy.max_copy_bytes && holders.iter().all(has_room) {
+                bytes += entry.bytes();
+                targets.push(Target { members: vec![sealed(entry)], holders, drops_tombstones_below: 0 });
+            }
+        }
+        self.round_of(Vec::new(), targets)
+    }
+
+    fn round_of(&self, sources: Vec<(Sealed, Offset)>, targets: Vec<Target>) -> Option<(Timestamp, Round)> {
         let can_hold = |node: &NodeId| self.survey.fitness(*node) <= Fitness::Slow;
-        if !is_due || !targets.iter().flat_map(|it| &it.holders).all(can_hold) {
+        if !targets.iter().flat_map(|it| &it.holders).all(can_hold) {
             return None;
         }
         let oldest = sources.first().map(|(it, _)| it.id).or(targets.first().map(Target::id))?;

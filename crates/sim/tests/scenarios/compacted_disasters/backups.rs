@@ -113,16 +113,84 @@ fn by_default_a_backup_of_the_nodes_has_all_of_a_compacted_topic() {
         let (name, backups) = (s.object_of(topic.sealed(s)[0]).unwrap(), back_up(s));
         topic.configure(s, |it| it.added.compaction.min_lag = ms(0));
         s.until("a round replaces the object", |it| !it.objects_in("data/").contains(&name));
-        // The store's own check would notice first.
-        s.replace_object("none", None);
-        put_back(s, &backups, Restoration::DeclaredBlocks);
-        s.give_up(0).unwrap().unwrap();
-        s.wait(secs(5));
-        s.administer(AdminChange::TakeOverStore);
-        s.wait(secs(20));
-        s.until_healthy();
-        let (scanned, live) = (topic.scan(s, secs(3)), topic.log.live_values().len());
-        s.expect(Promise::Saved, scanned >= Some(live), format_args!("a scan has {scanned:?} of {live}"));
+        expect_whole(s, &topic, &backups);
+    });
+}
+
+/// A compacted topic has the default local retention, and is restored from the store. Its latest records are too few for a round.
+fn restored(s: &mut Stage) -> Topic {
+    let topic = written(s, 1);
+    compact(s, &topic);
+    topic.configure(s, |it| it.added.compaction.dirty_ratio = 1.0);
+    topic.log.set_paused(false);
+    s.wait(secs(2));
+    topic.log.set_paused(true);
+    s.wait(ms(500));
+    roll_all(s, &topic);
+    topic.configure(s, |it| {
+        (it.local_retention, it.added.compaction.min_lag) =
+            (StreamSettings::default().local_retention, secs(600))
+    });
+    s.wait(secs(5));
+    s.nodes().for_each(|node| s.cut_power(node));
+    s.restore_beside_with(3, |_| {});
+    let topic = Topic::go_on(s, topic.log.fork());
+    topic.log.set_paused(true);
+    s.wait(secs(3));
+    s.expect(Promise::Scenario, !released(s, &topic).is_empty(), "nodes have it already");
+    topic
+}
+
+/// Those that have records.
+fn released(world: &World, topic: &Topic) -> Vec<PartitionId> {
+    let has_records = |id: &PartitionId| sealed(world, *id).ending.unwrap().bytes > 0;
+    topic.sealed(world).into_iter().filter(|id| world.is_released(*id) && has_records(id)).collect()
+}
+
+fn fetch_back(s: &mut Stage, topic: &Topic) {
+    topic.configure(s, |it| it.added.compaction.min_lag = ms(0));
+    let are_back = s.comes_true(secs(20), |it| released(it, topic).is_empty());
+    s.expect(Promise::Saved, are_back, "a backup of the nodes would lack some of the topic");
+    s.wait(secs(10));
+}
+
+#[track_caller]
+fn expect_whole(s: &mut Stage, topic: &Topic, backups: &[MemoryDisk]) {
+    // The store's own check would notice first.
+    s.replace_object("none", None);
+    put_back(s, backups, Restoration::DeclaredBlocks);
+    s.give_up(0).unwrap().unwrap();
+    s.wait(secs(5));
+    s.administer(AdminChange::TakeOverStore);
+    s.wait(secs(20));
+    s.until_healthy();
+    let (scanned, live) = (topic.scan(s, secs(3)), topic.log.live_values().len());
+    s.expect(Promise::Saved, scanned >= Some(live), format_args!("a scan has {scanned:?} of {live}"));
+}
+
+#[test]
+fn after_a_restore_nodes_fetch_a_compacted_topic_so_that_their_backup_is_whole() {
+    cluster(3).with_store().losing_records().play(|s| {
+        let topic = restored(s);
+        let first = released(s, &topic)[0];
+        let restored_object = s.object_of(first).unwrap();
+        fetch_back(s, &topic);
+        let (names, backups) = ([restored_object, s.object_of(first).unwrap()], back_up(s));
+        topic.configure(s, |it| it.added.compaction.dirty_ratio = 0.0);
+        s.until("a round has both objects deleted", |it| {
+            it.objects_in("data/").iter().all(|it| !names.contains(it))
+        });
+        expect_whole(s, &topic, &backups);
+    });
+}
+
+#[test]
+fn fetching_a_compacted_topic_spoils_no_earlier_backup() {
+    cluster(3).with_store().losing_records().play(|s| {
+        let topic = restored(s);
+        let backups = back_up(s);
+        fetch_back(s, &topic);
+        expect_whole(s, &topic, &backups);
     });
 }
 
