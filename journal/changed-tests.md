@@ -901,3 +901,8 @@ They now avoid that node, and all seven commits must be confirmed and kept, wher
 ## The first members of the audit's groups
 
 They now join under the group's lock. `asyncio-dying-members` had [taken that lock first](a-starved-audit.md), found no member and stopped. No limit, load or check changed. No second reader has checked that.
+
+## With a restore's offsets
+
+`test_a_restore_keeps_no_transactions_records_without_its_offsets` was expected to fail, and must now pass. Its jobs stage their offsets just before they commit, which is harder.
+`test_a_salvage_keeps_a_last_commit_that_has_a_groups_offsets` must now pass too, and checks the offsets. No second reader has checked either.

@@ -32,6 +32,5 @@ An heir that would abort a transaction which its coordinator has lost commits it
 ## What is left
 
 A commit that no catalogue has is still lost: one of the last seconds, one whose slot changed its leader or was sealed before the next report, and one that 8,192 later ones have pushed out.
-An independent test found the reverse too. A commit reaches the catalogue within a second, and its group's offsets within five. In between, a restore keeps the records and the job writes them again.
-That doubled the last output of 2 jobs in 20, where without this fix 16 to 18 lost theirs. Holding the commit back for its offsets would bring that loss back for those seconds.
-So the restore still lists all such records as possibly lost, and the topic is not read until an operator accepts torn transactions.
+An independent test found [the reverse](a-restore-kept-records-without-their-offsets.md) too.
+The restore still lists all such records as possibly lost, and the topic is not read until an operator accepts torn transactions.

@@ -1,23 +1,26 @@
 """A transaction has committed, and a restore gets its records without its marker."""
 
-import contextlib
 import os
 import select
+import shutil
 import signal
 import struct
+import subprocess
 import time
 from pathlib import Path
 
 from by_hand import Connection, text
-from confluent_kafka import Consumer, TopicPartition
 from nodes import Nodes
 from programs import wait_for
 from test_after_an_abort import values
 from test_known_issues import WrongLog, known_issue
+from test_restored_offsets import has_offset, stage_offset
 from test_restores import archive, cluster
 from test_transactions import begin
 
 THREE_CATALOGUES_S = 15
+# A node writes down how far its logs are committed at least once a second.
+COMMITS_ARE_NOTED_S = 8
 
 
 def test_a_restore_keeps_the_outcomes_whose_markers_were_not_archived(tmp_path: Path) -> None:
@@ -52,7 +55,23 @@ def client_id_that_avoids(nodes: Nodes, node: int) -> str:
     return next(it for it in ids if coordinator(it) != nodes.nodes[node]["kafka"])
 
 
-def salvage_untold_commits(tmp_path: Path, with_offsets: bool, has_backups: bool = False) -> set[str]:
+def withdraw_salvage(node: dict) -> None:
+    marker = Path(node["dir"], "salvaged")
+    assert marker.exists()
+    with subprocess.Popen(node["argv"]) as process:
+        try:
+            wait_for(lambda: not marker.exists(), lambda: "the salvage stands")
+        finally:
+            process.kill()
+
+
+def salvage_untold_commits(
+    tmp_path: Path,
+    with_offsets: bool,
+    has_backups: bool = False,
+    withdraws: bool = False,
+    of_copies: bool = False,
+) -> set[str]:
     """Gives the confirmed transactions whose records are then missing."""
     store = f"file://{tmp_path}/store"
     with cluster(tmp_path / "old", "--object-store", store) as site:
@@ -62,26 +81,31 @@ def salvage_untold_commits(tmp_path: Path, with_offsets: bool, has_backups: bool
         jobs = {it: begin(site, topic, it, **settings, **{"transactional.id": it}) for it in "abcdefgh"}
         if with_offsets:
             for name in jobs:
-                with contextlib.closing(Consumer(site.settings() | {"group.id": name})) as consumer:
-                    group = consumer.consumer_group_metadata()
-                jobs[name].send_offsets_to_transaction([TopicPartition(topic, 0, 1)], group, 60)
+                stage_offset(site, topic, name, jobs[name])
         os.kill(nodes.nodes[holder]["pid"], signal.SIGSTOP)
         committed = "abcdefg"
         for name in committed:
             jobs[name].commit_transaction(60)
+        if of_copies:
+            time.sleep(COMMITS_ARE_NOTED_S)
         for node in range(3):
             nodes.kill(node)
         del jobs
         for dying in nodes.dying:
             select.select([dying], [], [], 60)
         for place, node in enumerate(nodes.nodes):
-            nodes.tidelog("salvage", node["dir"], *["--restored"] * (has_backups and place != holder))
+            folder = shutil.copytree(node["dir"], tmp_path / f"copy-{place}") if of_copies else node["dir"]
+            nodes.tidelog("salvage", folder, *["--restored"] * (has_backups and place != holder))
+            if withdraws and place != holder:
+                withdraw_salvage(node)
     with cluster(tmp_path / "new", "--restore", store) as site:
         site.nodes.tidelog("stream", "accept-torn-transactions", topic)
         site.nodes.produce(topic, [("van", "last")])
         wait_for(lambda: "last" in values(site, topic), lambda: values(site, topic))
         stored = set(values(site, topic))
         assert "h" not in stored
+        if with_offsets:
+            assert {it for it in "abcdefgh" if has_offset(site, topic, it)} == set(committed)
         return set(committed) - stored
 
 
@@ -94,7 +118,20 @@ def test_backups_do_not_vouch_for_a_commit(tmp_path: Path) -> None:
     assert salvage_untold_commits(tmp_path, with_offsets=False, has_backups=True)
 
 
-@known_issue("its offsets may only have been staged, so a salvage does not list it")
+def test_a_salvage_of_copies_keeps_the_commits_that_their_logs_are_sure_of(tmp_path: Path) -> None:
+    assert not salvage_untold_commits(tmp_path, with_offsets=False, of_copies=True)
+
+
+def test_withdrawn_salvages_do_not_vouch_for_a_commit(tmp_path: Path) -> None:
+    """Two nodes have run since, and might have aborted what the third's log commits."""
+    assert salvage_untold_commits(tmp_path, with_offsets=False, withdraws=True)
+
+
 def test_a_salvage_keeps_a_last_commit_that_has_a_groups_offsets(tmp_path: Path) -> None:
-    if missing := salvage_untold_commits(tmp_path, with_offsets=True):
+    assert not salvage_untold_commits(tmp_path, with_offsets=True)
+
+
+@known_issue("one log cannot show what its coordinator has decided")
+def test_a_salvage_of_one_intact_folder_keeps_the_last_commit(tmp_path: Path) -> None:
+    if missing := salvage_untold_commits(tmp_path, with_offsets=False, has_backups=True):
         raise WrongLog(missing)

@@ -5,12 +5,10 @@ import shutil
 import time
 from pathlib import Path
 
-import pytest
-from confluent_kafka import Consumer, TopicPartition
+from confluent_kafka import Consumer, Producer, TopicPartition
 from programs import Site, wait_for
 from test_answers import values
 from test_failover import paused
-from test_known_issues import WrongLog
 from test_restores import archive, cluster
 from test_transactions import begin
 
@@ -19,23 +17,28 @@ def member(site: Site, group: str) -> contextlib.closing[Consumer]:
     return contextlib.closing(Consumer(site.settings() | {"group.id": group}))
 
 
-@pytest.mark.xfail(raises=WrongLog, strict=False, reason="a catalogue's offsets are older than its commits")
-def test_known_issue_a_restore_keeps_no_transactions_records_without_its_offsets(tmp_path: Path) -> None:
-    """It passes if no commit falls between the last catalogue's offsets and its map."""
+def stage_offset(site: Site, topic: str, group: str, job: Producer) -> None:
+    with member(site, group) as consumer:
+        job.send_offsets_to_transaction([TopicPartition(topic, 0, 1)], consumer.consumer_group_metadata(), 60)
+
+
+def has_offset(site: Site, topic: str, group: str) -> bool:
+    with member(site, group) as consumer:
+        return consumer.committed([TopicPartition(topic, 0)], 60)[0].offset == 1
+
+
+def test_a_restore_keeps_no_transactions_records_without_its_offsets(tmp_path: Path) -> None:
     with cluster(tmp_path / "old", "--object-store", f"file://{tmp_path}/store") as site:
         topic = site.create("pay", 1)
-        # A new cluster's timers are in step, which hides it.
+        # A new cluster's timers are in step, which would hide offsets that lag.
         for node in range(3):
             site.nodes.kill(node)
             time.sleep(1)
             site.nodes.up()
         jobs = {it: begin(site, topic, it, **{"transactional.id": it}) for it in "abcdefghijklmnopqrst"}
-        for name, job in jobs.items():
-            with member(site, name) as consumer:
-                group = consumer.consumer_group_metadata()
-                job.send_offsets_to_transaction([TopicPartition(topic, 0, 1)], group, 60)
         archive(site, topic)
-        for job in jobs.values():
+        for name, job in jobs.items():
+            stage_offset(site, topic, name, job)
             job.commit_transaction(60)
             time.sleep(0.4)
         with paused(*site.nodes.nodes):
@@ -45,7 +48,5 @@ def test_known_issue_a_restore_keeps_no_transactions_records_without_its_offsets
         site.nodes.tidelog("stream", "accept-torn-transactions", topic)
         site.nodes.produce(topic, [("van", "last")])
         wait_for(lambda: "last" in values(site, topic), lambda: values(site, topic))
-        for name in values(site, topic)[:-1]:
-            with member(site, name) as consumer:
-                if consumer.committed([TopicPartition(topic, 0)], 60)[0].offset < 0:
-                    raise WrongLog(f"job {name} has its record and no offset, so it writes it again")
+        would_write_again = [it for it in values(site, topic)[:-1] if not has_offset(site, topic, it)]
+        assert not would_write_again

@@ -7,7 +7,7 @@ use tidelog_protocol::wire::kafka_group::{self, Action, Rights, Ticket};
 use tidelog_protocol::wire::kafka_transaction::NoticeDate;
 use tidelog_protocol::wire::{
     Commits, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, Lifeline, Nonce, Refusal, Shards,
-    Tenure,
+    StagedCommit, Tenure,
 };
 use tidelog_protocol::{MemberId, StreamId};
 
@@ -216,6 +216,11 @@ impl CoordinatorShard {
     pub fn commits(&self) -> (u64, Commits) {
         let native = self.groups.iter().map(|(key, group)| (key.clone(), group.committed().clone()));
         (self.index, Commits { native: native.collect(), kafka: self.kafka.commits() })
+    }
+
+    /// What open transactions would add to those.
+    pub fn staged_commits(&self) -> Vec<StagedCommit> {
+        self.transactions.staged.commits(&self.kafka)
     }
 
     /// What its own encoding leaves out of the groups.

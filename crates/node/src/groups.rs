@@ -10,7 +10,9 @@ use tidelog_control::{COORDINATOR_SHARDS, Inheritance, Map};
 use tidelog_groups::{Coordinator, Order, Partitions, Receipt};
 use tidelog_protocol::wire::kafka_group::Action;
 use tidelog_protocol::wire::kafka_transaction as transaction;
-use tidelog_protocol::wire::{Call, GroupRequest, GroupResponse, NodeFrame, Refusal, Response, Shards};
+use tidelog_protocol::wire::{
+    Call, Commits, GroupRequest, GroupResponse, NodeFrame, Refusal, Response, Shards,
+};
 use tidelog_protocol::{Instant, LogId, NodeId, Now, PartitionId, TransactionId, Version, marks};
 
 use self::producer_ids::ProducerIds;
@@ -44,6 +46,8 @@ struct Shard {
     first_fence: u64,
     /// The map's last heir of transactions, when its coordinator last had orphans aborted.
     orphans_aborted_for: Option<Option<PartitionId>>,
+    /// A catalogue whose map has this index waits for its commits.
+    commits_wanted_for: Option<u64>,
 }
 
 impl CoordinatorShards {
@@ -55,6 +59,7 @@ impl CoordinatorShards {
             orders: Vec::new(),
             first_fence: 0,
             orphans_aborted_for: None,
+            commits_wanted_for: None,
         });
         Self {
             shards: shards.collect(),
@@ -112,6 +117,11 @@ impl CoordinatorShards {
         self.shards.iter_mut().for_each(|shard| shard.membership.begin_again(map, cx));
     }
 
+    /// A follower remembers that too, since it may be about to take office.
+    pub fn want_commits(&mut self, map_index: u64) {
+        self.shards.iter_mut().for_each(|shard| shard.commits_wanted_for = Some(map_index));
+    }
+
     pub fn groups(&self) -> impl Iterator<Item = &Group> {
         self.shards.iter().filter_map(|shard| shard.membership.group())
     }
@@ -159,11 +169,29 @@ impl Shard {
             })
     }
 
-    fn send_commits(&self, number: u32, map: &Map, cx: &mut Context) {
+    /// What a catalogue is to have of it, if it is in office. The map may have heard of a transaction's commit before the group.
+    fn commits(&self, map: &Map) -> Option<(u64, Commits)> {
         let shard = self.membership.office().map(|(_, replica)| &replica.state().0);
-        if let Some(shard) = shard.filter(|shard| shard.first_fence() == map.inheritance().first_fence) {
-            let (index, commits) = shard.commits();
+        let shard = shard.filter(|shard| shard.first_fence() == map.inheritance().first_fence)?;
+        let (index, mut commits) = shard.commits();
+        if !map.late_commits().is_empty() {
+            commits.settle(&shard.staged_commits(), map.late_commits());
+        }
+        Some((index, commits))
+    }
+
+    fn send_commits(&self, number: u32, map: &Map, cx: &mut Context) {
+        if let Some((index, commits)) = self.commits(map) {
             cx.ask_controller(ControllerRequest::Commits(number, index, commits));
+        }
+    }
+
+    fn send_wanted_commits(&mut self, number: u32, map: &Map, cx: &mut Context) {
+        if self.commits_wanted_for.is_some_and(|wanted| wanted <= map.index())
+            && let Some((index, commits)) = self.commits(map)
+        {
+            self.commits_wanted_for = None;
+            cx.ask_controller(ControllerRequest::WantedCommits(number, index, commits, map.index()));
         }
     }
 
@@ -298,6 +326,7 @@ impl CoordinatorShards {
             if shard.take_office((number, self.memory_bytes / PARTS_OF_THE_MEMORY), map, cx) {
                 cx.effects.push_back(context::Effect::ReportSoon);
             }
+            shard.send_wanted_commits(number, map, cx);
             shard.abort_orphans(now, number, map);
             if let Some((coordinator, _)) = shard.membership.office_mut() {
                 coordinator.set_version(cx.store.version());

@@ -10,9 +10,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_control::{Archival, Attempt, Change, Map, RoundId, RoundStep, Standing, Superseded};
+use tidelog_control::{
+    Archival, Attempt, COORDINATOR_SHARDS, Change, Map, RoundId, RoundStep, Standing, Superseded,
+};
 use tidelog_protocol::wire::{Bootstrap, Restored};
-use tidelog_protocol::{BootId, ClusterId, Digest, Instant, NodeId, Now, PartitionId, codec, marks};
+use tidelog_protocol::{BootId, ClusterId, Digest, Instant, NodeId, Now, PartitionId, Version, codec, marks};
 
 use crate::catalogue::{self, Shards, merge};
 use crate::drafts::{self, Drafts};
@@ -56,6 +58,9 @@ pub(crate) struct Cataloguer {
     /// that it has had, so no two tenures may draw the same.
     stamp: (Digest, bool),
     shards: Shards,
+    waiting: Option<Waiting>,
+    /// The coordinators are to be asked for their commits, as of this index of the map.
+    pub wanted_commits: Option<u64>,
     /// Where the next sweep goes on. It is away while one runs.
     cursor: Option<Cursor>,
     page_in_hand: Option<Attempt>,
@@ -90,6 +95,16 @@ pub(crate) struct Cataloguer {
     pub proposals: Vec<Change>,
     round_error: Option<Error>,
     sweep_error: Option<Error>,
+}
+
+/// A catalogue whose commits are to be later than its map. With earlier ones, a restore would keep a transaction's records
+/// without its offsets, and its job would write them again.
+struct Waiting {
+    draft: Catalogue,
+    /// The shards that have yet to answer.
+    unheard: BTreeSet<u32>,
+    /// A shard that is down must not keep records out of a restore.
+    until: Instant,
 }
 
 pub(crate) struct Written {
@@ -140,6 +155,8 @@ impl Cataloguer {
             idle_rounds: 0,
             stamp: (Digest::default().then(&codec::encode(&(boot, tenure.term, tenure.number))), false),
             shards: Shards::new(),
+            waiting: None,
+            wanted_commits: None,
             cursor: Some(Cursor::Start),
             page_in_hand: None,
             unconfirmed_page: None,
@@ -178,6 +195,13 @@ impl Cataloguer {
 
     pub fn on_commits(&mut self, shards: Shards) {
         merge(&mut self.shards, shards);
+    }
+
+    /// A shard's commits have come, from a node whose map had reached `map_index`.
+    pub fn on_answer(&mut self, shard: u32, map_index: u64) {
+        if let Some(waiting) = self.waiting.as_mut().filter(|it| it.draft.map_index <= map_index) {
+            waiting.unheard.remove(&shard);
+        }
     }
 
     pub fn vet(&mut self, archival: Archival, cannot_wait: bool) {
@@ -287,6 +311,9 @@ impl Cataloguer {
         jobs: &mut Jobs<Outcome>,
     ) -> Instant {
         let restore_from = bootstrap.restore_from.as_ref().filter(|_| map.bootstrap().is_none());
+        if self.waiting.take_if(|_| !map.is_archiving() || !may_write && self.written.is_none()).is_some() {
+            self.due_at = now.instant;
+        }
         if restore_from.is_none() && !map.is_archiving() {
             return Instant::NEVER;
         }
@@ -319,13 +346,31 @@ impl Cataloguer {
                 self.idle_rounds = if is_new { 0 } else { self.idle_rounds + 1 };
                 let draft =
                     is_new.then(|| Catalogue::new(bootstrap.cluster, now.wall, map, self.shards.clone()));
-                jobs.spawn_blocking(async move |it| Outcome::Round(round(&*it, written, draft).await));
+                match draft {
+                    Some(draft) if map.version() >= Version::FIFTH && map.knows_of_transactions(None) => {
+                        let (unheard, until) =
+                            ((0..COORDINATOR_SHARDS).collect(), now.instant + self.period / 2);
+                        self.wanted_commits = Some(draft.map_index);
+                        self.waiting = Some(Waiting { draft, unheard, until });
+                    }
+                    _ => self.begin_round(draft, jobs),
+                }
             }
+        }
+        if let Some(Waiting { draft, .. }) =
+            self.waiting.take_if(|it| it.unheard.is_empty() || it.until <= now.instant)
+        {
+            self.begin_round(Some(Catalogue { shards: self.shards.clone(), ..draft }), jobs);
         }
         if let Some(written) = self.written.clone() {
             self.see_to_wishes(now.instant, map, written, jobs);
         }
-        self.due_at
+        self.waiting.as_ref().map_or(self.due_at, |it| it.until)
+    }
+
+    fn begin_round(&self, draft: Option<Catalogue>, jobs: &mut Jobs<Outcome>) {
+        let written = self.written.clone();
+        jobs.spawn_blocking(async move |it| Outcome::Round(round(&*it, written, draft).await));
     }
 
     /// Only for a leader whose own catalogue has been the newest. A copy would use the real cluster's names again.

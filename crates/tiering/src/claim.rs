@@ -117,7 +117,7 @@ async fn newest_of(bucket: &dyn Bucket, cluster: ClusterId) -> Result<Catalogue,
 
 async fn restore(
     bucket: &dyn Bucket,
-    old: Catalogue,
+    mut old: Catalogue,
     bootstrap: &Bootstrap,
     now: Timestamp,
     after_gaps: AfterGaps,
@@ -134,6 +134,7 @@ async fn restore(
     let now = now.max(old.written_at);
     let mut map = salvage::newest_map(catalogued, &lists);
     let folders = salvage::folders_for(&map, &lists);
+    salvage::settle_offsets(&mut old.shards, &map, &lists);
     drop(lists);
     map.forget_uploads(&lost.missing_uploads(bucket, &map).await?);
     let counts = |it: &&Folder| (it.is_intact || !it.logs.is_empty()) && !it.is_outdated(&map, &folders);

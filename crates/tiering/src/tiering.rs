@@ -76,6 +76,8 @@ pub enum Event {
     Propose(Change),
     /// For [`Tiering::on_look`] on that node.
     Look(NodeId, Look),
+    /// Ask each coordinator shard for its commits, once its map has this index.
+    WantCommits(u64),
     /// The answer to [`Tiering::prepare`].
     Reply(Call, Result<Response, Refusal>),
     /// This node's own file of the partition could not be read.
@@ -396,9 +398,11 @@ impl Tiering {
     }
 
     /// Takes the commits of one shard of the consumer groups, as of `index` in its log, for the next catalogue.
-    pub fn on_commits(&mut self, shard: u32, index: u64, commits: Commits) {
+    /// If they were [asked for](Event::WantCommits), `map_index` is that of the sender's map, and otherwise zero.
+    pub fn on_commits(&mut self, shard: u32, (index, commits): (u64, Commits), map_index: u64) {
         if let Some(cataloguer) = &mut self.cataloguer {
             cataloguer.on_commits([(shard, (index, commits.into()))].into());
+            cataloguer.on_answer(shard, map_index);
         }
     }
 
@@ -534,6 +538,7 @@ impl Tiering {
             let due = self.jobs.lend(move |it| Outcome::Led(tenure, it), turn);
             let questions = cataloguer.take_questions(map, store.node());
             self.events.extend(questions.into_iter().map(|(node, look)| Event::Look(node, look)));
+            self.events.extend(cataloguer.wanted_commits.take().map(Event::WantCommits));
             self.events.extend(cataloguer.proposals.drain(..).map(Event::Propose));
             due
         });

@@ -58,6 +58,11 @@ impl Map {
         &self.fifth.late_commits
     }
 
+    /// Whether leaders are to tell it of those. Only a restore needs them.
+    pub fn keeps_late_commits(&self) -> bool {
+        self.is_archiving() && self.version >= Version::FIFTH
+    }
+
     /// Adds to those. Only a restore does so without an entry.
     pub fn note_late_commits(&mut self, transactions: &BTreeSet<TransactionId>) {
         if self.version >= Version::FIFTH {

@@ -51,14 +51,18 @@ impl KafkaGroups {
 
     /// An offset counts from when it was staged, as in Kafka. So it does not undo a plain commit that has come since, nor
     /// another transaction's that was staged later. Only a transaction's stamp has no sequence number.
+    pub fn would_commit(&self, name: &str, (topic, slot): (&str, u32), offset: &StagedOffset) -> bool {
+        let stored = self.stamp_of(name, topic, slot);
+        stored == offset.replaces || stored.is_none_or(|stamp| stamp.seq == 0)
+    }
+
     pub fn commit_staged(
         &mut self,
         (name, maker): (&str, Tenant),
         (topic, slot): (String, u32),
         offset: StagedOffset,
     ) {
-        let stored = self.stamp_of(name, &topic, slot);
-        if stored == offset.replaces || stored.is_none_or(|stamp| stamp.seq == 0) {
+        if self.would_commit(name, (&topic, slot), &offset) {
             let slots = [(slot, offset.committed)].into();
             let offsets = Offsets::from([(topic, TopicOffsets { stream: offset.stream, slots })]);
             _ = self.change(name, maker, |it| {

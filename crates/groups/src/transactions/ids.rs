@@ -320,13 +320,11 @@ impl Ids {
         self.ids.iter().filter(|(_, id)| !id.unfinished.is_empty()).map(|(name, _)| name)
     }
 
-    pub fn untold_commits(&self) -> impl Iterator<Item = TransactionId> {
+    pub fn untold_commits(&self) -> impl Iterator<Item = (TransactionId, Vec<String>)> {
         let unfinished = self.ids.values().flat_map(|id| &id.unfinished);
         unfinished
-            .filter(|it| {
-                matches!(it.news.outcome, Some(Outcome::Committed)) && it.participants.groups.is_empty()
-            })
-            .map(|it| it.news.transaction)
+            .filter(|it| it.news.outcome == Some(Outcome::Committed))
+            .map(|it| (it.news.transaction, it.participants.groups.iter().cloned().collect()))
     }
 
     pub fn is_unfinished(&self, transaction: TransactionId) -> bool {

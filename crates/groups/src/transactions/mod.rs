@@ -71,9 +71,8 @@ pub(crate) fn vet(request: &Request) -> Result<(), Error> {
 }
 
 impl Transactions {
-    /// Those that have committed, though some of their slots may not have heard. It leaves out those with offsets: a restore drops
-    /// offsets that are only staged, and the job would then write the records again.
-    pub fn untold_commits(&self) -> Vec<TransactionId> {
+    /// Those that have committed, though some of their slots or groups may not have heard. Each comes with its groups.
+    pub fn untold_commits(&self) -> Vec<(TransactionId, Vec<String>)> {
         self.ids.untold_commits().collect()
     }
 

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::kafka_group::{self, Committed, Offsets, Rights, Slots, Speaker, Stamp, Ticket};
+use tidelog_protocol::wire::StagedCommit;
+use tidelog_protocol::wire::kafka_group::{
+    self, Committed, Offsets, Rights, Slots, Speaker, Stamp, Ticket, TopicOffsets,
+};
 use tidelog_protocol::wire::kafka_transaction::{Answer, Error, News, Notice, NoticeDate, Producer, Request};
 use tidelog_protocol::{Outcome, StreamId, Timestamp, TransactionId};
 
@@ -245,6 +248,27 @@ impl Staged {
 
     pub(super) fn is_empty(&self) -> bool {
         self.entries.is_empty()
+    }
+
+    /// The offsets that would count if their transactions committed, in the order in which they were staged.
+    pub fn commits(&self, groups: &KafkaGroups) -> Vec<StagedCommit> {
+        let mut found = Vec::new();
+        for (group, entry) in
+            self.entries.iter().flat_map(|(group, all)| all.values().map(move |it| (group, it)))
+        {
+            for ((topic, slot), it) in &entry.offsets {
+                let is_outdated =
+                    groups.stamp_of(group, topic, *slot).is_some_and(|stamp| stamp.ticket > it.at);
+                if !is_outdated && groups.would_commit(group, (topic, *slot), it) {
+                    let offsets =
+                        TopicOffsets { stream: it.stream, slots: [(*slot, it.committed.clone())].into() };
+                    let (transaction, group, topic) = (entry.news.transaction, group.clone(), topic.clone());
+                    found.push((it.at, StagedCommit { transaction, group, topic, offsets }));
+                }
+            }
+        }
+        found.sort_by_key(|(at, _)| *at);
+        found.into_iter().map(|(_, it)| it).collect()
     }
 
     /// The group's slots whose offsets a transaction may be about to change.

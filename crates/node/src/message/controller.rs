@@ -35,6 +35,8 @@ pub(crate) enum ControllerRequest {
     Transacting(Option<tidelog_protocol::StreamId>),
     /// [Late commits](tidelog_control::Map::late_commits) that the sender's map lacks. Since [`Version::FIFTH`].
     LateCommits(std::collections::BTreeSet<tidelog_protocol::TransactionId>),
+    /// As `Commits`, and then the index of the sender's map. It answers [`PeerMessage::WantCommits`](super::PeerMessage::WantCommits).
+    WantedCommits(u32, u64, Commits, u64),
 }
 
 impl ControllerRequest {

@@ -116,6 +116,8 @@ pub(crate) enum PeerMessage {
     WantClock(u64),
     /// The answer.
     Clock(u64, Timestamp),
+    /// From the controller: "send your shards' commits for a catalogue, once your map has this index." Since version 5.
+    WantCommits(u64),
 }
 
 impl PeerMessage {

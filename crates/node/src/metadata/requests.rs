@@ -139,7 +139,10 @@ impl MetadataHost {
                 {
                     orders.push(Order::Propose(Change::Inherited));
                 }
-                cx.tiering.on_commits(shard, index, commits)
+                cx.tiering.on_commits(shard, (index, commits), 0)
+            }
+            ControllerRequest::WantedCommits(shard, index, commits, map_index) => {
+                cx.tiering.on_commits(shard, (index, commits), map_index)
             }
             ControllerRequest::Call(call, request) if office.confirming.len() < MAX_WAITING => {
                 if still_leads {

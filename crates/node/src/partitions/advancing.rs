@@ -184,6 +184,10 @@ impl Partitions {
         }
         replicas.waiting_bytes += replica.held_bytes();
 
+        // A catalogue that lacks the commit may have the transaction's offsets.
+        if replica.take_has_new_late_commit() && map.keeps_late_commits() {
+            cx.effects.push_back(context::Effect::ReportSoon);
+        }
         if replica.wants_tables() {
             self.heirs.begin(now, id);
         }

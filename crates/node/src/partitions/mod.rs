@@ -289,7 +289,7 @@ impl Partitions {
 
     /// Tells the controller of the [late commits](Map::late_commits) that the map lacks. Only a restore needs them.
     pub fn report_late_commits(&mut self, map: &Map, cx: &mut Context) {
-        if map.is_archiving() && map.version() >= tidelog_protocol::Version::FIFTH {
+        if map.keeps_late_commits() {
             let lacked = self.replicas.active_mut().flat_map(|it| it.late_commits(map.late_commits()));
             let transactions = std::collections::BTreeSet::from_iter(lacked.copied());
             if !transactions.is_empty() {

@@ -79,9 +79,9 @@ impl Salvage {
         let (mut store, accepted) = Store::open_to_salvage(disk.clone(), config.storage, random)?;
         let mut map = MapCopy::load(&mut store, u64::MAX).map().clone();
         // A change is confirmed before any node's own copy of the map has it on disk.
-        let untold = untold_commits(&mut store);
-        let proposed =
-            replay(&mut store, LogId::Metadata).map(|(Metadata(map), last)| salvage::Proposed { map, last });
+        let untold = untold_commits(&mut store, config.suspect_disk);
+        let proposed = replay(&mut store, LogId::Metadata, u64::MAX)
+            .map(|(Metadata(map), last)| salvage::Proposed { map, last });
         proposed.iter().for_each(|it| map.adopt_revocations(&it.map));
         let proposed = proposed.filter(|it| it.map.index() > map.index());
         let Some(cluster) = map.bootstrap().map(|it| it.cluster) else {
@@ -420,7 +420,8 @@ fn mark_tails_unchecked(disk: &dyn Disk, store: &Store, map: &Map) -> Result<(),
 fn surviving_commits(store: &mut Store, map: &Map) -> Vec<(u32, (u64, Commits))> {
     let mut found = Vec::new();
     for number in 0..COORDINATOR_SHARDS {
-        let Some((state, last)) = replay::<ShardState>(store, LogId::CoordinatorShard(number)) else {
+        let Some((state, last)) = replay::<ShardState>(store, LogId::CoordinatorShard(number), u64::MAX)
+        else {
             continue;
         };
         // A restored cluster's shard may have yet to take in its groups.
@@ -433,19 +434,26 @@ fn surviving_commits(store: &mut Store, map: &Map) -> Vec<(u32, (u64, Commits))>
     found
 }
 
-fn untold_commits(store: &mut Store) -> salvage::Untold {
+/// A folder that `is_old` may be of a history that its cluster has left, so nothing in it is sure.
+fn untold_commits(store: &mut Store, is_old: bool) -> salvage::Untold {
     let of_shard = |number| {
         let id = LogId::CoordinatorShard(number);
-        let (state, last) = replay::<ShardState>(store, id).filter(|_| !store.log(id).is_demoted())?;
-        Some((number, (last, state.0.transactions.untold_commits())))
+        let (state, last) = replay::<ShardState>(store, id, u64::MAX)?;
+        let committed = SurvivingLog::committed_index(&store.log(id));
+        let sure = replay::<ShardState>(store, id, committed).filter(|_| !is_old);
+        let sure_commits = sure.map_or(Vec::new(), |(it, _)| it.0.transactions.untold_commits());
+        let is_demoted = store.log(id).is_demoted();
+        let progress = salvage::progress_of_a_log(last.term, state.0.commits().0);
+        let (commits, staged) = (state.0.transactions.untold_commits(), state.0.staged_commits());
+        Some((number, salvage::Unfinished { last, is_demoted, progress, commits, sure_commits, staged }))
     };
     (0..COORDINATOR_SHARDS).filter_map(of_shard).collect()
 }
 
-/// A group's state after all of its log, committed or not, and where that ends.
-fn replay<S: StateMachine>(store: &mut Store, id: LogId) -> Option<(S, LogPosition)> {
+/// A group's state after its log up to `last_index`, committed or not, and where that ends.
+fn replay<S: StateMachine>(store: &mut Store, id: LogId, last_index: u64) -> Option<(S, LogPosition)> {
     let (log, mut state) = (store.has_log(id).then(|| store.log(id))?, S::default());
-    let last = replay_uncommitted(&log, u64::MAX, |entry| match entry {
+    let last = replay_uncommitted(&log, last_index, |entry| match entry {
         Committed::Snapshot(bytes) => state = codec::decode(bytes).unwrap_or_default(),
         Committed::Entry { position, command, .. } => {
             codec::decode(command).iter().for_each(|command| drop(state.apply(position.index, command)))

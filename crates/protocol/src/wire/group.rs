@@ -1,12 +1,13 @@
 //! Consumer groups: members' heartbeats, and what an operator may ask. A coordinator answers them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::kafka_group::{self, Action, Offsets, Rights};
+use super::kafka_group::{self, Action, Offsets, Rights, TopicOffsets};
 use super::{Nonce, Refusal, kafka_transaction};
-use crate::{HashRange, KeyHash, MemberId, Offset, RangeMap, StreamId, codec};
+use crate::{HashRange, KeyHash, MemberId, Offset, RangeMap, StreamId, TransactionId, codec};
 
 /// How long after *sending* a heartbeat that was accepted a member may go on delivering.
 pub const LEASE: Duration = Duration::from_secs(5);
@@ -90,7 +91,40 @@ pub struct Commits {
     pub kafka: Vec<(String, Offsets)>,
 }
 
+/// The offsets that a Kafka group gets if a transaction commits, of which it has yet to hear.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StagedCommit {
+    /// That transaction.
+    pub transaction: TransactionId,
+    /// The group's name.
+    pub group: String,
+    /// The topic's name.
+    pub topic: String,
+    /// They replace the group's.
+    pub offsets: TopicOffsets,
+}
+
 impl Commits {
+    /// Takes in those of `staged` whose transactions have `committed`. Both must be of the same state of a shard.
+    pub fn settle(&mut self, staged: &[StagedCommit], committed: &[TransactionId]) {
+        let committed = BTreeSet::from_iter(committed);
+        let mut groups = BTreeMap::from_iter(self.kafka.drain(..));
+        for it in staged.iter().filter(|it| committed.contains(&it.transaction)) {
+            let group = groups.entry(it.group.clone()).or_default();
+            match group.get_mut(&it.topic) {
+                Some(old) if old.stream > it.offsets.stream => {}
+                Some(old) if old.stream == it.offsets.stream => old.slots.extend(it.offsets.slots.clone()),
+                _ => _ = group.insert(it.topic.clone(), it.offsets.clone()),
+            }
+        }
+        self.kafka.extend(groups);
+    }
+
+    /// Which of `shards` has the Kafka group of this name.
+    pub fn shard_of_kafka_group(name: &str, shards: u32) -> u32 {
+        shard_of(&name, shards)
+    }
+
     /// Those that belong in `shard`, which is one of `shards`.
     pub fn of_shard(&self, shard: u32, shards: u32) -> Self {
         Self {

@@ -36,6 +36,10 @@ impl Appender {
         &self.stamper.ledgers.late_commits
     }
 
+    pub fn take_has_new_late_commit(&mut self) -> bool {
+        std::mem::take(&mut self.stamper.ledgers.has_new_late_commit)
+    }
+
     /// An error if some of the slots have not taken it in. It will then be sent again.
     fn hear(
         &mut self,

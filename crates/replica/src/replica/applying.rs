@@ -96,6 +96,11 @@ impl Replica {
         self.lead.as_mut().map_or(&[], |lead| lead.appender.late_commits(known))
     }
 
+    /// Whether it has heard of another of those since it was last asked.
+    pub fn take_has_new_late_commit(&mut self) -> bool {
+        self.lead.as_mut().is_some_and(|lead| lead.appender.take_has_new_late_commit())
+    }
+
     /// The memory that records hold outside the log: waiting requests, and the unpacked frames of entries in flight.
     pub fn held_bytes(&self) -> usize {
         self.waiting_bytes + self.lead.as_ref().map_or(0, |lead| lead.appender.unpacked_bytes())

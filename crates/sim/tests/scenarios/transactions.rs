@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidelog_protocol::wire::kafka_group::Stamp;
+use tidelog_protocol::wire::kafka_group::{self, Rights, Stamp};
 use tidelog_protocol::wire::kafka_transaction::{
     Action, Answer, Error, Init, Participants, Producer, Request,
 };
@@ -463,5 +463,48 @@ fn a_restore_goes_on_though_the_store_will_not_give_a_ledger() {
             s.restored().unwrap().losses.iter().any(|it| it.stream == World::TRANSACTIONS && it.from == 0);
         s.expect(Promise::Saved, is_listed, "its records may be undecided, and are not listed");
         s.fail_reads_of(None);
+    });
+}
+
+/// Each transaction commits an offset in a slot of its own.
+#[test]
+#[should_panic(expected = "have their offsets")]
+fn known_issue_a_restore_has_the_offsets_of_a_group_whose_coordinator_was_down() {
+    let scenario = Scenario::of(7, 1).with_store().with_nodes(|it| it.control.catalogue_every = secs(5));
+    scenario.losing_records().play(|s| {
+        let partition = s.transactions_topic((1, 1))[0];
+        let fetch = kafka_group::Action::Fetch(None);
+        let fetch = GroupRequest::Kafka("transactions".into(), Rights::All, fetch.into());
+        s.wait(secs(20));
+        s.add_transactor(Transacting { aborts: 0.0, ..BRISK });
+        s.commit_transactions(10);
+        let shard = LogId::CoordinatorShard(fetch.shard(tidelog_control::COORDINATOR_SHARDS));
+        let [a, b, c] = s.members(shard);
+        let others: [[usize; 3]; 2] = [s.members(METADATA), s.members(partition)];
+        let spares_the_others =
+            |pair: &[usize; 2]| others.iter().all(|it| !pair.iter().all(|n| it.contains(n)));
+        let pair = [[a, b], [a, c], [b, c]].into_iter().find(spares_the_others);
+        s.assume(pair.is_some());
+        let committed = s.transactions_committed();
+        pair.into_iter().flatten().for_each(|node| s.kill(node));
+        s.wait(secs(2));
+        s.administer(AdminChange::Reshard(World::TRANSACTIONS.into(), wire::Reshard::Roll(partition)));
+        let is_archived = s.comes_true(secs(60), |it| it.map().is_archived(partition));
+        s.expect(Promise::Recovery, is_archived, "no catalogue is written without the shard");
+        s.nodes().for_each(|node| s.cut_power(node));
+
+        s.restore_beside(3);
+        s.wait(secs(3));
+        let offsets: usize = match s.ask(wire::Request::Group(fetch)).unwrap() {
+            Ok(Response::Group(GroupResponse::Kafka(Ok(kafka_group::Answer::Offsets(all))))) => {
+                all.values().map(|it| it.slots.len()).sum()
+            }
+            other => panic!("{other:?}"),
+        };
+        s.expect(
+            Promise::Saved,
+            offsets >= committed,
+            format_args!("only {offsets} of {committed} have their offsets"),
+        );
     });
 }

@@ -4,11 +4,14 @@
 //! and [the best log](Map::restored) of each partition.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidelog_control::{Attempt, Folder, JUMP, Kinship, Map, Object};
-use tidelog_protocol::wire::Commits;
-use tidelog_protocol::{ClusterId, Ending, LogPosition, PartitionId, Timestamp, TransactionId, Version};
+use tidelog_control::{Attempt, COORDINATOR_SHARDS, Folder, JUMP, Kinship, Map, Object};
+use tidelog_protocol::wire::{Commits, StagedCommit};
+use tidelog_protocol::{
+    ClusterId, Ending, LogPosition, NodeId, PartitionId, Timestamp, TransactionId, Version,
+};
 use tidelog_storage::{Accepted, Export};
 
 use crate::bucket::retried;
@@ -33,8 +36,25 @@ pub struct List {
     pub untold: Untold,
 }
 
-/// For each coordinator shard: where a folder's log of it ends, and the commits that it had yet to tell their slots there.
-pub type Untold = BTreeMap<u32, (LogPosition, Vec<TransactionId>)>;
+/// By coordinator shard.
+pub type Untold = BTreeMap<u32, Unfinished>;
+
+/// What a folder's log of a coordinator shard says of transactions that have yet to end everywhere.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unfinished {
+    /// The log's last entry.
+    pub last: LogPosition,
+    /// It may have gone back in time, so it is no part of a majority.
+    pub is_demoted: bool,
+    /// How far it has got, as [`add_commits`] is told.
+    pub progress: u64,
+    /// The transactions that it has committed, each with the groups that have its offsets.
+    pub commits: Vec<(TransactionId, Vec<String>)>,
+    /// The same, as far as it knows itself to be committed.
+    pub sure_commits: Vec<(TransactionId, Vec<String>)>,
+    /// The offsets that its own groups keep aside.
+    pub staged: Vec<StagedCommit>,
+}
 
 /// The map after all of a voter's log. A change is confirmed before any folder shows it to be committed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -171,21 +191,40 @@ pub(crate) fn newest_map(catalogued: Map, lists: &[List]) -> Map {
     map
 }
 
-/// A commit is confirmed before its markers are written. Only the best log of an intact majority says what a shard has decided.
+/// A commit is confirmed before its markers are written. It counts if a log knows it to be committed, or the best log of an
+/// intact majority has it. Only such a log is sure to have the offsets that were staged, without which a job would write the records again.
 fn untold_commits(map: &Map, lists: &[List]) -> BTreeSet<TransactionId> {
-    let mut commits = BTreeSet::new();
-    for (shard, voters) in (0..).zip(map.coordinator_shards()) {
-        let ours =
-            lists.iter().filter(|list| list.folder.is_intact && !is_of_another_history(&list.map, map));
-        let logs = Vec::from_iter(ours.filter_map(|list| Some((list.folder.node, list.untold.get(&shard)?))));
-        if 2 * voters.iter().filter(|voter| logs.iter().any(|(node, _)| node == *voter)).count()
-            > voters.len()
+    let ours = Vec::from_iter(lists.iter().filter(|list| !is_of_another_history(&list.map, map)));
+    // A node that has run since its salvage may have aborted what that commits.
+    let folders = Vec::from_iter(ours.iter().map(|list| list.folder.clone()));
+    let current = ours.iter().filter(|list| !list.folder.is_outdated(map, &folders));
+    let best_log = |(shard, voters): (u32, &Vec<NodeId>)| {
+        let intact = current.clone().filter(|list| list.folder.is_intact);
+        let logs = intact.filter_map(|list| Some((list.folder.node, list.untold.get(&shard)?)));
+        let logs = Vec::from_iter(logs.filter(|(_, log)| !log.is_demoted));
+        let present = voters.iter().filter(|voter| logs.iter().any(|(node, _)| node == *voter)).count();
+        let best = logs.iter().map(|(_, log)| *log).max_by_key(|log| log.last);
+        Some((shard, best.filter(|_| 2 * present > voters.len())?))
+    };
+    let best = BTreeMap::from_iter((0..).zip(map.coordinator_shards()).filter_map(best_log));
+    let has_offsets =
+        |group: &String| best.contains_key(&Commits::shard_of_kafka_group(group, COORDINATOR_SHARDS));
+    let members = current.clone().filter(|list| map.node(list.folder.node).is_some());
+    let sure = members.flat_map(|list| list.untold.values()).flat_map(|log| &log.sure_commits);
+    let commits = best.values().flat_map(|log| &log.commits).chain(sure);
+    commits.filter(|(_, groups)| groups.iter().all(has_offsets)).map(|(id, _)| *id).collect()
+}
+
+/// Where a shard's commits are those of a salvaged log, adds what that had staged for the transactions that `map` knows to have committed.
+pub(crate) fn settle_offsets(shards: &mut Shards, map: &Map, lists: &[List]) {
+    for (shard, (progress, commits)) in shards {
+        let ours = lists.iter().filter(|list| !is_of_another_history(&list.map, map));
+        if let Some(log) =
+            ours.filter_map(|list| list.untold.get(shard)).find(|log| log.progress == *progress)
         {
-            let best = logs.iter().map(|(_, log)| *log).max_by_key(|(last, _)| last);
-            commits.extend(best.into_iter().flat_map(|(_, untold)| untold));
+            Arc::make_mut(commits).settle(&log.staged, map.late_commits());
         }
     }
-    commits
 }
 
 fn is_of_another_history(map: &Map, ours: &Map) -> bool {

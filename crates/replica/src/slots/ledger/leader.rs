@@ -29,6 +29,8 @@ pub(crate) struct Ledgers {
     inherited: BTreeSet<TransactionId>,
     /// Those of them that have committed since, until the map has them.
     pub late_commits: Vec<TransactionId>,
+    /// One has been added since this was last taken.
+    pub has_new_late_commit: bool,
 }
 
 impl Ledgers {
@@ -151,6 +153,7 @@ impl Ledgers {
             self.note(slot, event(transaction, producer), table);
             if outcome == Some(Outcome::Committed) && self.inherited.remove(&transaction) {
                 self.late_commits.push(transaction);
+                self.has_new_late_commit = true;
             }
         }
         if has_risen {
