@@ -470,12 +470,15 @@ fn a_restore_goes_on_though_the_store_will_not_give_a_ledger() {
 #[test]
 #[should_panic(expected = "have their offsets")]
 fn known_issue_a_restore_has_the_offsets_of_a_group_whose_coordinator_was_down() {
-    let scenario = Scenario::of(7, 1).with_store().with_nodes(|it| it.control.catalogue_every = secs(5));
+    let scenario = Scenario::of(9, 1).with_store().with_nodes(|it| it.control.catalogue_every = secs(5));
     scenario.losing_records().play(|s| {
+        // The first voters have every group's votes until then.
+        let first: [usize; 3] = s.members(METADATA);
+        first.into_iter().for_each(|node| s.administer(AdminChange::Drain(s.address_of(node))));
+        s.wait(secs(30));
         let partition = s.transactions_topic((1, 1))[0];
         let fetch = kafka_group::Action::Fetch(None);
         let fetch = GroupRequest::Kafka("transactions".into(), Rights::All, fetch.into());
-        s.wait(secs(20));
         s.add_transactor(Transacting { aborts: 0.0, ..BRISK });
         s.commit_transactions(10);
         let shard = LogId::CoordinatorShard(fetch.shard(tidelog_control::COORDINATOR_SHARDS));

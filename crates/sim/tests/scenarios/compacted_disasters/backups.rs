@@ -125,8 +125,6 @@ fn restored(s: &mut Stage) -> Topic {
     topic.log.set_paused(false);
     s.wait(secs(2));
     topic.log.set_paused(true);
-    s.wait(ms(500));
-    roll_all(s, &topic);
     topic.configure(s, |it| {
         (it.local_retention, it.added.compaction.min_lag) =
             (StreamSettings::default().local_retention, secs(600))
