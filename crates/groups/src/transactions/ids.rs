@@ -323,7 +323,7 @@ impl Ids {
     pub fn untold_commits(&self) -> impl Iterator<Item = (TransactionId, Vec<String>)> {
         let unfinished = self.ids.values().flat_map(|id| &id.unfinished);
         unfinished
-            .filter(|it| it.news.outcome == Some(Outcome::Committed))
+            .filter(|it| matches!(it.news.outcome, Some(Outcome::Committed)))
             .map(|it| (it.news.transaction, it.participants.groups.iter().cloned().collect()))
     }
 
