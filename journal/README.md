@@ -773,6 +773,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A round of compaction trusted its worker's store](bugs/a-round-trusted-its-workers-store.md)
   - [A salvage lost the last changes to the map](bugs/a-salvage-lost-the-last-changes.md)
   - [A restore kept a transaction's records without its offsets](bugs/a-restore-kept-records-without-their-offsets.md)
+  - [A move treats keys as after a loss](bugs/a-move-treats-keys-as-after-a-loss.md)
   - [A salvage aborted the last committed transaction](bugs/a-salvage-aborted-the-last-commit.md)
   - [A salvage lost a revocation from just before the disaster](bugs/a-salvage-lost-the-last-revocation.md)
   - [A second upgrade from release 0.2 served nothing](bugs/a-second-upgrade-served-nothing.md)

@@ -4,10 +4,12 @@ use tidelog_control::Standing;
 use tidelog_protocol::wire::AdminChange;
 use tidelog_protocol::{Partition, PartitionId, StreamSettings, Versions};
 use tidelog_sim::{Sending, Service};
+use tidelog_storage::{Disk, FileName};
 
 use crate::forced_seals::force;
 use crate::given_up_history::{lose_p1_and_go_on, sole_copies, write_anew};
 use crate::heirs::{expect_outcome, numbered};
+use crate::histories::{back_up, put_back};
 use crate::script::*;
 use crate::topics::LOSSY;
 
@@ -269,5 +271,52 @@ fn a_partition_whose_holder_has_just_gone_down_cannot_be_given_up_yet() {
             s.expect(Promise::Saved, is_right, format_args!("the answer is {answer:?}"));
         }
         s.start(holder);
+    });
+}
+
+fn move_folders(s: &mut Stage) {
+    let folders = back_up(s);
+    put_back(s, &folders, Restoration::Files);
+    s.until_healthy();
+    s.write_through(0);
+}
+
+#[test]
+#[should_panic(expected = "is stored, and not refused")]
+fn known_issue_a_move_long_after_a_loss_lets_no_key_jump() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        let backups = back_up(s);
+        put_back(s, &backups, Restoration::DeclaredBlocks);
+        s.give_up(0).unwrap().unwrap();
+        s.write_through(0);
+        (1..3).for_each(|key_seq| _ = s.save(numbered(1, key_seq)));
+        move_folders(s);
+        expect_outcome(s, numbered(1, 9), "refused");
+    });
+}
+
+#[test]
+#[should_panic(expected = "is unknown, and not repeat")]
+fn known_issue_a_move_forgets_no_number_that_was_saved_after_a_gap() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        s.save(numbered(1, 1));
+        s.rolled(P1);
+        s.wait(secs(5));
+        s.allow_damage();
+        s.nodes().for_each(|node| s.stop(node));
+        for node in s.nodes() {
+            let folder = s.back_up(node);
+            folder.remove(FileName::Sealed(P1)).unwrap();
+            folder.sync_folder().unwrap();
+            s.restore(node, &folder, Restoration::Files);
+            s.start(node);
+        }
+        s.wait(secs(20));
+        force(s, P1);
+        s.write_through(0);
+        s.save(numbered(1, 2));
+        expect_outcome(s, numbered(1, 2), "repeat");
+        move_folders(s);
+        expect_outcome(s, numbered(1, 2), "repeat");
     });
 }
