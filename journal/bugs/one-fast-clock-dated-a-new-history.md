@@ -16,4 +16,6 @@
 
 **Cost.** One round trip before each branch, of at most 250 ms.
 
+**The same in a catalogue.** That test then found two restores with the same offsets, since neither is dated before its catalogue, and the lost cluster's leader had been a day fast. A catalogue now has the date that the leader gives records, which costs nothing. Test: `a_leaders_fast_clock_dates_no_catalogue`.
+
 **Limits.** Of two clocks the later is taken. A restore, and a branch below version 5, still go by one clock.

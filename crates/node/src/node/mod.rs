@@ -227,7 +227,9 @@ impl Node {
         let leaders_links = leading.map(|_| cx.peers.transport());
         let (is_real, keeping) =
             self.recovery.review_backups(cx.now.instant, self.map.map(), leaders_links, &mut cx.store);
-        cx.tiering.turn(cx.now, self.map.map(), bootstrap, (leading, is_real, keeping), &cx.store)
+        // No restore is dated before its catalogue, so two from one that is dated ahead would jump to the same offsets.
+        let now = Now { wall: cx.wall_clock.read(cx.now), ..cx.now };
+        cx.tiering.turn(now, self.map.map(), bootstrap, (leading, is_real, keeping), &cx.store)
     }
 
     /// The last turn `took` this long, with its reading and writing. Says what to wait for before the next.

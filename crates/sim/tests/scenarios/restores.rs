@@ -235,3 +235,25 @@ fn a_restore_finds_every_object_and_a_sweep_every_expired_one_in_a_long_listing(
         s.until("all are swept", |world| world.objects_in("data/").is_empty());
     });
 }
+
+/// A restore that is dated ahead has no clock to go by, and two from one catalogue would jump to the same offsets.
+#[test]
+fn a_leaders_fast_clock_dates_no_catalogue() {
+    archiving(3, 1).losing_records().play(|s| {
+        let made_at = s.map().stream_named(STREAM).unwrap().created_at;
+        let leader = s.leader(METADATA);
+        s.skew_clock(Host::Node(leader), 86_400_000);
+        s.wait(secs(10));
+        s.rolled(P1);
+        s.until("it is archived", |it| it.map().is_archived(P1));
+        s.assume(s.leader_of(METADATA) == Some(leader));
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.restore_beside(3);
+        let age = s.restored().unwrap().catalogued_at - made_at;
+        s.expect(
+            Promise::Checkpoints,
+            age < secs(3600),
+            format_args!("it is dated {age:?} after its stream"),
+        );
+    });
+}
