@@ -20,6 +20,7 @@ The producer retries 2, the van sends 3, and then it sends 2 again. One of these
 | 2 is stored after 3 | The key's readings are out of order | the checker's rule of order |
 | 2 is never stored | This bug | the expected failure below |
 
+The first was built. That test then failed, since a reading that had been read and lost was stored again.
 Only the last breaks no promise: the van is told `unknown`, and can still store 2 by sending it before 3.
 A producer could refuse the later readings that it holds when 2 ends. But a van that ignores answers would then lose those too, and one that sends 3 a moment later would be no better off.
 An operator could declare that nothing was lost. That exists already, as a move of the folders or a salvage of intact ones, and the retry is then stored.
