@@ -114,6 +114,20 @@ def test_a_consumer_that_is_led_to_one_node_is_shown_only_that_and_its_coordinat
     wait_for(lambda: sorted(map(shown_by, range(3))) == shown, lambda: "it is shown others", 30)
 
 
+def test_a_node_that_has_lost_all_the_others_still_lists_them_until_it_hangs_up(site: Site) -> None:
+    """It may be the one that is cut off. A client that knew only its address would wait for it."""
+    topic, connection, counts = site.create("alone", 3), Connection(site.nodes), set()
+    connection.fetch(topic, 0, 0)
+    site.nodes.kill(1)
+    site.nodes.kill(2)
+    until = time.monotonic() + 10
+    with contextlib.suppress(ConnectionError):
+        while time.monotonic() < until:
+            counts.add(struct.unpack_from(">i", connection.ask(3, 1, array([])))[0])
+            time.sleep(0.01)
+    assert 1 not in counts
+
+
 def test_a_client_that_keeps_asking_about_a_lost_node_is_not_led_to_one(site):
     topic, connection = site.create("spread", 12), Connection(site.nodes)
     assert connection.produce(topic, batch("first", connection.producer_id(), 0))[0] == 0

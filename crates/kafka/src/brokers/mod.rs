@@ -235,6 +235,17 @@ impl Cluster {
         self.entry_nodes.iter().chain(&self.lookout).filter(is_other).map(|it| self.brokers[*it].id).collect()
     }
 
+    /// All the other brokers, if there are several and none is up. This node is then about to close its port, and its clients will need them.
+    pub fn beyond_a_cut(&self) -> Vec<Broker> {
+        let is_alone = self
+            .brokers
+            .iter()
+            .all(|it| (&it.host, it.port) == (&self.brokers[0].host, self.brokers[0].port))
+            && self.unusable.len() > 1
+            && self.unusable.iter().all(|(_, is_up)| !is_up);
+        self.unusable.iter().filter(|_| is_alone).map(|(broker, _)| broker.clone()).collect()
+    }
+
     /// Whether the others may take this node for the lister.
     pub fn may_be_lister(&self) -> bool {
         self.listers.may_be_here()

@@ -51,6 +51,7 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
     }
     // A node that is lost is reason enough to keep asking, and its slots have moved already.
     let is_stuck = is_stuck && cluster.passed_over.is_empty();
+    let mut beyond_a_cut = cluster.beyond_a_cut();
     let mut renaming = Renaming::default();
     // When KafkaJS retries a send, it drops the records of slots that have moved to a broker which has answered already,
     // and reports success. With one broker that cannot happen. Nothing but its versions tells it from other clients.
@@ -109,21 +110,16 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
     let broker = |Broker { id, host, port, rack }| {
         MetadataResponseBroker::default().with_node_id(id).with_host(host).with_port(port).with_rack(rack)
     };
+    let controller = cluster.entry_node().id;
+    let listed = cluster.brokers.into_iter().chain(idle).filter(|it| !left_out.contains(&it.id));
+    let mut listed = Vec::from_iter(listed.filter_map(|it| renaming.apply(it, cx.version)).chain(forwarded));
+    beyond_a_cut.retain(|it| listed.iter().all(|other| other.id != it.id));
+    listed.extend(beyond_a_cut);
     response
         .with_topics(topics)
         .with_cluster_id(Some(cluster.id.to_string().into()))
-        .with_controller_id(cluster.entry_node().id)
-        .with_brokers(
-            cluster
-                .brokers
-                .into_iter()
-                .chain(idle)
-                .filter(|it| !left_out.contains(&it.id))
-                .filter_map(|it| renaming.apply(it, cx.version))
-                .chain(forwarded)
-                .map(broker)
-                .collect(),
-        )
+        .with_controller_id(controller)
+        .with_brokers(listed.into_iter().map(broker).collect())
 }
 
 pub(super) async fn describe_cluster(
