@@ -32,6 +32,7 @@ struct Attempt {
     intent: Intent,
     began: Instant,
     step: Step,
+    step_began: Instant,
     repeat_at: Instant,
     prepared: Vec<PartitionId>,
     roll_call: RollCall,
@@ -142,6 +143,7 @@ impl Attempt {
             intent: intent.clone(),
             began: turn.now,
             step: Step::Preparing,
+            step_began: turn.now,
             repeat_at: turn.now,
             prepared: Vec::new(),
             roll_call: RollCall::default(),
@@ -162,7 +164,7 @@ impl Attempt {
             .step_for(decision.as_ref(), self.step != Step::Preparing || state_transfer.is_nearly_done(turn));
         assert!(step >= self.step, "a reshard never goes back, as from {:?} to {step:?}", self.step);
         if step != self.step {
-            (self.step, self.repeat_at) = (step, turn.now);
+            (self.step, self.step_began, self.repeat_at) = (step, turn.now, turn.now);
             self.log_step(decision.as_ref());
         }
         if turn.now >= self.repeat_at {
@@ -226,6 +228,8 @@ impl Attempt {
                     // The controller may be gone for long, and nothing waits for it but the next reshard.
                     return ACK_TIMEOUT;
                 }
+                // An `Open` carries a piece of a table. On a full link, its repeats would only hold up the first.
+                return (turn.now - self.step_began).clamp(RETRY, ACK_TIMEOUT);
             }
             (_, None) => {}
         }

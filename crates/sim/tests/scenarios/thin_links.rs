@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidelog_node::Gist;
+use tidelog_protocol::wire::{self, AdminChange};
 use tidelog_sim::{Answer, Conditions, Producer, WriteId};
 
 use crate::script::*;
@@ -307,4 +308,33 @@ fn a_backlog_with_deadlines_crosses_a_thin_link_only_once() {
             writes.into_iter().for_each(|write| expect_saved_within(s, write, secs(13)));
         });
     }
+}
+
+/// One of three nodes is down, so each signal also takes detours to it. See `journal/bugs/repeated-opens-filled-a-thin-link.md`.
+#[test]
+fn many_rolls_at_once_do_not_fill_thin_links_with_repeats() {
+    Scenario::of(3, 32).play(|s| {
+        let numbered = (0..500).map(|van| Reading { key_seq: Some(1), ..Van(van).into() });
+        for write in Vec::from_iter(numbered.map(|reading| s.send(reading))) {
+            s.saved(write);
+        }
+        let [leader, _, down] = s.members(METADATA);
+        s.kill(down);
+        s.write_through(leader);
+        s.wait(secs(3));
+        s.save_everywhere();
+        narrow_all(s, 130);
+        let stream = s.map().stream(s.map().last_stream()).unwrap().clone();
+        let parents = Vec::from_iter(s.map().open_partitions(stream.id).map(|it| it.id));
+        for id in &parents {
+            s.change(AdminChange::Reshard(stream.name.clone(), wire::Reshard::Roll(*id)));
+        }
+        for van in 1000..1050 {
+            let write = s.send(Van(van));
+            expect_saved_within(s, write, secs(5));
+            s.wait(ms(100));
+        }
+        let have_rolled = s.map().open_partitions(stream.id).all(|it| !parents.contains(&it.id));
+        s.expect(Promise::Scenario, have_rolled, "some partition has not rolled");
+    });
 }
