@@ -12,3 +12,18 @@ To keep them only from the second try was not enough, since a first try can outl
 **Cost.** That roll does not balance the load.
 
 **Test.** `a_roll_that_writes_wait_for_needs_no_other_nodes`.
+
+## Stalled disks that count as fit
+
+**Found by** the same search, with seed 12205021 of 319aca7b.
+
+**How it showed.** Reshards from before a migration held their parents, and their children were on two of five nodes whose disks had stalled. Writes waited over 5 s.
+
+**Cause.** The controller gave such a reshard up only if a child was on a node that is not fit, and enough others were. No more than a third of the nodes are ever called slow, so these two were fit.
+
+**Fix.** It also gives it up if most of a child's replicas are silent or report a stalled disk, most of the parent's do not, and the next roll can keep the parent's replicas.
+A first attempt went by the nodes that are called slow, and the seed failed as before.
+
+**Cost.** A split or merge from before the migration is rolled back after a second, where it might have outlasted the stall.
+
+**Test.** `a_migrations_roll_does_not_wait_for_stalled_disks_that_count_as_fit`.

@@ -347,7 +347,7 @@ impl Controller {
         // With an object store, old partitions leave the map by themselves.
         let weight = *weigh(&mut self.weight, &survey);
         let is_frugal = !map.is_archiving() && weight.is_overfull(&survey);
-        orders.extend(rolls::misplaced_intents(&survey).cloned().map(Order::GiveUp));
+        orders.extend(rolls::misplaced_intents(&survey, placer).cloned().map(Order::GiveUp));
         let mut wishes = rolls::wishes(&survey, placer, is_frugal);
         wishes.extend(
             self.autoscaler.wishes(&survey).into_iter().filter(|it| weight.allows(&survey, it.reshard)),

@@ -134,6 +134,14 @@ impl Placer {
             .collect()
     }
 
+    /// Whether a child could have the very replicas of `parent`.
+    pub fn can_keep_replicas(&self, survey: &Survey, parent: &Partition) -> bool {
+        let count = survey.map.stream(parent.stream).map_or(0, |stream| stream.settings.replicas);
+        parent.replicas.len() == usize::from(count)
+            && survey.has_majority(&parent.replicas)
+            && parent.replicas.iter().all(|it| self.host(*it).is_some() && !survey.map.is_drained(*it))
+    }
+
     /// Places the children of one reshard.
     pub fn plan(&mut self, survey: &Survey, stream: StreamId, reshard: Reshard) -> Result<Plan, Refusal> {
         let shape = survey.map.shape(stream, reshard)?;
@@ -143,9 +151,7 @@ impl Placer {
         // Its writes wait for this roll. Its own replicas are known to work, and faults of other nodes may not have shown yet.
         if let [parent] = &shape.parents[..]
             && survey.migrates(reshard)
-            && parent.replicas.len() == usize::from(count)
-            && survey.has_majority(&parent.replicas)
-            && parent.replicas.iter().all(|it| self.host(*it).is_some() && !survey.map.is_drained(*it))
+            && self.can_keep_replicas(survey, parent)
         {
             return Ok(Plan {
                 stream,

@@ -106,8 +106,11 @@ fn is_affordable(survey: &Survey, partition: &Partition, allowance_per_s: &mut f
     has_any_left
 }
 
-/// The reshards that writes are waiting for, and whose children would now be put on fitter nodes.
-pub(super) fn misplaced_intents<'a>(survey: &'a Survey) -> impl Iterator<Item = &'a Intent> {
+/// The reshards that writes are waiting for, and whose children would now be put on fitter nodes, or on their parent's.
+pub(super) fn misplaced_intents<'a>(
+    survey: &'a Survey,
+    placer: &'a Placer,
+) -> impl Iterator<Item = &'a Intent> {
     let is_fit = move |node: &NodeId| survey.fitness(*node) == Fitness::Fit;
     let could_be_better = move |replicas: &[NodeId]| {
         !replicas.iter().all(is_fit) && {
@@ -115,9 +118,22 @@ pub(super) fn misplaced_intents<'a>(survey: &'a Survey) -> impl Iterator<Item = 
             fit.map(|id| survey.machine(id)).collect::<BTreeSet<_>>().len() >= replicas.len()
         }
     };
+    // No more than a third of the nodes are ever called slow, so some that count as fit may have stalled.
+    let can_sync = move |replicas: &[NodeId]| {
+        let heard = replicas.iter().filter_map(|node| survey.liveness.latest(survey.now, survey.map, *node));
+        2 * heard.filter(|it| !it.report.has_stalled_disk()).count() > replicas.len()
+    };
+    // The roll that follows keeps these replicas, so it is not given up for the same reason.
+    let is_better_in_place = move |parent: &Partition, child: &[NodeId]| {
+        !can_sync(child) && can_sync(&parent.replicas) && placer.can_keep_replicas(survey, parent)
+    };
     survey.map.intents().filter(move |intent| {
-        intent.parents().any(|id| survey.fresh_load(id).is_some_and(|load| load.must_roll))
-            && intent.children.iter().any(|child| could_be_better(&child.replicas))
+        let waiting = intent.parents().filter(|id| survey.fresh_load(*id).is_some_and(|load| load.must_roll));
+        let is_misplaced = |parent: &Entry| {
+            let mut children = intent.children.iter().map(|child| &child.replicas[..]);
+            children.any(|child| could_be_better(child) || is_better_in_place(&parent.partition, child))
+        };
+        waiting.filter_map(|id| survey.map.entry(id)).any(is_misplaced)
             && survey.agenda.has_lingered(survey.now, intent.id)
     })
 }

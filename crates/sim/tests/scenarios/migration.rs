@@ -388,7 +388,17 @@ fn a_stream_of_many_partitions_does_not_wait_long_for_its_rolls() {
 /// Its nodes all answer the roll call, which would keep the attempt going for ten seconds.
 #[test]
 fn a_migrations_roll_does_not_wait_for_children_on_stalled_disks() {
-    let old = Scenario::of(7, 1).with_nodes(|config| config.storage.versions = OLD_BUILDS[2]);
+    migrate_with_a_child_on_stalled_disks(7);
+}
+
+/// Two of five are too many to be called slow.
+#[test]
+fn a_migrations_roll_does_not_wait_for_stalled_disks_that_count_as_fit() {
+    migrate_with_a_child_on_stalled_disks(5);
+}
+
+fn migrate_with_a_child_on_stalled_disks(nodes: usize) {
+    let old = Scenario::of(nodes, 1).with_nodes(|config| config.storage.versions = OLD_BUILDS[2]);
     old.bootstrapped_by(5).play(|s| {
         let replicas: [_; 3] = s.members(P1);
         s.write_through(replicas[0]);
