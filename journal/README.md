@@ -738,6 +738,9 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A member gave up its leave in an outage, and its records were repeated](bugs/a-member-gave-up-its-leave-in-an-outage.md)
   - [A migration's writes waited for a child that had no majority](bugs/a-migration-waited-for-a-child-without-a-majority.md)
   - [A migration's roll went to nodes whose disks had stalled](bugs/a-migrations-roll-went-to-stalled-disks.md)
+  - [A reshard's repeated signals filled a thin link](bugs/repeated-opens-filled-a-thin-link.md)
+  - [A deletion that the checks excused hid later partitions from them](bugs/an-excused-deletion-hid-later-partitions.md)
+  - [A simulated Kafka member gave up every commit at a late coordinator](bugs/a-simulated-member-gave-up-every-commit.md)
   - [A monitor saw no lag](bugs/a-monitor-saw-no-lag.md)
   - [A move dropped unanswered readings where there had been a loss](bugs/a-move-dropped-readings-after-a-loss.md)
   - [A move of the folders lost records that Flink had checkpointed](bugs/a-move-lost-flinks-checkpointed-records.md)

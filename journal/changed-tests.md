@@ -906,3 +906,14 @@ They now join under the group's lock. `asyncio-dying-members` had [taken that lo
 
 `test_a_restore_keeps_no_transactions_records_without_its_offsets` was expected to fail, and must now pass. Its jobs stage their offsets just before they commit, which is harder.
 `test_a_salvage_keeps_a_last_commit_that_has_a_groups_offsets` must now pass too, and checks the offsets. No second reader has checked either.
+
+
+## After six seeds of 319aca7b
+
+No second reader has checked these.
+
+| test | change |
+|---|---|
+| `Lineage::observe` | Stricter. [An excused finding no longer ends its pass](bugs/an-excused-deletion-hid-later-partitions.md) |
+| `KafkaMember` | **Milder timing, in one case.** After a timeout it [adds twice a late sender's handicap](bugs/a-simulated-member-gave-up-every-commit.md), as it did a slow disk's. The limit of 2.4 s for both, and the group's deadline, are unchanged |
+| `a_migrations_roll_does_not_wait_for_children_on_stalled_disks` | As strict. Its script is now shared with a test of five nodes |

@@ -289,7 +289,7 @@ These ran on the product of `d7784109`, with the simulator of `67c05a60`, but fo
 
 - In 11201670 [a round gave a file to a node that was being drained](bugs/a-round-gave-files-back-to-drained-nodes.md#the-fix), at version 4. That is open.
 - In 11202044 the simulator found a frame over its limit, just as a node with `--strict-recovery` woke from a pause. That was its own error: the node ignores every frame until it has started again, the hello too. It is now handed none, and the seed passes on that commit.
-- In 11202362 a consumer read steadily from the store, in pages of 35 bytes through a window of 1 KiB, and needed over 30 s. It has no test.
+- In 11202362 a consumer read steadily from the store, in pages of 35 bytes through a window of 1 KiB, and needed over 30 s. That is [open](bugs/a-reader-of-the-store-waited-for-its-own-run.md#what-is-left).
 
 An earlier search of 20,000 seeds on `6e9bc2c2` failed 11, and its list was not kept. Four are known, all with `--exactly-once`, and they fail on `d7784109` too.
 In 10502679 and 10506697 [the check was wrong](bugs/a-salvage-committed-an-expiry.md). In 10501520 [full leaders served slots unevenly](bugs/full-leaders-served-slots-unevenly.md).

@@ -73,6 +73,12 @@ fn a_reader_goes_on_when_a_round_replaces_the_object_that_it_waits_for() {
     play_all(55..56, Search { exactly_once: true, ..USUAL });
 }
 
+/// `journal/bugs/an-excused-deletion-hid-later-partitions.md`.
+#[test]
+fn the_checks_follow_a_backups_map_past_a_deletion_that_they_excuse() {
+    play_all(12_002_781..12_002_782, Search { exactly_once: true, ..USUAL });
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let run = |seed| {

@@ -117,7 +117,9 @@ impl Lineage {
                 }
             }
             let was_kept: Vec<_> = ids.iter().copied().filter(|id| !self.has_expired(*id)).collect();
-            ids.into_iter().try_for_each(|id| self.update(now, id, map, pages))?;
+            // A fork may excuse what one breaks, and the run then goes on with all the others.
+            let updates = Vec::from_iter(ids.into_iter().map(|id| self.update(now, id, map, pages)));
+            updates.into_iter().collect::<Checked>()?;
             let expired = Vec::from_iter(was_kept.into_iter().filter(|id| self.has_expired(*id)));
             expired.iter().try_for_each(|id| self.check_size_kept(*id, &expired))?;
         }

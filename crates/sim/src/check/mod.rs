@@ -67,6 +67,8 @@ pub(crate) struct Checker {
     pub topics_key_bytes: usize,
     /// How much longer the slowest disk's jobs take just now.
     pub worst_disk_handicap: std::time::Duration,
+    /// How much longer the slowest node's frames take just now.
+    pub worst_sending_handicap: std::time::Duration,
     /// Saved writes that are on no disk any more, since all have gone back in time.
     pub written_off: std::collections::BTreeSet<WriteId>,
     /// Its nodes began with a history that the checks have not seen, and only what they do to the store matters.
@@ -113,7 +115,11 @@ impl Checker {
     }
 
     fn unless_forked(&self, broken: Violation) -> Checked {
-        if self.allows_forks { Ok(()) } else { Err(broken) }
+        if !self.allows_forks {
+            return Err(broken);
+        }
+        tracing::debug!("a fork excuses this: {broken}");
+        Ok(())
     }
 
     /// The checks that need the whole history. They hold at any moment, but see most at the end.

@@ -30,8 +30,9 @@ const REBALANCE_TIMEOUT: Duration = secs(4);
 const PAUSE: Duration = ms(100);
 /// After this it gives a commit or a beat up and sends the next, as a client does on a new connection.
 const COMMIT_TIMEOUT: Duration = ms(600);
-/// A commit may take two syncs. So after a timeout, it also allows for what a slow disk adds to those, up to this for each.
-const SLOWEST_SYNC: Duration = ms(900);
+/// A commit may take two syncs, and two of its coordinator's frames. So after a timeout, it also allows for what a slow disk
+/// or a slow sender adds to those, up to this for each.
+const SLOWEST_STEP: Duration = ms(900);
 
 /// How the members of a group get their slots.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -283,7 +284,8 @@ impl Client for KafkaMember {
                 }
                 Some(other) => broken!(Sanity, "{} is answered {other:?}", self.host),
                 None if give_up_at <= now => {
-                    self.commit_timeout = COMMIT_TIMEOUT + 2 * checker.worst_disk_handicap.min(SLOWEST_SYNC);
+                    let handicap = checker.worst_disk_handicap + checker.worst_sending_handicap;
+                    self.commit_timeout = COMMIT_TIMEOUT + 2 * handicap.min(SLOWEST_STEP);
                     self.endpoints.cancel(call);
                     (self.action, self.state) = (Action::TakeTicket, State::DueAt(now));
                 }

@@ -264,3 +264,18 @@ fn kafka_consumers_beats_and_commits_come_again_after_their_slots_have_moved() {
         settle(s);
     });
 }
+
+/// Only one peer hears it, and that one needs it. See `journal/bugs/a-simulated-member-gave-up-every-commit.md`.
+#[test]
+fn a_kafka_group_rebalances_at_a_coordinator_whose_frames_are_late() {
+    Scenario::of(3, 1).play(|s| {
+        start(s, 2, false);
+        let [coordinator, _, deaf] = s.members(shard());
+        s.cut_one_way(&[Host::Node(coordinator)], &[Host::Node(deaf)]);
+        s.slow_sending(coordinator, ms(400));
+        s.wait(secs(3));
+        s.add_kafka_member(false);
+        let is_stable = s.comes_true(secs(30), |world| world.kafka_group_lag().is_none());
+        s.expect(Promise::Recovery, is_stable, "the rebalance has not ended");
+    });
+}

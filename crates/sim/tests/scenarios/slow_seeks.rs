@@ -1,4 +1,4 @@
-//! Searches through a slot whose history is in the object store.
+//! Searches and reads through a slot whose history is in the object store.
 
 use tidelog_sim::{Conditions, Sending};
 
@@ -35,5 +35,46 @@ fn known_issue_a_consumer_of_tiny_pages_on_a_narrow_link_rests_at_a_jump() {
         }
         s.finish_topic_clients().unwrap();
         s.expect(Promise::Recovery, longest < secs(1), format_args!("the consumer rests for {longest:?}"));
+    });
+}
+
+#[test]
+fn a_consumer_reads_the_store_in_time_on_a_narrow_link() {
+    read_the_store_in_pages_of(128 << 10);
+}
+
+/// `journal/bugs/a-reader-of-the-store-waited-for-its-own-run.md`.
+#[test]
+#[should_panic(expected = "the consumer has read only")]
+fn known_issue_a_consumer_of_tiny_pages_on_a_narrow_link_is_slow() {
+    read_the_store_in_pages_of(35);
+}
+
+/// It has 30 s for about 75,000 records, through a window of 1 KiB.
+fn read_the_store_in_pages_of(page_bytes: usize) {
+    let scenario = archiving(3, 1).with_slots(2).with_nodes(|it| it.tiering.page_bytes = page_bytes);
+    scenario.on_seeds(1).play(|s| {
+        s.add_idempotent_producer(Sending { pause: ms(1), loss: 0.0, ..LOSSY });
+        s.wait(secs(3));
+        s.finish_topic_clients().unwrap();
+        s.rolled(P1);
+        until_released(s, P1);
+        s.set_conditions(Conditions {
+            latency: ms(7),
+            jitter: ms(10),
+            window_bytes: 1024,
+            ..Conditions::FAIR
+        });
+        let Host::TopicClient(consumer) = s.add_slot_consumer(1 << 20, false) else { unreachable!() };
+        s.wait(secs(30));
+        let in_time = s.records_read_by(consumer);
+        s.finish_topic_clients().unwrap();
+        let all = s.records_read_by(consumer);
+        s.expect(Promise::Scenario, all > 50_000, "too few records were written");
+        s.expect(
+            Promise::Recovery,
+            in_time == all,
+            format_args!("the consumer has read only {in_time} of {all}"),
+        );
     });
 }

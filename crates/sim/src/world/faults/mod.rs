@@ -22,6 +22,7 @@ impl World {
         self.reconnect_all();
         self.net.lift_all();
         self.net.calm();
+        self.checker.worst_sending_handicap = Duration::ZERO;
         self.set_store(Service::GOOD);
         self.consumers.iter_mut().for_each(|consumer| consumer.slowness = Duration::ZERO);
         self.nodes().map(Host::Node).chain(self.clients()).for_each(|host| self.resume(host));

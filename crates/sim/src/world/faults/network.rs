@@ -96,5 +96,6 @@ impl World {
     pub fn slow_sending(&mut self, node: usize, extra: Duration) {
         tracing::info!("all that n{node} sends is {extra:?} late");
         self.net.handicaps.insert(Host::Node(node), extra);
+        self.checker.worst_sending_handicap = self.net.handicaps.values().copied().max().unwrap_or_default();
     }
 }
