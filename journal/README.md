@@ -909,6 +909,5 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A moved slot made a starting librdkafka skip](bugs/a-moved-slot-made-a-starting-librdkafka-skip.md)
   - [A frozen rack held librdkafka for a minute](bugs/a-frozen-rack-held-librdkafka.md)
   - [A node that was being cut off listed only itself](bugs/a-cut-off-node-listed-only-itself.md)
-  - [A move brings an old loss back to a stream's keys](bugs/a-move-brings-an-old-loss-back.md)
   - [One fast clock dated a new history](bugs/one-fast-clock-dated-a-new-history.md)
   - [The limit on headers was inexact](bugs/the-limit-on-headers-was-inexact.md)

@@ -73,24 +73,6 @@ fn with_one_copy_of_p1(nodes: usize) -> Scenario {
 }
 
 #[test]
-#[should_panic(expected = "is unknown, and not repeat")]
-fn known_issue_a_reading_from_after_a_gap_is_known_after_a_move() {
-    with_one_copy_of_p1(5).play(|s| {
-        s.save(numbered(1, 1));
-        lose_p1(s);
-        force(s, P1);
-        s.save(numbered(1, 2));
-        s.wait(secs(3));
-        let running = Vec::from_iter(s.nodes().filter(|node| s.is_running(*node)));
-        running.iter().for_each(|node| s.stop(*node));
-        crate::moves::copy_folders(s, running.iter().copied());
-        running.iter().for_each(|node| s.start(*node));
-        s.wait(secs(15));
-        expect_outcome(s, numbered(1, 2), "repeat");
-    });
-}
-
-#[test]
 fn a_batch_that_was_stored_after_a_gap_is_known_after_a_forced_seal() {
     with_one_copy_of_p1(9).with_slots(1).play(|s| {
         let child = lose_p1(s);

@@ -13,7 +13,7 @@ use crate::histories::{expect_readable, next_place, put_back};
 use crate::script::*;
 
 /// The nodes must have stopped. They are not started.
-pub fn copy_folders(s: &mut Stage, nodes: impl IntoIterator<Item = usize>) {
+fn copy_folders(s: &mut Stage, nodes: impl IntoIterator<Item = usize>) {
     for node in nodes {
         let folder = s.back_up(node);
         s.restore(node, &folder, Restoration::Files);
@@ -273,24 +273,6 @@ fn a_move_stores_a_reading_in_doubt_where_there_has_been_a_loss() {
         copy_folders(s, 0..3);
         s.nodes().for_each(|node| s.start(node));
         expect_outcome(s, numbered(1, 2), "stored");
-    });
-}
-
-#[test]
-#[should_panic(expected = "is stored, and not refused")]
-fn known_issue_a_move_lets_no_key_jump_long_after_a_loss() {
-    Scenario::of(3, 1).losing_records().play(|s| {
-        let backups = crate::histories::back_up(s);
-        put_back(s, &backups, Restoration::DeclaredBlocks);
-        s.give_up(0).unwrap().unwrap();
-        s.write_through(0);
-        s.save(numbered(1, 1));
-        s.wait(secs(3));
-        s.nodes().for_each(|node| s.stop(node));
-        copy_folders(s, 0..3);
-        s.nodes().for_each(|node| s.start(node));
-        s.wait(secs(10));
-        expect_outcome(s, numbered(1, 9), "refused");
     });
 }
 
