@@ -18,8 +18,6 @@ pub(super) struct Creation {
     /// It does not begin at the earliest record, so it may be beyond where a lost group was.
     may_skip: bool,
     step: Option<(CallId, Step)>,
-    /// Where the earliest record was, if it has asked for the group to begin there.
-    pub floor: Option<RangeMap<Offset>>,
 }
 
 /// What is being asked. Each question has the place at which a new group begins.
@@ -41,7 +39,7 @@ impl Creation {
         let needs_end = former.is_some() || matches!(start, Start::Checkpoint(_));
         let may_skip = start != Start::Earliest;
         let opening = Opening::new(stream, HashRange::ALL, Some(start), needs_end);
-        Self { stream: stream.into(), opening, former, may_skip, step: None, floor: None }
+        Self { stream: stream.into(), opening, former, may_skip, step: None }
     }
 
     /// It gives when it next needs a turn, or `None` once the group exists.
@@ -93,7 +91,6 @@ impl Creation {
                 let seems_lost = self.former.as_ref().is_some_and(|it| it.seems_lost(&bounds.end));
                 self.step = Some((call, Step::Missing { start: bounds.start, seems_lost }));
             } else {
-                self.floor = Some(bounds.start.clone());
                 self.create(key, bounds.start, endpoints);
             }
         }

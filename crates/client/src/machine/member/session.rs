@@ -7,7 +7,7 @@ use std::task::Poll;
 
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::GroupKey;
-use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, PartitionId, RangeMap, Stream, marks};
+use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, RangeMap, Stream, marks};
 
 use super::creation::Creation;
 use super::finish::Finish;
@@ -53,10 +53,6 @@ pub(super) struct Session {
     has_unmarked_place: bool,
     /// It has made the group from its own start, whose trail the group's commits do not keep.
     is_founder: bool,
-    /// The partitions that were open before it first asked to join.
-    open: RangeMap<PartitionId>,
-    /// It has made the group at this floor, and has gained no hashes since. Retention may have moved on meanwhile.
-    founding_floor: Option<RangeMap<Offset>>,
     stay: Stay,
     creation: Option<Creation>,
     landmark: Landmark,
@@ -88,8 +84,6 @@ impl Session {
             last_progress: now,
             has_unmarked_place: false,
             is_founder: false,
-            open: bounds.open,
-            founding_floor: None,
             stay: Stay::Staying,
             creation: None,
             landmark: Landmark::default(),
@@ -242,7 +236,7 @@ impl Session {
         if let Some(creation) = &mut self.creation {
             match creation.advance(now, &self.key, endpoints)? {
                 Some(due) => return Ok(wake.min(due)),
-                None => self.founding_floor = self.creation.take().and_then(|it| it.floor),
+                None => self.creation = None,
             }
             self.membership.heartbeat_soon();
         }
@@ -293,13 +287,7 @@ impl Session {
     fn take_consent(&mut self, endpoints: &mut Endpoints) {
         self.commit_if_automatic();
         match self.progress.complete_change() {
-            Some(OwnerChange::Gained { range, restored }) => {
-                // Any other place has been reached by reading, so what follows it is owed.
-                let is_new = self.founding_floor.take().is_some_and(|floor| {
-                    floor.within(range).eq(self.progress.handed_out().within(range))
-                        && restored.ranges().next().is_none()
-                });
-                self.walk.follow_floor(is_new.then(|| self.open.clone()));
+            Some(OwnerChange::Gained { range, .. }) => {
                 self.walk.adopt(range, self.progress.handed_out(), endpoints);
                 self.walk.recall(range, self.progress.trail());
                 if std::mem::take(&mut self.has_unmarked_place) {

@@ -193,7 +193,7 @@ impl Reader {
                 .noting_gaps();
             walk.adopt(self.options.range, &bounds.start, &mut self.endpoints);
             if self.options.start == Start::Earliest {
-                walk.follow_floor(Some(bounds.open.clone()));
+                walk.follow_floor(bounds.open.clone());
             }
             walk.recall(self.options.range, &bounds.trail);
             if matches!(&self.options.start, Start::Checkpoint(place) if place.taken_in.is_none()) {

@@ -142,10 +142,9 @@ impl Walk {
         self.buffer_bytes = bytes;
     }
 
-    /// Until it delivers a record, retention moves it on rather than failing it, as far as the partitions that were `open`
-    /// when it was asked for. `None` ends that.
-    pub fn follow_floor(&mut self, open: Option<RangeMap<PartitionId>>) {
-        self.position.follows_floor = open;
+    /// Until it delivers a record, retention moves it on rather than failing it, as far as the partitions that are `open` now.
+    pub fn follow_floor(&mut self, open: RangeMap<PartitionId>) {
+        self.position.follows_floor = Some(open);
     }
 
     /// For a walk from a checkpoint or a commit. It fails if that is beyond the end, where it would skip all that comes.
