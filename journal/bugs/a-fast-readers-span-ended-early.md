@@ -8,7 +8,9 @@
 
 **Fix.** That guess has gone. An end has yet to come until every leader dates its next record at or after it, and the reader reads on meanwhile.
 
-**Test.** `test_a_reader_whose_clock_is_fast_waits_until_its_end_has_come_at_the_nodes`.
+The same test then found the guess at the other edge: a start was the present end, so a job that began on a timer got the last seconds of the span before twice. A start now waits for a leader that is up to 13 s behind it, and is otherwise refused.
+
+**Tests.** `test_a_reader_whose_clock_is_fast_waits_until_its_end_has_come_at_the_nodes` and `test_a_reader_whose_clock_is_fast_is_refused_a_start_that_has_yet_to_come_at_the_nodes`.
 
 **Cost.** `--until` exits later by as much as a leader's dates are behind the reader's clock. From version 5 and with three nodes, one slow clock adds at most 10 s.
 Otherwise there is no bound: a reader cannot tell a slow cluster from its own fast clock, and either way the records that are dated in its span are in no other. Nodes of release 0.3 do not tell their dates, so the old guess stays with them.

@@ -174,6 +174,16 @@ def test_a_reader_whose_clock_is_fast_waits_until_its_end_has_come_at_the_nodes(
     assert (reader.returncode, "in its span" in rest, "beyond it" in rest) == (0, True, False)
 
 
+def test_a_reader_whose_clock_is_fast_is_refused_a_start_that_has_yet_to_come_at_the_nodes(
+    vans: Vans,
+) -> None:
+    vans.clock(READER).write_bytes(struct.pack("q", 7200))
+    command = [PROGRAM, "consume", "vans", "--from", moment(ahead_s=3600), "--until-end"]
+    environment = vans.nodes.environment | vans.preloading(READER)
+    ended = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=120)
+    assert ended.returncode != 0 and "yet to come" in ended.stderr
+
+
 def read_while(vans: Vans, work: Callable[[], None]) -> subprocess.CompletedProcess[str]:
     """The reader's end is an hour away until `work` is done. Every clock is then moved on."""
     vans.clock(READER).write_bytes(bytes(8))

@@ -52,8 +52,8 @@ impl Admin {
     /// The place in `range` just before the records that were saved at `time` or later, to read from or to reset a group to.
     ///
     /// Records are dated by their partitions' leaders, so it is as exact as those clocks agree. A time before all that is
-    /// kept gives the oldest record. One that has yet to come by this machine's clock is waited for, if that takes only a
-    /// moment. Otherwise it is [refused](Error::TimeToCome), since the present end is too early.
+    /// kept gives the oldest record. One that has yet to come, here or at a leader, is waited for, if that takes only
+    /// seconds. Otherwise it is [refused](Error::TimeToCome), since the present end is too early.
     pub async fn checkpoint_at(
         &self,
         stream: &str,
@@ -221,8 +221,8 @@ impl Admin {
     }
 
     /// A partition's end, once all its records from before `time` are below that. A record is dated before it is saved, and
-    /// on full disks it may never be. The leader's clock may also be far behind this machine's.
-    /// So a start does not wait for long, and for an end the time [has yet to come](Error::TimeToCome).
+    /// on full disks it may never be. So a start does not wait long for that, and for an end the time [has yet to come](Error::TimeToCome).
+    /// It has for both if the leader's clock is far behind it.
     async fn end_at(
         &self,
         id: PartitionId,
@@ -236,11 +236,14 @@ impl Admin {
                 Response::End(end) => return Ok(end),
                 _ => return Err(Error::Protocol),
             };
-            let patience = Duration::from_millis(MOST_WAIT_MS).saturating_sub(began.elapsed());
-            let is_worth_waiting = if is_saving { !patience.is_zero() } else { time - next_date <= patience };
+            let patience = Duration::from_millis(MOST_WAIT_MS);
+            // A leader's clock is not outvoted for less.
+            let skew = if edge == Edge::Start { timing::CLOCK_SKEW } else { Duration::ZERO };
+            let is_worth_waiting =
+                if is_saving { began.elapsed() < patience } else { time - next_date <= patience + skew };
             match next_date < time {
                 true if is_worth_waiting => tokio::time::sleep(timing::POLL).await,
-                true if edge == Edge::End => return Err(Error::TimeToCome),
+                true if !is_saving || edge == Edge::End => return Err(Error::TimeToCome),
                 _ => return Ok(End::Open(offset, Timestamp(0))),
             }
         }
