@@ -311,7 +311,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Checking every record](checking-every-record.md)
 - [One history checker](one-history-checker.md)
 - [Mutants in place of switches](mutants.md)
-- [The mutants of release 0.3](mutants-of-release-0.3.md)
+- [The mutants of release 0.3](mutants-of-release-0.3.md), and [sixteen more survivors](sixteen-surviving-mutants.md)
 - [Earlier reproductions that no longer reached a verdict](earlier-reproductions.md)
 - [Power loss on separate machines](power-loss.md)
 - [An hour of faults](soaks.md)
@@ -902,6 +902,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A repair filled the disk, and another could not line footers up](bugs/two-repairs-that-failed.md)
   - [`--until` left out records that were being saved](bugs/until-left-out-records-that-were-being-saved.md)
   - [Wrong clocks spoiled later spans of time](bugs/wrong-clocks-spoiled-spans-of-time.md)
+  - [A lone node keeps an old word on the time](bugs/a-lone-node-keeps-an-old-word-on-the-time.md)
   - [An old word on the time made readers skip](bugs/an-old-word-on-the-time-made-readers-skip.md)
   - [A seal was dated by clocks that had since been put right](bugs/a-seal-was-dated-by-clocks-since-put-right.md)
   - [A fast reader's span ended early](bugs/a-fast-readers-span-ended-early.md)

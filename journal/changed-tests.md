@@ -917,3 +917,15 @@ No second reader has checked these.
 | `Lineage::observe` | Stricter. [An excused finding no longer ends its pass](bugs/an-excused-deletion-hid-later-partitions.md) |
 | `KafkaMember` | **Milder timing, in one case.** After a timeout it [adds twice a late sender's handicap](bugs/a-simulated-member-gave-up-every-commit.md), as it did a slow disk's. The limit of 2.4 s for both, and the group's deadline, are unchanged |
 | `a_migrations_roll_does_not_wait_for_children_on_stalled_disks` | As strict. Its script is now shared with a test of five nodes |
+
+## What was restored after the reading since d7784109
+
+No second reader has checked these.
+
+| test | now |
+|---|---|
+| `known_issue_a_jump_waits_for_the_answers…` | What is left of it again has a test that fails every time: `known_issue_a_child_knows_the_numbers_that_a_key_had_before_it_jumped`. The test of real processes stays |
+| `test_no_place_expires_when_an_emptied_partition_goes_with_another_slots_records` | **Restored.** It judges a native checkpoint too, which expires as Kafka's offset does |
+| `a_word_from_before_its_own_clock_stepped_soon_lapses` | Two scenarios demand a right date after its six seconds, with no controller. The one for a node that reaches nobody [is expected to fail](bugs/a-lone-node-keeps-an-old-word-on-the-time.md) |
+| The mutants of the brake's limit and of moves for balance | **Restored.** Each names a new scenario. With syncs of 300 ms a merge takes 10 s, and without the rule 14 s on one seed of three |
+| [Sixteen mutants that had survived](sixteen-surviving-mutants.md) | Four name unit tests, which show that a rule is there, and not that a cluster needs it. Seven play fewer seeds, and four of those leave out a seed that fails with the rule. Every old scenario stays as it was |

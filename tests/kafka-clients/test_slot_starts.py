@@ -131,6 +131,8 @@ def test_no_place_expires_when_an_emptied_partition_goes_with_another_slots_reco
     topic = site.create("expired-beside", 2)
     configure(site, topic, {"cleanup.policy": "compact", "min.cleanable.dirty.ratio": "0"})
     (first,) = lineage(site, topic)
+    read_slot_1 = ["consume", topic, "--until-end", "--range", "8000000000000000..ffffffffffffffff"]
+    (*_, last) = site.nodes.json(*read_slot_1)
     write_vans(site, topic, "old")
     # With native offsets that are hardly above the slot's, a search would not meet the floor.
     produce(site, topic, [{"key": "van-0", "value": "old", "partition": 0}] * 8)
@@ -140,11 +142,18 @@ def test_no_place_expires_when_an_emptied_partition_goes_with_another_slots_reco
     for child in lineage(site, topic)[-2:]:
         site.nodes.tidelog("partition", "roll", topic, child)
     wait_for(lambda: "old" not in site.nodes.tidelog("consume", topic, "--until-end"), lambda: "it is kept")
+    resume = [*read_slot_1, "--checkpoint", last["checkpoint"]]
+    assert "new" in site.nodes.tidelog(*resume)
     configure(site, topic, {"cleanup.policy": "compact,delete", "retention.bytes": "5000"})
     wait_for(lambda: first not in lineage(site, topic), lambda: "nothing is deleted", 60)
     assert not is_out_of_range(site, topic, 1, 5)
-    if is_out_of_range(site, topic, 1, 4):
-        raise WrongLog("it has missed nothing")
+    stopped = ["Kafka's consumer"] if is_out_of_range(site, topic, 1, 4) else []
+    try:
+        assert "new" in site.nodes.tidelog(*resume)
+    except subprocess.CalledProcessError:
+        stopped.append("the native reader")
+    if stopped:
+        raise WrongLog(f"{stopped} had missed nothing")
 
 
 def test_a_consumer_before_a_deleted_marker_goes_on_and_one_before_a_record_does_not(site: Site) -> None:

@@ -34,6 +34,36 @@ fn after_a_loss_a_key_jumps_once_and_the_gap_is_not_called_saved() {
     assert_eq!(admit(11), Err(Skip::OutOfSequence { expected: 10 }));
 }
 
+/// Its one key has had the numbers 2, 4 and 6, each by a jump.
+fn after_jumps() -> KeyTable {
+    let mut table = KeyTable::default();
+    [2, 4, 6]
+        .into_iter()
+        .for_each(|key_seq| table.rewrite(table.index.hash(b"van"), b"van", (key_seq, true)));
+    table
+}
+
+fn numbers_had(table: &KeyTable) -> Vec<u64> {
+    (0..9).filter(|it| table.has_had(b"van", *it)).collect()
+}
+
+#[test]
+fn a_number_is_known_to_be_saved_after_its_key_has_jumped_but_not_after_a_gap() {
+    let mut table = after_jumps();
+    assert_eq!(numbers_had(&table), [2, 4, 6]);
+    table.note_gap(|_| true);
+    assert!(!table.has_had(b"van", 2) && !table.has_had(b"van", 4), "their records may be lost");
+}
+
+#[test]
+#[should_panic(expected = "a producer that has lost their acks is told `unknown`")]
+fn known_issue_a_child_knows_the_numbers_that_a_key_had_before_it_jumped() {
+    let mut child = KeyTable::default();
+    child.inherit(&after_jumps().encoded());
+    assert!(child.has_had(b"van", 6));
+    assert_eq!(numbers_had(&child), [2, 4, 6], "a producer that has lost their acks is told `unknown`");
+}
+
 #[test]
 fn an_older_copy_of_a_row_changes_nothing() {
     let mut table = KeyTable::default();

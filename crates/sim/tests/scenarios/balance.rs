@@ -125,3 +125,27 @@ fn new_nodes_take_their_share_of_clients_and_a_draining_one_sends_its_own_away()
         s.expect(Promise::Recovery, clients_on(s, 5) == 0, "a draining node keeps its clients");
     });
 }
+
+/// Too few nodes are overloaded for the whole cluster to count as that.
+#[test]
+fn leaders_are_uneven_while_one_replica_is_overloaded_and_another_is_away() {
+    at_full_size(3, 3).play(|s| {
+        let [idle, busy, away] = s.members(P1);
+        (0..2).for_each(|_| s.join());
+        let mut flood = Flood::start(s, 4, 8);
+        s.kill(idle);
+        s.save_everywhere();
+        s.start(idle);
+        s.wait(secs(1));
+        let rivals = s.hold(votes().from(idle));
+        s.kill(away);
+        s.until("one leads all", |world| {
+            PARTITIONS.iter().all(|id| world.leader_of((*id).into()) == Some(busy))
+        });
+        s.lift(rivals);
+        s.throttle_disk(busy, 3000);
+        flood.go_on(s, secs(4));
+        s.expect(Promise::Majority, !leads_any(s, idle), "writes have waited for an election");
+        s.repair_disk(busy);
+    });
+}

@@ -4,7 +4,7 @@ use tidelog_control::Standing;
 use tidelog_node::Purpose;
 use tidelog_sim::Conditions;
 
-use tidelog_protocol::wire::AdminChange;
+use tidelog_protocol::wire::{AdminChange, Request, Response};
 use tidelog_protocol::{Credential, CredentialId, Grant, Right};
 
 use crate::script::*;
@@ -262,6 +262,26 @@ fn most_entry_nodes_are_cut_off_from_the_few_nodes_that_matter() {
 #[test]
 fn most_entry_nodes_are_cut_off_from_the_controller() {
     create_streams_from_afar(Scenario::of(12, 1));
+}
+
+#[test]
+fn a_node_says_that_it_is_cut_off_for_as_long_as_it_is() {
+    Scenario::of(5, 1).play(|s| {
+        let adrift = s.outsider(METADATA);
+        let others: Vec<_> = s.nodes().filter(|it| *it != adrift).map(Host::Node).collect();
+        let expect_word = |s: &mut Stage, is_cut_off: bool| {
+            s.wait(secs(5));
+            s.connect_operator(Some(adrift));
+            let answer = s.ask(Request::Members);
+            let is_true = matches!(&answer, Ok(Ok(Response::Members(it))) if it.is_cut_off == is_cut_off);
+            s.expect(Promise::Recovery, is_true, format_args!("it says {answer:?}"));
+        };
+        expect_word(s, false);
+        s.cut(&[Host::Node(adrift)], &others);
+        expect_word(s, true);
+        s.reconnect_all();
+        expect_word(s, false);
+    });
 }
 
 /// A client gives most nodes a second, so it has no time to try them at random.

@@ -110,13 +110,22 @@ fn the_pieces_that_work_off_a_large_batch_bring_a_merge_nearer_its_end() {
 /// The brake's limit is higher then, and would let one large batch in after another.
 #[test]
 fn such_a_merge_ends_within_ten_seconds_on_slower_disks_too() {
+    merge_within(secs(10), ms(100));
+}
+
+#[test]
+fn such_a_merge_ends_within_twelve_seconds_on_much_slower_disks() {
+    merge_within(secs(12), ms(300));
+}
+
+fn merge_within(limit: std::time::Duration, sync: std::time::Duration) {
     Scenario::of(3, 2).with_nodes(|node| node.tuning.piece_bytes = 4096).play(|s| {
         save_keys(s, 1000, 0);
-        s.slow_all_disks(ms(100));
+        s.slow_all_disks(sync);
         let (merge, began) = (s.merge(P1, P2), s.now());
         let writes = outrun_the_pieces(s, |world| merge.has_reached(Step::Published, world));
         let took = s.now() - began;
-        s.expect(Promise::Recovery, took <= secs(10), format_args!("the merge takes {took:?}"));
+        s.expect(Promise::Recovery, took <= limit, format_args!("the merge takes {took:?}"));
         hands_every_row_on(s, &merge, writes);
     });
 }

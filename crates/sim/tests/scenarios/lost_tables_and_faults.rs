@@ -216,6 +216,25 @@ fn a_rebuilt_key_does_not_expire_because_its_leaders_clock_was_a_little_slow() {
     rebuild_from_a_slow_clock(100, 80_000);
 }
 
+/// One slow clock is outvoted. These are put right just before the seal.
+#[test]
+fn a_rebuilt_key_does_not_expire_because_every_clock_was_a_little_slow() {
+    without_pages(archiving(3, 1)).with_stream(|it| it.key_expiry = Some(secs(60))).play(|s| {
+        let skew_all = |s: &mut Stage, ms| s.nodes().for_each(|node| s.skew_clock(Host::Node(node), ms));
+        s.wait(secs(100));
+        skew_all(s, -80_000);
+        s.wait(secs(3));
+        (0..VANS).for_each(|van| _ = s.save(numbered(van, 0)));
+        skew_all(s, 0);
+        s.wait(secs(3));
+        archive(s, P1, 0..0, 0);
+        let (name, whole, damaged) = damage_table(s, P1);
+        restore_with(s, &name, Some(damaged));
+        (0..VANS).for_each(|van| expect_outcome(s, numbered(van, 0), "unknown"));
+        s.replace_object(&name, Some(whole));
+    });
+}
+
 /// That store has no steady time, and only two clocks are left to begin one.
 #[test]
 fn a_fast_clock_and_a_dead_node_cost_no_key_after_a_restore_from_the_last_release() {

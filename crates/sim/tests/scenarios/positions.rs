@@ -119,7 +119,7 @@ impl Stage {
     }
 
     /// Whether a sealed partition's last record is dated about when it was sealed.
-    fn is_rightly_dated(&self, id: tidelog_protocol::PartitionId) -> bool {
+    pub fn is_rightly_dated(&self, id: tidelog_protocol::PartitionId) -> bool {
         let history = self.map().history(self.map().stream_of(id).unwrap(), None, usize::MAX).unwrap();
         let (partition, open) = history.sealed.iter().find(|(it, _)| it.id == id).unwrap();
         partition.ending.unwrap().last_saved_at.0.abs_diff(open.end.0) < 60_000

@@ -98,7 +98,18 @@ fn a_record_is_in_doubt_at_the_grandparent() {
 
 #[test]
 fn a_record_that_was_given_up_arrives_after_the_next() {
-    Scenario::of(4, 1).reaches("filler took a number").play(|s| {
+    give_up_a_record_that_is_late(Scenario::of(4, 1));
+}
+
+/// No leader refuses it for its deadline there, so only its filler keeps it out.
+#[test]
+fn a_record_that_was_given_up_arrives_after_the_next_at_version_4() {
+    let versions = tidelog_protocol::Versions::OF_RELEASE_0_3;
+    give_up_a_record_that_is_late(Scenario::of(4, 1).with_nodes(|it| it.storage.versions = versions));
+}
+
+fn give_up_a_record_that_is_late(scenario: Scenario) {
+    scenario.reaches("filler took a number").play(|s| {
         let van = relayed(s);
         let late = s.hold(requests(P1));
         let first = s.send_with(van, Some(ms(100)));

@@ -1,5 +1,6 @@
 //! Voters return with their logs of a history that the cluster has given up.
 
+use tidelog_node::Gist;
 use tidelog_protocol::LogId;
 use tidelog_protocol::wire::AdminChange;
 use tidelog_sim::WriteId;
@@ -60,6 +61,29 @@ fn voters_that_return_with_longer_logs_of_the_history_that_is_left_do_not_lead()
             expect_readable(s, write);
         });
     }
+}
+
+/// The others' word on their logs is late. Once the map has its run, nothing but its log shows that its folder is old.
+#[test]
+fn a_superseded_log_stays_closed_though_its_node_has_registered_and_restarted() {
+    Scenario::of(3, 1).losing_records().reaches("a voter forgot a superseded log").play(|s| {
+        let later = leave_a_longer_history(s);
+        save_since(s);
+        let id = s.id_of(0).unwrap();
+        let run = |world: &World| world.map_on(1).unwrap().node(id).unwrap().boots().next();
+        let run_before = run(s);
+        s.kill(0);
+        let words = s.hold(Mail::about(|gist| matches!(gist, Gist::Other)).to(0));
+        s.restore(0, &later[0], Restoration::Rebooted);
+        s.start(0);
+        let has_registered = s.comes_true(secs(20), |world| run(world) != run_before);
+        s.expect(Promise::Scenario, has_registered, "it does not register");
+        s.wait(secs(1));
+        s.kill(0);
+        s.lift(words);
+        s.start(0);
+        expect_the_present_history(s);
+    });
 }
 
 /// The first two voters return with superseded logs, and get the present map from the fourth node. The third voter is down.

@@ -307,6 +307,27 @@ fn a_run_that_arrives_answers_those_that_were_waiting_for_room_to_fetch_it() {
     assert_eq!(Vec::from_iter(events.into_iter().filter_map(ticket)), [0, 1, 3]);
 }
 
+/// The cache has room for one run, and no time passes.
+#[test]
+fn no_run_is_fetched_for_a_reader_that_has_gone() {
+    for turns_before_it_goes in [0, 1] {
+        let (stored, content) = object_of(OURS);
+        let mut reads = Reads::new(&Options { cache_bytes: 8 << 10, small_bytes: 0, ..Options::default() });
+        let from = |first| HashRange::new(KeyHash(first), KeyHash(u64::MAX)).unwrap();
+        reads.ask(0, stored, Ask::Records(from(0), 0, 1));
+        answer(&mut reads, stored, &[&content]).unwrap();
+        reads.ask(1, stored, Ask::Records(from(1), 0, 1));
+        for _ in 0..turns_before_it_goes {
+            reads.turn(Instant(0), &mut Jobs::new(Arc::default()), &mut VecDeque::new());
+        }
+        reads.cancel(&[1].into());
+        reads.abandon(Instant(0), ID, from(0));
+        let mut jobs = Jobs::new(Arc::default());
+        reads.turn(Instant(0), &mut jobs, &mut VecDeque::new());
+        assert!(jobs.ready.is_empty() && reads.fetches.is_empty(), "its run would take the next one's room");
+    }
+}
+
 #[test]
 fn a_keys_run_is_fetched_again_if_the_next_has_pushed_it_out() {
     let (stored, content) = object_in_chunks((Version::FOURTH, OURS, 0), 10, 4 << 10);

@@ -257,3 +257,52 @@ pub async fn lists(bucket: &dyn Bucket, cluster: ClusterId) -> Result<Vec<List>,
     }
     Ok(lists)
 }
+
+#[cfg(test)]
+mod tests {
+    use tidelog_control::Change;
+    use tidelog_protocol::Member;
+    use tidelog_protocol::wire::Bootstrap;
+
+    use super::*;
+
+    /// It is so long, and has this one commit untold.
+    fn log(index: u64, commit: u64) -> Unfinished {
+        let (is_demoted, progress, sure_commits, staged) = Default::default();
+        let (last, commits) = (LogPosition { term: 1, index }, vec![(TransactionId(commit), Vec::new())]);
+        Unfinished { last, is_demoted, progress, commits, sure_commits, staged }
+    }
+
+    /// Each folder of three voters is intact or not, and has such a log of every shard.
+    fn commits_kept(folders: &[(bool, Unfinished)]) -> Vec<u64> {
+        let member = |id| Member { id: NodeId(id), address: format!("node{id}:1").as_str().into() };
+        let (cluster, voters) = (ClusterId(1), (1..=3).map(member).collect());
+        let mut map = Map::default();
+        let bootstrap = Bootstrap { cluster, voters, restore_from: None, version: Version::FIFTH };
+        map.apply(1, &Change::Bootstrap(bootstrap));
+        let list = |(node, (is_intact, log)): (u64, (bool, Unfinished))| List {
+            map: map.clone(),
+            folder: Folder { node: NodeId(node), boots: Vec::new(), is_intact, logs: BTreeMap::new() },
+            proposed: None,
+            untold: (0..COORDINATOR_SHARDS).map(|shard| (shard, log.clone())).collect(),
+        };
+        let lists = Vec::from_iter((1..).zip(folders.iter().cloned()).map(list));
+        newest_map(map, &lists).late_commits().iter().map(|it| it.0).collect()
+    }
+
+    #[test]
+    fn only_the_best_log_of_an_intact_majority_vouches_for_a_commit() {
+        assert_eq!(commits_kept(&[(true, log(5, 1)), (true, log(6, 2)), (true, log(4, 3))]), [2]);
+        assert_eq!(commits_kept(&[(true, log(5, 1)), (true, log(4, 2)), (false, log(6, 3))]), [1]);
+        assert_eq!(commits_kept(&[(true, log(5, 1))]), [0; 0], "a later leader may have aborted it");
+        for backup in [(false, log(4, 2)), (true, Unfinished { is_demoted: true, ..log(4, 2) })] {
+            assert_eq!(commits_kept(&[(true, log(5, 1)), backup]), [0; 0], "a backup makes no majority");
+        }
+    }
+
+    #[test]
+    fn a_lone_log_vouches_for_what_it_knows_to_be_committed_unless_that_has_offsets() {
+        let sure_commits = vec![(TransactionId(1), Vec::new()), (TransactionId(2), vec!["job".into()])];
+        assert_eq!(commits_kept(&[(true, Unfinished { sure_commits, ..log(5, 3) })]), [1]);
+    }
+}

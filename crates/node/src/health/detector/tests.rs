@@ -57,6 +57,17 @@ fn a_peer_whose_main_connection_is_closed_for_silence_lags_though_a_new_one_open
     }
 }
 
+/// Otherwise followers that lose their leader by turns would never agree to depose it.
+#[test]
+fn a_peer_that_was_lost_for_its_silence_lags_for_a_while_once_it_is_back() {
+    let mut detector = waiting_for_a_peer(ms(0));
+    assert_eq!([240, 700].map(|waited| status_after(&mut detector, waited)), [Status::Suspect, Status::Down]);
+    detector.on_heartbeat(PEER, Channel::Main, &PONG);
+    assert!(detector.is_reachable(PEER) && detector.is_lagging(PEER));
+    status_after(&mut detector, 3700);
+    assert!(!detector.is_lagging(PEER));
+}
+
 #[test]
 fn a_connection_on_trial_counts_as_soon_as_either_padding_is_seen_to_trickle() {
     let signs: [fn(&mut Detector); 2] =

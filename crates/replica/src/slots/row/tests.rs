@@ -329,6 +329,22 @@ fn a_producer_that_begins_its_numbers_again_is_given_no_older_records_offset() {
 }
 
 #[test]
+fn a_restamped_retry_is_suspected_under_another_credential() {
+    let may_repeat = |habits, first, letter: &str| {
+        let mut slot = Slot::of(habits);
+        assert_eq!(slot.send(0, "a"), APPEND);
+        let (records, caution) = (&encoded([(letter, 5000)]), slot.caution);
+        let retry =
+            Claim { records, contents: Contents::of(records, caution), caution, ..claim(0, first, 1) };
+        retry.may_repeat(&slot.row.unwrap())
+    };
+    assert!(may_repeat(RESTAMPING, 0, "a"), "it would be stored twice");
+    let others =
+        [may_repeat(RESTAMPING, 1, "a"), may_repeat(RESTAMPING, 0, "b"), may_repeat(RENUMBERING, 0, "a")];
+    assert_eq!(others, [false; 3]);
+}
+
+#[test]
 fn a_batch_that_a_forgotten_producer_has_overtaken_fails_for_good() {
     let mut slot = Slot::of(Habits::UNKNOWN);
     assert_eq!([slot.send(3, "d"), slot.send(2, "c"), slot.send(3, "x")], [APPEND, MAY_BE_STORED, BEHIND]);
