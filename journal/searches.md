@@ -294,3 +294,23 @@ These ran on the product of `d7784109`, with the simulator of `67c05a60`, but fo
 An earlier search of 20,000 seeds on `6e9bc2c2` failed 11, and its list was not kept. Four are known, all with `--exactly-once`, and they fail on `d7784109` too.
 In 10502679 and 10506697 [the check was wrong](bugs/a-salvage-committed-an-expiry.md). In 10501520 [full leaders served slots unevenly](bugs/full-leaders-served-slots-unevenly.md).
 In 10506111 a slot took nothing for 5 s on flooded links of 4 Mbit/s with windows of 1 KiB, which is [a known issue](bugs/a-thin-link-held-more-than-it-carried.md#one-frame-at-a-time). It passes if the links are widened at the heal.
+
+## After the last fixes
+
+A search of `319aca7b` failed five seeds, all now traced. None lost a record or gave a wrong answer.
+
+| seed | what |
+|---|---|
+| 12002781, `--exactly-once` | [An error of the checks](bugs/an-excused-deletion-hid-later-partitions.md). Fixed |
+| 12003115, `--exactly-once` | [A reshard's repeats filled a thin link](bugs/repeated-opens-filled-a-thin-link.md). Fixed |
+| 12200325 | [An error of the simulated Kafka member](bugs/a-simulated-member-gave-up-every-commit.md). Fixed |
+| 12205021 | [A migration waited for stalled disks](bugs/a-migrations-roll-went-to-stalled-disks.md#stalled-disks-that-count-as-fit). Fixed |
+| 12208876 | [A consumer of tiny pages was slow](bugs/a-reader-of-the-store-waited-for-its-own-run.md#what-is-left). Open |
+
+Then 5,170 fresh seeds ran, and none failed. The aim was 20,000, but the machine was too busy. That is too few to show a failure as rare as those five.
+
+| commit | usual | `--exactly-once` | with `--going-back` too |
+|---|---|---|---|
+| `bc384b72` | 975 from 13000000 | 260 from 13100000 | 65 from 13200000 |
+| `44ee808b` with those fixes | 1,350 from 13010000 | 360 from 13110000 | 85 from 13210000 |
+| `5dd7839e` | 1,575 from 13020000 | 400 from 13120000 | 100 from 13220000 |
