@@ -909,6 +909,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [One cut link stopped Kafka's groups and transactions](bugs/one-cut-link-stopped-kafkas-groups.md)
   - [A moved slot made a starting librdkafka skip](bugs/a-moved-slot-made-a-starting-librdkafka-skip.md)
   - [A frozen rack held librdkafka for a minute](bugs/a-frozen-rack-held-librdkafka.md)
+  - [One fast clock forgot transactional ids](bugs/one-fast-clock-forgot-transactional-ids.md)
   - [A reader stayed out of its zone for a minute](bugs/a-reader-stayed-out-of-its-zone.md)
   - [curl can miss a 401](bugs/curl-can-miss-a-401.md)
   - [A node that was being cut off listed only itself](bugs/a-cut-off-node-listed-only-itself.md)

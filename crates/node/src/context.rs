@@ -86,10 +86,15 @@ impl Context {
         )
     }
 
+    /// The present, by most nodes' clocks if this one's is far from those.
+    pub fn agreed_now(&self) -> Now {
+        Now { wall: self.wall_clock.read(self.now), ..self.now }
+    }
+
     pub fn around(&mut self) -> Surroundings<'_> {
         let reluctant = self.is_reluctant();
         Surroundings {
-            now: Now { wall: self.wall_clock.read(self.now), ..self.now },
+            now: self.agreed_now(),
             store: &mut self.store,
             peers: &mut self.peers,
             misgivings: &mut self.suspicion.misgivings,

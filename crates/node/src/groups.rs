@@ -267,7 +267,7 @@ impl CoordinatorShards {
                 cx.peers.post(call.caller.node, PeerMessage::Leader(log, cx.me));
             }
             if let GroupRequest::Transaction(request) = &mut request {
-                (request.shard, request.at) = (number, cx.now.wall);
+                (request.shard, request.at) = (number, cx.agreed_now().wall);
                 if let transaction::Action::Init(_, init) = &mut request.action {
                     let Some(id) = self.producer_ids.take(cx) else {
                         let wait = GroupResponse::Transaction(Ok(transaction::Answer::Wait));
@@ -337,7 +337,7 @@ impl CoordinatorShards {
             wake_at = wake_at.min(if now < arrived_at {
                 arrived_at
             } else {
-                shard.coordinate(cx.now, map, may_forget)
+                shard.coordinate(cx.agreed_now(), map, may_forget)
             });
             if shard.carry_out_orders(map, cx) {
                 // Its entry leaves with the partitions' entries, and shares their followers' syncs.

@@ -130,7 +130,7 @@ impl Node {
     /// How it is, and how it has been in the `interval` since its last report.
     pub(super) fn report(&mut self, interval: Duration) -> Report {
         self.cx.wall_clock.on_report(self.cx.now, self.map.map().nodes().len());
-        let now = tidelog_protocol::Now { wall: self.cx.wall_clock.read(self.cx.now), ..self.cx.now };
+        let now = self.cx.agreed_now();
         let (led, commit_waits) = self.partitions.take_report(interval, now);
         let (busy_percent, was_behind) = (
             self.load.take_busy_percent(interval),

@@ -228,7 +228,7 @@ impl Node {
         let (is_real, keeping) =
             self.recovery.review_backups(cx.now.instant, self.map.map(), leaders_links, &mut cx.store);
         // No restore is dated before its catalogue, so two from one that is dated ahead would jump to the same offsets.
-        let now = Now { wall: cx.wall_clock.read(cx.now), ..cx.now };
+        let now = cx.agreed_now();
         cx.tiering.turn(now, self.map.map(), bootstrap, (leading, is_real, keeping), &cx.store)
     }
 

@@ -90,6 +90,20 @@ fn coordinator_of(conduct: Transacting) -> LogId {
 }
 
 #[test]
+fn one_fast_clock_has_no_idle_transactional_id_forgotten() {
+    Scenario::of(3, 1).play(|s| {
+        s.transactions_topic((1, 1));
+        s.start_producer(BRISK.id, 1, 1);
+        let coordinator = s.leader(coordinator_of(BRISK));
+        s.skew_clock(Host::Node(coordinator), 8 * 86_400_000);
+        s.wait(secs(13 * 60));
+        s.assume(s.leader_of(coordinator_of(BRISK)) == Some(coordinator));
+        let answer = s.transact(BRISK.id, Action::Describe);
+        s.expect(Promise::Recovery, answer.is_ok(), format_args!("it is forgotten: {answer:?}"));
+    });
+}
+
+#[test]
 fn transactions_stay_whole_through_a_crash_at_each_step_of_a_reshard() {
     let steps =
         [Kind::Split, Kind::Merge].into_iter().flat_map(|kind| kind.steps().map(move |step| (kind, step)));
