@@ -9,6 +9,7 @@
 **Fix.** That guess has gone. An end has yet to come until every leader dates its next record at or after it, and the reader reads on meanwhile.
 
 The same test then found the guess at the other edge: a start was the present end, so a job that began on a timer got the last seconds of the span before twice. A start now waits for a leader that is up to 13 s behind it, and is otherwise refused.
+The first form of that gave up after 3 s on a leader that was saving, which a busy one always is. It now gives up only if no leader's dates have moved for that long, as on full disks. Only the independent test's own script shows that.
 
 **Tests.** `test_a_reader_whose_clock_is_fast_waits_until_its_end_has_come_at_the_nodes` and `test_a_reader_whose_clock_is_fast_is_refused_a_start_that_has_yet_to_come_at_the_nodes`.
 

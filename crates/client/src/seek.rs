@@ -139,7 +139,7 @@ impl Admin {
                     .await?
             }
         };
-        let (mut next, began) = (RangeMap::default(), Instant::now());
+        let (mut next, mut waiting_since) = (RangeMap::default(), Instant::now());
         let may_date = self.identify().await?.versions.newest >= Version::FIFTH;
         legs.iter().for_each(|(range, partition)| next.set(*range, partition.start));
         while !legs.is_empty() {
@@ -147,17 +147,20 @@ impl Admin {
             for (range, partition) in &legs {
                 let end = match partition.ending.filter(|ending| ending.last_saved_at >= time) {
                     Some(ending) => ending.offset,
-                    None => match self.end_at(partition.id, (time, edge), (began, may_date)).await? {
-                        End::Open(end, _) => end,
-                        End::Sealed(it) if edge == Edge::Start && it.last_saved_at >= time => it.end,
-                        // The map is behind, and the time may lie in a child.
-                        End::Sealed(succession) => {
-                            let children = succession.children.into_iter().map(|child| child.partition);
-                            onward
-                                .extend(children.filter_map(|it| Some((it.range.intersection(*range)?, it))));
-                            succession.end
+                    None => {
+                        match self.end_at(partition.id, (time, edge), (&mut waiting_since, may_date)).await? {
+                            End::Open(end, _) => end,
+                            End::Sealed(it) if edge == Edge::Start && it.last_saved_at >= time => it.end,
+                            // The map is behind, and the time may lie in a child.
+                            End::Sealed(succession) => {
+                                let children = succession.children.into_iter().map(|child| child.partition);
+                                onward.extend(
+                                    children.filter_map(|it| Some((it.range.intersection(*range)?, it))),
+                                );
+                                succession.end
+                            }
                         }
-                    },
+                    }
                 };
                 searches.push(Search { range: *range, offsets: partition.start..end });
             }
@@ -227,8 +230,9 @@ impl Admin {
         &self,
         id: PartitionId,
         (time, edge): (Timestamp, Edge),
-        (began, may_date): (Instant, bool),
+        (waiting_since, may_date): (&mut Instant, bool),
     ) -> Result<End, Error> {
+        let mut last_date = None;
         loop {
             let request = if may_date { Request::DatedEnd(id) } else { Request::End(id) };
             let (offset, next_date, is_saving) = match self.call(request).await? {
@@ -236,11 +240,18 @@ impl Admin {
                 Response::End(end) => return Ok(end),
                 _ => return Err(Error::Protocol),
             };
+            // A busy leader is always saving something, but its dates move on.
+            if edge == Edge::Start && last_date.replace(next_date).is_some_and(|it| it != next_date) {
+                *waiting_since = Instant::now();
+            }
             let patience = Duration::from_millis(MOST_WAIT_MS);
             // A leader's clock is not outvoted for less.
             let skew = if edge == Edge::Start { timing::CLOCK_SKEW } else { Duration::ZERO };
-            let is_worth_waiting =
-                if is_saving { began.elapsed() < patience } else { time - next_date <= patience + skew };
+            let is_worth_waiting = if is_saving {
+                waiting_since.elapsed() < patience
+            } else {
+                time - next_date <= patience + skew
+            };
             match next_date < time {
                 true if is_worth_waiting => tokio::time::sleep(timing::POLL).await,
                 true if !is_saving || edge == Edge::End => return Err(Error::TimeToCome),
