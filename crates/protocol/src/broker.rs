@@ -13,6 +13,8 @@ pub struct Brokers {
     pub last_stream: StreamId,
     /// The listener of the node whose view this is.
     pub own: Option<Address>,
+    /// If it does not, that node may be the one that is cut off.
+    pub reaches_most_voters: bool,
     /// Every node that has a listener, whether or not it is up.
     pub all: Vec<Broker>,
 }

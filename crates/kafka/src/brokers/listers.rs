@@ -87,8 +87,14 @@ mod tests {
             }
         };
         let (own, all) = (Some(address(own)), (0..3).map(broker).collect());
-        let brokers =
-            Brokers { cluster: ClusterId(1), forebears: Vec::new(), last_stream: StreamId(0), own, all };
+        let brokers = Brokers {
+            cluster: ClusterId(1),
+            forebears: Vec::new(),
+            last_stream: StreamId(0),
+            own,
+            reaches_most_voters: true,
+            all,
+        };
         let mut cluster = Cluster::new(brokers, [10, 0, 0, 1].into(), "admin", Location::default());
         if is_kafkajs {
             cluster.lead_under_one_id();

@@ -59,6 +59,8 @@ pub(crate) struct Cluster {
     listers: Listers,
     /// This node's place in `brokers`.
     own: Option<usize>,
+    /// This node has lost most voters, and all of several other brokers.
+    is_alone: bool,
     /// Whether the first in `brokers` is the first of all, for this client.
     has_first_choice: bool,
     /// Places in `brokers`, which may repeat.
@@ -93,7 +95,7 @@ pub(crate) fn checksum(peer: IpAddr, client_id: &str) -> u64 {
 
 impl Cluster {
     pub fn new(
-        Brokers { cluster, forebears, last_stream, own, mut all }: Brokers,
+        Brokers { cluster, forebears, last_stream, own, reaches_most_voters, mut all }: Brokers,
         peer: IpAddr,
         client_id: &str,
         location: Location,
@@ -103,6 +105,7 @@ impl Cluster {
         all.sort_by_cached_key(|it| {
             (!is_near(it), XxHash3_64::oneshot_with_seed(client, it.address.as_str().as_bytes()))
         });
+        let is_alone = !reaches_most_voters && all.len() > 2 && all.iter().filter(|it| it.is_up).count() == 1;
         // Slow ones are better than one that is down. And clients cope better with brokers that fail them than with none.
         if !all.iter().any(|it| it.is_usable) {
             all.iter_mut().for_each(|it| it.is_usable = it.is_up);
@@ -155,6 +158,7 @@ impl Cluster {
             lister: listers.chosen,
             listers,
             own,
+            is_alone,
             has_first_choice,
             entry_nodes,
             lookout,
@@ -235,15 +239,9 @@ impl Cluster {
         self.entry_nodes.iter().chain(&self.lookout).filter(is_other).map(|it| self.brokers[*it].id).collect()
     }
 
-    /// All the other brokers, if there are several and none is up. This node is then about to close its port, and its clients will need them.
+    /// All the other brokers, if this node may be the one that is cut off. It is then about to close its port, and its clients will need them.
     pub fn beyond_a_cut(&self) -> Vec<Broker> {
-        let is_alone = self
-            .brokers
-            .iter()
-            .all(|it| (&it.host, it.port) == (&self.brokers[0].host, self.brokers[0].port))
-            && self.unusable.len() > 1
-            && self.unusable.iter().all(|(_, is_up)| !is_up);
-        self.unusable.iter().filter(|_| is_alone).map(|(broker, _)| broker.clone()).collect()
+        self.unusable.iter().filter(|_| self.is_alone).map(|(broker, _)| broker.clone()).collect()
     }
 
     /// Whether the others may take this node for the lister.
@@ -327,7 +325,7 @@ mod tests {
     fn located(all: Vec<tidelog_protocol::Broker>, client_id: &str, location: Location) -> Cluster {
         let (cluster, forebears, last_stream) = (ClusterId(1), Vec::new(), StreamId(0));
         Cluster::new(
-            Brokers { cluster, forebears, last_stream, own: None, all },
+            Brokers { cluster, forebears, last_stream, own: None, reaches_most_voters: true, all },
             [10, 0, 0, 1].into(),
             client_id,
             location,
@@ -448,6 +446,26 @@ mod tests {
         };
         let cluster = of((0..3).map(broker).collect(), "van");
         assert!((0..6).all(|slot| cluster.leader(slot, 6).port > 0));
+    }
+
+    #[test]
+    fn the_last_broker_lists_the_others_only_if_it_has_lost_most_voters_too() {
+        let listed = [true, false].map(|reaches_most_voters| {
+            let broker = |port| tidelog_protocol::Broker {
+                address: format!("host:{port}").as_str().into(),
+                node: "host:1".into(),
+                zone: String::new(),
+                is_usable: port == 0,
+                is_up: port == 0,
+                is_sound_in_map: port == 0,
+                started_at: 0,
+            };
+            let (cluster, forebears, last_stream) = (ClusterId(1), Vec::new(), StreamId(0));
+            let (own, all) = (Some("host:0".into()), (0..3).map(broker).collect());
+            let brokers = Brokers { cluster, forebears, last_stream, own, reaches_most_voters, all };
+            Cluster::new(brokers, [10, 0, 0, 1].into(), "van", Location::default()).beyond_a_cut().len()
+        });
+        assert_eq!(listed, [0, 2]);
     }
 
     #[test]
