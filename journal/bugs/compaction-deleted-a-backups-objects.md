@@ -46,4 +46,7 @@ The object that it replaces stays until a later round rewrites the partition. Ot
 
 **Cost.** Such a topic is read and uploaded once more after a restore or a drain, and the store has it twice until its next round. A backup that is made before the fetch has ended is no better than before. Nothing is fetched to a disk that would be over four fifths full.
 
-**Tests:** `after_a_restore_nodes_fetch_a_compacted_topic_so_that_their_backup_is_whole` and `fetching_a_compacted_topic_spoils_no_earlier_backup`.
+**An independent test of that fix** found three bugs. Only the first object was kept, so a second fetch deleted one that a backup named. And a disk of under 3 GiB fetched and released the topic in turn for ever. Fetches that ran together filled every disk, and held other streams' writes for 4 s.
+Every such object now stays, a small disk keeps half its room, a partition is fetched at most four times, and one fetch runs at a time. Only that test's own script shows the second.
+
+**Tests:** `a_second_fetch_spoils_no_backup_from_after_the_first`, `after_a_restore_nodes_fetch_a_compacted_topic_so_that_their_backup_is_whole` and `fetching_a_compacted_topic_spoils_no_earlier_backup`.

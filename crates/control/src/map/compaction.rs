@@ -70,10 +70,13 @@ impl Map {
     /// Whether a round has [fetched](Round::only_fetches) this object's records, and none has dropped any of them since.
     /// The object then stays, since a backup from before that round names it.
     pub fn was_fetched_from(&self, id: PartitionId, attempt: Attempt) -> bool {
-        self.fifth
-            .fetched_from
-            .get(&id)
-            .is_some_and(|it| it.0 == attempt && Some(it.1) == self.generation(id))
+        self.fetched_from(id).contains(&attempt)
+    }
+
+    /// All such objects of a partition, the oldest first.
+    pub(crate) fn fetched_from(&self, id: PartitionId) -> &[Attempt] {
+        let kept = self.fifth.fetched_from.get(&id).filter(|it| Some(it.1) == self.generation(id));
+        kept.map_or(&[], |it| &it.0)
     }
 
     /// The partitions that may have absorbed one that is gone. Only its stream and its hashes, which the map has forgotten,
@@ -223,13 +226,10 @@ impl Map {
             let start = self.entry(target.id()).map_or(0, |it| it.partition.start);
             let note = Some(waiting.unwrap_or(fresh)).filter(|it| has_tombstones && it.below > start);
             let (id, replaced) = (target.id(), self.object(target.id()).map(|it| it.attempt));
-            let first =
-                self.fifth.fetched_from.get(&id).map(|it| it.0).filter(|it| self.was_fetched_from(id, *it));
+            let kept = Vec::from_iter(self.fetched_from(id).iter().copied().chain(replaced));
             draft.into_iter().for_each(|draft| self.adopt_draft(target, draft, applied));
             if round.only_fetches() && self.version >= Version::FIFTH {
-                self.fifth
-                    .fetched_from
-                    .extend(first.or(replaced).zip(self.generation(id)).map(|it| (id, it)));
+                self.fifth.fetched_from.extend(self.generation(id).map(|it| (id, (kept, it))));
             }
             self.compactions().tombstones.remove(&target.id());
             self.compactions().tombstones.extend(note.map(|note| (target.id(), note)));

@@ -26,7 +26,7 @@ pub struct Fifth {
     pub(super) forebears_addresses: std::collections::BTreeSet<tidelog_protocol::Address>,
     /// See [`Map::was_fetched_from`](super::Map::was_fetched_from).
     pub(super) fetched_from:
-        BTreeMap<tidelog_protocol::PartitionId, (super::Attempt, super::compaction::Generation)>,
+        BTreeMap<tidelog_protocol::PartitionId, (Vec<super::Attempt>, super::compaction::Generation)>,
     /// See [`Map::late_commits`](super::Map::late_commits).
     pub(super) late_commits: Vec<tidelog_protocol::TransactionId>,
 }

@@ -70,8 +70,13 @@ impl Compactor {
         let mut due = Vec::from_iter(survey.map.lineages().flat_map(|topic| plan::due(survey, topic, now)));
         due.retain(|(_, round)| self.rests.get(&newest(round)).is_none_or(|rest| rest.until <= survey.now));
         due.sort_by_key(|(since, _)| *since);
+        // Fetches that ran together would each count on the same free room.
+        let mut is_fetching = survey.map.rounds().values().any(Round::only_fetches);
         let assign = |(_, round): (_, Round)| {
             let worker = survey.map.node(choose_worker(survey, &round, &busy)?)?;
+            if round.only_fetches() && std::mem::replace(&mut is_fetching, true) {
+                return None;
+            }
             busy.insert(worker.member.id);
             let stream = survey.map.stream(round.stream).map(|it| &it.name);
             tracing::debug!(stream, worker = %worker.member.address, files = round.targets.len(), "compacting");

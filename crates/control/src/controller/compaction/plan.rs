@@ -17,6 +17,13 @@ use crate::{Capacity, Map, Round, Sealed, Target};
 
 /// An absorbed partition can no longer tell producers what it saved, so each stays for so many lingers after its seal.
 const LINGERS_BEFORE_ABSORBING: u32 = 30;
+/// Each fetch leaves an object in the store until the next real round. A disk that keeps filling must not add them for ever.
+const MOST_FETCHES: usize = 4;
+
+/// What a fetch leaves free of so much room. That is well short of where a disk has its files released again, which on a small one is a third.
+fn spared_bytes(room_bytes: u64) -> u64 {
+    (room_bytes / 5).max((room_bytes / 2).min(1 << 30))
+}
 /// So many partitions that could be absorbed are worth a round by themselves.
 const ABSORBED_FOR_A_ROUND: usize = 16;
 
@@ -169,14 +176,14 @@ impl Topic<'_> {
             return None;
         }
         let (mut targets, mut bytes) = (Vec::new(), 0);
-        for entry in family.iter().filter(|it| it.is_released() && it.bytes() > 0) {
-            // It stops well short of where a disk has files released again.
+        let may_fetch = |it: &Entry| map.fetched_from(it.partition.id).len() < MOST_FETCHES;
+        for entry in family.iter().filter(|it| it.is_released() && it.bytes() > 0 && may_fetch(it)) {
             let has_room = |node: &NodeId| {
                 liveness.latest(now, map, *node).is_some_and(|heard| {
                     let Capacity { free_bytes, used_bytes, .. } = heard.report.capacity;
+                    let spared = spared_bytes(free_bytes.saturating_add(used_bytes));
                     !heard.report.disk_filling
-                        && free_bytes.saturating_sub(2 * (bytes + entry.bytes()))
-                            >= free_bytes.saturating_add(used_bytes) / 5
+                        && free_bytes.saturating_sub(2 * (bytes + entry.bytes())) >= spared
                 })
             };
             let holders = self.holders(entry);

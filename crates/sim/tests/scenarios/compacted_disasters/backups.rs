@@ -125,6 +125,11 @@ fn restored(s: &mut Stage) -> Topic {
     topic.log.set_paused(false);
     s.wait(secs(2));
     topic.log.set_paused(true);
+    restore(s, &topic)
+}
+
+/// Nothing is fetched until its least lag is changed.
+fn restore(s: &mut Stage, topic: &Topic) -> Topic {
     topic.configure(s, |it| {
         (it.local_retention, it.added.compaction.min_lag) =
             (StreamSettings::default().local_retention, secs(600))
@@ -147,7 +152,11 @@ fn released(world: &World, topic: &Topic) -> Vec<PartitionId> {
 
 fn fetch_back(s: &mut Stage, topic: &Topic) {
     topic.configure(s, |it| it.added.compaction.min_lag = ms(0));
-    let are_back = s.comes_true(secs(20), |it| released(it, topic).is_empty());
+    let are_back = s.comes_true(secs(20), |it| {
+        let fetches = it.map().rounds().values().filter(|round| round.only_fetches()).count();
+        assert!(fetches <= 1, "{fetches} fetches count on the same room");
+        released(it, topic).is_empty()
+    });
     s.expect(Promise::Saved, are_back, "a backup of the nodes would lack some of the topic");
     s.wait(secs(10));
 }
@@ -186,6 +195,18 @@ fn after_a_restore_nodes_fetch_a_compacted_topic_so_that_their_backup_is_whole()
 fn fetching_a_compacted_topic_spoils_no_earlier_backup() {
     cluster(3).with_store().losing_records().play(|s| {
         let topic = restored(s);
+        let backups = back_up(s);
+        fetch_back(s, &topic);
+        expect_whole(s, &topic, &backups);
+    });
+}
+
+#[test]
+fn a_second_fetch_spoils_no_backup_from_after_the_first() {
+    cluster(3).with_store().losing_records().play(|s| {
+        let topic = restored(s);
+        fetch_back(s, &topic);
+        let topic = restore(s, &topic);
         let backups = back_up(s);
         fetch_back(s, &topic);
         expect_whole(s, &topic, &backups);
