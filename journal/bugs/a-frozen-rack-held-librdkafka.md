@@ -11,3 +11,7 @@
 **Test.** `test_librdkafka_leaves_a_frozen_rack_outside_its_zone`.
 
 **Cost.** In a large zone, a consumer asks who leads once more when a node that it does not use is lost.
+
+## What is left
+
+One slot of the topic is kept outside, and not one of each member's. A member without it fetches everything from its rack, so no other node can prompt it. In an independent test with groups of two, up to 4 of 18 members waited for their timeout, as with release 0.3. No fix was tried.

@@ -15,4 +15,6 @@ To leave them out works too, and is done for a version that might keep its handl
 **Cost.** Such a consumer dials its other nodes again, about every 4 s while it is stuck. In a cut that refuses its dials, a slot's longest wait rose from 3 s to 5 s.
 One of those 360 groups was assigned its slots and read nothing, even after the cut. It had no debug log, and 240 that had one all read.
 
-**Limits.** The consumer's coordinator stays listed, since a lag monitor looks stuck too, and would lose its coordinator every second. So a consumer that is assigned slots without a group can still skip if that is the node which it cannot reach. So can a librdkafka before 2.10, which drops no broker.
+An independent test with random cuts then had 2 of 440 groups skip, against 44 of 428. Those lost their coordinator just after they had joined.
+
+**Limits.** The consumer's coordinator stays listed, since a lag monitor looks stuck too, and would lose its coordinator every second. So a consumer can still skip if that is the node which it cannot reach. So can a librdkafka before 2.10, which drops no broker.

@@ -23,3 +23,6 @@ A slot's leader now reports such a commit at once. Otherwise the fresh offsets w
 A shard that does not answer in half a period has its earlier offsets in the catalogue.
 Below version 5 no shard is asked, but the map has no commits either. An archived marker could then be ahead of its offsets, though eight real runs and four simulated ones did not show that.
 Offsets can still be ahead of the records that a restore keeps, since those of open partitions are lost. The restore lists them.
+
+An independent test found the opposite tear in one more case. If the metadata leader dies among the commits and the cluster is lost within about 5 s, the new leader's first catalogue has their offsets, but not yet the slots' reports of them. So 5 to 11 jobs of 30 had offsets and no output, in three runs of three.
+The restore lists those hidden records. After 11 s nothing is amiss. A new leader could wait for each node's report before its first catalogue, which was not built.
