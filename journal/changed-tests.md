@@ -929,3 +929,18 @@ No second reader has checked these.
 | `a_word_from_before_its_own_clock_stepped_soon_lapses` | Two scenarios demand a right date after its six seconds, with no controller. The one for a node that reaches nobody [is expected to fail](bugs/a-lone-node-keeps-an-old-word-on-the-time.md) |
 | The mutants of the brake's limit and of moves for balance | **Restored.** Each names a new scenario. With syncs of 300 ms a merge takes 10 s, and without the rule 14 s on one seed of three |
 | [Sixteen mutants that had survived](sixteen-surviving-mutants.md) | Four name unit tests, which show that a rule is there, and not that a cluster needs it. Seven play fewer seeds, and four of those leave out a seed that fails with the rule. Every old scenario stays as it was |
+
+## A second reading of the changes since bc384b72
+
+These verdicts are model-labelled. Two models that wrote none of the changes read those up to d69794c9. They ran the Python tests, and only read the Rust ones.
+
+| test | verdict |
+|---|---|
+| `KafkaMember`'s timeout | **Milder,** as declared |
+| The Kinesis retry beside a shard that is down | It must now pass, but **has many tries** where it had one |
+| `…_from_before_every_clock_went_back`, `read_while` | The same checks, but they **no longer cover `--until` at slow nodes** |
+| Eight mutants | **They play fewer seeds,** and four of them avoid seeds that fail without the mutant |
+| `test_a_restore_keeps_no_transactions_records_without_its_offsets` | Stricter, since it must pass. It drops offsets that are staged early, and passes if no record survives |
+| `test_no_place_expires…` | Its native check cannot change the outcome while its Kafka half fails |
+| `Lineage::observe`, `await_dates`, both salvages of commits, `fetch_back`, the overtaken search, the headers, a drill's advice | Stricter |
+| The audit's first members, the golden files, and the scenarios that now share helpers | As strict |
