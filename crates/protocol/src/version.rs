@@ -29,6 +29,8 @@ impl Version {
     pub const FOURTH: Self = Self(4);
     /// The formats and replicated rules that have changed since release 0.3.0. docs/upgrading.md lists them.
     pub const FIFTH: Self = Self(5);
+    /// That of release 0.4.
+    pub const SIXTH: Self = Self(6);
 }
 
 /// The cluster versions that one build can run at.
