@@ -1,7 +1,7 @@
 //! The oldest records that a group has yet to commit, and passing over one of them.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use rand::Rng;
 use tidelog_protocol::wire::{
@@ -38,9 +38,8 @@ impl Uncommitted {
     }
 
     /// How long ago it was saved, by this machine's clock.
-    #[allow(clippy::disallowed_methods, reason = "this is the driver's side, and the time is the user's")]
     pub fn age(&self) -> Duration {
-        Duration::from_millis(Timestamp::from(SystemTime::now()).0.saturating_sub(self.saved_at.0))
+        Duration::from_millis(Timestamp::from(crate::ambient::wall_clock()).0.saturating_sub(self.saved_at.0))
     }
 
     /// Its partition and offset, as a native client sees them or as one of Kafka's does.

@@ -4,7 +4,6 @@ use std::panic::RefUnwindSafe;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use rand::SeedableRng;
 use tidelog_protocol::pipe::PipeListener;
 use tidelog_protocol::{Address, Random};
 use tidelog_security::Credentials;
@@ -146,7 +145,7 @@ impl Client {
 
 /// Randomness for one state machine. Producer ids come from it, so it must never repeat.
 pub(crate) fn fresh_random() -> Random {
-    Random::from_os_rng()
+    crate::ambient::generator()
 }
 
 /// Each of a client's producers and readers gets the same warning.

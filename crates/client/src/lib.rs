@@ -7,6 +7,8 @@
 #![doc = include_str!("../examples/tour.rs")]
 //! ```
 
+#[doc(hidden)]
+pub mod ambient;
 pub mod machine;
 
 mod admin;

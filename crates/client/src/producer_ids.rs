@@ -3,8 +3,6 @@
 //! A fresh one is better. A topic that is made again takes any older id for one that it may have forgotten, and does not
 //! make it start at zero. So a spare is treated just as a producer that was already running.
 
-#![allow(clippy::disallowed_methods, reason = "this is a shell, and it waits by the real clock")]
-
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};

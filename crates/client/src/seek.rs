@@ -1,6 +1,6 @@
 //! Finding a place in a stream by time.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use tidelog_protocol::wire::{End, LineagePage, Refusal, Request, Response};
 use tidelog_protocol::{
@@ -36,9 +36,8 @@ pub(crate) struct Place {
     pub overdated: FastSet<PartitionId>,
 }
 
-#[allow(clippy::disallowed_methods, reason = "this is the driver's side, and the time is the user's")]
 fn wall_clock() -> Timestamp {
-    SystemTime::now().into()
+    crate::ambient::wall_clock().into()
 }
 
 /// Some hashes, and the partition in which their place is sought.

@@ -8,13 +8,13 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use futures_util::FutureExt;
 use tidelog_protocol::prefetch_all;
 use tidelog_protocol::timing::IDLE_TIMEOUT;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite};
+use tokio::time::Instant;
 
 use crate::arrival::{Answer, Arrival, Rest};
 use crate::brokers::choking::{self, HangUps, SentAway};

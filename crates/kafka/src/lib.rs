@@ -19,8 +19,6 @@
 //! | `settings` | what Kafka calls a stream's settings |
 //! | `session`, `room`, `share`, `quota` | one caller's connections, memory, time and bytes a second |
 
-#![allow(clippy::disallowed_methods, reason = "this is a shell, and it waits by the real clock")]
-
 mod arrival;
 mod brokers;
 mod clients;
@@ -51,7 +49,7 @@ mod wire;
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
@@ -61,7 +59,7 @@ use tidelog_protocol::wire::GREETING_TIME;
 use tidelog_protocol::{Brokers, Credential, CredentialId, NameInMap};
 use tidelog_security::{ClusterKey, NodeIdentity};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use brokers::choking::HangUps;
 use brokers::probes::Probes;

@@ -1,9 +1,10 @@
 //! What a session has lately been told of each topic, so that few requests wait for a lookup.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidelog_protocol::timing::{HEARTBEAT, REQUEST_TIMEOUT};
+use tokio::time::Instant;
 
 /// With more topics than this in use, some are looked up again.
 const MAX_TOPICS: usize = 4096;

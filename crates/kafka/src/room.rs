@@ -138,6 +138,7 @@ impl Room {
         }
         let waiting = async {
             tokio::select! {
+                biased;
                 space = self.wait_for(bytes) => space,
                 space = own.wait_for(bytes), if bytes <= SMALL_BYTES => space,
             }

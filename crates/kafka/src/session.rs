@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, OnceLock};
-use std::time::Instant;
 
 use kafka_protocol::ResponseError;
 use tidelog_client::{Admin, Client, Fetch, FetchError, SlotWriter};
 use tidelog_protocol::wire::Routes;
 use tidelog_protocol::wire::kafka_group::Ticket;
 use tidelog_protocol::{Credential, CredentialId, RangeMap, Right, Stream, StreamId};
+use tokio::time::Instant;
 
 use crate::brokers::dials::Resets;
 use crate::brokers::news::Departures;

@@ -8,9 +8,9 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
-use std::time::Instant;
 
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 /// More than the port has threads.
 const TASKS_AT_ONCE: usize = 8;
@@ -54,6 +54,7 @@ async fn until_woken() {
 }
 
 #[cfg(test)]
+#[allow(clippy::disallowed_methods, reason = "its tasks must take real time")]
 mod tests {
     use std::time::Duration;
 

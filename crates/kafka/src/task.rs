@@ -58,6 +58,7 @@ where
     let working = async {
         let first = task.spawn(driving());
         let runtime = tokio::select! {
+            biased;
             Some(ending) = task.join_next() => return ending,
             runtime = until_moved => runtime,
         };
@@ -76,6 +77,7 @@ where
 }
 
 #[cfg(test)]
+#[allow(clippy::disallowed_methods, reason = "it moves work to a real thread")]
 mod tests {
     use futures_util::FutureExt;
 

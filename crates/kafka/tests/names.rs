@@ -1,5 +1,7 @@
 //! Only this crate may know Kafka's client libraries by name. The others go by the facts in `src/clients/table.rs`.
 
+mod sources;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -17,12 +19,6 @@ const NAMES: [&str; 10] = [
     "confluent",
 ];
 
-fn sources(folder: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
-    let all = paths.flat_map(|it| if it.is_dir() { sources(&it) } else { vec![it] });
-    all.filter(|it| it.extension().is_some_and(|it| it == "rs")).collect()
-}
-
 /// The path of a journal entry may.
 fn names_a_library(line: &str) -> bool {
     line.split_whitespace().filter(|word| !word.contains("journal/")).any(|word| {
@@ -35,7 +31,7 @@ fn names_a_library(line: &str) -> bool {
 fn no_other_crate_names_a_client_library() {
     let own = Path::new(env!("CARGO_MANIFEST_DIR"));
     let (ours, others): (Vec<_>, Vec<_>) =
-        sources(own.parent().unwrap()).into_iter().partition(|it| it.starts_with(own));
+        sources::under(own.parent().unwrap()).into_iter().partition(|it| it.starts_with(own));
     let mentions = |path: &PathBuf| {
         let text = fs::read_to_string(path).unwrap();
         let lines = (1..).zip(text.lines()).filter(|(_, line)| names_a_library(line));

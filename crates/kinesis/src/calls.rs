@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::http::HeaderMap;
-use tidelog_client::{Delivery, Outcome, Producer, Reason, Share, Write};
+use tidelog_client::{Delivery, Outcome, Producer, Reason, Share, Write, ambient};
 use tidelog_protocol::wire::Nonce;
 use tidelog_protocol::{CredentialId, HashFunction, KeyHash, StreamId};
 use tokio::time::{Instant, timeout_at};
@@ -40,7 +40,7 @@ impl CallId {
     }
 
     pub fn random() -> Self {
-        Self(KeyHash(rand::random()), KeyHash(rand::random()))
+        Self(KeyHash(ambient::random()), KeyHash(ambient::random()))
     }
 
     /// The part of the call that begins with its record at this place.

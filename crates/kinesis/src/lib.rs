@@ -15,8 +15,6 @@
 //! | `view` | where a shard begins and ends, and what is in it |
 //! | `session`, `pages`, `room`, `calls` | one caller's connections, memory and recent writes |
 
-#![allow(clippy::disallowed_methods, reason = "this is a shell, and requests are dated by the real clock")]
-
 mod arrivals;
 mod calls;
 mod committed;
@@ -43,16 +41,17 @@ mod unconfirmed;
 mod view;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::http::{Extensions, HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Extension, Router};
-use tidelog_client::{BeginWrite, Client, ClientOptions, Deputy, PoolOptions};
+use tidelog_client::{BeginWrite, Client, ClientOptions, Deputy, PoolOptions, ambient};
 use tidelog_protocol::{CredentialId, Version};
 use tidelog_security::{ClusterKey, NodeIdentity};
+use tokio::time::Instant;
 
 use arrivals::{Arrival, Arrivals};
 use calls::CallId;
@@ -102,7 +101,7 @@ async fn serve(State(service): State<Arc<Service>>, request: Request) -> Respons
     };
     let encoding = encoding.unwrap_or(Encoding::Json);
     let refuse = |error: Error| (error.status(), encoding.response(encoding.encode(&error))).into_response();
-    let request_id = format!("{:032x}", rand::random::<u128>());
+    let request_id = format!("{:032x}", ambient::random::<u128>());
     ([("x-amzn-requestid", request_id)], caller.map(Extension), answer.unwrap_or_else(refuse)).into_response()
 }
 
@@ -120,7 +119,9 @@ impl Service {
             Kind::Validation
                 .unless(head.uri.query().is_none_or(str::is_empty), "a request has no query string")?;
             let caller = match &self.key {
-                Some(key) => Some(signature.clone()?.verify(&head.headers, &body, key, SystemTime::now())?),
+                Some(key) => {
+                    Some(signature.clone()?.verify(&head.headers, &body, key, ambient::wall_clock())?)
+                }
                 None => None,
             };
             let session = self.deputy.session(caller);
@@ -147,7 +148,7 @@ impl Service {
         let times = signature
             .as_ref()
             .ok()
-            .map(|it| late::Times { signed_at: it.signed_at, came_at: SystemTime::now() });
+            .map(|it| late::Times { signed_at: it.signed_at, came_at: ambient::wall_clock() });
         let region = signature.map_or(DEFAULT_REGION, |signature| signature.region);
         let quota = session.backlog.quota(caller.filter(|_| is_put), &head.extensions).await;
         let context = Context::new(session, subject, region, (call, attempt), is_from_kpl);

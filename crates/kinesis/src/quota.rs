@@ -15,7 +15,7 @@ use tokio::sync::OnceCell;
 const LONGEST_WAIT_S: u64 = 2;
 
 /// A credential's meters, and when their clock began.
-type Metering = Option<(Arc<Meters>, std::time::Instant)>;
+type Metering = Option<(Arc<Meters>, tokio::time::Instant)>;
 /// The server gives each request this.
 type MetersOf = Arc<dyn Fn(CredentialId) -> BoxFuture<'static, Metering> + Send + Sync>;
 

@@ -3,8 +3,7 @@
 //! Resends, compaction, markers and aborts leave offsets with nothing to give. So an iterator moves to the place that was
 //! reached, and not to the last record.
 
-use std::time::SystemTime;
-
+use tidelog_client::ambient;
 use tidelog_protocol::{Offset, Page, SavedRecord, Timestamp};
 
 use crate::error::{Kind, Result};
@@ -43,7 +42,7 @@ impl<'a> Reading<'a> {
 
     /// It is zero only at the shard's `end`.
     pub fn millis_behind(&self, end: Offset) -> u64 {
-        let age = self.dated.map_or(0, |it| (Timestamp::from(SystemTime::now()) - it).as_millis() as u64);
+        let age = self.dated.map_or(0, |it| (Timestamp::from(ambient::wall_clock()) - it).as_millis() as u64);
         if self.next < end { age.max(1) } else { 0 }
     }
 }

@@ -6,11 +6,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::OnceLock;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tidelog_client::{Outcome, Producer, Reason, Receipt, Write};
 use tidelog_protocol::Version;
+use tokio::time::Instant;
 
 use crate::calls::CallId;
 

@@ -2,12 +2,13 @@
 
 use std::borrow::Borrow;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidelog_client::{Admin, Client, Producer, ProducersByStream, Shares};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::{End, Kin};
 use tidelog_protocol::{Located, PartitionId, Stream, StreamId};
+use tokio::time::Instant;
 
 use crate::calls::Calls;
 use crate::committed::Screens;
@@ -102,6 +103,7 @@ impl Session {
             }
         };
         tokio::select! {
+            biased;
             located = self.admin.partition(stream, id) => Ok(located?),
             located = Box::pin(through_its_parent) => Ok(located),
         }

@@ -8,10 +8,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use md5::{Digest, Md5};
 use tidelog_client::Outcome;
+use tokio::time::Instant;
 
 use crate::calls::SharedCall;
 use crate::kpl::UserRecord;

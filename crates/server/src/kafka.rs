@@ -44,7 +44,7 @@ const BYTES_PER_CONNECTION: usize = 32 << 10;
 
 type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
 /// How often the node has found a peer down, and when it last did.
-type Losses = (u64, Option<std::time::Instant>);
+type Losses = (u64, Option<Instant>);
 
 /// What runs behind the Kafka port. The default does nothing.
 #[derive(Clone)]
@@ -141,8 +141,8 @@ impl KafkaNode {
     }
 
     /// The meters of a credential's quota, and when the clock began by which they go.
-    pub fn meters_of(&self, id: CredentialId) -> (Arc<Meters>, std::time::Instant) {
-        (self.quotas.0.of(id), self.quotas.1)
+    pub fn meters_of(&self, id: CredentialId) -> (Arc<Meters>, Instant) {
+        (self.quotas.0.of(id), self.quotas.1.into())
     }
 
     /// Ends a little after the credential is revoked, or if the node does not come to know it in the time for a greeting.
@@ -200,7 +200,7 @@ impl KafkaNode {
     }
 
     /// Says when it has last found a peer down, once that is `after` then.
-    pub async fn until_peer_lost(mut self, after: std::time::Instant) -> std::time::Instant {
+    pub async fn until_peer_lost(mut self, after: Instant) -> Instant {
         let lost_at = self.losses.wait_for(|(_, at)| *at > Some(after)).await.ok().and_then(|it| it.1);
         match lost_at {
             Some(at) => at,
@@ -277,7 +277,7 @@ impl Port {
             self.has_sick_links.store(are_sick, Relaxed);
         }
         if self.losses.borrow().0 != peers_lost {
-            self.losses.send_replace((peers_lost, Some(std::time::Instant::now())));
+            self.losses.send_replace((peers_lost, Some(Instant::now())));
         }
         if self.choking.on_turn(std::time::Instant::now(), are_choked) {
             tracing::warn!("this node's links are slow or lossy, so it sends Kafka's clients to other nodes");

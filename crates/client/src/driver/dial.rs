@@ -86,6 +86,7 @@ async fn shake_hands(
     Ok(Pipe::Secured(Box::new(tls)))
 }
 
+#[allow(clippy::disallowed_methods, reason = "a simulation has given a pipe instead")]
 async fn connect(address: &Address, on_connect: Option<OnConnect>) -> io::Result<TcpStream> {
     let found: Vec<_> = tokio::net::lookup_host(address.as_str()).await?.collect();
     if crate::spare_descriptors() == 0 {

@@ -3,8 +3,6 @@
 //! The machine sits behind a lock. Callers change it directly and wake the task, which then gives it
 //! one turn for all that has happened since the last. No system call is made under the lock.
 
-#![allow(clippy::disallowed_methods, reason = "this is the shell, whose job is the real clock")]
-
 pub(crate) mod dial;
 mod piped;
 mod sockets;
@@ -12,18 +10,16 @@ mod sockets;
 use std::fmt;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Poll, Waker};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use tidelog_protocol::net::Endpoint;
 use tidelog_protocol::{Instant, Now, prefetch_all};
 use tokio::sync::Notify;
 
-use crate::Client;
+use crate::{Client, ambient};
 use sockets::Sockets;
-
-static START: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
 
 /// A handle on a running state machine. Once the last clone is dropped, the machine gets a last turn
 /// and its connections are closed.
@@ -142,7 +138,7 @@ fn wake<E>(mut state: MutexGuard<'_, State<E>>) {
 }
 
 pub(crate) fn now() -> Now {
-    Now { instant: Instant(0) + START.elapsed(), wall: SystemTime::now().into() }
+    Now { instant: Instant(0) + ambient::start().elapsed(), wall: ambient::wall_clock().into() }
 }
 
 async fn run<E: Endpoint>(task: Task<E>, mut sockets: Sockets) {
@@ -162,7 +158,7 @@ async fn run<E: Endpoint>(task: Task<E>, mut sockets: Sockets) {
 
         // A timer that is early costs one idle turn. Moving it in every turn would cost more.
         if due != Instant::NEVER {
-            let due = (*START + (due - Instant(0))).into();
+            let due = ambient::start() + (due - Instant(0));
             if timer.is_elapsed() || due < timer.deadline() {
                 timer.as_mut().reset(due);
             }

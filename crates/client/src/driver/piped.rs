@@ -5,7 +5,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use tidelog_protocol::frame;
-use tidelog_protocol::pipe::{Closed, Pipe, PipeListener};
+use tidelog_protocol::pipe::{Closed, Pipe};
 use tidelog_security::Credentials;
 
 use crate::scratch;
@@ -19,10 +19,10 @@ pub(super) struct Piped {
 
 impl Piped {
     /// As over TLS, the proof of a credential goes first.
-    pub fn dial(listener: &PipeListener, credentials: Option<&Credentials>) -> Result<Self, Closed> {
+    pub fn new(pipe: Pipe, credentials: Option<&Credentials>) -> Self {
         let mut proof = Vec::new();
         credentials.inspect(|it| frame::write(it.proof(), &mut proof));
-        Ok(Self { pipe: listener.dial()?, has_waker: false, unsent: vec![proof.into()] })
+        Self { pipe, has_waker: false, unsent: vec![proof.into()] }
     }
 
     pub fn backlog(&self) -> usize {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use tidelog_protocol::inbox::{Frames, Inbox};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::pipe::PipeListener;
+use tidelog_protocol::pipe::{Closed, PipeListener};
 use tidelog_protocol::wire::NodeFrame;
 use tidelog_protocol::{Address, Now, codec, prefetch_all};
 use tidelog_security::Credentials;
@@ -20,7 +20,7 @@ use tokio::sync::Semaphore;
 use super::dial::{Duplex, ORDINARY, OnConnect, Pipe, URGENT, dial};
 use super::piped::Piped;
 use super::{Shared, now};
-use crate::{Client, scratch};
+use crate::{Client, ambient, scratch};
 
 const READ_BYTES: usize = 256 << 10;
 /// One busy connection must not keep the machine from its turn.
@@ -141,10 +141,14 @@ impl Sockets {
     fn dial_from(&mut self, queue: &'static Semaphore, address: &Address) -> ConnId {
         self.next_id += 1;
         let conn = ConnId(self.next_id);
-        let stream = match self.own_node.as_deref() {
-            Some((own, pipes)) if own == address => Piped::dial(pipes, self.credentials.as_ref())
-                .map_or(Stream::Failed, |it| Stream::Piped(it.into())),
-            _ => Stream::Dialling(Box::pin(dial(
+        let pipe = match self.own_node.as_deref() {
+            Some((own, pipes)) if own == address => Some(pipes.dial()),
+            _ => ambient::simulated_dial(address).map(Ok),
+        };
+        let stream = match pipe {
+            Some(Ok(pipe)) => Stream::Piped(Piped::new(pipe, self.credentials.as_ref()).into()),
+            Some(Err(Closed)) => Stream::Failed,
+            None => Stream::Dialling(Box::pin(dial(
                 address.clone(),
                 self.credentials.clone(),
                 self.on_connect.clone(),

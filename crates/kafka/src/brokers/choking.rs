@@ -9,10 +9,11 @@
 use std::fmt;
 use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidelog_protocol::timing::{IDLE_TIMEOUT, RECENT, RETRY};
 use tokio::io::{AsyncBufRead, AsyncWrite, AsyncWriteExt};
+use tokio::time::Instant;
 
 use super::news::Prompts;
 use super::redials::may_hang_up;

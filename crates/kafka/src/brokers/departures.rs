@@ -6,13 +6,14 @@
 //!
 //! Only fetches and idempotent batches are. Any other producer would store what it had in flight a second time.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 use tidelog_client::Sequence;
 use tidelog_protocol::timing::{ACK_TIMEOUT, BACKOFF};
 use tidelog_protocol::{Address, Brokers, StreamId};
+use tokio::time::Instant;
 
 use crate::brokers::probes::Presence;
 use crate::brokers::redials;

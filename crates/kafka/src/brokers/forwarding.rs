@@ -3,11 +3,10 @@
 //! Such a client caches each topic's leaders for five minutes. It does not ask again when one is no longer listed, nor while it
 //! cannot dial one. Any node serves any slot, so the id of a broker that is down is listed at another node's address.
 
-use std::time::Instant;
-
 use futures_util::future::join_all;
 use kafka_protocol::messages::{BrokerId, MetadataRequest};
 use tidelog_protocol::timing::RETRY;
+use tokio::time::Instant;
 
 use super::probes::Presence;
 use super::{Broker, Cluster};

@@ -5,10 +5,10 @@
 //! those that it opens in their place and does not use are hung up on too.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
 
 use futures_util::future::join_all;
 use tidelog_protocol::timing::{BACKOFF, RETRY};
+use tokio::time::Instant;
 
 use super::departures::NEWS_FOR;
 use super::probes::Presence;

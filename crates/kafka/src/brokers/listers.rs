@@ -3,12 +3,11 @@
 //! A client asks every broker and joins the lists, so exactly one must give any. Nodes can differ on which others they reach.
 //! So the choice goes by the map alone, but for a node whose process has ended, which every node can see at once.
 
-use std::time::Instant;
-
 use futures_util::future::join_all;
 use kafka_protocol::messages::BrokerId;
 use tidelog_protocol::Address;
 use tidelog_protocol::timing::RETRY;
+use tokio::time::Instant;
 
 use super::probes::Presence;
 use super::{Broker, Cluster};

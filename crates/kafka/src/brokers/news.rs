@@ -1,10 +1,11 @@
 //! Which brokers a node has lately seen go, and what each client has been told of that.
 
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidelog_client::Sequence;
 use tidelog_protocol::{Address, Brokers, StreamId};
+use tokio::time::Instant;
 
 /// A client that keeps asking the same question this often, for this long, cannot use the answer.
 const ASKS_AGAIN_WITHIN: Duration = Duration::from_millis(2500);

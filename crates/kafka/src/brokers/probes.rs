@@ -3,16 +3,15 @@
 //! That view calls a dead node and a frozen one alike down, and takes a second to. A dial tells them apart at once.
 
 use std::collections::BTreeMap;
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::sync::Mutex;
-use std::time::Instant;
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
+use tidelog_client::ambient;
 use tidelog_protocol::Address;
 use tidelog_protocol::timing::{IDLE_TIMEOUT, REQUEST_TIMEOUT, RETRY};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::time::Instant;
 
 use crate::lock;
 
@@ -42,7 +41,7 @@ impl Probes {
         };
         let address = node.clone();
         let probing = tokio::spawn(async move {
-            tokio::time::sleep_until(at.into()).await;
+            tokio::time::sleep_until(at).await;
             tokio::time::timeout(REQUEST_TIMEOUT, dial(address)).await.unwrap_or(Presence::Unknown)
         });
         let probe = probing.map(|it| it.unwrap_or(Presence::Unknown)).boxed().shared();
@@ -55,7 +54,7 @@ impl Probes {
 async fn dial(node: Address) -> Presence {
     // A process that is killed may close its listener last. That resets what it had not accepted, and refuses the next.
     for _ in 0..2 {
-        match call_and_hang_up(&node).await.map_err(|error| error.kind()) {
+        match ambient::call_and_hang_up(&node).await.map_err(|error| error.kind()) {
             Ok(()) => return Presence::Running,
             Err(ErrorKind::ConnectionRefused) => return Presence::Ended,
             Err(ErrorKind::ConnectionReset) => {}
@@ -63,12 +62,6 @@ async fn dial(node: Address) -> Presence {
         }
     }
     Presence::Running
-}
-
-async fn call_and_hang_up(node: &Address) -> io::Result<()> {
-    let mut socket = TcpStream::connect(node.as_str()).await?;
-    _ = socket.shutdown().await;
-    socket.read(&mut [0]).await.map(drop)
 }
 
 #[cfg(test)]

@@ -9,10 +9,11 @@
 //!   After several resets it prompts the client to ask.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use kafka_protocol::messages::BrokerId;
 use tidelog_protocol::timing::RETRY;
+use tokio::time::Instant;
 use twox_hash::XxHash3_64;
 
 use crate::brokers::Cluster;

@@ -5,10 +5,11 @@
 //! `client.rack`, which only fetches carry.
 
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidelog_client::Admin;
 use tidelog_protocol::timing::BACKOFF;
+use tokio::time::Instant;
 
 use crate::lock;
 

@@ -3,10 +3,11 @@
 //! Only a slot that has records to give is sent on. A consumer takes a follower's errors back to the leader, and must hear them
 //! there. And one that comes straight back cannot use that broker, so it is served here for a while.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use tidelog_protocol::{FastMap, StreamId};
+use tokio::time::Instant;
 
 use crate::clients::table::Quirk;
 use crate::context::Context;

@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::ops::Deref;
 use std::sync::{Arc, Mutex, MutexGuard, Once, Weak};
-use std::time::Instant;
 
 use kafka_protocol::ResponseError;
 use tidelog_client::{Client, ReaderMemory, SlotReader};
 use tidelog_protocol::timing::{IDLE_TIMEOUT, RECENT, REQUEST_TIMEOUT};
 use tidelog_protocol::{FastMap, StreamId};
+use tokio::time::Instant;
 
 use crate::error::Result;
 use crate::lock;

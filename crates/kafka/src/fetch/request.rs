@@ -298,7 +298,7 @@ impl Wanted {
         let Self { name, stream, has_key_seq_header, reader, fetches, refused, deleted_below } = self;
         let (mut positions, room) =
             (lock(&cx.connection.fetch.positions), cx.session.readers.room_for_positions());
-        let (epoch, now) = (stream.map_or(epochs::NONE, epochs::of), std::time::Instant::now());
+        let (epoch, now) = (stream.map_or(epochs::NONE, epochs::of), tokio::time::Instant::now());
         let (mut served, mut is_any_left_out) = (reader.as_ref().map(|it| it.served()), false);
         let mut slots = Vec::with_capacity(fetches.len() + refused.len());
         for ((fetch, found), end) in fetches.iter().zip(found).zip(ends) {

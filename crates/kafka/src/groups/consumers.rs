@@ -11,6 +11,7 @@ use kafka_protocol::messages::{
     ConsumerGroupDescribeRequest, ConsumerGroupDescribeResponse, ConsumerGroupHeartbeatRequest as Request,
     ConsumerGroupHeartbeatResponse as Response, TopicName,
 };
+use tidelog_client::ambient;
 use tidelog_protocol::StreamId;
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::kafka_consumers::{
@@ -40,7 +41,7 @@ const LOOKUPS_AT_ONCE: usize = 16;
 
 pub(crate) async fn heartbeat(cx: &Context, mut request: Request) -> Response {
     if cx.version == 0 && request.member_epoch == JOINING && request.member_id.is_empty() {
-        request.member_id = Uuid::from_u128(rand::random()).to_string().into();
+        request.member_id = Uuid::from_u128(ambient::random()).to_string().into();
     }
     let response = Response::default().with_member_id(Some(request.member_id.clone()));
     match Box::pin(beat(cx, &request)).await {

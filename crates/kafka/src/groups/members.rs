@@ -10,6 +10,7 @@ use kafka_protocol::messages::{
     LeaveGroupResponse, SyncGroupRequest, SyncGroupResponse,
 };
 use kafka_protocol::protocol::{Encodable, StrBytes};
+use tidelog_client::ambient;
 use tidelog_protocol::frame::MAX_REQUEST_BYTES;
 use tidelog_protocol::timing::{HEARTBEAT, POLL};
 use tidelog_protocol::wire::Nonce;
@@ -34,7 +35,8 @@ pub(crate) async fn join(cx: &Context, mut request: JoinGroupRequest) -> JoinGro
     }
     if request.member_id.is_empty() {
         let prefix = request.group_instance_id.as_ref().unwrap_or(&cx.client_id);
-        (request.member_id, is_new) = (format!("{prefix}-{}", Uuid::from_u128(rand::random())).into(), true);
+        (request.member_id, is_new) =
+            (format!("{prefix}-{}", Uuid::from_u128(ambient::random())).into(), true);
         // If it joined now and the answer were lost, it would join again, and leave a member that nobody speaks for.
         if cx.version >= 4 && request.group_instance_id.is_none() {
             lock(&cx.connection.groups).new_member = Some(request.member_id.clone());
@@ -158,7 +160,7 @@ pub(crate) async fn heartbeat(cx: &Context, request: HeartbeatRequest) -> Heartb
 }
 
 pub(crate) async fn leave(cx: &Context, request: LeaveGroupRequest) -> LeaveGroupResponse {
-    let leave = |name| ask(cx, &request.group_id, Action::Leave(Nonce(rand::random()), name));
+    let leave = |name| ask(cx, &request.group_id, Action::Leave(Nonce(ambient::random()), name));
     let mut response = LeaveGroupResponse::default();
     if cx.version < 3 {
         return response.with_error_code(code(&leave(name(&request.member_id, None)).await));

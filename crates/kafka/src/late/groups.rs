@@ -2,12 +2,12 @@
 //!
 //! A node knows only of the calls that it has served. But every node names the same coordinator to a client, so its repeat comes here too.
 
-use std::time::Instant;
-
 use kafka_protocol::ResponseError;
+use tidelog_client::ambient;
 use tidelog_protocol::codec;
 use tidelog_protocol::wire::Nonce;
 use tidelog_protocol::wire::kafka_group::{Action, Answer, Slots};
+use tokio::time::Instant;
 
 use crate::context::Context;
 use crate::groups::{TRY_AGAIN, ask};
@@ -31,7 +31,7 @@ pub(crate) async fn delete(cx: &Context, group: &str, slots: Option<Slots>) -> R
     if cx.session.group_deletions.latest(group, is_repeat).is_some() {
         return Err(TRY_AGAIN);
     }
-    let nonce = Nonce(rand::random());
+    let nonce = Nonce(ambient::random());
     let answer =
         ask(cx, group, slots.map_or(Action::Delete(nonce), |it| Action::DeleteOffsets(nonce, it))).await;
     if matches!(answer, Ok(_) | Err(ResponseError::GroupIdNotFound)) {

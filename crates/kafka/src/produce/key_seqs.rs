@@ -4,12 +4,13 @@
 //! readings before it are still on their way through another gateway, so it is retried for a while before it is refused for good.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use kafka_protocol::ResponseError::{InvalidRecord, NotEnoughReplicas};
 use tidelog_client::{Misnumbered, SlotBatch};
 use tidelog_protocol::Record;
 use tidelog_protocol::timing::IDLE_TIMEOUT;
+use tokio::time::Instant;
 use twox_hash::XxHash3_64;
 
 use crate::error::{Error, Result};

@@ -1,11 +1,12 @@
 //! Queueing one batch for its slot: the steps that producers with an id and without have in common.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use kafka_protocol::ResponseError;
 use smallvec::SmallVec;
 use tidelog_client::SlotBatch;
 use tidelog_protocol::timing::{REQUEST_TIMEOUT, RETRY};
+use tokio::time::Instant;
 
 use super::copy::copy;
 use super::idempotent::numbered::{self, Numbered};

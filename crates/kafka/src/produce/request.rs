@@ -1,6 +1,6 @@
 //! Produce: a request's batches are queued as it is read, and answered when its turn comes.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use kafka_protocol::ResponseError;
@@ -9,6 +9,7 @@ use kafka_protocol::messages::{ProduceRequest, ProduceResponse, TopicName};
 use tidelog_client::BatchSender;
 use tidelog_protocol::Stream;
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
+use tokio::time::Instant;
 
 use super::claims::Allowance;
 use super::idempotent::numbered;

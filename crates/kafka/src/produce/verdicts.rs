@@ -1,11 +1,10 @@
 //! Waiting for a request's batches, and describing what has become of each.
 
-use std::time::Instant;
-
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::ProduceResponse;
 use kafka_protocol::messages::produce_response::{BatchIndexAndErrorMessage, PartitionProduceResponse};
 use tidelog_client::AppendError;
+use tokio::time::Instant;
 
 use super::idempotent::numbered;
 use super::plain::append as plain;

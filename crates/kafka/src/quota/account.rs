@@ -1,8 +1,9 @@
 //! How long a write quota may have held one connection's requests, and what it has lent them.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidelog_protocol::timing::RETRY;
+use tokio::time::Instant;
 
 /// As many requests as clients have in flight before they can hear of a pause.
 const MOST_LOANS: u8 = 5;

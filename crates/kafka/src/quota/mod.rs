@@ -28,7 +28,7 @@ use crate::{PATIENCE, lock};
 pub(crate) use account::Account;
 
 /// A credential's meters, and when the clock by which they go began.
-pub type Metering = (Arc<Meters>, std::time::Instant);
+pub type Metering = (Arc<Meters>, tokio::time::Instant);
 
 /// One credential's. Without security it has no meters.
 #[derive(Default)]
@@ -86,7 +86,7 @@ impl Throttle {
             Admission::Granted
         };
         if is_for_one_slot && lock(&self.reserve).covers(bytes) {
-            lock(account).on_judged(std::time::Instant::now());
+            lock(account).on_judged(tokio::time::Instant::now());
             return grant();
         }
         let place = self.line.join(lock(account).place.take());
@@ -113,16 +113,16 @@ impl Throttle {
         };
         let once_late = async {
             let (patience, if_late) = terms();
-            let age = lock(account).age(std::time::Instant::now());
+            let age = lock(account).age(tokio::time::Instant::now());
             sleep(if if_late == IfLate::RefuseIfSure { patience } else { patience.saturating_sub(age) })
                 .await;
             loop {
                 // All loans together overdraw the quota by no more than one request may.
                 let is_lending = if_late == IfLate::Borrow
                     && meters.produced.owed_bytes(now()) + bytes <= MAX_REQUEST_BYTES;
-                if is_lending && lock(account).may_borrow(std::time::Instant::now()) {
+                if is_lending && lock(account).may_borrow(tokio::time::Instant::now()) {
                     let (admission, debt) = (grant(), meters.produced.debt(now()));
-                    lock(account).on_loan(std::time::Instant::now(), debt);
+                    lock(account).on_loan(tokio::time::Instant::now(), debt);
                     return admission;
                 } else if matches!(if_late, IfLate::Refuse | IfLate::RefuseIfSure) {
                     return Admission::Overdue;
@@ -145,7 +145,7 @@ impl Throttle {
             lock(&self.reserve).on_turn(bytes, bytes_per_s.get() as usize);
         }
         lock(account).place = (admission == Admission::Overdue).then_some(place.number);
-        lock(account).on_judged(std::time::Instant::now());
+        lock(account).on_judged(tokio::time::Instant::now());
         admission
     }
 

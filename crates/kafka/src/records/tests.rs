@@ -239,7 +239,8 @@ fn a_batch_for_a_consumer_is_compressed_only_if_it_shrinks_and_leaves_the_next_a
     for codec in [super::Codec::Gzip, super::Codec::Lz4, super::Codec::Zstd] {
         for count in [20, 2000] {
             let mut samples = Vec::from_iter((0..count).map(|n| sample(n, format!("{n:0200}").into())));
-            let (plain, noise) = (batch_of(&samples), || (0..200).map(|_| rand::random()).collect());
+            let (plain, noise) =
+                (batch_of(&samples), || (0..200).map(|_| tidelog_client::ambient::random()).collect());
             let smaller = super::compress(&plain, codec).unwrap();
             assert!(smaller.len() < plain.len() / 4);
             assert_eq!(samples_in(&smaller), Ok(samples.clone()));

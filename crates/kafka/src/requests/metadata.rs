@@ -1,7 +1,6 @@
 //! Which brokers and topics there are.
 
 use std::collections::BTreeSet;
-use std::time::Instant;
 
 use futures_util::{StreamExt, stream};
 use kafka_protocol::ResponseError;
@@ -13,6 +12,7 @@ use kafka_protocol::messages::metadata_response::{
 use kafka_protocol::messages::{
     BrokerId, DescribeClusterRequest, DescribeClusterResponse, MetadataRequest, MetadataResponse, TopicName,
 };
+use tokio::time::Instant;
 use twox_hash::XxHash3_64;
 use uuid::Uuid;
 

@@ -6,6 +6,7 @@ mod known;
 use std::time::{Duration, SystemTime};
 
 use kafka_protocol::ResponseError::InvalidConfig;
+use tidelog_client::ambient;
 use tidelog_protocol::{Compaction, Retention, Slots, StreamSettings};
 
 use crate::error::{Error, Result};
@@ -54,7 +55,9 @@ pub(crate) enum Change<'a> {
 /// What a topic's configs allow of a batch that comes now.
 pub(crate) fn bounds(stream: &StreamSettings) -> Bounds {
     let number = |name| tag(stream, name)?.parse::<i64>().ok();
-    let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
+    let now = || {
+        ambient::wall_clock().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as i64
+    };
     Bounds {
         bytes: number(BATCH_BYTES).map_or(Bounds::NONE.bytes, |it| it as usize),
         needs_keys: stream.added.compaction.is_on,

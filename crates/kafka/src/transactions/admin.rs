@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::describe_producers_response::{
@@ -14,6 +14,7 @@ use kafka_protocol::messages::{
     DescribeTransactionsResponse, ListTransactionsRequest, ListTransactionsResponse, ProducerId, TopicName,
     TransactionalId, list_transactions_response,
 };
+use tidelog_client::ambient;
 use tidelog_protocol::wire::kafka_transaction::{Action, Answer, Summary};
 use tidelog_protocol::wire::{OpenTransaction, Request, Response, SlotLedger};
 use tidelog_protocol::{Offset, Outcome, PartitionId, codec};
@@ -76,7 +77,7 @@ pub(crate) async fn list(cx: &Context, request: ListTransactionsRequest) -> List
     } = request;
     states.sort_unstable();
     producers.sort_unstable();
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as i64;
+    let now = ambient::wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as i64;
     let listed = ids.into_iter().filter_map(|(id, summary)| {
         let (producer, state) = (ProducerId(summary.producer.id as i64), state(&summary).into());
         let passes = (states.is_empty() || states.binary_search(&state).is_ok())

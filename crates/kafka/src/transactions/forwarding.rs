@@ -4,10 +4,11 @@
 //! client is shown every broker that cannot be used, at the address of one that can. Its batches are numbered, so they may go anywhere.
 
 use std::sync::Mutex;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use kafka_protocol::messages::BrokerId;
 use tidelog_protocol::FastMap;
+use tokio::time::Instant;
 
 use crate::brokers::{Broker, Cluster, checksum};
 use crate::clients::table::Quirk;

@@ -10,6 +10,7 @@ use kafka_protocol::messages::{
     AddOffsetsToTxnRequest, AddOffsetsToTxnResponse, AddPartitionsToTxnRequest, AddPartitionsToTxnResponse,
     EndTxnRequest, EndTxnResponse, InitProducerIdRequest, InitProducerIdResponse, ProducerId,
 };
+use tidelog_client::ambient;
 use tidelog_protocol::Outcome;
 use tidelog_protocol::wire::Nonce;
 use tidelog_protocol::wire::kafka_group::Stamp;
@@ -41,7 +42,7 @@ pub(crate) async fn init(cx: &Context, id: &str, request: &InitProducerIdRequest
         let spare_id =
             cx.session.writer.producer_id_with(&cx.connection.idempotent.spare_ids).await.map_err(trouble)?;
         let timeout = Duration::from_millis(request.transaction_timeout_ms.max(0) as u64);
-        let init = Init { nonce: Nonce(rand::random()), spare_id, former, timeout };
+        let init = Init { nonce: Nonce(ambient::random()), spare_id, former, timeout };
         change(cx, id, |stamp| Action::Init(stamp, init)).await
     };
     let response = InitProducerIdResponse::default();

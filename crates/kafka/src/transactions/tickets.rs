@@ -4,7 +4,7 @@
 //! only if it was read after an answer that followed the ticket: its client was still there then.
 
 use std::collections::VecDeque;
-use std::hash::{BuildHasher, RandomState};
+use std::hash::{DefaultHasher, Hash, Hasher};
 
 use tidelog_protocol::wire::kafka_group::{Stamp, Ticket};
 
@@ -32,7 +32,24 @@ pub(crate) struct Tickets {
     held: VecDeque<Held>,
     last_seq: u64,
     /// Names may be long, so only their digests are kept. No client can choose two that have the same.
-    digests: RandomState,
+    digests: Digests,
+}
+
+/// SipHash of a secret and a subject.
+struct Digests(u128);
+
+impl Default for Digests {
+    fn default() -> Self {
+        Self(tidelog_client::ambient::random())
+    }
+}
+
+impl Digests {
+    fn of(&self, subject: Subject) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        (self.0, subject).hash(&mut hasher);
+        hasher.finish()
+    }
 }
 
 struct Held {
@@ -59,7 +76,7 @@ impl<'a> Subject<'a> {
 
 impl Tickets {
     pub(super) fn footing(&mut self, subject: Subject, request: Date) -> Footing {
-        let subject = self.digests.hash_one(subject);
+        let subject = self.digests.of(subject);
         match self.held.iter().find(|it| it.subject == subject) {
             Some(&Held { ticket, taken, .. }) if request.answers > taken.answers => {
                 Footing::Stamp(self.stamp(ticket))
@@ -71,7 +88,7 @@ impl Tickets {
 
     /// Keeps a ticket that has been `taken` just now, and gives its first stamp.
     pub(super) fn keep(&mut self, subject: Subject, ticket: Ticket, taken: Date) -> Stamp {
-        let subject = self.digests.hash_one(subject);
+        let subject = self.digests.of(subject);
         self.held.retain(|it| it.subject != subject);
         if self.held.len() >= MOST_TICKETS {
             self.held.pop_front();

@@ -2,7 +2,6 @@
 //! those of [a call](crate::calls) that an SDK repeats.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use futures_util::future::join;
 use serde::de::{Error as _, SeqAccess, Visitor};
@@ -10,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidelog_client::{Outcome, Reason, Receipt, Share, Write};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::{HashFunction, MAX_VALUE_BYTES, RECEIPTS_PER_CALL, Stream, StreamId};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{Context, placing};
 use crate::calls::{Call, CallId, Settler, SharedCall, was_deleted};

@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidelog_client::Error as ClientError;
+use tidelog_client::ambient;
 use tidelog_protocol::wire::{Refusal, Reshard, ReshardOutcome};
 use tidelog_protocol::{HashRange, KeyHash, KinesisChange, PartitionId, Stream, StreamId};
 
@@ -105,7 +106,7 @@ impl Turns<'_> {
     /// A turn is a change that removes a consumer which does not exist. The metadata group gives every attempt the refusal
     /// of the first, which has that one's name in it.
     async fn take(&mut self, stream: StreamId, wanted: Turn) -> Result<Turn> {
-        let (prefix, own) = (|turn| format!("{turn:?}.{}.", stream.0), rand::random::<u128>().to_string());
+        let (prefix, own) = (|turn| format!("{turn:?}.{}.", stream.0), ambient::random::<u128>().to_string());
         loop {
             let (admin, nothing) =
                 (self.context.step(self.next), KinesisChange::DeregisterConsumer(prefix(wanted) + &own));

@@ -4,12 +4,13 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::wire::{Description, Outline, PartitionStatus, Refusal};
 use tidelog_protocol::{HashRange, Partition, PartitionId, RangeMap, Timestamp};
+use tokio::time::Instant;
 
 use super::{Context, LONG_ANSWER_BYTES, page, page_size};
 use crate::encoding::Time;

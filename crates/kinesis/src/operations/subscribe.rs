@@ -1,7 +1,7 @@
 //! Enhanced fan-out. Each event is what `GetRecords` would answer, and is made only when the client has taken the last.
 
 use std::convert::Infallible;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::body::{Body, Bytes};
 use axum::http::header;
@@ -10,6 +10,7 @@ use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use tidelog_protocol::Timestamp;
 use tidelog_protocol::timing::RETRY;
+use tokio::time::Instant;
 
 use super::consumers::Consumer;
 use super::get::{MAX_RECORDS, Records, Sequel};

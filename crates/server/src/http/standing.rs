@@ -30,7 +30,7 @@ pub(super) fn deletions_of(node: NodeHandle) -> IsDeleted {
 
 /// Asks the node for a credential's meters, and when the clock began by which they go.
 type MetersOf = Arc<
-    dyn Fn(CredentialId) -> Pin<Box<dyn Future<Output = Option<(Arc<Meters>, Instant)>> + Send>>
+    dyn Fn(CredentialId) -> Pin<Box<dyn Future<Output = Option<(Arc<Meters>, tokio::time::Instant)>> + Send>>
         + Send
         + Sync,
 >;
@@ -38,7 +38,7 @@ type MetersOf = Arc<
 pub(super) fn meters_of(node: NodeHandle, clock_start: Instant) -> MetersOf {
     Arc::new(move |id| {
         let node = node.clone();
-        Box::pin(async move { node.look(move |it| (it.meters_of(id), clock_start)).await })
+        Box::pin(async move { node.look(move |it| (it.meters_of(id), clock_start.into())).await })
     })
 }
 

@@ -10,9 +10,10 @@
 //! breed, the slots are told what the connection knows: which numbers are taken back, and which sends will not come again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidelog_protocol::wire::{Caution, Times};
+use tokio::time::Instant;
 
 use crate::topic::Slot;
 

@@ -9,10 +9,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::time::Instant;
 
 use tidelog_protocol::StreamId;
 use tidelog_protocol::wire::{Caution, Unheard};
+use tokio::time::Instant;
 
 use crate::clients::kafkajs::contests::LONGEST_RETRY;
 

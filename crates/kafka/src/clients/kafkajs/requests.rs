@@ -2,7 +2,6 @@
 //! any of it fails, and a batch that was stored by then would make its retry fail for good.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::ProduceResponse;
@@ -11,6 +10,7 @@ use kafka_protocol::messages::produce_response::PartitionProduceResponse;
 use tidelog_client::{AppendError, Sequence};
 use tidelog_protocol::wire::{Caution, Look, Unheard};
 use tidelog_protocol::{Fingerprint, Fingerprints, Record, Timestamp};
+use tokio::time::Instant;
 
 use crate::clients::kafkajs::contests::{Contests, Ending, Fate, Print};
 use crate::clients::kafkajs::stalls::{Numbers, Turn};

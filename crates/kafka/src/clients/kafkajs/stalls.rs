@@ -9,10 +9,11 @@
 //! holds, the connection is ended.
 
 use std::sync::{Arc, Mutex, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidelog_protocol::Timestamp;
 use tokio::sync::OwnedMutexGuard;
+use tokio::time::Instant;
 
 use crate::clients::kafkajs::contests::Counter;
 use crate::lock;

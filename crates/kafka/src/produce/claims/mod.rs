@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::future::{join_all, select_ok};
 use kafka_protocol::ResponseError;
@@ -16,6 +16,7 @@ use tidelog_client::{AppendError, SlotBatch, SlotClaim, SlotWriter};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::ClaimStep;
 use tidelog_protocol::{KeyHash, PartitionId, Partitioner, StreamId};
+use tokio::time::Instant;
 
 use crate::error::{Error, Result};
 use crate::topic::Topic;

@@ -5,13 +5,13 @@
 //! so was all that follows it on the connection. [KafkaJS's requests](crate::clients::kafkajs::transactions) are refused as a whole.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Instant;
 
 use kafka_protocol::ResponseError;
 use tidelog_client::{BatchSender, Sequence};
 use tidelog_protocol::timing::RECENT;
 use tidelog_protocol::wire::{Look, REMEMBERED_BATCHES};
 use tidelog_protocol::{StreamId, Timestamp};
+use tokio::time::Instant;
 
 use super::numbered::is_young;
 use crate::clients::greetings::Greeting;

@@ -6,10 +6,10 @@
 //! only when it has all its answers, and hangs up if it gives one up.
 
 use std::collections::BTreeMap;
-use std::hash::BuildHasher;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use tidelog_client::Sequence;
+use tidelog_client::{Sequence, ambient};
+use tokio::time::Instant;
 
 use crate::topic::Slot;
 
@@ -38,7 +38,7 @@ impl Default for EpochBumps {
 }
 
 pub(crate) fn any_but_zero() -> u32 {
-    (std::hash::RandomState::new().hash_one(0) as u32).max(1)
+    ambient::random::<u32>().max(1)
 }
 
 impl EpochBumps {

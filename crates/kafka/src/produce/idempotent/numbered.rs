@@ -1,14 +1,15 @@
 //! An idempotent producer's batches: what the gateway tells their slots, and what it learns from the answers.
 
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::ProduceResponse;
 use kafka_protocol::messages::produce_request::TopicProduceData;
-use tidelog_client::{AppendError, Appending, Sequence, SlotBatch};
+use tidelog_client::{AppendError, Appending, Sequence, SlotBatch, ambient};
 use tidelog_protocol::timing::ACK_TIMEOUT;
 use tidelog_protocol::wire::{Caution, Habit, Unheard};
 use tidelog_protocol::{Fingerprints, Timestamp};
+use tokio::time::Instant;
 
 use super::equal_records::Sums;
 use crate::clients::kafkajs::contests::{Ending, Fate, Print};
@@ -164,7 +165,7 @@ pub(crate) fn withhold_acks(cx: &Context, response: &mut ProduceResponse, sequen
 }
 
 pub(crate) fn is_young(made_at: Option<Timestamp>) -> bool {
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    let now = ambient::wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
     made_at.is_some_and(|at| Duration::from_millis(at.0).abs_diff(now) < YOUNG)
 }
 

@@ -6,11 +6,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use kafka_protocol::ResponseError::{self, NotEnoughReplicas, OutOfOrderSequenceNumber};
 use tidelog_client::Sequence;
 use tidelog_protocol::timing::IDLE_TIMEOUT;
+use tokio::time::Instant;
 use twox_hash::XxHash3_64;
 
 use crate::clients::table::{Quirk, Software};

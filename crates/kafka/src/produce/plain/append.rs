@@ -1,12 +1,12 @@
 //! Batches without a producer id: how they are queued, and what the gateway learns from the answers.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::Shared;
 use kafka_protocol::ResponseError;
 use tidelog_client::{AppendError, Appending, SlotBatch};
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 
 use super::keeping::{Kept, Terms};
 use super::spares::Spare;
@@ -88,7 +88,7 @@ async fn outcome_in_time(
     since: Instant,
 ) -> std::result::Result<u64, AppendError> {
     let until = since + LONGEST_TIMEOUT - TIME_TO_ANSWER / 2;
-    timeout_at(until.into(), appending).await.unwrap_or(Err(AppendError::TimedOut))
+    timeout_at(until, appending).await.unwrap_or(Err(AppendError::TimedOut))
 }
 
 /// A batch is stored only while its producer waits for it. One that wants no acks may hang up at once, and sends nothing again.

@@ -1,6 +1,6 @@
 //! Queueing again a batch whose slot has refused its keys.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{Shared, join_all};
@@ -9,7 +9,7 @@ use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProdu
 use tidelog_client::{AppendError, Appending};
 use tidelog_protocol::PartitionId;
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::pieces::queue_pieces;
 use crate::context::Context;

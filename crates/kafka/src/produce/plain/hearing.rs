@@ -2,7 +2,9 @@
 //!
 //! Retries may lie in its socket meanwhile, so that time cannot count against their producer.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use tokio::time::Instant;
 
 #[derive(Default)]
 pub(crate) struct Hearing {

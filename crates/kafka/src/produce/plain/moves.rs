@@ -5,12 +5,13 @@
 //! that has come back takes none until the client has settled, and its stand-in has had time to store the earlier ones.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use kafka_protocol::messages::ProduceRequest;
 use tidelog_protocol::timing::{BACKOFF, POLL, REQUEST_TIMEOUT, RETRY};
 use tidelog_protocol::wire::ClaimStep;
+use tokio::time::Instant;
 
 use crate::arrival::Pending;
 use crate::clients::table::{Quirk, Software};
@@ -51,7 +52,7 @@ pub(crate) fn may_be_moving_back(restarted_at: Instant) -> bool {
 
 /// Keeps a client that was hung up on from being greeted while it may yet be told to move, and leave a batch behind here.
 pub(crate) async fn let_clients_leave(restarted_at: Instant) {
-    tokio::time::sleep_until((restarted_at + REQUEST_TIMEOUT).into()).await;
+    tokio::time::sleep_until(restarted_at + REQUEST_TIMEOUT).await;
 }
 
 /// Holds a connection's first write. What makes a client move back is often the next node's stop, so its last batch at

@@ -2,9 +2,9 @@
 
 use std::fmt;
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
 
 use tidelog_protocol::timing::POLL;
+use tokio::time::Instant;
 
 use crate::lock;
 

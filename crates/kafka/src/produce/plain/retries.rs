@@ -12,7 +12,9 @@
 //! This is one slot's account, without I/O. `F` is what will become of a batch that was queued.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use tokio::time::Instant;
 
 /// Clients wait at most a second before a retry. One that has not come by now is from a client that makes none.
 const RETRIED_WITHIN: Duration = Duration::from_secs(4);

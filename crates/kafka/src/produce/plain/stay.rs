@@ -2,9 +2,10 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidelog_protocol::timing::{POLL, RECENT};
+use tokio::time::Instant;
 
 use crate::lock;
 

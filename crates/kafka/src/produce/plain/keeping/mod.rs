@@ -11,14 +11,15 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::Shared;
 use kafka_protocol::ResponseError;
-use tidelog_client::{AppendError, Appending, SlotBatch, SlotWriter};
+use tidelog_client::{AppendError, Appending, SlotBatch, SlotWriter, ambient};
 use tidelog_protocol::timing::{BACKOFF, IDLE_TIMEOUT, REQUEST_TIMEOUT};
 use tidelog_protocol::{Fingerprints, Record, Stream};
+use tokio::time::Instant;
 
 pub(crate) use self::unclaimed::Terms;
 use crate::produce::plain::hearing::Hearing;
@@ -82,7 +83,7 @@ impl Keeper {
     pub fn new(writer: SlotWriter) -> Self {
         let (count, has_retried, has_given_up, slots, unanswered, hearing) = Default::default();
         Self {
-            id: rand::random(),
+            id: ambient::random(),
             writer,
             count,
             has_retried,
@@ -325,7 +326,7 @@ impl Kept {
         overtime: Duration,
     ) -> Result<Option<u64>, AppendError> {
         let giving_up = async {
-            tokio::time::sleep_until((since + PATIENCE).into()).await;
+            tokio::time::sleep_until(since + PATIENCE).await;
             while writer.hears_from_leader(self.slot.0, self.slot.1) {
                 tokio::time::sleep(BACKOFF).await;
             }
@@ -333,7 +334,7 @@ impl Kept {
         tokio::select! {
             biased;
             outcome = self.offset() => outcome,
-            _ = tokio::time::timeout_at((since + PATIENCE + overtime).into(), giving_up) => Err(AppendError::TimedOut),
+            _ = tokio::time::timeout_at(since + PATIENCE + overtime, giving_up) => Err(AppendError::TimedOut),
         }
     }
 

@@ -42,6 +42,7 @@ async fn a_connection_that_has_fallen_silent_gives_its_memory_back() {
         }
     };
     tokio::select! {
+        biased;
         never = keep_sweeping(&keeper, moment) => match never {},
         outcome = tokio::time::timeout(PATIENCE, given_back) => outcome.expect("it is still held"),
     }
