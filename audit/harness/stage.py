@@ -29,7 +29,6 @@ class Scenario:
     secured: bool = False
     needs_libraries: bool = False
     needs_previous: bool = False
-    needs_last_release: bool = False
     has_store: bool = False
     has_five_clients: bool = False
     prepare: Callable = None
@@ -47,9 +46,9 @@ def scenario(name=None, **settings):
 
 
 class Stage:
-    def __init__(self, program, previous, last_release, libraries, folder, seed):
+    def __init__(self, program, previous, libraries, folder, seed):
         self.folder, self.libraries, self._seed = folder, libraries, seed
-        self.previous, self.last_release = previous, last_release
+        self.previous = previous
         self.random = random.Random(f"{seed} {folder.name}")
         self.record = Record(folder / "record.jsonl")
         self.current, self.cli = program, Cli(program, self.record)

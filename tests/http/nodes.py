@@ -1,6 +1,5 @@
 """Real clusters, and ways to their HTTP ports."""
 
-import contextlib
 import json
 import os
 import select
@@ -8,8 +7,7 @@ import shutil
 import signal
 import socket
 import subprocess
-from collections.abc import Iterator
-from typing import ClassVar, TypeVar
+from typing import ClassVar
 
 import boto3
 import tomllib
@@ -134,26 +132,3 @@ class SecuredNodes(Nodes):
     def _load(self, name):
         saved = tomllib.loads((self.secrets / f"{name}.toml").read_text())
         return saved["id"], saved["secret"]
-
-
-AnyNodes = TypeVar("AnyNodes", bound=Nodes)
-
-
-@contextlib.contextmanager
-def at_version_4(nodes: AnyNodes) -> Iterator[AnyNodes]:
-    """Runs them after a migration, which leaves them at that version."""
-    pose = "--pose-as-version=3"
-    nodes.node_flags = [*nodes.node_flags, pose]
-    with nodes, contextlib.ExitStack() as stack:
-        nodes.tidelog("cluster", "down", "--dir", nodes.folder / "data")
-        for node in nodes.nodes:
-            process = stack.enter_context(subprocess.Popen([it for it in node["argv"] if it != pose]))
-            stack.callback(process.kill)
-
-        def is_ready() -> bool:
-            with contextlib.suppress(subprocess.CalledProcessError):
-                return nodes.json("status")[0]["version"] == 4 and all(map(nodes.is_listening, range(3)))
-            return False
-
-        wait_until(is_ready, "it has migrated")
-        yield nodes

@@ -8,14 +8,13 @@ import subprocess
 import threading
 import time
 import uuid
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from botocore.awsrequest import AWSPreparedRequest
 from botocore.exceptions import BotoCoreError, ClientError
-from nodes import Nodes, SecuredNodes, at_version_4
+from nodes import Nodes, SecuredNodes
 from shards import as_one_call, iterator
 from test_kinesis_neighbours import aggregate
 
@@ -413,34 +412,3 @@ def put_under_two_credentials(nodes: SecuredNodes, name: str) -> list[str]:
         kinesis = as_one_call(nodes.kinesis(0, nodes.issue(f"{owner}-{name}", "--produce", name)), name)
         kinesis.put_record(StreamName=name, PartitionKey="k", Data=b"once")
     return values(nodes, name)
-
-
-@pytest.fixture
-def unswitched(tmp_path: Path) -> Iterator[SecuredNodes]:
-    with at_version_4(SecuredNodes(tmp_path)) as nodes:
-        yield nodes
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.3's receipts depend on the caller")
-def test_known_issue_a_retry_with_a_new_credential_is_stored_once_at_version_4(
-    unswitched: SecuredNodes, name: str
-) -> None:
-    assert put_under_two_credentials(unswitched, name) == ["once"]
-
-
-def test_a_retry_across_the_switch_of_versions_is_stored_once(unswitched: SecuredNodes, name: str) -> None:
-    def put(node: int, attempt: int) -> list[dict[str, str]]:
-        def number(request: AWSPreparedRequest, **_: object) -> None:
-            request.headers["amz-sdk-request"] = f"attempt={attempt}"
-
-        kinesis = as_one_call(unswitched.kinesis(node, unswitched.admin), name)
-        kinesis.meta.events.register("before-send.kinesis", number)
-        records = [{"PartitionKey": it, "Data": it} for it in "abcd"]
-        return kinesis.put_records(StreamName=name, Records=records)["Records"]
-
-    unswitched.tidelog("stream", "create", name, "--partitions", 2)
-    places = put(0, 1)
-    unswitched.tidelog("upgrade", "--to", 5)
-    time.sleep(1)
-    assert [put(1, 2), put(2, 3)] == [places, places]
-    assert sorted(values(unswitched, name)) == list("abcd")

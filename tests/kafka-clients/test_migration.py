@@ -51,4 +51,4 @@ def test_a_producer_and_a_group_see_only_a_pause(version: int, tmp_path: Path) -
         stored = [int(it["value"]) for it in nodes.json("consume", "vans", "--until-end") if "value" in it]
         for numbers in (read, stored):
             assert sorted(numbers, key=lambda n: n % VANS) == sorted(range(RECORDS), key=lambda n: n % VANS)
-        assert nodes.json("status")[0]["version"] == 4
+        assert nodes.json("status")[0]["version"] == 6

@@ -17,10 +17,9 @@ const HEADING: &str = "# Written by scripts/golden, at cluster version ";
 const SAMPLE_BYTES_A_LINE: usize = 48;
 
 const ADVICE: &str = "\
-Nodes of two builds share a cluster during an upgrade, and data outlives both. So what is in a golden file must not change.
-To change a format, keep the old form and add a new one, such as a variant at the end of an enum. Add a cluster version in
-crates/protocol/src/version.rs, use the new form only from that version on, and run `scripts/golden`.
-Until that version is released, `scripts/golden` lets its lines change. If only names have changed, run `scripts/golden --rename`.";
+Data outlives the build that wrote it. So a line of a released cluster version must not change: see last-release.toml.
+To change a format, keep the old form and add a new one, such as a variant at the end of an enum. Then run `scripts/golden`,
+which lets the lines of an unreleased version come, go and change. If only names have changed, run `scripts/golden --rename`.";
 
 /// The formats of one golden file, as the code has them now.
 #[derive(Debug, Default)]

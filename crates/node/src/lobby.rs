@@ -98,9 +98,9 @@ impl Endpoint for Lobby {
                 self.on_presence(now, theirs, None);
                 net.send(conn, &self.me);
             }
-            Ok(Role::Node) | Err(BadGreeting::OldBuild(Role::Node)) => {}
+            Ok(Role::Node) | Err(BadGreeting::OldBuild(Role::Node, _)) => {}
             // An old client goes on to the other nodes, which may still serve it.
-            Ok(Role::Client) | Err(BadGreeting::OldBuild(_)) => {
+            Ok(Role::Client) | Err(BadGreeting::OldBuild(..)) => {
                 net.send(conn, &NodeFrame::Goodbye(self.explanation(now)))
             }
             Err(why) => net.send(conn, &NodeFrame::Goodbye(why.to_string())),

@@ -27,7 +27,7 @@ impl Version {
     pub const SAFEGUARDS: Self = Self(3);
     /// That of release 0.3.
     pub const FOURTH: Self = Self(4);
-    /// The formats and replicated rules that have changed since release 0.3.0. docs/upgrading.md lists them.
+    /// That of the builds between releases 0.3 and 0.4.
     pub const FIFTH: Self = Self(5);
     /// That of release 0.4.
     pub const SIXTH: Self = Self(6);
@@ -44,7 +44,7 @@ pub struct Versions {
 
 impl Versions {
     /// What this build speaks.
-    pub const OF_THIS_BUILD: Self = Self { oldest: Version::FOURTH, newest: Version::FIFTH };
+    pub const OF_THIS_BUILD: Self = Self { oldest: Version::SIXTH, newest: Version::SIXTH };
     /// What release 0.3.0 speaks. Tests have a node pose as that, to get a cluster that has not switched to a later version.
     pub const OF_RELEASE_0_3: Self = Self { oldest: Version::FOURTH, newest: Version::FOURTH };
     /// What release 0.2 speaks. Tests have a node pose as that, to get folders and objects in its formats.

@@ -67,15 +67,25 @@ impl Node {
     }
 
     /// Says why, in the one form that makes such a build stop and tell its user. It would take anything else for a reason to dial again.
-    pub(super) fn refuse_old_build(&mut self, conn: ConnId, role: Role, net: &mut dyn Network) {
+    pub(super) fn refuse_old_build(
+        &mut self,
+        conn: ConnId,
+        role: Role,
+        protocol: u16,
+        net: &mut dyn Network,
+    ) {
         if role == Role::Client {
-            net.send(conn, &NodeFrame::Denied(BadGreeting::OldBuild(role).to_string()));
+            net.send(conn, &NodeFrame::Denied(BadGreeting::OldBuild(role, protocol).to_string()));
         } else {
             // A hello as those builds encode it. One of the same cluster exits on reading the version.
             let ours = self.cx.peers.transport().hello(None);
             let (to, watermark, map_index, is_checking_identity) = (None::<()>, None::<()>, 0_u64, true);
             let rest = (to, watermark, map_index, is_checking_identity);
-            net.send(conn, &(ours.version, ours.member, ours.boot, ours.bootstrap, rest));
+            let (hello, main_channel) = ((ours.version, ours.member, ours.boot, ours.bootstrap, rest), 0_u8);
+            match protocol {
+                ..=2 => net.send(conn, &hello),
+                _ => net.send(conn, &(hello, main_channel)),
+            }
         }
         net.close(conn);
     }

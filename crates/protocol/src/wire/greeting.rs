@@ -9,7 +9,7 @@ use crate::{ClusterId, NodeId, Versions, codec};
 const MAGIC: [u8; 4] = *b"TIDE";
 /// The version of the protocol. It changes only if the builds on either side cannot talk at all: anything less is a matter
 /// for the [cluster version](crate::Version).
-pub const VERSION: u16 = 3;
+pub const VERSION: u16 = 4;
 /// How long a node waits for a new connection to say what it is.
 pub const GREETING_TIME: Duration = Duration::from_secs(10);
 /// The [goodbye](super::NodeFrame::Goodbye) of a node that has all the clients that it can serve.
@@ -53,12 +53,12 @@ pub enum BadGreeting {
     /// Some other protocol.
     #[error("this port speaks the tidelog protocol")]
     Foreign,
-    /// A client or a node of a build from before cluster version 4.
+    /// A client or a node of a build from before cluster version 6, which speaks this version of the protocol.
     #[error(
         "this program is too old for the cluster, which has been upgraded. Install the cluster's release of tidelog, or \
          build with its client library"
     )]
-    OldBuild(Role),
+    OldBuild(Role, u16),
     /// Our protocol, in a version that we do not know.
     #[error("protocol version {0} is unknown here: this node speaks version {VERSION}")]
     Version(u16),
@@ -75,8 +75,8 @@ impl Greeting {
     pub fn accept(mut body: &[u8]) -> Result<Role, BadGreeting> {
         match codec::take(&mut body) {
             Ok((MAGIC, VERSION)) => codec::decode(body).map_err(|_| BadGreeting::Foreign),
-            Ok((MAGIC, ..VERSION)) => {
-                Err(codec::decode(body).map_or(BadGreeting::Foreign, BadGreeting::OldBuild))
+            Ok((MAGIC, old @ ..VERSION)) => {
+                Err(codec::decode(body).map_or(BadGreeting::Foreign, |role| BadGreeting::OldBuild(role, old)))
             }
             Ok((MAGIC, version)) => Err(BadGreeting::Version(version)),
             _ => Err(BadGreeting::Foreign),

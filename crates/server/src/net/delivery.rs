@@ -82,7 +82,7 @@ impl<S: Service> Delivery<'_, S> {
     fn greet(&mut self, trust: Trust, body: &[u8]) -> Result<Party, NodeFrame> {
         let role = match Greeting::accept(body) {
             // The service knows what to tell an old build.
-            Ok(role) | Err(tidelog_protocol::wire::BadGreeting::OldBuild(role)) => role,
+            Ok(role) | Err(tidelog_protocol::wire::BadGreeting::OldBuild(role, _)) => role,
             Err(bad) => return Err(NodeFrame::Goodbye(bad.to_string())),
         };
         let party = match role {

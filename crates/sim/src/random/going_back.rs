@@ -21,7 +21,6 @@ use tidelog_protocol::{
 use tidelog_storage::MemoryDisk;
 
 use super::exactly_once::{Confirmed, ExactlyOnce};
-use super::rolling_upgrade::RollingUpgrade;
 use super::search::Extra;
 use super::{Search, Summary, workload};
 use crate::dice::{Dice, ms, secs};
@@ -47,7 +46,6 @@ struct Run {
     /// Draws when all folders are moved.
     moves: Option<Random>,
     exactly_once: ExactlyOnce,
-    rolling_upgrade: Option<RollingUpgrade>,
     producers: Vec<Producer>,
     readers: Vec<usize>,
     backups: Vec<Backup>,
@@ -65,8 +63,6 @@ pub(super) fn run(seed: u64, search: Search) -> Checked<Summary> {
     let mut setup = Setup::default();
     search.draw_thresholds(seed, &mut setup);
     let mut world = World::new(setup, random.random());
-    let rolling_dice = search.extra_dice(seed, Extra::RollingUpgrade);
-    let rolling_upgrade = rolling_dice.and_then(|dice| RollingUpgrade::draw(&mut world, dice));
     let (nodes, founders) = (random.one_of([3, 3, 4, 5]), random.one_of([1, 3, 3]));
     tracing::info!("{nodes} nodes, {founders} bootstrap nodes");
     world.bootstrap(3, founders)?;
@@ -96,7 +92,6 @@ pub(super) fn run(seed: u64, search: Search) -> Checked<Summary> {
         random,
         moves,
         exactly_once,
-        rolling_upgrade,
         producers,
         readers,
         backups,
@@ -112,7 +107,6 @@ pub(super) fn run(seed: u64, search: Search) -> Checked<Summary> {
             run.back_up()?;
         }
         run.work(true)?;
-        run.upgrade()?;
         if run.moves.as_mut().is_some_and(|dice| dice.chance(0.2)) {
             run.move_the_folders()?;
         } else if run.random.chance(0.25) {
@@ -154,16 +148,6 @@ impl Run {
         workload::undrain(&mut self.world);
         self.save()?;
         self.join_the_group()
-    }
-
-    /// Takes a few more steps of the upgrade, if there is one.
-    fn upgrade(&mut self) -> Checked {
-        let Some(upgrade) = &mut self.rolling_upgrade else { return Ok(()) };
-        for _ in 0..4 {
-            upgrade.act(&mut self.world)?;
-            self.world.run_for(ms(600))?;
-        }
-        self.until_healthy()
     }
 
     /// A producer that has yet to hear of a loss may be unsure of a record. Its next must be saved.

@@ -33,7 +33,6 @@ mod majorities;
 mod nemesis;
 mod reshaping;
 mod rivals;
-mod rolling_upgrade;
 mod search;
 mod storm;
 mod stray;
@@ -52,7 +51,6 @@ use self::exactly_once::ExactlyOnce;
 use self::fleet::Fleet;
 use self::kafka_group::KafkaGroup;
 use self::nemesis::Nemesis;
-use self::rolling_upgrade::RollingUpgrade;
 use self::search::Extra;
 pub use self::search::Search;
 use self::storm::Storm;
@@ -96,8 +94,6 @@ fn run(seed: u64, search: Search) -> Checked<Summary> {
 
     let mut world = World::new(setup.clone(), random.random());
     let upgrade = Upgrade::draw(&mut world, Random::seed_from_u64(seed ^ 1 << 60));
-    let rolling_dice = search.extra_dice(seed, Extra::RollingUpgrade).filter(|_| !upgrade.is_under_way());
-    let rolling_upgrade = rolling_dice.and_then(|dice| RollingUpgrade::draw(&mut world, dice));
     world.bootstrap(nodes, bootstrap_nodes)?;
     let mut workload = Workload::begin(&mut world, random.fork())?;
     let topic = Topic::draw(&mut world, || workload.settings(), Random::seed_from_u64(seed ^ 1 << 61))?;
@@ -120,7 +116,6 @@ fn run(seed: u64, search: Search) -> Checked<Summary> {
         topic,
         exactly_once,
         upgrade,
-        rolling_upgrade,
         fleet,
     };
     let longest_storm = if random.chance(0.04) { secs(45) } else { secs(8) };

@@ -59,8 +59,7 @@ impl Search {
 #[derive(Clone, Copy)]
 pub(super) enum Extra {
     Thresholds,
-    RollingUpgrade,
-    Topics,
+    Topics = 2,
     Moves,
     KeyExpiry,
     Fleet,

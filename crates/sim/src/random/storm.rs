@@ -2,9 +2,7 @@
 
 use tidelog_protocol::Instant;
 
-use super::{
-    ExactlyOnce, Fleet, KafkaGroup, Nemesis, RollingUpgrade, Stray, Topic, Tuners, Upgrade, Workload,
-};
+use super::{ExactlyOnce, Fleet, KafkaGroup, Nemesis, Stray, Topic, Tuners, Upgrade, Workload};
 use crate::{Checked, World};
 
 pub(super) struct Storm {
@@ -14,7 +12,6 @@ pub(super) struct Storm {
     pub topic: Topic,
     pub exactly_once: ExactlyOnce,
     pub upgrade: Upgrade,
-    pub rolling_upgrade: Option<RollingUpgrade>,
     pub fleet: Option<Fleet>,
     pub tuners: Tuners,
     pub stray: Stray,
@@ -30,24 +27,13 @@ impl Storm {
     }
 
     pub fn next_at(&self) -> Instant {
-        let Self {
-            nemesis,
-            workload,
-            kafka_group,
-            topic,
-            exactly_once,
-            upgrade,
-            rolling_upgrade,
-            fleet,
-            tuners,
-            stray,
-        } = self;
+        let Self { nemesis, workload, kafka_group, topic, exactly_once, upgrade, fleet, tuners, stray } =
+            self;
         let others = [
             kafka_group.next_at,
             topic.next_at,
             exactly_once.next_at,
             upgrade.next_at,
-            rolling_upgrade.as_ref().map_or(Instant::NEVER, |it| it.next_at),
             fleet.as_ref().map_or(Instant::NEVER, |it| it.next_at),
             tuners.next_at,
             stray.next_at,
@@ -62,7 +48,6 @@ impl Storm {
         self.topic.act(world);
         self.exactly_once.act(world);
         self.upgrade.act(world)?;
-        self.rolling_upgrade.iter_mut().try_for_each(|it| it.act(world))?;
         self.fleet.iter_mut().for_each(|it| it.act(world));
         self.tuners.act(world)?;
         self.stray.act(world)

@@ -31,10 +31,6 @@ impl Upgrade {
         Self { random, old_build, old: Vec::new(), new: Vec::new(), next_at }
     }
 
-    pub fn is_under_way(&self) -> bool {
-        self.next_at != Instant::NEVER
-    }
-
     pub fn act(&mut self, world: &mut World) -> Checked {
         if world.now() < self.next_at {
             return Ok(());

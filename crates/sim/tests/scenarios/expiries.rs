@@ -2,7 +2,7 @@
 
 use tidelog_control::Standing;
 use tidelog_protocol::wire::{AdminChange, SlotCut};
-use tidelog_protocol::{Offset, Version, Versions};
+use tidelog_protocol::{Offset, Versions};
 
 use crate::forced_seals::{expect_end, expect_set_aside, force, members};
 use crate::heirs::{expect_outcome, numbered};
@@ -10,7 +10,6 @@ use crate::histories::next_place;
 use crate::lost_tables::{archive, restore, without_pages};
 use crate::object_store::archiving;
 use crate::script::*;
-use crate::upgrades::start_with;
 
 fn topic() -> Scenario {
     Scenario::of(7, 1).with_slots(1).losing_records()
@@ -75,13 +74,7 @@ fn below_version_5_a_partition_that_was_cut_short_waits_for_the_switch_to_be_del
         delete_below(s, 1);
         s.wait(secs(20));
         expect_them_set_aside(s, lost);
-        for node in s.nodes() {
-            s.until_healthy();
-            s.stop(node);
-            start_with(s, node, Versions::OF_THIS_BUILD);
-        }
-        s.until_healthy();
-        s.administer(AdminChange::Upgrade(Version::FIFTH));
+        crate::migration::migrate(s);
         until_it_is_gone(s);
     });
 }

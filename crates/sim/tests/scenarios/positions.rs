@@ -1,13 +1,12 @@
 //! Places that hold no record: before resends that have expired, and at an end that is still being saved.
 
 use tidelog_control::Standing;
-use tidelog_protocol::wire::{AdminChange, Request, Response};
-use tidelog_protocol::{Version, Versions};
+use tidelog_protocol::Versions;
+use tidelog_protocol::wire::{Request, Response};
 use tidelog_sim::Sending;
 
 use crate::script::*;
 use crate::topics::LOSSY;
-use crate::upgrades::start_with;
 
 const TOLD: &str = "a consumer may have missed a deleted record";
 
@@ -53,14 +52,7 @@ fn a_consumer_is_out_of_range_only_if_retention_has_deleted_a_record_of_its() {
 fn below_version_5_no_void_is_noted_and_a_consumer_before_one_is_told() {
     topic().with_nodes(|it| it.storage.versions = Versions::OF_RELEASE_0_3).play(|s| {
         let ends = s.expire_last_resends();
-        // Only after the switch could a void be asked for.
-        for node in s.nodes() {
-            s.until_healthy();
-            s.stop(node);
-            start_with(s, node, Versions::OF_THIS_BUILD);
-        }
-        s.until_healthy();
-        s.administer(AdminChange::Upgrade(Version::FIFTH));
+        crate::migration::migrate(s);
         s.add_placed_slot_consumer(&ends, false);
         let ((), reached) = tidelog_protocol::marks::watch(|| s.settle_slots());
         s.expect(

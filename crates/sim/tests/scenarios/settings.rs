@@ -44,27 +44,3 @@ fn of_two_changes_made_from_the_same_settings_only_one_is_taken() {
         }
     });
 }
-
-/// A client goes by this before it sends a change that a node of release 0.3 could not read.
-#[test]
-fn a_node_leaves_version_4_out_of_its_identity_just_when_its_cluster_has_passed_that() {
-    use tidelog_protocol::{Version, Versions, wire::Request};
-    Scenario::of(3, 1).with_nodes(|node| node.storage.versions = Versions::OF_RELEASE_0_3).play(|s| {
-        for node in s.nodes() {
-            s.stop(node);
-            s.reconfigure(node, |it| it.storage.versions = Versions::OF_THIS_BUILD);
-            s.start(node);
-            s.until_healthy();
-        }
-        for version in [Version::FOURTH, Version::FIFTH] {
-            if version == Version::FIFTH {
-                s.administer(AdminChange::Upgrade(version));
-            }
-            s.wait(secs(3));
-            let Ok(Response::Identify(node)) = s.ask(Request::Identify).unwrap() else {
-                panic!("no identity")
-            };
-            assert_eq!(node.versions, Versions { oldest: version, newest: Version::FIFTH });
-        }
-    });
-}

@@ -1,4 +1,5 @@
-//! Folders, a store and checkpoints that real builds wrote: 0aab3ce at cluster version 2, two others at 3, and 4ed45362 at 4.
+//! Folders, a store and checkpoints that real builds wrote: 0aab3ce at cluster version 2, two others at 3, 4ed45362 at 4 and
+//! 9d3d730a at 5.
 //! `scripts/golden-data` says what is in them.
 
 use std::fs;
@@ -10,8 +11,8 @@ use tidelog_protocol::{Partitioner, Slots, frame};
 use crate::support::secured::make_certs;
 use crate::support::{TestCluster, eventually, exchange};
 
-const BUILDS: [&str; 4] = ["0aab3ce", "bfbccf96", "cec5bfce", RELEASE_0_3];
-const RELEASE_0_3: &str = "4ed45362";
+const BUILDS: [&str; 5] = ["0aab3ce", "bfbccf96", "cec5bfce", "4ed45362", "9d3d730a"];
+const WITH_TRANSACTIONS: [&str; 2] = [BUILDS[3], BUILDS[4]];
 
 fn unpacked(build: &str) -> TestCluster {
     let archive = format!("{}/../../tests/golden/{build}.tar.gz", env!("CARGO_MANIFEST_DIR"));
@@ -80,7 +81,7 @@ fn expect_everything(cluster: &TestCluster, name: &str) {
 
 /// Earlier builds had no transactions and no compaction.
 fn expect_only_what_was_committed(cluster: &TestCluster, build: &str) {
-    if build == RELEASE_0_3 {
+    if WITH_TRANSACTIONS.contains(&build) {
         assert_eq!(read(cluster, "transacted"), Vec::from_iter(0..30));
         assert_eq!(read(cluster, "latest"), Vec::from_iter(20..30));
     }
@@ -93,15 +94,14 @@ fn the_folders_of_an_earlier_build_migrate_with_nothing_lost() {
         (0..3).for_each(|node| cluster.start(node).unwrap());
         expect_everything(&cluster, "folders");
         expect_only_what_was_committed(&cluster, build);
-        assert_eq!(cluster.status().unwrap()["version"], 4);
+        assert_eq!(cluster.status().unwrap()["version"], 6);
 
-        cluster.tidelog("upgrade --to 5").succeeds();
         (0..3).for_each(|node| cluster.stop(node).unwrap());
         (0..3).for_each(|node| cluster.start(node).unwrap());
         cluster.expect_healthy();
         assert_eq!(read(&cluster, "s"), Vec::from_iter(0..310));
         expect_only_what_was_committed(&cluster, build);
-        assert_eq!(cluster.tidelog("upgrade --to 4 --json").json()["version"], 5);
+        assert_eq!(cluster.tidelog("upgrade --to 4 --json").json()["version"], 6);
     });
 }
 
@@ -114,11 +114,11 @@ fn the_store_of_an_earlier_build_is_restored_with_nothing_lost() {
         let said: Value = serde_json::from_str(&said).unwrap();
         assert_eq!(said["restored"]["lost"], json!([]), "{said}");
         expect_everything(&cluster, "archiving");
-        for topic in ["transacted", "latest"].into_iter().filter(|_| build == RELEASE_0_3) {
+        for topic in ["transacted", "latest"].into_iter().filter(|_| WITH_TRANSACTIONS.contains(&build)) {
             cluster.tidelog(&format!("stream accept-torn-transactions {topic}")).succeeds();
         }
         expect_only_what_was_committed(&cluster, build);
-        assert_eq!(cluster.status().unwrap()["version"], 5);
+        assert_eq!(cluster.status().unwrap()["version"], 6);
     });
 }
 
@@ -160,10 +160,13 @@ fn a_node_leaves_an_old_folder_as_it_is_until_most_voters_run_this_build_or_it_i
 
 #[test]
 fn a_client_of_an_earlier_build_is_told_what_to_do() {
-    let (cluster, mut greeting) = (TestCluster::running(1), Vec::new());
-    frame::write(&(*b"TIDE", 2_u16, 0_u8), &mut greeting);
-    let answer = exchange(&cluster.nodes()[0].listen, &greeting);
-    assert!(answer.contains("Install the cluster's release"), "{answer}");
+    let cluster = TestCluster::running(1);
+    for protocol in [2_u16, 3] {
+        let mut greeting = Vec::new();
+        frame::write(&(*b"TIDE", protocol, 0_u8), &mut greeting);
+        let answer = exchange(&cluster.nodes()[0].listen, &greeting);
+        assert!(answer.contains("Install the cluster's release"), "{answer}");
+    }
 }
 
 /// `vans` was split, and has bytes that are not text. The key of `short` expired, and began its numbers again.

@@ -15,8 +15,8 @@ impl Node {
             Ok(Role::Client) => self.clients.on_greeted(conn),
             Ok(Role::Node) => self.cx.peers.on_greeted(conn),
             Ok(Role::WaitingNode(_)) => self.answer_waiting_node(conn, net),
-            Err(tidelog_protocol::wire::BadGreeting::OldBuild(role)) => {
-                self.refuse_old_build(conn, role, net)
+            Err(tidelog_protocol::wire::BadGreeting::OldBuild(role, protocol)) => {
+                self.refuse_old_build(conn, role, protocol, net)
             }
             Err(why) => self.dismiss(conn, &why.to_string(), net),
         }
