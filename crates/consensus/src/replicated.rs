@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidelog_protocol::{LogId, NodeId, codec};
+use tidelog_protocol::codec::{Malformed, stored};
+use tidelog_protocol::{LogId, NodeId};
 use tidelog_storage::Store;
 
 use crate::{Committed, Group, Surroundings, Trust};
@@ -21,6 +22,11 @@ pub trait StateMachine: Default + Serialize + DeserializeOwned {
 
     /// Applies the command at `index`. It must depend on nothing else, and must not fail.
     fn apply(&mut self, index: u64, command: &Self::Command) -> Self::Effect;
+
+    /// The state whose snapshot is exactly `bytes`, whichever release wrote it.
+    fn from_snapshot(bytes: &[u8]) -> Result<Self, Malformed> {
+        stored::decode(bytes)
+    }
 
     /// As how many more bytes of log `command` counts, for the work of applying it now. A short command may walk much of
     /// the state, and a start replays all that follows the last snapshot.
@@ -50,7 +56,7 @@ pub struct Replicated<M: StateMachine> {
 impl<M: StateMachine> Replicated<M> {
     /// Lays down the group's first state on one of its first `voters`.
     pub fn bootstrap(id: LogId, voters: &[NodeId], store: &mut Store) {
-        Group::bootstrap(id, voters, codec::encode(&M::default()).into(), store);
+        Group::bootstrap(id, voters, stored::encode(&M::default()).into(), store);
     }
 
     /// Takes up the log `id`. If it is empty, the replica waits to be called by the group's leader.
@@ -82,18 +88,18 @@ impl<M: StateMachine> Replicated<M> {
         self.proposals.retain(|(wanted_in, _)| Some(*wanted_in) == term);
         if self.group.can_propose() {
             for (_, command) in self.proposals.drain(..) {
-                self.group.propose(&codec::encode(&command), Bytes::new());
+                self.group.propose(&stored::encode(&command), Bytes::new());
             }
         }
         let (state, mut work) = (&mut self.state, 0);
         self.group.advance(around, |committed| {
             match committed {
                 Committed::Snapshot(bytes) => {
-                    *state = codec::decode(bytes).expect(UNREADABLE);
+                    *state = M::from_snapshot(bytes).expect(UNREADABLE);
                     observe(state, Transition::Restored);
                 }
                 Committed::Entry { position, command, .. } => {
-                    let command = codec::decode(command).expect(UNREADABLE);
+                    let command = stored::decode(command).expect(UNREADABLE);
                     work += state.work_of(&command);
                     let effect = state.apply(position.index, &command);
                     observe(state, Transition::Applied(position.index, &command, effect));
@@ -102,9 +108,9 @@ impl<M: StateMachine> Replicated<M> {
             0
         });
         self.group.count_work(work);
-        self.group.supply_snapshot(|| codec::encode(&self.state));
+        self.group.supply_snapshot(|| stored::encode(&self.state));
         if self.group.is_due_a_snapshot(self.snapshot_after_bytes) {
-            self.group.save_snapshot(&self.state);
+            self.group.save_snapshot(&stored::marked(&self.state));
         }
     }
 }

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Bootstrap, Nonce, Refusal, Reshard};
 use tidelog_protocol::{
     Address, BootId, ClusterId, Credential, CredentialId, Decision, Ending, HashFunction, Intent, IntentId,
-    KinesisChange, LogId, LogPosition, Member, NodeId, PartitionId, StreamId, StreamSettings, Timestamp,
-    Version, Versions,
+    KinesisChange, LogId, LogPosition, Member, NodeId, Numbered, PartitionId, StreamId, StreamSettings,
+    Timestamp, Version, Versions,
 };
 
 use crate::{Attempt, Map, Object, Remains};
@@ -179,7 +179,7 @@ pub enum Archival {
 }
 
 /// One run of one node, as it described itself.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct Registration {
     /// Who and where it is.
     pub member: Member,
@@ -283,7 +283,7 @@ pub struct Cut {
 }
 
 /// A stream that is about to be made.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub struct NewStream {
     /// Its name.
     pub name: String,
@@ -309,7 +309,7 @@ pub struct Plan {
 }
 
 /// What was left of some condemned partitions, and where their hashes go on.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct ForcedSeal {
     /// The partition that the operator named.
     pub partition: PartitionId,

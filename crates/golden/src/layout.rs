@@ -166,7 +166,11 @@ impl Deserializer<'static> for &mut Tracer {
         let (explored, unfinished) = (self.explored.get(name).copied().unwrap_or(0), self.unfinished);
         let index = explored % variants.len();
         let value = visitor.visit_enum(Variant(self, index as u32))?;
-        self.define::<V::Value>(&format!(" {index:02} {}", variants[index]));
+        match variants[index] {
+            // No numbered field has this number.
+            "" => *self.found.last_mut().expect("it has just been skipped") = short_name::<V::Value>(),
+            variant => self.define::<V::Value>(&format!(" {index:02} {variant}")),
+        }
         let explored = variants.len().min(explored + usize::from(self.unfinished == unfinished));
         self.explored.insert(name, explored);
         self.unfinished += usize::from(explored < variants.len());

@@ -21,15 +21,32 @@ Data outlives the build that wrote it. So a line of a released cluster version m
 To change a format, keep the old form and add a new one, such as a variant at the end of an enum. Then run `scripts/golden`,
 which lets the lines of an unreleased version come, go and change. If only names have changed, run `scripts/golden --rename`.";
 
+const UNMARKED_ADVICE: &str = "a struct that derives `Numbered` can be stored only through `codec::stored`";
+
 /// The formats of one golden file, as the code has them now.
 #[derive(Debug, Default)]
-pub struct Formats(BTreeSet<String>);
+pub struct Formats {
+    lines: BTreeSet<String>,
+    /// What has numbered fields in it, though its stored form does not say so.
+    unmarked: Vec<String>,
+}
 
 impl Formats {
     /// Adds the layout of `T`, which is called `name` here, and of all that is in it.
     #[must_use]
     pub fn layout<T: Deserialize<'static>>(mut self, name: &str) -> Self {
-        self.0.extend(layout::lines_of::<T>(name));
+        let lines = layout::lines_of::<T>(name);
+        if lines.iter().any(|line| line.contains("numbered: [Field<")) {
+            self.unmarked.push(name.into());
+        }
+        self.lines.extend(lines);
+        self
+    }
+
+    /// The same, for what is stored with a mark or a format version, which tells it from data without numbered fields.
+    #[must_use]
+    pub fn numbered<T: Deserialize<'static>>(mut self, name: &str) -> Self {
+        self.lines.extend(layout::lines_of::<T>(name));
         self
     }
 
@@ -40,7 +57,7 @@ impl Formats {
         let rows = (0..).step_by(SAMPLE_BYTES_A_LINE).zip(bytes.chunks(SAMPLE_BYTES_A_LINE));
         for (at, row) in rows.filter(|(at, row)| !is_padding(*at, row)) {
             let hex: String = row.iter().map(|byte| format!("{byte:02x}")).collect();
-            self.0.insert(format!("{name}, from byte {at:04} = {hex}"));
+            self.lines.insert(format!("{name}, from byte {at:04} = {hex}"));
         }
         self
     }
@@ -48,12 +65,17 @@ impl Formats {
     /// Adds a name or a number that every build must arrive at.
     #[must_use]
     pub fn text(mut self, name: &str, text: impl Display) -> Self {
-        self.0.insert(format!("{name} = {text}"));
+        self.lines.insert(format!("{name} = {text}"));
         self
     }
 
     /// Panics unless they match the file called `name`. `newest` is the newest cluster version that this build speaks.
     pub fn check(self, name: &str, newest: u16) {
+        assert!(self.unmarked.is_empty(), "{:?} would not open if older: {UNMARKED_ADVICE}", self.unmarked);
+        self.compare(name, newest);
+    }
+
+    fn compare(self, name: &str, newest: u16) {
         let released = last_released_version();
         let path = path_of(name);
         let golden = std::fs::read_to_string(&path).unwrap_or_default();
@@ -71,7 +93,7 @@ impl Formats {
     pub fn check_wire(self, name: &str, newest: u16) {
         let golden = std::fs::read_to_string(path_of(name)).unwrap_or_default();
         if has_released_lines(&golden, last_released_version()) || std::env::var_os(MODE_VARIABLE).is_some() {
-            self.check(name, newest);
+            self.compare(name, newest);
         }
     }
 
@@ -86,8 +108,8 @@ impl Formats {
             golden.lines().next().and_then(|it| it.strip_prefix(HEADING)?.parse().ok()).unwrap_or(0);
         let since: BTreeMap<_, _> =
             golden.lines().skip(1).filter_map(|line| line.split_once(' ')).map(|(a, b)| (b, a)).collect();
-        let gone: Vec<_> = since.keys().filter(|line| !self.0.contains(**line)).collect();
-        let added: Vec<_> = self.0.iter().filter(|line| !since.contains_key(line.as_str())).collect();
+        let gone: Vec<_> = since.keys().filter(|line| !self.lines.contains(**line)).collect();
+        let added: Vec<_> = self.lines.iter().filter(|line| !since.contains_key(line.as_str())).collect();
         let is_allowed = match mode {
             Some("rename") => gone.len() == added.len() && newest == written_at,
             Some(_) if newest > released => {
@@ -105,7 +127,7 @@ impl Formats {
         }
         let (newest, name_of) =
             (newest.to_string(), |line: &str| line.split(" = ").next().map(str::to_owned));
-        for line in &self.0 {
+        for line in &self.lines {
             let renamed = || gone.iter().find(|old| name_of(old) == name_of(line)).map(|old| &since[**old]);
             _ = writeln!(text, "{} {line}", since.get(line.as_str()).or_else(renamed).unwrap_or(&&*newest));
         }
@@ -147,7 +169,7 @@ mod tests {
 
     #[test]
     fn every_variant_is_found_however_deep() {
-        let lines: Vec<_> = Formats::default().layout::<Outer>("root").0.into_iter().collect();
+        let lines: Vec<_> = Formats::default().layout::<Outer>("root").lines.into_iter().collect();
         let expected = [
             "Inner 00 List = [u64]",
             "Inner 01 Named = {count: u32, by_name: {string: bool}}",

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{
     Assignment, GroupChange, GroupState, Heartbeat, Lifeline, MemberState, Probe, RecordId, Refusal, Tenure,
 };
-use tidelog_protocol::{HashRange, KeyHash, MemberId, Offset, RangeMap, marks};
+use tidelog_protocol::{HashRange, KeyHash, MemberId, Numbered, Offset, RangeMap, marks};
 
 use crate::shares::Shares;
 use crate::skips::Skips;
@@ -25,14 +25,13 @@ pub(crate) const MEMBER_SIZE: usize = 8;
 /// A group counts for more than its memory, so that one stream cannot have all the groups that there may be.
 const GROUP_SIZE: usize = 128;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub(crate) struct Group {
     committed: RangeMap<Offset>,
     unowned: RangeMap<bool>,
     memberships: BTreeMap<MemberId, Membership>,
     shares: Shares,
-    /// A snapshot has those of all groups after the rest, if there are any.
-    #[serde(skip)]
+    #[number(1)]
     pub skips: Skips,
 }
 

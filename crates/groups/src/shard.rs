@@ -1,20 +1,22 @@
 //! The replicated state of one shard of the consumer groups.
 
+mod legacy;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
+use tidelog_protocol::codec::{Malformed, stored};
 use tidelog_protocol::wire::kafka_group::{self, Action, Rights, Ticket};
 use tidelog_protocol::wire::kafka_transaction::NoticeDate;
 use tidelog_protocol::wire::{
     Commits, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, Lifeline, Nonce, Refusal, Shards,
     StagedCommit, Tenure,
 };
-use tidelog_protocol::{MemberId, StreamId};
+use tidelog_protocol::{MemberId, Numbered, StreamId};
 
 use crate::deletions::DeletedGroups;
 use crate::group::Group;
 use crate::kafka::{KafkaGroups, Timeout};
-use crate::skips::Skips;
 use crate::transactions::{Chore, Transactions};
 
 const MAX_GROUPS: usize = 10_000;
@@ -129,7 +131,7 @@ impl Step {
 pub struct Effect(pub(crate) BTreeMap<usize, Result<GroupResponse, Refusal>>);
 
 /// Consumer groups, their members and their commits.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
 pub struct CoordinatorShard {
     /// The last entry's, counted from `first_fence`.
     index: u64,
@@ -140,19 +142,26 @@ pub struct CoordinatorShard {
     left_cleanly: VecDeque<MemberId>,
     done: VecDeque<Nonce>,
     kafka: KafkaGroups,
-    /// A snapshot has these after the rest, if there are any.
-    #[serde(skip)]
+    /// The groups that were deleted since a loss, so that they are not taken for lost ones.
+    #[number(1)]
     pub deleted: DeletedGroups,
-    /// The answers to the last changes that were refused, since a copy of one may still lie in a paused node. A snapshot
-    /// has these after the deleted groups.
-    #[serde(skip)]
-    pub refused: VecDeque<(Nonce, Result<GroupResponse, Refusal>)>,
-    /// A snapshot has these after the refusals, if the shard has ever had any.
-    #[serde(skip)]
+    /// The answers to the last changes that were refused, since a copy of one may still lie in a paused node.
+    #[number(2)]
+    pub(crate) refused: VecDeque<(Nonce, Result<GroupResponse, Refusal>)>,
+    /// Kafka's transactions.
+    #[number(3)]
     pub transactions: Transactions,
 }
 
 impl CoordinatorShard {
+    /// The shard whose snapshot is exactly `bytes`, whichever release wrote it.
+    pub fn from_snapshot(bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut shard: Self =
+            if stored::is_marked(bytes) { stored::decode(bytes)? } else { legacy::decode(bytes)? };
+        shard.transactions.recount();
+        Ok(shard)
+    }
+
     /// Applies the command of the entry at `index`. It is total and deterministic.
     pub fn apply(&mut self, index: u64, command: &Command) -> Effect {
         self.index = self.first_fence + index;
@@ -221,18 +230,6 @@ impl CoordinatorShard {
     /// What open transactions would add to those.
     pub fn staged_commits(&self) -> Vec<StagedCommit> {
         self.transactions.staged.commits(&self.kafka)
-    }
-
-    /// What its own encoding leaves out of the groups.
-    pub fn skips(&self) -> Vec<(&GroupKey, &Skips)> {
-        self.groups.iter().map(|(key, group)| (key, &group.skips)).filter(|(_, it)| !it.is_empty()).collect()
-    }
-
-    /// Puts those back.
-    pub fn restore_skips(&mut self, all: Vec<(GroupKey, Skips)>) {
-        for (key, skips) in all {
-            self.groups.entry(key).and_modify(|group| group.skips = skips);
-        }
     }
 
     /// That of a [change](crate::dates) whose caller is answered now.

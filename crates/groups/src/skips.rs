@@ -14,10 +14,6 @@ const MOST_SKIPS: usize = 64;
 pub struct Skips(Vec<RecordId>);
 
 impl Skips {
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     pub(crate) fn within(&self, range: HashRange) -> Vec<RecordId> {
         self.0.iter().copied().filter(|it| range.contains(it.hash)).collect()
     }
@@ -39,9 +35,11 @@ impl Skips {
 
 #[cfg(test)]
 mod tests {
-    use tidelog_protocol::KeyHash;
+    use tidelog_protocol::wire::{GroupChange, GroupKey, GroupRequest, Nonce};
+    use tidelog_protocol::{KeyHash, StreamId};
 
     use super::*;
+    use crate::shard::{Command, CoordinatorShard, Step};
 
     #[test]
     fn only_a_skip_that_the_group_has_passed_makes_room_for_another() {
@@ -51,5 +49,20 @@ mod tests {
         assert!(skips.add(record(most), &behind).is_err());
         skips.add(record(most), &RangeMap::filled(1)).unwrap();
         assert_eq!(skips.within(HashRange::ALL), Vec::from_iter((1..most).rev().chain([most]).map(record)));
+    }
+
+    #[test]
+    fn a_late_copy_of_a_skip_does_not_outlive_a_reset() {
+        let (mut shard, key) =
+            (CoordinatorShard::default(), GroupKey { stream: StreamId(1), name: "g".into() });
+        let mut skips_after = |change| {
+            shard.apply(1, &Command(vec![Step::Request(GroupRequest::Change(key.clone(), change))]));
+            shard.group(&key).unwrap().skips.0.len()
+        };
+        let skip = GroupChange::Skip(Nonce(1), RecordId { hash: KeyHash(2), offset: 3 });
+        assert_eq!(skips_after(GroupChange::Create(Default::default())), 0);
+        assert_eq!(skips_after(skip.clone()), 1);
+        assert_eq!(skips_after(GroupChange::Reset(Nonce(2), Default::default())), 0);
+        assert_eq!(skips_after(skip), 0);
     }
 }

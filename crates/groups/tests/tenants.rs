@@ -133,9 +133,7 @@ impl Drop for Shard {
     /// A replica that begins with a snapshot must have the same tallies.
     fn drop(&mut self) {
         let own = &self.shard.transactions;
-        let (mut again, remains): (Transactions, _) =
-            codec::decode(&codec::encode(&(own, &own.remains))).unwrap();
-        again.remains = remains;
+        let mut again: Transactions = codec::decode(&codec::encode(own)).unwrap();
         again.recount();
         assert!(again == *own || std::thread::panicking());
     }

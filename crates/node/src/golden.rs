@@ -6,6 +6,7 @@ use tidelog_consensus::Misgivings;
 use tidelog_control::{Change, Map, Safeguards};
 use tidelog_golden::Formats;
 use tidelog_groups::{Command, CoordinatorShard, DeletedGroups};
+use tidelog_protocol::codec::stored::{self, Unmarked};
 use tidelog_protocol::{BootId, NodeId, Versions};
 
 use crate::message::{Envelope, Hello, PeerMessage, Sighting};
@@ -28,28 +29,39 @@ fn golden_formats_between_nodes() {
 #[test]
 fn golden_formats_of_metadata() {
     Formats::default()
-        .layout::<Change>("an entry of the metadata group")
-        .layout::<Map>("its snapshot")
-        .layout::<Safeguards>("what follows a map, from version 3 on")
-        .layout::<tidelog_control::Additions>("what follows that, from version 4 on")
-        .layout::<tidelog_control::Later>("what follows those, if they have given up partition 0")
-        .layout::<tidelog_control::Transacted>("what follows that, if they have given up the last partition")
-        .layout::<tidelog_control::Fifth>("what follows all that, from version 5 on")
+        .numbered::<Change>("a marked entry of the metadata group")
+        .numbered::<Map>("its marked snapshot")
+        .numbered::<Command>("a marked entry of a coordinator shard")
+        .numbered::<CoordinatorShard>("a coordinator shard's marked snapshot")
+        .bytes("the mark", &stored::encode(&()))
+        .layout::<Unmarked<Change>>("an entry of the metadata group")
+        .layout::<Unmarked<Map>>("its snapshot")
+        .layout::<Unmarked<Safeguards>>("what follows a map, from version 3 on")
+        .layout::<Unmarked<tidelog_control::Additions>>("what follows that, from version 4 on")
+        .layout::<Unmarked<tidelog_control::Later>>("what follows those, if they have given up partition 0")
+        .layout::<Unmarked<tidelog_control::Transacted>>(
+            "what follows that, if they have given up the last partition",
+        )
+        .layout::<Unmarked<tidelog_control::Fifth>>("what follows all that, from version 5 on")
         .layout::<tidelog_protocol::AddedSettings>("the settings that may follow a count of 254 replicas")
-        .layout::<tidelog_control::History>("what may follow a map's stamps")
+        .layout::<Unmarked<tidelog_control::History>>("what may follow a map's stamps")
         .layout::<Vec<tidelog_control::Cause>>("the note of causes for a branch")
         .layout::<Vec<tidelog_protocol::PartitionId>>("the note of partitions that are left behind")
         .layout::<crate::map_copy::ReopenedFiles>("the note of partitions that are open again")
         .layout::<Option<Vec<tidelog_protocol::Address>>>("the note of known seeds")
-        .layout::<Command>("an entry of a coordinator shard")
-        .layout::<CoordinatorShard>("a coordinator shard's snapshot")
-        .layout::<tidelog_groups::KafkaConsumers>("what may follow a Kafka group, from version 4 on")
+        .layout::<Unmarked<Command>>("an entry of a coordinator shard")
+        .layout::<Unmarked<CoordinatorShard>>("a coordinator shard's snapshot")
+        .layout::<Unmarked<tidelog_groups::KafkaConsumers>>(
+            "what may follow a Kafka group, from version 4 on",
+        )
         .layout::<Vec<(tidelog_protocol::wire::GroupKey, tidelog_groups::Skips)>>(
             "the skips in a coordinator shard's snapshot",
         )
-        .layout::<DeletedGroups>("what may follow a coordinator shard's snapshot")
-        .layout::<tidelog_groups::Transactions>("what may follow a coordinator shard's refusals")
-        .layout::<tidelog_groups::Remains>("what may follow a coordinator shard's skips, from version 5 on")
+        .layout::<Unmarked<DeletedGroups>>("what may follow a coordinator shard's snapshot")
+        .layout::<Unmarked<tidelog_groups::Transactions>>("what may follow a coordinator shard's refusals")
+        .layout::<Unmarked<tidelog_groups::Remains>>(
+            "what may follow a coordinator shard's skips, from version 5 on",
+        )
         .layout::<BTreeMap<NodeId, Sighting>>("the note of peers' watermarks")
         .layout::<Doubt>("the note of the logs in doubt")
         .layout::<Misgivings>("the note of losses and of nodes that were given up")

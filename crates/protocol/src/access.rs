@@ -1,10 +1,14 @@
 //! Who may do what. A [`Credential`] holds no secret, so it can be replicated, listed and logged freely.
 
+mod legacy;
+
 use std::fmt;
 use std::num::NonZeroU64;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+
+use crate::Numbered;
 
 /// The public half of a credential. It prints as 32 hex digits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -16,8 +20,8 @@ impl CredentialId {
 }
 
 /// What the holder of a secret may do. Its grants never change: issue another, and revoke this one.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "StoredCredential", into = "StoredCredential")]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
+#[legacy(legacy)]
 pub struct Credential {
     /// What clients present.
     pub id: CredentialId,
@@ -57,40 +61,6 @@ impl Quota {
             write_bytes_per_s: change.write.unwrap_or(self.write_bytes_per_s),
             read_bytes_per_s: change.read.unwrap_or(self.read_bytes_per_s),
         }
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-struct StoredCredential {
-    id: CredentialId,
-    name: String,
-    grants: Vec<Grant>,
-    state: CredentialState,
-}
-
-/// The first two have the bytes of the flag `revoked`, which earlier releases stored in this place.
-#[derive(PartialEq, Serialize, Deserialize)]
-enum CredentialState {
-    Valid,
-    Revoked,
-    Limited(Quota),
-}
-
-impl From<Credential> for StoredCredential {
-    fn from(Credential { id, name, grants, revoked, quota }: Credential) -> Self {
-        let state = match revoked {
-            true => CredentialState::Revoked,
-            false if quota == Quota::default() => CredentialState::Valid,
-            false => CredentialState::Limited(quota),
-        };
-        Self { id, name, grants, state }
-    }
-}
-
-impl From<StoredCredential> for Credential {
-    fn from(StoredCredential { id, name, grants, state }: StoredCredential) -> Self {
-        let quota = if let CredentialState::Limited(quota) = state { quota } else { Quota::default() };
-        Self { id, name, grants, revoked: state == CredentialState::Revoked, quota }
     }
 }
 
@@ -181,15 +151,5 @@ impl fmt::Display for Right {
 impl fmt::Display for Grant {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}:{}", self.right, self.stream.as_deref().unwrap_or("*"))
-    }
-}
-
-#[test]
-fn a_credential_without_a_quota_has_the_bytes_of_earlier_releases() {
-    for revoked in [false, true] {
-        let old = crate::codec::encode(&(CredentialId(7), "billing", Vec::<Grant>::new(), revoked));
-        let credential: Credential = crate::codec::decode(&old).unwrap();
-        assert_eq!((credential.revoked, credential.quota), (revoked, Quota::default()));
-        assert_eq!(crate::codec::encode(&credential), old);
     }
 }

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyHash, PartitionId, Timestamp};
+use crate::{KeyHash, Numbered, PartitionId, Timestamp};
 
 /// The part of a [`Stream`](crate::Stream) that only the Kinesis API reads.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
 pub struct KinesisState {
     /// Shards are numbered from this one.
     pub first_partition: PartitionId,

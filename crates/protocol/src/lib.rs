@@ -1,6 +1,9 @@
 //! The vocabulary that clients and nodes share: ids, hash ranges, records, lineage, checkpoints and
 //! wire messages. Nothing here knows of sockets, files or clocks.
 
+// The code that `Numbered` derives names this crate.
+extern crate self as tidelog_protocol;
+
 pub mod codec;
 pub mod compression;
 pub mod frame;
@@ -69,6 +72,7 @@ pub use sieve::{KeyPlaces, Sieve};
 pub use slots::{LastLoss, Partitioner, Slots};
 pub use stream::{AddedSettings, Autoscale, Compaction, Retention, Stream, StreamSettings};
 pub use stream_changes::{NameInMap, StreamChanges};
+pub use tidelog_numbered::Numbered;
 pub use time::{Instant, Now, TimeOfDay, Timestamp};
 pub use transaction::{Outcome, TransactionId, TransactionPart};
 pub use version::{UnsupportedVersion, Version, Versions};

@@ -1,7 +1,7 @@
 //! Streams and their settings.
 
 mod compaction;
-mod stored;
+mod legacy;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,10 +9,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use self::compaction::Compaction;
-use crate::{HashFunction, KinesisState, StreamId, Timestamp};
+use crate::{HashFunction, KinesisState, Numbered, StreamId, Timestamp};
 
 /// A named log, whose open partitions tile the hash space.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub struct Stream {
     /// Its identity.
     pub id: StreamId,
@@ -56,8 +56,8 @@ impl Stream {
 }
 
 /// How a stream is kept.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(from = "stored::StreamSettings", into = "stored::StreamSettings")]
+#[derive(Clone, Debug, PartialEq, Numbered)]
+#[legacy(legacy)]
 pub struct StreamSettings {
     /// How many nodes hold each partition.
     pub replicas: u8,
@@ -95,7 +95,7 @@ pub struct AddedSettings {
 impl Stream {
     /// It tells these settings, of this very stream, from any others.
     pub fn settings_digest(&self) -> crate::Digest {
-        crate::Digest(self.id.0).then(&crate::codec::encode(&self.settings))
+        crate::Digest(self.id.0).then(&legacy::bytes_for_a_digest(&self.settings))
     }
 }
 

@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use tidelog_control::Map;
+use tidelog_protocol::codec::stored;
 use tidelog_protocol::wire::{Commits, Restored};
-use tidelog_protocol::{ClusterId, Timestamp, codec, marks};
+use tidelog_protocol::{ClusterId, Numbered, Timestamp, codec, marks};
 
 use crate::name::CATALOGUES;
 use crate::{Bucket, Error, Name, record};
@@ -20,7 +20,7 @@ use crate::{Bucket, Error, Name, record};
 pub(crate) type Shards = BTreeMap<u32, (u64, Arc<Commits>)>;
 
 /// All that a restore needs besides the objects that it names.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Numbered)]
 pub struct Catalogue {
     /// The cluster that has the store.
     pub cluster: ClusterId,
@@ -38,7 +38,7 @@ impl Catalogue {
             cluster,
             written_at,
             map_index: map.index(),
-            map: codec::encode(map).into(),
+            map: stored::encode(map).into(),
             shards,
             restored: None,
         }
@@ -72,7 +72,7 @@ impl Catalogue {
 
     /// Its map.
     pub fn map(&self) -> Result<Map, Error> {
-        codec::decode(&self.map)
+        stored::decode(&self.map)
             .map_err(|_| Error::Failed("the catalogue is from another version of tidelog".into()))
     }
 

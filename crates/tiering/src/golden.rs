@@ -2,6 +2,7 @@
 
 use tidelog_control::{Attempt, MapPage};
 use tidelog_golden::Formats;
+use tidelog_protocol::codec::stored::Unmarked;
 use tidelog_protocol::{ClusterId, NodeId, PartitionId, Versions};
 
 use crate::catalogue::Catalogue;
@@ -11,12 +12,18 @@ use crate::{Name, record};
 #[test]
 fn golden_formats() {
     Formats::default()
-        .layout::<Catalogue>("a catalogue")
-        .layout::<MapPage>("a page of the map")
-        .layout::<List>("a salvage list")
-        .layout::<tidelog_storage::Accepted>("what may follow it")
-        .layout::<(Option<crate::salvage::Proposed>, crate::salvage::Untold)>("what may follow that")
-        .bytes("what each of those is wrapped in", &record::encode(Name::Catalogue(1), &"value"))
+        .layout::<Unmarked<Catalogue>>("a catalogue")
+        .layout::<Unmarked<MapPage>>("a page of the map")
+        .layout::<Unmarked<List>>("a salvage list")
+        .layout::<Unmarked<tidelog_storage::Accepted>>("what may follow it")
+        .layout::<Unmarked<(Option<crate::salvage::Proposed>, crate::salvage::Untold)>>(
+            "what may follow that",
+        )
+        .bytes("what each of those is wrapped in", &record::encode_unmarked(Name::Catalogue(1), &"value"))
+        .numbered::<Catalogue>("a marked catalogue")
+        .numbered::<MapPage>("a marked page of the map")
+        .numbered::<List>("a marked salvage list")
+        .bytes("what a marked one is wrapped in", &record::encode(Name::Catalogue(1), &"value"))
         .text("a catalogue's name", Name::Catalogue(1))
         .text("its copy's name", Name::CatalogueCopy(1))
         .text("a partition's name", Name::Data(PartitionId(1), Attempt(2)))

@@ -8,10 +8,13 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidelog_protocol::codec;
+use tidelog_protocol::codec::stored::Unmarked;
 
 use crate::{Bucket, Error, Name};
 
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
+/// That of objects from before there were numbered fields.
+const UNMARKED_FORMAT_VERSION: u32 = 2;
 
 pub(crate) fn encode(name: Name, value: &impl Serialize) -> Bytes {
     let mut bytes = FORMAT_VERSION.to_le_bytes().to_vec();
@@ -19,6 +22,19 @@ pub(crate) fn encode(name: Name, value: &impl Serialize) -> Bytes {
     codec::encode_into(value, &mut bytes);
     bytes.extend(checksum(name, &bytes));
     bytes.into()
+}
+
+/// Whether an object is from before there were numbered fields.
+pub(crate) fn is_unmarked(bytes: &[u8]) -> bool {
+    bytes.starts_with(&UNMARKED_FORMAT_VERSION.to_le_bytes())
+}
+
+/// As it was before then.
+#[cfg(test)]
+pub(crate) fn encode_unmarked(name: Name, value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = codec::encode(&(UNMARKED_FORMAT_VERSION.to_le_bytes(), Unmarked(value)));
+    bytes.extend(checksum(name, &bytes));
+    bytes
 }
 
 pub(crate) async fn read<T: DeserializeOwned>(bucket: &dyn Bucket, name: Name) -> Result<T, Error> {
@@ -39,6 +55,7 @@ pub(crate) fn decode<T: DeserializeOwned>(name: Name, bytes: &[u8]) -> Result<T,
     let (version, value) = checked.and_then(|(body, _)| body.split_first_chunk()).ok_or(name.damaged())?;
     match u32::from_le_bytes(*version) {
         FORMAT_VERSION => codec::decode(value).map_err(|_| name.damaged()),
+        UNMARKED_FORMAT_VERSION => codec::decode(value).map(|Unmarked(it)| it).map_err(|_| name.damaged()),
         other => {
             Err(Error::Failed(format!("{name} has format version {other}: run the tidelog that wrote it")))
         }

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::Refusal;
-use tidelog_protocol::{BootId, ClusterId, NodeId, Partition, PartitionId, StreamId, Timestamp};
+use tidelog_protocol::{BootId, ClusterId, NodeId, Numbered, Partition, PartitionId, StreamId, Timestamp};
 
 use super::pages::Paging;
 use super::{Entry, Map};
@@ -55,7 +55,7 @@ pub struct Upload {
     pub boot: BootId,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub(super) struct Archive {
     pub url: Option<String>,
     pub replaced_by: Option<ClusterId>,

@@ -9,13 +9,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::Refusal;
 use tidelog_protocol::{
-    Ending, NodeId, Offset, Partition, PartitionId, RangeMap, StreamId, Timestamp, Version, marks,
+    Ending, NodeId, Numbered, Offset, Partition, PartitionId, RangeMap, StreamId, Timestamp, Version, marks,
 };
 
 use super::{Attempt, Entry, Map};
 use crate::{Applied, Cut, Draft, Filtered, Round, RoundId, RoundStep, Sealed, Target};
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub(super) struct Compactions {
     pub rounds: BTreeMap<RoundId, Round>,
     clean_below: BTreeMap<StreamId, RangeMap<Offset>>,

@@ -5,12 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
-use tidelog_protocol::{NodeId, StreamId};
+use tidelog_protocol::{NodeId, Numbered, StreamId};
 
 use super::Map;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub(crate) struct Deletion {
     pub name: String,
     /// A node whose map has got this far has heard.

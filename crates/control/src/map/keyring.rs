@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::Refusal;
-use tidelog_protocol::{Credential, CredentialId, Grant, Quota, QuotaChange, Right};
+use tidelog_protocol::{Credential, CredentialId, Grant, Numbered, Quota, QuotaChange, Right};
 
 use super::Map;
 
@@ -12,7 +11,7 @@ const MAX_CREDENTIALS: usize = 100_000;
 const MAX_GRANTS: usize = 100;
 const MAX_NAME_BYTES: usize = 128;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub(super) struct Keyring {
     by_id: BTreeMap<CredentialId, Credential>,
     revocations: u64,

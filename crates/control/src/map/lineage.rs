@@ -5,13 +5,13 @@ use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::Routes;
-use tidelog_protocol::{Ending, HashRange, KeyHash, Offset, Partition, PartitionId};
+use tidelog_protocol::{Ending, HashRange, KeyHash, Numbered, Offset, Partition, PartitionId};
 use tidelog_protocol::{RangeMap, Stream, marks};
 
 use super::pages::PageSummary;
 use super::progress::Progress;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub(crate) struct Lineage {
     pub stream: Stream,
     /// Rises with every reshard.

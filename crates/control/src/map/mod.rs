@@ -45,8 +45,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Bootstrap, Nonce};
 use tidelog_protocol::{
-    Address, Child, Intent, IntentId, KeyHash, LogId, Member, NodeId, Partition, PartitionId, Stream,
-    StreamId, Timestamp, Version,
+    Address, Child, Intent, IntentId, KeyHash, LogId, Member, NodeId, Numbered, Partition, PartitionId,
+    Stream, StreamId, Timestamp, Version,
 };
 
 pub use additions::{Additions, Later};
@@ -74,8 +74,8 @@ pub use transactions::Transacted;
 use version::OldKeys;
 
 /// Nodes, streams, lineage and intents, as of one index of the metadata group's log.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(remote = "Self")]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
+#[legacy(safeguards)]
 pub struct Map {
     version: Version,
     index: u64,
@@ -106,16 +106,16 @@ pub struct Map {
     last_producer: u64,
     /// Those up to here may have written to a topic that is gone, and will carry on in the next of its name.
     last_producer_at_deletion: u64,
-    #[serde(skip)]
+    #[number(1)]
     safeguards: Safeguards,
-    #[serde(skip)]
+    #[number(2)]
     additions: Additions,
-    #[serde(skip)]
+    #[number(3)]
     fifth: Fifth,
 }
 
 /// An open or sealed partition, and the map's notes on it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub(crate) struct Entry {
     pub partition: Partition,
     planned_at: u64,

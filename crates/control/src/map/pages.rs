@@ -12,21 +12,21 @@ use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::Loss;
 use tidelog_protocol::{
-    Checkpoint, HashRange, Offset, Partition, PartitionId, RangeMap, StreamId, Timestamp, marks,
+    Checkpoint, HashRange, Numbered, Offset, Partition, PartitionId, RangeMap, StreamId, Timestamp, marks,
 };
 
 use super::progress::Progress;
 use super::{Attempt, Entry, Map, Object};
 
 /// Some released partitions of one stream, as the store has them.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Numbered)]
 pub struct MapPage {
     /// In id order.
     partitions: Vec<Paged>,
 }
 
 /// What a page keeps of one partition.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub struct Paged {
     /// The partition.
     pub partition: Partition,
@@ -52,7 +52,7 @@ pub trait Pages {
 pub struct Unloaded(pub Attempt);
 
 /// What the map keeps of a page.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub(crate) struct PageSummary {
     pub attempt: Attempt,
     /// They are nearly consecutive, and take two bytes each at worst.

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{Address, BootId, Member, NodeId, PartitionId, Versions, marks};
+use tidelog_protocol::{Address, BootId, Member, NodeId, Numbered, PartitionId, Versions, marks};
 
 use crate::Registration;
 
@@ -16,7 +16,7 @@ const PAST_BOOTS: usize = 4;
 const RETIRED_NODES: usize = 1024;
 
 /// One incarnation of a node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct NodeInfo {
     /// Who and where it is.
     pub member: Member,

@@ -6,6 +6,7 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidelog_protocol::Version;
+use tidelog_protocol::codec::numbered;
 
 use super::Map;
 use super::recovery::{Heirs, KeptEndings, KeptTerms, RestoredFrom, Takeover};
@@ -38,38 +39,33 @@ impl Map {
 /// The fields that every version has.
 #[derive(Serialize)]
 #[serde(transparent)]
-struct FirstFields<'a>(#[serde(serialize_with = "Map::serialize")] &'a Map);
+struct FirstFields<'a>(#[serde(serialize_with = "numbered::serialize::<Map, _>")] &'a Map);
 
 #[derive(Deserialize)]
 #[serde(transparent)]
-struct WithoutSafeguards(#[serde(deserialize_with = "Map::deserialize")] Map);
+struct WithoutSafeguards(#[serde(deserialize_with = "numbered::deserialize")] Map);
 
-impl Serialize for Map {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        debug_assert!(self.has_safeguards() || self.safeguards == Safeguards::default());
-        let [has_additions, has_fifth] = [Version::FOURTH, Version::FIFTH].map(|it| self.version >= it);
-        debug_assert!(has_fifth || self.fifth == super::Fifth::default());
-        let count =
-            1 + [self.has_safeguards(), has_additions, has_fifth].map(usize::from).iter().sum::<usize>();
-        let mut parts = serializer.serialize_tuple(count)?;
-        parts.serialize_element(&FirstFields(self))?;
-        if self.has_safeguards() {
-            parts.serialize_element(&self.safeguards)?;
-        }
-        if has_additions {
-            parts.serialize_element(&self.additions)?;
-        }
-        if has_fifth {
-            parts.serialize_element(&self.fifth)?;
-        }
-        parts.end()
+pub(super) fn serialize<S: Serializer>(map: &Map, serializer: S) -> Result<S::Ok, S::Error> {
+    debug_assert!(map.has_safeguards() || map.safeguards == Safeguards::default());
+    let [has_additions, has_fifth] = [Version::FOURTH, Version::FIFTH].map(|it| map.version >= it);
+    debug_assert!(has_fifth || map.fifth == super::Fifth::default());
+    let count = 1 + [map.has_safeguards(), has_additions, has_fifth].map(usize::from).iter().sum::<usize>();
+    let mut parts = serializer.serialize_tuple(count)?;
+    parts.serialize_element(&FirstFields(map))?;
+    if map.has_safeguards() {
+        parts.serialize_element(&map.safeguards)?;
     }
+    if has_additions {
+        parts.serialize_element(&map.additions)?;
+    }
+    if has_fifth {
+        parts.serialize_element(&map.fifth)?;
+    }
+    parts.end()
 }
 
-impl<'de> Deserialize<'de> for Map {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(4, Parts)
-    }
+pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Map, D::Error> {
+    deserializer.deserialize_tuple(4, Parts)
 }
 
 struct Parts;

@@ -6,8 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
-use tidelog_protocol::{PartitionId, StreamId, TransactionId, Version};
+use tidelog_protocol::{Numbered, PartitionId, StreamId, TransactionId, Version};
 
 use super::Map;
 
@@ -15,7 +14,7 @@ use super::Map;
 const MOST_LATE_COMMITS: usize = 8192;
 
 /// What the map knows of transactions, once the cluster has had any.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Transacted {
     topics: BTreeSet<StreamId>,
     torn: BTreeSet<StreamId>,

@@ -1,10 +1,10 @@
 //! One Kafka group, and who may use it.
 
-use std::collections::BTreeSet;
-use std::fmt;
+mod legacy;
 
-use serde::de::{Error, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::collections::BTreeSet;
+
+use tidelog_protocol::Numbered;
 use tidelog_protocol::wire::kafka_consumers::{Beat, JOINING};
 use tidelog_protocol::wire::kafka_group::{self, Answer, Offsets, Rights, Speaker, Summary};
 
@@ -14,7 +14,8 @@ use super::offsets::GroupOffsets;
 use super::{ITEM_BYTES, Tenant, tenant_of};
 use crate::shard::Rules;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
+#[legacy(legacy)]
 pub(super) struct Group {
     pub maker: Tenant,
     pub members: Membership,
@@ -126,57 +127,4 @@ impl Group {
             _ => self.offsets.topics().all(|(topic, _)| rights.cover(topic)),
         }
     }
-}
-
-/// In a snapshot, this in place of the maker says that the maker's streams follow. Any other group is just as it was
-/// before those were kept.
-const HAS_STREAMS: Tenant = Some(u32::MAX);
-/// After that, these say that the true maker and streams follow, and then the consumers. No other group is written with them.
-const HAS_CONSUMERS: (Tenant, Option<Vec<String>>) = (None, None);
-
-impl Serialize for Group {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { maker, members, consumers, offsets, makers_streams } = self;
-        match makers_streams {
-            _ if *consumers != Consumers::default() => {
-                (HAS_STREAMS, members, offsets, HAS_CONSUMERS, (maker, makers_streams, consumers))
-                    .serialize(serializer)
-            }
-            None if *maker != HAS_STREAMS => (maker, members, offsets).serialize(serializer),
-            _ => (HAS_STREAMS, members, offsets, (maker, makers_streams)).serialize(serializer),
-        }
-    }
-}
-
-impl<'de> Deserialize<'de> for Group {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_struct(
-            "Group",
-            &["maker", "members", "offsets", "rights", "consumers"],
-            Fields,
-        )
-    }
-}
-
-struct Fields;
-
-impl<'de> Visitor<'de> for Fields {
-    type Value = Group;
-
-    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("a Kafka group")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Group, A::Error> {
-        let (maker, members, offsets) = (take(&mut fields)?, take(&mut fields)?, take(&mut fields)?);
-        let rights = if maker == HAS_STREAMS { take(&mut fields)? } else { (maker, None) };
-        let has_consumers = maker == HAS_STREAMS && rights == HAS_CONSUMERS;
-        let (maker, makers_streams, consumers) =
-            if has_consumers { take(&mut fields)? } else { (rights.0, rights.1, Consumers::default()) };
-        Ok(Group { maker, members, consumers, offsets, makers_streams })
-    }
-}
-
-fn take<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T, A::Error> {
-    fields.next_element()?.ok_or_else(|| A::Error::custom("a group ends early"))
 }

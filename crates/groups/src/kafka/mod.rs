@@ -19,10 +19,9 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::MAX_NAME_BYTES;
 use tidelog_protocol::wire::kafka_group::{Action, Answer, Error, Offsets, Rights, Stamp, Ticket};
-use tidelog_protocol::{StreamId, codec};
+use tidelog_protocol::{Numbered, StreamId, codec};
 
 use crate::shard::{BYTES_PER_RUN, Rules};
 use crate::tenants::{Tenant, tenant_of};
@@ -43,7 +42,7 @@ const ITEM_BYTES: usize = 512;
 const BYTES_PER_VOTE: usize = 32;
 
 /// The Kafka groups of one shard. A group exists for as long as it has members or offsets.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
 pub(crate) struct KafkaGroups {
     groups: BTreeMap<String, Group>,
     /// Of the groups that each has made.

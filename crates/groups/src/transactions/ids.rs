@@ -9,7 +9,7 @@ use tidelog_protocol::wire::kafka_group::{Rights, Stamp};
 use tidelog_protocol::wire::kafka_transaction::{
     Answer, Error, Init, News, Participants, Producer, Request, Summary,
 };
-use tidelog_protocol::{Outcome, Timestamp, TransactionId, marks};
+use tidelog_protocol::{Numbered, Outcome, Timestamp, TransactionId, marks};
 
 use super::staged::ENTRY_BYTES;
 use crate::shard::Rules;
@@ -30,7 +30,7 @@ const EXPIRY: Duration = Duration::from_hours(7 * 24);
 const EARLIEST_EXPIRY: Duration = Duration::from_mins(10);
 const MOST_FORGOTTEN_AT_ONCE: usize = 2048;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
 pub(super) struct Ids {
     ids: BTreeMap<String, Id>,
     last_serial: u64,
@@ -39,11 +39,11 @@ pub(super) struct Ids {
     /// Of the ids that each has made.
     bytes: BTreeMap<Tenant, usize>,
     /// What the groups of their unfinished transactions keep for those, in whichever shard.
-    #[serde(skip)]
+    #[not_stored]
     bytes_in_groups: Tally,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub(super) struct Id {
     producer: Producer,
     /// The request that made it that, and what it was before if it started afresh. A retry of either changes nothing.
@@ -71,7 +71,7 @@ enum Guard {
     Written(BTreeSet<String>),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub(super) struct Transaction {
     pub news: News,
     pub participants: Participants,

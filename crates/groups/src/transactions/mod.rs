@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::MAX_NAME_BYTES;
 use tidelog_protocol::wire::kafka_group::{self, Ticket};
 use tidelog_protocol::wire::kafka_transaction::{Action, Answer, Error, MAX_TIMEOUT, Request};
-use tidelog_protocol::{Outcome, Timestamp, TransactionId, codec};
+use tidelog_protocol::{Numbered, Outcome, Timestamp, TransactionId, codec};
 
 use crate::kafka::KafkaGroups;
 use crate::shard::{BYTES_PER_RUN, Rules};
@@ -31,13 +31,12 @@ const MAX_ID_BYTES: usize = 1 << 10;
 const MAX_REQUEST_BYTES: usize = 1 << 20;
 
 /// All that one shard has of transactions.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
 pub struct Transactions {
     ids: Ids,
     pub(crate) staged: Staged,
-    /// A snapshot has these last, if there are any.
-    #[serde(skip)]
-    pub remains: Remains,
+    #[number(1)]
+    pub(crate) remains: Remains,
 }
 
 /// A step that the coordinator takes by itself.

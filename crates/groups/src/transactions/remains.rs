@@ -2,14 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use serde::{Deserialize, Serialize};
-use tidelog_protocol::TransactionId;
 use tidelog_protocol::wire::kafka_transaction::{NoticeDate, Producer};
+use tidelog_protocol::{Numbered, TransactionId};
 
 use crate::tenants::Tenant;
 
 /// The little that is kept of forgotten transactional ids, and of a group's forgotten producers.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
 pub struct Remains {
     /// The last producers of forgotten ids, the oldest first, if their last transactions were committed. Flink repeats
     /// those commits whenever it is restored from their checkpoint.

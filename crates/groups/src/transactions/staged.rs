@@ -8,7 +8,7 @@ use tidelog_protocol::wire::kafka_group::{
     self, Committed, Offsets, Rights, Slots, Speaker, Stamp, Ticket, TopicOffsets,
 };
 use tidelog_protocol::wire::kafka_transaction::{Answer, Error, News, Notice, NoticeDate, Producer, Request};
-use tidelog_protocol::{Outcome, StreamId, Timestamp, TransactionId};
+use tidelog_protocol::{Numbered, Outcome, StreamId, Timestamp, TransactionId};
 
 use super::Remains;
 use crate::kafka::{KafkaGroups, most_bytes_of};
@@ -20,7 +20,7 @@ const OFFSET_BYTES: usize = 192;
 /// That of an entry, if its group has no other.
 pub(super) const ENTRY_BYTES: usize = 2048;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
 pub(crate) struct Staged {
     /// By group and producer id.
     entries: BTreeMap<String, BTreeMap<u64, Entry>>,
@@ -30,7 +30,7 @@ pub(crate) struct Staged {
     swept: Stamp,
     /// Of all the offsets.
     bytes: usize,
-    #[serde(skip)]
+    #[not_stored]
     tallies: Tallies,
 }
 
@@ -45,7 +45,7 @@ struct Tallies {
 }
 
 /// One producer's latest transaction in one group. It outlasts that, since its stamp keeps late requests out of the next.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 struct Entry {
     news: News,
     /// That of its last request, and the transaction that was open then.

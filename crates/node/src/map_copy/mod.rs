@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tidelog_control::{Change, Kinship, Map, Point, Standing};
+use tidelog_protocol::codec::stored;
 use tidelog_protocol::{LogId, LogPosition, NameInMap, PartitionId, codec, marks};
 use tidelog_storage::{Entry, Log, Snapshot, Store};
 
@@ -74,7 +75,7 @@ impl MapCopy {
 
     pub fn of_log(log: Log, snapshot_after_bytes: u64) -> Self {
         let saved =
-            log.snapshot().and_then(|saved| Some((saved.position.index, codec::decode(&saved.state).ok()?)));
+            log.snapshot().and_then(|saved| Some((saved.position.index, stored::decode(&saved.state).ok()?)));
         let (saved_at, map): (u64, Map) = saved.unwrap_or_default();
         let mut copy = Self {
             recent_after: map.index(),
@@ -100,7 +101,7 @@ impl MapCopy {
         (self.log.first_index() <= saved_at + 1).then_some(())?;
         for entry in self.log.entries(saved_at + 1, self.log.last_index() + 1, u64::MAX).ok()? {
             let (index, encoded): (u64, Bytes) = codec::decode(&entry.command).ok()?;
-            self.advance(index, &codec::decode(&encoded).ok()?, encoded);
+            self.advance(index, &stored::decode(&encoded).ok()?, encoded);
         }
         Some(())
     }
@@ -131,7 +132,7 @@ impl MapCopy {
             map.apply(index, change);
             return self.take(map);
         }
-        let encoded = Bytes::from(codec::encode(change));
+        let encoded = Bytes::from(stored::encode(change));
         let position = LogPosition { term: TERM, index: self.log.last_index() + 1 };
         let command = codec::encode(&(index, &encoded)).into();
         self.log.append(vec![Entry { index: position.index, term: TERM, command, block: Bytes::new() }]);
@@ -205,7 +206,7 @@ impl MapCopy {
     }
 
     fn encode_for_snapshot(&mut self) -> Bytes {
-        let state = codec::encode(&self.map);
+        let state = stored::encode(&self.map);
         self.bytes_until_snapshot = self.snapshot_after_bytes.max(state.len() as u64 / 4);
         state.into()
     }
@@ -216,7 +217,7 @@ impl MapCopy {
             MapUpdate::Changes { after, changes } => (Point { index: after, stamp: 0 }, changes),
             MapUpdate::Following { after, changes } => (after, changes),
             MapUpdate::Whole(encoded) => {
-                let newer = codec::decode::<Map>(&encoded).ok().filter(|map| map.index() > self.map.index());
+                let newer = stored::decode::<Map>(&encoded).ok().filter(|map| map.index() > self.map.index());
                 let Some(map) = newer else { return Ok(()) };
                 match map.kinship(self.map.point()) {
                     Kinship::Past => self.take(map),
@@ -232,7 +233,7 @@ impl MapCopy {
         };
         let began_here = after.index <= self.map.index();
         for (index, encoded) in changes {
-            let Ok(change) = codec::decode(&encoded) else { return Ok(()) };
+            let Ok(change) = stored::decode(&encoded) else { return Ok(()) };
             self.apply(after, index, &change);
             after = Point { index, stamp: change.stamp().unwrap_or(after.stamp) };
         }
@@ -256,7 +257,7 @@ impl MapCopy {
     /// What brings a map at index `after` up to date.
     pub fn update_after(&self, after: u64) -> MapUpdate {
         if self.needs_whole(after) {
-            return MapUpdate::Whole(codec::encode(&self.map).into());
+            return MapUpdate::Whole(stored::encode(&self.map).into());
         }
         let first = self.recent.partition_point(|(index, _)| *index <= after);
         let changes = self.recent.range(first..).cloned().collect();

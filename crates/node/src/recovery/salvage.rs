@@ -9,8 +9,9 @@ use std::sync::Arc;
 use rand::Rng;
 use tidelog_consensus::{Committed, StateMachine, replay_uncommitted};
 use tidelog_control::{Attempt, COORDINATOR_SHARDS, Folder, Map, Remains, Round, Salvaged, Standing};
+use tidelog_protocol::codec::stored;
 use tidelog_protocol::wire::Commits;
-use tidelog_protocol::{ClusterId, Ending, LogId, LogPosition, Partition, PartitionId, Random, codec};
+use tidelog_protocol::{ClusterId, Ending, LogId, LogPosition, Partition, PartitionId, Random};
 use tidelog_replica::{Spec, SurvivingLog};
 use tidelog_storage::{Accepted, Disk, Export, FileName, OldForm, OpenError, Store, WriteError};
 use tidelog_tiering::{Bucket, Catalogue, salvage, verify};
@@ -452,11 +453,12 @@ fn untold_commits(store: &mut Store, is_old: bool) -> salvage::Untold {
 
 /// A group's state after its log up to `last_index`, committed or not, and where that ends.
 fn replay<S: StateMachine>(store: &mut Store, id: LogId, last_index: u64) -> Option<(S, LogPosition)> {
+    const UNREADABLE: &str = "a log that has passed its checksums is in a format that this build reads";
     let (log, mut state) = (store.has_log(id).then(|| store.log(id))?, S::default());
     let last = replay_uncommitted(&log, last_index, |entry| match entry {
-        Committed::Snapshot(bytes) => state = codec::decode(bytes).unwrap_or_default(),
+        Committed::Snapshot(bytes) => state = S::from_snapshot(bytes).expect(UNREADABLE),
         Committed::Entry { position, command, .. } => {
-            codec::decode(command).iter().for_each(|command| drop(state.apply(position.index, command)))
+            state.apply(position.index, &stored::decode(command).expect(UNREADABLE));
         }
     });
     Some((state, last))

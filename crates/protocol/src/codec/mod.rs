@@ -1,9 +1,12 @@
 //! How values become bytes, on the wire and on disk alike.
 //!
 //! Structured values are [postcard](https://postcard.jamesmunns.com/wire-format), which is positional:
-//! a type's bytes never change. Enums may gain variants at the end, for use from a new [`Version`](crate::Version) on.
+//! a type's bytes never change. Enums may gain variants at the end, and [some structs](numbered) may gain fields, for use from
+//! a new [`Version`](crate::Version) on.
 
+pub mod numbered;
 pub mod shared;
+pub mod stored;
 
 use serde::{Deserialize, Serialize};
 

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, ClusterId, HashFunction, KeyHash, Member, NodeId, Offset, Partition, PartitionId};
+use crate::{
+    Address, ClusterId, HashFunction, KeyHash, Member, NodeId, Numbered, Offset, Partition, PartitionId,
+};
 use crate::{Credential, CredentialId, Hidden, KinesisChange, Stream, StreamSettings, Version, Versions};
 
 /// New for each change that a client wants, and repeated when it asks again. It lets the
@@ -195,7 +197,7 @@ pub enum ReshardOutcome {
 }
 
 /// How the cluster is.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub struct ClusterStatus {
     /// Its name.
     pub cluster: ClusterId,
@@ -218,7 +220,7 @@ pub struct ClusterStatus {
 }
 
 /// How one node is.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub struct NodeStatus {
     /// Who and where it is.
     pub member: Member,
@@ -247,7 +249,7 @@ pub struct NodeStatus {
 }
 
 /// A stream at one moment. Its open partitions tile the hash space.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub struct Description {
     /// The stream.
     pub stream: Stream,
@@ -263,7 +265,7 @@ pub struct Description {
 }
 
 /// A partition, and what its leader last reported.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub struct PartitionStatus {
     /// The partition.
     pub partition: Partition,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::kafka_group::{self, Action, Offsets, Rights, TopicOffsets};
 use super::{Nonce, Refusal, kafka_transaction};
-use crate::{HashRange, KeyHash, MemberId, Offset, RangeMap, StreamId, TransactionId, codec};
+use crate::{HashRange, KeyHash, MemberId, Numbered, Offset, RangeMap, StreamId, TransactionId, codec};
 
 /// How long after *sending* a heartbeat that was accepted a member may go on delivering.
 pub const LEASE: Duration = Duration::from_secs(5);
@@ -83,7 +83,7 @@ fn shard_of(key: &impl Serialize, shards: u32) -> u32 {
 }
 
 /// Groups and their commits: all of them that a restore brings back.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
 pub struct Commits {
     /// The native groups.
     pub native: Vec<(GroupKey, RangeMap<Offset>)>,
@@ -92,7 +92,7 @@ pub struct Commits {
 }
 
 /// The offsets that a Kafka group gets if a transaction commits, of which it has yet to hear.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct StagedCommit {
     /// That transaction.
     pub transaction: TransactionId,

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Bootstrap, Request};
-use crate::{ClusterId, HashRange, Offset, Timestamp};
+use crate::{ClusterId, HashRange, Numbered, Offset, Timestamp};
 
 /// Asks a node whether a cluster could use an object store. Only nodes have the store's credentials.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,7 +17,7 @@ pub struct StorePlan {
 }
 
 /// What a restore found in the store.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct Restored {
     /// The cluster that had it.
     pub cluster: ClusterId,
@@ -30,7 +30,7 @@ pub struct Restored {
 }
 
 /// A cluster that a restored one descends from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Numbered)]
 pub struct Forebear {
     /// Its name.
     pub cluster: ClusterId,
@@ -68,7 +68,7 @@ pub struct ObjectCheck {
 }
 
 /// How archiving is going.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct StoreStatus {
     /// The store.
     pub url: String,

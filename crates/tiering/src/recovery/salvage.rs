@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_control::{Attempt, COORDINATOR_SHARDS, Folder, JUMP, Kinship, Map, Object};
 use tidelog_protocol::wire::{Commits, StagedCommit};
 use tidelog_protocol::{
-    ClusterId, Ending, LogPosition, NodeId, PartitionId, Timestamp, TransactionId, Version,
+    ClusterId, Ending, LogPosition, NodeId, Numbered, PartitionId, Timestamp, TransactionId,
 };
 use tidelog_storage::{Accepted, Export};
 
@@ -22,17 +22,17 @@ use crate::uploads::{self, Failure};
 use crate::{Bucket, Catalogue, Error, Name, record};
 
 /// What has been salvaged from one folder.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Numbered)]
 pub struct List {
     /// The node's copy of the map.
     pub map: Map,
     /// Its logs and files.
     pub folder: Folder,
-    /// Where its log of the metadata group leads, if that is further. It is written apart.
-    #[serde(skip)]
+    /// Where its log of the metadata group leads, if that is further.
+    #[number(1)]
     pub proposed: Option<Proposed>,
-    /// It is written apart too.
-    #[serde(skip)]
+    /// What its logs say of transactions.
+    #[number(2)]
     pub untold: Untold,
 }
 
@@ -40,7 +40,7 @@ pub struct List {
 pub type Untold = BTreeMap<u32, Unfinished>;
 
 /// What a folder's log of a coordinator shard says of transactions that have yet to end everywhere.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Numbered)]
 pub struct Unfinished {
     /// The log's last entry.
     pub last: LogPosition,
@@ -57,7 +57,7 @@ pub struct Unfinished {
 }
 
 /// The map after all of a voter's log. A change is confirmed before any folder shows it to be committed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Proposed {
     /// That map.
     pub map: Map,
@@ -104,21 +104,15 @@ pub async fn publish(
     (cluster, attempt): (ClusterId, Attempt),
     list: &List,
 ) -> Result<(), Error> {
-    let name = Name::Salvage(cluster, list.folder.node, attempt);
-    let accepted =
-        Accepted::from_iter(list.folder.logs.iter().filter_map(|(id, it)| Some((*id, it.accepted?))));
-    if list.map.version() >= Version::FIFTH {
-        record::write(bucket, name, &(list, accepted, &list.proposed, &list.untold)).await
-    } else if list.map.has_safeguards() && !accepted.is_empty() {
-        record::write(bucket, name, &(list, accepted)).await
-    } else {
-        record::write(bucket, name, list).await
-    }
+    record::write(bucket, Name::Salvage(cluster, list.folder.node, attempt), list).await
 }
 
-/// From cluster version 3 on, a list may be followed by what its logs have [`Accepted`], and from version 5 on that by what was [`Proposed`] and is [`Untold`].
+/// An unmarked list may be followed by what its logs have [`Accepted`], and that by what was [`Proposed`] and is [`Untold`].
 pub(crate) async fn read(bucket: &dyn Bucket, name: Name) -> Result<List, Error> {
     let bytes = bucket.get(&name.to_string(), None).await?;
+    if !record::is_unmarked(&bytes) {
+        return record::decode::<List>(name, &bytes);
+    }
     let longest = record::decode::<(List, Accepted, Option<Proposed>, Untold)>(name, &bytes)
         .map(|(list, accepted, proposed, untold)| (List { proposed, untold, ..list }, accepted));
     let Ok((mut list, accepted)) = longest.or_else(|_| record::decode::<(List, Accepted)>(name, &bytes))
@@ -278,7 +272,8 @@ mod tests {
         let member = |id| Member { id: NodeId(id), address: format!("node{id}:1").as_str().into() };
         let (cluster, voters) = (ClusterId(1), (1..=3).map(member).collect());
         let mut map = Map::default();
-        let bootstrap = Bootstrap { cluster, voters, restore_from: None, version: Version::FIFTH };
+        let bootstrap =
+            Bootstrap { cluster, voters, restore_from: None, version: tidelog_protocol::Version::FIFTH };
         map.apply(1, &Change::Bootstrap(bootstrap));
         let list = |(node, (is_intact, log)): (u64, (bool, Unfinished))| List {
             map: map.clone(),

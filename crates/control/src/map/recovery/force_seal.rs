@@ -10,10 +10,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{AdminResponse, Nonce, Refusal, ReshardOutcome};
 use tidelog_protocol::{
-    Decision, Ending, Intent, LogPosition, NodeId, Offset, Partition, PartitionId, StreamId, Timestamp, marks,
+    Decision, Ending, Intent, LogPosition, NodeId, Numbered, Offset, Partition, PartitionId, StreamId,
+    Timestamp, marks,
 };
 
 use crate::map::apply::just_deleted;
@@ -28,7 +28,7 @@ const OFFSET_JUMP: Offset = 1 << 32;
 /// No offset is above the floor, unless a clock has been fast. One that is this close shows that.
 const MARGIN: Offset = tidelog_protocol::wire::Jump::SHORTEST;
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub(in crate::map) struct Forcing {
     /// The forced seals under way, by the partition that was named.
     pending: BTreeMap<PartitionId, Nonce>,

@@ -5,13 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
-use tidelog_protocol::{HashRange, LastLoss, Partition, PartitionId, RangeMap, StreamId, Timestamp, Version};
+use tidelog_protocol::{
+    HashRange, LastLoss, Numbered, Partition, PartitionId, RangeMap, StreamId, Timestamp, Version,
+};
 
 use crate::map::{Entry, Map, Standing};
 use crate::{Applied, Lack, Wait};
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub(in crate::map) struct Heirs {
     /// Partitions below this were planned before the cluster had its safeguards, and inherit nothing.
     pub first: PartitionId,

@@ -13,9 +13,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Bootstrap, Commits, Loss};
-use tidelog_protocol::{Ending, Intent, Member, NodeId, PartitionId, Timestamp, marks};
+use tidelog_protocol::{Ending, Intent, Member, NodeId, Numbered, PartitionId, Timestamp, marks};
 
 use super::salvage::{Completeness, Folder, Salvage, Salvaged};
 use crate::Applied;
@@ -26,7 +25,7 @@ use crate::map::{Entry, Map, Object, Standing};
 pub const JUMP: u64 = 1 << 40;
 
 /// What a restored cluster starts with besides its map.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Inheritance {
     /// Every fence that earlier clusters gave to a group's member is below this.
     pub first_fence: u64,

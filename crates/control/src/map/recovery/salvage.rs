@@ -2,15 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
-use tidelog_protocol::{BootId, Ending, Intent, IntentId, LogPosition, NodeId, Offset, PartitionId};
+use tidelog_protocol::{
+    BootId, Ending, Intent, IntentId, LogPosition, NodeId, Numbered, Offset, PartitionId,
+};
 
 use super::tails::{leads_to, meet_every_majority};
 use crate::Remains;
 use crate::map::{Map, Object};
 
 /// What one stopped node held, and has put in the store.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct Folder {
     /// The node.
     pub node: NodeId,
@@ -23,7 +24,7 @@ pub struct Folder {
 }
 
 /// One log or file of a [`Folder`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct Salvaged {
     /// How far it goes.
     pub remains: Remains,
@@ -37,8 +38,8 @@ pub struct Salvaged {
     pub is_intact: bool,
     /// The records, unless the partition never opened there.
     pub object: Option<Object>,
-    /// An entry that it has had while it was sound, and its node knew of no later term. A list keeps this apart.
-    #[serde(skip)]
+    /// An entry that it has had while it was sound, and its node knew of no later term.
+    #[number(1)]
     pub accepted: Option<LogPosition>,
 }
 

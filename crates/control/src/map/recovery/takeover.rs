@@ -8,11 +8,12 @@
 //! earlier object for some hours, or until it has that word.
 
 use serde::{Deserialize, Serialize};
+use tidelog_protocol::Numbered;
 use tidelog_protocol::wire::Refusal;
 
 use crate::map::{Attempt, JUMP, Map};
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub(in crate::map) struct Takeover {
     /// The index at which it was asked for, until it has been done or has proved needless.
     pub asked_at: Option<u64>,

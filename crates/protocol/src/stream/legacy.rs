@@ -1,6 +1,6 @@
-//! How a stream's settings are encoded.
+//! How a stream's settings were encoded before there were numbered fields.
 //!
-//! Settings lie in the middle of old entries, snapshots and catalogues, so nothing can be appended to them. Instead their
+//! Settings lie in the middle of entries, snapshots and catalogues, so nothing could be appended to them. Instead their
 //! first byte, the count of replicas, may be [`MARK`]. The real count and the [`AddedSettings`] then follow it.
 
 use std::collections::BTreeMap;
@@ -11,14 +11,36 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{AddedSettings, Autoscale, Retention};
+use crate::codec::stored::Unmarked;
+use crate::codec::{self, stored};
 
 /// More replicas than any build has allowed.
 const MARK: u8 = u8::MAX - 1;
 /// The first builds of cluster version 4 wrote this mark, and no added setting but the first offset.
 const FIRST_OFFSET_MARK: u8 = u8::MAX;
 
+pub(super) fn serialize<S: Serializer>(
+    settings: &super::StreamSettings,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    StreamSettings::from(settings.clone()).serialize(serializer)
+}
+
+pub(super) fn deserialize<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<super::StreamSettings, D::Error> {
+    StreamSettings::deserialize(deserializer).map(Into::into)
+}
+
+/// Old entries hold digests of the old form, so settings keep those bytes for as long as that form has all of them.
+pub(super) fn bytes_for_a_digest(settings: &super::StreamSettings) -> Vec<u8> {
+    let (old, new) = (codec::encode(&Unmarked(settings)), stored::encode(settings));
+    let Unmarked::<super::StreamSettings>(kept) = codec::decode(&old).expect("they have just been encoded");
+    if stored::encode(&kept) == new { old } else { new }
+}
+
 #[derive(Serialize, Deserialize)]
-pub(super) struct StreamSettings {
+struct StreamSettings {
     replicas: Head,
     autoscale: Option<Autoscale>,
     retention: Retention,
@@ -41,6 +63,7 @@ impl From<super::StreamSettings> for StreamSettings {
             key_expiry,
             tags,
             added,
+            ..
         } = settings;
         let replicas = Head(replicas, *added);
         Self { replicas, autoscale, retention, roll_bytes, roll_age, local_retention, key_expiry, tags }
@@ -115,26 +138,26 @@ impl<'de> Visitor<'de> for Parts {
 
 #[cfg(test)]
 mod tests {
-    use super::MARK;
+    use super::{MARK, Unmarked};
     use crate::{StreamSettings, codec};
 
     #[test]
     fn settings_are_marked_only_if_the_old_form_cannot_hold_them() {
         for (replicas, head) in [(3, [3, 0]), (MARK, [MARK, MARK])] {
             let settings = StreamSettings { replicas, ..StreamSettings::default() };
-            let bytes = codec::encode(&settings);
+            let bytes = codec::encode(&Unmarked(&settings));
             assert_eq!(bytes[..2], head);
-            assert_eq!(codec::decode::<StreamSettings>(&bytes).unwrap(), settings);
+            assert_eq!(codec::decode::<Unmarked<StreamSettings>>(&bytes).unwrap().0, settings);
+            assert_eq!(super::bytes_for_a_digest(&settings), bytes);
         }
     }
 }
 
 #[test]
 fn settings_with_only_a_first_offset_still_open() {
-    use crate::codec;
     let mut settings = super::StreamSettings::default();
-    let stored = [&[FIRST_OFFSET_MARK, 3, 7], &codec::encode(&settings)[1..]].concat();
+    let stored = [&[FIRST_OFFSET_MARK, 3, 7], &codec::encode(&Unmarked(&settings))[1..]].concat();
     settings.added.first_offset = 7;
-    assert_eq!(codec::decode(&stored), Ok(settings.clone()));
+    assert_eq!(codec::decode::<Unmarked<super::StreamSettings>>(&stored).unwrap().0, settings);
     assert_eq!(codec::decode(&codec::encode(&settings)), Ok(settings));
 }
