@@ -15,6 +15,7 @@ from nodes import Nodes
 from programs import Site, read, wait_for
 from test_answers import values
 from test_failover import is_open, paused
+from test_restores import archive, cluster
 
 NOT_LEADER_OR_FOLLOWER = 6
 
@@ -193,10 +194,16 @@ def test_a_partition_that_is_down_fails_only_its_own_slots_in_a_search(site):
     assert [error != 0 for error, _ in found] == [leader == lost["listen"] for leader in leaders]
 
 
-def test_the_earliest_offset_of_a_whole_topic_takes_no_search(site):
-    topic = site.create("whole", 6, "--replicas", 1, partitions=6)
-    with paused(site.nodes.nodes[1]):
+def test_the_earliest_offset_of_a_whole_topic_takes_no_search(tmp_path):
+    """Its history cannot be read, and is not needed."""
+    with cluster(tmp_path / "site", "--object-store", f"file://{tmp_path}/store") as site:
+        topic = site.create("whole", 6, "--local-retention", "0s")
+        site.nodes.produce(topic, [(f"van-{it}", "reading") for it in range(60)])
+        archive(site, topic)
+        wait_for(lambda: not list(site.nodes.folder.glob("**/sealed-*")), lambda: "it is not released")
+        (tmp_path / "store").rename(tmp_path / "away")
         assert Connection(site.nodes).offsets(topic, range(6), -2) == [(0, 0)] * 6
+        assert all(error for error, _ in Connection(site.nodes).offsets(topic, range(6), 1))
 
 
 def test_a_write_that_has_waited_through_a_long_pause_is_refused(site):

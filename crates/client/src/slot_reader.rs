@@ -101,6 +101,11 @@ impl SlotReader {
         self.driver.peek(|it| fetches.iter().map(|fetch| it.reader.stable_end(fetch.slot, ticket)).collect())
     }
 
+    /// Where the slot ended when that was last heard, or else zero.
+    pub fn last_end(&self, slot: u32) -> u64 {
+        self.driver.peek(|it| it.reader.last_end(slot))
+    }
+
     /// Whether the slot had records of an open transaction when its end was last heard.
     pub fn had_open_transaction(&self, slot: u32) -> bool {
         self.driver.peek(|it| it.reader.had_open_transaction(slot))

@@ -59,6 +59,8 @@ pub(crate) struct Session {
     warned: Mutex<BTreeSet<StreamId>>,
     /// And one about a consumer that may have missed records.
     warned_of_jumps: Mutex<BTreeSet<StreamId>>,
+    /// And one about a consumer that steps through a jump.
+    warned_of_steps: Mutex<BTreeSet<StreamId>>,
     topics: Mutex<RecentTopics<Topic>>,
 }
 
@@ -70,7 +72,7 @@ impl Session {
         probes: Arc<Probes>,
         share: Share,
     ) -> Self {
-        let (warned, warned_of_jumps, topics) = Default::default();
+        let (warned, warned_of_jumps, warned_of_steps, topics) = Default::default();
         Self {
             zone: client.zone().map(String::from),
             is_secured: client.options().credentials.is_some(),
@@ -96,6 +98,7 @@ impl Session {
             throttle: Default::default(),
             warned,
             warned_of_jumps,
+            warned_of_steps,
             topics,
         }
     }
@@ -188,6 +191,20 @@ impl Session {
                 slot,
                 offset,
                 "a Kafka consumer gets POLICY_VIOLATION, since {why}: {advice}"
+            );
+        }
+    }
+
+    /// Says once for each topic that a consumer is going through a jump of the offsets a few at a time.
+    pub fn on_stepping_consumer(&self, stream: StreamId, topic: &str, Fetch { slot, offset, .. }: &Fetch) {
+        if lock(&self.warned_of_steps).insert(stream) {
+            tracing::warn!(
+                topic,
+                slot,
+                offset,
+                "a Kafka consumer is stepping through billions of offsets that a restore or a forced seal has passed over, \
+                 and gets no record meanwhile: run it once with no limit on a batch's offsets, such as Spark's \
+                 maxOffsetsPerTrigger"
             );
         }
     }

@@ -10,4 +10,5 @@ mod racks;
 pub(crate) mod readers;
 pub(crate) mod request;
 pub(crate) mod searches;
+mod starts;
 pub(crate) mod state;

@@ -10,10 +10,12 @@ use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
 use tidelog_client::{Found, Mark};
 use tidelog_protocol::{Slots, Timestamp};
 
+use crate::clients::greetings::Greeting;
 use crate::clients::table::Quirk;
 use crate::context::Context;
 use crate::error::{Result, for_consumer};
 use crate::fetch::epochs;
+use crate::fetch::starts::Leeway;
 use crate::lock;
 use crate::requests::repeated;
 use crate::topic::Topic;
@@ -61,10 +63,7 @@ async fn search(
     places.iter().for_each(|(slot, _)| lock(&cx.connection.fetch.positions).on_search(name, *slot));
     let mut found = find(cx, &topic, &places).await?.into_iter();
     let found = asked.into_iter().map(|it| it.and_then(|_| found.next().expect("each place has an outcome")));
-    let mut kept = Vec::with_capacity(partitions.len());
-    for (asked, found) in partitions.iter().zip(Vec::from_iter(found)) {
-        kept.push(past_the_deleted(cx, &topic, asked, found).await);
-    }
+    let mut kept = Vec::from_iter(found);
     if latest == Mark::Stable {
         hold_back_undecided(cx, &topic, partitions, &mut kept).await?;
     }
@@ -72,10 +71,14 @@ async fn search(
 }
 
 async fn find(cx: &Context, topic: &Topic, places: &[(u32, Mark)]) -> Result<Vec<Result<Found>>> {
-    // Kafka has no resends. But its earliest offset is after a deleted marker, and tools take that for a topic that is empty.
-    let heeds_voids =
-        topic.stream.settings.has_key_seq_header() || cx.client_has(Quirk::ResetsBelowTheEarliest);
-    cx.connection.fetch.searches.find(&cx.session, topic, places, heeds_voids).await
+    let resets = cx.client_has(Quirk::ResetsBelowTheEarliest);
+    let leeway = Leeway {
+        // Older versions of such a library never ask for ApiVersions, and it would skip records in silence.
+        jumps: resets || *lock(&cx.connection.client.greeting) == Greeting::None,
+        // Kafka has no resends. But its earliest offset is after a deleted marker, and tools take that for a topic that is empty.
+        others: resets || topic.stream.settings.has_key_seq_header(),
+    };
+    cx.connection.fetch.searches.find(&cx.session, topic, places, leeway).await
 }
 
 /// A consumer that reads committed records is given no time's offset at or beyond an open transaction.
@@ -100,21 +103,6 @@ async fn hold_back_undecided(
         });
     }
     Ok(())
-}
-
-/// What is found among records that have been deleted on request gives way to the slot's start.
-async fn past_the_deleted(
-    cx: &Context,
-    topic: &Topic,
-    asked: &ListOffsetsPartition,
-    found: Result<Found>,
-) -> Result<Found> {
-    let (slot, found) = (asked.partition_index as u32, found?);
-    let start = topic.stream.slot_start(slot);
-    if found.offset >= start || asked.timestamp < 0 {
-        return Ok(Found { offset: found.offset.max(start), ..found });
-    }
-    find(cx, topic, &[(slot, Mark::Offset(start))]).await?.remove(0)
 }
 
 fn place(asked: &ListOffsetsPartition, slots: Slots, latest: Mark) -> Result<(u32, Mark)> {

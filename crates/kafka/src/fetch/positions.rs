@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 
 use tidelog_client::Fetch;
 use tidelog_protocol::StreamId;
+use tidelog_protocol::wire::Jump;
 
 use crate::room::{Room, Space};
 
@@ -39,6 +40,13 @@ impl Positions {
         let position = self.0.get_mut(name).and_then(|topic| topic.slots.get_mut(slot));
         let stale = position.filter(|it| it.stream < stream && *offset > 0 && it.offsets.contains(offset));
         stale.map(|it| it.was_refused = true).is_some()
+    }
+
+    /// Whether the last answer took the consumer across a jump, and it now asks for a later offset that is still in that.
+    /// It works out its offsets by steps, and takes none from the records.
+    pub fn is_stepping_through_a_jump(&self, name: &str, Fetch { slot, offset, .. }: &Fetch) -> bool {
+        let position = self.0.get(name).and_then(|topic| topic.slots.get(slot));
+        position.is_some_and(|it| it.offsets.start() < offset && offset + Jump::LEAST <= *it.offsets.end())
     }
 
     /// The consumer asks where to go. If that is a reset, a second would skip what is written meanwhile.

@@ -305,6 +305,9 @@ impl Wanted {
             if let Err(why @ (FetchError::MayHaveMissed | FetchError::OtherHistory(_))) = &found {
                 stream.inspect(|stream| cx.session.on_stopped_consumer(*stream, &name, fetch, why));
             }
+            if positions.is_stepping_through_a_jump(&name, fetch) {
+                stream.inspect(|stream| cx.session.on_stepping_consumer(*stream, &name, fetch));
+            }
             let found = match deleted_below.get(&fetch.slot) {
                 Some(start) if has_missed(&found, end, fetch.offset..*start) => Err(FetchError::OutOfRange),
                 _ => found,

@@ -10,12 +10,13 @@ use std::sync::{Arc, Mutex, Weak};
 use kafka_protocol::ResponseError;
 use tidelog_client::{Admin, Found, Mark, Search};
 use tidelog_protocol::timing::{IDLE_TIMEOUT, REQUEST_TIMEOUT};
-use tidelog_protocol::wire::{Jump, Request, Response};
+use tidelog_protocol::wire::{Request, Response};
 use tidelog_protocol::{Checkpoint, HashRange, PartitionId, RangeMap, StreamId};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::error::Result;
 use crate::fetch::readers::OpenReader;
+use crate::fetch::starts::{Leeway, SlotStart};
 use crate::room::Space;
 use crate::session::Session;
 use crate::topic::Topic;
@@ -30,10 +31,18 @@ pub(crate) struct Searches {
 }
 
 /// A slot keeps one search of each kind.
-type Key = (StreamId, u32, u8);
+type Key = (StreamId, u32, Kind);
 
-/// The kind of a search for what is left of an open transaction.
-const FIRST_KEPT: u8 = 3;
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Earliest,
+    End,
+    Within,
+    /// For what is left of an open transaction.
+    FirstKept,
+    /// For the first record after a cut or a jump.
+    PastTheStart,
+}
 
 /// Whose read quota a search counts against.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,84 +67,97 @@ struct Begun {
 }
 
 impl Searches {
-    /// What is at these places, in slots that the topic has. The earliest is the lowest offset from which a fetch is taken to the
-    /// first record, as far as jumps go, and if it `heeds_voids`, resends and markers too.
-    pub async fn find(
+    /// What a client is to be told is at these places, in slots that the topic has.
+    pub(super) async fn find(
         &self,
         session: &Session,
         topic: &Topic,
         places: &[(u32, Mark)],
-        heeds_voids: bool,
+        leeway: Leeway,
     ) -> Result<Vec<Result<Found>>> {
         let (stream, searcher) = (topic.stream.id, self.searcher(session, topic, Payer::Caller)?);
-        // To look for a quiet slot's first record takes a read in every partition before it.
+        let mut all = self.find_stored(session, (&searcher, topic), places, leeway).await;
+        let stable = places.iter().zip(&mut all).filter(|((_, mark), _)| *mark == Mark::Stable);
+        let open = stable.filter(|((slot, _), _)| searcher.reader.had_open_transaction(*slot));
+        let open = Vec::from_iter(open.filter_map(|((slot, _), found)| {
+            Some(((stream, *slot, Kind::FirstKept), found.as_ref().ok()?.offset, found))
+        }));
+        // Retention may have deleted the first record of an open transaction. The caller's quota must not hold up that read.
+        if !open.is_empty() && !searcher.has_all_its_records(&session.admin, stream).await {
+            self.search_on(session, &self.searcher(session, topic, Payer::Node)?, open).await;
+        }
+        let start =
+            |slot| SlotStart { cut: topic.stream.slot_start(slot), voids: searcher.reader.voids(slot) };
+        let early = places.iter().zip(&mut all).filter_map(|(&(slot, mark), found)| {
+            let from = start(slot).search_on_from(mark, *found.as_ref().ok()?, leeway)?;
+            Some(((stream, slot, Kind::PastTheStart), from, found))
+        });
+        self.search_on(session, &searcher, Vec::from_iter(early)).await;
+        let answer =
+            |(&(slot, mark), found): (_, Result<Found>)| Ok(start(slot).answer(mark, found?, leeway));
+        Ok(places.iter().zip(all).map(answer).collect())
+    }
+
+    /// What is at these places, deleted or not. Each slot's leader has been heard since the call, and has given its voids if they matter.
+    async fn find_stored(
+        &self,
+        session: &Session,
+        (searcher, topic): (&Arc<Searcher>, &Topic),
+        places: &[(u32, Mark)],
+        leeway: Leeway,
+    ) -> Vec<Result<Found>> {
+        let (stream, reader) = (topic.stream.id, &searcher.reader);
+        // To look for a quiet slot's first record takes a read in every partition before it. So only its end is asked for.
         let is_whole = places.iter().any(|(_, mark)| *mark == Mark::Earliest)
             && searcher.has_all_its_records(&session.admin, stream).await;
+        let is_known = |mark| is_whole && mark == Mark::Earliest;
         let begin = |&(slot, mark): &(u32, Mark)| {
-            let is_known = is_whole && mark == Mark::Earliest;
-            (!is_known).then(|| self.begin(session, &searcher, key(stream, slot, mark), mark)).transpose()
+            let sought = if is_known(mark) { Mark::Latest } else { mark };
+            self.begin(session, searcher, key(stream, slot, mark), sought)
         };
         let begun: Vec<_> = places.iter().map(begin).collect();
         let (mut all, mut unsure) = (Vec::with_capacity(places.len()), Vec::new());
         for (&(slot, mark), begun) in places.iter().zip(begun) {
-            all.push(match begun {
-                Ok(Some(begun)) => {
-                    let is_resumed = begun.is_resumed;
-                    let found = self.wait_for(key(stream, slot, mark), begun).await;
-                    if found.as_ref().is_ok_and(|found| needs_end(mark, *found, (is_resumed, heeds_voids))) {
-                        unsure.push(all.len());
-                    }
-                    found
-                }
-                Ok(None) => Ok(Found { offset: 0, timestamp: None }),
-                Err(error) => Err(error),
-            });
+            let is_resumed = begun.as_ref().is_ok_and(|it| it.is_resumed);
+            let found = async { self.wait_for(key(stream, slot, mark), begun?).await }.await;
+            let first = Found { offset: topic.stream.first_offset(), timestamp: None };
+            let found = found.map(|found| if is_known(mark) { first } else { found });
+            let needs_end = |found: &Found| match mark {
+                Mark::Earliest => is_resumed || leeway.needs_voids(found.offset, reader.last_end(slot)),
+                Mark::Stable => is_resumed,
+                _ => is_resumed && found.timestamp.is_none(),
+            };
+            unsure.extend(found.as_ref().is_ok_and(needs_end).then_some(all.len()));
+            all.push(found);
         }
         let earliest = unsure.iter().map(|index| places[*index]).filter(|(_, mark)| *mark == Mark::Earliest);
-        earliest.for_each(|(slot, _)| searcher.reader.want_voids(slot));
+        earliest.for_each(|(slot, _)| reader.want_voids(slot));
         let end_for = |(slot, mark)| (slot, if mark == Mark::Stable { mark } else { Mark::Latest });
         let ends: Vec<_> = unsure.iter().map(|index| end_for(places[*index])).collect();
-        for (index, end) in unsure.into_iter().zip(searcher.reader.offsets_within(&ends, PATIENCE).await) {
-            let (slot, mark) = places[index];
+        for (index, end) in unsure.into_iter().zip(reader.offsets_within(&ends, PATIENCE).await) {
             all[index] = all[index].clone().and_then(|found| {
                 let end = end.ok_or(ResponseError::RequestTimedOut)??;
-                match mark {
-                    Mark::Earliest => {
-                        let voids = searcher.reader.voids(slot);
-                        let voids = if heeds_voids { voids } else { voids.only_jumps() };
-                        Ok(Found { offset: voids.before(found.offset), ..found })
-                    }
+                match places[index].1 {
+                    Mark::Earliest => Ok(found),
                     Mark::Time(_) if end != found => Err(ResponseError::RequestTimedOut.into()),
                     _ => Ok(end),
                 }
             });
         }
-        let stable = places.iter().zip(&mut all).filter(|((_, mark), _)| *mark == Mark::Stable);
-        let open = stable.filter(|((slot, _), _)| searcher.reader.had_open_transaction(*slot));
-        let open = Vec::from_iter(open.map(|((slot, _), found)| (*slot, found)));
-        if !open.is_empty() && !searcher.has_all_its_records(&session.admin, stream).await {
-            self.pass_expired_transactions(session, topic, open).await?;
-        }
-        Ok(all)
+        all
     }
 
-    /// Moves each slot's stable offset to the first record that is kept, if retention has deleted its own. That takes a read,
-    /// which the caller's quota must not hold up.
-    async fn pass_expired_transactions(
+    /// Replaces each of these outcomes with the first record that is kept from an offset on, or else the slot's end.
+    async fn search_on(
         &self,
         session: &Session,
-        topic: &Topic,
-        stable: Vec<(u32, &mut Result<Found>)>,
-    ) -> Result<()> {
-        let searcher = self.searcher(session, topic, Payer::Node)?;
-        let key = |slot| (topic.stream.id, slot, FIRST_KEPT);
-        let begin = |(slot, found): &(u32, &mut Result<Found>)| {
-            self.begin(session, &searcher, key(*slot), Mark::Offset((**found).clone()?.offset))
-        };
-        for (begun, (slot, found)) in Vec::from_iter(stable.iter().map(begin)).into_iter().zip(stable) {
-            *found = async { self.wait_for(key(slot), begun?).await }.await;
+        searcher: &Arc<Searcher>,
+        outcomes: Vec<(Key, u64, &mut Result<Found>)>,
+    ) {
+        let begin = |(key, from, _): &(Key, u64, _)| self.begin(session, searcher, *key, Mark::Offset(*from));
+        for (begun, (key, _, found)) in Vec::from_iter(outcomes.iter().map(begin)).into_iter().zip(outcomes) {
+            *found = async { self.wait_for(key, begun?).await }.await;
         }
-        Ok(())
     }
 
     /// It never returns.
@@ -203,18 +225,9 @@ impl Searcher {
 
 fn key(stream: StreamId, slot: u32, mark: Mark) -> Key {
     let kind = match mark {
-        Mark::Earliest => 0,
-        Mark::Latest | Mark::Stable => 1,
-        Mark::Time(_) | Mark::Offset(_) => 2,
+        Mark::Earliest => Kind::Earliest,
+        Mark::Latest | Mark::Stable => Kind::End,
+        Mark::Time(_) | Mark::Offset(_) => Kind::Within,
     };
     (stream, slot, kind)
-}
-
-/// Whether the slot's leader must be asked before this is the answer: for its voids, or for an end that is no older than the request.
-fn needs_end(mark: Mark, found: Found, (is_resumed, heeds_voids): (bool, bool)) -> bool {
-    match mark {
-        Mark::Earliest => found.offset >= if heeds_voids { 1 } else { Jump::LEAST },
-        Mark::Stable => is_resumed,
-        _ => is_resumed && found.timestamp.is_none(),
-    }
 }

@@ -251,6 +251,11 @@ impl SlotReader {
         self.ends.get(slot, ticket).map(|end| end.stable)
     }
 
+    /// Where the slot ended when that was last heard, or else zero.
+    pub fn last_end(&self, slot: u32) -> u64 {
+        self.ends.latest(slot).map_or(0, |end| end.slot_offset)
+    }
+
     /// Whether the slot had records of an open transaction when its end was last heard.
     pub fn had_open_transaction(&self, slot: u32) -> bool {
         self.ends.latest(slot).is_some_and(|end| end.stable < end.slot_offset)

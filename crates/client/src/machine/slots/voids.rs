@@ -23,6 +23,11 @@ impl Voids {
         Self { jumps: Vec::new(), ..self }
     }
 
+    /// Whether a jump has passed over `offset`. One whose start is not known may be taken to pass over records.
+    pub fn is_in_a_jump(&self, offset: u64) -> bool {
+        self.jumps.iter().any(|it| (it.from..it.to).contains(&offset))
+    }
+
     /// The lowest offset from which any consumer is taken to `offset`.
     pub fn before(&self, offset: u64) -> u64 {
         let reaches = |span: &Range<u64>, at| span.start <= at && at <= span.end;

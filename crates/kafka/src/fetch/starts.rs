@@ -1,0 +1,50 @@
+//! Where a slot begins for Kafka's clients, given what a search has found in it.
+//!
+//! The earliest offset is that of the first record, or the end if there is none. Frameworks subtract it from the end, and walk
+//! from one to the other in steps. A fetch from below it is served too, if only offsets without records lie between.
+
+use tidelog_client::{Found, Mark, Voids};
+use tidelog_protocol::wire::Jump;
+
+/// The offsets without records over which a client's earliest offset is moved back, so that no commit that a fetch would
+/// accept is below it.
+#[derive(Clone, Copy)]
+pub(super) struct Leeway {
+    pub jumps: bool,
+    /// Those of resends and transactions.
+    pub others: bool,
+}
+
+/// What is known of one slot's beginning.
+pub(super) struct SlotStart {
+    /// `DeleteRecords` has deleted the offsets below this.
+    pub cut: u64,
+    pub voids: Voids,
+}
+
+impl Leeway {
+    /// Whether the earliest offset depends on the voids of a slot that has this `first` record and this `end`.
+    pub fn needs_voids(self, first: u64, end: u64) -> bool {
+        end >= Jump::LEAST || self.others && first > 0
+    }
+}
+
+impl SlotStart {
+    /// The offset from which to search again, if what was `found` is not yet a record that the client may be given.
+    pub fn search_on_from(&self, mark: Mark, found: Found, leeway: Leeway) -> Option<u64> {
+        let from = found.offset.max(self.cut);
+        match mark {
+            Mark::Earliest => (!leeway.jumps && self.voids.is_in_a_jump(from)).then_some(from),
+            Mark::Time(_) => (found.offset < self.cut).then_some(from),
+            Mark::Latest | Mark::Stable | Mark::Offset(_) => None,
+        }
+    }
+
+    /// What the client is told, after that.
+    pub fn answer(self, mark: Mark, found: Found, leeway: Leeway) -> Found {
+        let voids = if leeway.jumps { self.voids } else { self.voids.without_jumps() };
+        let voids = if leeway.others { voids } else { voids.only_jumps() };
+        let offset = if mark == Mark::Earliest { voids.before(found.offset) } else { found.offset };
+        Found { offset: offset.max(self.cut), ..found }
+    }
+}
