@@ -18,10 +18,17 @@
 
 **Tests.** `a_rested_producer_puts_nothing_in_doubt_at_a_partition_that_has_expired` and `test_an_idle_producer_saves_what_it_sends_to_a_paused_node`.
 
-## What is left
+## A producer that had missed too much
 
-An independent test of that fix found that a node pushes no routes to a producer that has missed over 128 reshards. A record that is saved in an unchanged partition still counts as news, so the next goes to the expired one unasked.
-With 140 reshards and a paused node, all 50 records ended as `unknown`, and none was stored. With 20, all were saved. No fix has been tried.
-`test_known_issue_a_producer_that_has_missed_many_reshards_outlasts_a_pause` is expected to fail.
+An independent test of that fix found that a node pushed no routes to a producer that had missed over 128 reshards. A record that was saved in an unchanged partition still counted as news, so the next went to the expired one unasked.
+With 140 reshards and a paused node, all 50 records ended as `unknown`, and none was stored. With 20, all were saved.
+A node also kept one stream for each connection, so of two streams whose acks shared a frame, one got no routes.
 
-By reading, each frame also brings only one stream's routes, so a pool of several streams may have the same gap.
+**Fix.** It keeps each stream. A producer that is too far behind is pushed the stream's epoch, with no routes. The pool keeps each stream's latest pushed epoch, and a producer that is below it asks first, as a rested one does.
+
+| option | why not |
+|---|---|
+| Push all the routes | Thousands of seldom writers would each get hundreds, of which they use one |
+| A new frame that says "doubt" | The pool would have to find whose batch it was for, and say when the doubt ends. The epoch does both |
+
+**Tests.** `a_producer_that_has_missed_routes_puts_nothing_in_doubt_at_a_partition_that_has_expired` has both cases in the simulator. `test_a_producer_that_has_missed_many_reshards_outlasts_a_pause` has the first on real processes.

@@ -313,13 +313,7 @@ def test_an_idle_producer_saves_what_it_sends_to_a_paused_node(tmp_path: Path) -
                 assert send() == "saved"
 
 
-class Dropped(Exception):
-    """A record has ended as unknown, and is not stored."""
-
-
-@pytest.mark.xfail(raises=Dropped, reason="a node pushes the routes of at most 128 reshards")
-def test_known_issue_a_producer_that_has_missed_many_reshards_outlasts_a_pause(tmp_path: Path) -> None:
-    """It passes if the producer happens to have changed its node, or to have rested again."""
+def test_a_producer_that_has_missed_many_reshards_outlasts_a_pause(tmp_path: Path) -> None:
     with Nodes(tmp_path) as nodes:
         nodes.tidelog("stream", "create", "s", "--partitions", 2, "--retention", "5s")
         command = [PROGRAM, "produce", "s", "--json"]
@@ -346,6 +340,4 @@ def test_known_issue_a_producer_that_has_missed_many_reshards_outlasts_a_pause(t
             with paused_node_of(nodes, producer.pid):
                 answer = send("van", "last")
         stored = [it.get("value") for it in nodes.json("consume", "s", "--until-end")].count("last")
-        if (answer["outcome"], stored) == ("unknown", 0):
-            raise Dropped(answer)
         assert (answer["outcome"], stored) == ("saved", 1)

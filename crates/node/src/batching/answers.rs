@@ -7,6 +7,7 @@
 //! Two things ride in the packet of a client's acks, and so cost no send: the node's [`Timetable`], and the routes that are
 //! newer than its batches were.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use indexmap::IndexMap;
@@ -24,7 +25,8 @@ pub(crate) const MAX_BACKLOG_BYTES: usize = 64 << 20;
 /// A redirect can name hundreds of partitions, so a frame takes no more acks once it is this large.
 const FULL_FRAME_BYTES: Threshold = Threshold::new("a full frame of acks", 32, 64 << 10);
 const USUAL_FRAME_BYTES: usize = 256;
-/// A producer that has missed more reshards writes too seldom to use all their routes.
+/// A producer that has missed more reshards writes too seldom to use all their routes. It is sent only the stream's epoch,
+/// and so knows to doubt those that it has.
 const MOST_EPOCHS_PUSHED: u64 = 128;
 
 pub(super) struct Answers {
@@ -32,8 +34,8 @@ pub(super) struct Answers {
     due_at: Instant,
     /// The clients that are stuck until they have what is held.
     urgent: Vec<ConnId>,
-    /// The clients that are owed acks for batches with old routes, with the oldest epoch of those.
-    old_epochs: FastMap<ConnId, (StreamId, u64)>,
+    /// The clients that are owed acks for batches with old routes, and for each stream the epoch after which to send them its routes.
+    old_epochs: FastMap<ConnId, BTreeMap<StreamId, u64>>,
 }
 
 #[derive(Default)]
@@ -99,10 +101,9 @@ impl Answers {
 
     /// A batch from `conn`, which will get an ack, has `missed` some epochs of its stream.
     pub fn on_old_epoch(&mut self, conn: ConnId, stream: StreamId, missed: Range<u64>) {
-        if missed.end - missed.start <= MOST_EPOCHS_PUSHED {
-            let oldest = self.old_epochs.entry(conn).or_insert((stream, missed.start));
-            *oldest = (stream, missed.start).min(*oldest);
-        }
+        let since = if missed.end - missed.start <= MOST_EPOCHS_PUSHED { missed.start } else { missed.end };
+        let oldest = self.old_epochs.entry(conn).or_default().entry(stream).or_insert(since);
+        *oldest = since.min(*oldest);
     }
 
     /// No more acks are to come, so none need wait.
@@ -152,10 +153,10 @@ impl Answers {
             let has_room = std::mem::replace(held, Held { gathering, ..Held::default() }).send(conn, net);
             if has_acks {
                 timetable.into_iter().for_each(|it| net.send(conn, &NodeFrame::Timetable(it)));
-                if let Some((stream, since_epoch)) = self.old_epochs.remove(&conn)
-                    && let Some(routes) = routes_since(stream, since_epoch)
-                {
-                    net.send(conn, &NodeFrame::NewRoutes(NewRoutes { stream, since_epoch, routes }));
+                for (stream, since_epoch) in self.old_epochs.remove(&conn).unwrap_or_default() {
+                    if let Some(routes) = routes_since(stream, since_epoch) {
+                        net.send(conn, &NodeFrame::NewRoutes(NewRoutes { stream, since_epoch, routes }));
+                    }
                 }
             }
             not_reading.extend((!has_room).then_some(conn));

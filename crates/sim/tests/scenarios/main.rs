@@ -81,6 +81,7 @@ mod near_readers;
 mod new_groups;
 mod object_store;
 mod old_ledgers;
+mod old_routes;
 mod old_words;
 mod other_stores;
 mod overtaking;

@@ -1,13 +1,14 @@
 //! Routes that the entry node has sent unasked, with the acks of batches that showed an old epoch.
 //!
 //! A producer takes them in before its next record is placed, so a busy one is not redirected. They are kept only for a
-//! while: one that has been silent for longer asks its partition first, and learns from the answer.
+//! while: one that has been silent for longer asks its partition first, and learns from the answer. So does one that is
+//! left behind the latest epoch that has been pushed, because it has missed too many to be sent their routes.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidelog_protocol::wire::NewRoutes;
-use tidelog_protocol::{Instant, PartitionId, marks};
+use tidelog_protocol::{FastMap, Instant, PartitionId, StreamId, marks};
 
 use super::routes::{Lesson, RouteMap, Target};
 
@@ -15,28 +16,39 @@ pub(super) const KEPT_FOR: Duration = Duration::from_secs(10);
 const MOST_KEPT: usize = 64;
 
 #[derive(Debug, Default)]
-pub(super) struct Pushed(VecDeque<(Instant, NewRoutes, Lesson)>);
+pub(super) struct Pushed {
+    kept: VecDeque<(Instant, NewRoutes, Lesson)>,
+    /// The latest of each stream that has been pushed.
+    epochs: FastMap<StreamId, u64>,
+}
 
 impl Pushed {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.kept.is_empty()
+    }
+
+    /// Whether `target` lacks routes that its stream is known to have.
+    pub fn has_left_behind(&self, target: &Target) -> bool {
+        self.epochs.get(&target.stream).is_some_and(|epoch| target.epoch < *epoch)
     }
 
     pub fn add(&mut self, now: Instant, new: NewRoutes) {
+        let epoch = self.epochs.entry(new.stream).or_default();
+        *epoch = new.routes.epoch.max(*epoch);
         let covers = |old: &NewRoutes| {
             old.stream == new.stream
                 && old.since_epoch <= new.since_epoch
                 && old.routes.epoch >= new.routes.epoch
         };
-        if !self.0.iter().any(|(_, old, _)| covers(old)) {
-            self.0.push_back((now, new, Lesson::default()));
+        if new.since_epoch < new.routes.epoch && !self.kept.iter().any(|(_, old, _)| covers(old)) {
+            self.kept.push_back((now, new, Lesson::default()));
         }
         self.expire(now);
     }
 
     pub fn expire(&mut self, now: Instant) {
-        while self.0.front().is_some_and(|(at, ..)| now - *at >= KEPT_FOR || self.0.len() > MOST_KEPT) {
-            self.0.pop_front();
+        while self.kept.front().is_some_and(|(at, ..)| now - *at >= KEPT_FOR || self.kept.len() > MOST_KEPT) {
+            self.kept.pop_front();
         }
     }
 
@@ -47,11 +59,11 @@ impl Pushed {
         latest: &mut RouteMap,
         mut on_superseded: impl FnMut(PartitionId),
     ) {
-        let newest = self.0.iter().rfind(|(_, new, _)| new.stream == target.stream);
+        let newest = self.kept.iter().rfind(|(_, new, _)| new.stream == target.stream);
         if newest.is_none_or(|(_, new, _)| new.routes.epoch <= target.epoch) {
             return;
         }
-        for (_, new, lesson) in &mut self.0 {
+        for (_, new, lesson) in &mut self.kept {
             if new.stream == target.stream && (new.since_epoch..new.routes.epoch).contains(&target.epoch) {
                 marks::reached("producer took in routes that were pushed");
                 target

@@ -339,7 +339,7 @@ impl<T> Queue<T> {
         Numbering { first_seq, unsettled, fresh, follows_holes, deadline }
     }
 
-    /// Its producer has had no news for a while. A partition that has expired since could not say that it has stored nothing.
+    /// Its producer may have missed some routes. A partition that has expired since could not say that it has stored nothing.
     pub fn doubt_its_route(&mut self, now: Instant) {
         if self.numbered == 0 && !self.has_asked_the_time && !self.doubts_its_route {
             (self.doubts_its_route, self.progress_at, self.asking_since) = (true, now, now);

@@ -105,7 +105,9 @@ impl<T> Pool<T> {
         let (producer, stream, partition, epoch) = (queue.id, target.stream, queue.partition, target.epoch);
         let wants_refused_keys = target.hash.slots().is_some();
         records.clear();
-        if now - self.producers[queue.owner].heard_at >= KEPT_FOR && !self.leases.is_known(now, partition) {
+        let may_lack_routes =
+            now - self.producers[queue.owner].heard_at >= KEPT_FOR || self.pushed.has_left_behind(target);
+        if may_lack_routes && !self.leases.is_known(now, partition) {
             queue.doubt_its_route(now);
         }
         let is_risky =
