@@ -26,8 +26,9 @@ class StillThere(Exception):
 
 def case(title, issue):
     mark = pytest.mark.xfail(title in ISSUES, reason=title, raises=StillThere, strict=not issue.get("racy"))
-    is_left_out = "minutes" in issue and not os.environ.get("LONG")
-    long = pytest.mark.skipif(is_left_out, reason="it takes long, or a whole machine: set LONG=1")
+    cannot_fail = title in ISSUES and issue.get("racy")
+    is_left_out = ("minutes" in issue or cannot_fail) and not os.environ.get("LONG")
+    long = pytest.mark.skipif(is_left_out, reason="it takes long, or any result passes: set LONG=1")
     return pytest.param(issue, marks=[mark, long], id=issue["script"])
 
 
