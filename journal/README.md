@@ -268,7 +268,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [1,000 nodes under load: five causes](a-thousand-nodes.md)
 - [96 servers, and the real day](a-hundred-machines.md)
 - [The real day, again](the-real-day-again.md)
-- [The real day on twelve machines](twelve-machines.md)
+- [The real day on twelve machines](twelve-machines.md), and [where its time goes](where-the-time-goes.md)
 - [What the heap itself costs a node](the-heaps-cost.md)
 - [What a request through the Kafka port costs](the-kafka-ports-cost.md)
 - [Pipes, and connections that have gone cold](pipes-and-cold-connections.md)
