@@ -8,6 +8,7 @@ mod json;
 mod lines;
 pub(crate) mod malformed;
 mod quotes;
+mod shapes;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -26,6 +27,7 @@ use tidelog_client::Write;
 use tidelog_protocol::{HeaderBuf, KeyHash, TransactionPart};
 use tokio::sync::mpsc::{self, Receiver};
 
+use self::shapes::Shapes;
 pub(crate) use self::text::MAX_LINE_BYTES;
 use self::text::{Decoded, Lines, READ_BYTES};
 use self::transactions::Deciding;
@@ -108,11 +110,6 @@ fn delimiter(word: &str) -> Result<u8, &'static str> {
 trait Sink {
     /// `line` is called only if its record is wanted.
     fn take(&mut self, number: u64, line: impl FnOnce() -> Line);
-
-    /// Whether the line with this number has been handed on.
-    fn has_sent(&self, _number: u64) -> bool {
-        false
-    }
 }
 
 /// Only the input's form is being checked.
@@ -125,10 +122,6 @@ impl Sink for Discard {
 impl Sink for &RefCell<Run> {
     fn take(&mut self, number: u64, line: impl FnOnce() -> Line) {
         self.borrow_mut().push((number, line()));
-    }
-
-    fn has_sent(&self, number: u64) -> bool {
-        self.borrow().first().is_none_or(|(first, _)| *first > number)
     }
 }
 
@@ -155,8 +148,10 @@ pub fn read_stdin(form: Form, answers_each_line: bool) -> Receiver<Result<Run>> 
     let (sender, runs) = mpsc::channel(2);
     std::thread::spawn(move || {
         let read = || {
-            let (parser, mut input) =
-                (Parser { form, answers_each_line }, File::from(io::stdin().as_fd().try_clone_to_owned()?));
+            let (parser, mut input) = (
+                Parser { form, answers_each_line, shapes: Shapes::default() },
+                File::from(io::stdin().as_fd().try_clone_to_owned()?),
+            );
             if input.metadata()?.is_file() {
                 parser.check(&mut input)?;
             }
@@ -181,6 +176,7 @@ const NOTHING_STORED: &str = "nothing is stored";
 struct Parser {
     form: Form,
     answers_each_line: bool,
+    shapes: Shapes,
 }
 
 impl Parser {
@@ -189,6 +185,7 @@ impl Parser {
         if !self.answers_each_line || self.form.key_column.is_some() {
             let start = file.stream_position()?;
             self.parse(&mut *file, &mut Discard).context(NOTHING_STORED)?;
+            self.shapes.judge(true).context(NOTHING_STORED)?;
             file.seek(SeekFrom::Start(start))?;
         }
         Ok(())
@@ -199,6 +196,7 @@ impl Parser {
         let (run, mut last_sent) = (RefCell::new(Run::new()), None);
         let mut deciding = Deciding::new(self.answers_each_line);
         let mut flush = |is_last| {
+            self.shapes.judge(is_last).map_err(io::Error::other)?;
             let run = deciding.pass(run.take(), is_last);
             let Some((last, _)) = run.last() else { return Ok(()) };
             last_sent = Some(last + 1);
@@ -218,7 +216,7 @@ impl Parser {
         match &self.form.key_column {
             Some(key_column) => table::read(text, key_column, &self.form, sink),
             None if self.answers_each_line => lines::read_json(text, sink),
-            None => lines::read_json_or_text(text, self.form.delimiter, sink),
+            None => lines::read_json_or_text(text, self.form.delimiter, &self.shapes, sink),
         }
     }
 }

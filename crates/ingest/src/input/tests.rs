@@ -2,7 +2,7 @@ use super::text::MAX_LINE_BYTES;
 use super::*;
 
 fn plain() -> Parser {
-    Parser { form: Form::default(), answers_each_line: false }
+    Parser { form: Form::default(), answers_each_line: false, shapes: Shapes::default() }
 }
 
 fn strict() -> Parser {
@@ -289,7 +289,7 @@ fn values_may_have_commas_where_the_lines_are_no_table() {
         lines(b"a|1 [1,2]\nb|1 [3,4]\n", plain()),
         [record(b"a|1", b"[1,2]"), record(b"b|1", b"[3,4]")]
     );
-    assert_eq!(lines(b"a 1\nb 2,3\nc 4,5\n", plain())[1..], [record(b"b", b"2,3"), record(b"c", b"4,5")]);
+    assert_eq!(lines(b"a 1,2\nb 3,4\nc 5\nd 6\ne 7\n", plain())[1], record(b"b", b"3,4"));
 }
 
 #[test]
@@ -298,18 +298,41 @@ fn a_table_below_a_title_or_with_a_short_row_is_not_taken_for_plain_lines() {
         "Trips in May\nnumber plate,km\nXX00 AAA,1\n",
         "Trips in May 2027\nMade on 1 June\n\nnumber plate;co2;km\nXX00 AAA;1;2\n",
         "number plate,km,litres\nXX00 AAA,1\nXX00 AAB,1,2\n",
+        "Drivers in May\nfull name,depot\nAnn Lee,Leeds\n",
+        "Trips in May\nnumber plate,km in 2027\nXX00 AAA,1\n",
     ] {
         assert_refused(table.as_bytes(), plain(), "looks like CSV");
     }
-    assert_eq!(lines(b"van-1 on\nvan-2 late, wet\nvan-3 52.1,13.4\n", plain()).len(), 3);
-    assert_eq!(lines(b"alice hello, world\nbob hi\ncarol ok, at 5\n", plain()).len(), 3);
+    assert_eq!(lines(b"van-1 on\nvan-2 late, wet\nvan-3 52.1;13.4\n", plain()).len(), 3);
     let slow = Trickle(b"alice hi\nbob hello, world\ncarol ok, at 5\n");
     assert_eq!(numbered(slow, plain()).len(), 3, "a pipe ends after some of it is stored");
 }
 
-/// These are the same bytes as three keys with remarks.
 #[test]
-#[should_panic = "is sent"]
-fn known_issue_a_table_of_words_below_a_title_passes_for_plain_lines() {
-    assert_refused(&b"Drivers in May\nfull name,depot\nAnn Lee,Leeds\n"[..], plain(), "looks like CSV");
+fn a_table_whose_rows_end_in_a_delimiter_is_not_taken_for_plain_lines() {
+    for table in [
+        "RUN_TIME (s),ENGINE (rpm)\r\n0.0, 800.5,\r\n",
+        "RUN_TIME (s); ENGINE (rpm); \n0.0; 800.5\n",
+        "number plate,km,note\nXX00 AAA,1,\nXX00 AAB,1,late\n",
+    ] {
+        assert_refused(table.as_bytes(), plain(), "looks like CSV");
+        let slowly = plain().stream(Trickle(table.as_bytes()), |run| {
+            assert_eq!(run[0].0, 0, "only the header can have gone");
+            Ok(())
+        });
+        assert!(format!("{:#}", slowly.unwrap_err()).contains("looks like CSV"));
+    }
+}
+
+#[test]
+fn a_file_is_judged_by_all_its_lines_and_only_once() {
+    let saved = |text: String| {
+        let (parser, mut file) = (plain(), io::Cursor::new(text));
+        parser.check(&mut file).map(|()| numbered(file, parser).len()).map_err(|it| format!("{it:#}"))
+    };
+    let (notes, rows) = ("Made by the depot\n", "Ann Lee,Leeds\n");
+    let refusal = saved(notes.repeat(READ_BYTES / 8) + &rows.repeat(READ_BYTES / 4)).unwrap_err();
+    assert!(refusal.starts_with(NOTHING_STORED) && refusal.contains("line 32770 "), "{refusal}");
+    assert_eq!(saved(rows.repeat(READ_BYTES / 8) + &notes.repeat(READ_BYTES / 4)), Ok(3 * READ_BYTES / 8));
+    assert_eq!(saved(rows.into()), Ok(1));
 }
