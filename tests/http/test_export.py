@@ -10,6 +10,7 @@ from typing import Any
 
 import duckdb
 import pytest
+from confluent_kafka import Producer
 from nodes import Nodes
 
 from cluster import PROGRAM
@@ -61,6 +62,20 @@ def test_every_column_is_what_consume_prints(nodes: Nodes, name: str, tmp_path: 
         (it["partition"], it["offset"], it["slot_offset"], it["saved_at_ms"], it["saved_at_ms"] // 3_600_000)
         for it in printed
     ]
+
+
+def test_a_time_that_no_reader_can_hold_is_exported_as_null(nodes: Nodes, name: str, tmp_path: Path) -> None:
+    last_of_9999 = 253_402_300_799_999
+    times = [1_800_000_000_000, last_of_9999, last_of_9999 + 1, time.time_ns(), 2**63 - 1]
+    nodes.tidelog("stream", "create", name, "--slots", 1, "--partitions", 1)
+    producer = Producer({"bootstrap.servers": nodes.nodes[0]["kafka"], "enable.idempotence": True})
+    for it in times:
+        producer.produce(name, key="van-7", value="km", timestamp=it)
+    assert producer.flush(60) == 0
+    nodes.tidelog("export", name, "--to", tmp_path)
+    exported = select(tmp_path, "epoch_ms(created_at)", "order by partition_offset")
+    assert [it for (it,) in exported] == [*times[:2], None, None, None]
+    assert [it["created_at_ms"] for it in nodes.json("consume", name, "--until-end") if "key" in it] == times
 
 
 def test_it_resumes_after_kills_and_reshards(nodes: Nodes, name: str, tmp_path: Path) -> None:

@@ -15,6 +15,8 @@ use tidelog_client::Records;
 use tidelog_protocol::{PartitionId, Record, SavedRecord, Slots};
 
 const HOUR_MS: u64 = 3_600_000;
+/// The end of the year 9999, beyond which SQL and Python have no dates. One value that a reader cannot hold fails its whole query.
+const LAST_TIME_MS: u64 = 253_402_300_799_999;
 /// A query for one key reads only the groups that may have it.
 const ROWS_A_GROUP: usize = 1 << 16;
 
@@ -70,7 +72,7 @@ fn encode(rows: &[Row<'_>], slots: Option<Slots>) -> Result<Bytes> {
         group.bytes(|it| (!it.null_value).then_some(it.value))?;
         group.numbers(|(_, it)| it.record.key_seq)?;
         group.numbers(|(_, it)| Some(it.saved_at.0))?;
-        group.numbers(|(_, it)| it.record.created_at.map(|at| at.0))?;
+        group.numbers(|(_, it)| it.record.created_at.map(|at| at.0).filter(|at| *at <= LAST_TIME_MS))?;
         group.numbers(|(partition, _)| Some(partition.0))?;
         group.numbers(|(_, it)| Some(it.offset))?;
         group.numbers(|(_, it)| slots.map(|slots| slots.of_hash(it.record.hash).into()))?;
