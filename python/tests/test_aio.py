@@ -2,7 +2,6 @@ import asyncio
 import collections
 import contextlib
 import itertools
-import sys
 
 import pytest
 
@@ -209,7 +208,8 @@ def test_one_commit_after_another_starves_no_read(stream: str) -> None:
         with tidelog.Client().producer(stream) as producer:
             producer.send("van", "x")
         async with await aio.Client().join(stream, "billing", auto_commit=False) as member:
-            read = asyncio.create_task(asyncio.wait_for(member.__anext__(), 30))
+            read = asyncio.create_task(member.__anext__())
+            asyncio.get_running_loop().call_later(30, read.cancel)
             while not read.done():
                 await member.commit()
             assert [it.value for it in await read] == [b"x"]
@@ -217,10 +217,8 @@ def test_one_commit_after_another_starves_no_read(stream: str) -> None:
     asyncio.run(main())
 
 
-@pytest.mark.xfail(
-    sys.version_info < (3, 12), strict=True, raises=AssertionError, reason="it reads in a task"
-)
-def test_known_issue_a_commit_covers_no_batch_that_wait_for_has_yet_to_return(stream: str) -> None:
+@pytest.mark.parametrize("turns", range(4))
+def test_a_commit_covers_no_batch_that_wait_for_has_yet_to_return(stream: str, turns: int) -> None:
     async def main() -> None:
         with tidelog.Client().producer(stream) as producer:
             producer.send("van", "x")
@@ -238,11 +236,27 @@ def test_known_issue_a_commit_covers_no_batch_that_wait_for_has_yet_to_return(st
         gathering = asyncio.create_task(gather())
         while not ended and not gathering.done():
             await asyncio.sleep(0)
+        for _ in range(turns):
+            await asyncio.sleep(0)
         written = [it.value for it in gathered]
-        await member.commit()
+        with contextlib.nullcontext() if written else pytest.raises(RuntimeError, match="wait_for"):
+            await member.commit()
         await gathering
         await member.leave()
         async with await client.join(stream, "billing", until_end=True) as successor:
             assert written + [it.value async for batch in successor for it in batch] == [b"x"]
+
+    asyncio.run(main())
+
+
+def test_the_task_that_wait_for_has_returned_a_batch_to_may_commit_at_once(stream: str) -> None:
+    async def main() -> None:
+        with tidelog.Client().producer(stream) as producer:
+            producer.send("van", "x")
+        async with await aio.Client().join(stream, "billing", auto_commit=False) as member:
+            assert await asyncio.wait_for(asyncio.wait_for(member.__anext__(), 600), 600)
+            await member.commit()
+        async with await aio.Client().join(stream, "billing", until_end=True) as successor:
+            assert not [batch async for batch in successor]
 
     asyncio.run(main())

@@ -31,6 +31,7 @@ from ._common import (
     check_callback,
     unless_raising,
 )
+from ._handover import Handover
 from ._waiting import Reads, finish
 from .errors import OutcomeUnknown, RecordRefused
 from .values import ALL_HASHES, Event, Group, HashRange, Record, Saved, Stream
@@ -225,12 +226,17 @@ class Reader(ReaderBase):
 
     def __init__(self, native: _native.Reader) -> None:
         super().__init__(native)
-        self._reads = Reads()
+        self._reads, self._handover = Reads(), Handover()
 
     def close(self) -> None:
         """Stop reading. A read that is waiting raises `Closed`."""
         self._reads.interrupt()
         super().close()
+
+    def checkpoint(self) -> str:
+        """A token that covers exactly the records handed out so far. Pass it as `start` to resume."""
+        self._handover.check()
+        return super().checkpoint()
 
     async def read(self) -> list[Record] | None:
         """The next records, or None at the end of a read `until_end`."""
@@ -238,6 +244,7 @@ class Reader(ReaderBase):
         offer, rows = await self._reads.read(self._native.next)
         records = None if rows is None else as_records(rows)
         del rows  # This takes long, and nothing may once the batch is taken.
+        self._handover.begin()
         self._native.taken = offer
         return records
 
@@ -264,12 +271,18 @@ class GroupMember(MemberBase):
 
     def __init__(self, native: _native.Member) -> None:
         super().__init__(native)
-        self._reads = Reads()
+        self._reads, self._handover = Reads(), Handover()
 
     def abandon(self) -> None:
         """Stop without committing, as if dead. A read that is waiting raises `Closed`."""
         self._reads.interrupt()
+        self._handover.forget()
         super().abandon()
+
+    def checkpoints(self) -> dict[HashRange, str]:
+        """For each range that it owns, a token that covers exactly the records handed out so far."""
+        self._handover.check()
+        return super().checkpoints()
 
     async def next_event(self) -> Event | None:
         """The next records or change of hands, or None at the end of a read `until_end`."""
@@ -277,15 +290,18 @@ class GroupMember(MemberBase):
         offer, native = await self._reads.read(self._native.next)
         event = as_event(native)
         del native
+        self._handover.begin()
         self._native.taken = offer
         return event
 
     def commit(self) -> Coroutine[Any, Any, None]:
         """Commit every record handed out so far, or raise `Replaced`."""
+        self._handover.check()
         return self._reads.cut_in(self._native.commit)
 
     def leave(self) -> Coroutine[Any, Any, None]:
         """Give its keys to the others. With `auto_commit`, first commit every record handed out so far."""
+        self._handover.check()
         return self._reads.cut_in(self._native.leave)
 
     def __aiter__(self) -> AsyncIterator[list[Record]]:
