@@ -341,3 +341,17 @@ def test_a_producer_that_has_missed_many_reshards_outlasts_a_pause(tmp_path: Pat
                 answer = send("van", "last")
         stored = [it.get("value") for it in nodes.json("consume", "s", "--until-end")].count("last")
         assert (answer["outcome"], stored) == ("saved", 1)
+
+
+@pytest.mark.parametrize("version", ["--http1.1", "--http2"])
+def test_a_wrong_credential_is_answered_once_its_body_has_come(
+    secured: SecuredNodes, name: str, version: str, tmp_path: Path
+) -> None:
+    """A client that is answered while it sends can report the reset that follows, and not the status."""
+    (tmp_path / "body").write_bytes(b"x" * 100_000)
+    command = ["curl", "--silent", version, "--cacert", secured.authority, "--user", "wrong:wrong"]
+    command += ["--header", "Expect:", "--data-binary", f"@{tmp_path}/body", "--output", os.devnull]
+    command += ["--write-out", "%{http_code} %{size_upload} %{num_connects}\n"]
+    url = f"{secured.url()}/streams/{name}/records"
+    ran = subprocess.run([*command, url + "?try=[1-50]"], stdout=PIPE, text=True, check=False)
+    assert ran.stdout.splitlines() == ["401 100000 1"] + ["401 100000 0"] * 49

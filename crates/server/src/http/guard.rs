@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
@@ -10,9 +11,25 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use http_body_util::{BodyExt, Limited};
 use tidelog_security::{ClusterKey, Proof, Secret};
 
 use crate::NodeHandle;
+
+/// How much of a refused request's body is read and dropped. It is the most that any route takes.
+const DRAINED_BYTES: usize = 8 << 20;
+const DRAINING_TIME: Duration = Duration::from_secs(1);
+
+/// An answer that comes while the client is still sending is followed by a reset, and some clients then report only that.
+async fn refuse(request: Request, answer: impl IntoResponse) -> Response {
+    // Such a client sends nothing unless its body is read.
+    if !request.headers().contains_key(header::EXPECT) {
+        let mut body = Limited::new(request.into_body(), DRAINED_BYTES);
+        let draining = async { while let Some(Ok(_)) = body.frame().await {} };
+        _ = tokio::time::timeout(DRAINING_TIME, draining).await;
+    }
+    answer.into_response()
+}
 
 /// A browser names the site whose page makes a request. Other programs name none.
 pub(super) async fn refuse_other_sites(request: Request, next: Next) -> Response {
@@ -20,7 +37,8 @@ pub(super) async fn refuse_other_sites(request: Request, next: Next) -> Response
     if request.headers().contains_key(header::ORIGIN)
         && (site.is_none() || site != text(&request, header::HOST))
     {
-        return (StatusCode::FORBIDDEN, "pages of other sites may not use this node\n").into_response();
+        return refuse(request, (StatusCode::FORBIDDEN, "pages of other sites may not use this node\n"))
+            .await;
     }
     next.run(request).await
 }
@@ -45,7 +63,7 @@ pub(super) async fn refuse_other_hosts(
         && !text(&request, header::HOST).is_some_and(is_ours)
     {
         let advice = "ask for this node by its IP address, or by a name in its --advertise or --http-names\n";
-        return (StatusCode::FORBIDDEN, advice).into_response();
+        return refuse(request, (StatusCode::FORBIDDEN, advice)).await;
     }
     next.run(request).await
 }
@@ -59,17 +77,17 @@ pub(super) async fn require_credential(
     let challenge = [(header::WWW_AUTHENTICATE, r#"Basic realm="tidelog""#)];
     let refusal = (StatusCode::UNAUTHORIZED, challenge, "give a valid credential's id and secret\n");
     let Some(id) = basic_proof(&request).and_then(|proof| proof.verify(&key)) else {
-        return refusal.into_response();
+        return refuse(request, refusal).await;
     };
     match node.credential(id).await {
         Some(credential) if !credential.revoked => {
             request.extensions_mut().insert(credential);
             (axum::Extension(id), next.run(request).await).into_response()
         }
-        Some(_) => refusal.into_response(),
+        Some(_) => refuse(request, refusal).await,
         None => {
             let why = "this node is starting, is stuck, or has not heard of that credential\n";
-            (StatusCode::SERVICE_UNAVAILABLE, why).into_response()
+            refuse(request, (StatusCode::SERVICE_UNAVAILABLE, why)).await
         }
     }
 }
