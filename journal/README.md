@@ -181,6 +181,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 
 ## History in an object store
 
+- [Errors that mean "try again", from S3 and from disks](errors-that-pass.md)
 - [Pages: a map that does not grow with history](object-store/pages.md)
 - [Reading objects](object-store/reading.md)
 - [History that is compressed: objects, narrow readers and trips](packed-history.md)
@@ -290,6 +291,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [The Kinesis API is a client, with no rights of its own](kinesis-api.md)
 - [What AWS's own clients needed](kinesis-clients.md)
 - [Exporting each record once](exporting-once.md)
+  - [One record's time spoiled an exported file](bugs/one-time-spoiled-an-exported-file.md)
 - [Kafka's consumer protocol, when requests come twice or late](the-consumer-protocol.md)
 - [Lag in seconds, and skipping a record](skipping-a-record.md)
 - [A plain POST](a-plain-post.md)

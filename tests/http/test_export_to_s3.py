@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from nodes import Nodes
 from s3 import BUCKET, S3
-from s3_proxy import Proxy
+from s3_proxy import PASSING_FAULTS, Proxy, every_write_fails_first
 from test_export import assert_has_readings, send, wait_until
 
 from cluster import PROGRAM
@@ -133,6 +133,29 @@ def test_an_unanswered_request_is_made_again(lake: Lake, capfd: pytest.CaptureFi
     lake.proxy.holds = lambda method, _: method == "PUT" and not lake.proxy.has_held.is_set()
     assert lake.export() == 0
     assert "it is asked again" in capfd.readouterr().err
+    lake.assert_all_is_loaded_once()
+
+
+@pytest.mark.parametrize("fault", PASSING_FAULTS)
+def test_each_write_outlasts_a_fault_that_passes(lake: Lake, fault: str) -> None:
+    lake.send()
+    lake.proxy.fails = every_write_fails_first(PASSING_FAULTS[fault], times=3)
+    assert lake.export() == 0
+    lake.assert_all_is_loaded_once()
+
+
+def test_it_says_that_it_waits_for_a_store_that_keeps_refusing(
+    lake: Lake, capfd: pytest.CaptureFixture[str]
+) -> None:
+    lake.send()
+    lake.proxy.fails = lambda *_: PASSING_FAULTS["slow down"]
+    with lake.start() as export:
+        try:
+            wait_until(lambda: "SlowDown" in capfd.readouterr().err)
+            lake.proxy.fails = lambda *_: None
+            assert export.wait(120) == 0
+        finally:
+            export.kill()
     lake.assert_all_is_loaded_once()
 
 

@@ -6,10 +6,12 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from nodes import Nodes
 from s3 import BUCKET, S3
+from s3_proxy import PASSING_FAULTS, Proxy, every_write_fails_first
 from shards import iterator
 from test_metrics import eventually, scrape
 
@@ -102,6 +104,33 @@ def test_history_outlives_an_outage_of_the_store_and_then_every_node(s3, tmp_pat
 
         nodes.tidelog("stream", "configure", "s", "--retention", "1s")
         eventually(lambda: not s3.names("a/prefix/data/"))
+
+
+@pytest.mark.parametrize("fault", ["timeout", "error after landing"])
+def test_each_write_outlasts_a_fault_that_passes(s3: S3, tmp_path: Path, fault: str) -> None:
+    """A claim, an upload, catalogues, a salvage's upload in parts, a restore and a sweep."""
+    prefix = fault.replace(" ", "-")
+    url, small = f"s3://{BUCKET}/{prefix}", [("van-1", "archived")]
+    large = [(f"van-{n}", random.Random(n).randbytes(100_000).hex()) for n in range(200)]
+    with Proxy(s3) as proxy:
+        proxy.fails = every_write_fails_first(PASSING_FAULTS[fault], times=3)
+        old = cluster(tmp_path / "old", proxy, "--object-store", url)
+        new = cluster(tmp_path / "new", proxy, "--restore", url)
+        old.count = new.count = 1
+        with old:
+            old.tidelog("stream", "create", "s", "--partitions", 1, "--replicas", 1)
+            old.produce("s", small)
+            roll(old)
+            eventually(lambda: all(each["archived"] for each in sealed(old)))
+            old.produce("s", large)
+            old.tidelog("cluster", "down", "--dir", old.folder / "data")
+            argv = old.nodes[0]["argv"]
+            old.tidelog("salvage", argv[argv.index("--dir") + 1])
+        with new:
+            assert read(new) == small + large
+            new.tidelog("stream", "delete", "s")
+            eventually(lambda: not s3.names(f"{prefix}/data/"))
+        proxy.shutdown()
 
 
 def test_a_store_that_will_not_do_is_refused_with_the_reason(s3, tmp_path):

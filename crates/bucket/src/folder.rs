@@ -8,6 +8,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use tidelog_storage::patiently;
 use tidelog_tiering::{Cursor, LISTING_LENGTH, Listed};
 
 /// The most that an upload leaves unsynced.
@@ -30,7 +31,7 @@ impl Upload {
     pub async fn begin(dir: &Path, name: &str) -> object_store::Result<Self> {
         let (unfinished, path) = (dir.join(format!("{name}#0")), dir.join(name));
         make_folder_for(dir, name).await?;
-        blocking(move || Ok(Self { file: File::create(&unfinished)?, unfinished, path })).await
+        blocking(move || Ok(Self { file: patiently(|| File::create(&unfinished))?, unfinished, path })).await
     }
 
     pub async fn add(mut self, part: Bytes) -> object_store::Result<Self> {
@@ -46,9 +47,13 @@ impl Upload {
 
     pub async fn finish(self) -> object_store::Result<()> {
         blocking(move || {
-            fs::rename(&self.unfinished, &self.path)?;
+            patiently(|| fs::rename(&self.unfinished, &self.path))?;
             // Its folder may be new too.
-            self.path.ancestors().skip(1).take(2).try_for_each(|folder| File::open(folder)?.sync_all())
+            self.path
+                .ancestors()
+                .skip(1)
+                .take(2)
+                .try_for_each(|folder| patiently(|| File::open(folder))?.sync_all())
         })
         .await
     }
@@ -77,10 +82,10 @@ impl Rights {
 /// Objects need no credential, so their folders are closed to all but their owner and its group, unless that shuts a node out.
 pub(crate) async fn make_folder_for(dir: &Path, name: &str) -> object_store::Result<()> {
     let (dir, folder) = (dir.to_owned(), name.rsplit_once('/').map(|(folder, _)| dir.join(folder)));
-    blocking(move || {
-        let Some(folder) = folder else { return fs::create_dir_all(dir) };
-        fs::create_dir_all(&folder)?;
-        let own @ Rights { mode, .. } = Rights::of(&folder)?;
+    repeatable(move || {
+        let Some(folder) = &folder else { return fs::create_dir_all(&dir) };
+        fs::create_dir_all(folder)?;
+        let own @ Rights { mode, .. } = Rights::of(folder)?;
         if mode & OTHERS != 0 && own.may_be_closed_within(Rights::of(&dir)?) {
             // It may be another user's, or on a file system that has no modes.
             _ = fs::set_permissions(folder, Permissions::from_mode(mode & !OTHERS));
@@ -97,7 +102,7 @@ pub(crate) async fn list(dir: &Path, folder: &str, from: Cursor) -> object_store
         Cursor::Start => String::new(),
         Cursor::Near(name) | Cursor::Token(name) => name,
     };
-    blocking(move || {
+    repeatable(move || {
         let entries = match fs::read_dir(dir.join(&folder)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Listed::default()),
             entries => entries?,
@@ -121,11 +126,17 @@ pub(crate) async fn list(dir: &Path, folder: &str, from: Cursor) -> object_store
 
 pub(crate) async fn delete(dir: &Path, names: Vec<String>) -> object_store::Result<()> {
     let dir = dir.to_owned();
-    let remove = move |name| match fs::remove_file(dir.join(name)) {
+    let remove = move |name: &String| match fs::remove_file(dir.join(name)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         removed => removed,
     };
-    blocking(move || names.into_iter().try_for_each(remove)).await
+    repeatable(move || names.iter().try_for_each(&remove)).await
+}
+
+async fn repeatable<T: Send + 'static>(
+    work: impl FnMut() -> io::Result<T> + Send + 'static,
+) -> object_store::Result<T> {
+    blocking(|| patiently(work)).await
 }
 
 async fn blocking<T: Send + 'static>(

@@ -8,6 +8,7 @@
 mod folder;
 mod listing;
 mod open;
+mod retrying;
 #[cfg(test)]
 mod tests;
 
@@ -26,9 +27,11 @@ use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode};
 use tidelog_tiering::{Bucket, Cursor, Error, Listed, Parts};
 use tokio::io::AsyncWriteExt;
 
-pub use open::{Plain, encoded_url, open, open_plain};
+pub use open::{Plain, encoded_url, open, open_for_a_command, open_plain};
+pub use retrying::Setback;
+use retrying::User;
 
-/// How long a request may take, its retries included, and a second more for each [`SLOWEST_BYTES_PER_S`] it carries.
+/// How long one try of a request may take, and a second more for each [`SLOWEST_BYTES_PER_S`] it carries.
 const DEADLINE: Duration = Duration::from_secs(8);
 const SLOWEST_BYTES_PER_S: u64 = 1 << 20;
 /// The usual size of an upload's parts.
@@ -69,6 +72,8 @@ struct Store {
     counters: Arc<Counters>,
     /// [`DEADLINE`], but in tests.
     deadline: Duration,
+    /// How long a request is repeated while its failures may pass.
+    patience: Duration,
 }
 
 impl Store {
@@ -82,11 +87,19 @@ impl Store {
         bytes: u64,
         request: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T, Error> {
-        let deadline = self.deadline + time_to_carry(bytes);
+        self.within(self.patience + self.deadline + time_to_carry(bytes), name, request).await
+    }
+
+    async fn within<T>(
+        &self,
+        deadline: Duration,
+        name: &str,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T, Error> {
         let error = match tokio::time::timeout(deadline, request).await {
             Ok(Ok(answer)) => return Ok(answer),
             Ok(Err(error)) => explain(name, &error),
-            Err(_) => Error::Failed(format!("it has not answered for {} s", deadline.as_secs())),
+            Err(_) => Error::Failed(silence(deadline)),
         };
         self.counters.failures.fetch_add(matches!(error, Error::Failed(_)).into(), Ordering::Relaxed);
         Err(error)
@@ -100,7 +113,7 @@ impl Store {
         mut body: impl Stream<Item = object_store::Result<Bytes>> + Unpin,
     ) -> Result<Bytes, Error> {
         let mut bytes = Vec::with_capacity(size.min(2 * PART_BYTES as u64) as usize);
-        while let Some(more) = self.request(name, 0, body.try_next()).await? {
+        while let Some(more) = self.within(self.deadline, name, body.try_next()).await? {
             bytes.extend_from_slice(&more);
         }
         Ok(bytes.into())
@@ -121,7 +134,11 @@ impl Store {
             self.request(name, step(bytes), writer.put(part)).await?;
         }
         let shutdown = async { writer.shutdown().await.map_err(unwrap_io) };
-        self.request(name, step(bytes), shutdown).await?;
+        match self.request(name, step(bytes), shutdown).await {
+            // S3 forgets an upload once it is complete, so the first try of that last step may have landed.
+            Err(Error::Missing(_)) if self.size(name).await? == Some(bytes) => {}
+            outcome => outcome?,
+        }
         self.counters.uploaded_bytes.fetch_add(bytes, Ordering::Relaxed);
         Ok(())
     }
@@ -195,10 +212,15 @@ impl Bucket for Store {
         for _ in 0..CONFLICT_TRIES {
             let put = objects.put_opts(&path, bytes.clone().into(), PutMode::Create.into());
             match self.request(name, size, put).await {
-                // S3's 409 is reported as "exists" too, though it means that nothing was written, and to try again.
-                Err(Error::Taken(_)) if self.size(name).await?.is_none() => continue,
-                answer => answer?,
-            };
+                Err(taken @ Error::Taken(_)) => match self.size(name).await? {
+                    // S3's 409 is reported as "exists" too, though it means that nothing was written, and to try again.
+                    None => continue,
+                    // This request's own first try has landed.
+                    Some(found) if found == size && self.get(name, None).await? == bytes => {}
+                    Some(_) => return Err(taken),
+                },
+                answer => drop(answer?),
+            }
             self.counters.uploaded_bytes.fetch_add(size, Ordering::Relaxed);
             return Ok(());
         }
@@ -231,11 +253,7 @@ impl Bucket for Store {
 /// Puts an error in a line that says what to do, where that is clear.
 fn explain(name: &str, error: &object_store::Error) -> Error {
     let text = error.to_string();
-    let between = |open, close| Some(text.split_once(open)?.1.split_once(close)?.0);
-    let mut cause: &dyn std::error::Error = error;
-    while let Some(deeper) = cause.source() {
-        cause = deeper;
-    }
+    let (between, cause) = (|open, close| between(&text, open, close), root_of(error));
     Error::Failed(match (error, between("<Code>", "</Code>")) {
         (_, Some("NoSuchBucket")) => "the bucket does not exist: create it, or check the URL".into(),
         (object_store::Error::NotFound { .. }, _) => return Error::Missing(name.into()),
@@ -260,6 +278,21 @@ fn explain(name: &str, error: &object_store::Error) -> Error {
             None => cause.to_string().chars().take(300).collect(),
         },
     })
+}
+
+fn between<'a>(text: &'a str, open: &str, close: &str) -> Option<&'a str> {
+    Some(text.split_once(open)?.1.split_once(close)?.0)
+}
+
+fn root_of(mut error: &dyn std::error::Error) -> &dyn std::error::Error {
+    while let Some(deeper) = error.source() {
+        error = deeper;
+    }
+    error
+}
+
+fn silence(deadline: Duration) -> String {
+    format!("it has not answered for {} s", deadline.as_secs())
 }
 
 /// A writer wraps the store's errors in I/O errors.

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use object_store::aws::AmazonS3ConfigKey::{Client, S3Express};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
@@ -9,16 +10,22 @@ use object_store::local::LocalFileSystem;
 use object_store::multipart::MultipartStore;
 use object_store::path::Path as Prefix;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
+use object_store::{ClientConfigKey, ObjectStore};
 use tidelog_tiering::Bucket;
 
 use crate::listing::Lister;
-use crate::{Counters, DEADLINE, Store};
+use crate::retrying::Retrying;
+use crate::{Counters, DEADLINE, Setback, Store, User};
 
 /// The store at `url`, which must be used within a tokio runtime. If the URL is of no use, every request says why.
 /// This blocks.
 pub fn open(url: &str, counters: Arc<Counters>) -> Arc<dyn Bucket> {
-    open_with(url, counters, AmazonS3Builder::from_env())
+    open_with(url, counters, User::Node, AmazonS3Builder::from_env())
+}
+
+/// The same for a command, which waits for minutes where a node would begin its job again.
+pub fn open_for_a_command(url: &str) -> Arc<dyn Bucket> {
+    open_with(url, Arc::default(), User::Command, AmazonS3Builder::from_env())
 }
 
 /// A store for files that are not a cluster's. Its requests have no deadlines.
@@ -27,6 +34,8 @@ pub struct Plain {
     pub objects: Arc<dyn ObjectStore>,
     /// Set for S3.
     pub uploads: Option<Arc<dyn MultipartStore>>,
+    /// Why a request that has not ended is being repeated.
+    pub setback: Setback,
 }
 
 impl std::fmt::Debug for Plain {
@@ -37,13 +46,16 @@ impl std::fmt::Debug for Plain {
 
 /// Other programs read such files, so a prefix in S3 is used as it is written.
 pub fn open_plain(url: &str) -> Result<Plain, String> {
+    let setback = Setback::default();
     match locate(url)? {
-        Location::Folder(dir) => Ok(Plain { objects: folder(dir)?, uploads: None }),
+        Location::Folder(dir) => Ok(Plain { objects: folder(dir)?, uploads: None, setback }),
         Location::S3 { bucket, prefix } => {
             let folders = Vec::from_iter(prefix.split('/').filter(|it| !it.is_empty()));
             let prefix = Prefix::parse(folders.join("/")).map_err(|error| error.to_string())?;
-            let store = Arc::new(PrefixStore::new(s3(bucket, AmazonS3Builder::from_env())?, prefix));
-            Ok(Plain { objects: store.clone(), uploads: Some(store) })
+            let retrying = Retrying { user: User::Export, setback: setback.clone() };
+            let store =
+                Arc::new(PrefixStore::new(s3(bucket, AmazonS3Builder::from_env(), retrying)?, prefix));
+            Ok(Plain { objects: store.clone(), uploads: Some(store), setback })
         }
     }
 }
@@ -71,23 +83,25 @@ fn locate(url: &str) -> Result<Location<'_>, String> {
     }
 }
 
-pub(crate) fn open_with(url: &str, counters: Arc<Counters>, settings: AmazonS3Builder) -> Arc<dyn Bucket> {
-    Arc::new(store_at(url, counters, settings))
-}
-
-fn store_at(url: &str, counters: Arc<Counters>, settings: AmazonS3Builder) -> Store {
+pub(crate) fn open_with(
+    url: &str,
+    counters: Arc<Counters>,
+    user: User,
+    settings: AmazonS3Builder,
+) -> Arc<dyn Bucket> {
     let (mut dir, mut lister) = (None, None);
     let objects = locate(url).and_then(|location| match location {
         Location::Folder(path) => folder(dir.insert(PathBuf::from(path)).as_path()),
         Location::S3 { bucket, prefix } => {
             let is_directory_bucket = bucket.ends_with("--x-s3")
                 || settings.get_config_value(&S3Express).is_some_and(|it| it == "true");
-            let store = s3(bucket, settings)?;
+            let store = s3(bucket, settings, Retrying { user, setback: Setback::default() })?;
             lister = Some(Lister::new(store.clone(), &prefix.into(), is_directory_bucket));
             Ok(Arc::new(PrefixStore::new(store, prefix)))
         }
     });
-    Store { objects, dir, lister, counters, deadline: DEADLINE }
+    let patience = if dir.is_some() { Duration::ZERO } else { user.patience() };
+    Arc::new(Store { objects, dir, lister, counters, deadline: DEADLINE, patience })
 }
 
 fn folder(dir: &Path) -> Result<Arc<dyn ObjectStore>, String> {
@@ -95,7 +109,7 @@ fn folder(dir: &Path) -> Result<Arc<dyn ObjectStore>, String> {
     Ok(Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), path)))
 }
 
-fn s3(bucket: &str, settings: AmazonS3Builder) -> Result<AmazonS3, String> {
+fn s3(bucket: &str, settings: AmazonS3Builder, retrying: Retrying) -> Result<AmazonS3, String> {
     // It fails only if this has been done before.
     #[allow(deprecated, reason = "ring has no post-quantum key exchange; see journal/security.md")]
     let _ = rustls::crypto::ring::default_provider().install_default();
@@ -108,7 +122,8 @@ fn s3(bucket: &str, settings: AmazonS3Builder) -> Result<AmazonS3, String> {
         .with_config(Client(ClientConfigKey::Timeout), "1h")
         // Every object has checksums, and is read back. Hashing it for the signature would double an upload's cost.
         .with_unsigned_payload(true)
-        .with_retry(RetryConfig { max_retries: 2, retry_timeout: DEADLINE / 2, ..RetryConfig::default() })
+        .with_retry(retrying.user.retries())
+        .with_http_connector(retrying)
         .build()
         .map_err(|error| error.to_string())
 }

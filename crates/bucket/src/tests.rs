@@ -27,14 +27,20 @@ async fn scripted(answer: impl Fn(&str) -> (u16, String) + Send + 'static) -> Ar
     });
     let settings =
         AmazonS3Builder::new().with_endpoint(endpoint).with_access_key_id("a").with_secret_access_key("b");
-    open::open_with("s3://bucket/fleet", Arc::default(), settings)
+    open::open_with("s3://bucket/fleet", Arc::default(), User::Node, settings)
 }
 
 #[tokio::test]
 async fn an_answer_may_take_any_time_while_it_keeps_coming() {
     let deadline = Duration::from_millis(80);
-    let store =
-        Store { objects: Err(String::new()), dir: None, lister: None, counters: Arc::default(), deadline };
+    let store = Store {
+        objects: Err(String::new()),
+        dir: None,
+        lister: None,
+        counters: Arc::default(),
+        deadline,
+        patience: Duration::MAX,
+    };
     let after = |millis| async move {
         tokio::time::sleep(Duration::from_millis(millis)).await;
         Ok(Bytes::from_static(b"x"))
@@ -56,8 +62,11 @@ async fn a_conflict_is_tried_again_and_only_an_existing_object_takes_a_name() {
     });
     assert_eq!(busy.await.create("name", Bytes::new()).await, Ok(()));
     assert!(conflicts.lock().unwrap().is_empty());
-    let taken = scripted(|request| (if request.starts_with("PUT") { 412 } else { 200 }, String::new()));
-    assert_eq!(taken.await.create("name", Bytes::new()).await, Err(Error::Taken("name".into())));
+    for (found, outcome) in [("another's", Err(Error::Taken("name".into()))), ("", Ok(()))] {
+        let taken =
+            scripted(move |request| (if request.starts_with("PUT") { 412 } else { 200 }, found.into()));
+        assert_eq!(taken.await.create("name", Bytes::new()).await, outcome);
+    }
 }
 
 #[tokio::test]

@@ -41,7 +41,7 @@ struct Commit {
 
 impl Destination {
     /// Opens `s3://BUCKET/PREFIX` or a folder, and finishes the round that an earlier run left committed.
-    /// `note` is told of each request that goes unanswered.
+    /// `note` is told of each request that is waited for.
     pub async fn open(place: &str, note: fn(String)) -> Result<Self> {
         let url = if place.contains("://") {
             place.into()
@@ -158,7 +158,11 @@ mod tests {
             wait_delete_per_call,
             ..Default::default()
         };
-        let plain = Plain { objects: Arc::new(ThrottledStore::new(store, slow)), uploads: None };
+        let plain = Plain {
+            objects: Arc::new(ThrottledStore::new(store, slow)),
+            uploads: None,
+            setback: Default::default(),
+        };
         let mut destination = Destination::resume(Store { plain, note: drop }).await?;
         let first = destination.checkpoint().map_or(0, |it| it.parse().unwrap());
         for round in Vec::from_iter(first..RECORDS).chunks(each_round.into()) {

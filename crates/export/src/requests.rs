@@ -1,5 +1,6 @@
-//! Requests to the destination's store. One that S3 leaves unanswered is made again, so each must be safe to repeat.
+//! Requests to the destination's store. One that S3 leaves unanswered, or refuses for now, is made again, so each must be safe to repeat.
 
+use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,8 +9,8 @@ use object_store::path::Path;
 use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, Result};
 use tidelog_bucket::{Plain, deadline_for};
 
-/// The wait doubles with each try, so that a slow link gets through.
-const LONGEST_WAIT: Duration = Duration::from_secs(1800);
+/// A request that has failed for so long ends the export.
+const PATIENCE: Duration = Duration::from_hours(1);
 
 #[derive(Debug)]
 pub(crate) struct Store {
@@ -22,19 +23,30 @@ impl Store {
     /// A folder is waited for: its calls cannot be given up, and would go on beside their repeats.
     pub async fn ask<T>(&self, bytes: u64, request: impl AsyncFn() -> Result<T>) -> Result<T> {
         if self.plain.uploads.is_none() {
-            return request().await;
+            loop {
+                match request().await {
+                    Err(error) if was_interrupted(&error) => {}
+                    answer => return answer,
+                }
+            }
         }
-        let mut wait = deadline_for(bytes);
+        let (mut wait, mut waited) = (deadline_for(bytes), Duration::ZERO);
         loop {
+            self.plain.setback.take();
             if let Ok(answer) = tokio::time::timeout(wait, request()).await {
                 return answer;
             }
-            let silence = format!("the store has not answered a request for {} s", wait.as_secs());
-            if wait >= LONGEST_WAIT {
-                return Err(Error::Generic { store: "S3", source: silence.into() });
+            waited += wait;
+            let trouble = self.plain.setback.take().unwrap_or_else(|| {
+                // The link may merely be slow.
+                wait *= 2;
+                "is silent".into()
+            });
+            let trouble = format!("the store {trouble}, and a request has waited for {} s", waited.as_secs());
+            if waited >= PATIENCE {
+                return Err(Error::Generic { store: "S3", source: trouble.into() });
             }
-            (self.note)(format!("{silence}, so it is asked again"));
-            wait *= 2;
+            (self.note)(format!("{trouble}, so it is asked again"));
         }
     }
 
@@ -73,6 +85,12 @@ impl Store {
     pub async fn top_folders(&self) -> Result<Vec<Path>> {
         Ok(self.ask(0, async || self.plain.objects.list_with_delimiter(None).await).await?.common_prefixes)
     }
+}
+
+/// Whether a signal ended a call on a folder. That is never a sync, which the standard library repeats itself.
+fn was_interrupted(error: &(dyn std::error::Error + 'static)) -> bool {
+    std::iter::successors(Some(error), |it| it.source())
+        .any(|it| it.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::Interrupted))
 }
 
 pub(crate) fn found<T>(answer: Result<T>) -> Result<Option<T>> {

@@ -44,7 +44,7 @@ fn run<T>(
     let salvage = Salvage::open(disk, &config, &mut Random::from_os_rng())?;
     let salvage = salvage.aimed_at(url)?;
     let url = salvage.url().to_owned();
-    let bucket = tidelog_bucket::open(&url, Arc::default());
+    let bucket = tidelog_bucket::open_for_a_command(&url);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     Ok((url, runtime.block_on(work(salvage, &*bucket))?))
 }

@@ -48,7 +48,7 @@ mod wal;
 pub use basics::Watermark;
 pub use cache::Cache;
 pub use content::Lost;
-pub use disk::{Disk, FileName, MemoryDisk, Orphaned, RealDisk, Recalled, Space, Tally};
+pub use disk::{Disk, FileName, MemoryDisk, Orphaned, RealDisk, Recalled, Space, Tally, patiently};
 pub use dump::{Dumped, dump, dump_proven};
 pub use ends::LogEnds;
 pub use entry::{Entry, HardState, Snapshot};

@@ -6,11 +6,11 @@
 mod drag;
 mod memory;
 mod name;
-mod opening;
 mod pages;
 mod privacy;
 mod quota;
 mod real;
+mod retrying;
 mod run_file;
 mod stamp;
 mod trash;
@@ -23,6 +23,7 @@ pub use memory::MemoryDisk;
 pub use name::{FileName, Orphaned};
 pub use pages::Pages;
 pub use real::RealDisk;
+pub use retrying::patiently;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::NodeId;
 

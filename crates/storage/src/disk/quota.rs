@@ -6,7 +6,7 @@ use std::{fs, io};
 
 use tidelog_protocol::FastMap;
 
-use super::opening::patiently;
+use super::retrying::patiently;
 use super::trash::is_trash;
 use super::unless_missing;
 use super::{FileName, Space};
@@ -71,7 +71,7 @@ impl Quota {
     /// Measures a file that has changed, in place of what it was counted as.
     pub fn count(&mut self, folder: &Path, name: FileName) -> io::Result<()> {
         if self.is_set() {
-            let file = unless_missing(fs::metadata(folder.join(name.to_string())))?;
+            let file = unless_missing(patiently(|| fs::metadata(folder.join(name.to_string()))))?;
             self.used_bytes -= self.counted.remove(&name).unwrap_or(0);
             self.used_bytes += file.as_ref().map_or(0, used_by);
             self.counted.extend(file.map(|file| (name, used_by(&file))));

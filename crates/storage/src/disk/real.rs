@@ -12,9 +12,9 @@ use tidelog_protocol::{FastMap, NodeId, codec};
 use twox_hash::XxHash3_64;
 
 use super::drag::Drag;
-use super::opening::patiently;
 use super::pages::aligned;
 use super::quota::{self, Quota};
+use super::retrying::patiently;
 use super::run_file::RunFile;
 use super::trash::Trash;
 use super::{Disk, FileName, PAGE_BYTES, Recalled, Space, Tally, lock, privacy, stamp, unless_missing};
@@ -59,19 +59,21 @@ impl RealDisk {
         let path = std::path::absolute(path).map_err(refused)?;
         // The lock is on the folder itself, so there is no lock file for anyone to delete or restore.
         let folder = make_folder(&path, privacy::FOLDER_MODE).map_err(refused)?;
-        match folder.try_lock() {
-            Ok(()) => {}
-            Err(TryLockError::WouldBlock) => return Err(OpenError::Locked(path)),
-            Err(TryLockError::Error(error)) => return Err(refused(error).into()),
+        let try_lock = || match folder.try_lock() {
+            Err(TryLockError::Error(error)) => Err(error),
+            outcome => Ok(outcome.is_ok()),
+        };
+        if !patiently(try_lock).map_err(refused)? {
+            return Err(OpenError::Locked(path));
         }
-        privacy::close_old_folder(&path).map_err(refused)?;
+        patiently(|| privacy::close_old_folder(&path)).map_err(refused)?;
         let files = Files {
             cached: Cache::new(CACHED_FILES),
             unsynced: FastMap::default(),
             direct: None,
             forgotten: 0,
         };
-        let trash = Trash::open(&path).map_err(refused)?;
+        let trash = patiently(|| Trash::open(&path)).map_err(refused)?;
         Ok(Self {
             path,
             folder,
@@ -110,14 +112,14 @@ impl RealDisk {
         self.path.join(name.to_string())
     }
 
-    /// Does something to a file, and names both if it fails.
+    /// Does something to a file that is safe to repeat, and names both if it fails.
     fn attempt<T>(
         &self,
         action: &'static str,
         name: FileName,
-        call: impl FnOnce() -> io::Result<T>,
+        call: impl FnMut() -> io::Result<T>,
     ) -> Result<T, Fatal> {
-        call().map_err(|reason| Fatal::new(action, self.path_of(name), reason))
+        patiently(call).map_err(|reason| Fatal::new(action, self.path_of(name), reason))
     }
 
     /// The same, for what may find no room.
@@ -125,13 +127,13 @@ impl RealDisk {
         &self,
         action: &'static str,
         name: FileName,
-        call: impl FnOnce() -> io::Result<()>,
+        call: impl FnMut() -> io::Result<()>,
     ) -> Result<(), WriteError> {
-        call().map_err(|reason| WriteError::new(action, self.path_of(name), reason))
+        patiently(call).map_err(|reason| WriteError::new(action, self.path_of(name), reason))
     }
 
     fn metadata(&self, name: FileName) -> io::Result<Option<Metadata>> {
-        let metadata = unless_missing(fs::metadata(self.path_of(name)))?;
+        let metadata = unless_missing(patiently(|| fs::metadata(self.path_of(name))))?;
         if metadata.is_none() {
             // A file that was deleted behind our back must not live on in the cache.
             self.forget(name);
@@ -185,7 +187,7 @@ impl RealDisk {
         }
         let forgotten = files.forgotten;
         drop(files);
-        let file = Arc::new(patiently(|| OpenOptions::new().write(true).open(self.path_of(name)))?);
+        let file = Arc::new(OpenOptions::new().write(true).open(self.path_of(name))?);
         system::bypass_cache(&file);
         let mut files = lock(&self.files);
         if files.forgotten == forgotten && matches!(name, FileName::Shared(_)) {
@@ -202,7 +204,7 @@ impl RealDisk {
             .rewind()
             .and_then(|()| io::copy(&mut &*deleted, &mut copy))
             .and_then(|_| copy.sync_data());
-        copied.or_else(|error| fs::remove_file(self.path_of(name)).and(Err(error)))
+        copied.or_else(|error| patiently(|| fs::remove_file(self.path_of(name))).and(Err(error)))
     }
 
     /// Makes a change to a file, and counts it against the quota if there is one. `growth` is given the file's length
@@ -239,7 +241,7 @@ impl RealDisk {
 
 impl Disk for RealDisk {
     fn list(&self) -> Result<Vec<FileName>, Fatal> {
-        let files = patiently(|| fs::read_dir(&self.path)).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+        let files = patiently(|| fs::read_dir(&self.path)?.collect::<io::Result<Vec<_>>>());
         let files = files.map_err(|reason| Fatal::new("list", &self.path, reason))?;
         let mut names: Vec<_> =
             files.iter().filter_map(|file| FileName::parse(file.file_name().to_str()?)).collect();
@@ -271,11 +273,11 @@ impl Disk for RealDisk {
 
     fn stamp(&self, name: FileName) {
         // Without its stamp a file is merely read again at the next start.
-        let _ = self.file(name, false).and_then(|file| stamp::apply(&file));
+        let _ = self.file(name, false).and_then(|file| patiently(|| stamp::apply(&file)));
     }
 
     fn unstamp(&self, name: FileName) {
-        let _ = self.file(name, false).and_then(|file| stamp::remove(&file));
+        let _ = self.file(name, false).and_then(|file| patiently(|| stamp::remove(&file)));
     }
 
     fn is_stamped(&self, name: FileName) -> bool {
@@ -286,7 +288,7 @@ impl Disk for RealDisk {
         self.attempt("read", name, || {
             let file = match name {
                 // The cached descriptor would want an aligned buffer.
-                FileName::Wal(_) => patiently(|| File::open(self.path_of(name))).map(Arc::new),
+                FileName::Wal(_) => File::open(self.path_of(name)).map(Arc::new),
                 _ => self.file(name, false),
             };
             unless_missing(file)?.map_or(Ok(Vec::new()), |file| read_up_to(&file, at, bytes))
@@ -325,7 +327,8 @@ impl Disk for RealDisk {
     }
 
     fn sync(&self, name: FileName) -> Result<(), Fatal> {
-        self.attempt("sync", name, || {
+        // It is never repeated.
+        let sync = || {
             let unsynced = lock(&self.files).unsynced.remove(&name);
             let file = match unsynced.map_or_else(|| self.file(name, true), Ok) {
                 // There was no room to create it for its first write either, so it has nothing to sync.
@@ -338,7 +341,8 @@ impl Disk for RealDisk {
             };
             self.drag.wait(&self.path);
             file.sync_data()
-        })
+        };
+        sync().map_err(|reason| Fatal::new("sync", self.path_of(name), reason))
     }
 
     fn rename(&self, from: FileName, to: FileName) -> Result<(), WriteError> {
@@ -370,9 +374,8 @@ impl Disk for RealDisk {
     }
 
     fn space(&self) -> Result<Space, Fatal> {
-        let stats = rustix::fs::fstatvfs(&self.folder);
-        let stats =
-            stats.map_err(|reason| Fatal::new("measure the free space of", &self.path, reason.into()))?;
+        let stats = patiently(|| Ok(rustix::fs::fstatvfs(&self.folder)?));
+        let stats = stats.map_err(|reason| Fatal::new("measure the free space of", &self.path, reason))?;
         let mut quota = lock(&self.quota);
         quota
             .refresh(&self.path)
@@ -400,7 +403,7 @@ impl Disk for RealDisk {
 
     fn is_newer_than_tally(&self, name: FileName) -> bool {
         let kept_at = self.run_file.as_ref().and_then(|file| lock(file).written_at());
-        let written_at = fs::metadata(self.path_of(name)).and_then(|it| it.modified()).ok();
+        let written_at = patiently(|| fs::metadata(self.path_of(name))).and_then(|it| it.modified()).ok();
         kept_at.is_some() && written_at > kept_at
     }
 
@@ -437,13 +440,13 @@ impl Disk for RealDisk {
 /// Its ancestors may be shared with other users, so the umask decides their modes.
 fn make_folder(path: &Path, mode: u32) -> io::Result<File> {
     if let Some(parent) = path.parent()
-        && !path.try_exists()?
+        && !patiently(|| path.try_exists())?
     {
         let parent = make_folder(parent, 0o777)?;
-        fs::DirBuilder::new().recursive(true).mode(mode).create(path)?;
+        patiently(|| fs::DirBuilder::new().recursive(true).mode(mode).create(path))?;
         parent.sync_all()?;
     }
-    File::open(path)
+    patiently(|| File::open(path))
 }
 
 fn read_up_to(file: &File, at: u64, bytes: usize) -> io::Result<Vec<u8>> {

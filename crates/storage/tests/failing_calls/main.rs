@@ -50,6 +50,7 @@ fn fail_one(error: i32, kinds: &'static [Kind], victim: usize) -> Option<Kind> {
         let kind = failed.try_recv().ok();
         println!("call {victim}, {kind:?}: {result:?}");
         if let Err(message) = result {
+            assert!(![libc::EINTR, libc::EAGAIN].contains(&error), "it should have tried again");
             let names_cause = message.contains(&io::Error::from_raw_os_error(error).to_string())
                 && message.contains(life.folder().to_str().unwrap());
             assert!(names_cause || error == libc::ENOSPC && message.contains("the disk is full"));
@@ -91,6 +92,35 @@ fn a_file_waits_while_the_whole_machine_is_out_of_descriptors() {
         disk.write(FileName::Spare, 0, b"van").unwrap();
         assert_eq!(disk.read(FileName::Spare, 0, 3).unwrap(), b"van");
         assert!(disk.list().unwrap().contains(&FileName::Spare));
+    });
+}
+
+#[test]
+fn a_signal_interrupts_a_call() {
+    use Kind::*;
+    // The standard library sees to the other kinds.
+    fail_each_in_turn(libc::EINTR, &[Examine, List, Lock, Measure, Allocate, Rename, Remove, Stamp]);
+}
+
+#[test]
+fn the_file_system_says_to_try_again() {
+    use Kind::*;
+    fail_each_in_turn(libc::EAGAIN, &[Open, Read, Write, Truncate]);
+}
+
+#[test]
+fn a_sync_that_says_to_try_again_has_failed_all_the_same() {
+    let folder = tempfile::tempdir().unwrap();
+    let (disk, mut syncs) = (RealDisk::open(folder.path()).unwrap(), 0..);
+    let decide = move |kind| match kind == Kind::Sync && syncs.next().is_some_and(|n| n % 2 == 0) {
+        true => Outcome::Fail(libc::EAGAIN),
+        false => Outcome::Proceed,
+    };
+    intercept(folder.path().into(), decide, || {
+        disk.write(FileName::Spare, 0, b"van").unwrap();
+        assert!(
+            disk.sync(FileName::Spare).is_err() && disk.sync_folder().is_ok() && disk.sync_folder().is_err()
+        );
     });
 }
 
