@@ -5,7 +5,7 @@ It could also give keys to either kind of producer past the usual checks, and re
 
 **Cause.** Claims travel as batches, and a batch needed only the right to write. Five steps were added for the read, which a slot takes on trust: `Leave`, `Recall`, `NoteEnds`, `Reclaim` and `Revoke`.
 
-**Fix.** [The gate](../../crates/server/src/gate/rules.rs) lets a writer send only the three steps that a gateway does: `Ask`, `Take` and `Confirm`. Any other needs `--admin '*'`.
+**Fix.** [The gate](../../crates/ports/src/gate/rules.rs) lets a writer send only the three steps that a gateway does: `Ask`, `Take` and `Confirm`. Any other needs `--admin '*'`.
 Only `upgrade` and `init --restore` run the read, and they need that already, as does the read's last call.
 
 **Test.** `only_the_clusters_administrator_may_tell_a_slot_what_a_read_has_found` failed without it. It also checks that a native batch is not taken for a claim, whatever its producer's id, and that the upgrade still works.

@@ -61,7 +61,7 @@ impl Arrival {
         let Self { label, frame, date, space, connection, session } = self;
         // Produce asks for itself, once it has had its waits.
         let is_late = R::KEY != ApiKey::Produce as i16
-            && (connection.begin_write)().is_err_and(|why| why == TooLate::Stale);
+            && connection.node.begin_write().is_err_and(|why| why == TooLate::Stale);
         let mut decoded = label.decode::<R>(&frame)?;
         let bytes = decoded.fields * FIELD_BYTES;
         let more_space = match session.rooms.decoded.try_reserve_or(bytes, &connection.room) {

@@ -27,7 +27,7 @@ use crate::task::run_apart;
 use crate::transfer::{receive, send};
 use crate::turns::Turns;
 use crate::wire::{self, Label, MAX_REQUEST_BYTES};
-use crate::{Standing, lock, requests};
+use crate::{lock, requests};
 
 /// Answers that are ready together are sent together, up to about this much.
 const WRITE_BYTES: usize = 8 << 10;
@@ -38,22 +38,12 @@ pub(crate) async fn serve(
     session: Arc<Session>,
     input: impl AsyncBufRead + Unpin + Send + 'static,
     output: impl AsyncWrite + Unpin + Send + 'static,
-    Standing {
-        until_stopping,
-        until_choked,
-        until_port_closed,
-        until_peer_lost,
-        reset_at_close,
-        is_all_acknowledged,
-        is_cut_off,
-        ..
-    }: Standing,
     hang_ups: Arc<HangUps>,
 ) -> Result<()> {
     let connection = Arc::new(connection);
     // Clients send their batches to another node, and perhaps another slot. Once the cut had healed, they would be stored again.
     let _closing = OnDrop(|| {
-        if is_cut_off() {
+        if connection.node.is_cut_off() {
             session.writer.give_up_all();
         }
     });
@@ -62,13 +52,13 @@ pub(crate) async fn serve(
     let chores = async {
         tokio::select! {
             biased;
-            () = connection.plain.stay.until_over(until_stopping) => Ok(()),
-            () = hang_ups.until_due(&connection, &until_choked) => {
-                reset_at_close();
+            () = connection.plain.stay.until_over(connection.node.until_stopping()) => Ok(()),
+            () = hang_ups.until_due(&connection) => {
+                connection.socket.reset_at_close();
                 Ok(())
             }
-            () = hang_ups.until_free_to_go(&connection, &until_port_closed, &*is_all_acknowledged) => Ok(()),
-            () = idlers::until_due(&connection, &session, &until_peer_lost) => Ok(()),
+            () = hang_ups.until_free_to_go(&connection) => Ok(()),
+            () = idlers::until_due(&connection, &session) => Ok(()),
             () = connection.announcer.until_stuck(&session.offsets_due) => Ok(()),
             never = connection.fetch.readers.close_unused() => match never {},
             never = connection.fetch.searches.end_unwanted() => match never {},

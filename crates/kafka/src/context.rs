@@ -24,17 +24,15 @@ use crate::produce::plain::state::PlainState;
 use crate::room::{Room, Space};
 use crate::session::Session;
 use crate::topic::Topic;
-use crate::{BeginWrite, FindBrokers, lock};
+use crate::{Socket, Standing, lock};
 
 /// What lasts from one of a connection's requests to the next. All of it is [prefetched](crate::task), so what no write needs is boxed.
 pub(crate) struct Connection {
     pub peer: IpAddr,
     /// See [`Service::auto_creating`](crate::Service::auto_creating).
     pub auto_create_slots: Option<u32>,
-    pub find_brokers: FindBrokers,
-    pub census: tidelog_flow::Census,
-    pub begin_write: BeginWrite,
-    pub has_just_paused: Arc<dyn Fn() -> bool + Send + Sync>,
+    pub node: Arc<dyn Standing>,
+    pub socket: Arc<dyn Socket>,
     pub client: ClientState,
     pub calendar: Calendar,
     pub quota: Box<Mutex<crate::quota::Account>>,
@@ -121,7 +119,7 @@ impl Context {
     /// It waits for the node to join a cluster.
     pub async fn brokers(&self) -> Brokers {
         loop {
-            match (self.connection.find_brokers)().await {
+            match self.connection.node.brokers().await {
                 Some(brokers) => return brokers,
                 None => tokio::time::sleep(RETRY).await,
             }

@@ -6,6 +6,7 @@
 //! | module | knows |
 //! |---|---|
 //! | `connection`, `task`, `turns`, `transfer`, `arrival`, `wire` | how requests arrive and answers leave |
+//! | `standing` | what the gateway asks of its node, and of a socket |
 //! | `records` | how records are batched and compressed |
 //! | `sasl` | who is asking |
 //! | `requests` | which requests are served, and those about topics and brokers |
@@ -39,6 +40,7 @@ mod sasl;
 mod session;
 mod settings;
 mod share;
+mod standing;
 mod task;
 mod topic;
 mod transactions;
@@ -47,16 +49,13 @@ mod turns;
 mod wire;
 
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tidelog_client::{Client, ClientOptions, Deputy, PoolOptions, SpareIds};
 use tidelog_protocol::timing::BACKOFF;
 use tidelog_protocol::wire::GREETING_TIME;
-use tidelog_protocol::{Brokers, Credential, CredentialId, NameInMap};
 use tidelog_security::{ClusterKey, NodeIdentity};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 use tokio::time::{Instant, timeout};
@@ -78,78 +77,12 @@ use produce::plain::state::PlainState;
 use room::Rooms;
 use session::Session;
 use share::Share;
+pub use standing::{Socket, Standing, TooLate};
 
 /// How long a request waits for the cluster. It outlasts a failover, and is within the clients' own timeouts.
 const PATIENCE: Duration = Duration::from_secs(8);
 /// It holds most requests whole, and there may be ten thousand connections.
 const READ_BUFFER_BYTES: usize = 4 << 10;
-
-/// Asks the node for its view of the cluster, which it lacks until it has joined one.
-pub type FindBrokers = Box<dyn Fn() -> BoxFuture<'static, Option<Brokers>> + Send + Sync>;
-
-/// Asks the node what it has seen happen to a stream's name. One that is stuck does not say.
-pub type FindName = Arc<dyn Fn(String) -> BoxFuture<'static, Option<NameInMap>> + Send + Sync>;
-
-/// Asks the node for a credential. One that is stuck, or has yet to hear of it, does not say.
-pub type FindCredential = Arc<dyn Fn(CredentialId) -> BoxFuture<'static, Option<Credential>> + Send + Sync>;
-
-/// Keeps a stopping node running until what it gives is dropped.
-pub type BeginWrite = Box<dyn Fn() -> Result<Box<dyn Send + Sync>, TooLate> + Send + Sync>;
-
-/// Gives what ends when the node next sends its clients away, since its links are slow or lossy.
-pub type UntilChoked = Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
-
-/// Says when the node has last found a peer down, once that is after the time given.
-pub type UntilPeerLost = Box<dyn Fn(Instant) -> BoxFuture<'static, Instant> + Send + Sync>;
-
-/// How a connection's node is.
-pub struct Standing {
-    /// It ends when the node has been told to stop.
-    pub until_stopping: BoxFuture<'static, ()>,
-    /// See [`UntilChoked`].
-    pub until_choked: UntilChoked,
-    /// Gives what ends as soon as its port is closed for such links.
-    pub until_port_closed: UntilChoked,
-    /// See [`UntilPeerLost`].
-    pub until_peer_lost: UntilPeerLost,
-    /// Has the connection's close drop what is still unsent, so that the client hears of it at once.
-    pub reset_at_close: Arc<dyn Fn() + Send + Sync>,
-    /// Whether either side has closed the connection, even if requests are still unread.
-    pub has_hung_up: Arc<dyn Fn() -> bool + Send + Sync>,
-    /// Whether the client's kernel has acknowledged all that has been written to the connection.
-    pub is_all_acknowledged: Arc<dyn Fn() -> bool + Send + Sync>,
-    /// Whether most of its links have lately been slow or lossy.
-    pub has_sick_links: Arc<AtomicBool>,
-    /// The index of its map.
-    pub map_index: Arc<AtomicU64>,
-    /// Looks a name up in that map.
-    pub find_name: FindName,
-    /// And a credential.
-    pub find_credential: FindCredential,
-    /// Once this is set, the connection fails if an answer does not get through for so long.
-    pub patience: Arc<OnceLock<Duration>>,
-    /// Whether it has just been paused, even briefly.
-    pub has_just_paused: Arc<dyn Fn() -> bool + Send + Sync>,
-    /// Where its busiest clients are counted.
-    pub census: tidelog_flow::Census,
-    /// Finds the meters of a credential's quota.
-    pub meters_of: Box<dyn Fn(CredentialId) -> quota::Metering + Send + Sync>,
-    /// Whether it is cut off from most other nodes, and so hangs up on its clients.
-    pub is_cut_off: Box<dyn Fn() -> bool + Send + Sync>,
-    /// Where a connection is served once it has fetched.
-    pub consumer_threads: tokio::runtime::Handle,
-}
-
-/// Why a write must not begin.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum TooLate {
-    /// The node is waiting for its last writes, and the others still name it.
-    Stopping,
-    /// It is about to hang up.
-    Ended,
-    /// The request may have waited through a long pause.
-    Stale,
-}
 
 /// What all of a node's Kafka connections share.
 pub struct Service {
@@ -207,29 +140,36 @@ impl Service {
     }
 
     /// Keeps producer ids for when the metadata group is out of reach, whether or not any client comes. It never ends.
-    /// `find_writer` waits until the node has joined a cluster, and gives any credential that may write, if that is secured.
-    pub async fn keep_spare_ids<F: Future<Output = Option<CredentialId>>>(
-        self: Arc<Self>,
-        find_writer: impl Fn() -> F,
-    ) {
+    pub async fn keep_spare_ids(self: Arc<Self>, node: Arc<dyn Standing>) {
         loop {
             if self.spare_ids.begin_renewal() {
-                let admin = self.deputy.client_of(find_writer().await).admin();
+                let admin = self.deputy.client_of(node.any_writer().await).admin();
                 self.spare_ids.clone().renew(admin).await;
             }
             tokio::time::sleep(BACKOFF).await;
         }
     }
 
-    /// Serves one connection until the client hangs up, or sends what no Kafka client would, or `until_refused` ends for
-    /// its credential.
-    pub async fn serve(
-        self: Arc<Self>,
-        input: impl AsyncRead + Unpin + Send + 'static,
-        mut output: impl AsyncWrite + Unpin + Send + 'static,
+    /// Serves one connection until the client hangs up, or sends what no Kafka client would, or its credential is refused.
+    pub fn serve(
+        &self,
+        input: Box<dyn AsyncRead + Unpin + Send>,
+        output: Box<dyn AsyncWrite + Unpin + Send>,
         peer: IpAddr,
-        (find_brokers, begin_write, standing): (FindBrokers, BeginWrite, Standing),
-        until_refused: impl FnOnce(CredentialId) -> BoxFuture<'static, ()>,
+        socket: Arc<dyn Socket>,
+        node: Arc<dyn Standing>,
+    ) -> BoxFuture<'_, ()> {
+        // Boxed here, it is compiled once, and not in each crate that calls this.
+        Box::pin(self.converse(input, output, peer, socket, node))
+    }
+
+    async fn converse(
+        &self,
+        input: Box<dyn AsyncRead + Unpin + Send>,
+        mut output: Box<dyn AsyncWrite + Unpin + Send>,
+        peer: IpAddr,
+        socket: Arc<dyn Socket>,
+        node: Arc<dyn Standing>,
     ) {
         if let Some(restarted_at) = self.restarted_at {
             moves::let_clients_leave(restarted_at).await;
@@ -237,20 +177,21 @@ impl Service {
         self.hang_ups.let_clients_leave().await;
         let serving = async {
             let mut input = BufReader::with_capacity(READ_BUFFER_BYTES, input);
-            let until_stopping = standing.until_stopping.shared();
-            if until_stopping.clone().now_or_never().is_some() {
+            if node.is_stopping() {
                 let first = input.fill_buf().await?;
-                anyhow::ensure!(moves::may_come_late(first, begin_write().is_ok()), "the node is stopping");
+                anyhow::ensure!(
+                    moves::may_come_late(first, node.begin_write().is_ok()),
+                    "the node is stopping"
+                );
             }
-            let standing = Standing { until_stopping: until_stopping.boxed(), ..standing };
             let mut greeting = (Contests::default(), Software::default(), Greeting::None);
             let (caller, session) = match &self.key {
                 Some(key) => {
                     let authenticating =
                         sasl::authenticate(&mut input, &mut output, key, &self.deputy, &mut greeting);
                     let (caller, session) = timeout(GREETING_TIME, Box::pin(authenticating)).await??;
-                    session.throttle.metering.get_or_init(|| (standing.meters_of)(caller));
-                    session.caller.get_or_init(|| (caller, standing.find_credential.clone()));
+                    session.throttle.metering.get_or_init(|| node.meters_of(caller));
+                    session.caller.get_or_init(|| (caller, node.clone()));
                     (Some(caller), session)
                 }
                 None => (None, self.deputy.session(None)),
@@ -258,12 +199,10 @@ impl Service {
             let connection = Connection {
                 peer,
                 auto_create_slots: self.auto_create_slots,
-                find_brokers,
-                census: standing.census.clone(),
-                begin_write,
-                has_just_paused: standing.has_just_paused.clone(),
-                client: ClientState::new(greeting, standing.patience.clone()),
-                calendar: late::Calendar::new(&standing, caller.is_some()),
+                node: node.clone(),
+                socket: socket.clone(),
+                client: ClientState::new(greeting, socket.patience()),
+                calendar: late::Calendar::new(node.clone(), caller.is_some()),
                 quota: Default::default(),
                 prompts: Default::default(),
                 redial: Default::default(),
@@ -272,25 +211,22 @@ impl Service {
                 idempotent: IdempotentState { spare_ids: self.spare_ids.clone(), ..Default::default() },
                 plain: PlainState::new(
                     session.writer.clone(),
-                    standing.has_sick_links.clone(),
+                    node.has_sick_links(),
                     self.restarted_at.is_some_and(moves::may_be_moving_back),
-                    Presence::new(standing.has_hung_up.clone()),
+                    Presence::new(socket.clone()),
                 ),
                 key_seq_gaps: Default::default(),
-                fetch: Box::new(FetchState::new(standing.consumer_threads.clone())),
+                fetch: Box::new(FetchState::new(node.consumer_threads())),
                 groups: Default::default(),
                 announcer: Default::default(),
                 room: session.rooms.for_connection(),
             };
-            let refused = async { until_refused(caller?).map(Some).await };
-            let serving = Box::pin(connection::serve(
-                connection,
-                session,
-                input,
-                output,
-                standing,
-                self.hang_ups.clone(),
-            ));
+            let refused = async {
+                node.until_refused(caller?, &*socket).await;
+                Some(())
+            };
+            let serving =
+                Box::pin(connection::serve(connection, session, input, output, self.hang_ups.clone()));
             tokio::select! {
                 biased;
                 Some(()) = refused => anyhow::bail!("its credential is no longer valid, or has too many connections"),

@@ -24,14 +24,14 @@ use crate::room::Rooms;
 use crate::share::Share;
 use crate::topic::{Topic, check_name};
 use crate::transactions::forwarding::TransactionalClients;
-use crate::{FindCredential, lock};
+use crate::{Standing, lock};
 
 pub(crate) struct Session {
     /// The node's own.
     pub zone: Option<String>,
     pub is_secured: bool,
     /// Without security there is none.
-    pub caller: OnceLock<(CredentialId, FindCredential)>,
+    pub caller: OnceLock<(CredentialId, Arc<dyn Standing>)>,
     /// It has every right and no quota, so nothing that it reads may reach the caller.
     pub nodes_own: Client,
     pub admin: Admin,
@@ -105,8 +105,8 @@ impl Session {
 
     /// Without security there is none.
     pub async fn credential(&self) -> Result<Option<Credential>> {
-        let Some((id, find)) = self.caller.get() else { return Ok(None) };
-        Ok(Some(find(*id).await.ok_or(ResponseError::RequestTimedOut)?))
+        let Some((id, node)) = self.caller.get() else { return Ok(None) };
+        Ok(Some(node.credential(*id).await.ok_or(ResponseError::RequestTimedOut)?))
     }
 
     /// For work that the cluster could not refuse: a trial, or a search with the node's own rights.

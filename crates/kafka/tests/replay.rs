@@ -21,8 +21,9 @@ fn chance_in(line: &str, next: &str) -> Option<&'static str> {
 #[test]
 fn async_code_leaves_nothing_to_an_unseeded_generator() {
     let crates = Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap();
-    let paths =
-        ["kafka", "kinesis", "client"].map(|it| sources::under(&crates.join(it).join("src"))).concat();
+    let paths = ["kafka", "kinesis", "client", "ports"]
+        .map(|it| sources::under(&crates.join(it).join("src")))
+        .concat();
     assert!(
         paths.len() > 100 && chance_in("tokio::select! {", "a = b => {}").is_some(),
         "the search is broken"

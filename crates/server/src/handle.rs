@@ -21,7 +21,7 @@ impl NodeHandle {
 
     /// A credential, valid or revoked, if the node can say which.
     pub async fn credential(&self, id: CredentialId) -> Option<Credential> {
-        self.look_at_loop(move |it| it.gate.honours(id).and(it.node().map().credential(id)).cloned()).await?
+        self.look_at_loop(move |it| it.gate.credential(id)).await?
     }
 
     pub(crate) async fn look_at_loop<T: Send + 'static>(

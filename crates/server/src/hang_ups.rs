@@ -13,7 +13,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 /// What can be asked of a connection's socket. Each makes a system call, and does not block.
-pub struct SocketView {
+pub(crate) struct SocketView {
     /// Whether either side has closed it.
     pub has_hung_up: Arc<dyn Fn() -> bool + Send + Sync>,
     /// Whether the other side's kernel has acknowledged all that has been written.

@@ -18,7 +18,6 @@
 
 mod clock;
 mod descriptors;
-mod gate;
 mod handle;
 mod handshake;
 mod hang_ups;
@@ -27,8 +26,6 @@ mod http;
 mod identity_file;
 mod impatient;
 mod kafka;
-mod kafka_choking;
-mod kafka_writes;
 mod lanes;
 mod mailbox;
 mod migration;
@@ -51,11 +48,10 @@ use tidelog_security::NodeIdentity;
 use handle::NodeHandle;
 
 pub use descriptors::spare_descriptors;
-pub use hang_ups::SocketView;
 pub use heap::{count_allocation, headroom};
 pub use http::{BeginWrite, Routes};
 pub use identity_file::IdentityFile;
-pub use kafka::{KafkaConnection, KafkaNode, KafkaService};
+pub use kafka::KafkaService;
 pub use migration::ReadTopic;
 pub use salvage::salvage;
 pub use startup::run;

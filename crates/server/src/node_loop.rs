@@ -5,15 +5,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tidelog_node::{Node, Suspended, Wait};
+use tidelog_ports::{Gate, Stop, Writes, kafka};
 use tidelog_protocol::net::Endpoint;
-use tidelog_protocol::timing::{HEARTBEAT, POLL, RECENT, REQUEST_TIMEOUT};
+use tidelog_protocol::timing::{HEARTBEAT, POLL};
 use tidelog_protocol::{Instant, Now};
 use tidelog_storage::Job;
 
 use crate::clock::Clock;
-use crate::gate::Gate;
 use crate::heap;
-use crate::kafka;
 use crate::lanes::Lanes;
 use crate::net::Sockets;
 use crate::object_store::ObjectStore;
@@ -21,8 +20,6 @@ use crate::stalls::Stalls;
 
 const WAITING: &str = "cannot wait for sockets";
 const SENDING: &str = "cannot start a thread to send with";
-/// How long past its handover a stopping node may wait for the writes that it has begun. Service managers allow 10 s in all.
-const OVERTIME: Duration = Duration::from_secs(6);
 
 /// What other threads send to the loop.
 pub(crate) enum Command {
@@ -46,11 +43,8 @@ pub(crate) struct NodeLoop {
     pub gate: Gate,
     pub old_topics: Option<crate::migration::OldTopics>,
     pub kafka_port: Option<kafka::Port>,
-    pub http_writes: crate::kafka_writes::Writes,
-    /// `NEVER` until it is told to stop.
-    pub stop_by: Instant,
-    /// The same, but this holds even if writes are unanswered. Their clients may then store them twice.
-    pub end_by: Instant,
+    pub http_writes: Writes,
+    pub stop: Option<Stop>,
     /// The time spent on anything but waiting. The loop is the limit once this nears all the time there is.
     pub busy: Duration,
     pub stalls: Stalls,
@@ -62,7 +56,7 @@ impl NodeLoop {
     }
 
     pub fn is_stopping(&self) -> bool {
-        self.stop_by != Instant::NEVER
+        self.stop.is_some()
     }
 
     pub fn run(mut self) -> Result<()> {
@@ -74,11 +68,8 @@ impl NodeLoop {
             self.busy += took;
             self.stalls.on_step(took);
             wait = self.gate.node.on_turn_ended(took);
-            let (is_stopping, node) = (self.is_stopping(), &self.gate.node);
             if let Some(port) = &mut self.kafka_port {
-                port.follow(is_stopping, node.is_isolated(), node.is_limping());
-                port.follow_links(node.is_choked() && !is_stopping, node.has_sick_links(), node.peers_lost());
-                port.follow_map(node.map());
+                port.follow(tokio::time::Instant::now(), &self.gate.node, self.stop.is_some());
             }
             if let Some(old_topics) = &mut self.old_topics {
                 old_topics.follow(&self.gate.node).context("cannot start a thread to read old topics")?;
@@ -95,29 +86,12 @@ impl NodeLoop {
             if let Some(unsupported) = self.node().unsupported_version() {
                 return Err(unsupported.into());
             }
-            if !self.is_stopping() {
-                continue;
-            }
-            if self.advance_stop(now.instant) {
+            let Some(stop) = self.stop else { continue };
+            if stop.advance(now.instant, &mut self.gate.node, self.kafka_port.as_ref(), &self.http_writes) {
                 return Ok(());
             }
             due = due.min(now.instant + POLL);
         }
-    }
-
-    /// Says whether it is time to end. Kafka's and Kinesis's writes go on during the handover, and are then left time to end.
-    fn advance_stop(&mut self, now: Instant) -> bool {
-        let (may_stop, is_late) = (self.node().may_stop(), now + REQUEST_TIMEOUT >= self.stop_by);
-        let is_drained = (may_stop || is_late)
-            && self.kafka_port.as_ref().is_none_or(|it| it.drain(is_late)) & self.http_writes.drain();
-        // A write to a partition that needs this node would wait in vain, and only put off its return.
-        let awaits_writes = !is_drained && now < self.end_by && self.node().is_dispensable();
-        self.gate.node.prolong_handover(awaits_writes);
-        let is_over = is_drained && may_stop || now >= self.stop_by && !awaits_writes;
-        if is_over {
-            tracing::info!(handed_over = may_stop, answered = is_drained, "stopped");
-        }
-        is_over
     }
 
     /// A signal to stop may have waited for the process to be resumed, and must not be lost in its next start.
@@ -158,14 +132,10 @@ impl NodeLoop {
         while let Ok(command) = self.commands.try_recv() {
             match command {
                 Command::Look(look) => look(self),
-                Command::Stop if self.is_stopping() => {
-                    (self.stop_by, self.end_by) = (now.instant, now.instant)
-                }
+                Command::Stop if self.is_stopping() => self.stop = Some(Stop::at_once(now.instant)),
                 Command::Stop => {
                     tracing::info!("stopping");
-                    self.stop_by = now.instant + RECENT;
-                    self.end_by = self.stop_by + OVERTIME;
-                    self.gate.node.begin_shutdown(now);
+                    self.stop = Some(Stop::begin(now, &mut self.gate.node));
                 }
             }
         }

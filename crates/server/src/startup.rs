@@ -8,14 +8,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use rand::SeedableRng;
 use tidelog_node::{Lobby, Node};
+use tidelog_ports::kafka::{Counters, LINGER};
+use tidelog_ports::{Gate, Writes};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::GREETING_TIME;
-use tidelog_protocol::{Address, Instant, KeyedHasher, Random};
+use tidelog_protocol::{Address, KeyedHasher, Random};
 use tidelog_storage::{OpenError, RealDisk};
 
 use crate::clock::Clock;
 use crate::descriptors::{self, FOR_FILES, FOR_NODES};
-use crate::gate::Gate;
 use crate::lanes::Lanes;
 use crate::mailbox::Mailbox;
 use crate::net::{self, Keys, Limits, Resolver, Sockets, WriterThreads};
@@ -35,7 +36,7 @@ const BYTES_PER_CLIENT: usize = 16 << 10;
 pub fn run(
     options: Options,
     routes: Routes,
-    kafka_service: KafkaService,
+    kafka_service: Option<KafkaService>,
     read_topic: Option<crate::ReadTopic>,
 ) -> Result<()> {
     let Options {
@@ -85,7 +86,7 @@ pub fn run(
     side.block_on(async { process::on_stop_signals(move || signalled.post(Command::Stop)) })?;
     let identity_file = security.identity_file();
     identity_file.map(IdentityFile::watch).transpose()?;
-    let http_writes = crate::kafka_writes::Writes::default();
+    let http_writes = Writes::default();
     let clock = Clock::new();
     let node = (NodeHandle(mailbox.clone()), http_writes.clone(), clock.start);
     let serve_http = |socket| http::start(socket, http_places, identity_file, routes, node);
@@ -105,12 +106,13 @@ pub fn run(
     salvage::withdraw(&dir, disk.clone()).map_err(blame_dir)?;
     let quotas = tidelog_flow::Quotas::default();
     let census = tidelog_flow::Census::default();
-    let metering = ((quotas.clone(), clock.start), census.clone());
-    sockets.listen_for_pipes(kafka_service.pipes.clone())?;
-    let serve_kafka = |socket| {
-        kafka::start(socket, connections, identity, kafka_service, NodeHandle(mailbox.clone()), metering)
+    let counters =
+        Counters { quotas: quotas.clone(), clock_start: clock.start.into(), census: census.clone() };
+    let serve_kafka = |(socket, KafkaService { gateway, pipes })| {
+        sockets.listen_for_pipes(pipes)?;
+        kafka::start(socket, connections, identity, gateway, NodeHandle(mailbox.clone()), counters)
     };
-    let kafka_port = kafka_listener.map(serve_kafka).transpose()?;
+    let kafka_port = kafka_listener.zip(kafka_service).map(serve_kafka).transpose()?;
 
     let mut node = Node::start(config, disk, Random::from_os_rng(), clock.now())
         .map_err(|error| anyhow!("--dir {}: {error}", dir.display()))?;
@@ -130,16 +132,14 @@ pub fn run(
         kafka_port,
         http_writes,
         gate: Gate::new(node, identity.map(|identity| identity.cluster_key().clone())),
-
-        stop_by: Instant::NEVER,
-        end_by: Instant::NEVER,
+        stop: None,
         busy: Duration::ZERO,
         stalls: Default::default(),
     };
     crate::workers::start().context("cannot start the worker threads")?;
     node_loop.run()?;
     if kafka.is_some() || http.is_some() {
-        kafka::linger();
+        std::thread::sleep(LINGER);
     }
     Ok(())
 }

@@ -43,7 +43,7 @@ fn neither_a_panic_nor_a_crowd_stops_health_checks() {
     let buggy = Router::new().route("/panic", get(async || -> () { panic!("on purpose") }));
     let self_guarding = buggy.route("/wait", get(std::future::pending::<()>));
     std::thread::spawn(|| {
-        tidelog_server::run(options, Routes { self_guarding, ..Routes::default() }, Default::default(), None)
+        tidelog_server::run(options, Routes { self_guarding, ..Routes::default() }, None, None)
     });
     let connect = || loop {
         match TcpStream::connect(http.as_str()) {

@@ -40,7 +40,7 @@ async fn expect_a_time_to_be_past_the_pages(has_records: bool) {
         security,
         node,
     };
-    std::thread::spawn(|| tidelog_server::run(options, Routes::default(), Default::default(), None));
+    std::thread::spawn(|| tidelog_server::run(options, Routes::default(), None, None));
     let deadline = Instant::now() + Duration::from_secs(180);
     while TcpStream::connect(&address).is_err() {
         assert!(Instant::now() < deadline, "the node does not listen");

@@ -20,10 +20,10 @@ use super::redials::may_hang_up;
 use crate::arrival::Answer;
 use crate::clients::table::{Quirk, Software};
 use crate::context::Connection;
+use crate::lock;
 use crate::produce::plain::keeping::unheard;
 use crate::produce::plain::moves;
 use crate::turns::Turns;
-use crate::{UntilChoked, lock};
 
 const LONGEST_SETTLING: Duration = RECENT.saturating_mul(2);
 
@@ -55,9 +55,9 @@ impl HangUps {
     }
 
     /// Ends when a client of the first kind is to be hung up on. One of the second is only marked.
-    pub async fn until_due(&self, connection: &Connection, until_choked: &UntilChoked) {
+    pub async fn until_due(&self, connection: &Connection) {
         loop {
-            until_choked().await;
+            connection.node.until_choked().await;
             let software = *lock(&connection.client.software);
             let mut prompts = lock(&connection.prompts);
             match prompts.may_repeat {
@@ -73,17 +73,13 @@ impl HangUps {
     }
 
     /// Ends when the node is so sick that it has closed its port, and staying would spare the client no double.
-    pub async fn until_free_to_go(
-        &self,
-        connection: &Connection,
-        until_port_closed: &UntilChoked,
-        is_all_acknowledged: &(dyn Fn() -> bool + Send + Sync),
-    ) {
+    pub async fn until_free_to_go(&self, connection: &Connection) {
         loop {
-            until_port_closed().await;
+            connection.node.until_port_closed().await;
             let software = *lock(&connection.client.software);
-            let is_settled =
-                connection.activity.has_answered_all() && is_all_acknowledged() && may_hang_up(connection);
+            let is_settled = connection.activity.has_answered_all()
+                && connection.socket.is_all_acknowledged()
+                && may_hang_up(connection);
             let is_free = is_free_to_go(software, &lock(&connection.prompts), is_settled);
             // One that wants no acks sends nothing again, and would go on losing its records here.
             if is_free || connection.redial.wants_no_acks.load(Relaxed) {

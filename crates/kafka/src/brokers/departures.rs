@@ -82,7 +82,7 @@ pub(crate) async fn should_put_off_refusal(cx: &Context, since: Instant) -> bool
         return false;
     }
     join_all(cx.cluster().await.others.iter().map(|node| cx.session.probes.of(node, since))).await;
-    let Some(brokers) = (cx.connection.find_brokers)().await else { return false };
+    let Some(brokers) = cx.connection.node.brokers().await else { return false };
     let Cluster { passed_over, .. } = cx.view_of(brokers.clone());
     let informed_at = lock(&cx.connection.prompts).informed_at;
     let mut seen = lock(&cx.session.departures.0);
@@ -107,7 +107,7 @@ fn should_prompt(cx: &Context, first_version: i16) -> bool {
     let mut seen = lock(&cx.session.departures.0);
     if seen.looked_at.is_none_or(|at| at.elapsed() >= ACK_TIMEOUT) {
         seen.looked_at = Some(Instant::now());
-        let (looking, session) = ((cx.connection.find_brokers)(), cx.session.clone());
+        let (looking, session) = (cx.connection.node.brokers(), cx.session.clone());
         tokio::spawn(async move { looking.await.map(|brokers| lock(&session.departures.0).update(brokers)) });
     }
     seen.lost.retain(|(_, at)| at.elapsed() < NEWS_FOR);

@@ -14,8 +14,8 @@ use super::departures::NEWS_FOR;
 use super::probes::Presence;
 use crate::clients::table::Quirk;
 use crate::context::Connection;
+use crate::lock;
 use crate::session::Session;
-use crate::{UntilPeerLost, lock};
 
 /// What one connection has been used for.
 #[derive(Default)]
@@ -45,11 +45,11 @@ impl Activity {
 }
 
 /// Ends when it is time to hang up.
-pub(crate) async fn until_due(connection: &Connection, session: &Session, until_peer_lost: &UntilPeerLost) {
+pub(crate) async fn until_due(connection: &Connection, session: &Session) {
     let (activity, opened_at) = (&connection.activity, Instant::now());
     let mut lost_at = opened_at.checked_sub(NEWS_FOR).unwrap_or(opened_at);
     loop {
-        lost_at = until_peer_lost(lost_at).await;
+        lost_at = connection.node.until_peer_lost(lost_at).await;
         while lost_at.elapsed() < NEWS_FOR && may_be_unaware(connection, lost_at, opened_at) {
             let answers = activity.answers.load(Relaxed);
             tokio::time::sleep(BACKOFF).await;
@@ -73,7 +73,7 @@ fn may_be_unaware(connection: &Connection, lost_at: Instant, opened_at: Instant)
 
 /// Clients find out for themselves about a node that has ended.
 async fn is_any_frozen(connection: &Connection, session: &Session) -> bool {
-    let Some(brokers) = (connection.find_brokers)().await else { return false };
+    let Some(brokers) = connection.node.brokers().await else { return false };
     let (down, since) = (brokers.all.iter().filter(|it| !it.is_up), Instant::now());
     let probes = down.map(|it| tokio::time::timeout(3 * RETRY, session.probes.of(&it.node, since)));
     join_all(probes).await.into_iter().any(|it| it.unwrap_or(Presence::Unknown) == Presence::Unknown)

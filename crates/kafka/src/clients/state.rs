@@ -24,7 +24,7 @@ pub(crate) struct ClientState {
 }
 
 impl ClientState {
-    /// `patience` is [the connection's](crate::Standing::patience).
+    /// `patience` is [the connection's](crate::Socket::patience).
     pub fn new(
         (contests, software, greeting): (Contests, Software, Greeting),
         patience: Arc<OnceLock<Duration>>,

@@ -14,12 +14,11 @@ pub(crate) mod recent;
 pub(crate) mod topics;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use tokio::time::Instant;
 
-use crate::{FindName, Standing, lock};
+use crate::{Standing, lock};
 
 /// A connection's last answer before a request was read.
 #[derive(Clone, Copy, Debug)]
@@ -34,8 +33,7 @@ pub(crate) struct Date {
 
 /// What one connection keeps to date its requests.
 pub(crate) struct Calendar {
-    /// The node keeps it current.
-    nodes_map_index: Arc<AtomicU64>,
+    node: Arc<dyn Standing>,
     date: Mutex<Date>,
     sources: Box<Sources>,
 }
@@ -43,27 +41,18 @@ pub(crate) struct Calendar {
 /// The part that only changes need.
 struct Sources {
     opened_at: Instant,
-    find_name: FindName,
-    is_all_acknowledged: Arc<dyn Fn() -> bool + Send + Sync>,
-    has_hung_up: Arc<dyn Fn() -> bool + Send + Sync>,
     /// An index of the map that has the connection's own last change of each topic.
     own_changes: Mutex<BTreeMap<String, u64>>,
 }
 
 impl Calendar {
     /// A client that `is_authenticated` has been answered already.
-    pub fn new(standing: &Standing, is_authenticated: bool) -> Self {
-        let (at, map_index) = (Instant::now(), standing.map_index.load(Relaxed));
+    pub fn new(node: Arc<dyn Standing>, is_authenticated: bool) -> Self {
+        let (at, map_index) = (Instant::now(), node.map_index());
         Self {
-            nodes_map_index: standing.map_index.clone(),
+            node,
             date: Mutex::new(Date { answers: is_authenticated.into(), at, map_index }),
-            sources: Box::new(Sources {
-                opened_at: at,
-                find_name: standing.find_name.clone(),
-                is_all_acknowledged: standing.is_all_acknowledged.clone(),
-                has_hung_up: standing.has_hung_up.clone(),
-                own_changes: Mutex::default(),
-            }),
+            sources: Box::new(Sources { opened_at: at, own_changes: Mutex::default() }),
         }
     }
 
@@ -74,11 +63,7 @@ impl Calendar {
     /// Answers are about to be sent.
     pub fn on_answering(&self) {
         let mut date = lock(&self.date);
-        *date = Date {
-            answers: date.answers + 1,
-            at: Instant::now(),
-            map_index: self.nodes_map_index.load(Relaxed),
-        };
+        *date = Date { answers: date.answers + 1, at: Instant::now(), map_index: self.node.map_index() };
     }
 
     /// That of a request which is read now.

@@ -84,10 +84,10 @@ impl Prover {
 }
 
 async fn until_taken(connection: &Connection) -> Result<()> {
-    let (sources, began) = (&connection.calendar.sources, Instant::now());
+    let (socket, began) = (&connection.socket, Instant::now());
     loop {
-        let is_taken = (sources.is_all_acknowledged)();
-        ensure!(!(sources.has_hung_up)(), "the client has given its request up");
+        let is_taken = socket.is_all_acknowledged();
+        ensure!(!socket.has_hung_up(), "the client has given its request up");
         if is_taken {
             return Ok(());
         }

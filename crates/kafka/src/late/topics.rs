@@ -91,7 +91,7 @@ async fn catch_up(cx: &Context, name: &str) -> Result<(Result<Topic>, NameInMap)
                 found => found,
             };
             let current = topic.as_ref().ok().map(|it| (it.stream.id, it.stream.settings_digest()));
-            match (cx.connection.calendar.sources.find_name)(name.into()).await {
+            match cx.connection.node.name_in_map(name.into()).await {
                 Some(own) if own.stream == current => return Ok((topic, own)),
                 _ => sleep(POLL).await,
             }

@@ -75,11 +75,11 @@ pub(super) async fn queue(
     let began = Instant::now();
     let is_kept = sender.will_retry_unchanged && theirs.is_ok() && sequence.is_none();
     redials::on_write(cx);
-    if cx.connection.census.is_counting()
+    if cx.connection.node.census().is_counting()
         && let (Ok(topic), Ok(theirs)) = (topic, &theirs)
     {
         let client = format!("{}@{}", cx.client_id, cx.connection.peer);
-        cx.connection.census.on_relayed(topic.stream.id, &client, theirs.count.unsigned_abs().into());
+        cx.connection.node.census().on_relayed(topic.stream.id, &client, theirs.count.unsigned_abs().into());
     }
     cx.keep_zone();
     sequence

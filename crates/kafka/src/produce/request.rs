@@ -59,7 +59,7 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         }));
     }
     moves::let_earlier_batches_land(&cx, &request).await;
-    cx.write = match (cx.connection.begin_write)() {
+    cx.write = match cx.connection.node.begin_write() {
         Err(TooLate::Stopping | TooLate::Ended) if cx.connection.plain.stay.outlasts_others() => {
             Some(Box::new(()))
         }

@@ -206,7 +206,7 @@ async fn look_up(cx: &Context, name: Option<&TopicName>, id: Uuid) -> Result<(St
 
 async fn delete_one(cx: &Context, found: Result<(String, StreamId)>) -> Result<(String, StreamId)> {
     let (name, id) = found?;
-    let _write = (cx.connection.begin_write)().map_err(|_| ResponseError::NotController)?;
+    let _write = cx.connection.node.begin_write().map_err(|_| ResponseError::NotController)?;
     cx.session.admin.delete_this_stream(&name, id).await?;
     cx.session.forget(&name);
     on_own_change(cx, &name).await;

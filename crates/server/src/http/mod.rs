@@ -16,11 +16,11 @@ use axum::http::{StatusCode, header};
 use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::response::Response;
 use axum::routing::get;
+use tidelog_ports::Writes;
 use tidelog_protocol::Credential;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 
-use crate::kafka_writes::Writes;
 use crate::{IdentityFile, NodeHandle};
 use listener::Listener;
 pub(crate) use listener::Places;

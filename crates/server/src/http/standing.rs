@@ -8,12 +8,12 @@ use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
 use tidelog_flow::Meters;
+use tidelog_ports::Writes;
 use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::wire::GREETING_TIME;
 use tidelog_protocol::{CredentialId, StreamId, Version, Versions};
 
 use crate::NodeHandle;
-use crate::kafka_writes::Writes;
 
 /// Keeps a stopping node running until what it gives is dropped. It gives nothing if it is too late to begin a write.
 pub type BeginWrite = Arc<dyn Fn() -> Option<Box<dyn Send + Sync>> + Send + Sync>;
@@ -52,7 +52,7 @@ pub(super) struct Standing {
 
 impl Standing {
     pub fn of(node: NodeHandle, writes: Writes) -> Self {
-        let begin_write = move || writes.begin(Instant::now()).map(|it| Box::new(it) as _);
+        let begin_write = move || writes.begin(Instant::now().into()).map(|it| Box::new(it) as _);
         Self { node, newest: Arc::default(), begin_write: Arc::new(begin_write) }
     }
 

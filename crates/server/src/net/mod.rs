@@ -35,6 +35,7 @@ use std::time::Duration;
 
 use mio::{Events, Poll, Registry};
 use rustix::event::{PollFd, PollFlags};
+use tidelog_ports::Gate;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::POLL;
 use tidelog_protocol::{CredentialId, Instant, Now};
@@ -105,6 +106,32 @@ pub(crate) trait Service: Endpoint {
 
     /// The client that is about to be restricted is this node's own Kafka gateway.
     fn on_gateway(&mut self, _: ConnId) {}
+}
+
+impl Service for Gate {
+    fn on_accepted(&mut self, now: Now, conn: ConnId) {
+        self.node.on_accepted(now, conn);
+    }
+
+    fn crosses_zones(&self, conn: ConnId) -> bool {
+        self.node.crosses_zones(conn)
+    }
+
+    fn stream_of_client(&mut self, conn: ConnId) -> Option<tidelog_protocol::StreamId> {
+        self.node.stream_of_client(conn)
+    }
+
+    fn audience_on(&self, conn: ConnId) -> Option<tidelog_node::Audience> {
+        self.node.audience_on(conn)
+    }
+
+    fn restrict(&mut self, now: Now, conn: ConnId, id: CredentialId, net: &mut dyn Network) {
+        Gate::restrict(self, now, conn, id, net);
+    }
+
+    fn on_gateway(&mut self, conn: ConnId) {
+        Gate::on_gateway(self, conn);
+    }
 }
 
 pub(crate) struct Sockets {

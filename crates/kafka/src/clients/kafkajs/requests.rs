@@ -111,7 +111,7 @@ pub(crate) async fn judge(cx: &Context, written: &[TopicProduceData]) -> Judged 
 
 async fn look_closer(cx: &Context, written: &[TopicProduceData], mut judged: Judged) -> Judged {
     let connection = &cx.connection;
-    let (mut parts, has_just_paused) = (Vec::new(), (connection.has_just_paused)());
+    let (mut parts, has_just_paused) = (Vec::new(), connection.node.has_just_paused());
     for data in written {
         match TopicPart::of(cx, data).await {
             Ok(part) => parts.push(part),

@@ -118,7 +118,7 @@ pub(crate) fn is_prompt(Context { connection, .. }: &Context, made_at: Option<Ti
     let has_just_greeted = *lock(&connection.client.greeting) != Greeting::None
         && connection.calendar.opened_at().elapsed() < RECENT;
     (is_young(made_at) || is_at_work || has_just_greeted)
-        && !(connection.has_just_paused)()
+        && !connection.node.has_just_paused()
         && !connection.plain.presence.has_gone()
 }
 

@@ -87,7 +87,7 @@ pub(crate) fn may_come_late(first: &[u8], takes_writes: bool) -> bool {
 
 /// Holds a stopping node's refusal. Its client would be sent straight back here, and Sarama has only three retries.
 pub(crate) async fn let_others_see_it_go(cx: &Context) {
-    while (cx.connection.begin_write)().is_err_and(|why| why == TooLate::Stopping) {
+    while cx.connection.node.begin_write().is_err_and(|why| why == TooLate::Stopping) {
         tokio::time::sleep(POLL).await;
     }
 }

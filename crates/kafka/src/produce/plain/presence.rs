@@ -6,18 +6,19 @@ use std::sync::{Arc, Mutex};
 use tidelog_protocol::timing::POLL;
 use tokio::time::Instant;
 
-use crate::lock;
+use crate::{Socket, lock};
 
 /// One connection's client.
 pub(crate) struct Presence {
-    has_hung_up: Arc<dyn Fn() -> bool + Send + Sync>,
+    id: u64,
+    socket: Arc<dyn Socket>,
     /// It was connected after this. A request may have a batch for each of many slots, and one look at the socket does for all.
     seen_at: Mutex<Option<Instant>>,
 }
 
 impl Presence {
-    pub fn new(has_hung_up: Arc<dyn Fn() -> bool + Send + Sync>) -> Self {
-        Self { has_hung_up, seen_at: Mutex::default() }
+    pub fn new(socket: Arc<dyn Socket>) -> Self {
+        Self { id: tidelog_client::ambient::random::<u64>().max(1), socket, seen_at: Mutex::default() }
     }
 }
 
@@ -25,13 +26,13 @@ impl tidelog_client::BatchSender for Presence {
     fn has_gone(&self) -> bool {
         let (mut seen_at, now) = (lock(&self.seen_at), Instant::now());
         if seen_at.is_none_or(|at| now - at >= POLL) {
-            *seen_at = (!(self.has_hung_up)()).then_some(now);
+            *seen_at = (!self.socket.has_hung_up()).then_some(now);
         }
         seen_at.is_none()
     }
 
     fn id(&self) -> u64 {
-        std::ptr::from_ref(self).addr() as u64
+        self.id
     }
 }
 

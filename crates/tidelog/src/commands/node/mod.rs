@@ -12,13 +12,10 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::builder::BoolishValueParser;
 use tidelog_client::{Client, ClientOptions};
-use tidelog_kafka::{Standing, TooLate};
 use tidelog_protocol::pipe::PipeListener;
 use tidelog_protocol::{Address, Version, Versions};
 use tidelog_security::NodeIdentity;
-use tidelog_server::{
-    IdentityFile, KafkaConnection, KafkaNode, KafkaService, NodeConfig, Options, Routes, Security,
-};
+use tidelog_server::{IdentityFile, KafkaService, NodeConfig, Options, Routes, Security};
 
 use crate::usage::Usage;
 use crate::{logging, session, units};
@@ -163,7 +160,7 @@ pub fn run(mut args: Args) -> Result<()> {
     let service = tidelog_kafka::Service::new((&own_client, &client), identity, memory_bytes, is_restart)
         .auto_creating(args.kafka_auto_create);
     let read_topic = args.pose_as_version.is_none().then(|| topic_reader(&client, identity));
-    match tidelog_server::run(options, routes, kafka(Arc::new(service), pipes), read_topic) {
+    match tidelog_server::run(options, routes, Some(KafkaService { gateway: service, pipes }), read_topic) {
         Err(why) if why.is::<tidelog_server::Suspended>() => start_again(why),
         ended => ended,
     }
@@ -181,50 +178,6 @@ fn start_again(why: anyhow::Error) -> Result<()> {
         let _ = std::process::Command::new(program).arg0(&args[0]).args(&args[1..]).envs(told).exec();
     }
     Err(why.context("start this node again"))
-}
-
-fn kafka(service: Arc<tidelog_kafka::Service>, pipes: PipeListener) -> KafkaService {
-    let keeping = service.clone();
-    let background = Arc::new(move |node: KafkaNode| {
-        Box::pin(keeping.clone().keep_spare_ids(move || node.clone().any_writer())) as _
-    });
-    let serve = Arc::new(move |KafkaConnection { input, output, peer, patience, socket, node }| {
-        let writing = node.clone();
-        let begin_write = Box::new(move || match writing.begin_write() {
-            Some(write) => Ok(Box::new(write) as _),
-            None if writing.is_stopping() && writing.has_ended() => Err(TooLate::Ended),
-            None if writing.is_stopping() => Err(TooLate::Stopping),
-            None => Err(TooLate::Stale),
-        });
-        let (paused, metered, mapped) = (node.clone(), node.clone(), node.clone());
-        let (gate, watched, issuer, choked) = (node.clone(), node.clone(), node.clone(), node.clone());
-        let (bereft, closed) = (node.clone(), node.clone());
-        let until_stopping = Box::pin(node.clone().until_stopping());
-        let standing = Standing {
-            until_stopping,
-            until_choked: Box::new(move || Box::pin(choked.clone().until_choked())),
-            until_port_closed: Box::new(move || Box::pin(closed.clone().until_port_closed())),
-            until_peer_lost: Box::new(move |after| Box::pin(bereft.clone().until_peer_lost(after))),
-            reset_at_close: socket.reset_at_close,
-            has_hung_up: socket.has_hung_up,
-            is_all_acknowledged: socket.is_all_acknowledged,
-            has_sick_links: node.has_sick_links.clone(),
-            map_index: node.map_index.clone(),
-            find_name: Arc::new(move |name| Box::pin(mapped.clone().name_in_map(name))),
-            find_credential: Arc::new(move |id| Box::pin(issuer.clone().credential(id))),
-            patience,
-            has_just_paused: Arc::new(move || paused.has_just_paused()),
-            census: node.census.clone(),
-            meters_of: Box::new(move |id| metered.meters_of(id)),
-            is_cut_off: Box::new(move || watched.is_cut_off()),
-            consumer_threads: node.consumer_threads.clone(),
-        };
-        let brokers = Box::new(move || Box::pin(node.clone().brokers()) as _);
-        Box::pin(service.clone().serve(input, output, peer, (brokers, begin_write, standing), |id| {
-            Box::pin(gate.until_refused(id))
-        })) as _
-    });
-    KafkaService { serve, background, pipes }
 }
 
 fn topic_reader(client: &Client, identity: Option<&NodeIdentity>) -> tidelog_server::ReadTopic {

@@ -16,19 +16,21 @@ use tidelog_protocol::wire::{
     AdminRequest, AdminResponse, ClientFrame, GREETING_TIME, NodeFrame, Refusal, Request, Response,
     StorePlan, Undecoded,
 };
-use tidelog_protocol::{CredentialId, FastMap, FastSet, Hidden, Instant, Now, codec};
+use tidelog_protocol::{Credential, CredentialId, FastMap, FastSet, Hidden, Instant, Now, codec};
 use tidelog_security::{ClusterKey, Secret};
 
-use crate::net::Service;
-use crate::places::FEW;
 use allowance::Allowance;
 use quota::WriteQuota;
 use rules::{Bearer, CUT_OFF};
 
 /// For how long a node that hears from no other goes on honouring credentials.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(30);
+/// How many connections may wait for the map to know their credentials.
+const MOST_UNKNOWN: usize = 64;
 
-pub(crate) struct Gate {
+/// A node, behind its access checks.
+pub struct Gate {
+    /// Whatever is given to it directly is not checked.
     pub node: Node,
     cluster_key: Option<ClusterKey>,
     restricted: FastMap<ConnId, CredentialId>,
@@ -48,6 +50,7 @@ pub(crate) struct Gate {
 }
 
 impl Gate {
+    /// Only a secured cluster has a key.
     pub fn new(node: Node, cluster_key: Option<ClusterKey>) -> Self {
         Self {
             node,
@@ -67,6 +70,26 @@ impl Gate {
     pub fn honours(&self, id: CredentialId) -> Option<bool> {
         let credential = self.node.map().credential(id)?;
         if credential.revoked { Some(false) } else { self.has_joined.then_some(true) }
+    }
+
+    /// A credential, valid or revoked, if the map can say which.
+    pub fn credential(&self, id: CredentialId) -> Option<Credential> {
+        self.honours(id).and(self.node.map().credential(id)).cloned()
+    }
+
+    /// The client that is about to be restricted is this node's own Kafka gateway.
+    pub fn on_gateway(&mut self, conn: ConnId) {
+        self.gateways.insert(conn);
+    }
+
+    /// From its greeting on, the client on `conn` may do only what this credential allows.
+    pub fn restrict(&mut self, now: Now, conn: ConnId, id: CredentialId, net: &mut dyn Network) {
+        self.restricted.insert(conn, id);
+        match self.node.map().credential(id) {
+            None => self.unknown.push_back((now.instant + GREETING_TIME, conn)),
+            Some(credential) if credential.revoked => self.expel(now, conn, &revoked(), net),
+            Some(_) => {}
+        }
     }
 
     fn is_cut_off(&self, now: Now) -> bool {
@@ -156,7 +179,10 @@ impl Gate {
     /// An administrator can work out the secrets of credentials that are never issued, and so can never be revoked.
     fn expel_unknown(&mut self, now: Now, net: &mut dyn Network) {
         // Each has a share of the places, so they could otherwise take them all.
-        while self.unknown.front().is_some_and(|(by, _)| *by <= now.instant || self.unknown.len() > FEW)
+        while self
+            .unknown
+            .front()
+            .is_some_and(|(by, _)| *by <= now.instant || self.unknown.len() > MOST_UNKNOWN)
             && let Some((_, conn)) = self.unknown.pop_front()
         {
             if self.restricted.get(&conn).is_some_and(|id| self.node.map().credential(*id).is_none()) {
@@ -219,36 +245,5 @@ impl Endpoint for Gate {
 
     fn frame_limit(&self, conn: ConnId) -> usize {
         self.node.frame_limit(conn)
-    }
-}
-
-impl Service for Gate {
-    fn on_accepted(&mut self, now: Now, conn: ConnId) {
-        self.node.on_accepted(now, conn);
-    }
-
-    fn audience_on(&self, conn: ConnId) -> Option<tidelog_node::Audience> {
-        self.node.audience_on(conn)
-    }
-
-    fn crosses_zones(&self, conn: ConnId) -> bool {
-        self.node.crosses_zones(conn)
-    }
-
-    fn stream_of_client(&mut self, conn: ConnId) -> Option<tidelog_protocol::StreamId> {
-        self.node.stream_of_client(conn)
-    }
-
-    fn on_gateway(&mut self, conn: ConnId) {
-        self.gateways.insert(conn);
-    }
-
-    fn restrict(&mut self, now: Now, conn: ConnId, id: CredentialId, net: &mut dyn Network) {
-        self.restricted.insert(conn, id);
-        match self.node.map().credential(id) {
-            None => self.unknown.push_back((now.instant + GREETING_TIME, conn)),
-            Some(credential) if credential.revoked => self.expel(now, conn, &revoked(), net),
-            Some(_) => {}
-        }
     }
 }

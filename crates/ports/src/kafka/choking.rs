@@ -3,9 +3,10 @@
 //! They may come back, since other nodes may still name this one, or all nodes' links may be as full. Each time they send again
 //! what they had in flight, so the times get further apart.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidelog_protocol::timing::{ACK_TIMEOUT, CONNECT_TIMEOUT, IDLE_TIMEOUT};
+use tokio::time::Instant;
 
 #[derive(Debug, Default)]
 pub(crate) struct Choking {

@@ -4,17 +4,19 @@
 //! paused: its client has sent the records elsewhere by now, and they would be stored a second time, out of order.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
+use tokio::time::Instant;
 
 /// Less than any of Kafka's clients waits by default.
 const LONG_PAUSE: Duration = Duration::from_secs(15);
 /// Longer than the loop ever rests.
 const SHORT_PAUSE: Duration = Duration::from_millis(1500);
 
+/// Those of one port. Clones are the same.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Writes(Arc<Mutex<State>>);
+pub struct Writes(Arc<Mutex<State>>);
 
 #[derive(Debug, Default)]
 struct State {
@@ -32,12 +34,13 @@ struct State {
 }
 
 /// One that is under way.
-pub(crate) struct Write {
+pub struct Write {
     writes: Writes,
     is_early: bool,
 }
 
 impl Writes {
+    /// Keeps a stopping node running until the result is dropped, unless it is too late to begin one.
     pub fn begin(&self, now: Instant) -> Option<Write> {
         let mut state = self.lock();
         if state.is_stopping || state.is_stale(now) {
@@ -49,7 +52,7 @@ impl Writes {
         Some(Write { writes: self.clone(), is_early })
     }
 
-    pub fn on_turn(&self, now: Instant) {
+    pub(crate) fn on_turn(&self, now: Instant) {
         let mut state = self.lock();
         if state.is_paused(now) {
             state.woke_at = Some(now);
@@ -61,14 +64,14 @@ impl Writes {
     }
 
     /// Whether a request may have lain through a pause that only an impatient client gives up in.
-    pub fn has_just_paused(&self, now: Instant) -> bool {
+    pub(crate) fn has_just_paused(&self, now: Instant) -> bool {
         let state = self.lock();
         state.turned_at.is_some_and(|at| now - at >= SHORT_PAUSE)
             || state.stirred_at.is_some_and(|at| now - at < REQUEST_TIMEOUT)
     }
 
     /// Lets no more begin, and says whether all have ended.
-    pub fn drain(&self) -> bool {
+    pub(crate) fn drain(&self) -> bool {
         let mut state = self.lock();
         state.is_stopping = true;
         state.under_way == 0
@@ -76,7 +79,7 @@ impl Writes {
 
     /// The same, but it lets more begin while an earlier one keeps the node running anyway. The other nodes
     /// still name this one meanwhile, so a client that it refused would use up its retries here.
-    pub fn wind_down(&self) -> bool {
+    pub(crate) fn wind_down(&self) -> bool {
         let mut state = self.lock();
         state.is_winding_down = true;
         let is_held = state.early > 0;
@@ -85,7 +88,7 @@ impl Writes {
     }
 
     /// Whether it has been drained, and that is the only reason why none may begin.
-    pub fn is_only_stopping(&self, now: Instant) -> bool {
+    pub(crate) fn is_only_stopping(&self, now: Instant) -> bool {
         let state = self.lock();
         state.is_stopping && !state.is_stale(now)
     }
