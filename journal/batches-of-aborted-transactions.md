@@ -26,3 +26,24 @@ The test is `test_a_new_producer_with_old_timestamps_is_not_refused_for_an_earli
 
 The refusal after a rest stays. Without it, one cut would commit aborted records of such a job, which is worse than a failed or hung transaction.
 librdkafka hangs at any retriable error that comes just after its abort has purged its queues, so no other code would help.
+
+## An epoch for librdkafka
+
+The table's third row had been dismissed because it helps one library. But that library is under most clients outside Java, and it is the one that hangs at a refusal. So it is now built.
+The gateway carries the abort out, and answers `UNKNOWN_PRODUCER_ID`. `rd_kafka_txn_handle_EndTxn` then asks for an epoch, and reports success once it has one.
+That function and `rd_kafka_txn_idemp_state_change` are the same text in all 29 tagged releases from 2.0.0 to 2.16.0, and on the main branch. None from 1.4.0 to 1.9.2 has that branch, so those keep the signs of a delay.
+
+The version must be librdkafka's own. Python's and JavaScript's wrappers give theirs first, and then `rdkafka-2.3.0`. Go's and .NET's give only librdkafka's. Any other name without that mark counts as old, which costs only the signs.
+
+Two things were not in the plan, and came from reading what a new epoch costs here:
+
+| problem | what was done |
+|---|---|
+| Each start took a fresh producer id in case it needed one, and so waited for the metadata group, for a second if that was down. Every abort would have | A node takes one only for a new transactional id, or one whose epochs have run out. A start that finds that it needs one after all is told to wait |
+| An abort whose transaction's first request was lost used to succeed if the transaction before had aborted too. A new epoch has no earlier transaction, so it would have been fatal | The gateway asks whether this epoch has a commit that the abort could be meant for. If not, the abort succeeds |
+
+An abort after a commit is refused as before, since librdkafka would report success and its application would write the records again.
+After a move of the folders, a producer's abort is still carried out, but it now hears in that call that it is fenced, and not in its next.
+
+With a real librdkafka behind a proxy that holds its batch until the next transaction writes, the earlier build stored the held batch, and that sound transaction failed. Now the held batch gets `INVALID_PRODUCER_EPOCH`.
+The tests are in `test_epochs_at_aborts.py`, and ran with librdkafka 2.0.2 and 2.16. `LONG=1` adds 32,768 aborts, which use up a producer id's epochs.

@@ -1,4 +1,4 @@
-"""Wrong answers that are left in transactions."""
+"""Wrong answers that are left in transactions. docs/limits.md says why."""
 
 import shutil
 from pathlib import Path
@@ -47,7 +47,7 @@ def test_a_late_first_try_without_a_key_is_not_committed_beside_its_retry(site: 
 
 
 @known_issue("the node sees the same when a proxy has held the batch since before the abort")
-def test_a_rested_producer_with_old_timestamps_is_not_refused_for_an_earlier_abort(site: Site) -> None:
+def test_a_rested_old_librdkafka_with_old_timestamps_is_not_refused_for_an_earlier_abort(site: Site) -> None:
     job = Job(Connection(site.nodes).name_library("librdkafka"), site.create("old-times", 1))
     job.add(0)
     job.end(commits=False)

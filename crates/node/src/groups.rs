@@ -262,14 +262,17 @@ impl CoordinatorShards {
         if let Some(address) = cx.referral(shard.membership.wanted(), map) {
             cx.answer(call.caller, NodeFrame::Referral(address));
         }
-        if let Some((coordinator, _)) = shard.membership.office_mut() {
+        if let Some((coordinator, replica)) = shard.membership.office_mut() {
             if hops > 1 {
                 cx.peers.post(call.caller.node, PeerMessage::Leader(log, cx.me));
             }
             if let GroupRequest::Transaction(request) = &mut request {
                 (request.shard, request.at) = (number, cx.agreed_now().wall);
                 if let transaction::Action::Init(_, init) = &mut request.action {
-                    let Some(id) = self.producer_ids.take(cx) else {
+                    // Some producers take an epoch at each abort, which must not wait for the metadata group.
+                    let needs_none = replica.state().0.transactions.has_a_next_epoch(&request.name);
+                    let none = needs_none.then_some(transaction::Init::NO_SPARE_ID);
+                    let Some(id) = none.or_else(|| self.producer_ids.take(cx)) else {
                         let wait = GroupResponse::Transaction(Ok(transaction::Answer::Wait));
                         return cx.reply(call, Ok(Response::Group(wait)));
                     };

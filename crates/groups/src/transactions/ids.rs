@@ -86,6 +86,9 @@ impl Ids {
         (stamp, init): (Stamp, Init),
         room: (Rules, usize),
     ) -> Result<Answer, Error> {
+        if init.spare_id == Init::NO_SPARE_ID && !self.has_a_next_epoch(&request.name) {
+            return Ok(Answer::Wait);
+        }
         let fresh = Producer { id: init.spare_id, epoch: 0 };
         if !self.ids.contains_key(&request.name) {
             return self.create(request, (stamp, init), room).map(|()| Answer::Producer(fresh));
@@ -312,6 +315,11 @@ impl Ids {
         self.ids.get(name).is_some_and(|id| id.producer.id == producer.id)
     }
 
+    /// Whether there is such an id, and it can start again under the producer id that it has.
+    pub fn has_a_next_epoch(&self, name: &str) -> bool {
+        self.ids.get(name).is_some_and(|id| id.producer.epoch < LAST_EPOCH && !id.may_only_end())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.ids.is_empty()
     }
@@ -515,5 +523,34 @@ mod tests {
         ids.end(&request, (stamp(3), producer), Outcome::Committed).unwrap();
         ids.go_on_after_a_move();
         assert_eq!(ids.end(&request, (stamp(9), producer), Outcome::Committed), Err(Error::Fenced));
+    }
+
+    #[test]
+    fn a_producer_that_takes_an_epoch_at_each_abort_needs_an_id_only_when_its_epochs_run_out() {
+        let (mut ids, request, room) =
+            (Ids::default(), Request::new("sink", Action::Describe), (Rules::Shares, 1 << 20));
+        let (mut stamp, mut former, mut spares) = (Stamp::default(), None, 7..);
+        for abort in 0..=1 << 15 {
+            let mut init = Init { nonce: Nonce(abort), spare_id: Init::NO_SPARE_ID, former, timeout: EXPIRY };
+            if !ids.has_a_next_epoch("sink") {
+                assert_eq!(ids.init(&request, (stamp.take(), init), room), Ok(Answer::Wait));
+                init.spare_id = spares.next().unwrap();
+            }
+            let epochs = u64::from(LAST_EPOCH) + 1;
+            let producer = Producer { id: 7 + abort / epochs, epoch: (abort % epochs) as u16 };
+            // A retry has another nonce, and perhaps another spare.
+            for init in [init, Init { nonce: Nonce(!abort), spare_id: 99, ..init }]
+                .iter()
+                .take(1 + former.iter().len())
+            {
+                assert_eq!(ids.init(&request, (stamp.take(), *init), room), Ok(Answer::Producer(producer)));
+            }
+            let transaction = ids.next_transaction(0);
+            ids.add(&request, (stamp.take(), producer), &Participants::default(), room).unwrap();
+            assert_eq!(ids.end(&request, (stamp.take(), producer), Outcome::Aborted), Ok(Answer::Done));
+            assert_eq!(ids.finish("sink", transaction), Some(Outcome::Aborted));
+            former = Some(producer);
+        }
+        assert_eq!(spares.start, 9);
     }
 }

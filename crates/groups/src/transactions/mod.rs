@@ -75,6 +75,11 @@ impl Transactions {
         self.ids.untold_commits().collect()
     }
 
+    /// Whether this transactional id can start again without a new producer id.
+    pub fn has_a_next_epoch(&self, name: &str) -> bool {
+        self.ids.has_a_next_epoch(name)
+    }
+
     /// Whether the shard has ever had one.
     pub fn is_unused(&self) -> bool {
         *self == Self::default()

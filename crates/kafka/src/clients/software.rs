@@ -10,7 +10,7 @@ impl Software {
         if says(b"apache-kafka-java") {
             *self = Self::Java;
         } else if says(b"rdkafka") || says(b"confluent-kafka") {
-            *self = Self::Librdkafka;
+            *self = if librdkafkas_major(frame) >= Some(2) { Self::Librdkafka2 } else { Self::Librdkafka };
         } else if says(b"sarama") {
             *self = Self::Sarama;
         } else if says(b"\x04kgo") {
@@ -56,11 +56,30 @@ fn names(frame: &[u8]) -> &[u8] {
     &frame[..frame.len().min(LONGEST_NAMES)]
 }
 
+/// The major version of the librdkafka that has given these `names`, if they say. A wrapper's own version says nothing.
+fn librdkafkas_major(names: &[u8]) -> Option<u32> {
+    /// Each of these gives librdkafka's version as its own. The others put it after `rdkafka-`, or leave it out.
+    const WITH_ITS_VERSION: [&str; 3] = ["librdkafka", "confluent-kafka-go", "confluent-kafka-dotnet"];
+    // The header's tagged fields come first, and it sends none.
+    let (name, rest) = short_text(names.strip_prefix(&[0])?)?;
+    let (version, _) = short_text(rest)?;
+    let own = version.rsplit_once("rdkafka-").map(|(_, own)| own);
+    let own = own.or(WITH_ITS_VERSION.contains(&name).then_some(version))?;
+    own.trim_start_matches('v').split_once('.')?.0.parse().ok()
+}
+
+/// A compact string whose length takes one byte, and what follows it.
+fn short_text(bytes: &[u8]) -> Option<(&str, &[u8])> {
+    let (length, rest) = bytes.split_first().filter(|(length, _)| length.is_ascii())?;
+    let (text, rest) = rest.split_at_checked(length.checked_sub(1)?.into())?;
+    Some((str::from_utf8(text).ok()?, rest))
+}
+
 /// librdkafka 2.1 and 2.2 never commit an offset that has no leader epoch over one that has.
 pub(crate) fn ranks_commits_by_epoch(software: Software, api_versions: &[u8]) -> bool {
     let is_such =
         |it: &[u8]| matches!(it, [before, b'2', b'.', b'1' | b'2', b'.'] if !b"0123456789.".contains(before));
-    software == Software::Librdkafka && names(api_versions).windows(5).any(is_such)
+    software.library() == Software::Librdkafka && names(api_versions).windows(5).any(is_such)
 }
 
 /// With the name's length, since confluent-kafka-python has it too.
@@ -124,5 +143,32 @@ mod tests {
         assert_eq!(software("was-on-confluent-kafka", "sarama"), Software::Sarama);
         assert_eq!(software("sarama", "kgo"), Software::Franz);
         assert_eq!(software("sarama", "backgo"), Software::Other);
+    }
+
+    #[test]
+    fn only_librdkafkas_own_version_says_that_it_takes_an_epoch_to_abort() {
+        let takes_one = |(name, version): (&str, &str)| {
+            let texts = [name, version].map(|it| [&[it.len() as u8 + 1], it.as_bytes()].concat()).concat();
+            let mut software = Software::default();
+            software.on_api_versions(3, &[&[0, 18, 0, 3, 0, 0, 0, 1, 0, 0, 0], &texts[..], &[0]].concat());
+            assert!(software.has(Quirk::InfersAcks), "{name} is librdkafka");
+            software.has(Quirk::TakesAnEpochToAbort)
+        };
+        let new = [
+            ("librdkafka", "2.0.0"),
+            ("librdkafka", "10.1.0-RC2"),
+            ("confluent-kafka-go", "2.3.0"),
+            ("confluent-kafka-python", "2.16.2-rdkafka-2.16.0"),
+            ("confluent-kafka-javascript", "1.0.0-librdkafka-2.6.1"),
+            ("karafka", "v2.4.0-rdkafka-ruby-v0.17.0-librdkafka-v2.4.0"),
+        ];
+        let old_or_unknown = [
+            ("librdkafka", "1.9.2"),
+            ("librdkafka", ""),
+            ("confluent-kafka-python", "2.0.0-rdkafka-1.9.2"),
+            ("node-rdkafka", "2.14.0"),
+            ("karafka", "v2.0.0-rdkafka-ruby-v2.0.0"),
+        ];
+        assert_eq!((new.map(takes_one), old_or_unknown.map(takes_one)), ([true; 6], [false; 5]));
     }
 }

@@ -15,6 +15,8 @@ pub const USERS_OF_CRC32: &str = "As librdkafka does by default";
 pub(crate) enum Software {
     /// With all those that wrap it.
     Librdkafka,
+    /// One that names a version from 2.0 on. Every fact of `Librdkafka` is true of it too.
+    Librdkafka2,
     Java,
     /// franz-go.
     Franz,
@@ -23,6 +25,13 @@ pub(crate) enum Software {
     KafkaJs,
     #[default]
     Other,
+}
+
+impl Software {
+    /// The same, whatever its version.
+    pub fn library(self) -> Self {
+        if self == Self::Librdkafka2 { Self::Librdkafka } else { self }
+    }
 }
 
 macro_rules! table {
@@ -41,7 +50,7 @@ macro_rules! table {
             pub fn habits(self) -> Habits {
                 use Software::*;
                 let is_true = |habit: &Habit| match habit {
-                    $(Habit::$habit => matches!(self, $of),)*
+                    $(Habit::$habit => matches!(self.library(), $of),)*
                 };
                 Habit::ALL.into_iter().filter(is_true).fold(Habits::NONE, Habits::with)
             }
@@ -49,7 +58,7 @@ macro_rules! table {
             pub fn has(self, quirk: Quirk) -> bool {
                 use Software::*;
                 match quirk {
-                    $(Quirk::$quirk => matches!(self, $true_of),)*
+                    $(Quirk::$quirk => [self, self.library()].iter().any(|it| matches!(it, $true_of)),)*
                 }
             }
         }
@@ -84,6 +93,8 @@ table! {
         DrainsAfterARefusal: Librdkafka,
         /// It may abort a transaction with batches unanswered, and keep its epoch. Sarama does if it is set for a Kafka before 2.5.
         AbortsUnansweredBatches: Librdkafka | Sarama | KafkaJs | Other,
+        /// If its abort is answered with `UNKNOWN_PRODUCER_ID`, it asks for a new epoch, and then reports that the abort has succeeded.
+        TakesAnEpochToAbort: Librdkafka2,
 
         // Producers without an id
 

@@ -20,8 +20,9 @@ pub(crate) fn caution(cx: &Context, library: Software) -> Caution {
     // An old franz-go gives no name where it writes, and would wait five seconds before a retry.
     let may_be_franz =
         library == Software::Other && lock(&cx.connection.client.contests).is_nameless_and_new(cx.version);
-    let may_be_given_up =
-        library.has(Quirk::AbortsUnansweredBatches) && (!may_be_franz || is_kafka_pythons_id(&cx.client_id));
+    let may_be_given_up = library.has(Quirk::AbortsUnansweredBatches)
+        && !library.has(Quirk::TakesAnEpochToAbort)
+        && (!may_be_franz || is_kafka_pythons_id(&cx.client_id));
     Caution {
         is_transactional: true,
         may_be_given_up,

@@ -17,7 +17,8 @@ use tidelog_protocol::wire::kafka_group::Stamp;
 use tidelog_protocol::wire::kafka_transaction::{Action, Answer, Init, Participants, Producer};
 
 use super::tickets::Subject;
-use super::{Result, ask, code, offsets, producer, trouble, waking};
+use super::{Result, ask, code, offsets, producer, waking};
+use crate::clients::table::Quirk;
 use crate::context::Context;
 use crate::lock;
 use crate::topic::Topic;
@@ -39,10 +40,8 @@ pub(crate) async fn init(cx: &Context, id: &str, request: &InitProducerIdRequest
             (0.., 0..) => Some(producer(request.producer_id, request.producer_epoch)),
             _ => return Err(ResponseError::InvalidRequest),
         };
-        let spare_id =
-            cx.session.writer.producer_id_with(&cx.connection.idempotent.spare_ids).await.map_err(trouble)?;
         let timeout = Duration::from_millis(request.transaction_timeout_ms.max(0) as u64);
-        let init = Init { nonce: Nonce(ambient::random()), spare_id, former, timeout };
+        let init = Init { nonce: Nonce(ambient::random()), spare_id: Init::NO_SPARE_ID, former, timeout };
         change(cx, id, |stamp| Action::Init(stamp, init)).await
     };
     let response = InitProducerIdResponse::default();
@@ -140,5 +139,23 @@ pub(crate) async fn end(cx: &Context, request: EndTxnRequest) -> EndTxnResponse 
     let never_began = lock(&cx.connection.groups).failed_to_add.take_if(is_final) == Some(producer)
         && outcome == Outcome::Aborted
         && ended == Err(ResponseError::InvalidTxnState);
-    EndTxnResponse::default().with_error_code(if never_began { 0 } else { code(cx, 2, &ended) })
+    let mut ended = if never_began { Ok(()) } else { ended.map(drop) };
+    if outcome == Outcome::Aborted && cx.client_has(Quirk::TakesAnEpochToAbort) {
+        ended = Box::pin(demand_an_epoch(cx, &request.transactional_id, producer, ended)).await;
+    }
+    EndTxnResponse::default().with_error_code(code(cx, 2, &ended))
+}
+
+/// The answer to an abort, for a producer that can be made to take a new epoch. A batch does not name its transaction, so only
+/// that keeps the aborted one's late batches out of the next.
+///
+/// Such a producer reports success, so an abort that follows a commit must keep its refusal.
+async fn demand_an_epoch(cx: &Context, id: &str, producer: Producer, aborted: Result<()>) -> Result<()> {
+    // An epoch whose first request was lost has no transaction to abort, and no commit to hide.
+    let has_no_commit = |answer| matches!(answer, Answer::Description(it, _) if it.producer == producer && it.outcome != Some(Outcome::Committed));
+    match aborted {
+        Err(ResponseError::InvalidTxnState) if has_no_commit(ask(cx, id, Action::Describe).await?) => {}
+        aborted => aborted?,
+    }
+    Err(ResponseError::UnknownProducerId)
 }

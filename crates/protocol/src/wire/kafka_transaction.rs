@@ -80,12 +80,17 @@ pub struct Init {
     /// The same for each time that one request is asked again.
     pub nonce: Nonce,
     /// A newly issued producer id, in case the transactional id has none or has run out of epochs. The coordinator's node puts
-    /// one of its own here. Only release 0.3 takes the caller's.
+    /// one of its own here, or else [none](Self::NO_SPARE_ID).
     pub spare_id: u64,
     /// What it has been until now, if it is starting afresh. It fences nobody unless it still is that.
     pub former: Option<Producer>,
     /// Its transactions are aborted once they have been open for this long.
     pub timeout: Duration,
+}
+
+impl Init {
+    /// No producer has this id. A start that turns out to need one is told to wait.
+    pub const NO_SPARE_ID: u64 = 0;
 }
 
 /// The slots and groups that a transaction writes to.

@@ -38,7 +38,7 @@ pub(crate) struct Transaction {
     has_ended: bool,
     /// The one that a request to commit it would commit instead, since a backup in which that was open has passed for a move.
     mistaken_for: Option<usize>,
-    /// It is either of those two, and the request has been made. So any part of it may be read. docs/known-issues.md has this.
+    /// It is either of those two, and the request has been made. So any part of it may be read. docs/limits.md has this.
     is_mistaken: bool,
     /// Those that were acknowledged. A producer commits only once all have been.
     pub records: BTreeSet<Place>,
