@@ -65,8 +65,19 @@ All attempts at one native or Kinesis change have one nonce, so a late one does 
 | reshards, forced seals, `group skip` | they name a partition or a record |
 | `stream create`, drains | they are carried out. The first can bring back an empty stream |
 | a `POST`, Kinesis's puts | a line with a `key_seq` is dropped as a repeat. Any other record is stored, perhaps in a namesake |
-| Kinesis's `DeleteStream` | it is refused if it is signed before the stream was made |
-| Kinesis's other changes | **they name a stream only by its name, and are carried out** |
+| Kinesis's changes and deletions | they are refused if they are signed before the stream was made or last changed |
+| Kinesis's `CreateStream` | **it can bring back an empty stream** |
+
+At first only `DeleteStream` was judged, since the map dated only a stream's making. A held `DecreaseStreamRetentionPeriod` then undid a later increase. The map now dates each change that someone asked for.
+
+| how to date a change | result |
+|---|---|
+| The gateway writes the date, in a step of its own | Not built. A native `stream configure` would leave none |
+| The controller logs a second entry beside each change | Not built. Every change would take two |
+| One date for each setting | Not built. A refusal costs a live client only one retry, so one date is enough |
+| Each change carries the controller's time, and a reshard has its seal's | Chosen. Autoscaling is left out, or slow clocks would be refused for nobody's change |
+
+A refusal used to be remembered by its stream and its lag. Two different calls that are held together have the same lag, so the second would have passed for a retry of the first. It is now remembered by its operation too.
 
 ## What was not built
 

@@ -23,6 +23,6 @@ A Kinesis `DeleteStream` none of whose attempts was answered took the next strea
 
 An independent test showed that a command could not fail over to a node of release 0.3, since it went by its first node's build. It now goes by the cluster's version, which a node's identity gives.
 
-**Cost.** Up to two more calls for each such native change. Both need cluster version 5 and a new client. Kinesis's other changes are [still carried out](../../docs/known-issues.md#a-kinesis-change-none-of), since the map does not say when a stream was last configured.
+**Cost.** Up to two more calls for each such native change. Both need cluster version 5 and a new client. Kinesis's other changes were still carried out, until [the map dated them](../late-requests.md#the-other-apis).
 
 **Tests.** `test_late_commands.py`, `a_dated_change_undoes_nothing_that_came_after_its_date_under_any_coordinator` and `test_a_deletion_that_was_never_answered_leaves_the_next_stream_alone`.

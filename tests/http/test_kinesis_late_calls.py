@@ -1,11 +1,12 @@
 """Attempts that arrive after their call has ended, and nodes that answer from an old map."""
 
-import contextlib
 import os
 import signal
 import subprocess
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import pytest
 from botocore.awsrequest import AWSPreparedRequest
@@ -36,15 +37,57 @@ def backdated(nodes: Nodes, seconds: int, attempts: int = 1) -> BaseClient:
     return client
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the map does not date a stream's settings")
-def test_known_issue_a_shorter_retention_that_was_never_answered_does_not_return(
+def test_changes_that_were_never_answered_undo_no_later_one(
+    nodes: Nodes, kinesis: BaseClient, stream: str
+) -> None:
+    def summary() -> dict[str, Any]:
+        return kinesis.describe_stream_summary(StreamName=stream)["StreamDescriptionSummary"]
+
+    def held(operation: str, **request: object) -> Callable[[], object]:
+        """Signs a call now. It is sent by calling what this gives."""
+        client, date = nodes.kinesis(), time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
+        client.meta.events.register(
+            "before-send.kinesis", lambda request, **_: request.headers.update({"X-Amz-Date": date})
+        )
+        return lambda: getattr(client, operation)(**request)
+
+    named, consumer = dict(StreamName=stream), dict(StreamARN=summary()["StreamARN"], ConsumerName="billing")
+    rescale = named | dict(ScalingType="UNIFORM_SCALING")
+    # Each later change is of another kind, and alone dates the stream after the held call's signature.
+    for operation, request, later in [
+        (
+            "decrease_stream_retention_period",
+            named | dict(RetentionPeriodHours=24),
+            lambda: nodes.tidelog("stream", "configure", stream, "--retention", "72h"),
+        ),
+        ("deregister_stream_consumer", consumer, lambda: kinesis.register_stream_consumer(**consumer)),
+        (
+            "update_shard_count",
+            rescale | dict(TargetShardCount=1),
+            lambda: split(kinesis, stream, open_shards(kinesis, stream)[0]),
+        ),
+    ]:
+        late, signed_at = held(operation, **request), time.time()
+        wait_until(lambda at=signed_at: time.time() > int(at) + 1.1, "the signature's second is over")
+        later()
+        with refused("ServiceUnavailable"):
+            late()
+    assert [summary()[it] for it in ("RetentionPeriodHours", "ConsumerCount", "OpenShardCount")] == [72, 1, 3]
+
+
+def test_each_of_the_calls_that_were_held_together_is_refused_and_a_slow_clocks_retry_is_not(
     nodes: Nodes, kinesis: BaseClient, stream: str
 ) -> None:
     kinesis.increase_stream_retention_period(StreamName=stream, RetentionPeriodHours=72)
-    with contextlib.suppress(ClientError):
+    with refused("ServiceUnavailable"):
         backdated(nodes, 200).decrease_stream_retention_period(StreamName=stream, RetentionPeriodHours=24)
+    with refused("ServiceUnavailable"):
+        backdated(nodes, 200).delete_stream(StreamName=stream)
+    backdated(nodes, 900, attempts=10).decrease_stream_retention_period(
+        StreamName=stream, RetentionPeriodHours=48
+    )
     summary = kinesis.describe_stream_summary(StreamName=stream)["StreamDescriptionSummary"]
-    assert summary["RetentionPeriodHours"] == 72
+    assert summary["RetentionPeriodHours"] == 48
 
 
 def test_a_deletion_that_was_never_answered_leaves_the_next_stream_alone(

@@ -252,6 +252,10 @@ pub enum Edit {
     ReplaceObject(Box<Replacement>),
     /// As [`AmendStream`](Self::AmendStream), if the stream has been configured so many times. From [`Version::FIFTH`] on.
     AmendRevision(Box<tidelog_protocol::wire::Amendment>, u64),
+    /// As [`ConfigureStream`](Self::ConfigureStream), asked at this time.
+    ConfigureStreamAt(StreamId, StreamSettings, Timestamp),
+    /// As [`AmendRevision`](Self::AmendRevision), or without a revision [`AmendStream`](Self::AmendStream), asked at this time.
+    AmendAt(Box<tidelog_protocol::wire::Amendment>, Option<u64>, Timestamp),
 }
 
 /// What takes the place of a sealed partition's object.

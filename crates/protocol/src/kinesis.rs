@@ -17,6 +17,9 @@ pub struct KinesisState {
     pub edges: BTreeMap<KeyHash, u64>,
     /// The consumers of enhanced fan-out, and when each was registered.
     pub consumers: BTreeMap<String, Timestamp>,
+    /// When someone last asked to change its settings, consumers or shards. A request that was signed earlier may be late.
+    #[number(1)]
+    pub changed_at: Timestamp,
 }
 
 /// A change to a [`KinesisState`].

@@ -47,7 +47,7 @@ pub(super) fn edit(
             settings.keep_history_of(&stream.settings);
             check_compaction(stream.hash, &settings)?;
             check_change(map, &stream.settings, &settings)?;
-            Ok(Edit::ConfigureStream(stream.id, settings))
+            Ok(Edit::ConfigureStreamAt(stream.id, settings, survey.time.latest))
         }
         AdminChange::AmendStream(name, mut amendment) => {
             amendment.to.keep_history_of(&amendment.from);
@@ -55,11 +55,11 @@ pub(super) fn edit(
             require(named(name)?.id == amendment.stream, || "the stream has just been deleted".into())?;
             amendment.from.check()?;
             check_change(map, &amendment.from, &amendment.to)?;
-            Ok(Edit::AmendStream(amendment))
+            Ok(Edit::AmendAt(amendment, None, survey.time.latest))
         }
         AdminChange::AmendRevision(name, amendment, revision) => {
             Ok(match edit(survey, recovery, placer, AdminChange::AmendStream(name, amendment))? {
-                Edit::AmendStream(it) if map.version() >= Version::FIFTH => Edit::AmendRevision(it, revision),
+                Edit::AmendAt(it, _, at) => Edit::AmendAt(it, Some(revision), at),
                 plain => plain,
             })
         }

@@ -180,8 +180,12 @@ impl Weight {
                     STREAM_BYTES + tag_bytes(&new.settings) + new.replicas.len() * PARTITION_BYTES;
                 Self::of_stream(new.replicas.len(), new.hash, &new.settings).and(in_the_map(map_bytes))
             }
-            Edit::ConfigureStream(id, to) | Edit::ReplaceSettings(id, to, _) => growth(*id, to),
-            Edit::AmendStream(it) | Edit::AmendRevision(it, _) => growth(it.stream, &it.to),
+            Edit::ConfigureStream(id, to)
+            | Edit::ConfigureStreamAt(id, to, _)
+            | Edit::ReplaceSettings(id, to, _) => growth(*id, to),
+            Edit::AmendStream(it) | Edit::AmendRevision(it, _) | Edit::AmendAt(it, ..) => {
+                growth(it.stream, &it.to)
+            }
             Edit::Kinesis(_, KinesisChange::RegisterConsumer(name), _) => in_the_map(text_bytes(name.len())),
             Edit::Issue(credential) => in_the_map(credential_bytes(credential)),
             Edit::Reshard(plan) => in_the_map(plan.replicas.len() * PARTITION_BYTES),

@@ -127,19 +127,27 @@ impl Map {
         let result = match edit {
             Ok(Edit::CreateStream(new)) => self.create_stream(new, applied),
             Ok(Edit::ConfigureStream(id, settings)) => self.configure_stream(*id, settings),
-            Ok(Edit::AmendRevision(it, revision))
+            Ok(Edit::ConfigureStreamAt(id, settings, at)) => {
+                self.date_change(*id, *at);
+                self.configure_stream(*id, settings)
+            }
+            Ok(Edit::AmendRevision(it, revision) | Edit::AmendAt(it, Some(revision), _))
                 if let Some(now) = self.fifth.revisions.get(&it.stream).filter(|now| *now != revision) =>
             {
                 response = AdminResponse::Revision(*now);
                 Ok(())
             }
-            Ok(Edit::AmendStream(it) | Edit::AmendRevision(it, _))
+            Ok(Edit::AmendStream(it) | Edit::AmendRevision(it, _) | Edit::AmendAt(it, ..))
                 if self.stream(it.stream).is_some_and(|now| now.settings != it.from) =>
             {
                 response = AdminResponse::Outdated;
                 Ok(())
             }
             Ok(Edit::AmendStream(it) | Edit::AmendRevision(it, _)) => {
+                self.configure_stream(it.stream, &it.to)
+            }
+            Ok(Edit::AmendAt(it, _, at)) => {
+                self.date_change(it.stream, *at);
                 self.configure_stream(it.stream, &it.to)
             }
             Ok(Edit::ReplaceSettings(id, settings, read)) => self.replace_settings(*id, settings, *read),

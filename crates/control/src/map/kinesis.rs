@@ -11,12 +11,18 @@ const MAX_CONSUMERS: usize = 50;
 const MAX_EDGES: usize = 512;
 
 impl Map {
+    pub(super) fn date_change(&mut self, id: StreamId, at: Timestamp) {
+        self.streams.entry(id).and_modify(|lineage| lineage.stream.kinesis.changed_at = at);
+    }
+
+    /// Even one that is refused is dated, since `UpdateShardCount` takes its turns by such.
     pub(super) fn change_kinesis(
         &mut self,
         id: StreamId,
         change: &KinesisChange,
         at: Timestamp,
     ) -> Result<(), Refusal> {
+        self.date_change(id, at);
         let mut state = self.stream(id).ok_or_else(just_deleted)?.kinesis.clone();
         match change {
             KinesisChange::RegisterConsumer(name) => {

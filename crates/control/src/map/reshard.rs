@@ -113,7 +113,9 @@ impl Map {
         at: Timestamp,
         applied: &mut Applied,
     ) {
-        let Some(Pending { intent, planned_at, .. }) = self.intents.get(&id).cloned() else { return };
+        let Some(Pending { intent, planned_at, asked_by, .. }) = self.intents.get(&id).cloned() else {
+            return;
+        };
         let outcome = match decision {
             Decision::Aborted => ReshardOutcome::RolledBack,
             Decision::Sealed(endings) if endings.len() != intent.parents().count() => return,
@@ -125,6 +127,9 @@ impl Map {
                 self.streams.entry(intent.stream).and_modify(|lineage| lineage.epoch += 1);
                 let start = Ending::start_after(endings);
                 intent.offspring(start).for_each(|child| self.open(child, planned_at, at));
+                if asked_by.is_some() {
+                    self.date_change(intent.stream, at);
+                }
                 ReshardOutcome::Done(children)
             }
         };

@@ -40,6 +40,21 @@ const MAX_SMALL_BODY_BYTES: usize = 256 << 10;
 /// An answer stops at the record that brings it to this size.
 const LONG_ANSWER_BYTES: usize = 1 << 20;
 
+/// Those that change a stream which exists. `DeleteStream` is judged by the look-up that gives it the stream's id.
+const CHANGES: [&str; 11] = [
+    "AddTagsToStream",
+    "DecreaseStreamRetentionPeriod",
+    "DeregisterStreamConsumer",
+    "IncreaseStreamRetentionPeriod",
+    "MergeShards",
+    "RegisterStreamConsumer",
+    "RemoveTagsFromStream",
+    "SplitShard",
+    "TagResource",
+    "UntagResource",
+    "UpdateShardCount",
+];
+
 macro_rules! operations {
     ($($module:ident::{$($name:ident),*}),* $(,)?) => {
         #[derive(Debug)]
@@ -62,6 +77,9 @@ macro_rules! operations {
                 Kind::Validation.unless(is_real, "tidelog does not serve DryRun, and has done nothing")?;
                 match self {
                     $($(Self::$name(request) => {
+                        if CHANGES.contains(&stringify!($name)) {
+                            Box::pin(context.judge_lateness(stringify!($name))).await?;
+                        }
                         let answer = Box::pin(request.run(&context)).await?;
                         Ok(answer.respond(context, encoding))
                     })*)*
@@ -259,6 +277,22 @@ impl Context {
                 Err(other) => return Err(other.into()),
             }
         }
+    }
+
+    async fn judge_lateness(&self, operation: &'static str) -> Result<()> {
+        let Some(name) = self.subject.stream()? else { return Ok(()) };
+        match self.session.admin.stream_afresh(name).await {
+            // The operation answers these, and has an earlier attempt's answer to give.
+            Err(ClientError::Refused(Refusal::UnknownStream(_) | Refusal::Denied(_))) => Ok(()),
+            found => self.refuse_if_late(operation, &found?),
+        }
+    }
+
+    fn refuse_if_late(&self, operation: &'static str, stream: &Stream) -> Result<()> {
+        Kind::ServiceUnavailable.unless(
+            !self.times.is_some_and(|times| lock(&self.session.refusals).refuses(times, operation, stream)),
+            "the request is signed before this stream was made or last changed, and has done nothing: ask again, and check your clock",
+        )
     }
 
     async fn settings(&self) -> Result<StreamSettings> {

@@ -8,7 +8,6 @@ use tidelog_protocol::{Autoscale, HashFunction, MAX_VALUE_BYTES, Retention, Stre
 use super::tags::{self, Tags};
 use super::{Context, Done, retention};
 use crate::error::{Kind, Result};
-use crate::session::lock;
 
 const MAX_SHARDS: u32 = 10_000;
 /// An on-demand stream starts as one does in Kinesis, and gives each shard the load that it may have there.
@@ -99,11 +98,7 @@ impl DeleteStream {
             let why = "the stream has consumers: deregister them, or set EnforceConsumerDeletion";
             return context.refuse(0, Kind::ResourceInUse.because(why)).await;
         }
-        let is_refused = |times| lock(&context.session.refusals).refuses(times, stream.id, stream.created_at);
-        Kind::ServiceUnavailable.unless(
-            !context.times.is_some_and(is_refused),
-            "the request is signed before this stream was made, and has not deleted it: ask again, and check your clock",
-        )?;
+        context.refuse_if_late("DeleteStream", &stream)?;
         context.step(0).delete_this_stream(name, stream.id).await?;
         Ok(Done {})
     }

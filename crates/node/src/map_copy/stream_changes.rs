@@ -19,8 +19,11 @@ impl StreamLog {
         let Change::Asked(_, Ok(edit), _) = change else { return apply(map) };
         let before = match edit {
             Edit::CreateStream(new) => map.stream_named(&new.name),
-            Edit::AmendStream(amendment) | Edit::AmendRevision(amendment, _) => map.stream(amendment.stream),
+            Edit::AmendStream(amendment)
+            | Edit::AmendRevision(amendment, _)
+            | Edit::AmendAt(amendment, ..) => map.stream(amendment.stream),
             Edit::ConfigureStream(id, _)
+            | Edit::ConfigureStreamAt(id, ..)
             | Edit::ReplaceSettings(id, ..)
             | Edit::DeleteStream(id)
             | Edit::DeleteRecords(id, _) => map.stream(*id),
