@@ -7,7 +7,7 @@
 **Cause.** The controller dates a seal by the nodes' last reports, which are up to a second old. So both seals were a day ahead, and nothing said when the record had truly been saved.
 The test used to wait for the controller by chance: it waited for right dates on records, and those followed the controller's word. Since [the recount](an-old-word-on-the-time-made-readers-skip.md) they are right at once.
 
-**What was done.** The test's set-up waits for the controller's date too, and its check is as it was. The case without a right seal is [a known issue](../../docs/known-issues.md#a-misdated-seal), with `test_a_record_is_in_the_span_of_a_seal_that_every_clock_has_misdated`.
+**What was done.** The test's set-up waits for the controller's date too, and its check is as it was. The case without a right seal is [a known issue](../../docs/limits.md#a-misdated-seal), with `test_a_record_is_in_the_span_of_a_seal_that_every_clock_has_misdated`.
 The record is always in the span of its own date, so a reader of adjoining spans gets it in the end.
 
 | option, none of them built | why not |

@@ -38,6 +38,8 @@ A delimiter at a line's end is counted both ways. To drop it would split a table
 
 **Tests.** `a_table_whose_rows_end_in_a_delimiter_is_not_taken_for_plain_lines` and `a_file_is_judged_by_all_its_lines_and_only_once`.
 
+Of 68 variants of a table with spaces, as people and spreadsheets save it, all that have a row are refused, as a file and through a pipe. A header alone is one plain line, and is stored.
+
 ## What is left
 
 A slow pipe's first line is sent before the second has come, as it must be for someone who types. If that is a title, the table below it passes.

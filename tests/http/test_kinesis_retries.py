@@ -103,6 +103,7 @@ def test_the_kpls_retry_is_stored_once_though_its_receipt_has_made_way(own: Node
     assert hang_up_and_pack_anew(own, name, 0, calls_between=70) == ["a", "a", "b", "c", "first"]
 
 
+# It shows a limit: docs/limits.md#the-kpl-can-store-records
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one node knows that it was not answered")
 def test_known_issue_another_node_knows_the_records_that_the_kpl_has_hung_up_on(
     own: Nodes, name: str

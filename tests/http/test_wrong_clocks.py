@@ -220,6 +220,7 @@ def test_a_start_passes_records_that_every_clock_has_dated_in_the_future(vans: V
     assert [vans.read(first, second), vans.read(second, moment())] == [["fast"], ["monday"]]
 
 
+# It shows a limit: docs/limits.md#a-misdated-seal
 @pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
 def test_a_record_is_in_the_span_of_a_seal_that_every_clock_has_misdated(vans: Vans) -> None:
     first = moment()
@@ -230,6 +231,7 @@ def test_a_record_is_in_the_span_of_a_seal_that_every_clock_has_misdated(vans: V
     assert vans.read(first, moment()) == ["fast"]
 
 
+# It shows a limit: docs/limits.md#misdated-records
 @pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
 def test_a_start_is_exact_once_a_wrong_date_has_come(vans: Vans) -> None:
     vans.misdate_by_every_clock()

@@ -121,6 +121,7 @@ def test_a_connect_source_that_starts_again_from_an_old_offset_is_stored_once(si
     expect(site, topic, ["reading"])
 
 
+# It shows a limit: docs/limits.md#a-kafka-producer-without-idempotence
 @known_issue("nothing in the two batches says that one producer sent them, or in which order")
 def test_a_producer_without_an_id_keeps_its_order_when_its_slot_moves_to_another_node(site):
     """librdkafka goes on at the new broker without waiting for what it has in flight at the old one."""
@@ -240,6 +241,7 @@ def test_saramas_recut_retry_under_a_new_credential_is_stored_once(secured_site:
     expect(secured_site, topic, ["1", "2"])
 
 
+# It shows a limit: docs/limits.md#a-write-quota-can-double
 @known_issue("a request that waits for its quota is dropped only once its node has seen the hang-up")
 def test_a_batch_that_times_out_behind_a_write_quota_is_stored_once(secured_site: Site) -> None:
     site, topic, reading = secured_site, secured_site.create("over-quota", 1), batch("reading")

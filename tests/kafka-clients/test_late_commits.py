@@ -80,6 +80,7 @@ def test_a_members_held_commit_does_not_lower_what_it_has_committed_elsewhere(si
     assert committed(site, "held-member", "held-member") == 100
 
 
+# It shows a limit: docs/limits.md#a-kafka-request-that-a
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is the same bytes as a live member's retry")
 def test_known_issue_a_members_held_commit_that_follows_a_refused_one_undoes_nothing(site: Site) -> None:
     held, body = moved_member(site, "spaced")

@@ -317,6 +317,7 @@ def test_kafkajs_gets_each_answer_in_one_piece(site: Site) -> None:
     assert pieces == dict.fromkeys(pieces, 1)
 
 
+# It shows a limit: docs/limits.md#after-a-cut-a-commit
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the start of an answer can crash KafkaJS")
 def test_known_issue_kafkajs_first_commit_from_a_cut_undoes_no_later_one(site: Site) -> None:
     name, late = site.create("unproved", 1), Connection(site.nodes)
@@ -417,6 +418,7 @@ def test_held_offsets_of_an_aborted_transaction_do_not_count_in_the_next(
     wait_for(lambda: committed(site, job.name, job.topic) == 2, lambda: "the offset is not stored", 30)
 
 
+# It shows a limit: docs/limits.md#a-kafka-request-that-a
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is the same bytes as a tool's reset")
 def test_known_issue_a_first_commit_that_a_proxy_holds_undoes_no_later_one(site: Site) -> None:
     name, held = site.create("held-first", 1), connect(site)
@@ -425,6 +427,7 @@ def test_known_issue_a_first_commit_that_a_proxy_holds_undoes_no_later_one(site:
     assert committed(site, name, name) == 100
 
 
+# It shows a limit: docs/limits.md#a-kafka-request-that-a
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is the same bytes as a new call")
 def test_known_issue_a_trim_that_a_proxy_holds_and_nobody_repeats_spares_later_records(site: Site) -> None:
     topic, held = site.create("held-once", 1), connect(site)

@@ -212,6 +212,7 @@ def test_franz_gos_group_is_put_at_the_start_of_a_topic_that_was_made_again(
     assert asker.committed([TopicPartition(left, 0)], 60)[0].offset == OFFSET_INVALID
 
 
+# It shows a limit: docs/limits.md#a-running-franz-go-commits
 @known_issue("it keeps the old topic's id, and refuses its own commits")
 def test_franz_go_commits_in_a_topic_that_was_made_again(site, consumer):
     topic = site.create("uncommitted", 1)

@@ -130,6 +130,7 @@ def test_a_request_for_two_topics_that_kafkajs_sends_to_both_its_nodes_is_stored
     assert [error(new, 1), error(new, 2)] == [0, 0], "a heartbeat goes on"
 
 
+# It shows a limit: docs/limits.md#an-idempotent-kafka-python-before
 @pytest.mark.parametrize(
     ("client_id", "timeout_ms"),
     [

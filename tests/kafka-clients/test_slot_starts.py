@@ -297,6 +297,7 @@ def test_a_new_native_reader_gets_no_purged_record(site: Site) -> None:
     assert consume("--from", since) == consume("--checkpoint", last["checkpoint"]) == ["kept"]
 
 
+# It shows a limit: docs/limits.md#after-deleterecords-a-new-kinesis
 @known_issue("an iterator has one offset for all of its shard's slots")
 def test_a_new_kinesis_consumer_gets_no_purged_record(site: Site) -> None:
     topic = site.create("kinesis-purge", 2)
@@ -441,6 +442,7 @@ def test_a_place_in_an_earlier_restore_skips_no_record_of_a_later_one(tmp_path: 
             iterator(kinesis, topic, shard)
 
 
+# It shows a limit: docs/limits.md#a-kafka-consumer-that-keeps
 @pytest.mark.parametrize(
     "second_store",
     ["one", pytest.param("other", marks=known_issue("an offset does not say what its history had"))],

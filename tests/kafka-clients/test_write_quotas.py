@@ -138,6 +138,7 @@ def test_kafkajs_is_refused_what_its_quota_would_hold_beyond_its_timeout(secured
     assert "fewer in-sync replicas" in "".join(told) and "reading" not in values(site, topic)
 
 
+# It shows a limit: docs/limits.md#a-write-quota-can-double
 @pytest.mark.xfail(
     strict=True, raises=WrongLog, reason="no node knows for how long a request has lain unread"
 )

@@ -568,6 +568,7 @@ fn an_old_members_id_opens_its_group_only_to_those_who_may_read_its_topics() {
 }
 
 /// Release 0.2 describes a group without offsets to any consumer, with its members' ids.
+/// It shows a limit: docs/limits.md#a-client-that-learnt-a
 #[test]
 #[should_panic(expected = "a stranger has taken the group")]
 fn known_issue_a_stranger_who_learnt_a_members_id_before_the_safeguards_can_take_its_group() {

@@ -487,6 +487,7 @@ fn every_place_in_a_restored_clusters_own_past_is_valid() {
 }
 
 /// An earlier build's checkpoint names no cluster, so nothing tells it from a place after a forced seal that the store never heard of.
+/// It shows a limit: docs/limits.md#if-you-go-on-from
 #[test]
 #[should_panic(expected = "it passed over records")]
 fn known_issue_a_place_in_a_drill_of_days_before_is_accepted() {
@@ -494,6 +495,7 @@ fn known_issue_a_place_in_a_drill_of_days_before_is_accepted() {
 }
 
 /// Both streams were made before cluster version 3, so they have one id. The token is just what ours could have given.
+/// It shows a limit: docs/limits.md#a-checkpoint-from-release-0
 #[test]
 #[should_panic(expected = "it passed over records")]
 fn known_issue_an_undated_checkpoint_of_another_cluster_is_accepted() {

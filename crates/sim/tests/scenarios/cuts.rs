@@ -350,6 +350,7 @@ fn votes_take_half_a_second_to_come_back() {
 }
 
 /// A secured node honours a credential that its map shows as valid, unless that map has gone unchecked for 30 s.
+/// It shows a limit: docs/limits.md#nodes-that-reach-each-other
 #[test]
 #[should_panic(expected = "it honours a revoked credential")]
 fn known_issue_two_nodes_that_reach_only_each_other_honour_a_revoked_credential() {

@@ -219,6 +219,7 @@ fn the_seeds_that_a_first_node_had_at_its_upgrade_guard_it() {
 }
 
 /// Its map gets further than the others', and calls their partition's id gone. They must keep its file all the same.
+/// It shows a limit: docs/limits.md#the-first-node-of-a
 #[test]
 #[should_panic(expected = "the metadata group is out of reach")]
 fn known_issue_a_first_node_without_other_seeds_goes_on_alone_from_an_old_disk() {

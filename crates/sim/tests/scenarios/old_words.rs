@@ -36,6 +36,7 @@ fn a_leader_that_reaches_one_follower_drops_an_old_word_on_the_time() {
     put_clocks_right_beyond_a_cut(3, 1);
 }
 
+/// It shows a limit: docs/limits.md#a-sole-replica-that-is
 #[test]
 #[should_panic(expected = "it is in another span of time")]
 fn known_issue_a_sole_replica_that_reaches_nobody_drops_an_old_word_on_the_time() {

@@ -509,6 +509,7 @@ fn a_salvage_of_copies_from_just_after_an_election_keeps_the_last_record() {
 }
 
 /// The two that had the last record are a majority, but one of them is missing.
+/// It shows a limit: docs/limits.md#a-salvage-of-copied-folders
 #[test]
 #[should_panic(expected = "is not restored")]
 fn known_issue_copies_of_two_folders_of_which_one_is_behind_leave_the_last_record_out() {

@@ -169,6 +169,7 @@ fn first_change(before: &MemoryDisk, after: &MemoryDisk) -> (FileName, Range<usi
 }
 
 /// The two nodes have made the same number of writes of the same sizes, so the file has a place among ours.
+/// It shows a limit: docs/limits.md#a-wal-n-file-that
 #[test]
 #[should_panic(expected = "passes for ours")]
 fn known_issue_an_old_builds_write_ahead_file_passes_for_ours_if_its_numbers_fit() {

@@ -399,6 +399,7 @@ async fn a_consumer_is_stopped_if_records_may_have_expired_before_a_restore_from
 }
 
 /// The store is the same if the slot had eleven records, and its neighbour nine.
+/// It shows a limit: docs/limits.md#after-a-restore-a-kafka
 #[tokio::test]
 #[should_panic(expected = "it is stopped")]
 async fn known_issue_a_consumer_that_has_missed_nothing_is_stopped_after_a_restore_from_version_2() {
