@@ -824,6 +824,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A partition whose object and files were all damaged could not be ended](bugs/an-object-and-its-files-were-all-damaged.md)
   - [A Kafka offset from another restore was taken across the jump](bugs/an-offset-of-another-restore-was-taken-across.md)
   - [An old `EndTxn` committed the next transaction](bugs/an-old-commit-ended-the-next-transaction.md)
+  - [A late first start fenced its own retry](bugs/a-late-first-start-fenced-its-retry.md)
   - [A disk from before a seal deleted the log of a partition that was compacted since](bugs/an-old-disk-deleted-a-compacted-partitions-log.md)
   - [A disk from before a round deleted the partitions that the round had absorbed](bugs/an-old-disk-deleted-absorbed-partitions.md)
   - [A ledger from before a jump committed an aborted record](bugs/an-old-ledger-committed-an-aborted-record.md)

@@ -5,6 +5,8 @@ mod sources;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+/// The simulator's clients must give the names to be taken for those libraries.
+const POSERS: &str = "sim/src/apps/kafka/libraries.rs";
 /// In lower case, and without hyphens or underscores.
 const NAMES: [&str; 10] = [
     "rdkafka",
@@ -30,8 +32,9 @@ fn names_a_library(line: &str) -> bool {
 #[test]
 fn no_other_crate_names_a_client_library() {
     let own = Path::new(env!("CARGO_MANIFEST_DIR"));
-    let (ours, others): (Vec<_>, Vec<_>) =
-        sources::under(own.parent().unwrap()).into_iter().partition(|it| it.starts_with(own));
+    let (ours, others): (Vec<_>, Vec<_>) = sources::under(own.parent().unwrap())
+        .into_iter()
+        .partition(|it| it.starts_with(own) || it.ends_with(POSERS));
     let mentions = |path: &PathBuf| {
         let text = fs::read_to_string(path).unwrap();
         let lines = (1..).zip(text.lines()).filter(|(_, line)| names_a_library(line));

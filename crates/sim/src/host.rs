@@ -1,10 +1,13 @@
 //! The names of the simulated machines.
 
 use std::fmt;
+use std::net::IpAddr;
 
 use tidelog_protocol::Address;
 
 const FIRST_PORT: usize = 7400;
+const HTTP_PORT: usize = 8400;
+const KAFKA_PORT: usize = 9400;
 
 /// One process, with a disk and links of its own.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -21,14 +24,44 @@ pub enum Host {
     KafkaMember(usize),
     /// Runs a producer or a consumer of the topic, and the gateway that serves it.
     TopicClient(usize),
+    /// Runs the real Kafka gateway of the node that has this number.
+    Kafka(usize),
+    /// Runs its real Kinesis gateway.
+    Http(usize),
+    /// Runs a [program](crate::Program) that uses those.
+    App(usize),
     /// Makes administrative calls.
     Operator,
 }
 
 impl Host {
-    /// Where it can be dialled, if it is a node and has a machine to itself.
+    /// Where it can be dialled, if it is one of a node's gateways, or a node that has a machine to itself.
     pub fn address(self) -> Address {
-        Address::from(&*format!("{self}:{FIRST_PORT}"))
+        let port = match self {
+            Self::Kafka(_) => KAFKA_PORT,
+            Self::Http(_) => HTTP_PORT,
+            _ => FIRST_PORT,
+        };
+        Address::from(&*format!("{}:{port}", self.machine()))
+    }
+
+    /// What a cut must name to affect it. A gateway shares its node's links.
+    pub(crate) fn machine(self) -> Self {
+        match self {
+            Self::Kafka(node) | Self::Http(node) => Self::Node(node),
+            other => other,
+        }
+    }
+
+    /// A node's gateways. Any other host has none.
+    pub(crate) fn ports(self) -> impl Iterator<Item = Self> {
+        let node = if let Self::Node(node) = self { Some(node) } else { None };
+        node.into_iter().flat_map(|node| [Self::Kafka(node), Self::Http(node)])
+    }
+
+    /// What a gateway sees it dial from.
+    pub(crate) fn ip(self) -> IpAddr {
+        IpAddr::V4((10 << 24 | PerHost::<()>::slot(self) as u32).into())
     }
 
     /// Where `node` can be dialled, if it is on the machine of the node `first`.
@@ -36,10 +69,15 @@ impl Host {
         Address::from(&*format!("n{first}:{}", FIRST_PORT + node - first))
     }
 
-    /// The node at `address`.
+    /// The node or gateway at `address`.
     pub fn at(address: &Address) -> Option<Self> {
         let (first, port) = address.as_str().strip_prefix('n')?.split_once(':')?;
-        Some(Self::Node(first.parse::<usize>().ok()? + port.parse::<usize>().ok()?.checked_sub(FIRST_PORT)?))
+        let first = first.parse::<usize>().ok()?;
+        Some(match port.parse().ok()? {
+            KAFKA_PORT => Self::Kafka(first),
+            HTTP_PORT => Self::Http(first),
+            port => Self::Node(first + port.checked_sub(FIRST_PORT)?),
+        })
     }
 
     pub(crate) fn is_node(self) -> bool {
@@ -56,6 +94,9 @@ impl fmt::Display for Host {
             Self::Worker(index) => write!(f, "worker{index}"),
             Self::KafkaMember(index) => write!(f, "kafka{index}"),
             Self::TopicClient(index) => write!(f, "topic{index}"),
+            Self::Kafka(index) => write!(f, "n{index}/kafka"),
+            Self::Http(index) => write!(f, "n{index}/http"),
+            Self::App(index) => write!(f, "app{index}"),
             Self::Operator => f.write_str("operator"),
         }
     }
@@ -87,12 +128,15 @@ impl<T: Default> PerHost<T> {
     fn slot(host: Host) -> usize {
         match host {
             Host::Operator => 0,
-            Host::Node(index) => 6 * index + 1,
-            Host::Gateway(index) => 6 * index + 2,
-            Host::Consumer(index) => 6 * index + 3,
-            Host::Worker(index) => 6 * index + 4,
-            Host::KafkaMember(index) => 6 * index + 5,
-            Host::TopicClient(index) => 6 * index + 6,
+            Host::Node(index) => 9 * index + 1,
+            Host::Gateway(index) => 9 * index + 2,
+            Host::Consumer(index) => 9 * index + 3,
+            Host::Worker(index) => 9 * index + 4,
+            Host::KafkaMember(index) => 9 * index + 5,
+            Host::TopicClient(index) => 9 * index + 6,
+            Host::Kafka(index) => 9 * index + 7,
+            Host::Http(index) => 9 * index + 8,
+            Host::App(index) => 9 * index + 9,
         }
     }
 }

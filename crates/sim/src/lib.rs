@@ -6,6 +6,7 @@
 //! One thread runs one world, and nothing in it reads a clock, so a seed replays exactly.
 
 mod agenda;
+mod apps;
 mod check;
 mod clients;
 mod dice;
@@ -15,10 +16,12 @@ mod objects;
 pub mod random;
 mod replica_state;
 mod run;
+mod tasks;
 pub mod trace;
 mod world;
 
-pub use clients::{Application, Conduct, KAFKA_GROUP, KafkaProtocol, Progress, Sending, Transacting};
+pub use apps::{DELIVERIES, Habits, INVOICES, KAFKA_GROUP, KafkaProtocol, Library, Program, READINGS};
+pub use clients::{Application, Conduct, Progress, Sending, Transacting};
 pub use dice::{ms, secs};
 pub use host::Host;
 pub use net::{Catch, Closing, Conditions, Letter, Packets, Trap};

@@ -38,6 +38,11 @@ pub fn watched<T>(simulation: impl FnOnce() -> Checked<T>) -> Run<T> {
     Run { verdict, ended_at: trace::now(), marks }
 }
 
+/// What a panic has said that was caught before it could end the simulation.
+pub(crate) fn take_panic() -> Option<String> {
+    LAST_PANIC.with_borrow_mut(|last| last.as_mut().map(std::mem::take).filter(|text| !text.is_empty()))
+}
+
 /// Panics in simulations are kept quiet, unless the run is traced. All others are left as they are.
 fn record_panics() {
     static HOOK: Once = Once::new();

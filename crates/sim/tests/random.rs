@@ -5,7 +5,8 @@ use std::ops::Range;
 use tidelog_sim::random::Search;
 use tidelog_sim::watched;
 
-const USUAL: Search = Search { going_back: false, exactly_once: false, plain: false };
+const USUAL: Search = Search { going_back: false, exactly_once: false, gateways: false, plain: false };
+const GATEWAYS: Search = Search { gateways: true, ..USUAL };
 
 fn play_all(seeds: Range<u64>, search: Search) {
     for seed in seeds {
@@ -18,6 +19,11 @@ fn play_all(seeds: Range<u64>, search: Search) {
 #[test]
 fn the_first_seeds_keep_every_promise() {
     play_all(0..40, USUAL);
+}
+
+#[test]
+fn the_real_gateways_keep_every_promise() {
+    play_all(0..60, GATEWAYS);
 }
 
 #[test]
@@ -81,11 +87,20 @@ fn the_checks_follow_a_backups_map_past_a_deletion_that_they_excuse() {
 
 #[test]
 fn a_seed_replays_exactly() {
+    replay_all(40..50, USUAL);
+}
+
+#[test]
+fn a_seed_replays_exactly_through_the_real_gateways() {
+    replay_all(1000..1016, GATEWAYS);
+}
+
+fn replay_all(seeds: Range<u64>, search: Search) {
     let run = |seed| {
-        let run = watched(|| USUAL.play(seed));
+        let run = watched(|| search.play(seed));
         (run.verdict, run.ended_at, run.marks)
     };
-    for seed in 40..50 {
+    for seed in seeds {
         // Another thread has other addresses and other hash keys, should anything depend on those.
         let elsewhere = std::thread::scope(|scope| scope.spawn(|| run(seed)).join().unwrap());
         assert_eq!(run(seed), elsewhere, "seed {seed}");

@@ -60,12 +60,23 @@ async fn change(cx: &Context, subject: Subject<'_>, action: impl Fn(Stamp) -> Ac
             (proved_stamp(prover.take().ok_or(TRY_AGAIN)?).await?, false)
         }
     };
+    let mut started = None;
     loop {
-        match ask(cx, name, action(stamp)).await {
+        let mut action = action(stamp);
+        if let Action::Init(_, init) = &mut action {
+            // Under its ticket a start only confirms the producer that it was given, and fences none that has started since.
+            init.former = started.or(init.former);
+        }
+        let answer = ask(cx, name, action).await;
+        let is_overtaken = started.is_some() && answer == Err(ResponseError::ProducerFenced);
+        match if is_overtaken { Err(TRY_AGAIN) } else { answer } {
             Ok(Answer::Wait) if Instant::now() < deadline => tokio::time::sleep(POLL).await,
             Ok(Answer::Wait) => return Err(ResponseError::ConcurrentTransactions),
             // Made again under a ticket of its own, it keeps out its copies on other connections.
-            Ok(_) if is_first => (stamp, is_first) = (take_ticket(cx, subject).await?, false),
+            Ok(answer) if is_first => {
+                started = if let Answer::Producer(producer) = answer { Some(producer) } else { None };
+                (stamp, is_first) = (take_ticket(cx, subject).await?, false)
+            }
             Err(TRY_AGAIN) if let Some(prover) = prover.take() => {
                 (stamp, is_first) = (proved_stamp(prover).await?, false)
             }

@@ -12,9 +12,11 @@
 //! | P6 Faults | [`agreement`], and all of the above | every node's replicas |
 //! | P7 Resent readings | [`resent`], [`ages`] | the same as P1 |
 //! | all of them, in a topic | [`topic`] | answers, fetches and searches |
+//! | all of them, through the real gateways | [`apps`] | what their clients are told |
 
 mod ages;
 mod agreement;
+pub(crate) mod apps;
 mod checkpoints;
 pub(crate) mod compaction;
 mod groups;
@@ -53,6 +55,8 @@ pub(crate) struct Checker {
     /// In a restored cluster: the first write that is its own, and what the restore said.
     pub inherited: Option<(WriteId, Restored)>,
     pub kafka: kafka_groups::KafkaCommits,
+    /// The programs on the real gateways write to it themselves.
+    pub apps: std::sync::Arc<std::sync::Mutex<apps::Observed>>,
     pub topic: topic::Topic,
     pub transactions: transactions::Transactions,
     /// A scenario has gone beyond the promises on purpose, to see what the nodes make of that.

@@ -18,10 +18,8 @@ use tidelog_protocol::{Instant, StreamId};
 use super::{Client, Moment};
 use crate::check::{Checker, SlotOffsets};
 use crate::dice::{ms, secs};
-use crate::{Checked, Host, broken};
+use crate::{Checked, Host, KAFKA_GROUP, KafkaProtocol, broken};
 
-/// The group that they all join.
-pub const KAFKA_GROUP: &str = "billing";
 const TOPIC: &str = "readings";
 /// It is never made, so it is never deleted.
 const STREAM: StreamId = StreamId(u64::MAX);
@@ -33,18 +31,6 @@ const COMMIT_TIMEOUT: Duration = ms(600);
 /// A commit may take two syncs, and two of its coordinator's frames. So after a timeout, it also allows for what a slow disk
 /// or a slow sender adds to those, up to this for each.
 const SLOWEST_STEP: Duration = ms(900);
-
-/// How the members of a group get their slots.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum KafkaProtocol {
-    /// From their leader, in generations.
-    #[default]
-    Classic,
-    /// From the coordinator, at their heartbeats.
-    Consumer,
-    /// The same, but they never say that they have released any.
-    StuckConsumer,
-}
 
 pub(crate) struct KafkaMember {
     protocol: KafkaProtocol,

@@ -14,7 +14,6 @@ pub(crate) use self::consumer::Consumer;
 pub use self::consumer::Progress;
 pub(crate) use self::gateway::Gateway;
 pub(crate) use self::kafka_member::KafkaMember;
-pub use self::kafka_member::{KAFKA_GROUP, KafkaProtocol};
 pub(crate) use self::operator::Operator;
 pub(crate) use self::topic::{ChangeWriter, Scanner};
 pub(crate) use self::topic::{

@@ -18,7 +18,7 @@ use std::time::Duration;
 use rand::Rng;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{ClientFrame, Greeting, NodeFrame};
-use tidelog_protocol::{Address, FastMap, FastSet, Instant, Random, codec};
+use tidelog_protocol::{Address, CredentialId, FastMap, FastSet, Instant, Random, codec};
 
 pub use self::conditions::Conditions;
 pub use self::pipe::Closing;
@@ -237,9 +237,19 @@ impl Net {
         self.ports.of(host)
     }
 
+    /// Whether a dial would be answered, with an accept or a refusal.
+    pub fn reaches(&self, from: Host, to: Host) -> bool {
+        !self.cuts.contains(&(from, to))
+            && !self.cuts.contains(&(to, from))
+            && self.ports.get(to).is_none_or(|it| it.state != PortState::Dark)
+    }
+
+    /// No fault strikes one between a node and its own gateway.
     fn any_conn(&mut self, host: Host) -> Option<PipeId> {
         let conns = self.ports.get(host)?.conns.iter().copied();
-        self.random.any_of(conns.filter(|pipe| self.pipes[pipe.0].conn.is_some()))
+        let pipes = &self.pipes;
+        let is_exposed = |pipe: &PipeId| !host.ports().any(|it| it == pipes[pipe.reverse().0].from);
+        self.random.any_of(conns.filter(|pipe| pipes[pipe.0].conn.is_some()).filter(is_exposed))
     }
 
     fn abandon_conns(&mut self, host: Host, state: PortState) -> Vec<PipeId> {
@@ -280,6 +290,65 @@ impl Sockets<'_> {
     /// Whether neither end is known to have closed `conn`.
     pub fn is_open(&self, conn: ConnId) -> bool {
         self.pipe(conn).is_some()
+    }
+
+    /// Who is at the other end of `conn`.
+    pub fn peer(&self, conn: ConnId) -> Host {
+        let pipe = self.net.ports.get(self.host).expect("it has a connection").conns[conn.0 as usize];
+        self.net.pipes[pipe.reverse().0].from
+    }
+
+    /// Whether that is this node's own Kafka gateway.
+    pub fn is_own_kafka_gateway(&self, conn: ConnId) -> bool {
+        matches!((self.host, self.peer(conn)), (Host::Node(node), Host::Kafka(its)) if node == its)
+    }
+
+    /// Opens or closes its port to new connections.
+    pub fn set_listening(&mut self, is_listening: bool) {
+        self.net.port(self.host).state =
+            if is_listening { PortState::Listening } else { PortState::Refusing };
+    }
+
+    /// The connection has shown this credential.
+    pub fn set_bearer(&mut self, conn: ConnId, bearer: Option<CredentialId>) {
+        self.pipe(conn).into_iter().for_each(|pipe| self.net.pipes[pipe.0].bearer = bearer);
+    }
+
+    /// The credential that the other end has shown, once.
+    pub fn take_bearer(&mut self, conn: ConnId) -> Option<CredentialId> {
+        self.pipe(conn).and_then(|pipe| self.net.pipes[pipe.reverse().0].bearer.take())
+    }
+
+    /// Whether all that has been written to `conn` has reached an open socket.
+    pub fn is_all_acknowledged(&self, conn: ConnId) -> bool {
+        let pipe = self.pipe(conn).map(|pipe| &self.net.pipes[pipe.0]);
+        pipe.is_some_and(|it| it.outbox.is_empty() && it.frames_taken == it.frames_sent)
+    }
+
+    /// Holds up what is sent on `conn`.
+    pub fn stall(&mut self, conn: ConnId, duration: Duration) {
+        let until = self.net.now + duration;
+        self.pipe(conn).into_iter().for_each(|pipe| self.net.pipes[pipe.0].stalled_until = until);
+    }
+
+    /// Closes `conn` with a reset, and drops some of what is on its way.
+    pub fn reset(&mut self, conn: ConnId) {
+        let Some(pipe) = self.pipe(conn) else { return };
+        self.net.lose_tail(pipe);
+        self.net.end(pipe, Closing::Reset);
+        self.net.pipes[pipe.0].conn = None;
+    }
+
+    /// Closes `conn`, and loses the hang-up. What the other end then sends is answered with a reset.
+    pub fn close_in_silence(&mut self, conn: ConnId) {
+        let Some(pipe) = self.pipe(conn) else { return };
+        self.net.flush(pipe);
+        (self.net.pipes[pipe.0].conn, self.net.pipes[pipe.0].outbox) = (None, Vec::new());
+    }
+
+    /// Whether any connection has been written to in this turn.
+    pub fn has_written(&self) -> bool {
+        self.net.ports.get(self.host).is_some_and(|port| !port.written_to.is_empty())
     }
 
     /// How many connections have been written to in this turn.
@@ -344,7 +413,7 @@ impl Sockets<'_> {
 
 impl Network for Sockets<'_> {
     fn dial(&mut self, address: &Address) -> ConnId {
-        let callee = Host::at(address).expect("only nodes are ever dialled");
+        let callee = Host::at(address).expect("only nodes and their gateways are ever dialled");
         let pipe = PipeId(self.net.pipes.len());
         let conns = &mut self.net.port(self.host).conns;
         let conn = ConnId(conns.len() as u64);

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidelog_protocol::Instant;
 use tidelog_protocol::frame::HEADER_BYTES;
 use tidelog_protocol::net::ConnId;
+use tidelog_protocol::{CredentialId, Instant};
 
 use crate::Host;
 
@@ -55,6 +55,10 @@ pub(super) struct Pipe {
     /// What has arrived in whole frames, and of the next.
     pub arrived_bytes: (usize, usize),
     pub frames_sent: u64,
+    /// How many of those have reached an open socket.
+    pub frames_taken: u64,
+    /// The credential that its dialler has shown, until the node has been told.
+    pub bearer: Option<CredentialId>,
     /// How long to wait before trying a blocked segment again. Zero while segments get through.
     pub backoff: Duration,
     pub stalled_until: Instant,
@@ -73,6 +77,8 @@ impl Pipe {
             unread_bytes: 0,
             arrived_bytes: (0, 0),
             frames_sent: 0,
+            frames_taken: 0,
+            bearer: None,
             backoff: Duration::ZERO,
             stalled_until: Instant(0),
             has_hung_up: false,

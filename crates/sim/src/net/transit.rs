@@ -8,6 +8,7 @@ use twox_hash::XxHash3_64;
 
 use super::pipe::{Closing, PipeId, Segment};
 use super::{Conditions, Net, PortState};
+use crate::Host;
 use crate::dice::{Dice, ms, secs};
 
 /// The frames in which two nodes introduce themselves. These are never lost, repeated or overtaken.
@@ -62,7 +63,8 @@ impl Net {
             let header = &frame[..frame::HEADER_BYTES];
             self.fingerprint = XxHash3_64::oneshot_with_seed(self.fingerprint ^ self.now.0, header);
             self.pipes[id.0].frames_sent += 1;
-            let frame = self.sift(id, frame);
+            let is_native = self.pipes[id.0].from.is_node() || self.pipes[id.reverse().0].from.is_node();
+            let frame = if is_native { self.sift(id, frame) } else { frame };
             if between_nodes && self.pipes[id.0].frames_sent > HANDSHAKE_FRAMES {
                 self.send_unreliably(id, frame);
             } else {
@@ -93,8 +95,12 @@ impl Net {
         self.pipes[id.0].has_hung_up = true;
     }
 
+    fn machines_of(&self, id: PipeId) -> (Host, Host) {
+        (self.pipes[id.0].from.machine(), self.pipes[id.reverse().0].from.machine())
+    }
+
     fn distance(&self, id: PipeId) -> Duration {
-        let [from, to] = [id, id.reverse()].map(|pipe| self.zones.get(&self.pipes[pipe.0].from));
+        let [from, to] = [id, id.reverse()].map(|pipe| self.zones.get(&self.pipes[pipe.0].from.machine()));
         if from.zip(to).is_some_and(|(from, to)| from != to) {
             self.conditions.between_zones
         } else {
@@ -104,18 +110,25 @@ impl Net {
 
     pub(super) fn send(&mut self, id: PipeId, segment: Segment) {
         let distance = self.distance(id);
-        let narrowed = self.narrowed.get(&(self.pipes[id.0].from, self.pipes[id.reverse().0].from));
+        let (from, to) = self.machines_of(id);
+        let narrowed = self.narrowed.get(&(from, to));
         let link =
             narrowed.map_or(self.conditions, |&bytes_per_ms| Conditions { bytes_per_ms, ..self.conditions });
+        let is_own_gateways = from == to && !self.is_between_nodes(id);
         let pipe = &mut self.pipes[id.0];
         if pipe.has_hung_up {
             return;
         }
         let bytes = if let Segment::Frame(frame) = &segment { frame.len() } else { 0 };
-        let handicap = self.handicaps.get(&pipe.from).copied().unwrap_or_default();
+        let handicap = self.handicaps.get(&from).copied().unwrap_or_default();
         let unhindered = self.now + handicap + distance + self.conditions.delay(&mut self.random);
         let behind = pipe.in_flight.back().map_or(unhindered, |(due, _)| *due);
-        let (begins_at, takes) = (unhindered.max(behind), link.time_to_send(bytes));
+        // A gateway reaches its own node within their process.
+        let (begins_at, takes) = if is_own_gateways {
+            (self.now, Duration::ZERO)
+        } else {
+            (unhindered.max(behind), link.time_to_send(bytes))
+        };
         let is_from_node = pipe.from.is_node();
         let parts = (1..).map(|n| BYTES_EVERY * n).take_while(|after| is_from_node && *after < takes);
         let part = |after: Duration| Segment::Bytes((bytes as f64 * after.div_duration_f64(takes)) as usize);
@@ -157,8 +170,7 @@ impl Net {
         if pipe.conn.is_none() && !pipe.backoff.is_zero() && pipe.is_dialling() {
             return pipe.in_flight.clear();
         }
-        let is_small_only =
-            self.small_only.contains(&(self.pipes[id.0].from, self.pipes[id.reverse().0].from));
+        let is_small_only = self.small_only.contains(&self.machines_of(id));
         let is_lost = |segment: &Segment| match segment {
             Segment::Frame(frame) => is_small_only && frame.len() > SMALL_FRAME_BYTES,
             Segment::Bytes(_) => is_small_only,
@@ -179,10 +191,10 @@ impl Net {
     }
 
     fn is_blocked(&mut self, id: PipeId) -> bool {
-        let (pipe, to) = (&self.pipes[id.0], self.pipes[id.reverse().0].from);
+        let (pipe, (from, to)) = (&self.pipes[id.0], self.machines_of(id));
         self.now < pipe.stalled_until
-            || self.cuts.contains(&(pipe.from, to))
-            || (pipe.is_dialling() && self.cuts.contains(&(to, pipe.from)))
+            || self.cuts.contains(&(from, to))
+            || (pipe.is_dialling() && self.cuts.contains(&(to, from)))
             || self.port(to).state == PortState::Dark
     }
 
@@ -215,6 +227,7 @@ impl Net {
     }
 
     fn deliver(&mut self, id: PipeId, segment: Segment) {
+        self.pipes[id.0].frames_taken += u64::from(matches!(segment, Segment::Frame(_)));
         let arrived = &mut self.pipes[id.0].arrived_bytes;
         match &segment {
             Segment::Bytes(part) => arrived.1 = *part,

@@ -47,6 +47,11 @@ impl BadDisks {
         Self { plan, spoilt: Vec::new(), clones: Vec::new() }
     }
 
+    /// For a run in which every disk is honest.
+    pub fn none() -> Self {
+        Self { plan: Plan::Spare, spoilt: Vec::new(), clones: Vec::new() }
+    }
+
     /// Takes a new image of the disk that may go back in time, if there is one, and says whose it is.
     pub fn back_up(&mut self, world: &World) -> Option<usize> {
         let (Plan::Ruin(node, backup) | Plan::RollBack(node, backup) | Plan::Clone(node, backup)) =

@@ -15,6 +15,8 @@
 //! Another [`Search`], [`going_back`], has one disaster follow another, and the operator go on after each.
 //! Either may have transactions and compaction besides, which [`exactly_once`] adds.
 //!
+//! A third, [`gateways`], has only clients of the real Kafka and Kinesis gateways.
+//!
 //! Each seed leaves out a random part of the features and faults. A run that has a little of everything
 //! seldom gets deep into anything.
 
@@ -25,6 +27,7 @@ mod bad_disks;
 mod disaster;
 mod exactly_once;
 mod fleet;
+mod gateways;
 mod going_back;
 mod kafka_group;
 mod lasting;

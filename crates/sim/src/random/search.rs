@@ -4,7 +4,7 @@ use rand::{Rng, SeedableRng};
 use tidelog_protocol::Random;
 use tidelog_protocol::thresholds::Thresholds;
 
-use super::{Summary, going_back};
+use super::{Summary, gateways, going_back};
 use crate::dice::Dice;
 use crate::{Checked, Setup};
 
@@ -17,6 +17,9 @@ pub struct Search {
     /// Add Kafka's transactions, and a compacted topic.
     #[arg(long)]
     pub exactly_once: bool,
+    /// Have only clients of the real Kafka and Kinesis gateways.
+    #[arg(long, conflicts_with_all = ["going_back", "exactly_once"])]
+    pub gateways: bool,
     /// Leave out busy nodes, rolling upgrades and the other parts that docs/simulator.md lists for this flag.
     #[arg(long)]
     pub plain: bool,
@@ -25,7 +28,11 @@ pub struct Search {
 impl Search {
     /// Runs one seed.
     pub fn play(self, seed: u64) -> Checked<Summary> {
-        if self.going_back { going_back::run(seed, self) } else { super::run(seed, self) }
+        match self {
+            Self { gateways: true, .. } => gateways::run(seed, self),
+            Self { going_back: true, .. } => going_back::run(seed, self),
+            _ => super::run(seed, self),
+        }
     }
 
     /// The command that shows what happens under `seed`, at this commit.
@@ -33,6 +40,7 @@ impl Search {
         let flags = [
             (self.going_back, " --going-back"),
             (self.exactly_once, " --exactly-once"),
+            (self.gateways, " --gateways"),
             (self.plain, " --plain"),
         ];
         let flags = String::from_iter(flags.into_iter().filter_map(|(is_on, flag)| is_on.then_some(flag)));

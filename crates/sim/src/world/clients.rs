@@ -231,6 +231,7 @@ impl World {
             .chain((0..self.workers.len()).map(Host::Worker))
             .chain((0..self.kafka_members.len()).map(Host::KafkaMember))
             .chain((0..self.topic_clients.len()).map(Host::TopicClient))
+            .chain((0..self.apps.len()).map(Host::App))
             .chain([Host::Operator])
     }
 

@@ -77,6 +77,7 @@ impl World {
         self.net.zones.insert(Host::Node(node), zone);
         let config = Config {
             advertise: self.address_of(node),
+            kafka: self.setup.has_ports.then(|| Host::Kafka(node).address()),
             seeds: (0..seeds).map(|seed| self.address_of(seed)).collect(),
             zone: format!("zone-{zone}"),
             ..self.setup.config.clone()
@@ -159,12 +160,12 @@ impl World {
 
     /// A running node.
     pub fn node(&self, node: usize) -> Option<&Node> {
-        Some(&self.servers[node].process.as_ref()?.node)
+        Some(&self.servers[node].process.as_ref()?.gate.node)
     }
 
     /// A running node's own map.
     pub fn map_on(&self, node: usize) -> Option<&Map> {
-        Some(self.servers[node].process.as_ref()?.node.map())
+        Some(self.servers[node].process.as_ref()?.gate.node.map())
     }
 
     /// The incarnation that a node is running as.

@@ -1,8 +1,8 @@
 //! Starting and stopping the members of a Kafka group.
 
 use super::World;
-use crate::Host;
-use crate::clients::{KafkaMember, KafkaProtocol};
+use crate::clients::KafkaMember;
+use crate::{Host, KafkaProtocol};
 
 impl World {
     /// Chooses the protocol of the members that start from now on.

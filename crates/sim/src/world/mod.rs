@@ -3,6 +3,7 @@
 //! A process gets a turn when it asked for one, or a moment after something has arrived for it. It is
 //! handed all that is waiting, as the real shell would. After every turn the checks look at what changed.
 
+mod apps;
 mod clients;
 mod cluster;
 mod compaction;
@@ -13,6 +14,7 @@ mod giving_up;
 mod kafka_members;
 mod meter;
 mod object_store;
+mod ports;
 mod receiving;
 mod restoring;
 mod server;
@@ -77,6 +79,7 @@ pub struct World {
     kafka_members: Vec<KafkaMember>,
     kafka_protocol: crate::KafkaProtocol,
     topic_clients: Vec<Box<dyn TopicClient>>,
+    apps: Vec<apps::AppProcess>,
     operator: Option<Operator>,
     pub(crate) checker: Checker,
     /// The node whose turn it just was, if a replica there was born, elected or changed its phase.
@@ -112,6 +115,7 @@ impl World {
             kafka_members: Vec::new(),
             kafka_protocol: Default::default(),
             topic_clients: Vec::new(),
+            apps: Vec::new(),
             operator,
             checker,
             milestone_on,
@@ -220,7 +224,7 @@ impl World {
     fn turn(&mut self, host: Host) -> Checked {
         self.setup.thresholds.use_on_this_thread();
         work::Queue::use_on_this_thread(self.tasks.clone());
-        let (now, cpu) = (self.now, *self.cpu(host));
+        let (now, cpu) = (self.now, *self.cpu(host.machine()));
         let moment = cpu.read_clocks(now, &mut self.random);
         self.cpu(host).turn_at = Instant::NEVER;
         let had_arrivals = self.net.has_arrivals(host);
@@ -233,6 +237,15 @@ impl World {
                     self.cpu(host).idle_spins = 0;
                 }
                 return self.end_turn(host, had_arrivals, wake_at);
+            }
+            Host::Kafka(node) => {
+                return self.turn_kafka(node, moment).and_then(|at| self.end_turn(host, had_arrivals, at));
+            }
+            Host::Http(node) => {
+                return self.turn_http(node, moment).and_then(|at| self.end_turn(host, had_arrivals, at));
+            }
+            Host::App(app) => {
+                return self.turn_app(app, moment).and_then(|at| self.end_turn(host, had_arrivals, at));
             }
             Host::Gateway(index) => &mut self.gateways[index],
             Host::Consumer(index) => &mut self.consumers[index],

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tidelog_flow::Line;
 use tidelog_node::{HANDSHAKES_PER_TURN, LONG_TURN, Node, Reassurance};
+use tidelog_ports::Gate;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::{Instant, Now, Random};
 
@@ -117,7 +118,7 @@ impl Unread {
 /// The first half of one turn.
 pub(super) struct Receiving<'a, 'net> {
     pub now: Now,
-    pub node: &'a mut Node,
+    pub gate: &'a mut Gate,
     pub sockets: &'a mut Sockets<'net>,
     pub costs: Costs,
     pub meter: Meter,
@@ -133,12 +134,12 @@ impl Receiving<'_, '_> {
         }
         // A real turn reads some of every peer's connection, however long the others' queues are.
         if !self.costs.per_byte.is_zero() {
-            self.sockets.prefer(|conn| self.node.is_control(conn));
+            self.sockets.prefer(|conn| self.gate.node.is_control(conn));
         }
         while took < LONG_TURN
             && let Some(arrival) = self.sockets.next_unread()
         {
-            if self.node.is_client(arrival.conn()) {
+            if self.gate.node.is_client(arrival.conn()) {
                 unread.push(arrival);
                 continue;
             }
@@ -157,16 +158,16 @@ impl Receiving<'_, '_> {
         }
         let limit = LONG_TURN.max(took + LEAST_FOR_CLIENTS);
         if reads_clients {
-            unread.line.begin_turn(|conn| self.node.stream_of_client(conn));
+            unread.line.begin_turn(|conn| self.gate.node.stream_of_client(conn));
         }
         while reads_clients
             && took < limit
-            && let Some(slice) = unread.next_slice(self.node)
+            && let Some(slice) = unread.next_slice(&mut self.gate.node)
         {
             took += self.costs.per_call;
             for arrival in slice {
                 // The node may have closed the connection since this arrived.
-                match self.node.is_client(arrival.conn()) {
+                match self.gate.node.is_client(arrival.conn()) {
                     true => took += self.read(arrival)?,
                     false => self.sockets.on_read(&arrival),
                 }
@@ -187,7 +188,7 @@ impl Receiving<'_, '_> {
             }
         }
         if reads_clients && is_whole && unread.is_empty() {
-            self.node.on_clients_read(self.now.instant);
+            self.gate.node.on_clients_read(self.now.instant);
         }
         unread.reassure(self.now.instant, self.sockets);
         Ok(took)
@@ -202,12 +203,21 @@ impl Receiving<'_, '_> {
         let took = self.costs.of(&arrival);
         self.sockets.on_read(&arrival);
         // A node that is about to start again ignores every frame. That may have been the hello which would lift the limit.
-        if self.node.suspended().is_some() && matches!(arrival, Arrival::Frame(..)) {
+        if self.gate.node.suspended().is_some() && matches!(arrival, Arrival::Frame(..)) {
             return Ok(took);
         }
         if let Arrival::Accepted(conn) = arrival {
-            self.node.on_accepted(self.now, conn);
+            self.gate.node.on_accepted(self.now, conn);
         }
-        self.meter.run(|| hand_over(arrival, self.now, self.node, self.sockets)).map(|()| took)
+        let (conn, is_frame) = (arrival.conn(), matches!(arrival, Arrival::Frame(..)));
+        self.meter.run(|| hand_over(arrival, self.now, self.gate, self.sockets))?;
+        // That was its greeting.
+        if is_frame && let Some(id) = self.sockets.take_bearer(conn) {
+            if self.sockets.is_own_kafka_gateway(conn) {
+                self.gate.on_gateway(conn);
+            }
+            self.gate.restrict(self.now, conn, id, self.sockets);
+        }
+        Ok(took)
     }
 }

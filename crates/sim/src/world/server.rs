@@ -5,12 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_node::{Config, Deputy, DuplicateNode, Node, Wait};
+use tidelog_ports::Gate;
 use tidelog_protocol::net::{Endpoint, Network};
+use tidelog_protocol::timing::POLL;
 use tidelog_protocol::{Instant, NodeId, Random};
 use tidelog_storage::{Done, Fatal, Job, Lane, MemoryDisk};
 
 use super::meter::Meter;
 use super::object_store::StoreJobs;
+use super::ports::Ports;
 use super::receiving::{Costs, Receiving, Unread};
 use super::{DiskSpeed, World, hand_over};
 use crate::agenda::Agenda;
@@ -24,6 +27,9 @@ pub(super) struct Server {
     pub config: Config,
     pub disk: Arc<MemoryDisk>,
     pub process: Option<Process>,
+    /// Its gateways, which outlast a stopping node for a moment.
+    pub ports: Option<Ports>,
+    pub has_had_ports: bool,
     /// Its process, while that waits to migrate the folder, with the settings that it was started with.
     pub lobby: Option<(tidelog_node::Lobby, Config)>,
     /// No job ends before this.
@@ -51,7 +57,7 @@ pub(super) struct Server {
 }
 
 pub(super) struct Process {
-    pub node: Node,
+    pub gate: Gate,
     pub id: NodeId,
     /// As of its last turn.
     pub replicas: Vec<ReplicaState>,
@@ -82,6 +88,8 @@ impl Server {
             stalled_until,
             disk_handicap,
             lobby: None,
+            ports: None,
+            has_had_ports: false,
             disk_bytes_per_ms: None,
             costs: Costs::default(),
             meter: Meter::default(),
@@ -103,12 +111,12 @@ impl Server {
 }
 
 impl Process {
-    pub fn new(node: Node) -> Self {
+    pub fn new(gate: Gate) -> Self {
         let (replicas, is_stopping, map_index, turn_ends_at, wait, unread, jobs, busy_until) =
             Default::default();
         Self {
-            id: node.identity().0,
-            node,
+            id: gate.node.identity().0,
+            gate,
             replicas,
             is_stopping,
             map_index,
@@ -131,7 +139,8 @@ impl Process {
         if Deputy::SPEAKS.contains(&away) && now >= self.deputy_looks_at {
             self.deputy_looks_at = now + Deputy::EVERY;
             let unread = BTreeSet::from_iter(sockets.unread_conns().chain(self.unread.conns()));
-            let unread = unread.into_iter().filter_map(|conn| Some((conn, self.node.audience_on(conn)?)));
+            let unread =
+                unread.into_iter().filter_map(|conn| Some((conn, self.gate.node.audience_on(conn)?)));
             for (conn, word) in self.deputy.words(now, away, &Vec::from_iter(unread)) {
                 sockets.send_bytes(conn, word.into());
             }
@@ -142,7 +151,7 @@ impl Process {
 
     fn begin_jobs(&mut self, now: Instant, speed: DiskSpeed, meter: Meter, random: &mut Random) {
         let mut jobs = Vec::new();
-        meter.run(|| self.node.take_jobs(&mut jobs)).expect("no scenario makes reads fail");
+        meter.run(|| self.gate.node.take_jobs(&mut jobs)).expect("no scenario makes reads fail");
         for job in jobs {
             let busy_until = self.busy_until.entry(job.lane()).or_default();
             let start =
@@ -164,14 +173,14 @@ impl Process {
             let (lane, before, done) = (job.lane(), disk.written_bytes(), job.run());
             let micros = bytes_per_ms.map_or(0, |rate| (disk.written_bytes() - before) * 1000 / rate);
             if lane == Lane::Read || (micros == 0 && self.draining.is_empty()) {
-                meter.run(|| self.node.on_job_done(moment.local, done))?;
+                meter.run(|| self.gate.node.on_job_done(moment.local, done))?;
             } else {
                 let free_at = self.draining.back().map_or(moment.real, |(at, _)| moment.real.max(*at));
                 self.draining.push_back((free_at + Duration::from_micros(micros), done));
             }
         }
         while let Some((_, done)) = self.draining.pop_front_if(|(at, _)| *at <= moment.real) {
-            meter.run(|| self.node.on_job_done(moment.local, done))?;
+            meter.run(|| self.gate.node.on_job_done(moment.local, done))?;
         }
         Ok(())
     }
@@ -190,7 +199,7 @@ impl Process {
         let room = Vec::with_capacity(self.replicas.len());
         let (mut earlier, mut changes) =
             (VecDeque::from(std::mem::replace(&mut self.replicas, room)), Vec::new());
-        for view in self.node.inspect() {
+        for view in self.gate.node.inspect() {
             match earlier.iter().position(|it| it.log == view.group.id()).and_then(|at| earlier.remove(at)) {
                 Some(before) if before.shows(view) => self.replicas.push(before),
                 before => {
@@ -243,17 +252,17 @@ impl World {
             self.servers[index].reboot(&mut self.random);
             return Ok(Instant::NEVER);
         }
-        process.store_jobs.advance(moment, &mut process.node);
+        process.store_jobs.advance(moment, &mut process.gate.node);
         let mut sockets = self.net.sockets(host);
         let reads_clients = process.wait.clients_at.is_none_or(|at| moment.local.instant >= at);
-        let (node, costs, random) = (&mut process.node, server.costs, &mut self.random);
-        let led_before = node.counters().records_saved;
+        let (gate, costs, random) = (&mut process.gate, server.costs, &mut self.random);
+        let led_before = gate.node.counters().records_saved;
         let reading =
-            Receiving { now: moment.local, node, sockets: &mut sockets, costs, meter: server.meter, random };
+            Receiving { now: moment.local, gate, sockets: &mut sockets, costs, meter: server.meter, random };
         let mut took = reading.receive(&mut process.unread, reads_clients)?;
-        let wake_at = server.meter.run(|| process.node.turn(moment.local, &mut sockets));
+        let wake_at = server.meter.run(|| process.gate.turn(moment.local, &mut sockets));
         took += costs.of_writes(&mut sockets);
-        took += costs.per_led_record * (process.node.counters().records_saved - led_before) as u32;
+        took += costs.per_led_record * (process.gate.node.counters().records_saved - led_before) as u32;
         drop(sockets);
         process.begin_jobs(
             moment.real,
@@ -261,21 +270,28 @@ impl World {
             server.meter,
             &mut self.random,
         );
-        process.wait = process.node.on_turn_ended(took);
+        process.wait = process.gate.node.on_turn_ended(took);
         process.turn_began_at = moment.real;
         process.turn_ends_at = moment.real + took;
         let drained_at = process.draining.front().map_or(Instant::NEVER, |(at, _)| *at);
         let next_job = process.jobs.next_at().min(drained_at).max(server.stalled_until);
         let store = server.own_store.as_ref().unwrap_or(&self.objects);
-        let next_job = next_job.min(process.store_jobs.begin(moment.real, store, &mut process.node));
+        let next_job = next_job.min(process.store_jobs.begin(moment.real, store, &mut process.gate.node));
         let has_unread = process.wait.clients_at.is_none() && !process.unread.is_empty()
             || process.unread.has_handshakes();
-        server.is_unproven &= process.node.is_in_doubt();
+        server.is_unproven &= process.gate.node.is_in_doubt();
         if process.is_stopping || !server.unmet_witnesses.is_empty() {
-            server.unmet_witnesses = process.node.unmet_witnesses();
+            server.unmet_witnesses = process.gate.node.unmet_witnesses();
         }
+        let ports = server.ports.as_mut();
+        let has_stopped = match ports.map(|it| it.follow(moment.local.instant, &mut process.gate)) {
+            Some(has_stopped) => has_stopped,
+            None => process.is_stopping && process.gate.node.may_stop(),
+        };
+        let is_draining = process.is_stopping && server.ports.is_some();
+        let wake_at = if is_draining { wake_at.min(moment.local.instant + POLL) } else { wake_at };
         self.wake_at(host, if has_unread || self.net.has_arrivals(host) { moment.real } else { next_job });
-        self.observe_node(index)?;
+        self.observe_node(index, has_stopped)?;
         self.read_old_topics(index);
         Ok(wake_at)
     }
@@ -292,10 +308,10 @@ impl World {
         }
     }
 
-    fn observe_node(&mut self, index: usize) -> Checked {
+    fn observe_node(&mut self, index: usize, has_stopped: bool) -> Checked {
         let first = self.machine_of(index);
         let Some(process) = &mut self.servers[index].process else { return Ok(()) };
-        let map = process.node.map();
+        let map = process.gate.node.map();
         if std::mem::replace(&mut process.map_index, map.index()) != map.index() {
             self.checker.observe_map(self.now, map, &self.objects.state().objects)?;
         }
@@ -304,14 +320,14 @@ impl World {
         }
         // No run has enough keys to fill the tables of a larger one.
         if self.setup.config.memory_bytes <= super::setup::SMALL_MEMORY_BYTES
-            && process.node.refuses_new_keys()
+            && process.gate.node.refuses_new_keys()
         {
-            self.checker.on_full_key_tables(&process.node);
+            self.checker.on_full_key_tables(&process.gate.node);
         }
         self.checker.topic.may_be_short_of_memory |= self.checker.has_filled_key_tables;
         let mut earlier = process.replicas.iter();
         let is_unchanged =
-            process.node.inspect().all(|view| earlier.next().is_some_and(|it| it.is_current(view)));
+            process.gate.node.inspect().all(|view| earlier.next().is_some_and(|it| it.is_current(view)));
         if !is_unchanged || earlier.next().is_some() {
             for (at, before) in process.look_again() {
                 let replica = &process.replicas[at];
@@ -322,7 +338,7 @@ impl World {
                 }
             }
         }
-        if let Some(duplicate) = process.node.duplicate() {
+        if let Some(duplicate) = process.gate.node.duplicate() {
             let is_misaddressed =
                 matches!(duplicate, DuplicateNode::Address(it) if *it != Host::address_beside(index, first));
             require!(
@@ -334,22 +350,22 @@ impl World {
             let id = process.id;
             self.servers[index].yielded_as = (!is_misaddressed).then_some(id);
             self.kill(index);
-        } else if let Some(suspended) = process.node.suspended() {
+        } else if let Some(suspended) = process.gate.node.suspended() {
             tracing::info!("starts again: {suspended}");
             let is_stopping = process.is_stopping;
             self.kill(index);
             return if is_stopping { Ok(()) } else { self.start(index) };
-        } else if let Some(given_up) = process.node.given_up() {
+        } else if let Some(given_up) = process.gate.node.given_up() {
             require!(Sanity, self.given_up.contains(&process.id), "n{index} stopped: {given_up}");
             tracing::info!("stops: {given_up}");
             self.kill(index);
-        } else if let Some(unsupported) = process.node.unsupported_version() {
+        } else if let Some(unsupported) = process.gate.node.unsupported_version() {
             let reached = tidelog_protocol::Versions::OF_THIS_BUILD.migrated(self.map().version());
             require!(Sanity, unsupported.cluster <= reached, "n{index} stopped: {unsupported}");
             tracing::info!("stops: {unsupported}");
             self.kill(index);
-        } else if process.is_stopping && process.node.may_stop() {
-            self.kill(index);
+        } else if has_stopped {
+            self.end_stop(index);
         }
         Ok(())
     }

@@ -40,6 +40,10 @@ pub struct Setup {
     pub thresholds: Thresholds,
     /// Whether the work that a real node shares with other threads is done when it is joined, and not when it is begun.
     pub runs_tasks_late: bool,
+    /// Whether each node runs the real Kafka and Kinesis gateways.
+    pub has_ports: bool,
+    /// Whether those ask their clients for credentials.
+    pub is_secured: bool,
     /// What every node is started with, its address, seeds and zone aside.
     pub config: Config,
 }
@@ -84,6 +88,8 @@ impl Default for Setup {
             store: None,
             thresholds: Thresholds::Usual,
             runs_tasks_late: false,
+            has_ports: false,
+            is_secured: false,
             config,
         }
     }
@@ -147,6 +153,8 @@ impl Setup {
             store: None,
             thresholds: Thresholds::Usual,
             runs_tasks_late: false,
+            has_ports: false,
+            is_secured: false,
             config,
         }
     }

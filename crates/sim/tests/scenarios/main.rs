@@ -47,6 +47,7 @@ mod foreign_files;
 mod forks;
 mod full_disks;
 mod gaps;
+mod gateways;
 mod given_up_history;
 mod giving_up;
 mod giving_up_late;

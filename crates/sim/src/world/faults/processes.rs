@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidelog_node::{Lobby, Node};
+use tidelog_ports::{Gate, Stop};
 
 use crate::dice::Dice;
 use crate::world::World;
+use crate::world::ports::IDENTITY;
 use crate::world::server::Process;
 use crate::{Checked, Host, require};
 
@@ -48,11 +50,13 @@ impl World {
         self.begin_process(host);
         let local = self.cpu(host).moment(now).local;
         let server = &mut self.servers[node];
+        let key = self.setup.is_secured.then(|| IDENTITY.cluster_key().clone());
         match Node::start(config, server.disk.clone(), self.random.fork(), local) {
             Ok(started) => {
-                let process = server.process.insert(Process::new(started));
+                let process = server.process.insert(Process::new(Gate::new(started, key)));
                 tracing::info!("{host} is {}", process.id);
                 self.checker.uptime.on_started(process.id);
+                self.start_ports(node);
             }
             Err(error) => {
                 let is_outdated = matches!(error, tidelog_storage::OpenError::ClusterVersion(it) if it.cluster > it.build.newest);
@@ -89,6 +93,7 @@ impl World {
 
     /// SIGKILL. Peers see a reset, and what was written and not synced is still there.
     pub fn kill(&mut self, node: usize) {
+        self.end_ports(node, false);
         if self.end_process(node) {
             tracing::info!("n{node} is killed");
             self.net.process_ended(Host::Node(node));
@@ -99,6 +104,7 @@ impl World {
     pub fn cut_power(&mut self, node: usize) {
         tracing::info!("n{node} loses power");
         self.end_process(node);
+        self.end_ports(node, true);
         self.net.power_lost(Host::Node(node));
         self.servers[node].reboot(&mut self.random);
     }
@@ -107,6 +113,7 @@ impl World {
     pub fn kill_silently(&mut self, node: usize) {
         tracing::info!("n{node} is killed, and its connections fall silent");
         self.end_process(node);
+        self.end_ports(node, true);
         self.net.power_lost(Host::Node(node));
     }
 
@@ -129,16 +136,18 @@ impl World {
         tracing::info!("n{node} is asked to stop");
         let (host, now) = (Host::Node(node), self.now);
         let local = self.cpu(host).moment(now).local;
-        if let Some(process) = &mut self.servers[node].process {
+        let server = &mut self.servers[node];
+        if let Some(process) = &mut server.process {
             process.is_stopping = true;
-            process.node.begin_shutdown(local);
+            let stop = Stop::begin(local, &mut process.gate.node);
+            server.ports.iter_mut().for_each(|it| it.begin_stop(stop));
             self.wake(host);
         } else {
             self.kill(node);
         }
     }
 
-    fn end_process(&mut self, node: usize) -> bool {
+    pub(in crate::world) fn end_process(&mut self, node: usize) -> bool {
         let server = &mut self.servers[node];
         let Some(process) = server.process.take() else { return server.lobby.take().is_some() };
         self.checker.uptime.on_stopped(self.now, process.id);
@@ -149,7 +158,7 @@ impl World {
     /// SIGSTOP. Its clocks run on.
     pub fn pause(&mut self, host: Host) {
         tracing::info!("{host} is paused");
-        self.cpu(host).is_paused = true;
+        host.ports().chain([host]).for_each(|host| self.cpu(host).is_paused = true);
         self.net.has_held_up |= host.is_node();
     }
 
@@ -157,8 +166,12 @@ impl World {
     pub fn resume(&mut self, host: Host) {
         if std::mem::take(&mut self.cpu(host).is_paused) {
             tracing::info!("{host} resumes");
-            self.cpu(host).turn_at = tidelog_protocol::Instant::NEVER;
-            self.wake(host);
+            let has_ports = self.setup.has_ports;
+            for host in host.ports().filter(|_| has_ports).chain([host]) {
+                (self.cpu(host).is_paused, self.cpu(host).turn_at) =
+                    (false, tidelog_protocol::Instant::NEVER);
+                self.wake(host);
+            }
         }
     }
 

@@ -110,6 +110,12 @@ impl Scenario {
         self
     }
 
+    /// Has every node run the real Kafka and Kinesis gateways.
+    pub fn with_gateways(mut self) -> Self {
+        self.setup.has_ports = true;
+        self
+    }
+
     /// Makes the stream a topic.
     pub fn with_slots(self, slots: u32) -> Self {
         Self { slots: Some(slots), ..self }
