@@ -290,6 +290,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Python polls the Rust futures itself](python-binding.md)
 - [The Kinesis API is a client, with no rights of its own](kinesis-api.md)
 - [What AWS's own clients needed](kinesis-clients.md)
+- [What Kafka's requests ask of a broker](what-kafka-requests-ask.md)
 - [Exporting each record once](exporting-once.md)
   - [One record's time spoiled an exported file](bugs/one-time-spoiled-an-exported-file.md)
 - [Kafka's consumer protocol, when requests come twice or late](the-consumer-protocol.md)

@@ -67,6 +67,15 @@ pub(crate) struct Context {
     pub write: Option<Box<dyn Send + Sync>>,
 }
 
+pub(crate) async fn brokers_once_joined(node: &dyn Standing) -> Brokers {
+    loop {
+        match node.brokers().await {
+            Some(brokers) => return brokers,
+            None => tokio::time::sleep(RETRY).await,
+        }
+    }
+}
+
 impl Context {
     /// Whether this is true of the library that the client has named.
     pub fn client_has(&self, quirk: Quirk) -> bool {
@@ -118,12 +127,7 @@ impl Context {
 
     /// It waits for the node to join a cluster.
     pub async fn brokers(&self) -> Brokers {
-        loop {
-            match self.connection.node.brokers().await {
-                Some(brokers) => return brokers,
-                None => tokio::time::sleep(RETRY).await,
-            }
-        }
+        brokers_once_joined(&*self.connection.node).await
     }
 
     /// The decoded request has been dropped, so a long wait need keep no other out.

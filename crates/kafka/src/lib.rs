@@ -188,7 +188,7 @@ impl Service {
             let (caller, session) = match &self.key {
                 Some(key) => {
                     let authenticating =
-                        sasl::authenticate(&mut input, &mut output, key, &self.deputy, &mut greeting);
+                        sasl::authenticate(&mut input, &mut output, key, &self.deputy, &*node, &mut greeting);
                     let (caller, session) = timeout(GREETING_TIME, Box::pin(authenticating)).await??;
                     session.throttle.metering.get_or_init(|| node.meters_of(caller));
                     session.caller.get_or_init(|| (caller, node.clone()));

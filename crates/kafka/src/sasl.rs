@@ -19,9 +19,9 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use crate::clients::greetings::Greeting;
 use crate::clients::kafkajs::contests::Contests;
 use crate::clients::table::Software;
-use crate::requests;
 use crate::session::Session;
 use crate::wire::{self, Label, send};
+use crate::{Standing, requests};
 
 const MECHANISM: &str = "PLAIN";
 /// Anyone at all may send this much.
@@ -33,6 +33,7 @@ pub(crate) async fn authenticate(
     output: &mut (impl AsyncWrite + Unpin),
     key: &ClusterKey,
     deputy: &Deputy<Session>,
+    node: &dyn Standing,
     (contests, software, greeting): &mut (Contests, Software, Greeting),
 ) -> Result<(CredentialId, Arc<Session>)> {
     let (mut label, mut frame) = read(input).await?;
@@ -40,7 +41,7 @@ pub(crate) async fn authenticate(
         *greeting = Greeting::of(label);
         contests.on_api_versions(label.version);
         software.on_api_versions(label.version, &frame);
-        send(output, requests::versions(label)?).await?;
+        send(output, requests::versions(label, &frame, node).await?).await?;
         (label, frame) = read(input).await?;
     }
 

@@ -33,7 +33,7 @@ pub(crate) fn list(map: &Map, cx: &Context) -> Option<Brokers> {
     };
     let all: Vec<_> = map.nodes().filter(|node| !node.superseded).filter_map(broker).collect();
     let own = map.node(cx.me).and_then(|node| node.kafka.clone());
-    let forebears = map.forebears().iter().map(|it| it.cluster).collect();
+    let forebears = map.forebears().to_vec();
     let (last_stream, reaches_most_voters) = (map.last_stream(), health.reaches_most_voters());
     (!all.is_empty()).then_some(Brokers { cluster, forebears, last_stream, own, reaches_most_voters, all })
 }

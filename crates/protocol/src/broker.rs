@@ -1,5 +1,6 @@
 //! The nodes as Kafka clients are told of them.
 
+use crate::wire::Forebear;
 use crate::{Address, ClusterId, StreamId};
 
 /// One node's view of the cluster's Kafka listeners.
@@ -8,7 +9,7 @@ pub struct Brokers {
     /// The cluster's name.
     pub cluster: ClusterId,
     /// Those that it descends from by restores, the oldest first.
-    pub forebears: Vec<ClusterId>,
+    pub forebears: Vec<Forebear>,
     /// Every stream that is made from now on has a higher id.
     pub last_stream: StreamId,
     /// The listener of the node whose view this is.

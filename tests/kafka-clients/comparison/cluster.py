@@ -14,6 +14,11 @@ def versions(side: Side) -> None:
     side.hang_up()
     side.ask("a bad name of the software", ClientSoftwareName="no spaces!", ClientSoftwareVersion="")
     side.hang_up()
+    cluster = side.call("DescribeCluster", 0)["ClusterId"]
+    named = dict(ClientSoftwareName="comparison", ClientSoftwareVersion="1.0", NodeId=1)
+    if side.version >= 5:
+        side.ask("another cluster", ClusterId=cluster[::-1] + "x", **named)
+        side.hang_up()
     side.send("ApiVersions", 99)
     side.note("a future version", side.receive("ApiVersions", 0))
 

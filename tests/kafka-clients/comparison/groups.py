@@ -295,6 +295,15 @@ def committed(side: Side) -> None:
         side.ask(label, Groups=[question], RequireStable=True, **question)
 
     ask("plain", side.name, (topic.name, [0, 1, 2]))
+    if side.version >= 9:
+        join = new_join(side, GroupId=f"{side.name}-live", SubscribedTopicNames=[])
+        member, epoch = join["MemberId"], side.prepare("ConsumerGroupHeartbeat", 1, **join)["MemberEpoch"]
+        for label, who, when in [
+            ("a member", member, epoch),
+            ("a stranger", "x", 1),
+            ("no epoch of its own", member, 99),
+        ]:
+            side.ask(label, Groups=[dict(GroupId=join["GroupId"], MemberId=who, MemberEpoch=when, Topics=[])])
     ask("a commit without an epoch", f"{side.name}-bare", (topic.name, [0]))
     ask("unknown slots", side.name, (topic.name, [-1, 3]))
     ask("a slot twice", side.name, (topic.name, [0, 0]))

@@ -153,7 +153,7 @@ impl Cluster {
         let (down, passed_over) = (down.collect(), passed_over.iter().map(|it| it.address.clone()).collect());
         Self {
             id: cluster,
-            forebears,
+            forebears: forebears.iter().map(|it| it.cluster).collect(),
             last_stream,
             lister: listers.chosen,
             listers,

@@ -1,6 +1,7 @@
 //! Holding a consumer's offsets to their topic's [leader epoch](super::epochs).
 
 use kafka_protocol::ResponseError;
+use kafka_protocol::messages::fetch_request::FetchPartition;
 use kafka_protocol::messages::offset_for_leader_epoch_request::OffsetForLeaderPartition;
 use kafka_protocol::messages::offset_for_leader_epoch_response::{
     EpochEndOffset, OffsetForLeaderTopicResult,
@@ -16,9 +17,14 @@ use crate::error::for_consumer;
 use crate::lock;
 use crate::topic::Topic;
 
-/// Refuses a fetch whose offset may be of a namesake. Its client takes the slot's epoch to be `current`.
-pub(crate) fn vet(cx: &Context, topic: &Stream, fetch: &Fetch, current: i32) -> Result<(), ResponseError> {
-    let (name, stream) = (&topic.name, topic.id);
+/// Refuses a fetch whose offset may be of a namesake.
+pub(crate) fn vet(
+    cx: &Context,
+    topic: &Stream,
+    fetch: &Fetch,
+    asked: &FetchPartition,
+) -> Result<(), ResponseError> {
+    let (name, stream, current) = (&topic.name, topic.id, asked.current_leader_epoch);
     let mut positions = lock(&cx.connection.fetch.positions);
     if is_of_another(current, stream) {
         return Err(ResponseError::FencedLeaderEpoch);
@@ -26,6 +32,9 @@ pub(crate) fn vet(cx: &Context, topic: &Stream, fetch: &Fetch, current: i32) -> 
     // It begins above its namesakes' offsets, so a fetch from one of those skips nothing. A reset to the end would.
     if topic.first_offset() > 0 {
         return Ok(());
+    }
+    if fetch.offset > 0 && is_of_another(asked.last_fetched_epoch, stream) {
+        return Err(ResponseError::FencedLeaderEpoch);
     }
     if positions.refuses(name, stream, fetch) {
         return Err(ResponseError::OffsetOutOfRange);

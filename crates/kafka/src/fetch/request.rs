@@ -269,7 +269,7 @@ impl Wanted {
                 if !seen.insert(fetch.slot) {
                     return Err(ResponseError::InvalidRequest);
                 }
-                epoch_checks::vet(cx, &topic.stream, &fetch, partition.current_leader_epoch)?;
+                epoch_checks::vet(cx, &topic.stream, &fetch, &partition)?;
                 let start = topic.stream.slot_start(fetch.slot);
                 deleted_below.extend((fetch.offset < start).then_some((fetch.slot, start)));
                 Ok(fetch)

@@ -8,6 +8,7 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::offset_delete_response::{
     OffsetDeleteResponsePartition, OffsetDeleteResponseTopic,
 };
+use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestGroup;
 use kafka_protocol::messages::offset_fetch_response::{
     OffsetFetchResponseGroup, OffsetFetchResponsePartition, OffsetFetchResponsePartitions,
     OffsetFetchResponseTopic, OffsetFetchResponseTopics,
@@ -20,9 +21,11 @@ use kafka_protocol::protocol::{Decodable, StrBytes};
 use tidelog_client::Error as ClientError;
 use tidelog_protocol::wire::Refusal;
 use tidelog_protocol::wire::kafka_consumers::Subscription;
-use tidelog_protocol::wire::kafka_group::{Action, Answer, Committed, MemberDescription, Offsets, Slots};
+use tidelog_protocol::wire::kafka_group::{
+    Action, Answer, Committed, MemberDescription, Offsets, Slots, Stamp,
+};
 
-use super::{Result, TRY_AGAIN, ask, code, trouble};
+use super::{Result, TRY_AGAIN, ask, code, speaker, trouble};
 use crate::clients::table::Quirk;
 use crate::context::Context;
 use crate::fetch::epochs;
@@ -45,6 +48,11 @@ pub(crate) async fn fetch(cx: &Context, request: OffsetFetchRequest) -> OffsetFe
             .with_topics(group.topics.into_iter().map(older).collect());
     }
     for group in request.groups {
+        if let Some(error) = fenced(cx, &group).await {
+            let refusal = OffsetFetchResponseGroup::default().with_error_code(error.code());
+            response.groups.push(refusal.with_group_id(group.group_id));
+            continue;
+        }
         let wanted =
             group.topics.map(|all| all.into_iter().map(|it| (it.name, it.partition_indexes)).collect());
         response.groups.push(
@@ -54,6 +62,15 @@ pub(crate) async fn fetch(cx: &Context, request: OffsetFetchRequest) -> OffsetFe
         );
     }
     response
+}
+
+/// A member that names itself must still be one. That is asked by a commit of nothing, and the fetch will meet any other error.
+async fn fenced(cx: &Context, asked: &OffsetFetchRequestGroup) -> Option<ResponseError> {
+    let id = asked.member_id.as_ref().filter(|id| !id.is_empty() && asked.member_epoch >= 0)?;
+    let nothing =
+        Action::Commit(Some(speaker(id, None, asked.member_epoch)), Stamp::default(), Offsets::new());
+    let error = ask(cx, &asked.group_id, nothing).await.err();
+    error.filter(|it| matches!(it, ResponseError::UnknownMemberId | ResponseError::StaleMemberEpoch))
 }
 
 /// An error is given for each partition as well, since the oldest clients look nowhere else.

@@ -140,10 +140,11 @@ pub(super) async fn describe_cluster(
     if request.include_cluster_authorized_operations {
         response.cluster_authorized_operations = Operations::of(&cx.session).await.on_cluster();
     }
-    response
-        .with_cluster_id(cluster.id.to_string().into())
-        .with_controller_id(cluster.entry_node().id)
-        .with_brokers(cluster.brokers.into_iter().map(broker).collect())
+    let response =
+        response.with_cluster_id(cluster.id.to_string().into()).with_controller_id(cluster.entry_node().id);
+    let unusable = cluster.unusable.into_iter().filter(|_| request.include_fenced_brokers);
+    let fenced = unusable.map(|(it, _)| broker(it).with_is_fenced(true));
+    response.with_brokers(cluster.brokers.into_iter().map(broker).chain(fenced).collect())
 }
 
 /// The answer has no place for an error, and a consumer of a pattern would take an empty list to be true. So this

@@ -8,11 +8,13 @@ mod delete_records;
 mod late_sasl;
 mod log_dirs;
 mod metadata;
+mod strangers;
 mod topics;
 
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
+use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::{self, ApiKey, ApiVersionsResponse};
@@ -25,7 +27,7 @@ use crate::error::Error;
 use crate::late::proof::{Bait, once_proved};
 use crate::transactions::unretried;
 use crate::wire::Label;
-use crate::{fetch, groups, lock, produce, transactions};
+use crate::{Standing, fetch, groups, lock, produce, transactions};
 
 const PRODUCE: i16 = ApiKey::Produce as i16;
 const LIST_OFFSETS: i16 = ApiKey::ListOffsets as i16;
@@ -126,7 +128,8 @@ pub(crate) async fn begin(arrival: Arrival) -> Result<Pending> {
                 crate::clients::software::ranks_commits_by_epoch(*lock(&connection.client.software), frame);
             lock(&connection.groups).wants_no_epochs = wants_none;
             lock(&connection.groups).is_kafka_python = crate::clients::software::is_kafka_python(frame);
-            Ok(Box::pin(async move { Ok(Answer::new(versions(label)?, None)) }))
+            let answer = Box::pin(versions(label, frame, &*connection.node)).await?;
+            Ok(Box::pin(async move { Ok(Answer::new(answer, None)) }))
         }
         METADATA => {
             let connection = arrival.connection.clone();
@@ -180,7 +183,7 @@ async fn in_a_task(arrival: Arrival) -> Result<Pending> {
 }
 
 /// The answer to ApiVersions. A client that is too new is answered in version 0, and asks again.
-pub(crate) fn versions(label: Label) -> Result<Vec<u8>> {
+pub(crate) async fn versions(label: Label, frame: &Bytes, node: &dyn Standing) -> Result<Vec<u8>> {
     let describe = |&(key, min, max)| {
         let max = unretried::version_to_offer(Greeting::of(label), key).unwrap_or(max);
         ApiVersion::default().with_api_key(key).with_min_version(min).with_max_version(max)
@@ -188,6 +191,10 @@ pub(crate) fn versions(label: Label) -> Result<Vec<u8>> {
     let response =
         ApiVersionsResponse::default().with_api_keys(AT_ONCE.iter().chain(IN_TURN).map(describe).collect());
     match label.version {
+        0..=LATEST_API_VERSIONS if strangers::means_another_cluster(label, frame, node).await? => label
+            .encode(
+                &ApiVersionsResponse::default().with_error_code(ResponseError::RebootstrapRequired.code()),
+            ),
         0..=LATEST_API_VERSIONS => label.encode(&response),
         _ => Label { version: 0, ..label }
             .encode(&response.with_error_code(ResponseError::UnsupportedVersion.code())),

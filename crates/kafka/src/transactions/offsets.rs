@@ -11,6 +11,7 @@ use tidelog_protocol::wire::kafka_transaction::{Action, Answer, Producer};
 
 use super::tickets::{Footing, Subject};
 use super::{Result, ask, change, code, producer, take_ticket, unretried, waking};
+use crate::clients::table::Quirk;
 use crate::context::Context;
 use crate::groups::{TRY_AGAIN, commits, speaker};
 use crate::lock;
@@ -18,17 +19,21 @@ use crate::lock;
 pub(crate) async fn commit(cx: &Context, request: TxnOffsetCommitRequest) -> TxnOffsetCommitResponse {
     waking::on_progress(cx, request.producer_id.0 as u64);
     let (mut offsets, mut topics) = (Offsets::new(), Vec::new());
+    // What an offset of a deleted namesake gets. To drop it would commit the job's output without its place.
+    let of_another =
+        cx.client_has(Quirk::FollowsLeaderEpochs).then_some(Err(ResponseError::UnknownTopicOrPartition));
     for wanted in &request.topics {
         let topic = cx.topic(&wanted.name).await;
         let partitions = wanted.partitions.iter().map(|it| {
             let plain = OffsetCommitRequestPartition::default()
                 .with_partition_index(it.partition_index)
                 .with_committed_offset(it.committed_offset)
+                .with_committed_leader_epoch(it.committed_leader_epoch)
                 .with_committed_metadata(it.committed_metadata.clone());
             let added = topic
                 .as_ref()
                 .map_err(|error| *error)
-                .and_then(|topic| commits::add(topic, &plain, None, &mut offsets));
+                .and_then(|topic| commits::add(topic, &plain, of_another, &mut offsets));
             TxnOffsetCommitResponsePartition::default()
                 .with_partition_index(it.partition_index)
                 .with_error_code(code(cx, 0, &added))
