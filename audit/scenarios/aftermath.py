@@ -48,7 +48,7 @@ def _restore(s, salvages, times):
             for node in nodes:
                 disks.wipe(node.dir)
             s.cluster.start(*nodes)
-            reply = s.cli.call("init", "--restore", URL, "--drop-after-gaps")
+            reply = s.cli.call("init", "--restore", URL, "--restore-as", "real", "--drop-after-gaps")
             assert s.expect("R1", reply.code == 0, "a restore succeeds", reply)
         lost = [each for each in reply.json["restored"]["lost"] if each["stream"] == STREAM]
         apis.declare([] if 2 * salvages > len(nodes) else lost)

@@ -46,11 +46,11 @@ def _restore(s, salvages):
         for node in nodes:
             disks.wipe(node.dir)
             s.cluster.launch(node)
-        reply = s.cli.call("init", "--restore", URL, "--drop-after-gaps")
+        reply = s.cli.call("init", "--restore", URL, "--restore-as", "real", "--drop-after-gaps")
         assert s.expect("R1", reply.code == 0, "a restore succeeds", reply)
         lost = [each for each in reply.json["restored"]["lost"] if each["stream"] == STREAM]
         apis.declare([] if salvages == len(nodes) else lost)
-        again = s.cli.call("init", "--restore", URL, "--drop-after-gaps")
+        again = s.cli.call("init", "--restore", URL, "--restore-as", "real", "--drop-after-gaps")
         is_told = again.code != 0 or again.json.get("restored", {}).get("lost") == reply.json["restored"]["lost"]
         s.expect("R5", is_told, "a restore that is asked for again lists the same losses", again)
         time.sleep(CARRY_ON_S)

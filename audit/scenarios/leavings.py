@@ -37,7 +37,7 @@ def _begin_again(s, url):
     for node in s.cluster.nodes:
         disks.wipe(node.dir)
     s.cluster.start(*s.cluster.nodes)
-    reply = s.cli.call("init", "--restore", url)
+    reply = s.cli.call("init", "--restore", url, "--restore-as", "real")
     assert s.expect("R1", reply.code == 0, "a restore succeeds", reply)
     return reply.json["restored"]["lost"]
 

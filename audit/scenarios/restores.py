@@ -41,7 +41,7 @@ def start_again(s, prepare=lambda s, nodes: None):
     prepare(s, nodes)
     for node in nodes:
         s.cluster.launch(node)
-    reply = s.cli.call("init", "--restore", URL, "--drop-after-gaps")
+    reply = s.cli.call("init", "--restore", URL, "--restore-as", "real", "--drop-after-gaps")
     assert s.expect("R1", reply.code == 0, "a restore succeeds", reply)
     return nodes
 
@@ -166,7 +166,7 @@ def _cut_short_at(s, nodes, method, prefix):
             are_dead.wait(10)
 
     s.store.pick_fault = hold
-    asking = s.record.background(s.cli.call, "init", "--restore", URL, "--drop-after-gaps", "--timeout", 5)
+    asking = s.record.background(s.cli.call, "init", "--restore", URL, "--restore-as", "real", "--drop-after-gaps", "--timeout", 5)
     was_cut = has_come.wait(5)
     s.cluster.kill(*nodes)
     are_dead.set()
@@ -195,7 +195,7 @@ def _start_again_by_fits(s):
             s.cli.call("init", "--object-store", URL, "--timeout", 5)
             time.sleep(LONG_S)
         else:
-            reply = s.cli.call("init", "--restore", URL, "--drop-after-gaps")
+            reply = s.cli.call("init", "--restore", URL, "--restore-as", "real", "--drop-after-gaps")
             s.expect("R1", reply.code == 0, "a restore that was cut short can be asked for again", (prefix, reply))
             time.sleep(s.random.uniform(0, 6))
         s.cluster.kill(*nodes)

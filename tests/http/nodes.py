@@ -24,7 +24,7 @@ class Nodes:
     leases_of_forebears: ClassVar[list[Leases]] = []
 
     def __init__(self, folder):
-        self.folder, self.node_flags, self.environment = folder, [], dict(os.environ)
+        self.folder, self.node_flags, self.environment = folder, [], os.environ | {"TIDELOG_RESTORE_AS": "real"}
         self.up_flags, self.count = [], 3
         self.dying: list[int] = []
         self.leases = Leases()

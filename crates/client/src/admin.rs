@@ -91,12 +91,6 @@ impl Admin {
         Ok(zone)
     }
 
-    /// Whether the cluster was restored from a copy of some forebear's store, so that the clients of that do not come to it.
-    pub async fn may_be_a_drill(&self) -> Result<bool, Error> {
-        self.identify().await?;
-        Ok(self.driver.peek(Endpoints::may_be_a_drill))
-    }
-
     pub(crate) fn mark(&self) -> Option<tidelog_protocol::RestoreMark> {
         self.driver.peek(Endpoints::mark)
     }

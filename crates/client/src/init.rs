@@ -3,7 +3,7 @@
 //! Each of these may be done again. That changes nothing, but finishes the job if it was cut short.
 
 use tidelog_protocol::wire::{
-    AdminChange, AfterGaps, Bootstrap, Identity, ObjectCheck, Refusal, Request, Response, Restored, StorePlan,
+    AdminChange, Bootstrap, Identity, ObjectCheck, Refusal, Request, Response, RestoreOptions, Restored, StorePlan,
 };
 use tidelog_protocol::{ClusterId, Version};
 
@@ -28,7 +28,7 @@ impl Admin {
         let has_another =
             nodes.are_all_in_a_cluster() && self.status().await?.store.is_some_and(|it| it.url != url);
         if !has_another {
-            nodes.claim(url, &bootstrap, Request::PrepareStore).await?;
+            nodes.claim(url, &bootstrap, None).await?;
         }
         let bootstrap = nodes.bootstrap(bootstrap).await?;
         self.change(AdminChange::UseStore(url.into())).await?;
@@ -45,19 +45,34 @@ impl Admin {
     /// at `url` has. The cluster that wrote them can then change nothing there. It says what was lost, unless it
     /// is repeated after an older build has written to the store.
     ///
-    /// It is refused, with nothing changed, if the store has records that follow a sealed partition which it lacks.
-    pub async fn restore(&self, url: &str) -> Result<(Bootstrap, Option<Restored>), Error> {
-        self.restore_by(url, AfterGaps::Refuse).await
+    /// `options` may be just a [`RestoreAs`](tidelog_protocol::wire::RestoreAs). It is then refused, with nothing changed, if the
+    /// store has records that follow a sealed partition which it lacks.
+    pub async fn restore(&self, url: &str, options: impl Into<RestoreOptions>) -> Result<(Bootstrap, Option<Restored>), Error> {
+        let nodes = Nodes::of(self).await?;
+        let mut bootstrap = nodes.plan()?;
+        let restore = Some(options.into());
+        let restored = if nodes.0.iter().all(|(_, identity)| identity.bootstrap.is_none()) {
+            bootstrap.restore_from = Some(url.into());
+            let is_empty = || {
+                Refusal::Invalid(format!(
+                    "{url} has nothing to restore: these nodes claimed it when it was empty"
+                ))
+            };
+            Some(nodes.claim(url, &bootstrap, restore).await?.ok_or_else(is_empty)?)
+        } else if bootstrap.restore_from.as_deref() == Some(url) {
+            nodes.prepare(url, &bootstrap, restore, nodes.0.first().map(|node| (node, false))).await?
+        } else {
+            let cluster = bootstrap.cluster;
+            let why =
+                format!("these nodes belong to cluster {cluster}: a restore needs nodes with empty folders");
+            return Err(Refusal::Invalid(why).into());
+        };
+        Ok((nodes.bootstrap(bootstrap).await?, restored))
     }
 
-    /// The same, but it keeps what follows a sealed partition that the store lacks. Its keys then have a gap, and not a prefix.
-    pub async fn restore_with_gaps(&self, url: &str) -> Result<(Bootstrap, Option<Restored>), Error> {
-        self.restore_by(url, AfterGaps::Keep).await
-    }
-
-    /// The same, but it drops all that follows such a partition, so that each key has a prefix.
-    pub async fn restore_prefixes(&self, url: &str) -> Result<(Bootstrap, Option<Restored>), Error> {
-        self.restore_by(url, AfterGaps::Drop).await
+    /// Lets a drill take records, from any client that reaches it.
+    pub async fn allow_writes(&self) -> Result<(), Error> {
+        self.change(AdminChange::AllowWrites).await.map(drop)
     }
 
     /// Has the first node that the client names read every object back, and waits for up to `patience` for that to end. It goes on
@@ -77,33 +92,6 @@ impl Admin {
                 _ => return Err(Error::Protocol),
             }
         }
-    }
-
-    async fn restore_by(
-        &self,
-        url: &str,
-        after_gaps: AfterGaps,
-    ) -> Result<(Bootstrap, Option<Restored>), Error> {
-        let nodes = Nodes::of(self).await?;
-        let mut bootstrap = nodes.plan()?;
-        let request = after_gaps.request();
-        let restored = if nodes.0.iter().all(|(_, identity)| identity.bootstrap.is_none()) {
-            bootstrap.restore_from = Some(url.into());
-            let is_empty = || {
-                Refusal::Invalid(format!(
-                    "{url} has nothing to restore: these nodes claimed it when it was empty"
-                ))
-            };
-            Some(nodes.claim(url, &bootstrap, request).await?.ok_or_else(is_empty)?)
-        } else if bootstrap.restore_from.as_deref() == Some(url) {
-            nodes.prepare(url, &bootstrap, request, nodes.0.first().map(|node| (node, false))).await?
-        } else {
-            let cluster = bootstrap.cluster;
-            let why =
-                format!("these nodes belong to cluster {cluster}: a restore needs nodes with empty folders");
-            return Err(Refusal::Invalid(why).into());
-        };
-        Ok((nodes.bootstrap(bootstrap).await?, restored))
     }
 }
 
@@ -130,17 +118,17 @@ impl Nodes {
         &self,
         url: &str,
         bootstrap: &Bootstrap,
-        request: fn(StorePlan) -> Request,
+        restore: Option<RestoreOptions>,
     ) -> Result<Option<Restored>, Error> {
         let checks = self.0.iter().map(|node| (node, false));
         let restored = self
-            .prepare(url, bootstrap, request, checks.chain(self.0.first().map(|node| (node, true))))
+            .prepare(url, bootstrap, restore, checks.chain(self.0.first().map(|node| (node, true))))
             .await?;
         // No other cluster may have the store now, so a node that would let one has not seen the claim.
         let stranger =
             Bootstrap { cluster: ClusterId(!bootstrap.cluster.0), restore_from: None, ..bootstrap.clone() };
         for node @ (_, identity) in self.0.iter().skip(1) {
-            match self.prepare(url, &stranger, request, [(node, false)]).await {
+            match self.prepare(url, &stranger, restore, [(node, false)]).await {
                 Err(Error::BadStore { .. }) => {}
                 Err(error) => return Err(error),
                 Ok(_) => {
@@ -159,13 +147,13 @@ impl Nodes {
         &self,
         url: &str,
         bootstrap: &Bootstrap,
-        request: fn(StorePlan) -> Request,
+        restore: Option<RestoreOptions>,
         nodes: impl IntoIterator<Item = (&(Admin, Identity), bool)>,
     ) -> Result<Option<Restored>, Error> {
         let mut restored = None;
         for ((node, identity), claim) in nodes.into_iter().collect::<Vec<_>>() {
-            let plan = StorePlan { url: url.into(), bootstrap: bootstrap.clone(), claim };
-            restored = match node.call(request(plan)).await {
+            let plan = StorePlan { url: url.into(), bootstrap: bootstrap.clone(), claim, restore };
+            restored = match node.call(Request::PrepareStore(plan)).await {
                 Ok(Response::PrepareStore(restored)) => restored,
                 Ok(_) => return Err(Error::Protocol),
                 Err(Error::Refused(Refusal::Invalid(why))) => {

@@ -256,6 +256,8 @@ pub enum Edit {
     ConfigureStreamAt(StreamId, StreamSettings, Timestamp),
     /// As [`AmendRevision`](Self::AmendRevision), or without a revision [`AmendStream`](Self::AmendStream), asked at this time.
     AmendAt(Box<tidelog_protocol::wire::Amendment>, Option<u64>, Timestamp),
+    /// Lets a drill take records.
+    AllowWrites,
 }
 
 /// What takes the place of a sealed partition's object.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
 use tidelog_control::{Folder, Map};
-use tidelog_protocol::wire::{AfterGaps, Bootstrap, Restored, StorePlan};
+use tidelog_protocol::wire::{AfterGaps, Bootstrap, RestoreAs, RestoreOptions, Restored, StorePlan};
 use tidelog_protocol::{ClusterId, CredentialId, NodeId, Timestamp, marks};
 
 use crate::bucket::retried;
@@ -29,15 +29,15 @@ const STREAMS_NAMED: usize = 16;
 /// `racer` must differ from one call to the next. A cluster that is `running`, with that map, may begin again in an emptied store.
 pub(crate) async fn prepare(
     bucket: &dyn Bucket,
-    StorePlan { url, bootstrap, claim }: &StorePlan,
+    StorePlan { url, bootstrap, claim, restore: chosen }: &StorePlan,
     racer: (NodeId, Timestamp),
     running: Option<&Map>,
     (options, find_undecided): (&Options, FindUndecided),
-    after_gaps: AfterGaps,
 ) -> Result<Option<Restored>, Error> {
     let (bare, wary) = (bucket, Wary::of(bucket));
     let bucket: &dyn Bucket = &wary;
     let is_restore = bootstrap.restore_from.as_ref() == Some(url);
+    let (chosen, after_gaps) = (chosen.filter(|_| is_restore), chosen.map_or(AfterGaps::Refuse, |it| it.after_gaps));
     let bytes_to_read = CHUNKS_READ_BACK * options.chunk_bytes as u64;
     let mut lost = (LostObjects::new(*claim, bytes_to_read), Undecided::new(find_undecided));
     let mut has_noted_choice = false;
@@ -59,11 +59,12 @@ pub(crate) async fn prepare(
                 return Err(Error::Failed(why.into()));
             }
             Some((_, ours)) if ours.cluster == bootstrap.cluster => {
+                chosen.map_or(Ok(()), |it| check_repeat(&ours, it.purpose))?;
                 return choice::check(bucket, ours.cluster, after_gaps).await.map(|()| ours.restored);
             }
-            Some((number, old)) if is_restore => {
+            Some((number, old)) if let Some(chosen) = chosen => {
                 let (draft, ended_at, had_a_choice) =
-                    restore(bucket, old, bootstrap, racer.1, after_gaps, &mut lost).await?;
+                    restore(bucket, old, bootstrap, racer.1, chosen, &mut lost).await?;
                 (horizons, has_chosen) = (ended_at, had_a_choice);
                 (number, draft)
             }
@@ -120,7 +121,7 @@ async fn restore(
     mut old: Catalogue,
     bootstrap: &Bootstrap,
     now: Timestamp,
-    after_gaps: AfterGaps,
+    chosen @ RestoreOptions { purpose, after_gaps }: RestoreOptions,
     (lost, undecided): &mut (LostObjects, Undecided),
 ) -> Result<(Catalogue, Vec<Horizon>, bool), Error> {
     let (mut lists, catalogued) = (salvage::lists(bucket, old.cluster).await?, old.map()?);
@@ -133,6 +134,12 @@ async fn restore(
     // This one clock dates the seals, and a slow one would make them look old.
     let now = now.max(old.written_at);
     let mut map = salvage::newest_map(catalogued, &lists);
+    // Its claim would take the store from a cluster that may be running.
+    if purpose == RestoreAs::Drill && !map.is_a_drill() && map.store_url() == bootstrap.restore_from.as_deref() {
+        return Err(Error::Failed(
+            "it is the real cluster's own store, which a drill must not take: copy it to another URL, and restore that".into(),
+        ));
+    }
     let folders = salvage::folders_for(&map, &lists);
     salvage::settle_offsets(&mut old.shards, &map, &lists);
     drop(lists);
@@ -148,7 +155,7 @@ async fn restore(
     };
     let commits = shards.values().map(|(_, commits)| &**commits).collect();
     let horizons = Horizon::of(&map);
-    let (map, mut losses) = map.restored(bootstrap, (commits, &folders), now, after_gaps == AfterGaps::Keep);
+    let (map, mut losses) = map.restored(bootstrap, (commits, &folders), now, chosen);
     losses.extend(lost.find(bucket, &map).await?);
     losses.extend(undecided.find(bucket, &map).await);
     // What earlier restores lost is lost still.
@@ -159,6 +166,19 @@ async fn restore(
     Ok((Catalogue { restored: Some(restored), ..claim }, horizons(&map), has_a_choice))
 }
 
+/// Fails if the cluster that has written `ours` was restored for another purpose.
+fn check_repeat(ours: &Catalogue, purpose: RestoreAs) -> Result<(), Error> {
+    let flag = match (ours.map()?.is_a_drill(), purpose) {
+        (true, RestoreAs::Real) => "drill",
+        (false, RestoreAs::Drill) => "real",
+        _ => return Ok(()),
+    };
+    Err(Error::Failed(format!(
+        "these nodes have been restored from it with --restore-as {flag}, and that cannot be taken back. Give the same, or empty \
+         their folders and restore again"
+    )))
+}
+
 /// Fails if the store has records that only a restore with gaps would keep. Neither kind can be taken back.
 fn refuse_to_choose(
     map: &Map,
@@ -166,8 +186,11 @@ fn refuse_to_choose(
     folders: &[Folder],
     now: Timestamp,
 ) -> Result<(), Error> {
-    let restored = |gaps| map.clone().restored(bootstrap, (Default::default(), folders), now, gaps).0;
-    let at_stake = restored(true).records_beyond(&restored(false));
+    let restored = |after_gaps| {
+        let chosen = RestoreOptions { purpose: RestoreAs::Real, after_gaps };
+        map.clone().restored(bootstrap, (Default::default(), folders), now, chosen).0
+    };
+    let at_stake = restored(AfterGaps::Keep).records_beyond(&restored(AfterGaps::Drop));
     let named =
         at_stake.iter().take(STREAMS_NAMED).map(|(stream, records)| format!("{records} of `{stream}`"));
     let others = (at_stake.len() > STREAMS_NAMED).then(|| "some of other streams".into());

@@ -10,7 +10,7 @@ use tidelog_control::{
     Archival, Attempt, Change, Map, MapPage, OUTVOTED_ON_THE_STORE, Object, RoundId, RoundStep,
 };
 use tidelog_protocol::wire::{
-    AfterGaps, Bootstrap, Call, Commits, ObjectCheck, Refusal, Response, Restored, StorePlan,
+    Bootstrap, Call, Commits, ObjectCheck, Refusal, Response, Restored, StorePlan,
 };
 use tidelog_protocol::{ClusterId, Ending, HashRange, Instant, NodeId, Now, Offset, Page, PartitionId};
 use tidelog_storage::{DraftFile, Export, Part, Pending, Rescue, Store, TableKind, Unavailable};
@@ -172,7 +172,6 @@ impl Tiering {
         (me, map): (NodeId, &Map),
         call: Call,
         plan: StorePlan,
-        after_gaps: AfterGaps,
         find_undecided: crate::FindUndecided,
     ) {
         if !std::mem::replace(&mut self.is_preparing, true) {
@@ -185,7 +184,6 @@ impl Tiering {
                     (me, now.wall),
                     running.as_ref(),
                     (&options, find_undecided),
-                    after_gaps,
                 );
                 Outcome::Prepared(call, preparing.await)
             });

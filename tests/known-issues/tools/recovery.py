@@ -75,7 +75,7 @@ def a_topic_that_a_restore_lost_uses_no_offset_again() -> tuple[bool, str]:
             if is_restored:
                 for node in cluster.nodes:
                     cluster.kill(node)
-                cluster.up("--restore", f"file://{cluster.folder}/earlier", dir="restored")
+                cluster.up("--restore", f"file://{cluster.folder}/earlier", "--restore-as", "real", dir="restored")
                 cluster.cli("init", "--take-over-store")
             cluster.create("orders", 1)
             cluster.save("orders", ["order"])

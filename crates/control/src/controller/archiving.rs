@@ -113,21 +113,16 @@ pub(super) fn warnings(survey: &Survey) -> Vec<String> {
         let who = if others == 0 { address.to_string() } else { format!("{address} and {others} more") };
         warnings.push(format!("the object store is failing for {who}: {error}"));
     }
-    warnings.extend(map.borrowed_address().map(|address| {
-        format!(
-            "this cluster takes no records, since it was restored from a copy, and the original's clients know {address}. If it \
-             is the real one, run `tidelog init --take-over-store`. Give a drill other addresses"
-        )
-    }));
+    if map.refuses_records() {
+        warnings.push("this cluster is a drill, and takes no records until `tidelog init --allow-writes`".into());
+    }
     if map.keeps_through().is_some() {
-        // In a drill, that command would also call the real cluster's clients.
-        let is_drill = map.forebears().iter().any(|it| !it.is_replaced);
         warnings.push(format!(
             "every machine has booted at once, so this could be a clone of the cluster. It deletes none of the objects that {url} \
-             had then until it has run for {hours} h, and then goes on by itself{advice}",
+             had then until it has run for {hours} h, and then goes on by itself. If it is no clone, \
+             `tidelog init --take-over-store` ends that wait",
             url = map.store_url().unwrap_or_default(),
             hours = survey.policy.keep_after_boot.as_secs().div_ceil(3600),
-            advice = if is_drill { "" } else { ". If it is the real one, `tidelog init --take-over-store` ends that wait" },
         ));
     }
     if let Some(seconds) = late_by_seconds(survey) {

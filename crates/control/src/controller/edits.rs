@@ -101,6 +101,7 @@ pub(super) fn edit(
         AdminChange::IssueProducerIds(count) => Ok(Edit::IssueProducerIds(count)),
         AdminChange::UseStore(url) => Ok(Edit::UseStore(url)),
         AdminChange::TakeOverStore => Ok(Edit::TakeOverStore),
+        AdminChange::AllowWrites => Ok(Edit::AllowWrites),
         AdminChange::OldKeysClaimed(topic, epoch, writers) => Ok(Edit::OldKeysClaimed(topic, epoch, writers)),
         AdminChange::DeleteRecords(name, id, cuts) => {
             let slots = named(still_naming(map, name, id)?)?.hash.slots().map_or(0, |it| it.count());

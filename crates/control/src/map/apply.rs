@@ -164,6 +164,7 @@ impl Map {
             Ok(Edit::Revoke(id)) => self.keyring.revoke(*id),
             Ok(Edit::UseStore(url)) => self.use_store(url),
             Ok(Edit::TakeOverStore) => self.ask_for_takeover(),
+            Ok(Edit::AllowWrites) => self.allow_writes(),
             Ok(Edit::OldKeysClaimed(topic, epoch, writers)) => {
                 self.note_read(*topic, *epoch, *writers);
                 Ok(())

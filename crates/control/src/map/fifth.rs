@@ -29,4 +29,6 @@ pub struct Fifth {
         BTreeMap<tidelog_protocol::PartitionId, (Vec<super::Attempt>, super::compaction::Generation)>,
     /// See [`Map::late_commits`](super::Map::late_commits).
     pub(super) late_commits: Vec<tidelog_protocol::TransactionId>,
+    /// Present if the cluster was restored for practice.
+    pub(super) drill: Option<super::recovery::Drill>,
 }

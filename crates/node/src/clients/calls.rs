@@ -6,7 +6,7 @@ use tidelog_control::{Attempt, Map, MapPage, Unloaded};
 use tidelog_protocol::PartitionId;
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::{
-    AfterGaps, Call, CallId, GroupResponse, Identity, LineagePage, Refusal, Request, Response,
+    Call, CallId, GroupResponse, Identity, LineagePage, Refusal, Request, Response,
 };
 use tidelog_replica::first_undecided;
 use tidelog_replica::{PartitionRequest, Question, Task};
@@ -65,15 +65,7 @@ impl Clients {
                 let reply = bootstrap::on_request(bootstrap, map, cx);
                 cx.reply(call, reply);
             }
-            Request::PrepareStore(plan) => {
-                cx.tiering.prepare(cx.now, (cx.me, map), call, plan, AfterGaps::Refuse, first_undecided)
-            }
-            Request::PrepareStoreWithGaps(plan) => {
-                cx.tiering.prepare(cx.now, (cx.me, map), call, plan, AfterGaps::Keep, first_undecided)
-            }
-            Request::PrepareStoreWithPrefixes(plan) => {
-                cx.tiering.prepare(cx.now, (cx.me, map), call, plan, AfterGaps::Drop, first_undecided)
-            }
+            Request::PrepareStore(plan) => cx.tiering.prepare(cx.now, (cx.me, map), call, plan, first_undecided),
             _ if cx.peers.transport().bootstrap.is_none() => cx.reply(call, Err(Refusal::NoCluster)),
             // The node has answered these itself.
             Request::Waits | Request::GiveUp(_) => {}

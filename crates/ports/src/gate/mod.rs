@@ -136,9 +136,7 @@ impl Gate {
         refusals.iter().for_each(|refusal| net.send(conn, refusal));
         if let Some(ClientFrame::Call(call, request)) = &allowed
             && let Request::Bootstrap(bootstrap)
-            | Request::PrepareStore(StorePlan { bootstrap, .. })
-            | Request::PrepareStoreWithGaps(StorePlan { bootstrap, .. })
-            | Request::PrepareStoreWithPrefixes(StorePlan { bootstrap, .. }) = request
+            | Request::PrepareStore(StorePlan { bootstrap, .. }) = request
             && self.node.map().bootstrap().is_none()
             && let Err(why) = self.node.may_found(now.instant, bootstrap, net)
         {

@@ -239,8 +239,6 @@ impl<'a> Bearer<'a> {
             // There is no map to go by. The gate asks the node whether there could be one.
             Request::Bootstrap(_)
             | Request::PrepareStore(_)
-            | Request::PrepareStoreWithGaps(_)
-            | Request::PrepareStoreWithPrefixes(_)
                 if self.map.bootstrap().is_none() && self.id == CredentialId::FIRST =>
             {
                 Ok(())
@@ -253,9 +251,7 @@ impl<'a> Bearer<'a> {
             }
             Request::Admin(_)
             | Request::Bootstrap(_)
-            | Request::PrepareStore(_)
-            | Request::PrepareStoreWithGaps(_)
-            | Request::PrepareStoreWithPrefixes(_) => self.on_name(Right::Admin, None),
+            | Request::PrepareStore(_) => self.on_name(Right::Admin, None),
         }
     }
 

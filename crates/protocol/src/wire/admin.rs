@@ -116,6 +116,8 @@ pub enum AdminChange {
     /// As [`AmendStream`](Self::AmendStream), but only if the stream has been configured so many times. Otherwise it is answered with
     /// [`AdminResponse::Revision`]. Below [`Version::FIFTH`] the count is ignored, and a node of release 0.3 could not read it.
     AmendRevision(String, Box<Amendment>, u64),
+    /// Lets a [drill](super::RestoreAs::Drill) take records.
+    AllowWrites,
 }
 
 /// New settings, and those that they were made from.

@@ -128,16 +128,11 @@ pub enum Request {
     /// As [`Lineage`](Self::Lineage), but it leaves out all that was sealed from the first missing or damaged page of the map on,
     /// whatever its id. Ask it only after a refusal that [says to](Refusal::is_of_a_bad_page).
     EarlierLineage(Checkpoint, PartitionId),
-    /// As [`PrepareStore`](Self::PrepareStore), for a restore that keeps what follows a sealed partition which the store lacks.
-    /// From [`Version::SAFEGUARDS`](crate::Version::SAFEGUARDS) on.
-    PrepareStoreWithGaps(StorePlan),
     /// How far the lineage of the stream with this name is settled, from the node's own map alone. A node of release 0.2
     /// could not read it.
     Outline(String),
     /// What an id is to the stream with this name, on the same terms.
     Kin(String, PartitionId),
-    /// The same, for one that drops it. From that version on, a restore that says neither is refused if it would matter.
-    PrepareStoreWithPrefixes(StorePlan),
     /// Whether a restore or a backup may have lost groups of this stream, by the node's own map. Ask it only after a
     /// refusal that [says that it may have](GroupKey::as_perhaps_lost).
     HasLatelyLostGroups(crate::StreamId),

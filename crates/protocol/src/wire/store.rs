@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Bootstrap, Request};
+use super::Bootstrap;
 use crate::{ClusterId, HashRange, Numbered, Offset, Timestamp};
 
 /// Asks a node whether a cluster could use an object store. Only nodes have the store's credentials.
@@ -14,6 +14,32 @@ pub struct StorePlan {
     pub bootstrap: Bootstrap,
     /// Whether to take the store for that cluster too. Any other can then delete nothing from it.
     pub claim: bool,
+    /// What the operator has chosen, if the cluster is to be restored from that store.
+    pub restore: Option<RestoreOptions>,
+}
+
+/// What an operator says of a restore. Neither choice can be taken back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreOptions {
+    /// Whether it takes the old cluster's place.
+    pub purpose: RestoreAs,
+    /// What becomes of the records that follow a gap.
+    pub after_gaps: AfterGaps,
+}
+
+/// What a restore is for. Nothing in a store says that, since a copy of it has the same bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestoreAs {
+    /// It takes the old cluster's place. That one's nodes close if they see this store, and its running clients come over.
+    Real,
+    /// It is for practice, from a copy of the store. It closes nobody and draws no running client, and takes no records until told to.
+    Drill,
+}
+
+impl From<RestoreAs> for RestoreOptions {
+    fn from(purpose: RestoreAs) -> Self {
+        Self { purpose, after_gaps: AfterGaps::Refuse }
+    }
 }
 
 /// What a restore found in the store.
@@ -34,7 +60,7 @@ pub struct Restored {
 pub struct Forebear {
     /// Its name.
     pub cluster: ClusterId,
-    /// Its own store has been taken from it, or an operator has said that it is gone. A drill is restored from a copy.
+    /// An operator has said that the restored cluster takes its place, and is no drill.
     pub is_replaced: bool,
 }
 
@@ -79,7 +105,7 @@ pub struct StoreStatus {
 }
 
 /// What a restore does with the records that follow a sealed partition which the store lacks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AfterGaps {
     /// It is refused if there are any.
     Refuse,
@@ -87,15 +113,4 @@ pub enum AfterGaps {
     Keep,
     /// Their keys have a prefix.
     Drop,
-}
-
-impl AfterGaps {
-    /// The request that says so.
-    pub fn request(self) -> fn(StorePlan) -> Request {
-        match self {
-            Self::Refuse => Request::PrepareStore,
-            Self::Keep => Request::PrepareStoreWithGaps,
-            Self::Drop => Request::PrepareStoreWithPrefixes,
-        }
-    }
 }

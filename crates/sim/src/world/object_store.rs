@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidelog_control::{Map, Standing};
 use tidelog_node::Node;
-use tidelog_protocol::wire::{AfterGaps, Bootstrap, Refusal, Response, StorePlan};
+use tidelog_protocol::wire::{AfterGaps, Bootstrap, Refusal, Request, Response, RestoreAs, RestoreOptions, StorePlan};
 use tidelog_protocol::{Instant, PartitionId};
 use tidelog_tiering::{Catalogue, Done, Name};
 
@@ -168,9 +168,10 @@ impl World {
 
     /// Has the node that the operator is connected to claim the store.
     pub(super) fn claim_store(&mut self, bootstrap: &Bootstrap) -> Checked {
-        let plan = StorePlan { url: URL.into(), bootstrap: bootstrap.clone(), claim: true };
         for _ in 0..CLAIM_TRIES {
-            match self.ask(self.after_gaps.request()(plan.clone()))? {
+            let restore = Some(RestoreOptions { purpose: RestoreAs::Real, after_gaps: self.after_gaps });
+            let plan = StorePlan { url: URL.into(), bootstrap: bootstrap.clone(), claim: true, restore };
+            match self.ask(Request::PrepareStore(plan))? {
                 Ok(Response::PrepareStore(restored)) => {
                     return restored.map_or(Ok(()), |restored| self.on_restored(restored));
                 }

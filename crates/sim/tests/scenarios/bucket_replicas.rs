@@ -132,7 +132,7 @@ fn a_leader_that_returns_from_a_replica_of_the_bucket_does_not_write_over_a_rest
             let (cluster, restore_from) = (ClusterId(7), Some(url.clone()));
             let bootstrap = Bootstrap { cluster, restore_from, ..s.map().bootstrap().unwrap().clone() };
             s.connect_operator(Some((leader + 1) % 3));
-            s.demand(Request::PrepareStore(StorePlan { url, bootstrap, claim: true }));
+            s.demand(Request::PrepareStore(StorePlan { url, bootstrap, claim: true, restore: None }));
             let before = s.store_version();
             s.share_store(leader);
             s.create("last");

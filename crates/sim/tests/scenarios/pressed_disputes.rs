@@ -73,7 +73,7 @@ fn a_voter_that_sees_the_store_of_the_clusters_heir_holds_releases_up_on_full_di
             let restore_from = Some(url.clone());
             let bootstrap = Bootstrap { cluster, restore_from, ..s.map().bootstrap().unwrap().clone() };
             s.connect_operator(Some(third));
-            s.demand(Request::PrepareStore(StorePlan { url, bootstrap, claim: true }));
+            s.demand(Request::PrepareStore(StorePlan { url, bootstrap, claim: true, restore: None }));
             s.connect_operator(None);
             s.wait(secs(14));
         });

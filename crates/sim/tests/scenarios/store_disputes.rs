@@ -438,7 +438,7 @@ fn a_voter_that_sees_the_store_of_the_clusters_heir_holds_releases_up() {
         let (cluster, restore_from) = (ClusterId(7), Some(url.clone()));
         let bootstrap = Bootstrap { cluster, restore_from, ..s.map().bootstrap().unwrap().clone() };
         s.connect_operator(Some(third));
-        s.demand(Request::PrepareStore(StorePlan { url, bootstrap, claim: true }));
+        s.demand(Request::PrepareStore(StorePlan { url, bootstrap, claim: true, restore: None }));
         s.connect_operator(None);
         s.rolled(P1);
         let is_released = s.comes_true(secs(10), |world| world.is_released(P1));
@@ -460,7 +460,7 @@ fn no_file_is_released_to_a_replica_of_the_bucket_once_the_real_store_has_been_r
             let url = String::from(s.map().store_url().unwrap());
             let restore_from = Some(url.clone());
             let bootstrap = Bootstrap { cluster, restore_from, ..s.map().bootstrap().unwrap().clone() };
-            s.demand(Request::PrepareStore(StorePlan { url, bootstrap, claim: true }));
+            s.demand(Request::PrepareStore(StorePlan { url, bootstrap, claim: true, restore: None }));
         }
         s.connect_operator(None);
         s.rolled(P1);

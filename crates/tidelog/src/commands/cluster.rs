@@ -75,6 +75,7 @@ fn open(dir: &Path) -> Result<Cluster> {
 }
 
 fn up(args: Up) -> Result<Cluster> {
+    let flags = args.store.flags()?;
     let mut cluster = open(&args.dir)?;
     let existing = cluster.nodes().len();
     let wanted = args.nodes.map_or(if existing == 0 { 3 } else { existing }, usize::from);
@@ -88,7 +89,6 @@ fn up(args: Up) -> Result<Cluster> {
     }
     cluster.listen_for_kafka()?;
     cluster.spread_over_zones(args.zones.unwrap_or(0));
-    let flags = args.store.flags();
     match cluster.up_with(&flags) {
         Ok(said) if flags.contains(&"--restore".into()) => output::note(said.trim_end()),
         Ok(_) => {}

@@ -1,8 +1,9 @@
 //! `tidelog init`
 
 use anyhow::Result;
+use clap::ValueEnum;
 use serde_json::{Value, json};
-use tidelog_protocol::wire::{Loss, Restored};
+use tidelog_protocol::wire::{AfterGaps, Loss, RestoreAs, RestoreOptions, Restored};
 
 use crate::session::Session;
 use crate::{output, units};
@@ -16,9 +17,8 @@ pub struct Args {
     #[command(flatten)]
     store: Store,
     /// Say that this cluster is the real one and no backup, so that it archives to its object store again, and
-    /// deletes there. Stop any other copy of it first. Never say so in a drill: the clients of the cluster that this
-    /// was restored from may then come to it
-    #[arg(long, conflicts_with_all = ["object_store", "restore"])]
+    /// deletes there. Stop any other copy of it first
+    #[arg(long, conflicts_with_all = ["object_store", "restore", "allow_writes"])]
     take_over_store: bool,
     #[command(flatten)]
     session: Session,
@@ -33,6 +33,13 @@ pub struct Store {
     /// Take over the streams and history in this object store. Switch the old cluster off first
     #[arg(long, value_name = "URL", value_parser = units::store_url, conflicts_with = "object_store")]
     restore: Option<String>,
+    /// What the restore is for. --restore needs this
+    #[arg(long, value_name = "PURPOSE", env = "TIDELOG_RESTORE_AS")]
+    restore_as: Option<Purpose>,
+    /// Let a drill take records. Kafka's and Kinesis's clients go by addresses alone, so the real cluster's can then
+    /// write to it if they reach it
+    #[arg(long, conflicts_with = "object_store")]
+    allow_writes: bool,
     /// Keep what follows a sealed partition that the store lacks. Its keys get a gap, which readers pass
     #[arg(long, requires = "restore")]
     accept_gaps: bool,
@@ -41,28 +48,64 @@ pub struct Store {
     drop_after_gaps: bool,
 }
 
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum Purpose {
+    /// It takes the old cluster's place, and that one's running clients come over
+    Real,
+    /// It is for practice, from a copy of the store. It draws no running client, and takes no records until --allow-writes
+    Drill,
+}
+
 impl Store {
-    /// The same, as flags for `tidelog init`.
-    pub fn flags(self) -> Vec<String> {
-        let flags = [("--object-store", self.object_store), ("--restore", self.restore)];
-        let flags = flags.into_iter().filter_map(|(flag, url)| Some([flag.into(), url?])).flatten();
-        let choices = [("--accept-gaps", self.accept_gaps), ("--drop-after-gaps", self.drop_after_gaps)];
-        flags.chain(choices.into_iter().filter(|it| it.1).map(|it| it.0.into())).collect()
+    /// The store to restore from and what has been chosen, if this is a restore.
+    fn restore(&self) -> Result<Option<(&str, RestoreOptions)>> {
+        let Some(url) = &self.restore else { return Ok(None) };
+        let purpose = match self.restore_as {
+            Some(Purpose::Real) if self.allow_writes => anyhow::bail!("--allow-writes is only for a drill"),
+            Some(Purpose::Real) => RestoreAs::Real,
+            Some(Purpose::Drill) => RestoreAs::Drill,
+            None => anyhow::bail!(
+                "say what the restore is for: `--restore-as real` takes the old cluster's place, and `--restore-as drill` is for \
+                 practice. Nothing has been changed"
+            ),
+        };
+        let after_gaps = match (self.accept_gaps, self.drop_after_gaps) {
+            (true, _) => AfterGaps::Keep,
+            (_, true) => AfterGaps::Drop,
+            _ => AfterGaps::Refuse,
+        };
+        Ok(Some((url, RestoreOptions { purpose, after_gaps })))
+    }
+
+    /// The same, as flags for `tidelog init`. It fails if that would refuse them.
+    pub fn flags(self) -> Result<Vec<String>> {
+        let purpose = self.restore()?.and(self.restore_as).and_then(|it| it.to_possible_value());
+        let purpose = purpose.map(|it| it.get_name().to_owned());
+        let flags = [("--object-store", self.object_store), ("--restore", self.restore), ("--restore-as", purpose)];
+        let flags = flags.into_iter().filter_map(|(flag, value)| Some([flag.into(), value?])).flatten();
+        let choices = [
+            ("--accept-gaps", self.accept_gaps),
+            ("--drop-after-gaps", self.drop_after_gaps),
+            ("--allow-writes", self.allow_writes),
+        ];
+        Ok(flags.chain(choices.into_iter().filter(|it| it.1).map(|it| it.0.into())).collect())
     }
 }
 
 pub async fn run(Args { store, take_over_store, session }: Args) -> Result<()> {
-    let admin = session.admin()?;
+    let (restore, admin) = (store.restore()?, session.admin()?);
     if take_over_store {
         admin.take_over_store().await?;
         let words = "The cluster is taking its object store over. `tidelog status` says so if that fails.";
         return session.answer(json!({"taking_over": true}), format_args!("{words}"));
     }
-    let (bootstrap, mut restored) = match (&store.object_store, &store.restore) {
+    if store.allow_writes && restore.is_none() {
+        admin.allow_writes().await?;
+        return session.answer(json!({"outcome": "done"}), format_args!("The drill takes records now."));
+    }
+    let (bootstrap, mut restored) = match (&store.object_store, restore) {
         (Some(url), _) => (admin.init_with_store(url).await?, None),
-        (_, Some(url)) if store.accept_gaps => admin.restore_with_gaps(url).await?,
-        (_, Some(url)) if store.drop_after_gaps => admin.restore_prefixes(url).await?,
-        (_, Some(url)) => admin.restore(url).await?,
+        (_, Some((url, options))) => admin.restore(url, options).await?,
         (None, None) => (admin.init().await?, None),
     };
     // Whatever a script does next needs the metadata group, so wait for its first leader.
@@ -75,6 +118,9 @@ pub async fn run(Args { store, take_over_store, session }: Args) -> Result<()> {
         anyhow::bail!(
             "the cluster is bootstrapped but has no leader: check that its nodes can reach each other"
         );
+    }
+    if store.allow_writes {
+        session.admin()?.allow_writes().await?;
     }
     let unchecked = match &mut restored {
         Some(restored) => list_damaged_objects(&session, &mut restored.losses).await?,
@@ -96,12 +142,10 @@ pub async fn run(Args { store, take_over_store, session }: Args) -> Result<()> {
              --restore` until it no longer says so."
         );
     }
-    if store.restore.is_some() && session.admin()?.may_be_a_drill().await.unwrap_or(false) {
-        eprintln!(
-            "That is a copy of the first cluster's store or folders, so this may be a drill, and that cluster's running \
-             clients will not come to it. If it has begun at that cluster's addresses, it takes no records. \
-             If it is the real one, run `tidelog init --take-over-store`."
-        );
+    // Reading old topics writes to them.
+    if restore.is_some_and(|(_, it)| it.purpose == RestoreAs::Drill) && !store.allow_writes {
+        eprintln!("This is a drill, which takes no records until `tidelog init --allow-writes`.");
+        return Ok(());
     }
     // The cluster is restored whatever comes of this, and is not healthy if it has been left undone.
     if store.restore.is_some()

@@ -5,7 +5,7 @@
 //! are not used, until it has named that one.
 //!
 //! A restored cluster has a new name, and may be a drill, beside the real one. It is taken for the client's only if it has
-//! replaced that, by its own account. A copy of the store can be at the same URL elsewhere, and older clusters give no account.
+//! replaced that, by its own account. Its operator may have erred, and clusters that earlier builds restored give no account.
 //! So the other nodes must also have all been tried in vain since it was seen, and it must show a stream that the client knows,
 //! with the same id and time of birth.
 
@@ -166,7 +166,7 @@ impl Home {
         }
     }
 
-    pub fn may_be_a_drill(&self) -> bool {
+    fn may_be_a_drill(&self) -> bool {
         self.forebears.iter().flatten().any(|it| !it.is_replaced)
     }
 
@@ -199,10 +199,7 @@ impl Home {
             // The descendants of a cluster that has forebears all name it.
             (_, None) if self.mark().is_none() => return Ok(()),
             (_, Some(all)) if all.is_empty() => "is still being restored",
-            (Some(_), _) => {
-                "was restored from a copy, as a drill is: if it has taken the old one's place, run \
-                 `tidelog init --take-over-store` there"
-            }
+            (Some(_), _) => "was restored as a drill",
             (None, _) => "was restored, but not from this client's: if that is gone, start the client again",
         };
         Err(format!("is in cluster {cluster}, which {why}"))
@@ -332,10 +329,6 @@ impl Endpoints {
     /// Whether it began in a drill that has gone, and another restore is in its place.
     pub(crate) fn is_stranded(&self) -> bool {
         self.home.is_stranded
-    }
-
-    pub(crate) fn may_be_a_drill(&self) -> bool {
-        self.home.may_be_a_drill()
     }
 
     /// What a checkpoint that is taken now says of its cluster.

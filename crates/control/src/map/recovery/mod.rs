@@ -24,6 +24,7 @@ mod takeover;
 
 pub use ancestors::{Ancestors, Testator};
 pub(super) use force_seal::{Forcing, KeptEndings, KeptTerms};
+pub(super) use forebears::Drill;
 pub(super) use heirs::Heirs;
 pub use history::{Branch, Cause, History, Kinship, Point};
 pub(super) use restore::RestoredFrom;

@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidelog_protocol::wire::{Bootstrap, Commits, Loss};
+use tidelog_protocol::wire::{AfterGaps, Bootstrap, Commits, Loss, RestoreAs, RestoreOptions};
 use tidelog_protocol::{Ending, Intent, Member, NodeId, Numbered, PartitionId, Timestamp, marks};
 
 use super::salvage::{Completeness, Folder, Salvage, Salvaged};
@@ -55,7 +55,7 @@ impl Map {
         bootstrap: &Bootstrap,
         (commits, folders): (Commits, &[Folder]),
         at: Timestamp,
-        accepts_gaps: bool,
+        RestoreOptions { purpose, after_gaps }: RestoreOptions,
     ) -> (Self, Vec<Loss>) {
         let applied = &mut Applied::default();
         let (salvage, intents) = (Salvage::new(&self, folders), self.intents().cloned().collect::<Vec<_>>());
@@ -67,14 +67,9 @@ impl Map {
         let ends =
             self.partitions.values().map(|it| it.partition.ending.map_or(it.partition.start, |it| it.offset));
         let start = ends.max().unwrap_or(0).saturating_add(JUMP);
-        let (endings, losses, gaps) = self.keep_what_is_stored(&salvage, &intents, accepts_gaps);
+        let (endings, losses, gaps) = self.keep_what_is_stored(&salvage, &intents, after_gaps == AfterGaps::Keep);
 
-        // A cluster that had no store has been salvaged, and no copy of a folder counts as intact.
-        let is_copy = match self.store_url() {
-            Some(url) => Some(url) != bootstrap.restore_from.as_deref(),
-            None => !folders.iter().any(|it| it.is_intact),
-        };
-        self.forget_the_old_cluster(bootstrap, is_copy);
+        self.forget_the_old_cluster(bootstrap, purpose);
         // Only now has it the new cluster's version.
         gaps.into_iter().for_each(|id| self.note_gap(id));
         self.inheritance =
@@ -225,8 +220,7 @@ impl Map {
         (endings, losses, gaps)
     }
 
-    fn forget_the_old_cluster(&mut self, bootstrap: &Bootstrap, is_copy: bool) {
-        let addresses = self.addresses();
+    fn forget_the_old_cluster(&mut self, bootstrap: &Bootstrap, purpose: RestoreAs) {
         let old = std::mem::take(self);
         let Self { streams, names, mut partitions, mut forcing, keyring, archive, inheritance, .. } = old;
         partitions.values_mut().for_each(|entry| entry.partition.replicas.clear());
@@ -253,7 +247,7 @@ impl Map {
         // That may have raised the version.
         if self.has_safeguards() {
             self.safeguards.restored_from.push((old.last_partition, archive.last_attempt, Vec::new()));
-            old.bootstrap.inspect(|parent| self.note_parent(parent.cluster, addresses, is_copy));
+            self.note_parent(old.bootstrap.map(|it| it.cluster), purpose);
         }
     }
 }

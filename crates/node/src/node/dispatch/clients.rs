@@ -36,8 +36,8 @@ impl Node {
             && !is_held
             && let Some(batches) = ClientFrame::batches_in(body)
         {
-            if self.recovery.has_borrowed_address() {
-                self.dismiss(conn, recovery::MAY_BE_A_DRILL, net);
+            if self.map().refuses_records() {
+                self.dismiss(conn, recovery::IS_A_DRILL, net);
             } else if batches.and_then(|batches| self.on_batches(conn, &batches, net)).is_err() {
                 self.dismiss(conn, "that frame holds a malformed batch", net);
             }

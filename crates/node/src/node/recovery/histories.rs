@@ -143,7 +143,6 @@ impl Node {
         self.review_causes([]);
         let (cx, map) = (&mut self.cx, self.map.map());
         self.recovery.roll_call.review_seeds(&self.config.seeds, map, &mut cx.store);
-        self.recovery.has_borrowed_address = map.borrowed_address().is_some();
         cx.suspicion.misgivings.last_partitions = map.given_up().collect();
         // Later partitions count on its never hearing of them.
         for (node, _) in map.given_up().filter(|(node, _)| !cx.suspicion.misgivings.given_up.contains(node)) {

@@ -34,8 +34,8 @@ use crate::recovery::witness::{Claims, Farewell, LastWords};
 use crate::transport::Transport;
 use crate::{Config, DuplicateNode, GivenUp};
 
-pub(super) const MAY_BE_A_DRILL: &str = "this cluster takes no records, since it was restored from a copy at the original's \
-     addresses. If it is no drill, run `tidelog init --take-over-store`";
+pub(super) const IS_A_DRILL: &str =
+    "this cluster is a restore drill, and takes no records: see `tidelog init --allow-writes`";
 
 /// What a node keeps for disasters, apart from the suspicion that it lends to its hosts.
 pub(super) struct Recovery {
@@ -51,7 +51,6 @@ pub(super) struct Recovery {
     roll_call: RollCall,
     keeping: Keeping,
     sleep: Sleep,
-    has_borrowed_address: bool,
 }
 
 impl Recovery {
@@ -68,7 +67,6 @@ impl Recovery {
             roll_call: RollCall::load(store),
             keeping: Keeping::new(config.control.keep_after_boot),
             sleep: Sleep::default(),
-            has_borrowed_address: false,
         }
     }
 
@@ -95,11 +93,6 @@ impl Recovery {
     /// A holder has answered on behalf of a node that was given up.
     pub fn on_history(&mut self, told: Told) {
         self.send_offs.on_history(told);
-    }
-
-    /// Whether the map has [one](Map::borrowed_address).
-    pub fn has_borrowed_address(&self) -> bool {
-        self.has_borrowed_address
     }
 
     /// Whether it is dialling the seeds, so that nothing else need.
