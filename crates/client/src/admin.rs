@@ -95,9 +95,22 @@ impl Admin {
         self.driver.peek(Endpoints::mark)
     }
 
-    /// How the cluster is.
+    /// How the cluster is. It goes to one that a restore has closed only if no other node lets it in.
     pub async fn status(&self) -> Result<ClusterStatus, Error> {
-        let AdminResponse::Status(status) = self.ask(AdminRequest::Status).await? else {
+        let of_a_closed_cluster = async {
+            loop {
+                self.driver.wait(|it, _| it.closed_node().map(drop)).await;
+                tokio::time::sleep(tidelog_protocol::timing::CONNECT_TIMEOUT).await;
+                if let Some(node) = self.driver.peek(|it| it.closed_node().cloned()) {
+                    return self.only(&node).ask(AdminRequest::Status).await;
+                }
+            }
+        };
+        let answer = tokio::select! {
+            answer = self.ask(AdminRequest::Status) => answer,
+            answer = of_a_closed_cluster => answer,
+        };
+        let AdminResponse::Status(status) = answer? else {
             return Err(Error::Protocol);
         };
         Ok(status)

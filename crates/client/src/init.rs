@@ -70,6 +70,15 @@ impl Admin {
         Ok((nodes.bootstrap(bootstrap).await?, restored))
     }
 
+    /// Has a cluster that a restore has closed serve clients again. It archives nothing, and the restored one goes on too. Every
+    /// node that the client names must be running and closed, or reopened already. The others hear of it from those.
+    pub async fn reopen(&self) -> Result<(), Error> {
+        for node in self.client.seeds() {
+            self.only(node).call(Request::Reopen).await?;
+        }
+        Ok(())
+    }
+
     /// Lets a drill take records, from any client that reaches it.
     pub async fn allow_writes(&self) -> Result<(), Error> {
         self.change(AdminChange::AllowWrites).await.map(drop)

@@ -18,6 +18,7 @@ use crate::admission::Pace;
 use crate::forwarding::Forwarding;
 use crate::message::{ControllerRequest, MAX_DETOURS, PeerMessage};
 use crate::peers::Peers;
+use crate::recovery::closure::Closure;
 use crate::recovery::notices::NoticeBoard;
 use crate::recovery::suspicion::Suspicion;
 use crate::routing::Router;
@@ -61,6 +62,8 @@ pub(crate) struct Context {
     pub tiering: Tiering,
     pub forwarding: Forwarding,
     pub suspicion: Suspicion,
+    /// Present if a restore has replaced the cluster.
+    pub closure: Option<Closure>,
     pub notices: NoticeBoard,
     pub version: VersionCheck,
     pub peers: Peers,
@@ -101,6 +104,10 @@ impl Context {
             random: &mut self.random,
             reluctant,
         }
+    }
+
+    pub fn closed_by(&self) -> Option<tidelog_protocol::ClusterId> {
+        self.closure?.closed_by()
     }
 
     pub fn is_reluctant(&self) -> bool {

@@ -44,6 +44,8 @@ pub(crate) struct NodeLoop {
     pub old_topics: Option<crate::migration::OldTopics>,
     pub kafka_port: Option<kafka::Port>,
     pub http_writes: Writes,
+    /// Tells the HTTP port of a restore that has closed the node.
+    pub closed_by: tokio::sync::watch::Sender<Option<tidelog_protocol::ClusterId>>,
     pub stop: Option<Stop>,
     /// The time spent on anything but waiting. The loop is the limit once this nears all the time there is.
     pub busy: Duration,
@@ -68,6 +70,9 @@ impl NodeLoop {
             self.busy += took;
             self.stalls.on_step(took);
             wait = self.gate.node.on_turn_ended(took);
+            if *self.closed_by.borrow() != self.node().closed_by() {
+                self.closed_by.send_replace(self.node().closed_by());
+            }
             if let Some(port) = &mut self.kafka_port {
                 port.follow(tokio::time::Instant::now(), &self.gate.node, self.stop.is_some());
             }

@@ -89,7 +89,8 @@ pub fn run(
     let http_writes = Writes::default();
     let clock = Clock::new();
     let node = (NodeHandle(mailbox.clone()), http_writes.clone(), clock.start);
-    let serve_http = |socket| http::start(socket, http_places, identity_file, routes, node);
+    let closed_by = tokio::sync::watch::Sender::new(None);
+    let serve_http = |socket| http::start(socket, http_places, identity_file, routes, node, closed_by.subscribe());
     // Dropping it would wait for any name look-up that a request has begun.
     std::mem::forget(http_listener.map(serve_http).transpose()?);
     let (advertise, tls) = (config.advertise.clone(), keys.is_some());
@@ -131,6 +132,7 @@ pub fn run(
         commands,
         kafka_port,
         http_writes,
+        closed_by,
         gate: Gate::new(node, identity.map(|identity| identity.cluster_key().clone())),
         stop: None,
         busy: Duration::ZERO,

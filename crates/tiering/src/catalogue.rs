@@ -70,6 +70,11 @@ impl Catalogue {
         codec::encode(&(self.cluster, self.written_at, self.map_index))
     }
 
+    /// Whether it is a restore's claim. If that is the newest, the restore may have been cut short.
+    pub(crate) fn is_a_bare_claim(&self) -> bool {
+        self.restored.is_some() && self.map_index == 0
+    }
+
     /// Its map.
     pub fn map(&self) -> Result<Map, Error> {
         stored::decode(&self.map)

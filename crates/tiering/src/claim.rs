@@ -2,7 +2,7 @@
 //!
 //! A claim is a catalogue. A new cluster's is the first of the chain. A restored cluster's follows the old one's
 //! newest, and has the restored map. So one conditional write both fences the old cluster and publishes the new
-//! offsets and ids, before any of them is used. Its horizons follow it, so that it has few requests to race the old cluster with.
+//! offsets and ids, before any of them is used. Its horizons and [fences](crate::fence) follow it, so that it has few requests to race the old cluster with.
 
 use std::collections::BTreeSet;
 
@@ -16,7 +16,7 @@ use crate::catalogue::{self, Shards};
 use crate::name::DATA;
 use crate::recovery::{FindUndecided, Horizon, LostObjects, Undecided, choice};
 use crate::wary::Wary;
-use crate::{Bucket, Catalogue, Error, Name, Options, Stored, salvage};
+use crate::{Bucket, Catalogue, Error, Name, Options, Stored, fence, salvage};
 
 /// How many writes race for one name. Some stores honour the condition only when they are not busy.
 const RACERS: usize = 8;
@@ -44,9 +44,7 @@ pub(crate) async fn prepare(
     for _ in 0..CLAIM_TRIES {
         let (mut horizons, mut has_chosen) = (Vec::new(), false);
         let newest = Catalogue::newest(bucket).await?;
-        // Its cluster has yet to add a catalogue, so that restore may have been cut short.
-        let is_bare_claim = |(_, it): &&(u64, Catalogue)| it.restored.is_some() && it.map_index == 0;
-        if let Some((_, earlier)) = newest.as_ref().filter(is_bare_claim).filter(|_| is_restore && *claim) {
+        if let Some((_, earlier)) = newest.as_ref().filter(|(_, it)| it.is_a_bare_claim() && is_restore && *claim) {
             Horizon::write_all(bucket, &Horizon::of_last_restore(&earlier.map()?)).await?;
         }
         let (number, draft) = match newest {
@@ -58,8 +56,11 @@ pub(crate) async fn prepare(
                     "a restore onto these nodes has begun: finish it with --restore, or give another prefix";
                 return Err(Error::Failed(why.into()));
             }
-            Some((_, ours)) if ours.cluster == bootstrap.cluster => {
+            Some((number, ours)) if ours.cluster == bootstrap.cluster => {
                 chosen.map_or(Ok(()), |it| check_repeat(&ours, it.purpose))?;
+                if *claim && ours.is_a_bare_claim() {
+                    fence::raise(bucket, &ours.map()?, number).await?;
+                }
                 return choice::check(bucket, ours.cluster, after_gaps).await.map(|()| ours.restored);
             }
             Some((number, old)) if let Some(chosen) = chosen => {
@@ -93,7 +94,10 @@ pub(crate) async fn prepare(
         match draft.append(bucket, number).await {
             Err(Error::Taken(_)) => marks::reached("a claim lost a race"),
             Err(error) => return Err(error),
-            Ok(_) => return Horizon::write_all(bucket, &horizons).await.map(|()| draft.restored),
+            Ok(number) => {
+                Horizon::write_all(bucket, &horizons).await?;
+                return fence::raise(bucket, &draft.map()?, number).await.map(|()| draft.restored);
+            }
         }
     }
     Err(Error::Failed("another cluster keeps writing to it: switch that cluster's nodes off".into()))

@@ -17,6 +17,7 @@
 //! | `second_look` | has another node find them too |
 //! | `strays` | finds the nodes that see another store than most |
 //! | `claim` | checks a store for a new cluster, and makes a restored cluster's first map |
+//! | `fence` | tells the old cluster's nodes of a real restore, and has every node look for that |
 //! | `recovery` | serves restores and heirs, and has [`salvage`] upload what a stopped node holds |
 //!
 //! Nothing here does I/O or reads a clock. Work that takes requests is a [`Job`]: a future over a [`Bucket`].
@@ -29,6 +30,7 @@ mod catalogue;
 mod cataloguer;
 mod claim;
 mod drafts;
+mod fence;
 mod generations;
 #[cfg(test)]
 mod golden;
@@ -51,6 +53,7 @@ mod wary;
 
 pub use bucket::{Bucket, Cursor, Error, LISTING_LENGTH, Listed, Parts};
 pub use catalogue::Catalogue;
+pub use fence::Fence;
 pub use job::Work;
 pub use name::Name;
 pub use pages::{Lookup, Pinned, read_page, write_page};

@@ -13,6 +13,7 @@ pub(crate) const CATALOGUE_COPIES: &str = "catalogue-copy";
 pub(crate) const DATA: &str = "data";
 pub(crate) const PAGES: &str = "pages";
 pub(crate) const SALVAGE: &str = "salvage";
+const FENCES: &str = "replaced";
 
 /// The name of an object. Numbers are padded, so that a listing is in their order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -27,6 +28,8 @@ pub enum Name {
     Salvage(ClusterId, NodeId, Attempt),
     /// The same bytes as that catalogue, in case it is damaged.
     CatalogueCopy(u64),
+    /// Says that a restore has taken this cluster's place.
+    Fence(ClusterId),
 }
 
 impl Name {
@@ -42,6 +45,7 @@ impl Name {
                 Self::Data(PartitionId(id.parse().ok()?), Attempt(attempt.parse().ok()?))
             }
             (PAGES, None) => Self::Page(Attempt(rest.parse().ok()?)),
+            (FENCES, None) => Self::Fence(ClusterId(hex(rest)?)),
             (SALVAGE, Some((cluster, rest))) => {
                 let (node, attempt) = rest.split_once('-')?;
                 Self::Salvage(ClusterId(hex(cluster)?), NodeId(hex(node)?), Attempt(attempt.parse().ok()?))
@@ -67,6 +71,7 @@ impl fmt::Display for Name {
             Self::Catalogue(number) => write!(f, "{CATALOGUES}/{number:020}"),
             Self::CatalogueCopy(number) => write!(f, "{CATALOGUE_COPIES}/{number:020}"),
             Self::Data(id, attempt) => write!(f, "{DATA}/{:020}-{}", id.0, attempt.0),
+            Self::Fence(cluster) => write!(f, "{FENCES}/{cluster}"),
             Self::Page(attempt) => f.write_str(&attempt.page_name()),
             Self::Salvage(cluster, node, attempt) => write!(f, "{SALVAGE}/{cluster}-{node}-{}", attempt.0),
         }

@@ -1,4 +1,4 @@
-//! The objects that are read whole: catalogues, pages and salvage lists.
+//! The objects that are read whole: catalogues, pages, salvage lists and fences.
 //!
 //! ```text
 //! format version: 4 | a postcard value | CRC-32C of those, and of the object's name: 4

@@ -106,6 +106,8 @@ impl Sweep<'_> {
         let map = self.map;
         Ok(match name {
             Name::Catalogue(number) | Name::CatalogueCopy(number) => number + KEPT_CATALOGUES <= self.number,
+            // The old cluster's nodes may start again at any time.
+            Name::Fence(_) => false,
             Name::Salvage(cluster, ..) => {
                 map.bootstrap().is_some_and(|ours| ours.cluster != cluster) && self.is_older(name).await?
             }

@@ -17,6 +17,7 @@ use tidelog_storage::{DraftFile, Export, Part, Pending, Rescue, Store, TableKind
 
 use crate::bad_objects::{BadObjects, Failed, MAX_BAD_OBJECTS, Wanted};
 use crate::cataloguer::{self, Cataloguer, Tenure};
+use crate::fence::{self, Fence, Watch};
 use crate::job::{Jobs, Work};
 use crate::pages::{Loaded, PageCache};
 use crate::reads::{Fetched, Key, Reads};
@@ -82,6 +83,8 @@ pub enum Event {
     Reply(Call, Result<Response, Refusal>),
     /// This node's own file of the partition could not be read.
     Unreadable(PartitionId),
+    /// A restore has taken this cluster's place.
+    Fenced(Fence),
 }
 
 /// Work for whoever runs the node.
@@ -105,6 +108,7 @@ enum Outcome {
     Led(Tenure, cataloguer::Outcome),
     Prepared(Call, Result<Option<Restored>, Error>),
     Checked(Checked),
+    LookedForFence(fence::Looked),
     /// Gives a [`Pending`] its result.
     Settled(Box<dyn FnOnce() + Send>, Option<Failed>),
 }
@@ -121,6 +125,7 @@ pub struct Tiering {
     cataloguer: Option<Cataloguer>,
     last_tenure: Tenure,
     health: Health,
+    watch: Watch,
     bad_objects: BadObjects,
     /// It has led while it might be part of a backup. Until that is settled, it is not fit to lead again.
     refusal: Option<Error>,
@@ -154,6 +159,7 @@ impl Tiering {
             cataloguer: None,
             last_tenure: Tenure::default(),
             health: Health::Unproven(Instant(0), None),
+            watch: Watch::default(),
             bad_objects: BadObjects::default(),
             refusal: None,
             outvoted: None,
@@ -404,6 +410,18 @@ impl Tiering {
         }
     }
 
+    /// The node has started or woken, and looks at once whether its cluster has been replaced meanwhile.
+    pub fn look_for_a_fence(&mut self, now: Instant, map: &Map) {
+        if map.store_url().is_some() {
+            self.watch.doubt(now);
+        }
+    }
+
+    /// Whether that look has neither ended nor taken too long. A fence that it found may be among the events.
+    pub fn may_have_missed_a_fence(&self) -> bool {
+        self.watch.is_unsure()
+    }
+
     /// Takes in the result of a job.
     pub fn finish(&mut self, now: Instant, Done(outcome): Done) {
         match outcome {
@@ -482,6 +500,10 @@ impl Tiering {
                 }
                 self.events.extend(cataloguer.proposals.drain(..).map(Event::Propose));
             }
+            Outcome::LookedForFence((began_at, fence)) => {
+                self.watch.finish(began_at);
+                self.events.extend(fence.map(Event::Fenced));
+            }
             Outcome::Checked(checked) => self.check.as_mut().expect("a check is kept").finish(checked),
             Outcome::Settled(settle, bad) => {
                 bad.into_iter().for_each(|it| self.bad_objects.note(it, now + self.period));
@@ -544,6 +566,8 @@ impl Tiering {
         let due =
             due.min(self.jobs.lend(Outcome::Fetched, |jobs| self.reads.turn(now, jobs, &mut self.events)));
         let due = due.min(self.jobs.lend(Outcome::Retried, |jobs| self.bad_objects.turn(now, map, jobs)));
+        let watch = |jobs: &mut _| self.watch.turn(now, bootstrap.cluster, jobs);
+        let due = map.store_url().map_or(due, |_| due.min(self.jobs.lend(Outcome::LookedForFence, watch)));
         if let Health::Unproven(_, Some(_)) = self.health {
             self.uploads.give_up(map, store);
         }

@@ -77,6 +77,7 @@ mod tests {
             zone: word[..1].into(),
             bootstrap: None,
             versions: Versions::OF_THIS_BUILD,
+            closed_by: None,
         };
         let mut nodes: Vec<_> = (1..).zip(layout.split(' ')).map(identity).collect();
         let bootstrap = bootstrap_for(&nodes).unwrap();

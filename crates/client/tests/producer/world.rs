@@ -224,6 +224,7 @@ impl World {
             member: Member { id: NodeId(0), address: NODES[0].into() },
             zone: String::new(),
             versions: Versions::OF_THIS_BUILD,
+            closed_by: None,
             bootstrap: Some(Bootstrap {
                 cluster: ClusterId(1 + u64::from(is_stranger)),
                 voters: Vec::new(),

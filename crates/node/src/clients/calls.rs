@@ -58,7 +58,7 @@ impl Clients {
                 if has_dates {
                     versions.oldest = cx.store.version();
                 }
-                let identity = Identity { member, zone, bootstrap, versions };
+                let identity = Identity { member, zone, bootstrap, versions, closed_by: cx.closed_by() };
                 cx.reply(call, Ok(identify(call.id, identity, map)));
             }
             Request::Bootstrap(bootstrap) => {
@@ -68,7 +68,7 @@ impl Clients {
             Request::PrepareStore(plan) => cx.tiering.prepare(cx.now, (cx.me, map), call, plan, first_undecided),
             _ if cx.peers.transport().bootstrap.is_none() => cx.reply(call, Err(Refusal::NoCluster)),
             // The node has answered these itself.
-            Request::Waits | Request::GiveUp(_) => {}
+            Request::Waits | Request::GiveUp(_) | Request::Reopen => {}
             Request::HasLatelyLostGroups(stream) => match map.may_have_lost_groups(stream) {
                 false if map.bootstrap().is_none() => {
                     cx.reply(call, Err(Refusal::Unavailable("this node has no map yet".into())))

@@ -118,6 +118,8 @@ pub(crate) enum PeerMessage {
     Clock(u64, Timestamp),
     /// From the controller: "send your shards' commits for a catalogue, once your map has this index." Since version 5.
     WantCommits(u64),
+    /// "A restore has replaced our cluster."
+    Closure(crate::recovery::closure::Closure),
 }
 
 impl PeerMessage {

@@ -24,7 +24,7 @@ impl Node {
 
     /// Whether it is part of a cluster, has a map, and is not stopping.
     pub fn is_ready(&self) -> bool {
-        self.has_joined() && !self.cx.is_stopping
+        self.has_joined() && !self.cx.is_stopping && self.closed_by().is_none()
     }
 
     /// The map that its replica of the metadata group has got to. Its own is another if that log has gone back in time.

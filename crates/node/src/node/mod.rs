@@ -135,6 +135,7 @@ impl Node {
                 router: Router::new(me.id, topology, Random::from_rng(&mut random)),
                 peers: Peers::new(me, now.instant, bootstrap, budget, config.fragment_bytes, &store)
                     .shutting_out(&suspicion.misgivings.given_up),
+                closure: crate::recovery::closure::Closure::load(&store),
                 store,
                 pace: Pace::new(budget),
                 tiering: config.tiering(),
@@ -154,6 +155,7 @@ impl Node {
         node.cx.peers.set_causes(recovery::load_causes(&node.cx.store));
         node.follow_map();
         node.begin_roll_call();
+        node.cx.tiering.look_for_a_fence(now.instant, node.map.map());
         Ok(node)
     }
 
@@ -387,7 +389,7 @@ impl Node {
         self.follow_map();
         self.mind_superseded_logs();
         self.heed_word_of_given_up(net);
-        self.batcher.take_writes().into_iter().for_each(|writes| self.on_writes(writes));
+        self.take_writes_unless_replaced().into_iter().for_each(|writes| self.on_writes(writes));
         for (call, request) in self.batcher.take_group_calls() {
             self.shards.ask(0, call, *request, self.map.map(), &mut self.cx);
         }
@@ -494,6 +496,7 @@ impl Endpoint for Node {
             || self.cx.store.has_events()
             || self.cx.tiering.has_events()
             || self.metadata.has_orders()
+            || self.has_early_writes_to_take()
         {
             return now.instant;
         }

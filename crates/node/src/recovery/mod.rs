@@ -4,6 +4,7 @@
 //! them does so in one module of its own, also named `recovery`.
 
 pub(crate) mod backups;
+pub(crate) mod closure;
 pub(crate) mod departure;
 pub(crate) mod doubt;
 pub(crate) mod identity;

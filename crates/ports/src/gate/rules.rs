@@ -246,7 +246,7 @@ impl<'a> Bearer<'a> {
             Request::Busiest(stream) => {
                 self.on_stream(Right::Admin, *stream).and(self.on_stream(Right::Consume, *stream))
             }
-            Request::Waits | Request::GiveUp(_) | Request::CheckObjects { .. } => {
+            Request::Waits | Request::GiveUp(_) | Request::Reopen | Request::CheckObjects { .. } => {
                 self.on_name(Right::Admin, None)
             }
             Request::Admin(_)

@@ -158,6 +158,8 @@ pub enum Request {
         /// If it has finished, it is to try those again that were not whole.
         retries: bool,
     },
+    /// Has a node that a restore has closed serve clients again, and tell its peers. It is answered with [`AdminResponse::Done`].
+    Reopen,
 }
 
 /// What [`Request::FindReceipts`] looks for, and where.
@@ -283,6 +285,8 @@ pub struct Identity {
     pub bootstrap: Option<Bootstrap>,
     /// The cluster versions that its build speaks. From version 5 on, it leaves out those that its cluster has passed.
     pub versions: Versions,
+    /// The cluster that has been restored in the place of its own, if it serves only an operator for that.
+    pub closed_by: Option<crate::ClusterId>,
 }
 
 /// The birth certificate of a cluster. It names incarnations, so a wiped bootstrap node cannot bootstrap it again.

@@ -64,6 +64,13 @@ pub struct Forebear {
     pub is_replaced: bool,
 }
 
+/// What a node says once the cluster `successor` has been restored in the place of its own.
+pub fn closed_by(successor: ClusterId) -> String {
+    format!(
+        "this cluster is closed, since cluster {successor} has been restored in its place. Use that one, or see `tidelog init --reopen`"
+    )
+}
+
 /// The end of some keys' history, which the store did not have.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {

@@ -21,7 +21,7 @@ pub(super) async fn ready(State(node): State<NodeHandle>) -> Answer {
     match node.look(Node::is_ready).await {
         Some(true) => FINE,
         Some(false) => {
-            (StatusCode::SERVICE_UNAVAILABLE, "the node has not joined a cluster, or is stopping\n")
+            (StatusCode::SERVICE_UNAVAILABLE, "the node has not joined a cluster, or is stopping or closed\n")
         }
         None => SILENT,
     }

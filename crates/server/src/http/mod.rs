@@ -1,5 +1,6 @@
 //! The HTTP port: health checks, metrics, and whatever routes the caller adds.
 
+mod closure;
 mod connection;
 mod guard;
 mod health;
@@ -64,6 +65,7 @@ pub(crate) fn start(
     identity_file: Option<&IdentityFile>,
     extra: Routes,
     (node, writes, clock_start): (NodeHandle, Writes, std::time::Instant),
+    closed_by: closure::ClosedBy,
 ) -> Result<Runtime> {
     let identity = identity_file.map(|file| file.identity.clone());
     let standing = Standing::of(node.clone(), writes);
@@ -81,6 +83,7 @@ pub(crate) fn start(
     let self_guarding = self_guarding.layer(axum::Extension(standing::meters_of(node.clone(), clock_start)));
     let checks = checks.with_state(node.clone());
     routes = checks.clone().merge(self_guarding).merge(routes).layer(from_fn(guard::refuse_other_sites));
+    routes = routes.layer(from_fn_with_state(closed_by, closure::refuse_clients));
     routes = routes.layer(map_response(explain_wrong_method));
     if identity.is_none() {
         let state = (extra.names.into(), socket.local_addr()?.ip().is_loopback());

@@ -89,7 +89,7 @@ impl Stored {
         let (named, later) = (self.check_names(map, objects, "the map")?, self.later_attempts.clone());
         let mut pages = AllPages(&mut self.pages, objects);
         let is_orphan = |text: &&String| match Name::parse(text) {
-            Some(Name::Catalogue(_) | Name::CatalogueCopy(_)) | None => false,
+            Some(Name::Catalogue(_) | Name::CatalogueCopy(_) | Name::Fence(_)) | None => false,
             Some(Name::Data(id, _)) if matches!(map.recall(id, &mut pages), Ok(Some((_, None)))) => false,
             Some(Name::Data(id, attempt))
                 if is_emptied(id)

@@ -20,6 +20,10 @@ pub struct Args {
     /// deletes there. Stop any other copy of it first
     #[arg(long, conflicts_with_all = ["object_store", "restore", "allow_writes"])]
     take_over_store: bool,
+    /// Have a cluster that a restore has closed serve clients again. It archives nothing, and what it saves never reaches
+    /// the restored one
+    #[arg(long, conflicts_with_all = ["object_store", "restore", "allow_writes", "take_over_store"])]
+    reopen: bool,
     #[command(flatten)]
     session: Session,
 }
@@ -92,12 +96,17 @@ impl Store {
     }
 }
 
-pub async fn run(Args { store, take_over_store, session }: Args) -> Result<()> {
+pub async fn run(Args { store, take_over_store, reopen, session }: Args) -> Result<()> {
     let (restore, admin) = (store.restore()?, session.admin()?);
     if take_over_store {
         admin.take_over_store().await?;
         let words = "The cluster is taking its object store over. `tidelog status` says so if that fails.";
         return session.answer(json!({"taking_over": true}), format_args!("{words}"));
+    }
+    if reopen {
+        admin.reopen().await?;
+        let words = "The cluster serves clients again, and archives nothing.";
+        return session.answer(json!({"outcome": "done"}), format_args!("{words}"));
     }
     if store.allow_writes && restore.is_none() {
         admin.allow_writes().await?;

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::ACK_TIMEOUT;
-use tidelog_protocol::wire::{AdminResponse, ClientFrame, NO_ROOM, NodeFrame, Refusal, Request, Response};
+use tidelog_protocol::wire::{AdminResponse, ClientFrame, NO_ROOM, NodeFrame, Refusal, Request, Response, closed_by};
 use tidelog_protocol::{Address, Instant, codec, marks};
 
 use super::entry::MEMBERS_CALL;
@@ -85,6 +85,11 @@ impl Endpoints {
             Purpose::Timing => return self.close(conn, net),
         };
         let theirs = Theirs::of(answer);
+        if let Some(successor) = theirs.as_ref().and_then(|it| it.closed_by).filter(|_| say != Say::Final) {
+            marks::reached("client left a node that a restore had closed");
+            self.home.closed_node = Some(link.address.clone());
+            return self.fail(now, conn, &format!("said: {}", closed_by(successor)), net);
+        }
         if let (Say::Entry, Some(theirs)) = (say, &theirs) {
             link.has_named_a_cluster = theirs.bootstrap.is_some();
             if let Err(why) = self.home.check_succession(theirs) {

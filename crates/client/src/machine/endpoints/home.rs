@@ -7,12 +7,12 @@
 //! A restored cluster has a new name, and may be a drill, beside the real one. It is taken for the client's only if it has
 //! replaced that, by its own account. Its operator may have erred, and clusters that earlier builds restored give no account.
 //! So the other nodes must also have all been tried in vain since it was seen, and it must show a stream that the client knows,
-//! with the same id and time of birth.
+//! with the same id and time of birth. A node that has closed for a restore counts as down, so that no client makes that its home.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::wire::{Bootstrap, CallId, Forebear, Request, Response};
+use tidelog_protocol::wire::{Bootstrap, CallId, Forebear, Identity, Request, Response};
 use tidelog_protocol::{Address, Checkpoint, ClusterId, Instant, RestoreMark, Stream, StreamId, Timestamp};
 
 use super::directory::Directory;
@@ -44,19 +44,20 @@ pub(super) struct Theirs {
     pub bootstrap: Option<Bootstrap>,
     /// The node's own.
     pub zone: String,
+    /// The cluster that has been restored in its place, if the node has closed for that.
+    pub closed_by: Option<ClusterId>,
     /// Only a restored cluster has any. It is empty if the node has yet to learn them.
     forebears: Option<Vec<Forebear>>,
 }
 
 impl Theirs {
     pub fn of(answer: Answer) -> Option<Self> {
-        match answer.ok()? {
-            Response::Identify(it) => Some(Self { bootstrap: it.bootstrap, zone: it.zone, forebears: None }),
-            Response::IdentifyRestored(it, all) => {
-                Some(Self { bootstrap: it.bootstrap, zone: it.zone, forebears: Some(all) })
-            }
-            _ => None,
-        }
+        let (Identity { bootstrap, zone, closed_by, .. }, forebears) = match answer.ok()? {
+            Response::Identify(it) => (it, None),
+            Response::IdentifyRestored(it, all) => (it, Some(all)),
+            _ => return None,
+        };
+        Some(Self { bootstrap, zone, closed_by, forebears })
     }
 }
 
@@ -106,6 +107,8 @@ pub(super) struct Home {
     pub rejection: Option<String>,
     /// The client's own cluster was a drill, and only another restore of the same is left.
     pub is_stranded: bool,
+    /// A node that a restore has closed, if one has been met since a node was last admitted.
+    pub closed_node: Option<Address>,
 }
 
 /// Earlier failures say nothing, since the client may have had no network at all.
@@ -275,7 +278,7 @@ impl Home {
         }
         let before = self.cluster;
         (self.cluster, self.sighting, self.is_restored) = (Some(cluster), None, true);
-        (self.forebears, self.rejection) = (forebears, None);
+        (self.forebears, self.rejection, self.closed_node) = (forebears, None, None);
         self.publish(before);
         Ok(())
     }
@@ -300,7 +303,7 @@ impl Home {
             self.forebears = forebears;
         }
         (self.cluster, self.sighting) = (theirs.map(|bootstrap| bootstrap.cluster), None);
-        (self.rejection, self.is_stranded) = (None, false);
+        (self.rejection, self.is_stranded, self.closed_node) = (None, false, None);
         self.is_restored = theirs.is_some_and(|bootstrap| bootstrap.restore_from.is_some());
         // A restored cluster that has shown nothing is not passed on.
         self.publish(before.filter(|_| self.forebears.is_some()));
@@ -329,6 +332,11 @@ impl Endpoints {
     /// Whether it began in a drill that has gone, and another restore is in its place.
     pub(crate) fn is_stranded(&self) -> bool {
         self.home.is_stranded
+    }
+
+    /// A node that it has passed over because a restore has closed that, while it has found no other.
+    pub(crate) fn closed_node(&self) -> Option<&Address> {
+        self.home.closed_node.as_ref()
     }
 
     /// What a checkpoint that is taken now says of its cluster.

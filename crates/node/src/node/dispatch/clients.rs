@@ -49,7 +49,7 @@ impl Node {
                 self.dismiss(conn, crate::node::migration::MIGRATING, net)
             }
             Ok(frame) if is_held && !recovery::is_for_an_operator(&frame) => {
-                self.dismiss(conn, recovery::HELD, net)
+                self.dismiss(conn, &self.why_not_serving(), net)
             }
             // Its variant is spelt at more length than any client would.
             Ok(ClientFrame::Produce(_) | ClientFrame::ProducePacked(_)) => {
@@ -69,6 +69,10 @@ impl Node {
             }
             Ok(ClientFrame::Call(id, Request::GiveUp(what))) => {
                 let reply = self.give_up(what, net);
+                self.cx.reply(Call { caller, id }, reply)
+            }
+            Ok(ClientFrame::Call(id, Request::Reopen)) => {
+                let reply = self.reopen();
                 self.cx.reply(Call { caller, id }, reply)
             }
             Ok(ClientFrame::Call(id, request)) => {

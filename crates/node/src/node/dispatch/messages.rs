@@ -10,6 +10,7 @@ use tidelog_tiering::Event;
 use crate::context::Effect;
 use crate::message::PeerMessage;
 use crate::node::Node;
+use crate::recovery::closure::Closure;
 
 impl Node {
     pub(in crate::node) fn on_message(&mut self, from: NodeId, message: PeerMessage) {
@@ -87,6 +88,7 @@ impl Node {
             }
             PeerMessage::Map(update) => self.on_map_update(from, update),
             PeerMessage::Disputed(branch) => self.on_disputed(branch),
+            PeerMessage::Closure(closure) => self.on_closure(closure),
             PeerMessage::WantHolding(id, ending) => {
                 self.follow_map();
                 self.partitions.tell_holding(id, ending, self.map.map(), &mut self.cx)
@@ -145,6 +147,7 @@ impl Node {
                 Event::Look(to, look) => cx.peers.post(to, PeerMessage::Look(look)),
                 Event::Reply(call, reply) => cx.reply(call, reply),
                 Event::Unreadable(partition) => cx.store.suspect(partition),
+                Event::Fenced(fence) => self.on_closure(Closure { fence, is_reopened: false }),
             }
         }
     }

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_consensus::Group;
 use tidelog_control::{Archival, Cause, Change, Kinship, Point};
-use tidelog_protocol::net::Network;
 use tidelog_protocol::timing::{RECENT, REQUEST_TIMEOUT};
 use tidelog_protocol::wire::{AdminRequest, ClientFrame, Request};
 use tidelog_protocol::{Instant, LogId, NodeId, codec, marks};
@@ -18,7 +17,7 @@ use crate::recovery::superseded::SupersededLog;
 
 const CAUSES_NOTE: &str = "causes";
 const FILES_AN_OFFER: usize = 1024;
-pub(in crate::node) const HELD: &str =
+pub(super) const HELD: &str =
     "this node's map may be of a history that the cluster does not follow: see `tidelog status`";
 
 /// What the node knows of other histories than its map's.
@@ -34,8 +33,6 @@ pub(in crate::node) struct Histories {
     led_at: Option<Instant>,
     /// When a peer last said that this history is disputed, and its latest branch then.
     told_of_dispute: Option<(Instant, u64)>,
-    /// It was held at its last turn.
-    was_held: bool,
     /// Present while its log of the metadata group is of a history that its map has left.
     pub(super) superseded: Option<SupersededLog>,
 }
@@ -59,14 +56,14 @@ pub(in crate::node) fn load_causes(store: &Store) -> BTreeSet<Cause> {
     store.note(CAUSES_NOTE).and_then(|note| codec::decode(&note).ok()).unwrap_or_default()
 }
 
-/// Whether it takes this to find out what is wrong, or to choose a history.
+/// Whether it takes this to find out what is wrong, or to say how to go on.
 pub(in crate::node) fn is_for_an_operator(frame: &ClientFrame) -> bool {
-    use Request::{Admin, GiveUp, Identify, Members, Waits};
+    use Request::{Admin, GiveUp, Identify, Members, Reopen, Waits};
     matches!(
         frame,
         ClientFrame::Ping
             | ClientFrame::Zone(_)
-            | ClientFrame::Call(_, Identify | Members | Waits | GiveUp(_) | Admin(AdminRequest::Status))
+            | ClientFrame::Call(_, Identify | Members | Waits | GiveUp(_) | Reopen | Admin(AdminRequest::Status))
     )
 }
 
@@ -110,16 +107,6 @@ impl Node {
     pub(in crate::node) fn on_disputed(&mut self, branch: u64) {
         if branch == self.map().branched_at() {
             self.recovery.histories.told_of_dispute = Some((self.cx.now.instant, branch));
-        }
-    }
-
-    /// Readers that wait for records would never ask again.
-    pub(in crate::node) fn send_clients_away(&mut self, net: &mut dyn Network) {
-        let is_held = self.is_held();
-        if !std::mem::replace(&mut self.recovery.histories.was_held, is_held) && is_held {
-            marks::reached("a node was held at a fork");
-            self.clients.connections().into_iter().for_each(|conn| self.dismiss(conn, HELD, net));
-            self.watch_forks();
         }
     }
 

@@ -9,6 +9,7 @@
 //!
 //! Its other calls only pass on what has happened.
 
+mod closure;
 mod doubt;
 mod histories;
 mod links;
@@ -17,11 +18,12 @@ mod waking;
 
 use tidelog_control::{Archival, Map};
 use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::wire::{Writes, closed_by};
 use tidelog_protocol::{Instant, Now};
 use tidelog_storage::Store;
 
 use self::histories::Histories;
-pub(super) use self::histories::{HELD, is_for_an_operator, load_causes};
+pub(super) use self::histories::{is_for_an_operator, load_causes};
 use self::waking::Sleep;
 pub use self::waking::Suspended;
 use super::Node;
@@ -51,6 +53,10 @@ pub(super) struct Recovery {
     roll_call: RollCall,
     keeping: Keeping,
     sleep: Sleep,
+    /// What its clients have sent before the store has said whether the cluster has been replaced.
+    early_writes: Vec<Writes>,
+    /// It could serve at its last turn.
+    was_serving: bool,
 }
 
 impl Recovery {
@@ -67,6 +73,8 @@ impl Recovery {
             roll_call: RollCall::load(store),
             keeping: Keeping::new(config.control.keep_after_boot),
             sleep: Sleep::default(),
+            early_writes: Vec::new(),
+            was_serving: true,
         }
     }
 
@@ -120,7 +128,25 @@ impl Recovery {
 impl Node {
     /// Whether it may serve clients and acknowledge records.
     pub(super) fn may_serve(&self) -> bool {
-        !self.is_held()
+        self.closed_by().is_none() && !self.is_held()
+    }
+
+    /// What a client is told if it may not.
+    pub(super) fn why_not_serving(&self) -> String {
+        self.closed_by().map_or_else(|| histories::HELD.into(), closed_by)
+    }
+
+    /// Readers that wait for records would never ask again.
+    pub(super) fn send_clients_away(&mut self, net: &mut dyn Network) {
+        let may_serve = self.may_serve();
+        if std::mem::replace(&mut self.recovery.was_serving, may_serve) && !may_serve {
+            let why = self.why_not_serving();
+            self.clients.connections().into_iter().for_each(|conn| self.dismiss(conn, &why, net));
+            if self.is_held() {
+                tidelog_protocol::marks::reached("a node was held at a fork");
+                self.watch_forks();
+            }
+        }
     }
 
     /// Whether it may send envelopes.
@@ -152,6 +178,7 @@ impl Node {
 
     pub(super) fn maintain_recovery(&mut self) {
         self.watch_forks();
+        self.tell_of_closure();
         self.post_notices();
     }
 

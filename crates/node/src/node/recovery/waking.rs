@@ -68,6 +68,7 @@ impl Node {
         self.recovery.roll_call.begin_again(self.map.map(), self.cx.me);
         self.cx.suspicion.misgivings.awaits_roll_call = !self.recovery.roll_call.is_over();
         let now = self.cx.now.instant;
+        self.cx.tiering.look_for_a_fence(now, self.map.map());
         self.for_each_group(|_| true, |group| group.on_woken(now));
     }
 }

@@ -44,7 +44,14 @@ impl TestCluster {
     }
 
     pub fn tidelog(&self, args: &str) -> Run {
-        Run::new(self.command(), args).env("TIDELOG_TIMEOUT", "60")
+        Run::new(self.command(), args).env("TIDELOG_TIMEOUT", "60").env("TIDELOG_RESTORE_AS", "real")
+    }
+
+    /// As [`Cluster::up_with`]. A restore is real unless the flags say otherwise.
+    pub fn up_with(&mut self, init_flags: &[String]) -> anyhow::Result<String> {
+        let has = |flag: &str| init_flags.iter().any(|it| it == flag);
+        let real = (has("--restore") && !has("--restore-as")).then(|| "--restore-as=real".into());
+        self.cluster.up_with(&Vec::from_iter(init_flags.iter().cloned().chain(real)))
     }
 
     /// The open partitions, from left to right.
