@@ -15,7 +15,7 @@ mod tests;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -70,6 +70,8 @@ struct Store {
     /// Set for S3.
     lister: Option<listing::Lister>,
     counters: Arc<Counters>,
+    /// Only S3 says that. A folder may have snapshots.
+    lacks_versions: AtomicBool,
     /// [`DEADLINE`], but in tests.
     deadline: Duration,
     /// How long a request is repeated while its failures may pass.
@@ -219,13 +221,21 @@ impl Bucket for Store {
                     Some(found) if found == size && self.get(name, None).await? == bytes => {}
                     Some(_) => return Err(taken),
                 },
-                answer => drop(answer?),
+                answer => {
+                    // A bucket whose versioning is suspended gives that id.
+                    let has_version = answer?.version.is_some_and(|id| id != "null");
+                    self.lacks_versions.store(self.dir.is_none() && !has_version, Ordering::Relaxed);
+                }
             }
             self.counters.uploaded_bytes.fetch_add(size, Ordering::Relaxed);
             return Ok(());
         }
         self.counters.failures.fetch_add(1, Ordering::Relaxed);
         Err(Error::Failed(format!("it keeps answering that writing {name} conflicts with another request")))
+    }
+
+    fn lacks_versions(&self) -> bool {
+        self.lacks_versions.load(Ordering::Relaxed)
     }
 
     async fn list(&self, folder: &str, from: Cursor) -> Result<Listed, Error> {

@@ -38,6 +38,7 @@ async fn an_answer_may_take_any_time_while_it_keeps_coming() {
         dir: None,
         lister: None,
         counters: Arc::default(),
+        lacks_versions: false.into(),
         deadline,
         patience: Duration::MAX,
     };

@@ -176,6 +176,8 @@ pub enum Archival {
     Keep,
     /// They have been kept for [long enough](crate::Policy::keep_after_boot), and the cluster still has the store.
     StopKeeping,
+    /// The objects that compaction had replaced by this steady time have outlived the [backup window](crate::Policy::backup_window).
+    ExpireReplaced(Timestamp),
 }
 
 /// One run of one node, as it described itself.

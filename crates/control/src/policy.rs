@@ -43,6 +43,8 @@ pub struct Policy {
     pub archive_after: Duration,
     /// How long the store's objects are kept once every machine has booted, in case the cluster is a clone.
     pub keep_after_boot: Duration,
+    /// How long a released partition's object is kept once compaction has replaced it, in case a backup of the nodes names it.
+    pub backup_window: Duration,
     /// How many released partitions leave the map together, as a page.
     pub page_partitions: usize,
     /// What each node is taken to have. The map and idle replicas get parts of it.
@@ -69,6 +71,7 @@ impl Default for Policy {
             catalogue_every: Duration::from_secs(5),
             archive_after: Duration::from_secs(600),
             keep_after_boot: Duration::from_secs(6 * 3600),
+            backup_window: Duration::from_hours(7 * 24),
             page_partitions: 4096,
             memory_bytes: usize::MAX,
         }

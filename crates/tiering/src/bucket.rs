@@ -78,6 +78,11 @@ pub trait Bucket: Send + Sync {
 
     /// Deletes those of these objects that exist.
     async fn delete(&self, names: Vec<String>) -> Result<(), Error>;
+
+    /// Whether its answer to the last [`create`](Self::create) has shown that it keeps no versions of what is deleted.
+    fn lacks_versions(&self) -> bool {
+        false
+    }
 }
 
 impl dyn Bucket + '_ {

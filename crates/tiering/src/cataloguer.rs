@@ -116,6 +116,7 @@ pub(crate) struct Written {
     restored: Option<Restored>,
     /// It follows a claim, so the store may have been emptied of what the map names.
     begins_a_chain: bool,
+    lacks_versions: bool,
 }
 
 pub(crate) enum Outcome {
@@ -191,6 +192,11 @@ impl Cataloguer {
     /// Whether this leader's own catalogue has been the newest. Until then the store may be another history's.
     pub fn has_written(&self) -> bool {
         self.written.is_some()
+    }
+
+    /// Whether the store is known to keep no versions, by its answer to the last catalogue.
+    pub fn lacks_versions(&self) -> bool {
+        self.written.as_ref().is_some_and(|it| it.lacks_versions)
     }
 
     pub fn on_commits(&mut self, shards: Shards) {
@@ -629,6 +635,7 @@ async fn round(
         shards,
         restored,
         begins_a_chain,
+        lacks_versions: bucket.lacks_versions(),
     })))
 }
 

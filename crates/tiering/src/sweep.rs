@@ -31,6 +31,7 @@ struct Sweep<'a> {
     map: &'a Map,
     number: u64,
     horizons: Vec<Horizon>,
+    kept_for_backups: BTreeSet<(PartitionId, Attempt)>,
     /// Those that one listing has needed. `None` is one that cannot be read.
     pages: BTreeMap<Attempt, Option<MapPage>>,
     /// The objects of absorbers that it has seen to be there.
@@ -52,6 +53,7 @@ pub(crate) async fn sweep(
         map,
         number,
         horizons,
+        kept_for_backups: map.kept_for_backups().collect(),
         pages: BTreeMap::new(),
         found: BTreeSet::new(),
         salvaged_and_deleted: None,
@@ -115,6 +117,7 @@ impl Sweep<'_> {
             Name::Data(_, attempt) if map.is_compacting(attempt) => false,
             Name::Data(id, attempt) if map.may_be_a_last_copy(id, attempt) => false,
             Name::Data(id, attempt) if map.was_fetched_from(id, attempt) => false,
+            Name::Data(id, attempt) if self.kept_for_backups.contains(&(id, attempt)) => false,
             // Every restore from now on has this map or a later one, and so no use for it.
             Name::Data(id, attempt) if salvage::may_have_drawn(map, attempt) => {
                 map.standing(id) == Standing::Gone && !self.awaits_its_absorber(id).await?

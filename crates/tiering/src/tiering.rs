@@ -617,6 +617,17 @@ impl Tiering {
         self.outvoted.as_ref().or(self.refusal.as_ref()).or(own).or(leaders)
     }
 
+    /// What `status` is to say of the store's settings. Only the metadata leader can tell.
+    pub fn warning(&self) -> Option<String> {
+        self.cataloguer.as_ref().is_some_and(Cataloguer::lacks_versions).then(|| {
+            format!(
+                "the bucket of {} keeps no versions, so an object that is deleted by mistake, or that an old backup of the nodes \
+                 needs, cannot be put back: turn its versioning on",
+                self.jobs.url
+            )
+        })
+    }
+
     /// Why another node cannot, though it does not know. Only the metadata leader can tell.
     pub fn error_of(&self, node: NodeId) -> Option<&'static str> {
         self.cataloguer.as_ref()?.strays.error_of(node)

@@ -52,6 +52,8 @@ impl SteadyClock {
                 .min()
                 .map(|life| SHORTEST_PAUSE.max(life / READINGS_A_LIFE))
         });
+        let window = map.kept_for_backups_since().map(|_| survey.policy.backup_window / READINGS_A_LIFE);
+        let pauses = pauses.chain(window.map(|pause| pause.max(SHORTEST_PAUSE)));
         (latest - earliest >= pauses.fold(LONGEST_PAUSE, Duration::min)).then_some(Change::Elapsed(latest))
     }
 }

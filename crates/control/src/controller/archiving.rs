@@ -34,7 +34,13 @@ pub(super) fn changes(survey: &Survey) -> Vec<Change> {
         return Vec::new();
     }
     let letting_go = if is_disputed(survey) { [None, None] } else { [releases(survey), page(survey)] };
-    [uploads(survey)].into_iter().chain(letting_go).flatten().map(Change::Archive).collect()
+    [uploads(survey), expiry(survey)].into_iter().chain(letting_go).flatten().map(Change::Archive).collect()
+}
+
+/// Ends the wait of the replaced objects that no backup within the window can name.
+fn expiry(survey: &Survey) -> Option<Archival> {
+    let (now, oldest) = survey.map.steady_time().zip(survey.map.kept_for_backups_since())?;
+    (now - oldest >= survey.policy.backup_window).then(|| Archival::ExpireReplaced(now - survey.policy.backup_window))
 }
 
 /// Whether a voter sees another store than others, or may be about to say so. Its store may be the real one, so nothing

@@ -31,4 +31,5 @@ pub struct Fifth {
     pub(super) late_commits: Vec<tidelog_protocol::TransactionId>,
     /// Present if the cluster was restored for practice.
     pub(super) drill: Option<super::recovery::Drill>,
+    pub(super) replaced_objects: super::replaced_objects::ReplacedObjects,
 }

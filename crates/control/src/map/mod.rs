@@ -26,6 +26,7 @@ mod pages;
 mod producer_ids;
 mod progress;
 mod recovery;
+mod replaced_objects;
 mod reshard;
 mod roster;
 mod safeguards;

@@ -75,6 +75,7 @@ impl Default for Setup {
         // No run lasts a day, so producers expire with keys.
         config.tuning.least_producer_life = Duration::ZERO;
         config.control.keep_after_boot = secs(3);
+        config.control.backup_window = secs(2);
         Self {
             conditions: Conditions::FAIR,
             disk_speed: DiskSpeed { fastest: Duration::from_micros(300), slowest: ms(1) },

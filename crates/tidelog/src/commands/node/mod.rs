@@ -70,6 +70,10 @@ pub struct Args {
     /// How long a busy node holds writes, to send them together. Longer saves CPU, and 0s sends each at once [default: 16ms, and up to 28ms while writes are saved quickly]
     #[arg(long, env = "TIDELOG_BATCH_INTERVAL", value_name = "TIME", value_parser = units::short_wait)]
     batch_interval: Option<Duration>,
+    /// How long the object store keeps an object that compaction has replaced, since a backup of the nodes may name it. Give
+    /// every node the same [default: 7d]
+    #[arg(long, env = "TIDELOG_BACKUP_WINDOW", value_name = "TIME", value_parser = units::duration)]
+    backup_window: Option<Duration>,
     /// Write records twice even when busy, so that reading them back takes few seeks. It suits disks that are short of IOPS
     #[arg(long, env = "TIDELOG_WRITE_TWICE", value_parser = BoolishValueParser::new())]
     write_twice: bool,
@@ -241,6 +245,7 @@ impl Args {
             config.storage.versions = Versions::up_to(Version(version));
             config.tuning.writes_flat_blocks = true;
         }
+        config.control.backup_window = self.backup_window.unwrap_or(config.control.backup_window);
         config.strict_recovery = self.strict_recovery;
         config.trust_disk = self.trust_disk;
         config.suspect_disk = self.restored && !self.started_again;
