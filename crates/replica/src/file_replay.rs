@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use tidelog_block::{Block, is_packed};
 use tidelog_consensus::{Committed, owners_entry};
-use tidelog_protocol::{Ending, LogPosition, ProducerId, codec};
+use tidelog_protocol::wire::Forebear;
+use tidelog_protocol::{ClusterId, Ending, LogPosition, ProducerId, codec};
 use tidelog_storage::{Entry, Replayer};
 
 use crate::Spec;
@@ -15,13 +16,16 @@ pub struct FileReplay {
     position: LogPosition,
     has_heirs: bool,
     parents_endings: Vec<Option<Ending>>,
+    /// Its cluster, and those that that descends from by restores.
+    clusters: Vec<ClusterId>,
 }
 
 impl FileReplay {
     /// The state before the first entry. If the partition `has_heirs`, its file has its slots' table too.
     /// `parents_endings` are those of its parents whose files are as their logs made them.
-    pub fn new(spec: &Spec, has_heirs: bool, parents_endings: Vec<Option<Ending>>) -> Self {
-        Self { state: State::new(spec), position: LogPosition::default(), has_heirs, parents_endings }
+    pub fn new(spec: &Spec, has_heirs: bool, parents_endings: Vec<Option<Ending>>, forebears: &[Forebear]) -> Self {
+        let clusters = forebears.iter().map(|it| it.cluster).chain([spec.cluster]).collect();
+        Self { state: State::new(spec), position: LogPosition::default(), has_heirs, parents_endings, clusters }
     }
 
     /// Whether parents with these endings had other records than its own. One that has been shortened since proves nothing.
@@ -41,6 +45,7 @@ impl FileReplay {
         match codec::decode(command) {
             _ if parsed.is_none() && is_packed(block) => false,
             Ok(Command::Open(endings, _)) => *phase == Phase::Reserved && !self.are_strangers(&endings),
+            Ok(Command::Sign(cluster)) => self.clusters.contains(&cluster),
             Ok(command) if command.is_append() => {
                 *phase == Phase::Open && parsed.is_none_or(|it| it.first_offset() == *next_offset)
             }
@@ -78,7 +83,15 @@ fn a_file_that_other_parents_have_opened_has_no_intact_start() {
     let ending = |offset, digest| Ending { digest: Digest(digest), bytes: 1, ..Ending::empty_at(offset) };
     let spec = Spec { opens_at: None, ..crate::slots::spec_of_a_topic() };
     let opening = codec::encode(&Command::Open(vec![ending(10, 1)], Vec::new()));
-    let fits = |ours| FileReplay::new(&spec, false, vec![ours]).fits(&opening, &[]);
+    let fits = |ours| FileReplay::new(&spec, false, vec![ours], &[]).fits(&opening, &[]);
     let parents = [Some(ending(10, 1)), Some(ending(5, 2)), None, Some(ending(10, 2))];
     assert_eq!(parents.map(fits), [true, true, true, false]);
+}
+
+#[test]
+fn only_a_file_that_its_cluster_or_a_forebear_has_signed_has_an_intact_start() {
+    let spec = Spec { cluster: ClusterId(2), ..crate::slots::spec_of_a_topic() };
+    let replay = FileReplay::new(&spec, false, Vec::new(), &[Forebear { cluster: ClusterId(1), is_replaced: false }]);
+    let fits = |cluster| replay.fits(&codec::encode(&Command::Sign(ClusterId(cluster))), &[]);
+    assert_eq!([1, 2, 3].map(fits), [true, true, false]);
 }

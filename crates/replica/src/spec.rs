@@ -14,6 +14,8 @@ use tidelog_protocol::{
 pub struct Spec {
     /// Its name.
     pub id: PartitionId,
+    /// The cluster that it is in. Only the one that planned it writes to its log.
+    pub cluster: tidelog_protocol::ClusterId,
     /// Its stream.
     pub stream: StreamId,
     /// The hashes that it takes.

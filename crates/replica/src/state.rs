@@ -79,6 +79,8 @@ pub(crate) enum Command {
     },
     /// Room is short, so the slots forget producers whose transactions have ended. From version 5 on.
     ShedRows,
+    /// Names the cluster whose log this is, ahead of its first record. Nothing else tells the start of its file from another cluster's.
+    Sign(tidelog_protocol::ClusterId),
 }
 
 impl Command {
@@ -311,6 +313,7 @@ impl State {
             }
             Command::SweepSlots { now, silent_since } => self.slots.sweep(now, silent_since),
             Command::ShedRows => self.slots.shed_rows(),
+            Command::Sign(_) => {}
             Command::Inherit(_)
             | Command::Open(..)
             | Command::Freeze(_)

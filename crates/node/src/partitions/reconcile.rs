@@ -325,5 +325,6 @@ pub(super) fn spec(id: PartitionId, map: &Map) -> Option<Spec> {
     let (hash, forgotten_producers) = (map.stream(stream)?.hash, map.forgotten_producers(stream, range));
     let heir = as_heir(id, map);
     let last_loss = map.last_loss(stream, range);
-    Some(Spec { id, stream, range, hash, replicas, opens_at, forgotten_producers, last_loss, heir })
+    let cluster = map.bootstrap()?.cluster;
+    Some(Spec { id, cluster, stream, range, hash, replicas, opens_at, forgotten_producers, last_loss, heir })
 }

@@ -359,7 +359,7 @@ impl Salvage {
         let (hash, (replicas, forgotten_producers, last_loss)) =
             (map.stream(stream)?.hash, Default::default());
         let spec =
-            Spec { id, stream, range, hash, replicas, opens_at, forgotten_producers, last_loss, heir: None };
+            Spec { id, cluster: map.bootstrap()?.cluster, stream, range, hash, replicas, opens_at, forgotten_producers, last_loss, heir: None };
         store.try_everything(id);
         let survivor = SurvivingLog::read(&spec, u64::MAX, store);
         let mut remains = remains_of(id, &survivor);

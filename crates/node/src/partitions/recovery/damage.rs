@@ -49,6 +49,7 @@ fn replayer(sealed: &Partition, map: &Map) -> Option<FileReplay> {
         &spec(sealed.id, map)?,
         map.has_heirs(sealed),
         sealed.parents.iter().map(ending).collect(),
+        map.forebears(),
     ))
 }
 

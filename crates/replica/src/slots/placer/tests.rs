@@ -22,6 +22,7 @@ fn slots() -> Slots {
 pub(crate) fn spec() -> Spec {
     Spec {
         id: PartitionId(1),
+        cluster: tidelog_protocol::ClusterId(1),
         stream: StreamId(1),
         range: HashRange::ALL,
         hash: HashFunction::Slots(slots()),

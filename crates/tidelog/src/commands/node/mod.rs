@@ -72,7 +72,7 @@ pub struct Args {
     batch_interval: Option<Duration>,
     /// How long the object store keeps an object that compaction has replaced, since a backup of the nodes may name it. Give
     /// every node the same [default: 7d]
-    #[arg(long, env = "TIDELOG_BACKUP_WINDOW", value_name = "TIME", value_parser = units::duration)]
+    #[arg(long, env = "TIDELOG_BACKUP_WINDOW", value_name = "TIME", value_parser = units::age_or_zero)]
     backup_window: Option<Duration>,
     /// Write records twice even when busy, so that reading them back takes few seeks. It suits disks that are short of IOPS
     #[arg(long, env = "TIDELOG_WRITE_TWICE", value_parser = BoolishValueParser::new())]
