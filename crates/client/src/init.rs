@@ -3,7 +3,8 @@
 //! Each of these may be done again. That changes nothing, but finishes the job if it was cut short.
 
 use tidelog_protocol::wire::{
-    AdminChange, Bootstrap, Identity, ObjectCheck, Refusal, Request, Response, RestoreOptions, Restored, StorePlan,
+    AdminChange, Bootstrap, Identity, ObjectCheck, Refusal, Request, Response, RestoreOptions, Restored,
+    StorePlan,
 };
 use tidelog_protocol::{ClusterId, Version};
 
@@ -47,7 +48,11 @@ impl Admin {
     ///
     /// `options` may be just a [`RestoreAs`](tidelog_protocol::wire::RestoreAs). It is then refused, with nothing changed, if the
     /// store has records that follow a sealed partition which it lacks.
-    pub async fn restore(&self, url: &str, options: impl Into<RestoreOptions>) -> Result<(Bootstrap, Option<Restored>), Error> {
+    pub async fn restore(
+        &self,
+        url: &str,
+        options: impl Into<RestoreOptions>,
+    ) -> Result<(Bootstrap, Option<Restored>), Error> {
         let nodes = Nodes::of(self).await?;
         let mut bootstrap = nodes.plan()?;
         let restore = Some(options.into());
@@ -77,6 +82,12 @@ impl Admin {
             self.only(node).call(Request::Reopen).await?;
         }
         Ok(())
+    }
+
+    /// After a restore or a backup, lets the groups that have no commits in `stream` begin where they choose. Until then Kafka's wait,
+    /// and native ones begin only at the earliest record, since their commits may have been lost.
+    pub async fn admit_groups(&self, stream: &str) -> Result<(), Error> {
+        self.change(AdminChange::AdmitGroups(stream.into())).await.map(drop)
     }
 
     /// Lets a drill take records, from any client that reaches it.

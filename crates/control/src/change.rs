@@ -260,6 +260,8 @@ pub enum Edit {
     AmendAt(Box<tidelog_protocol::wire::Amendment>, Option<u64>, Timestamp),
     /// Lets a drill take records.
     AllowWrites,
+    /// Takes each group that has no commits in a stream for a new one, until the next loss.
+    AdmitGroups(StreamId),
 }
 
 /// What takes the place of a sealed partition's object.

@@ -224,7 +224,10 @@ impl CoordinatorShard {
     /// A number that rises with every change, and each group's commits.
     pub fn commits(&self) -> (u64, Commits) {
         let native = self.groups.iter().map(|(key, group)| (key.clone(), group.committed().clone()));
-        (self.index, Commits { native: native.collect(), kafka: self.kafka.commits() })
+        (
+            self.index,
+            Commits { native: native.collect(), kafka: self.kafka.commits(), doubted: self.kafka.doubted() },
+        )
     }
 
     /// What open transactions would add to those.
@@ -315,6 +318,13 @@ impl CoordinatorShard {
             GroupRequest::ListKafka(_, rights) => GroupResponse::Kafka(Ok(self.kafka.list(rights, shards.0))),
             GroupRequest::Kafka(name, _, action) => GroupResponse::Kafka(
                 match (&**action, self.kafka.answer(self.ticket(number), name, action)) {
+                    (Action::FetchStable(Some(wanted)), Ok(kafka_group::Answer::Offsets(offsets)))
+                        if self.first_fence > 0 =>
+                    {
+                        let (unstable, held) =
+                            (self.transactions.staged.unstable(name), self.kafka.held(name, wanted));
+                        Ok(kafka_group::Answer::HeldOffsets(offsets, unstable, held))
+                    }
                     (Action::FetchStable(_), Ok(kafka_group::Answer::Offsets(offsets))) => Ok(
                         kafka_group::Answer::StableOffsets(offsets, self.transactions.staged.unstable(name)),
                     ),
@@ -459,7 +469,10 @@ impl CoordinatorShard {
             Step::Inherit(first_fence, commits) => {
                 (self.first_fence, self.index) = (*first_fence, first_fence + self.index);
                 self.transactions.begin_history();
-                commits.kafka.iter().for_each(|(name, offsets)| self.kafka.inherit(name, offsets));
+                commits
+                    .kafka
+                    .iter()
+                    .for_each(|(name, offsets)| self.kafka.inherit(name, offsets, commits.doubted.get(name)));
                 for (key, next) in &commits.native {
                     let create = GroupRequest::Change(key.clone(), GroupChange::Create(next.clone()));
                     // They may have grown beyond where a new one is refused.

@@ -370,7 +370,7 @@ fn a_restore_keeps_every_group_of_a_stream_that_had_no_room_for_more() {
     let (mut shard, mut start) = (Shard::with_group(), RangeMap::filled(10));
     cuts(0, 10_000).into_iter().for_each(|(range, next)| start.raise(range, next));
     let native: Vec<_> = (0..20).map(|n| (key(&n.to_string()), start.clone())).collect();
-    let order = shard.coordinator.inherit(1 << 40, Commits { native, kafka: Vec::new() });
+    let order = shard.coordinator.inherit(1 << 40, Commits { native, ..Commits::default() });
     shard.turn(vec![order]);
     assert_eq!(shard.shard.groups().count(), 21);
 }

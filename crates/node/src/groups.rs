@@ -1,5 +1,6 @@
 //! The shards of the consumer groups' state, and the coordinator that runs wherever one is led.
 
+mod holds;
 mod notices;
 mod producer_ids;
 
@@ -15,6 +16,7 @@ use tidelog_protocol::wire::{
 };
 use tidelog_protocol::{Instant, LogId, NodeId, Now, PartitionId, TransactionId, Version, marks};
 
+use self::holds::Holds;
 use self::producer_ids::ProducerIds;
 use crate::context::{self, Context};
 
@@ -42,6 +44,7 @@ pub(crate) struct CoordinatorShards {
 struct Shard {
     membership: GroupMembership<ShardState, Coordinator>,
     orders: Vec<Order>,
+    holds: Holds,
     /// The map's, when its coordinator took office.
     first_fence: u64,
     /// The map's last heir of transactions, when its coordinator last had orphans aborted.
@@ -57,6 +60,7 @@ impl CoordinatorShards {
         let shards = memberships.map(|membership| Shard {
             membership,
             orders: Vec::new(),
+            holds: Holds::default(),
             first_fence: 0,
             orphans_aborted_for: None,
             commits_wanted_for: None,
@@ -120,6 +124,11 @@ impl CoordinatorShards {
     /// A follower remembers that too, since it may be about to take office.
     pub fn want_commits(&mut self, map_index: u64) {
         self.shards.iter_mut().for_each(|shard| shard.commits_wanted_for = Some(map_index));
+    }
+
+    /// What `status` is to say of the Kafka groups that wait for an operator.
+    pub fn warnings(&self, now: Instant, map: &Map) -> impl Iterator<Item = String> {
+        self.shards.iter().flat_map(move |shard| shard.holds.warnings(now, map))
     }
 
     pub fn groups(&self) -> impl Iterator<Item = &Group> {
@@ -214,7 +223,10 @@ impl Shard {
         let mut is_due = false;
         for order in self.orders.drain(..) {
             match order {
-                Order::Reply(call, answer) => cx.reply(call, answer.map(Response::Group)),
+                Order::Reply(call, mut answer) => {
+                    self.holds.review(cx.now.instant, &mut answer, map);
+                    cx.reply(call, answer.map(Response::Group))
+                }
                 Order::Rebalance(caller) => cx.answer(caller, NodeFrame::Rebalance),
                 Order::Notify(call, to, notice) if notices::waits_for_the_map(&to, notice, map, cx) => {
                     if let Some((coordinator, replica)) = self.membership.office_mut() {

@@ -23,9 +23,20 @@ pub struct FileReplay {
 impl FileReplay {
     /// The state before the first entry. If the partition `has_heirs`, its file has its slots' table too.
     /// `parents_endings` are those of its parents whose files are as their logs made them.
-    pub fn new(spec: &Spec, has_heirs: bool, parents_endings: Vec<Option<Ending>>, forebears: &[Forebear]) -> Self {
+    pub fn new(
+        spec: &Spec,
+        has_heirs: bool,
+        parents_endings: Vec<Option<Ending>>,
+        forebears: &[Forebear],
+    ) -> Self {
         let clusters = forebears.iter().map(|it| it.cluster).chain([spec.cluster]).collect();
-        Self { state: State::new(spec), position: LogPosition::default(), has_heirs, parents_endings, clusters }
+        Self {
+            state: State::new(spec),
+            position: LogPosition::default(),
+            has_heirs,
+            parents_endings,
+            clusters,
+        }
     }
 
     /// Whether parents with these endings had other records than its own. One that has been shortened since proves nothing.
@@ -91,7 +102,8 @@ fn a_file_that_other_parents_have_opened_has_no_intact_start() {
 #[test]
 fn only_a_file_that_its_cluster_or_a_forebear_has_signed_has_an_intact_start() {
     let spec = Spec { cluster: ClusterId(2), ..crate::slots::spec_of_a_topic() };
-    let replay = FileReplay::new(&spec, false, Vec::new(), &[Forebear { cluster: ClusterId(1), is_replaced: false }]);
+    let replay =
+        FileReplay::new(&spec, false, Vec::new(), &[Forebear { cluster: ClusterId(1), is_replaced: false }]);
     let fits = |cluster| replay.fits(&codec::encode(&Command::Sign(ClusterId(cluster))), &[]);
     assert_eq!([1, 2, 3].map(fits), [true, true, false]);
 }

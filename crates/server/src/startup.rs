@@ -90,7 +90,8 @@ pub fn run(
     let clock = Clock::new();
     let node = (NodeHandle(mailbox.clone()), http_writes.clone(), clock.start);
     let closed_by = tokio::sync::watch::Sender::new(None);
-    let serve_http = |socket| http::start(socket, http_places, identity_file, routes, node, closed_by.subscribe());
+    let serve_http =
+        |socket| http::start(socket, http_places, identity_file, routes, node, closed_by.subscribe());
     // Dropping it would wait for any name look-up that a request has begun.
     std::mem::forget(http_listener.map(serve_http).transpose()?);
     let (advertise, tls) = (config.advertise.clone(), keys.is_some());

@@ -37,14 +37,17 @@ pub(crate) async fn prepare(
     let (bare, wary) = (bucket, Wary::of(bucket));
     let bucket: &dyn Bucket = &wary;
     let is_restore = bootstrap.restore_from.as_ref() == Some(url);
-    let (chosen, after_gaps) = (chosen.filter(|_| is_restore), chosen.map_or(AfterGaps::Refuse, |it| it.after_gaps));
+    let (chosen, after_gaps) =
+        (chosen.filter(|_| is_restore), chosen.map_or(AfterGaps::Refuse, |it| it.after_gaps));
     let bytes_to_read = CHUNKS_READ_BACK * options.chunk_bytes as u64;
     let mut lost = (LostObjects::new(*claim, bytes_to_read), Undecided::new(find_undecided));
     let mut has_noted_choice = false;
     for _ in 0..CLAIM_TRIES {
         let (mut horizons, mut has_chosen) = (Vec::new(), false);
         let newest = Catalogue::newest(bucket).await?;
-        if let Some((_, earlier)) = newest.as_ref().filter(|(_, it)| it.is_a_bare_claim() && is_restore && *claim) {
+        if let Some((_, earlier)) =
+            newest.as_ref().filter(|(_, it)| it.is_a_bare_claim() && is_restore && *claim)
+        {
             Horizon::write_all(bucket, &Horizon::of_last_restore(&earlier.map()?)).await?;
         }
         let (number, draft) = match newest {
@@ -139,7 +142,10 @@ async fn restore(
     let now = now.max(old.written_at);
     let mut map = salvage::newest_map(catalogued, &lists);
     // Its claim would take the store from a cluster that may be running.
-    if purpose == RestoreAs::Drill && !map.is_a_drill() && map.store_url() == bootstrap.restore_from.as_deref() {
+    if purpose == RestoreAs::Drill
+        && !map.is_a_drill()
+        && map.store_url() == bootstrap.restore_from.as_deref()
+    {
         return Err(Error::Failed(
             "it is the real cluster's own store, which a drill must not take: copy it to another URL, and restore that".into(),
         ));

@@ -9,9 +9,7 @@ use bytes::Bytes;
 use tidelog_control::{
     Archival, Attempt, Change, Map, MapPage, OUTVOTED_ON_THE_STORE, Object, RoundId, RoundStep,
 };
-use tidelog_protocol::wire::{
-    Bootstrap, Call, Commits, ObjectCheck, Refusal, Response, Restored, StorePlan,
-};
+use tidelog_protocol::wire::{Bootstrap, Call, Commits, ObjectCheck, Refusal, Response, Restored, StorePlan};
 use tidelog_protocol::{ClusterId, Ending, HashRange, Instant, NodeId, Now, Offset, Page, PartitionId};
 use tidelog_storage::{DraftFile, Export, Part, Pending, Rescue, Store, TableKind, Unavailable};
 

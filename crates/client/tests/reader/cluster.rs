@@ -159,7 +159,13 @@ impl Cluster {
                     restore_from: self.is_restored.then(|| "file:///store".into()),
                     version: versions.newest,
                 });
-                let identity = Identity { member: member(node), zone: String::new(), bootstrap, versions, closed_by: None };
+                let identity = Identity {
+                    member: member(node),
+                    zone: String::new(),
+                    bootstrap,
+                    versions,
+                    closed_by: None,
+                };
                 self.identities.push((conn, NodeFrame::Reply(id, Ok(Response::Identify(identity)))));
             }
             ClientFrame::Call(id, request) => {

@@ -40,7 +40,8 @@ pub(super) fn changes(survey: &Survey) -> Vec<Change> {
 /// Ends the wait of the replaced objects that no backup within the window can name.
 fn expiry(survey: &Survey) -> Option<Archival> {
     let (now, oldest) = survey.map.steady_time().zip(survey.map.kept_for_backups_since())?;
-    (now - oldest >= survey.policy.backup_window).then(|| Archival::ExpireReplaced(now - survey.policy.backup_window))
+    (now - oldest >= survey.policy.backup_window)
+        .then(|| Archival::ExpireReplaced(now - survey.policy.backup_window))
 }
 
 /// Whether a voter sees another store than others, or may be about to say so. Its store may be the real one, so nothing
@@ -120,7 +121,8 @@ pub(super) fn warnings(survey: &Survey) -> Vec<String> {
         warnings.push(format!("the object store is failing for {who}: {error}"));
     }
     if map.refuses_records() {
-        warnings.push("this cluster is a drill, and takes no records until `tidelog init --allow-writes`".into());
+        warnings
+            .push("this cluster is a drill, and takes no records until `tidelog init --allow-writes`".into());
     }
     if map.keeps_through().is_some() {
         warnings.push(format!(

@@ -109,6 +109,7 @@ pub(super) fn edit(
             Ok(Edit::DeleteRecords(id, cuts))
         }
         AdminChange::AcceptTornTransactions(name) => Ok(Edit::AcceptTornTransactions(named(name)?.id)),
+        AdminChange::AdmitGroups(name) => Ok(Edit::AdmitGroups(named(name)?.id)),
         AdminChange::Upgrade(version) => upgrade(survey, version),
     }
 }

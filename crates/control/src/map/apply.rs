@@ -165,6 +165,7 @@ impl Map {
             Ok(Edit::UseStore(url)) => self.use_store(url),
             Ok(Edit::TakeOverStore) => self.ask_for_takeover(),
             Ok(Edit::AllowWrites) => self.allow_writes(),
+            Ok(Edit::AdmitGroups(stream)) => self.admit_groups(*stream),
             Ok(Edit::OldKeysClaimed(topic, epoch, writers)) => {
                 self.note_read(*topic, *epoch, *writers);
                 Ok(())
@@ -294,6 +295,7 @@ impl Map {
         self.safeguards.kept_endings.retain(|_, (stream, _)| *stream != id);
         self.fifth.last_copies.retain(|_, it| it.stream != id);
         self.fifth.revisions.remove(&id);
+        self.fifth.admitting.remove(&id);
         self.fifth.replaced_objects.forget_stream(id);
         self.safeguards.heirs.lossy.remove(&id);
         self.safeguards.heirs.last_loss.remove(&id);

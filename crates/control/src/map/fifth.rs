@@ -31,5 +31,7 @@ pub struct Fifth {
     pub(super) late_commits: Vec<tidelog_protocol::TransactionId>,
     /// Present if the cluster was restored for practice.
     pub(super) drill: Option<super::recovery::Drill>,
+    /// The streams whose new groups an operator has admitted since the last loss.
+    pub(super) admitting: std::collections::BTreeSet<tidelog_protocol::StreamId>,
     pub(super) replaced_objects: super::replaced_objects::ReplacedObjects,
 }

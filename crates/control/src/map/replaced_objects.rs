@@ -65,7 +65,12 @@ impl Map {
                 && let Some(object) = entry.object
             {
                 marks::reached("a replaced object was kept for backups");
-                kept.push(Replaced { stream: entry.partition.stream, partition: id, attempt: object.attempt, at });
+                kept.push(Replaced {
+                    stream: entry.partition.stream,
+                    partition: id,
+                    attempt: object.attempt,
+                    at,
+                });
             }
         }
         kept.sort_by_key(|it| it.at);

@@ -1,7 +1,7 @@
 //! Rounds of compaction beside retention, deletions on request, drains and wrong clocks, before and after the switch to version 5.
 
-use tidelog_protocol::wire::{AfterGaps, RestoreAs, RestoreOptions};
 use std::time::Duration;
+use tidelog_protocol::wire::{AfterGaps, RestoreAs, RestoreOptions};
 
 use tidelog_control::{
     Ancestors, Archival, Change, Edit, Expiry, Object, Order, Round, RoundId, RoundStep, Standing,

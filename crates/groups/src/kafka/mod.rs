@@ -20,7 +20,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidelog_protocol::wire::MAX_NAME_BYTES;
-use tidelog_protocol::wire::kafka_group::{Action, Answer, Error, Offsets, Rights, Stamp, Ticket};
+use tidelog_protocol::wire::kafka_group::{Action, Answer, Error, Held, Offsets, Rights, Slots, Stamp, Ticket};
 use tidelog_protocol::{Numbered, StreamId, codec};
 
 use crate::shard::{BYTES_PER_RUN, Rules};
@@ -170,9 +170,12 @@ impl KafkaGroups {
     }
 
     /// Takes over a group of the cluster that this one was restored from.
-    pub fn inherit(&mut self, name: &str, offsets: &Offsets) {
+    pub fn inherit(&mut self, name: &str, offsets: &Offsets, doubted: Option<&Slots>) {
         let first = Stamp::default();
-        _ = self.change(name, None, |group| group.offsets.commit(first, first, offsets, usize::MAX));
+        self.change(name, None, |group| {
+            _ = group.offsets.commit(first, first, offsets, usize::MAX);
+            doubted.into_iter().for_each(|slots| group.offsets.doubt(slots));
+        });
     }
 
     /// Makes the group if need be, and drops it if it ends up with nothing.
@@ -287,6 +290,21 @@ impl KafkaGroups {
     pub fn commits(&self) -> Vec<(String, Offsets)> {
         let with_offsets = self.groups.iter().filter(|(_, group)| !group.offsets.is_empty());
         with_offsets.map(|(name, group)| (name.clone(), group.offsets.fetch(None))).collect()
+    }
+
+    /// Each group's offsets that are in doubt.
+    pub fn doubted(&self) -> BTreeMap<String, Slots> {
+        let all = self.groups.iter().map(|(name, group)| (name, group.offsets.doubted()));
+        all.filter(|(_, slots)| !slots.is_empty()).map(|(name, slots)| (name.clone(), slots)).collect()
+    }
+
+    /// Where a consumer that wants these slots' offsets may have to wait after a loss.
+    pub fn held(&self, name: &str, wanted: &Slots) -> Held {
+        let none = GroupOffsets::default();
+        let offsets = self.groups.get(name).map_or(&none, |group| &group.offsets);
+        let topics =
+            wanted.iter().filter_map(|(topic, slots)| Some((topic.clone(), offsets.hold(topic, slots)?)));
+        Held { group: name.into(), topics: topics.collect() }
     }
 
     fn with_members(&self) -> impl Iterator<Item = (&String, &Group)> {

@@ -3,10 +3,10 @@
 //! A client may commit a lower offset on purpose, so the highest cannot simply win as it does in a native group. The
 //! latest [`Stamp`] wins instead, and a commit that was held up on its way undoes nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::kafka_group::{Committed, Error, Offsets, Slots, Stamp, TopicOffsets};
+use tidelog_protocol::wire::kafka_group::{Committed, Error, Hold, Offsets, Slots, Stamp, TopicOffsets};
 use tidelog_protocol::{StreamId, marks};
 
 use super::ITEM_BYTES;
@@ -25,6 +25,8 @@ struct Topic {
     slots: BTreeMap<u32, (Stamp, Committed)>,
     /// Of all its slots.
     bytes: usize,
+    /// The slots whose offsets were inherited in doubt, and have not been replaced.
+    doubted: BTreeSet<u32>,
 }
 
 impl GroupOffsets {
@@ -91,6 +93,25 @@ impl GroupOffsets {
         self.topics.get(topic)?.slots.get(&slot).map(|(stamp, _)| *stamp)
     }
 
+    pub fn doubt(&mut self, slots: &Slots) {
+        for (name, topic) in &mut self.topics {
+            topic
+                .doubted
+                .extend(slots.get(name).into_iter().flatten().filter(|it| topic.slots.contains_key(it)));
+        }
+    }
+
+    pub fn doubted(&self) -> Slots {
+        let topics = self.topics.iter().filter(|(_, topic)| !topic.doubted.is_empty());
+        topics.map(|(name, topic)| (name.clone(), topic.doubted.clone())).collect()
+    }
+
+    /// Why a consumer of these slots may have to wait after a loss.
+    pub fn hold(&self, topic: &str, slots: &BTreeSet<u32>) -> Option<Hold> {
+        let Some(topic) = self.topics.get(topic) else { return Some(Hold::NoCommits) };
+        (!topic.doubted.is_disjoint(slots)).then_some(Hold::InDoubt)
+    }
+
     pub fn delete(&mut self, slots: &Slots) {
         for (name, slots) in slots {
             if let Some(topic) = self.topics.get_mut(name) {
@@ -142,7 +163,7 @@ impl GroupOffsets {
 
 impl Topic {
     fn of(stream: StreamId) -> Self {
-        Self { stream, slots: BTreeMap::new(), bytes: 0 }
+        Self { stream, slots: BTreeMap::new(), bytes: 0, doubted: BTreeSet::new() }
     }
 
     /// A commit that a later one of its own connection has overtaken is as good as stored.
@@ -155,6 +176,7 @@ impl Topic {
     }
 
     fn remove(&mut self, slot: u32) {
+        self.doubted.remove(&slot);
         self.bytes -= self.slots.remove(&slot).map_or(0, |(_, committed)| bytes(&committed));
     }
 }

@@ -45,7 +45,7 @@ pub(crate) async fn ask(cx: &Context, group: &str, action: Action) -> Result<Ans
     let answer = answer.map_err(kafka_error)?;
     let bytes = codec::encoded_bytes(&answer);
     match &answer {
-        Answer::Offsets(topics) | Answer::StableOffsets(topics, _) => {
+        Answer::Offsets(topics) | Answer::StableOffsets(topics, _) | Answer::HeldOffsets(topics, ..) => {
             hold_items(cx, bytes, topics.values().map(|it| 1 + it.slots.len()).sum())?
         }
         Answer::Description(_, members) => hold_items(cx, bytes, members.len())?,

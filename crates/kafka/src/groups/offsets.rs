@@ -1,6 +1,6 @@
 //! Fetching and deleting committed offsets.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Buf;
 use futures_util::{StreamExt, stream};
@@ -139,19 +139,24 @@ async fn denied_among(cx: &Context, topics: BTreeSet<TopicName>) -> BTreeSet<Top
 
 /// The coordinator forgets a deleted topic's offsets only after a moment. Meanwhile a consumer of its namesake would
 /// skip records, so each name's stream is confirmed, as for a new reader. If they `must_be_stable`, it also gives the slots
-/// whose offsets a transaction may be about to change.
+/// whose offsets a transaction may be about to change, or for which the group waits after a loss. Any other caller is then told to
+/// try again. One that names no slots is a tool, and is shown what there is.
 async fn current_offsets(
     cx: &Context,
     group: &str,
     slots: Option<Slots>,
     must_be_stable: bool,
 ) -> Result<(Offsets, Slots)> {
-    let action = if must_be_stable { Action::FetchStable } else { Action::Fetch };
-    let (stored, unstable) = match ask(cx, group, action(slots)).await? {
-        Answer::Offsets(stored) => (stored, Slots::new()),
-        Answer::StableOffsets(stored, unstable) => (stored, unstable),
+    let (stored, mut unstable, held) = match ask(cx, group, Action::FetchStable(slots.clone())).await? {
+        Answer::StableOffsets(stored, unstable) => (stored, unstable, BTreeMap::new()),
+        Answer::HeldOffsets(stored, unstable, held) => (stored, unstable, held.topics),
         _ => return Err(ResponseError::UnknownServerError),
     };
+    match must_be_stable {
+        true => unstable.extend(slots.into_iter().flatten().filter(|(topic, _)| held.contains_key(topic))),
+        false if held.is_empty() => unstable.clear(),
+        false => return Err(TRY_AGAIN),
+    }
     let mut current = Offsets::new();
     for (name, topic) in stored {
         match Box::pin(cx.session.admin.current_stream(&name)).await {

@@ -65,7 +65,9 @@ impl Clients {
                 let reply = bootstrap::on_request(bootstrap, map, cx);
                 cx.reply(call, reply);
             }
-            Request::PrepareStore(plan) => cx.tiering.prepare(cx.now, (cx.me, map), call, plan, first_undecided),
+            Request::PrepareStore(plan) => {
+                cx.tiering.prepare(cx.now, (cx.me, map), call, plan, first_undecided)
+            }
             _ if cx.peers.transport().bootstrap.is_none() => cx.reply(call, Err(Refusal::NoCluster)),
             // The node has answered these itself.
             Request::Waits | Request::GiveUp(_) | Request::Reopen => {}

@@ -358,8 +358,18 @@ impl Salvage {
         let Partition { stream, range, .. } = partition;
         let (hash, (replicas, forgotten_producers, last_loss)) =
             (map.stream(stream)?.hash, Default::default());
-        let spec =
-            Spec { id, cluster: map.bootstrap()?.cluster, stream, range, hash, replicas, opens_at, forgotten_producers, last_loss, heir: None };
+        let spec = Spec {
+            id,
+            cluster: map.bootstrap()?.cluster,
+            stream,
+            range,
+            hash,
+            replicas,
+            opens_at,
+            forgotten_producers,
+            last_loss,
+            heir: None,
+        };
         store.try_everything(id);
         let survivor = SurvivingLog::read(&spec, u64::MAX, store);
         let mut remains = remains_of(id, &survivor);

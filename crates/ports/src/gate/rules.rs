@@ -226,6 +226,7 @@ impl<'a> Bearer<'a> {
                 | AdminChange::DeleteThisStream(name, _)
                 | AdminChange::DeleteRecords(name, ..)
                 | AdminChange::AcceptTornTransactions(name)
+                | AdminChange::AdmitGroups(name)
                 | AdminChange::Kinesis(name, _)
                 | AdminChange::KinesisOfThisStream(name, ..)
                 | AdminChange::Reshard(name, _),
@@ -237,8 +238,7 @@ impl<'a> Bearer<'a> {
                 if may_write { Ok(()) } else { self.on_name(Right::Produce, None) }
             }
             // There is no map to go by. The gate asks the node whether there could be one.
-            Request::Bootstrap(_)
-            | Request::PrepareStore(_)
+            Request::Bootstrap(_) | Request::PrepareStore(_)
                 if self.map.bootstrap().is_none() && self.id == CredentialId::FIRST =>
             {
                 Ok(())
@@ -249,9 +249,9 @@ impl<'a> Bearer<'a> {
             Request::Waits | Request::GiveUp(_) | Request::Reopen | Request::CheckObjects { .. } => {
                 self.on_name(Right::Admin, None)
             }
-            Request::Admin(_)
-            | Request::Bootstrap(_)
-            | Request::PrepareStore(_) => self.on_name(Right::Admin, None),
+            Request::Admin(_) | Request::Bootstrap(_) | Request::PrepareStore(_) => {
+                self.on_name(Right::Admin, None)
+            }
         }
     }
 

@@ -118,6 +118,8 @@ pub enum AdminChange {
     AmendRevision(String, Box<Amendment>, u64),
     /// Lets a [drill](super::RestoreAs::Drill) take records.
     AllowWrites,
+    /// Lets groups that have no commits in this stream begin where they choose, though a loss may have taken their commits.
+    AdmitGroups(String),
 }
 
 /// New settings, and those that they were made from.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::kafka_group::{self, Action, Offsets, Rights, TopicOffsets};
+use super::kafka_group::{self, Action, Offsets, Rights, Slots, TopicOffsets};
 use super::{Nonce, Refusal, kafka_transaction};
 use crate::{HashRange, KeyHash, MemberId, Numbered, Offset, RangeMap, StreamId, TransactionId, codec};
 
@@ -89,6 +89,8 @@ pub struct Commits {
     pub native: Vec<(GroupKey, RangeMap<Offset>)>,
     /// The Kafka groups, by name.
     pub kafka: Vec<(String, Offsets)>,
+    /// Those of each Kafka group's offsets that are [in doubt](Self::doubt).
+    pub doubted: BTreeMap<String, Slots>,
 }
 
 /// The offsets that a Kafka group gets if a transaction commits, of which it has yet to hear.
@@ -105,6 +107,19 @@ pub struct StagedCommit {
 }
 
 impl Commits {
+    /// Puts a Kafka group's offsets in a topic in doubt, if `is_doubted` says so. They are shown and catalogued as usual, but no
+    /// consumer resumes from one until a commit has replaced it.
+    pub fn doubt(&mut self, is_doubted: impl Fn(&str, StreamId) -> bool) {
+        for (group, offsets) in &self.kafka {
+            for (name, topic) in offsets.iter().filter(|(_, topic)| is_doubted(group, topic.stream)) {
+                self.doubted
+                    .entry(group.clone())
+                    .or_default()
+                    .insert(name.clone(), topic.slots.keys().copied().collect());
+            }
+        }
+    }
+
     /// Takes in those of `staged` whose transactions have `committed`. Both must be of the same state of a shard.
     pub fn settle(&mut self, staged: &[StagedCommit], committed: &[TransactionId]) {
         let committed = BTreeSet::from_iter(committed);
@@ -130,6 +145,12 @@ impl Commits {
         Self {
             native: self.native.iter().filter(|(key, _)| key.shard(shards) == shard).cloned().collect(),
             kafka: self.kafka.iter().filter(|(name, _)| shard_of(name, shards) == shard).cloned().collect(),
+            doubted: self
+                .doubted
+                .clone()
+                .into_iter()
+                .filter(|(name, _)| shard_of(name, shards) == shard)
+                .collect(),
         }
     }
 }
@@ -140,6 +161,7 @@ impl<'a> FromIterator<&'a Self> for Commits {
         for shard in shards {
             all.native.extend_from_slice(&shard.native);
             all.kafka.extend_from_slice(&shard.kafka);
+            all.doubted.extend(shard.doubted.clone());
         }
         all
     }

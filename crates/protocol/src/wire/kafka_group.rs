@@ -49,7 +49,7 @@ pub enum Action {
     Beat(Beat),
     /// The topics that the subscription of the member with this id stands for, after its beat with this stamp.
     Resolve(String, Stamp, Topics),
-    /// As [`Self::Fetch`], but answered with [`Answer::StableOffsets`].
+    /// As [`Self::Fetch`], but answered with [`Answer::StableOffsets`], or with [`Answer::HeldOffsets`] if it names slots.
     FetchStable(Option<Slots>),
 }
 
@@ -177,6 +177,26 @@ pub enum Answer {
     Consumers(ConsumerGroup),
     /// Those that there are, and the slots whose offsets a transaction may be about to change.
     StableOffsets(Offsets, Slots),
+    /// The same, from a coordinator that has gone on after a loss, where the group may have to wait for an operator.
+    HeldOffsets(Offsets, Slots, Held),
+}
+
+/// The topics in which a group's consumers are not told where to resume, since a loss may have taken their commits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Held {
+    /// The group's name.
+    pub group: String,
+    /// By name.
+    pub topics: BTreeMap<String, Hold>,
+}
+
+/// Why a group waits in a topic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hold {
+    /// It has no commits there. Nothing tells a group that is new from one that is lost, so it waits to be reset or admitted.
+    NoCommits,
+    /// Its commits there are [in doubt](super::Commits::doubt), so it waits to be reset.
+    InDoubt,
 }
 
 /// A generation, as one of its members is told of it.

@@ -15,7 +15,9 @@ use bytes::Bytes;
 use rand::Rng;
 use tidelog_consensus::{Group, Round, Surroundings, Trust};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::{Digest, Ending, HashRange, Instant, Intent, IntentId, LogId, Offset, PartitionId, codec};
+use tidelog_protocol::{
+    Digest, Ending, HashRange, Instant, Intent, IntentId, LogId, Offset, PartitionId, codec,
+};
 
 use self::applying::Applying;
 pub use self::proposing::{Backlog, FULL_ENTRY_BYTES};

@@ -13,7 +13,11 @@ use tokio::sync::watch;
 /// The cluster that has been restored in the place of the node's, while the node is closed for that.
 pub(crate) type ClosedBy = watch::Receiver<Option<ClusterId>>;
 
-pub(super) async fn refuse_clients(State(successor): State<ClosedBy>, request: Request, next: Next) -> Response {
+pub(super) async fn refuse_clients(
+    State(successor): State<ClosedBy>,
+    request: Request,
+    next: Next,
+) -> Response {
     let successor = *successor.borrow();
     match successor.filter(|_| request.method() == Method::POST) {
         Some(successor) => (StatusCode::SERVICE_UNAVAILABLE, closed_by(successor) + "\n").into_response(),

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use tidelog_control::{Map, Standing};
 use tidelog_node::Node;
-use tidelog_protocol::wire::{AfterGaps, Bootstrap, Refusal, Request, Response, RestoreAs, RestoreOptions, StorePlan};
+use tidelog_protocol::wire::{
+    AfterGaps, Bootstrap, Refusal, Request, Response, RestoreAs, RestoreOptions, StorePlan,
+};
 use tidelog_protocol::{Instant, PartitionId};
 use tidelog_tiering::{Catalogue, Done, Name};
 

@@ -177,8 +177,12 @@ impl World {
         second.checker.stored.is_excused = true;
         second.predecessor = Some(Box::new(self));
         let bootstrap = second.map().bootstrap().expect("it has been bootstrapped").clone();
-        let answer =
-            second.ask(Request::PrepareStore(StorePlan { url: URL.into(), bootstrap, claim: true, restore: None }))?;
+        let answer = second.ask(Request::PrepareStore(StorePlan {
+            url: URL.into(),
+            bootstrap,
+            claim: true,
+            restore: None,
+        }))?;
         require!(Saved, answer.is_err(), "a second cluster has claimed the store");
         second.change(AdminChange::UseStore(URL.into()));
         Ok(second)

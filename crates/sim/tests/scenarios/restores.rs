@@ -18,7 +18,14 @@ fn lose_the_cluster(s: &mut Stage) {
 
 fn prepare(s: &mut Stage, bootstrap: Bootstrap) -> Option<Response> {
     let url = s.map().store_url().unwrap().into();
-    s.ask(Request::PrepareStore(StorePlan { url, bootstrap, claim: true, restore: Some(RestoreAs::Real.into()) })).unwrap().ok()
+    s.ask(Request::PrepareStore(StorePlan {
+        url,
+        bootstrap,
+        claim: true,
+        restore: Some(RestoreAs::Real.into()),
+    }))
+    .unwrap()
+    .ok()
 }
 
 /// The same nodes have the same cluster id, whether or not they are restored.
@@ -205,7 +212,8 @@ fn a_restore_puts_no_two_replicas_on_one_machine() {
         let voters =
             machines.map(|(address, id)| Member { id: NodeId(id), address: address.into() }).collect();
         let bootstrap = Bootstrap { voters, ..s.map().bootstrap().unwrap().clone() };
-        let (map, _) = s.map().clone().restored(&bootstrap, Default::default(), Timestamp(0), RestoreAs::Real.into());
+        let (map, _) =
+            s.map().clone().restored(&bootstrap, Default::default(), Timestamp(0), RestoreAs::Real.into());
         for heir in map.open_partitions(map.stream_named(STREAM).unwrap().id) {
             let machines = BTreeSet::from_iter(heir.replicas.iter().map(|it| it.0.div_ceil(2)));
             s.expect(

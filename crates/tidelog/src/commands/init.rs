@@ -85,7 +85,8 @@ impl Store {
     pub fn flags(self) -> Result<Vec<String>> {
         let purpose = self.restore()?.and(self.restore_as).and_then(|it| it.to_possible_value());
         let purpose = purpose.map(|it| it.get_name().to_owned());
-        let flags = [("--object-store", self.object_store), ("--restore", self.restore), ("--restore-as", purpose)];
+        let flags =
+            [("--object-store", self.object_store), ("--restore", self.restore), ("--restore-as", purpose)];
         let flags = flags.into_iter().filter_map(|(flag, value)| Some([flag.into(), value?])).flatten();
         let choices = [
             ("--accept-gaps", self.accept_gaps),
@@ -217,6 +218,10 @@ fn print_for_people(
     })?;
     output::line(
         "Groups go on from the last commits that those have, and key_seq from the records that are restored.",
+    )?;
+    output::line(
+        "A Kafka group that has no commits in a topic waits until you reset it, or run `tidelog group admit`. `tidelog status` names \
+         those that wait.",
     )?;
     output::line(
         "A stream that was made later than all of that is lost with its records, and cannot be listed here.",

@@ -170,7 +170,12 @@ async fn restore_without_a_read(url: &str) -> TestCluster {
 
 async fn restore_onto(mut new: TestCluster, url: &str) -> TestCluster {
     new.start(0).unwrap();
-    Client::new(&new.addresses()).unwrap().admin().restore(url, tidelog_protocol::wire::RestoreAs::Real).await.unwrap();
+    Client::new(&new.addresses())
+        .unwrap()
+        .admin()
+        .restore(url, tidelog_protocol::wire::RestoreAs::Real)
+        .await
+        .unwrap();
     Client::new(&new.addresses()).unwrap().admin().stream_afresh("s").await.unwrap();
     new
 }

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::ACK_TIMEOUT;
-use tidelog_protocol::wire::{AdminResponse, ClientFrame, NO_ROOM, NodeFrame, Refusal, Request, Response, closed_by};
+use tidelog_protocol::wire::{
+    AdminResponse, ClientFrame, NO_ROOM, NodeFrame, Refusal, Request, Response, closed_by,
+};
 use tidelog_protocol::{Address, Instant, codec, marks};
 
 use super::entry::MEMBERS_CALL;

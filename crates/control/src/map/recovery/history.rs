@@ -235,10 +235,20 @@ impl Map {
     }
 
     /// Whether it has gone on after a restore or a loss that an operator agreed to, and `stream` is from before. A group's members
-    /// may stay away for any time, so this never lapses.
+    /// may stay away for any time, so only an operator ends this.
     pub fn may_have_lost_groups(&self, stream: tidelog_protocol::StreamId) -> bool {
         self.time_of_last_loss()
             .is_some_and(|then| self.stream(stream).is_none_or(|it| it.created_at <= then))
+            && !self.fifth.admitting.contains(&stream)
+    }
+
+    pub(in crate::map) fn admit_groups(
+        &mut self,
+        stream: tidelog_protocol::StreamId,
+    ) -> Result<(), tidelog_protocol::wire::Refusal> {
+        self.stream(stream).ok_or_else(crate::map::apply::just_deleted)?;
+        self.fifth.admitting.insert(stream);
+        Ok(())
     }
 
     /// When it last went on after such a loss.
@@ -323,6 +333,7 @@ impl Map {
         self.note_leader(parent, *stamp);
         if !is_a_move {
             self.tear_all();
+            self.fifth.admitting.clear();
         }
         self.skip_attempts_through(past(self.last_attempt().0, floor));
         self.jump(self.last_partition.0, |counter, scale| past(counter, floor.saturating_mul(scale)));

@@ -67,7 +67,8 @@ impl Map {
         let ends =
             self.partitions.values().map(|it| it.partition.ending.map_or(it.partition.start, |it| it.offset));
         let start = ends.max().unwrap_or(0).saturating_add(JUMP);
-        let (endings, losses, gaps) = self.keep_what_is_stored(&salvage, &intents, after_gaps == AfterGaps::Keep);
+        let (endings, losses, gaps) =
+            self.keep_what_is_stored(&salvage, &intents, after_gaps == AfterGaps::Keep);
 
         self.forget_the_old_cluster(bootstrap, purpose);
         // Only now has it the new cluster's version.
@@ -234,6 +235,7 @@ impl Map {
         (self.version, self.safeguards) = (old.version, old.safeguards);
         (self.additions, self.fifth) = (old.additions, old.fifth);
         self.fifth.returns.clear();
+        self.fifth.admitting.clear();
         self.additions.later.compactions.rounds.clear();
         self.tear_all();
         self.safeguards.stamps = std::mem::take(&mut self.safeguards.stamps).for_a_restore();

@@ -31,7 +31,8 @@ impl Node {
 
     /// Its peers hear of that from it.
     pub(in crate::node) fn reopen(&mut self) -> Result<Response, Refusal> {
-        let not_closed = || Refusal::Invalid("this node is not closed: it knows of no restore of its cluster".into());
+        let not_closed =
+            || Refusal::Invalid("this node is not closed: it knows of no restore of its cluster".into());
         self.on_closure(Closure { is_reopened: true, ..self.cx.closure.ok_or_else(not_closed)? });
         Ok(Response::Admin(AdminResponse::Done))
     }

@@ -171,6 +171,7 @@ impl Node {
         notices.add_silent_seeds(&self.config.advertise, &self.unheard().1);
         notices.faults.extend(self.faults_of_history());
         notices.warnings.extend(self.cx.tiering.warning());
+        notices.warnings.extend(self.shards.warnings(self.cx.now.instant, self.map.map()));
         notices.faults.extend(self.closed_by().map(tidelog_protocol::wire::closed_by));
         let (map, store) = (self.map.map(), &self.cx.store);
         notices.has_searched_folder = map.node(self.cx.me).is_some_and(|me| me.draining)

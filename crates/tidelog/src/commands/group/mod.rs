@@ -1,4 +1,4 @@
-//! `tidelog group list | describe | skip | reset | delete | free-transactional-id`
+//! `tidelog group list | describe | skip | reset | delete | admit | free-transactional-id`
 
 mod describe;
 mod list;
@@ -58,6 +58,15 @@ enum Action {
         /// The group's name
         group: String,
     },
+    /// After a restore or a backup, let groups that have no commits begin where they choose. First reset any that the loss took
+    Admit {
+        /// The streams' names
+        #[arg(required_unless_present = "all")]
+        streams: Vec<String>,
+        /// Every stream
+        #[arg(long, conflicts_with = "streams")]
+        all: bool,
+    },
     /// Abort what one of Kafka's transactional ids has open, and let any credential take the id
     FreeTransactionalId {
         /// Its producer's `transactional.id`
@@ -97,6 +106,18 @@ pub async fn run(Args { action, session }: Args) -> Result<()> {
             }
             outcome?;
             session.answer(json!({"outcome": "done"}), format_args!("Deleted {group}."))
+        }
+        Action::Admit { mut streams, all } => {
+            if all {
+                streams.extend(admin.streams().await?.into_iter().map(|it| it.name));
+            }
+            for stream in &streams {
+                admin.admit_groups(stream).await?;
+            }
+            session.answer(
+                json!({"outcome": "done"}),
+                format_args!("Admitted new groups to {} stream(s).", streams.len()),
+            )
         }
         Action::FreeTransactionalId { id } => {
             admin.free_transactional_id(&id).await?;

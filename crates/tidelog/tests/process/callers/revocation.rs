@@ -30,7 +30,12 @@ fn a_node_whose_seed_is_silent_founds_no_cluster_and_touches_no_store() {
         version: Version::FOURTH,
     };
     let url = format!("file://{}", cluster.folder().join("store").display());
-    let claim = StorePlan { url, bootstrap: bootstrap.clone(), claim: true, restore: Some(tidelog_protocol::wire::RestoreAs::Real.into()) };
+    let claim = StorePlan {
+        url,
+        bootstrap: bootstrap.clone(),
+        claim: true,
+        restore: Some(tidelog_protocol::wire::RestoreAs::Real.into()),
+    };
     for request in [Request::PrepareStore(claim), Request::Bootstrap(bootstrap)] {
         let answer = ask(new, &revoked, request);
         assert!(matches!(&answer, Err(Refusal::Unavailable(why)) if why.contains("--seeds")), "{answer:?}");

@@ -336,7 +336,12 @@ async fn an_old_key_keeps_its_slot_before_a_restore_has_read_it() {
     let (_old, url, theirs) = store_of_version_2().await;
     let mut new = TestCluster::planned(1);
     new.start(0).unwrap();
-    Client::new(&new.addresses()).unwrap().admin().restore(&url, tidelog_protocol::wire::RestoreAs::Real).await.unwrap();
+    Client::new(&new.addresses())
+        .unwrap()
+        .admin()
+        .restore(&url, tidelog_protocol::wire::RestoreAs::Real)
+        .await
+        .unwrap();
     Client::new(&new.addresses()).unwrap().admin().stream_afresh("s").await.unwrap();
     assert!(!Topic::of(&new).await.takes_native(&theirs).await, "a key is in two slots");
 }
