@@ -7,7 +7,6 @@ import shutil
 import signal
 import socket
 import subprocess
-from typing import ClassVar
 
 import boto3
 import tomllib
@@ -21,7 +20,6 @@ class Nodes:
     """Three nodes on loopback, with no security."""
 
     scheme, authority = "http", None
-    leases_of_forebears: ClassVar[list[Leases]] = []
 
     def __init__(self, folder):
         self.folder, self.node_flags, self.environment = folder, [], os.environ | {"TIDELOG_RESTORE_AS": "real"}
@@ -35,11 +33,7 @@ class Nodes:
 
     def __exit__(self, *_):
         self.tidelog("cluster", "down", "--dir", self.folder / "data")
-        # A restore from a copy of its store would take no records at one of its addresses.
-        if {"--object-store", "--restore"} & set(self.up_flags):
-            Nodes.leases_of_forebears.append(self.leases)
-        else:
-            self.leases.close()
+        self.leases.close()
         shutil.rmtree(self.folder)
 
     def peak_mib(self, node: int = 0) -> int:

@@ -579,3 +579,41 @@ fn known_issue_a_stranger_who_learnt_a_members_id_before_the_safeguards_can_take
     _ = shard.ask(Action::Heartbeat(speaker("a", 1)));
     assert_eq!(shard.join("stranger"), Err(Error::Unauthorized), "a stranger has taken the group");
 }
+
+#[test]
+fn an_offset_that_is_in_doubt_holds_its_consumer_through_restores_until_a_commit_replaces_it() {
+    use tidelog_protocol::wire::Commits;
+    use tidelog_protocol::wire::kafka_group::{Committed, Hold, Offsets, TopicOffsets};
+
+    let offsets = |slots: &[u32]| {
+        let slots =
+            slots.iter().map(|slot| (*slot, Committed { offset: 7, metadata: String::new() })).collect();
+        Offsets::from([("vans".into(), TopicOffsets { stream: StreamId(1), slots })])
+    };
+    let restored = |commits| {
+        let mut shard = Shard::new();
+        let Order::Propose(command) = shard.coordinator.inherit(1 << 40, commits) else { panic!("no entry") };
+        shard.index += 1;
+        let effect = shard.shard.apply(shard.index, &command);
+        shard.coordinator.on_applied(shard.now, &shard.shard, &command, effect, &mut Vec::new());
+        shard
+    };
+    let holds = |shard: &mut Shard| {
+        [0, 1].map(|slot| {
+            match shard.ask(Action::FetchStable(Some([("vans".into(), [slot].into())].into()))) {
+                Ok(Answer::HeldOffsets(.., held)) => held.topics.into_values().next(),
+                other => panic!("{other:?}"),
+            }
+        })
+    };
+    let mut commits = Commits { kafka: vec![("billing".into(), offsets(&[0, 1]))], ..Commits::default() };
+    assert_eq!(holds(&mut restored(commits.clone())), [None, None]);
+    commits.doubt(|group, _| group == "billing");
+    let mut shard = restored(commits);
+    assert_eq!(holds(&mut shard), [Some(Hold::InDoubt); 2]);
+    assert_eq!(shard.ask(Action::Fetch(None)), Ok(Answer::Offsets(offsets(&[0, 1]))));
+
+    let stamp = shard.ticket().into();
+    shard.ask(Action::Commit(None, stamp, offsets(&[0]))).unwrap();
+    assert_eq!(holds(&mut restored(shard.shard.commits().1)), [None, Some(Hold::InDoubt)]);
+}

@@ -88,7 +88,7 @@ fn a_producer_that_had_no_network_does_not_take_a_drill_for_its_cluster() {
 }
 
 /// Its own cluster is only out of reach.
-fn joins_a_drill(forebears: &[(u64, bool)]) -> bool {
+fn joins_a_restore(forebears: &[(u64, bool)]) -> bool {
     let (mut world, producer) = replaced();
     world.strangers.remove(&NODES[2].into());
     world.paused.insert(NODES[2].into());
@@ -104,15 +104,13 @@ fn joins_a_drill(forebears: &[(u64, bool)]) -> bool {
 #[test]
 fn a_producer_that_reaches_only_a_drill_does_not_take_it_for_its_cluster() {
     for forebears in [&[(1, false)][..], &[(7, true)], &[(1, false), (7, true)], &[]] {
-        assert!(!joins_a_drill(forebears), "it has joined the drill");
+        assert!(!joins_a_restore(forebears), "it has joined the drill");
     }
 }
 
-/// The copy is at the same URL on other machines, or at another endpoint. So the drill says just what a successor would.
 #[test]
-#[should_panic(expected = "it has joined the drill")]
-fn known_issue_a_producer_joins_a_drill_whose_copy_of_the_store_has_the_same_url() {
-    assert!(!joins_a_drill(&[(1, true)]), "it has joined the drill");
+fn a_producer_that_reaches_only_a_real_restore_goes_there() {
+    assert!(joins_a_restore(&[(1, true)]));
 }
 
 #[test]

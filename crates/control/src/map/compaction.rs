@@ -227,7 +227,7 @@ impl Map {
             let note = Some(waiting.unwrap_or(fresh)).filter(|it| has_tombstones && it.below > start);
             let (id, replaced) = (target.id(), self.object(target.id()).map(|it| it.attempt));
             let kept = Vec::from_iter(self.fetched_from(id).iter().copied().chain(replaced));
-            if draft.is_some() && self.version >= Version::SIXTH {
+            if draft.is_some() {
                 self.keep_for_backups(target, at);
             }
             draft.into_iter().for_each(|draft| self.adopt_draft(target, draft, applied));

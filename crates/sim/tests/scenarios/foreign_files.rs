@@ -43,6 +43,32 @@ fn another_clusters_sealed_file_is_neither_served_nor_deleted() {
     }
 }
 
+/// With its own file cut in the same way, it keeps some records.
+#[test]
+fn a_forced_seal_keeps_no_start_of_another_clusters_file_that_has_lost_its_footer() {
+    let theirs = another_clusters_folder();
+    for is_ours in [true, false] {
+        Scenario::of(3, 1).losing_records().variant(format!("{is_ours}")).play(|s| {
+            (0..40).for_each(|van| _ = s.save(Van(van)));
+            s.rolled(P1);
+            s.finalized(P1);
+            s.wait(secs(3));
+            s.allow_damage();
+            s.nodes().for_each(|node| s.kill(node));
+            for node in s.nodes() {
+                if !is_ours {
+                    s.plant(node, FileName::Sealed(P1), &theirs);
+                }
+                s.tamper(node, FileName::Sealed(P1), |file| file.truncate(file.len() / 2));
+                s.start(node);
+            }
+            s.wait(secs(60));
+            let kept = crate::starts::plan(s, P1);
+            s.expect(Promise::Saved, (kept > 0) == is_ours, format_args!("it would keep {kept} records"));
+        });
+    }
+}
+
 /// Every folder is put back from a backup, over the files that were sealed since.
 #[test]
 fn a_partition_does_not_begin_again_after_its_logs_have_given_way_to_later_files() {

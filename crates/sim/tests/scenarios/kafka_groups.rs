@@ -2,11 +2,12 @@
 
 use tidelog_control::COORDINATOR_SHARDS;
 use tidelog_protocol::LogId;
-use tidelog_protocol::wire::kafka_group::{Action, Answer, Error, Rights};
-use tidelog_protocol::wire::{GroupRequest, GroupResponse, Request, Response};
-use tidelog_sim::{Host, KAFKA_GROUP, KafkaProtocol, Promise, Service, World, ms, secs};
+use tidelog_protocol::wire::kafka_group::{Action, Answer, Error, Hold, Rights};
+use tidelog_protocol::wire::{AdminChange, GroupRequest, GroupResponse, Request, Response};
+use tidelog_sim::{Host, KAFKA_GROUP, KafkaProtocol, Promise, Restoration, Service, World, ms, secs};
 
-use crate::script::{Scenario, Stage, group_calls};
+use crate::histories::{back_up, put_back};
+use crate::script::{STREAM, Scenario, Stage, group_calls};
 
 fn request(action: Action) -> GroupRequest {
     GroupRequest::Kafka(KAFKA_GROUP.into(), Rights::All, action.into())
@@ -184,24 +185,75 @@ fn a_restored_cluster_has_its_kafka_groups_offsets() {
     });
 }
 
+/// Why a consumer of this group is not told where to resume in the stream's first slot.
+fn hold_of(world: &mut World, group: &str, topic: &str) -> Option<Hold> {
+    let fetch = Action::FetchStable(Some([(topic.into(), [0].into())].into()));
+    match world.ask(Request::Group(GroupRequest::Kafka(group.into(), Rights::All, fetch.into()))) {
+        Ok(Ok(Response::Group(GroupResponse::Kafka(Ok(Answer::HeldOffsets(.., held)))))) => {
+            held.topics.into_values().next()
+        }
+        Ok(Ok(Response::Group(GroupResponse::Kafka(Ok(Answer::StableOffsets(..)))))) => None,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[track_caller]
+fn expect_hold(s: &mut Stage, (group, topic): (&str, &str), expected: Option<Hold>) {
+    let hold = hold_of(s, group, topic);
+    s.expect(Promise::Checkpoints, hold == expected, format_args!("{group} in {topic} is held for {hold:?}"));
+}
+
 #[test]
-#[should_panic(expected = "the group begins anew")]
-fn known_issue_a_restore_without_a_salvage_forgets_a_group_that_no_catalogue_has() {
+fn a_group_that_no_catalogue_has_waits_until_it_is_reset_or_admitted() {
     Scenario::of(3, 1).with_store().losing_records().play(|s| {
         s.wait(secs(6));
+        expect_hold(s, ("listener", STREAM), None);
         s.set_store(Service { failure_share: 1.0, ..Service::GOOD });
         start(s, 1, false);
         s.dismiss_kafka_member(0);
         s.wait(secs(2));
-        let none = Ok(Answer::Offsets([].into()));
-        let offsets = ask(s, Action::Fetch(None));
-        s.expect(Promise::Scenario, offsets != none, "nothing was committed");
+        let Ok(Answer::Offsets(offsets)) = ask(s, Action::Fetch(None)) else { panic!("it has no offsets") };
+        s.expect(Promise::Scenario, offsets.contains_key(STREAM), "nothing was committed");
         s.nodes().for_each(|node| s.cut_power(node));
         s.wait(secs(2));
         s.set_store(Service::GOOD);
         s.restore_beside(3);
-        let restored = ask(s, Action::Fetch(None));
-        s.expect(Promise::Checkpoints, restored != none, "the group begins anew");
+        s.create("newer");
+        expect_hold(s, (KAFKA_GROUP, STREAM), Some(Hold::NoCommits));
+        expect_hold(s, (KAFKA_GROUP, "newer"), None);
+
+        let Ok(Answer::Ticket(ticket)) = ask(s, Action::TakeTicket) else { panic!("it has no ticket") };
+        ask(s, Action::Commit(None, ticket.into(), offsets)).unwrap();
+        expect_hold(s, (KAFKA_GROUP, STREAM), None);
+        expect_hold(s, ("listener", STREAM), Some(Hold::NoCommits));
+        s.administer(AdminChange::AdmitGroups(STREAM.into()));
+        s.wait(secs(6));
+        expect_hold(s, ("listener", STREAM), None);
+
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.restore_beside(3);
+        expect_hold(s, ("listener", STREAM), Some(Hold::NoCommits));
+    });
+}
+
+#[test]
+fn new_groups_wait_after_each_backup_and_not_after_a_move() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        let move_folders = |s: &mut Stage| {
+            let copies = back_up(s);
+            put_back(s, &copies, Restoration::Files);
+            s.until_healthy();
+        };
+        for _ in 0..2 {
+            move_folders(s);
+            expect_hold(s, ("listener", STREAM), None);
+            let backups = back_up(s);
+            put_back(s, &backups, Restoration::DeclaredBlocks);
+            s.give_up(0).unwrap().unwrap();
+            s.until_healthy();
+            expect_hold(s, ("listener", STREAM), Some(Hold::NoCommits));
+            s.administer(AdminChange::AdmitGroups(STREAM.into()));
+        }
     });
 }
 

@@ -20,6 +20,7 @@ mod busy_nodes;
 mod client_zones;
 mod clocks;
 mod clones;
+mod closing;
 mod compacted_disasters;
 mod compaction;
 mod consent;

@@ -33,14 +33,48 @@ fn lost_cluster(nodes: usize, before_its_end: impl FnOnce(&TestCluster)) -> (Tes
     (cluster, store)
 }
 
-fn restore(cluster: &mut TestCluster, store: &Path) {
+/// Restores onto the same addresses.
+fn restore_as(cluster: &mut TestCluster, store: &Path, purpose: &str) {
     cluster.kill_all().unwrap();
     cluster.nodes().iter().for_each(|node| fs::remove_dir_all(&node.dir).unwrap());
-    cluster.up_with(&["--restore".into(), format!("file://{}", store.display())]).unwrap();
+    let flags = ["--restore", &format!("file://{}", store.display()), "--restore-as", purpose];
+    cluster.up_with(&flags.map(String::from)).unwrap();
+}
+
+fn restore(cluster: &mut TestCluster, store: &Path) {
+    restore_as(cluster, store, "real");
+}
+
+fn drill(cluster: &mut TestCluster, store: &Path) {
+    restore_as(cluster, store, "drill");
+}
+
+fn catalogues(store: &Path) -> Vec<PathBuf> {
+    fs::read_dir(store.join("catalogue")).unwrap().map(|it| it.unwrap().path()).collect()
 }
 
 #[test]
-fn a_producer_goes_to_a_restore_from_a_copy_only_once_that_is_called_the_real_one() {
+fn a_restore_changes_nothing_until_it_is_told_what_it_is_for() {
+    let ((_old, store), mut new) = (lost_cluster(1, |_| {}), TestCluster::planned(1));
+    new.start(0).unwrap();
+    let (before, url) = (catalogues(&store), format!("file://{}", store.display()));
+    let init = |flags: &str| {
+        tidelog(&format!("init --cluster {} --timeout 60 --restore {url}{flags}", new.addresses()))
+    };
+    init("").fails(1, "--restore-as real");
+    init(" --restore-as drill").fails(1, "the real cluster's own store");
+    init(" --restore-as real --allow-writes").fails(1, "only for a drill");
+    let dir = new.folder().join("other");
+    tidelog(&format!("cluster up --dir {} --restore {url}", dir.display())).fails(1, "--restore-as real");
+    assert!(catalogues(&store) == before && !dir.exists());
+
+    init("").env("TIDELOG_RESTORE_AS", "real").succeeds();
+    init(" --restore-as drill").fails(1, "cannot be taken back");
+    new.tidelog("init --allow-writes").fails(1, "no drill");
+}
+
+#[test]
+fn a_producer_goes_to_a_restore_from_a_copy_only_if_that_is_called_real() {
     let mut started = None;
     let (mut cluster, store) = lost_cluster(1, |cluster| {
         let mut producer = cluster.tidelog("produce s --json").spawn();
@@ -50,34 +84,35 @@ fn a_producer_goes_to_a_restore_from_a_copy_only_once_that_is_called_the_real_on
         started = Some((producer, input));
     });
     let (producer, mut input) = started.unwrap();
-    restore(&mut cluster, &copy(&store, "copy"));
+    let copy = copy(&store, "copy");
+    drill(&mut cluster, &copy);
+    for flag in ["--allow-writes", "--take-over-store"] {
+        cluster.tidelog(&format!("init {flag}")).succeeds();
+    }
     input.write_all(numbered(11).as_bytes()).unwrap();
     thread::sleep(Duration::from_secs(4));
     assert_eq!(producer.printed().count(), 0, "it has joined the drill");
 
-    cluster.tidelog("init --take-over-store").succeeds();
+    restore(&mut cluster, &copy);
     assert_eq!(producer.next_json()["outcome"], "saved");
     assert_eq!(cluster.read_numbers(None).0.last(), Some(&11));
 }
 
 #[test]
-fn a_drill_takes_a_new_clients_records_only_at_addresses_of_its_own() {
+fn a_drill_takes_no_records_at_any_address_until_writes_are_allowed() {
     let (mut cluster, store) = lost_cluster(1, |_| {});
-    let drill = copy(&store, "copy");
+    let (copy, mut elsewhere) = (copy(&store, "copy"), TestCluster::running(1));
     // The second is restored from its parent's own store.
-    for _ in 0..2 {
-        restore(&mut cluster, &drill);
+    for cluster in [&mut cluster, &mut elsewhere] {
+        drill(cluster, &copy);
         let ran = cluster.tidelog("produce s --json --deadline 2").input(numbered(10)).run();
         assert_ne!(ran.json()[0]["outcome"], "saved", "it has saved into the drill");
         assert!(cluster.tidelog("status").succeeds().contains("takes no records"));
+        assert_eq!(cluster.read_numbers(None).0, Vec::from_iter(0..10));
     }
-    assert_eq!(cluster.read_numbers(None).0, Vec::from_iter(0..10));
-
-    let mut elsewhere = TestCluster::planned(1);
-    elsewhere.up_with(&["--restore".into(), format!("file://{}", copy(&store, "other").display())]).unwrap();
+    elsewhere.tidelog("init --allow-writes").succeeds();
     elsewhere.save_numbers(20..21);
-    cluster.tidelog("init --take-over-store").succeeds();
-    cluster.save_numbers(20..21);
+    assert!(!copy.join("replaced").exists(), "a drill has fenced a cluster");
 }
 
 /// Without that object, the restored cluster would sweep what the old one had uploaded after its last catalogue.
@@ -101,10 +136,11 @@ fn a_restore_that_fails_after_its_claim_has_its_horizon_written_by_the_next() {
 #[test]
 fn a_checkpoint_of_a_drill_is_valid_only_there_and_in_what_is_restored_from_that() {
     let ((_original, store), mut cluster) = (lost_cluster(1, |_| {}), TestCluster::running(1));
-    let drill = copy(&store, "copy");
-    restore(&mut cluster, &drill);
+    let copy = copy(&store, "copy");
+    drill(&mut cluster, &copy);
     let (_, place) = cluster.read_numbers(None);
-    restore(&mut cluster, &drill);
+    drill(&mut cluster, &copy);
+    cluster.tidelog("init --allow-writes").succeeds();
     cluster.save_numbers(20..21);
     assert_eq!(cluster.read_numbers(Some(&place)).0, [20]);
     let reader = cluster.tidelog("consume s --json").spawn();
@@ -181,9 +217,9 @@ async fn a_running_clients_next_producer_does_not_join_a_drill() {
     let client = Client::new(&cluster.addresses()).unwrap();
     drop(client.producer("s").await.unwrap());
     cluster.kill_all().unwrap();
-    restore(&mut cluster, &copy(&store, "copy"));
+    drill(&mut cluster, &copy(&store, "copy"));
     let refusal = client.with(options).producer("s").await.expect_err("it has joined the drill");
-    assert!(refusal.to_string().contains("as a drill is"), "{refusal}");
+    assert!(refusal.to_string().contains("as a drill"), "{refusal}");
     restore(&mut cluster, &store);
     client.producer("s").await.unwrap();
 }
@@ -192,7 +228,7 @@ async fn a_running_clients_next_producer_does_not_join_a_drill() {
 #[test]
 fn a_drills_checkpoint_from_an_earlier_build_is_not_passed_on_as_a_valid_one() {
     let (mut cluster, store) = lost_cluster(1, |_| {});
-    restore(&mut cluster, &copy(&store, "copy"));
+    drill(&mut cluster, &copy(&store, "copy"));
     let mut place = Checkpoint { taken_in: None, ..cluster.place_at_end("s") }.to_string();
     restore(&mut cluster, &store);
     for _ in 0..2 {
@@ -204,18 +240,18 @@ fn a_drills_checkpoint_from_an_earlier_build_is_not_passed_on_as_a_valid_one() {
 }
 
 #[test]
-fn copies_of_the_folders_of_a_cluster_without_a_store_are_restored_as_a_drill() {
+fn the_folders_of_a_cluster_without_a_store_are_restored_as_the_operator_says() {
     let mut old = TestCluster::with_stream(1, 1);
     old.save_numbers(0..10);
     old.kill_all().unwrap();
     let folder = old.nodes()[0].dir.clone();
-    for (name, folder, is_drill) in [("drill", copy(&folder, "copy"), true), ("real", folder, false)] {
-        let url = format!("file://{}", old.folder().join(name).display());
+    for (purpose, folder) in [("real", copy(&folder, "copy")), ("drill", folder)] {
+        let url = format!("file://{}", old.folder().join(purpose).display());
         tidelog(&format!("salvage {} --object-store {url}", folder.display())).succeeds();
         let mut new = TestCluster::planned(1);
         new.start(0).unwrap();
-        let said = new.tidelog(&format!("init --restore {url}")).run().succeeded().stderr;
-        assert_eq!(said.contains("may be a drill"), is_drill, "{said}");
+        new.tidelog(&format!("init --restore {url} --restore-as {purpose}")).succeeds();
+        assert_eq!(new.tidelog("status").succeeds().contains("takes no records"), purpose == "drill");
     }
 }
 

@@ -7,6 +7,7 @@ mod bad_input;
 mod bench;
 mod callers;
 mod certificates;
+mod closing;
 mod copying;
 mod dates;
 mod disks;

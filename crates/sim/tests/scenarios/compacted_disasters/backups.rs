@@ -76,22 +76,61 @@ fn orphans_are_erased_with_their_topic_and_with_no_other_stream() {
     });
 }
 
+fn with_window(seconds: u64) -> Scenario {
+    cluster(3).with_store().with_nodes(|config| config.control.backup_window = secs(seconds)).losing_records()
+}
+
+/// The objects of a topic's sealed partitions, which have all been released. A round will absorb some of those.
+fn released_objects(s: &mut Stage) -> (Topic, Vec<String>) {
+    let topic = written(s, 2);
+    s.until("all is released", |it| topic.sealed(it).iter().all(|id| it.is_released(*id)));
+    let names = topic.sealed(s).into_iter().map(|id| s.object_of(id).unwrap()).collect();
+    (topic, names)
+}
+
+fn count_in_store(world: &World, names: &[String]) -> usize {
+    world.objects_in("data/").iter().filter(|it| names.contains(it)).count()
+}
+
 #[test]
-#[should_panic(expected = "the object that the backup names is gone")]
-fn known_issue_compaction_deletes_an_object_that_a_backup_of_the_nodes_names() {
-    cluster(3).with_store().losing_records().play(|s| {
-        let topic = written(s, 1);
-        let first = topic.sealed(s)[0];
-        let (name, backups) = (s.object_of(first).unwrap(), back_up(s));
+fn compaction_keeps_the_objects_that_a_backup_of_the_nodes_names() {
+    with_window(60).reaches("a replaced object was kept for backups").play(|s| {
+        let ((topic, names), backups) = (released_objects(s), back_up(s));
         compact(s, &topic);
         s.wait(secs(20));
-        // The store's own check would notice first.
-        s.replace_object("none", None);
-        put_back(s, &backups, Restoration::DeclaredBlocks);
-        s.give_up(0).unwrap().unwrap();
-        s.wait(secs(10));
-        let is_there = s.object_of(first).is_some_and(|it| s.copy_store().contains_key(&it));
-        s.expect(Promise::Saved, is_there, format_args!("the object that the backup names is gone: {name}"));
+        s.expect(
+            Promise::Saved,
+            count_in_store(s, &names) == names.len(),
+            "an object that the backup names is gone",
+        );
+        expect_whole(s, &topic, &backups);
+    });
+}
+
+/// Only the steady time counts, and a restore carries the list over.
+#[test]
+fn replaced_objects_go_after_the_backup_window_and_no_sooner_for_fast_clocks_or_a_restore() {
+    with_window(60).play(|s| {
+        let (topic, names) = released_objects(s);
+        compact(s, &topic);
+        s.nodes().for_each(|node| s.skew_clock(Host::Node(node), 3_600_000));
+        s.wait(secs(15));
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.restore_beside(3);
+        s.wait(secs(15));
+        s.expect(Promise::Saved, count_in_store(s, &names) == names.len(), "an object has gone early");
+        let are_gone = s.comes_true(secs(60), |it| count_in_store(it, &names) == 0);
+        s.expect(Promise::Recovery, are_gone, "an object outlives the window");
+    });
+}
+
+#[test]
+fn a_deleted_topics_replaced_objects_are_erased_at_once() {
+    with_window(3600).play(|s| {
+        let (topic, names) = released_objects(s);
+        compact(s, &topic);
+        s.administer(AdminChange::DeleteStream(TOPIC.into()));
+        s.until("they are gone", |it| count_in_store(it, &names) == 0);
     });
 }
 

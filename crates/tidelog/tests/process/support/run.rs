@@ -17,7 +17,7 @@ pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tidelog");
 /// The program with these arguments, which are separated by spaces.
 pub fn tidelog(args: &str) -> Run {
     let mut command = Command::new(PROGRAM);
-    command.env_remove("TIDELOG_CLUSTER").env_remove("TIDELOG_CREDENTIALS");
+    command.env_remove("TIDELOG_CLUSTER").env_remove("TIDELOG_CREDENTIALS").env_remove("TIDELOG_RESTORE_AS");
     Run::new(command, args)
 }
 
