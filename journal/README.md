@@ -188,6 +188,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Finding a trip in the nodes' own files](finding-a-trip.md)
 - [Archiving without holding up writes](object-store/sharing-the-disk.md)
 - [A restore is a forced seal of all that the store lacks](object-store/restore.md)
+- [After a restore: who is real, who closes, and who waits](object-store/after-a-restore.md)
 - Bugs:
   - [A restore believed old folders](bugs/a-restore-believed-old-folders.md)
   - [Readers that had gone kept the cache](bugs/readers-that-had-gone-kept-the-cache.md)

@@ -41,3 +41,5 @@ The tests are in `scenarios/beyond_repair.rs`, and at the end of storage's `eras
 - [Records that no copy shows to be committed](bugs/a-salvage-of-copies-left-out-saved-records.md) are still set aside.
 - A file without a footer cannot be checked against the ending's digest. If it is also another cluster's, with the same number and the same first offset, its start could be offered to the operator.
   A child's log opens with its parents' digests, so it is now refused if the map has others at the same offsets: `a_file_that_other_parents_have_opened_has_no_intact_start`. Without such a parent, no byte of the file depends on its cluster. Its dates would only be a guess, which a wrong clock would turn into a loss.
+
+Since then each log [names its cluster](object-store/after-a-restore.md#whose-file-is-it).

@@ -50,6 +50,7 @@ def _restore(s, salvages, times):
             s.cluster.start(*nodes)
             reply = s.cli.call("init", "--restore", URL, "--restore-as", "real", "--drop-after-gaps")
             assert s.expect("R1", reply.code == 0, "a restore succeeds", reply)
+            assert s.cli.call("group", "admit", "--all").code == 0
         lost = [each for each in reply.json["restored"]["lost"] if each["stream"] == STREAM]
         apis.declare([] if 2 * salvages > len(nodes) else lost)
         apis.list_shards_again()

@@ -48,6 +48,7 @@ def _restore(s, salvages):
             s.cluster.launch(node)
         reply = s.cli.call("init", "--restore", URL, "--restore-as", "real", "--drop-after-gaps")
         assert s.expect("R1", reply.code == 0, "a restore succeeds", reply)
+        assert s.cli.call("group", "admit", "--all").code == 0
         lost = [each for each in reply.json["restored"]["lost"] if each["stream"] == STREAM]
         apis.declare([] if salvages == len(nodes) else lost)
         again = s.cli.call("init", "--restore", URL, "--restore-as", "real", "--drop-after-gaps")

@@ -97,9 +97,11 @@ def _pause(s, nodes):
 
 
 def _wake_and_delete(s, nodes):
-    """The old cluster was never switched off, and now has every reason to sweep the store."""
+    """The old cluster was never switched off. It closes, and once it is reopened has every reason to sweep the store."""
     s.cluster.resume(*nodes)
-    reply = s.cli.call("stream", "delete", STREAM, via=",".join(node.address for node in nodes))
+    old = ",".join(node.address for node in nodes)
+    assert within(30, lambda: s.cli.call("init", "--reopen", via=old).code == 0), "the old cluster has not closed"
+    reply = s.cli.call("stream", "delete", STREAM, via=old)
     assert reply.code == 0, reply
     time.sleep(30)
 

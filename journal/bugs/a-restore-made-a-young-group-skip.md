@@ -85,3 +85,5 @@ One real member of each library was paused through a restore, after which ten re
 It could not help a group's second member either, which finds the group made again by the first. So it was undone: it mends too little to be worth taking commits from members that have been expelled.
 
 **Another reader** of the fix for a group that was deleted after a restore found no way for it to take a lost group for a deleted one. That was by reading only.
+
+Kafka's groups [now wait for an operator](../object-store/after-a-restore.md#groups-without-commits), listeners too.

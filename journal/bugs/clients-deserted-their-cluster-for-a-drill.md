@@ -58,3 +58,5 @@ At first any node's address counted, and its Kafka listener's. An independent te
 - A client that [has no cluster yet](clients-strayed-into-another-cluster.md#old-clients-and-old-tokens) may come by an address that no map has: a load balancer's, another name, or a removed node's. It is then just like the drill's own test client.
 
 The same tester had a reader meet a drill, and then the real restore, which kept more. [That is now an error](a-drill-made-readers-skip.md).
+
+The guess, and the first, second and last of those, ended when [every restore was made to say what it is for](../object-store/after-a-restore.md#real-or-a-drill).

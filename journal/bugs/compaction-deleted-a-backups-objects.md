@@ -50,3 +50,7 @@ The object that it replaces stays until a later round rewrites the partition. Ot
 Every such object now stays, a small disk keeps half its room, a partition is fetched at most four times, and one fetch runs at a time. Only that test's own script shows the second.
 
 **Tests:** `a_second_fetch_spoils_no_backup_from_after_the_first`, `after_a_restore_nodes_fetch_a_compacted_topic_so_that_their_backup_is_whole` and `fetching_a_compacted_topic_spoils_no_earlier_backup`.
+
+## A set time after all
+
+Once nodes kept compacted topics by default, few objects were left to keep. So they [now stay for a week](../object-store/after-a-restore.md#what-a-backup-names).

@@ -295,8 +295,8 @@ impl Map {
         self.safeguards.kept_endings.retain(|_, (stream, _)| *stream != id);
         self.fifth.last_copies.retain(|_, it| it.stream != id);
         self.fifth.revisions.remove(&id);
-        self.fifth.admitting.remove(&id);
-        self.fifth.replaced_objects.forget_stream(id);
+        self.admitting.remove(&id);
+        self.replaced_objects.forget_stream(id);
         self.safeguards.heirs.lossy.remove(&id);
         self.safeguards.heirs.last_loss.remove(&id);
         self.safeguards.heirs.gaps.remove(&id);
@@ -346,7 +346,7 @@ impl Map {
         self.roster.unplace(id, &partition.replicas);
         self.moving.remove(&id);
         self.additions.later.compactions.forget(id);
-        self.fifth.replaced_objects.forget(id);
+        self.replaced_objects.forget(id);
         self.forget_forcing(id, applied);
         applied.touched.push(id);
         Some(partition)

@@ -247,7 +247,7 @@ impl Map {
             Archival::TakeOver(theirs) => self.take_over(*theirs),
             Archival::Keep => self.keep_objects(),
             Archival::StopKeeping => self.safeguards.takeover.stop_keeping(),
-            Archival::ExpireReplaced(through) => self.fifth.replaced_objects.expire(*through),
+            Archival::ExpireReplaced(through) => self.replaced_objects.expire(*through),
         }
     }
 

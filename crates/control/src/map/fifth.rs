@@ -22,16 +22,11 @@ pub struct Fifth {
     pub(super) returns: BTreeMap<NodeId, u64>,
     /// The last partition that was planned at an earlier version.
     pub(super) last_older_partition: tidelog_protocol::PartitionId,
-    /// Where the clients of each forebear that it has not replaced dial their nodes.
+    /// Where the clients of each forebear that it has not replaced dial their nodes. Only builds of that version noted any.
     pub(super) forebears_addresses: std::collections::BTreeSet<tidelog_protocol::Address>,
     /// See [`Map::was_fetched_from`](super::Map::was_fetched_from).
     pub(super) fetched_from:
         BTreeMap<tidelog_protocol::PartitionId, (Vec<super::Attempt>, super::compaction::Generation)>,
     /// See [`Map::late_commits`](super::Map::late_commits).
     pub(super) late_commits: Vec<tidelog_protocol::TransactionId>,
-    /// Present if the cluster was restored for practice.
-    pub(super) drill: Option<super::recovery::Drill>,
-    /// The streams whose new groups an operator has admitted since the last loss.
-    pub(super) admitting: std::collections::BTreeSet<tidelog_protocol::StreamId>,
-    pub(super) replaced_objects: super::replaced_objects::ReplacedObjects,
 }

@@ -113,6 +113,14 @@ pub struct Map {
     additions: Additions,
     #[number(3)]
     fifth: Fifth,
+    /// Present if the cluster was restored for practice.
+    #[number(30)]
+    drill: Option<recovery::Drill>,
+    #[number(31)]
+    replaced_objects: replaced_objects::ReplacedObjects,
+    /// The streams whose new groups an operator has admitted since the last loss.
+    #[number(32)]
+    admitting: BTreeSet<StreamId>,
 }
 
 /// An open or sealed partition, and the map's notes on it.

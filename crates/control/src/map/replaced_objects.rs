@@ -48,19 +48,19 @@ impl ReplacedObjects {
 impl Map {
     /// The objects that the sweep must keep for backups.
     pub fn kept_for_backups(&self) -> impl Iterator<Item = (PartitionId, Attempt)> {
-        self.fifth.replaced_objects.0.values().flatten().map(|it| (it.partition, it.attempt))
+        self.replaced_objects.0.values().flatten().map(|it| (it.partition, it.attempt))
     }
 
     /// When the oldest of them was replaced, by the steady time.
     pub(crate) fn kept_for_backups_since(&self) -> Option<Timestamp> {
-        self.fifth.replaced_objects.0.values().filter_map(|objects| Some(objects.first()?.at)).min()
+        self.replaced_objects.0.values().filter_map(|objects| Some(objects.first()?.at)).min()
     }
 
     /// Call this before the target's members are replaced by its draft.
     pub(super) fn keep_for_backups(&mut self, target: &Target, at: Timestamp) {
         let mut kept = Vec::new();
         for id in target.members.iter().map(|member| member.id) {
-            kept.extend(self.fifth.replaced_objects.0.remove(&id).into_iter().flatten());
+            kept.extend(self.replaced_objects.0.remove(&id).into_iter().flatten());
             if let Some(entry) = self.entry(id).filter(|it| it.is_released())
                 && let Some(object) = entry.object
             {
@@ -75,7 +75,7 @@ impl Map {
         }
         kept.sort_by_key(|it| it.at);
         if !kept.is_empty() {
-            self.fifth.replaced_objects.0.insert(target.id(), kept);
+            self.replaced_objects.0.insert(target.id(), kept);
         }
     }
 }

@@ -97,6 +97,9 @@ impl Map {
             self.date_absorbers();
             self.forget_indexes_of_older_logs();
         }
+        if self.version < Version::SIXTH && version >= Version::SIXTH {
+            self.keep_an_old_drill_read_only();
+        }
         self.version = self.version.max(version);
     }
 

@@ -20,7 +20,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidelog_protocol::wire::MAX_NAME_BYTES;
-use tidelog_protocol::wire::kafka_group::{Action, Answer, Error, Held, Offsets, Rights, Slots, Stamp, Ticket};
+use tidelog_protocol::wire::kafka_group::{
+    Action, Answer, Error, Held, Offsets, Rights, Slots, Stamp, Ticket,
+};
 use tidelog_protocol::{Numbered, StreamId, codec};
 
 use crate::shard::{BYTES_PER_RUN, Rules};

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::kafka_group::{Committed, Error, Hold, Offsets, Slots, Stamp, TopicOffsets};
-use tidelog_protocol::{StreamId, marks};
+use tidelog_protocol::{Numbered, StreamId, marks};
 
 use super::ITEM_BYTES;
 
@@ -19,13 +19,14 @@ pub(super) struct GroupOffsets {
     topics: BTreeMap<String, Topic>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 struct Topic {
     stream: StreamId,
     slots: BTreeMap<u32, (Stamp, Committed)>,
     /// Of all its slots.
     bytes: usize,
     /// The slots whose offsets were inherited in doubt, and have not been replaced.
+    #[number(1)]
     doubted: BTreeSet<u32>,
 }
 

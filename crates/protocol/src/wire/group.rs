@@ -90,6 +90,7 @@ pub struct Commits {
     /// The Kafka groups, by name.
     pub kafka: Vec<(String, Offsets)>,
     /// Those of each Kafka group's offsets that are [in doubt](Self::doubt).
+    #[number(1)]
     pub doubted: BTreeMap<String, Slots>,
 }
 

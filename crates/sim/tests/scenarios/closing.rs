@@ -102,17 +102,22 @@ fn a_closed_cluster_stays_so_through_a_loss_of_power_while_the_store_is_down() {
 /// Its producers have been waiting for it, and the store takes longer to answer than its groups take to go on.
 #[test]
 fn a_cluster_that_starts_after_its_restore_saves_nothing_before_it_has_looked() {
-    Scenario::of(1, 1).with_store().with_stream(|it| it.replicas = 1).losing_records().play(|s| {
-        s.save(Van(1));
-        s.wait(secs(6));
-        s.kill(0);
-        replace(s);
-        s.hold_store_requests("replaced/", ms(400));
-        s.start(0);
-        s.write_through(0);
-        let write = s.send(Van(1));
-        expect_nothing_saved(s, write);
-    });
+    Scenario::of(1, 1)
+        .bootstrapped_by(1)
+        .with_store()
+        .with_stream(|it| it.replicas = 1)
+        .losing_records()
+        .play(|s| {
+            s.save(Van(1));
+            s.wait(secs(6));
+            s.kill(0);
+            replace(s);
+            s.hold_store_requests("replaced/", ms(400));
+            s.start(0);
+            s.write_through(0);
+            let write = s.send(Van(1));
+            expect_nothing_saved(s, write);
+        });
 }
 
 #[test]

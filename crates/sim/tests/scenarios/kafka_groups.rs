@@ -2,7 +2,7 @@
 
 use tidelog_control::COORDINATOR_SHARDS;
 use tidelog_protocol::LogId;
-use tidelog_protocol::wire::kafka_group::{Action, Answer, Error, Hold, Rights};
+use tidelog_protocol::wire::kafka_group::{Action, Answer, Committed, Error, Hold, Rights, TopicOffsets};
 use tidelog_protocol::wire::{AdminChange, GroupRequest, GroupResponse, Request, Response};
 use tidelog_sim::{Host, KAFKA_GROUP, KafkaProtocol, Promise, Restoration, Service, World, ms, secs};
 
@@ -205,15 +205,18 @@ fn expect_hold(s: &mut Stage, (group, topic): (&str, &str), expected: Option<Hol
 
 #[test]
 fn a_group_that_no_catalogue_has_waits_until_it_is_reset_or_admitted() {
+    let commit = |s: &mut Stage| {
+        let Ok(Answer::Ticket(ticket)) = ask(s, Action::TakeTicket) else { panic!("it has no ticket") };
+        let (stream, committed) =
+            (s.map().stream_named(STREAM).unwrap().id, Committed { offset: 1, metadata: String::new() });
+        let offsets = [(STREAM.into(), TopicOffsets { stream, slots: [(0, committed)].into() })];
+        ask(s, Action::Commit(None, ticket.into(), offsets.into())).unwrap();
+    };
     Scenario::of(3, 1).with_store().losing_records().play(|s| {
         s.wait(secs(6));
         expect_hold(s, ("listener", STREAM), None);
         s.set_store(Service { failure_share: 1.0, ..Service::GOOD });
-        start(s, 1, false);
-        s.dismiss_kafka_member(0);
-        s.wait(secs(2));
-        let Ok(Answer::Offsets(offsets)) = ask(s, Action::Fetch(None)) else { panic!("it has no offsets") };
-        s.expect(Promise::Scenario, offsets.contains_key(STREAM), "nothing was committed");
+        commit(s);
         s.nodes().for_each(|node| s.cut_power(node));
         s.wait(secs(2));
         s.set_store(Service::GOOD);
@@ -222,8 +225,7 @@ fn a_group_that_no_catalogue_has_waits_until_it_is_reset_or_admitted() {
         expect_hold(s, (KAFKA_GROUP, STREAM), Some(Hold::NoCommits));
         expect_hold(s, (KAFKA_GROUP, "newer"), None);
 
-        let Ok(Answer::Ticket(ticket)) = ask(s, Action::TakeTicket) else { panic!("it has no ticket") };
-        ask(s, Action::Commit(None, ticket.into(), offsets)).unwrap();
+        commit(s);
         expect_hold(s, (KAFKA_GROUP, STREAM), None);
         expect_hold(s, ("listener", STREAM), Some(Hold::NoCommits));
         s.administer(AdminChange::AdmitGroups(STREAM.into()));

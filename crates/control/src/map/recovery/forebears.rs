@@ -24,26 +24,34 @@ impl Map {
 
     /// Whether it was restored for practice. That never changes.
     pub fn is_a_drill(&self) -> bool {
-        self.fifth.drill.is_some()
+        self.drill.is_some()
     }
 
     /// Whether it is a drill whose operator has not allowed writes.
     pub fn refuses_records(&self) -> bool {
-        self.fifth.drill == Some(Drill::ReadOnly)
+        self.drill == Some(Drill::ReadOnly)
     }
 
     /// It has just been restored from `parent`. The operator's word counts for every earlier forebear too.
     pub(super) fn note_parent(&mut self, parent: Option<ClusterId>, purpose: RestoreAs) {
         let is_replaced = purpose == RestoreAs::Real;
-        self.fifth.drill = (!is_replaced).then_some(Drill::ReadOnly);
+        self.drill = (!is_replaced).then_some(Drill::ReadOnly);
         let forebears = &mut self.safeguards.stamps.forebears;
         forebears.extend(parent.map(|cluster| Forebear { cluster, is_replaced }));
         forebears.iter_mut().for_each(|it| it.is_replaced = is_replaced);
     }
 
+    /// An earlier build took a restore from a copy for a drill, and had it refuse records if it began at a forebear's address.
+    pub(in crate::map) fn keep_an_old_drill_read_only(&mut self) {
+        let borrowed = std::mem::take(&mut self.fifth.forebears_addresses);
+        if self.bootstrap().is_some_and(|it| it.voters.iter().any(|it| borrowed.contains(&it.address))) {
+            self.drill = Some(Drill::ReadOnly);
+        }
+    }
+
     pub(in crate::map) fn allow_writes(&mut self) -> Result<(), Refusal> {
         let no_drill = || Refusal::Invalid("this cluster is no drill, so it takes records already".into());
-        *self.fifth.drill.as_mut().ok_or_else(no_drill)? = Drill::Writable;
+        *self.drill.as_mut().ok_or_else(no_drill)? = Drill::Writable;
         Ok(())
     }
 
@@ -60,7 +68,7 @@ impl Map {
 mod tests {
     use tidelog_protocol::wire::Bootstrap;
     use tidelog_protocol::wire::RestoreAs::{Drill, Real};
-    use tidelog_protocol::{Member, NodeId, Timestamp, Versions};
+    use tidelog_protocol::{Member, NodeId, Timestamp, Version, Versions};
 
     use super::*;
 
@@ -90,6 +98,17 @@ mod tests {
         for (restores, is_real) in [([Real, Real], true), ([Real, Drill], false), ([Drill, Real], true)] {
             let map = after(&restores);
             assert_eq!((replaced(&map), map.refuses_records()), (vec![is_real; 2], !is_real));
+        }
+    }
+
+    #[test]
+    fn a_drill_that_refused_records_before_the_upgrade_still_does() {
+        for (address, is_borrowed) in [("127.0.0.1:1", true), ("127.0.0.1:2", false)] {
+            let mut map = after(&[]);
+            map.version = Version::FIFTH;
+            map.fifth.forebears_addresses.insert(address.into());
+            map.raise_version(Version::SIXTH);
+            assert_eq!(map.refuses_records(), is_borrowed);
         }
     }
 

@@ -239,7 +239,7 @@ impl Map {
     pub fn may_have_lost_groups(&self, stream: tidelog_protocol::StreamId) -> bool {
         self.time_of_last_loss()
             .is_some_and(|then| self.stream(stream).is_none_or(|it| it.created_at <= then))
-            && !self.fifth.admitting.contains(&stream)
+            && !self.admitting.contains(&stream)
     }
 
     pub(in crate::map) fn admit_groups(
@@ -247,7 +247,7 @@ impl Map {
         stream: tidelog_protocol::StreamId,
     ) -> Result<(), tidelog_protocol::wire::Refusal> {
         self.stream(stream).ok_or_else(crate::map::apply::just_deleted)?;
-        self.fifth.admitting.insert(stream);
+        self.admitting.insert(stream);
         Ok(())
     }
 
@@ -333,7 +333,7 @@ impl Map {
         self.note_leader(parent, *stamp);
         if !is_a_move {
             self.tear_all();
-            self.fifth.admitting.clear();
+            self.admitting.clear();
         }
         self.skip_attempts_through(past(self.last_attempt().0, floor));
         self.jump(self.last_partition.0, |counter, scale| past(counter, floor.saturating_mul(scale)));

@@ -235,7 +235,7 @@ impl Map {
         (self.version, self.safeguards) = (old.version, old.safeguards);
         (self.additions, self.fifth) = (old.additions, old.fifth);
         self.fifth.returns.clear();
-        self.fifth.admitting.clear();
+        self.replaced_objects = old.replaced_objects;
         self.additions.later.compactions.rounds.clear();
         self.tear_all();
         self.safeguards.stamps = std::mem::take(&mut self.safeguards.stamps).for_a_restore();
