@@ -5,7 +5,7 @@ These ran on `d69794c9`, unless a row says otherwise. All shared one machine of 
 | check | result |
 |---|---|
 | The audit, seed 1010905 | 254 of 256 passed. `kafka-stuck-partitions` had acks without offsets, as it is known to, and one wait of 7.9 s. In `busy-restarts` the set-up found nodes without shared files, and no promise failed |
-| The reproductions of release 0.3's bugs | 116 of 119 pass. [A backup of a compacted topic with a `--local-retention`](../docs/known-issues.md#a-backup-of-the-nodes) is still spoilt. One script jumps the clocks and never gets its round, and passes with a real wait. [A plain librdkafka at a narrow node](../docs/known-issues.md#a-kafka-producer-without-idempotence-can) waited 13 s: over 10 s in 3 of 8 more runs, and in 2 of 8 on each of two earlier builds |
+| The reproductions of release 0.3's bugs | 116 of 119 pass. [A backup of a compacted topic with a `--local-retention`](bugs/compaction-deleted-a-backups-objects.md) is still spoilt. One script jumps the clocks and never gets its round, and passes with a real wait. [A plain librdkafka at a narrow node](../docs/known-issues.md#a-kafka-producer-without-idempotence-can) waited 13 s: over 10 s in 3 of 8 more runs, and in 2 of 8 on each of two earlier builds |
 | Those of `bfbccf96`'s bugs | 126 of 135 pass, and the rest [reach no verdict](earlier-reproductions.md) |
 | Folders, stores and salvages of the four earlier formats | All open whole |
 | An independent record of clients' requests | Of 407 promises, 309 held, often only in part, 9 were broken, and 89 were not checked. No saved record was lost. Only Kafka's producers without idempotence doubled any |

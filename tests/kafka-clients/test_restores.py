@@ -1,14 +1,13 @@
 """Consumers of a cluster that has been restored from its object store."""
 
 import contextlib
-import shutil
+from collections.abc import Iterable
+from pathlib import Path
 
-from confluent_kafka import Consumer, TopicCollection, TopicPartition
+from confluent_kafka import TopicCollection
 from confluent_kafka.admin import AdminClient
 from nodes import Nodes
-from programs import Site, wait_for
-from test_failover import paused
-from test_known_issues import WrongLog, known_issue
+from programs import CLIENTS, Site, read, wait_for
 
 
 @contextlib.contextmanager
@@ -47,19 +46,34 @@ def test_a_topic_keeps_its_id_through_restores(tmp_path):
             known = ids
 
 
-@known_issue("its member asks for its offsets as that of a new group does")
-def test_a_group_that_no_catalogue_has_does_not_begin_at_the_end(tmp_path):
-    def member(site):
-        return contextlib.closing(Consumer(site.settings() | {"group.id": "young"}))
-
-    with cluster(tmp_path / "old", "--object-store", f"file://{tmp_path}/store") as site:
+def test_a_group_that_no_catalogue_has_waits_until_it_is_reset_or_admitted(tmp_path: Path) -> None:
+    """Each would begin at the end, and skip the reading. The last asks for no stable offsets, and gets another error."""
+    store = f"file://{tmp_path}/store"
+    with cluster(tmp_path / "old", "--object-store", store) as site:
         topic = site.create("young", 1)
         site.nodes.produce(topic, [("van", "reading")])
         archive(site, topic)
-        with paused(*site.nodes.nodes):
-            shutil.copytree(tmp_path / "store", tmp_path / "as-it-was")
-        with member(site) as old:
-            old.commit(offsets=[TopicPartition(topic, 0, 1)], asynchronous=False)
-    with cluster(tmp_path / "new", "--restore", f"file://{tmp_path}/as-it-was") as site, member(site) as new:
-        if new.committed([TopicPartition(topic, 0)], 60)[0].offset < 0:
-            raise WrongLog("it skips what is saved before it is back")
+    with cluster(tmp_path / "new", "--restore", store) as site:
+
+        def until_waiting(groups: Iterable[str]) -> None:
+            def warnings() -> str:
+                return " ".join(site.nodes.json("status")[0]["warnings"])
+
+            wait_for(lambda: all(f'group "{it}" waits' in warnings() for it in groups), warnings)
+
+        lost = {"group.id": "lost", "auto.offset.reset": "latest"}
+        member = site.client("confluent", "read", topic, lost)
+        newcomers = {it: site.client(it, "read", topic, {"group.id": it}) for it in CLIENTS}
+        unstable = {"group.id": "uncommitted", "isolation.level": "read_uncommitted"}
+        newcomers["uncommitted"] = site.client("confluent", "read", topic, unstable)
+        until_waiting(["lost", *newcomers])
+
+        member.stop()
+        reset = ["--reset-offsets", "--group", "lost", "--topic", topic, "--to-datetime", "2020-01-01T00:00:00.000"]
+        site.tool("consumer.group.ConsumerGroupCommand", *reset, "--execute")
+        assert [it.value for it in read(site.client("confluent", "read", topic, lost), 1)] == ["reading"]
+        assert not any(it.lines() for it in newcomers.values())
+
+        site.nodes.tidelog("group", "admit", "--all")
+        for newcomer in newcomers.values():
+            assert [it.value for it in read(newcomer, 1)] == ["reading"]
