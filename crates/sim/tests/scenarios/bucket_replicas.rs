@@ -1,10 +1,10 @@
 //! The metadata leader finds a replica of the bucket at the store's URL, and nothing may come to rest on that.
 
-use tidelog_protocol::wire::{Bootstrap, Request, StorePlan};
 use tidelog_protocol::{ClusterId, HashRange, PartitionId};
 use tidelog_sim::{Progress, Service};
 use tidelog_tiering::Name;
 
+use crate::closing::replace_and_reopen;
 use crate::object_store::{archiving, until_released};
 use crate::other_stores::{expect_in_store, without_pages};
 use crate::script::*;
@@ -128,11 +128,8 @@ fn a_leader_that_returns_from_a_replica_of_the_bucket_does_not_write_over_a_rest
             s.replace_object("none", None);
             s.create("later");
             s.wait(secs(3));
-            let url = String::from(s.map().store_url().unwrap());
-            let (cluster, restore_from) = (ClusterId(7), Some(url.clone()));
-            let bootstrap = Bootstrap { cluster, restore_from, ..s.map().bootstrap().unwrap().clone() };
-            s.connect_operator(Some((leader + 1) % 3));
-            s.demand(Request::PrepareStore(StorePlan { url, bootstrap, claim: true, restore: None }));
+            let cluster = ClusterId(7);
+            replace_and_reopen(s, (leader + 1) % 3, cluster);
             let before = s.store_version();
             s.share_store(leader);
             s.create("last");

@@ -1,9 +1,10 @@
 //! Full disks and a large map end the wait for a voter that is away, but not for one that sees another store.
 
-use tidelog_protocol::wire::{AdminChange, Bootstrap, Request, StorePlan};
+use tidelog_protocol::wire::AdminChange;
 use tidelog_protocol::{ClusterId, PartitionId};
 use tidelog_sim::Service;
 
+use crate::closing::replace_and_reopen;
 use crate::other_stores::without_pages;
 use crate::script::*;
 use crate::store_disputes::give_two_voters_a_replica_of_the_bucket;
@@ -69,11 +70,7 @@ fn a_voter_that_sees_the_store_of_the_clusters_heir_holds_releases_up_on_full_di
         let cluster = ClusterId(7);
         archive_in_a_replica(s, |s, third| {
             s.wait(secs(1));
-            let url = String::from(s.map().store_url().unwrap());
-            let restore_from = Some(url.clone());
-            let bootstrap = Bootstrap { cluster, restore_from, ..s.map().bootstrap().unwrap().clone() };
-            s.connect_operator(Some(third));
-            s.demand(Request::PrepareStore(StorePlan { url, bootstrap, claim: true, restore: None }));
+            replace_and_reopen(s, third, cluster);
             s.connect_operator(None);
             s.wait(secs(14));
         });

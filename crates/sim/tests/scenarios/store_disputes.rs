@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use tidelog_protocol::wire::{AdminChange, Bootstrap, Request, StorePlan};
+use tidelog_protocol::wire::AdminChange;
 use tidelog_protocol::{ClusterId, PartitionId};
 use tidelog_sim::Service;
 use tidelog_tiering::Name;
 
+use crate::closing::replace_and_reopen;
 use crate::object_store::{archiving, until_released};
 use crate::other_stores::{expect_in_store, without_pages};
 use crate::script::*;
@@ -434,11 +435,8 @@ fn a_voter_that_sees_the_store_of_the_clusters_heir_holds_releases_up() {
         s.save_everywhere();
         s.wait(secs(1));
         let third = give_two_voters_a_replica_of_the_bucket(s);
-        let url = String::from(s.map().store_url().unwrap());
-        let (cluster, restore_from) = (ClusterId(7), Some(url.clone()));
-        let bootstrap = Bootstrap { cluster, restore_from, ..s.map().bootstrap().unwrap().clone() };
-        s.connect_operator(Some(third));
-        s.demand(Request::PrepareStore(StorePlan { url, bootstrap, claim: true, restore: None }));
+        let cluster = ClusterId(7);
+        replace_and_reopen(s, third, cluster);
         s.connect_operator(None);
         s.rolled(P1);
         let is_released = s.comes_true(secs(10), |world| world.is_released(P1));
@@ -455,13 +453,7 @@ fn no_file_is_released_to_a_replica_of_the_bucket_once_the_real_store_has_been_r
         s.save_everywhere();
         s.wait(secs(1));
         let third = give_two_voters_a_replica_of_the_bucket(s);
-        s.connect_operator(Some(third));
-        for cluster in [7, 8].map(ClusterId) {
-            let url = String::from(s.map().store_url().unwrap());
-            let restore_from = Some(url.clone());
-            let bootstrap = Bootstrap { cluster, restore_from, ..s.map().bootstrap().unwrap().clone() };
-            s.demand(Request::PrepareStore(StorePlan { url, bootstrap, claim: true, restore: None }));
-        }
+        [7, 8].map(ClusterId).into_iter().for_each(|cluster| replace_and_reopen(s, third, cluster));
         s.connect_operator(None);
         s.rolled(P1);
         let is_released = s.comes_true(secs(10), |world| world.is_released(P1));
