@@ -53,7 +53,9 @@ S3 says in its answer to each write whether the bucket keeps versions, so the wa
 
 A file that has lost its footer had no byte that depends on its cluster, unless its opening entry had a parent's digest. The plan was to name the cluster in that entry. But a stream's first partitions have none: they are open from birth, and they are the very case.
 
-So a leader proposes `Sign` ahead of a log's first record. It changes no state, so no snapshot has changed, and a second leader may repeat it. A partition that never gets a record gets no entry. A restored cluster accepts its forebears' names.
+So until a record is committed, a leader puts `Sign` in front of each append's command. It changes no state, so no snapshot has changed. A restored cluster accepts its forebears' names.
+
+At first it was an entry of its own. That took one of a new partition's few places in flight, so its second batch waited for the first. `a_batch_is_not_refused_for_a_copy_that_never_commits` noticed, by no longer reaching its race.
 
 **Left.** An older file has no signature, and a clone has the same one. In both cases this cluster could have written the same bytes.
 

@@ -101,7 +101,15 @@ pub(crate) fn open_with(
         }
     });
     let patience = if dir.is_some() { Duration::ZERO } else { user.patience() };
-    Arc::new(Store { objects, dir, lister, counters, lacks_versions: false.into(), deadline: DEADLINE, patience })
+    Arc::new(Store {
+        objects,
+        dir,
+        lister,
+        counters,
+        lacks_versions: false.into(),
+        deadline: DEADLINE,
+        patience,
+    })
 }
 
 fn folder(dir: &Path) -> Result<Arc<dyn ObjectStore>, String> {

@@ -53,10 +53,14 @@ impl FileReplay {
     fn fits(&self, command: &[u8], block: &[u8]) -> bool {
         let State { phase, next_offset, .. } = &self.state;
         let parsed = Block::parse(block).ok().filter(|it| it.verify().is_ok());
-        match codec::decode(command) {
+        if let Ok(Command::Sign(cluster)) = codec::take(&mut { command })
+            && !self.clusters.contains(&cluster)
+        {
+            return false;
+        }
+        match Command::decode(command) {
             _ if parsed.is_none() && is_packed(block) => false,
             Ok(Command::Open(endings, _)) => *phase == Phase::Reserved && !self.are_strangers(&endings),
-            Ok(Command::Sign(cluster)) => self.clusters.contains(&cluster),
             Ok(command) if command.is_append() => {
                 *phase == Phase::Open && parsed.is_none_or(|it| it.first_offset() == *next_offset)
             }
@@ -104,6 +108,7 @@ fn only_a_file_that_its_cluster_or_a_forebear_has_signed_has_an_intact_start() {
     let spec = Spec { cluster: ClusterId(2), ..crate::slots::spec_of_a_topic() };
     let replay =
         FileReplay::new(&spec, false, Vec::new(), &[Forebear { cluster: ClusterId(1), is_replaced: false }]);
-    let fits = |cluster| replay.fits(&codec::encode(&Command::Sign(ClusterId(cluster))), &[]);
+    let fits =
+        |cluster| replay.fits(&codec::encode(&(Command::Sign(ClusterId(cluster)), Command::ShedRows)), &[]);
     assert_eq!([1, 2, 3].map(fits), [true, true, false]);
 }

@@ -79,11 +79,21 @@ pub(crate) enum Command {
     },
     /// Room is short, so the slots forget producers whose transactions have ended. From version 5 on.
     ShedRows,
-    /// Names the cluster whose log this is, ahead of its first record. Nothing else tells the start of its file from another cluster's.
+    /// Names the cluster whose log this is, since nothing else tells the start of its file from another cluster's. It is no entry
+    /// of its own: the command of a log's first records follows it.
     Sign(tidelog_protocol::ClusterId),
 }
 
 impl Command {
+    /// An entry's command, without any signature.
+    pub fn decode(mut bytes: &[u8]) -> Result<Self, codec::Malformed> {
+        match codec::take(&mut bytes)? {
+            Self::Sign(_) => codec::decode(bytes),
+            command if bytes.is_empty() => Ok(command),
+            _ => Err(codec::Malformed),
+        }
+    }
+
     pub fn is_append(&self) -> bool {
         matches!(
             self,
@@ -208,7 +218,7 @@ impl State {
             Committed::Entry { position, command, block } => {
                 self.apply(
                     position,
-                    codec::decode(command).expect(UNREADABLE),
+                    Command::decode(command).expect(UNREADABLE),
                     committed_block(block).as_deref(),
                 );
             }

@@ -92,6 +92,13 @@ impl Appender {
         self.finished.iter().filter(|it| it.command.is_some()).count() as u64
     }
 
+    /// Has the finished drafts [name their cluster](Command::Sign).
+    pub fn sign(&mut self, cluster: tidelog_protocol::ClusterId) {
+        for command in self.finished.iter_mut().filter_map(|it| it.command.as_mut()) {
+            command.splice(..0, codec::encode(&Command::Sign(cluster)));
+        }
+    }
+
     /// Puts the finished drafts in the log. If one holds only repeats, its acks wait for the originals.
     pub fn propose(&mut self, group: &mut Group) {
         for Finished { command, block, entry } in self.finished.drain(..) {

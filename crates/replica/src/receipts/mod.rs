@@ -230,7 +230,8 @@ impl ReceiptTable {
 pub fn find_receipts(command: &[u8], wanted: &[u64], found: &mut Vec<(u64, Offset)>) {
     let Some(command) = tidelog_consensus::owners_command(command) else { return };
     use crate::state::Command::{AppendBlock, AppendWithReceipts};
-    let Ok(AppendBlock { receipts, .. } | AppendWithReceipts { receipts, .. }) = codec::decode(command)
+    let Ok(AppendBlock { receipts, .. } | AppendWithReceipts { receipts, .. }) =
+        crate::state::Command::decode(command)
     else {
         return;
     };

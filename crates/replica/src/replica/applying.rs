@@ -55,7 +55,7 @@ impl<'a> Applying<'a> {
             return 0;
         };
         let unpacked_before = self.unpacked_bytes;
-        let command: Command = codec::decode(command).expect(UNREADABLE);
+        let command = Command::decode(command).expect(UNREADABLE);
         self.phase_may_have_changed |= !command.is_append();
         let own = self.appender.as_mut().and_then(|appender| appender.take_block(position));
         let block = own.or_else(|| committed_block(stored));

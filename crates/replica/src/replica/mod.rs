@@ -11,13 +11,10 @@ mod strays;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use bytes::Bytes;
 use rand::Rng;
 use tidelog_consensus::{Group, Round, Surroundings, Trust};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::{
-    Digest, Ending, HashRange, Instant, Intent, IntentId, LogId, Offset, PartitionId, codec,
-};
+use tidelog_protocol::{Digest, Ending, HashRange, Instant, Intent, IntentId, LogId, Offset, PartitionId};
 
 use self::applying::Applying;
 pub use self::proposing::{Backlog, FULL_ENTRY_BYTES};
@@ -28,7 +25,7 @@ use crate::gap::Gap;
 use crate::inheritance::Inheritance;
 use crate::reshard::{Resharding, Turn};
 use crate::slots::Gathering;
-use crate::state::{Command, Phase, Snapshot, State};
+use crate::state::{Phase, Snapshot, State};
 use crate::{Advancing, Effect, Effects, Load, Outlook, PartitionRequest, Signal, Spec, Tuning};
 
 /// What a leader keeps for one term.
@@ -38,8 +35,6 @@ struct Lead {
     resharding: Resharding,
     inheritance: Option<Inheritance>,
     is_noting_a_gap: bool,
-    /// It has [named its cluster](Command::Sign) in the log.
-    has_signed: bool,
     gathering: Option<Gathering>,
     /// The partitions that wait to hear which of their keys this one has.
     askers: BTreeMap<PartitionId, (HashRange, u64)>,
@@ -172,10 +167,9 @@ impl Replica {
     ) -> Effects {
         assert_eq!(asked.partition(), self.spec.id, "a replica finishes only its own advance");
         if let Some(lead) = &mut self.lead {
-            // An earlier leader's signature comes before any record that is committed.
-            let is_empty = self.state.next_offset == self.state.start;
-            if is_empty && lead.appender.unproposed() > 0 && !std::mem::replace(&mut lead.has_signed, true) {
-                self.group.propose(&codec::encode(&Command::Sign(self.spec.cluster)), Bytes::new());
+            // Once a record is committed, its entry or an earlier one has a signature.
+            if self.state.next_offset == self.state.start {
+                lead.appender.sign(self.spec.cluster);
             }
             lead.appender.propose(&mut self.group);
             self.commit(around, &mut asked.list);
@@ -257,7 +251,6 @@ impl Replica {
                 resharding,
                 inheritance: None,
                 is_noting_a_gap: false,
-                has_signed: false,
                 gathering: None,
                 askers,
                 confirming,
