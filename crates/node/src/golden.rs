@@ -67,6 +67,7 @@ fn golden_formats_of_metadata() {
         .layout::<Misgivings>("the note of losses and of nodes that were given up")
         .layout::<(BootId, Named)>("the note of the witnesses that a run named")
         .layout::<Unmet>("the note of unmet witnesses")
+        .layout::<crate::recovery::closure::Closure>("the note of a closure")
         .layout::<SavedWords>("a witness's note of last words")
         .check("metadata", Versions::OF_THIS_BUILD.newest.0);
 }

@@ -24,6 +24,8 @@ fn golden_formats() {
         .numbered::<MapPage>("a marked page of the map")
         .numbered::<List>("a marked salvage list")
         .bytes("what a marked one is wrapped in", &record::encode(Name::Catalogue(1), &"value"))
+        .numbered::<crate::Fence>("a fence")
+        .text("a fence's name", Name::Fence(ClusterId(1)))
         .text("a catalogue's name", Name::Catalogue(1))
         .text("its copy's name", Name::CatalogueCopy(1))
         .text("a partition's name", Name::Data(PartitionId(1), Attempt(2)))

@@ -2,7 +2,7 @@
 
 use tidelog_consensus::Committed;
 use tidelog_protocol::thresholds::Threshold;
-use tidelog_protocol::{PartitionId, TransactionId, codec};
+use tidelog_protocol::{PartitionId, TransactionId};
 
 use super::Replica;
 use crate::appender::Appender;
