@@ -23,6 +23,7 @@ def stage_offset(site: Site, topic: str, group: str, job: Producer) -> None:
 
 
 def has_offset(site: Site, topic: str, group: str) -> bool:
+    site.nodes.tidelog("group", "admit", topic)
     with member(site, group) as consumer:
         return consumer.committed([TopicPartition(topic, 0)], 60)[0].offset == 1
 

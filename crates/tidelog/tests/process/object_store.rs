@@ -343,6 +343,9 @@ fn a_restore_keeps_checkpoints_and_groups_and_fences_the_old_cluster() {
 
     let (new, said) = restored(&store);
     assert_eq!(said["lost"].as_array().unwrap().len(), 2, "{said}");
+    eventually("the old cluster has closed", || {
+        (old.tidelog("init --reopen").run().code == Some(0)).then_some(())
+    });
     old.tidelog("stream delete s").succeeds();
     eventually("the old cluster knows", || {
         old.tidelog("status").succeeds().contains("has taken over").then_some(())

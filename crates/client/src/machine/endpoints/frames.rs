@@ -90,7 +90,9 @@ impl Endpoints {
         if let Some(successor) = theirs.as_ref().and_then(|it| it.closed_by).filter(|_| say != Say::Final) {
             marks::reached("client left a node that a restore had closed");
             self.home.closed_node = Some(link.address.clone());
-            return self.fail(now, conn, &format!("said: {}", closed_by(successor)), net);
+            let why = format!("said: {}", closed_by(successor));
+            self.home.rejection.get_or_insert_with(|| format!("{} {why}", link.address));
+            return self.fail(now, conn, &why, net);
         }
         if let (Say::Entry, Some(theirs)) = (say, &theirs) {
             link.has_named_a_cluster = theirs.bootstrap.is_some();

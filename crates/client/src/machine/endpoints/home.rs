@@ -103,7 +103,7 @@ pub(super) struct Home {
     trial: Option<Trial>,
     /// Where a restored cluster has been seen, since a node last named the client's.
     sighting: Option<Sighting>,
-    /// Why one has been turned down since then. It says more than that the others are down.
+    /// Why one has been turned down since then, or that its own has closed. It says more than that the others are down.
     pub rejection: Option<String>,
     /// The client's own cluster was a drill, and only another restore of the same is left.
     pub is_stranded: bool,

@@ -84,10 +84,13 @@ pub async fn open<T>(
     client: &Client,
     interrupt: &Interrupt,
 ) -> Result<Option<T>> {
+    let last_seen = std::cell::RefCell::new(String::new());
     let opening = async {
         loop {
             match attempt().await {
-                Err(error) if matches!(error.downcast_ref(), Some(Error::TimedOut { .. })) => {}
+                Err(error) if let Some(Error::TimedOut { trouble, .. }) = error.downcast_ref() => {
+                    last_seen.replace(format!(". Last seen: {trouble}"));
+                }
                 opened => return opened,
             }
         }
@@ -98,7 +101,7 @@ pub async fn open<T>(
             opened = &mut opening => return Ok(Some(opened?)),
             () = interrupt.raised() => return Ok(None),
             _ = wait_notes.tick() => {
-                output::note(format_args!("waiting for the cluster at {}", output::list(client.seeds())));
+                output::note(format_args!("waiting for the cluster at {}{}", output::list(client.seeds()), last_seen.borrow()));
             }
         }
     }
