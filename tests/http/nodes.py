@@ -22,7 +22,11 @@ class Nodes:
     scheme, authority = "http", None
 
     def __init__(self, folder):
-        self.folder, self.node_flags, self.environment = folder, [], os.environ | {"TIDELOG_RESTORE_AS": "real"}
+        self.folder, self.node_flags, self.environment = (
+            folder,
+            [],
+            os.environ | {"TIDELOG_RESTORE_AS": "real"},
+        )
         self.up_flags, self.count = [], 3
         self.dying: list[int] = []
         self.leases = Leases()

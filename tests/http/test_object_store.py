@@ -18,6 +18,8 @@ from test_metrics import eventually, scrape
 from cluster import PROGRAM
 from ports import free_ports
 
+NO_VERSIONS = "keeps no versions"
+
 
 @pytest.fixture(scope="module")
 def s3(tmp_path_factory):
@@ -52,7 +54,8 @@ def roll(nodes):
 
 
 def warnings(nodes):
-    return " ".join(nodes.json("status")[0]["warnings"])
+    """All but the one that this bucket always gets."""
+    return " ".join(it for it in nodes.json("status")[0]["warnings"] if NO_VERSIONS not in it)
 
 
 def read(nodes):
@@ -140,7 +143,7 @@ def test_a_store_that_will_not_do_is_refused_with_the_reason(s3, tmp_path):
             ({"AWS_SECRET_ACCESS_KEY": "wrong"}, ["--object-store", url], "refuses the node's credentials"),
             ({"AWS_ENDPOINT": nowhere}, ["--object-store", url], "cannot be reached"),
             ({}, ["--object-store", "s3://no-such-bucket/prefix"], "the bucket does not exist"),
-            ({}, ["--restore", url], "nothing to restore"),
+            ({}, ["--restore", url, "--restore-as", "real"], "nothing to restore"),
         ]
     ):
         assert words in refusal(tmp_path / str(n), s3.variables | changed, *flags)
@@ -191,3 +194,12 @@ def test_readers_that_wait_for_the_store_hold_up_no_reader_of_recent_records(s3,
                 assert not any(it.done() and it.exception() for it in waiting), "it waited for them to fail"
             finally:
                 s3.resume()
+
+
+def test_status_warns_until_the_bucket_keeps_versions(s3: S3, tmp_path: Path) -> None:
+    s3.client.create_bucket(Bucket="versioned")
+    with cluster(tmp_path / "nodes", s3, "--object-store", "s3://versioned/fleet") as nodes:
+        eventually(lambda: NO_VERSIONS in nodes.tidelog("status"))
+        s3.client.put_bucket_versioning(Bucket="versioned", VersioningConfiguration={"Status": "Enabled"})
+        nodes.tidelog("stream", "create", "so-that-a-catalogue-is-due")
+        eventually(lambda: NO_VERSIONS not in nodes.tidelog("status"))

@@ -69,7 +69,15 @@ def test_a_group_that_no_catalogue_has_waits_until_it_is_reset_or_admitted(tmp_p
         until_waiting(["lost", *newcomers])
 
         member.stop()
-        reset = ["--reset-offsets", "--group", "lost", "--topic", topic, "--to-datetime", "2020-01-01T00:00:00.000"]
+        reset = [
+            "--reset-offsets",
+            "--group",
+            "lost",
+            "--topic",
+            topic,
+            "--to-datetime",
+            "2020-01-01T00:00:00.000",
+        ]
         site.tool("consumer.group.ConsumerGroupCommand", *reset, "--execute")
         assert [it.value for it in read(site.client("confluent", "read", topic, lost), 1)] == ["reading"]
         assert not any(it.lines() for it in newcomers.values())

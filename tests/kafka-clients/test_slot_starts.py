@@ -401,7 +401,9 @@ def test_a_place_in_a_drill_skips_no_record_of_the_original(tmp_path: Path) -> N
         archive(site, topic)
         with paused(*site.nodes.nodes):
             shutil.copytree(tmp_path / "store", tmp_path / "copy")
-        with cluster(tmp_path / "drill", "--restore", f"file://{tmp_path}/copy", "--restore-as", "drill") as drill:
+        with cluster(
+            tmp_path / "drill", "--restore", f"file://{tmp_path}/copy", "--restore-as", "drill"
+        ) as drill:
             place = offset_of(drill, topic, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED)
             (shard,) = ids(open_shards(drill.nodes.kinesis(), topic))
         site.nodes.produce(topic, [("van", "unread")])

@@ -87,11 +87,12 @@ pub async fn open<T>(
     let last_seen = std::cell::RefCell::new(String::new());
     let opening = async {
         loop {
-            match attempt().await {
-                Err(error) if let Some(Error::TimedOut { trouble, .. }) = error.downcast_ref() => {
-                    last_seen.replace(format!(". Last seen: {trouble}"));
+            let opened = attempt().await;
+            match opened.as_ref().err().and_then(|error| error.downcast_ref()) {
+                Some(Error::TimedOut { trouble, .. }) => {
+                    _ = last_seen.replace(format!(". Last seen: {trouble}"))
                 }
-                opened => return opened,
+                _ => return opened,
             }
         }
     };
