@@ -141,6 +141,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
   - [A slow pipe held up checkpoints](bugs/a-slow-pipe-held-up-checkpoints.md)
   - [A reader shunned healthy holders](bugs/a-reader-shunned-healthy-holders.md)
   - [A topic's name never uses an offset twice](bugs/a-name-never-uses-an-offset-twice.md)
+  - [A node gave an earliest offset from before a cut](bugs/a-stale-earliest-offset.md)
   - [The earliest offset was before a jump](bugs/the-earliest-offset-was-before-a-jump.md)
 
 ## Disks

@@ -351,7 +351,7 @@ def test_a_checkpoint_among_cut_slots_can_be_given_in_a_file(site: Site, tmp_pat
     ).split() == ["second"]
 
 
-@pytest.mark.parametrize("pause_s", [1.3, 3])
+@pytest.mark.parametrize("pause_s", [0, 1.3, 3])
 def test_a_node_that_wakes_gives_no_earliest_offset_from_before_a_purge(
     tmp_path: Path, pause_s: float
 ) -> None:

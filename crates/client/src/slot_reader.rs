@@ -101,6 +101,11 @@ impl SlotReader {
         self.driver.peek(|it| fetches.iter().map(|fetch| it.reader.stable_end(fetch.slot, ticket)).collect())
     }
 
+    /// The offset below which `DeleteRecords` had deleted the slot's records, by its leader, when its end was last heard.
+    pub fn last_start(&self, slot: u32) -> u64 {
+        self.driver.peek(|it| it.reader.last_start(slot))
+    }
+
     /// Where the slot ended when that was last heard, or else zero.
     pub fn last_end(&self, slot: u32) -> u64 {
         self.driver.peek(|it| it.reader.last_end(slot))

@@ -115,6 +115,10 @@ pub struct Outlook<'a> {
     pub awaits_migration: bool,
     /// The map is still an older release's. Records come only if it will stay so, and get that release's blocks.
     pub is_unmigrated: bool,
+    /// Its topic's [starts](tidelog_protocol::Stream::slot_start).
+    pub slot_starts: Option<&'a std::collections::BTreeMap<u32, u64>>,
+    /// The index of the map that all this is from.
+    pub map_index: u64,
     /// That of its stream's routes.
     pub epoch: u64,
     /// The cluster's time, if this node has heard it.

@@ -82,6 +82,9 @@ pub(crate) enum Command {
     /// Names the cluster whose log this is, since nothing else tells the start of its file from another cluster's. It is no entry
     /// of its own: the command of a log's first records follows it.
     Sign(tidelog_protocol::ClusterId),
+    /// The map says that these slots' records below these offsets have been deleted on request. Every later leader must say so
+    /// too, however old its own map is.
+    RaiseStarts(Vec<(u32, u64)>),
 }
 
 impl Command {
@@ -324,7 +327,9 @@ impl State {
             Command::SweepSlots { now, silent_since } => self.slots.sweep(now, silent_since),
             Command::ShedRows => self.slots.shed_rows(),
             Command::Sign(_) => {}
+            Command::RaiseStarts(starts) if self.phase == Phase::Open => self.slots.raise_starts(&starts),
             Command::Inherit(_)
+            | Command::RaiseStarts(_)
             | Command::Open(..)
             | Command::Freeze(_)
             | Command::Seal(..)

@@ -14,7 +14,7 @@ use kafka_protocol::messages::{FetchRequest, FetchResponse, TopicName};
 use tidelog_client::{Fetch, FetchError, Fetched, headroom};
 use tidelog_protocol::timing::{BACKOFF, RECENT, RETRY};
 use tidelog_protocol::wire::{ClientZone, Jump};
-use tidelog_protocol::{FastSet, Slots, StreamId};
+use tidelog_protocol::{FastSet, Slots};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::brokers::departures::should_refuse_fetch;
@@ -22,6 +22,7 @@ use crate::brokers::zone::named_in;
 use crate::context::Context;
 use crate::error::{Error, for_consumer};
 use crate::fetch::readers::OpenReader;
+use crate::fetch::starts::cut_of;
 use crate::fetch::{compressing, epoch_checks, epochs, gaps, racks};
 use crate::records::{Form, Gap, Limit};
 use crate::room::SMALL_BYTES;
@@ -44,13 +45,11 @@ struct End {
 /// What is asked of one topic.
 struct Wanted {
     name: TopicName,
-    stream: Option<StreamId>,
+    topic: Option<Topic>,
     has_key_seq_header: bool,
     reader: Option<Arc<OpenReader>>,
     fetches: Vec<Fetch>,
     refused: Vec<PartitionData>,
-    /// The start that `DeleteRecords` has given each slot that is fetched below it.
-    deleted_below: BTreeMap<u32, u64>,
 }
 
 pub(crate) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse {
@@ -262,7 +261,7 @@ impl Wanted {
             Ok((cx.connection.fetch.readers.of(&topic, slots, &cx.session.readers)?, topic))
         });
         let (mut fetches, mut refused) = (Vec::with_capacity(partitions.len()), Vec::new());
-        let (mut seen, mut deleted_below) = (FastSet::default(), BTreeMap::new());
+        let mut seen = FastSet::default();
         for partition in partitions {
             let fetch = opened.as_ref().map_err(for_consumer).and_then(|(_, topic)| {
                 let fetch = check(&partition, topic.slots)?;
@@ -270,8 +269,6 @@ impl Wanted {
                     return Err(ResponseError::InvalidRequest);
                 }
                 epoch_checks::vet(cx, &topic.stream, &fetch, &partition)?;
-                let start = topic.stream.slot_start(fetch.slot);
-                deleted_below.extend((fetch.offset < start).then_some((fetch.slot, start)));
                 Ok(fetch)
             });
             match fetch {
@@ -281,11 +278,11 @@ impl Wanted {
         }
         let has_key_seq_header =
             opened.as_ref().is_ok_and(|(_, it)| it.stream.settings.has_had_key_seq_header());
-        let (reader, stream) = opened.ok().map(|(reader, topic)| (reader, topic.stream.id)).unzip();
+        let (reader, topic) = opened.ok().unzip();
         if let Some(served) = reader.as_ref().map(|it| it.served()) {
             fetches.sort_by_cached_key(|fetch| served.slots.get(&fetch.slot).copied());
         }
-        Self { name, stream, has_key_seq_header, reader, fetches, refused, deleted_below }
+        Self { name, topic, has_key_seq_header, reader, fetches, refused }
     }
 
     fn answer(
@@ -295,7 +292,8 @@ impl Wanted {
         ends: Vec<Option<End>>,
         (gap, limit): (Gap, &mut Limit),
     ) -> FetchableTopicResponse {
-        let Self { name, stream, has_key_seq_header, reader, fetches, refused, deleted_below } = self;
+        let Self { name, topic, has_key_seq_header, reader, fetches, refused } = self;
+        let stream = topic.as_ref().map(|topic| topic.stream.id);
         let (mut positions, room) =
             (lock(&cx.connection.fetch.positions), cx.session.readers.room_for_positions());
         let (epoch, now) = (stream.map_or(epochs::NONE, epochs::of), tokio::time::Instant::now());
@@ -308,10 +306,12 @@ impl Wanted {
             if positions.is_stepping_through_a_jump(&name, fetch) {
                 stream.inspect(|stream| cx.session.on_stepping_consumer(*stream, &name, fetch));
             }
-            let found = match deleted_below.get(&fetch.slot) {
-                Some(start) if has_missed(&found, end, fetch.offset..*start) => Err(FetchError::OutOfRange),
-                _ => found,
-            };
+            let cut = topic
+                .as_ref()
+                .zip(reader.as_ref())
+                .map_or(0, |(it, reader)| cut_of(fetch.slot, &it.stream, reader));
+            let is_deleted = fetch.offset < cut && has_missed(&found, end, fetch.offset..cut);
+            let found = if is_deleted { Err(FetchError::OutOfRange) } else { found };
             let has_news = found.as_ref().is_ok_and(|it| it.next_offset().is_some());
             let (slot, next) = describe(
                 fetch,

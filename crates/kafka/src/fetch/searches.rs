@@ -86,8 +86,7 @@ impl Searches {
         if !open.is_empty() && !searcher.has_all_its_records(&session.admin, stream).await {
             self.search_on(session, &self.searcher(session, topic, Payer::Node)?, open).await;
         }
-        let start =
-            |slot| SlotStart { cut: topic.stream.slot_start(slot), voids: searcher.reader.voids(slot) };
+        let start = |slot| SlotStart::of(slot, &topic.stream, &searcher.reader);
         let early = places.iter().zip(&mut all).filter_map(|(&(slot, mark), found)| {
             let from = start(slot).search_on_from(mark, *found.as_ref().ok()?, leeway)?;
             Some(((stream, slot, Kind::PastTheStart), from, found))
@@ -124,8 +123,7 @@ impl Searches {
             let found = found.map(|found| if is_known(mark) { first } else { found });
             let needs_end = |found: &Found| match mark {
                 Mark::Earliest => is_resumed || leeway.needs_voids(found.offset, reader.last_end(slot)),
-                Mark::Stable => is_resumed,
-                _ => is_resumed && found.timestamp.is_none(),
+                _ => is_resumed,
             };
             unsure.extend(found.as_ref().is_ok_and(needs_end).then_some(all.len()));
             all.push(found);
@@ -139,6 +137,7 @@ impl Searches {
                 let end = end.ok_or(ResponseError::RequestTimedOut)??;
                 match places[index].1 {
                     Mark::Earliest => Ok(found),
+                    Mark::Time(_) if found.timestamp.is_some() => Ok(found),
                     Mark::Time(_) if end != found => Err(ResponseError::RequestTimedOut.into()),
                     _ => Ok(end),
                 }

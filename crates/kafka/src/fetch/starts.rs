@@ -3,7 +3,8 @@
 //! The earliest offset is that of the first record, or the end if there is none. Frameworks subtract it from the end, and walk
 //! from one to the other in steps. A fetch from below it is served too, if only offsets without records lie between.
 
-use tidelog_client::{Found, Mark, Voids};
+use tidelog_client::{Found, Mark, SlotReader, Voids};
+use tidelog_protocol::Stream;
 use tidelog_protocol::wire::Jump;
 
 /// The offsets without records over which a client's earliest offset is moved back, so that no commit that a fetch would
@@ -17,9 +18,8 @@ pub(super) struct Leeway {
 
 /// What is known of one slot's beginning.
 pub(super) struct SlotStart {
-    /// `DeleteRecords` has deleted the offsets below this.
-    pub cut: u64,
-    pub voids: Voids,
+    cut: u64,
+    voids: Voids,
 }
 
 impl Leeway {
@@ -29,7 +29,17 @@ impl Leeway {
     }
 }
 
+/// The offset below which `DeleteRecords` has deleted a slot's records. This node's map may be old, but the slot's leader has
+/// every cut that has been answered.
+pub(super) fn cut_of(slot: u32, topic: &Stream, reader: &SlotReader) -> u64 {
+    topic.slot_start(slot).max(reader.last_start(slot))
+}
+
 impl SlotStart {
+    pub fn of(slot: u32, topic: &Stream, reader: &SlotReader) -> Self {
+        Self { cut: cut_of(slot, topic, reader), voids: reader.voids(slot) }
+    }
+
     /// The offset from which to search again, if what was `found` is not yet a record that the client may be given.
     pub fn search_on_from(&self, mark: Mark, found: Found, leeway: Leeway) -> Option<u64> {
         let from = found.offset.max(self.cut);

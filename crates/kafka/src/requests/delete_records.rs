@@ -12,9 +12,9 @@ use kafka_protocol::messages::delete_records_response::{
 };
 use kafka_protocol::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
 use tidelog_client::{Admin, Mark, SlotReader};
-use tidelog_protocol::timing::REQUEST_TIMEOUT;
+use tidelog_protocol::timing::{REQUEST_TIMEOUT, RETRY};
 use tidelog_protocol::wire::{AdminChange, Jump, Request, Response, SlotCut, SlotEnds};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::PATIENCE;
 use crate::context::Context;
@@ -81,9 +81,25 @@ async fn cut_topic(
         cx.session.admin.change(change).await?;
         on_own_change(cx, name).await;
     }
+    let logged = async |cut: Result<SlotCut>| {
+        let logging = await_leader(&reader, &topic, cut?);
+        timeout(PATIENCE, logging).await.unwrap_or(Err(RequestTimedOut.into()))
+    };
+    let found = join_all(found.into_iter().map(logged)).await;
     // The caller's next fetch must meet the new starts.
     let after = cx.session.topic_afresh(name).await.unwrap_or(topic).stream;
     Ok(found.into_iter().map(|cut| cut.map(|it| after.slot_start(it.slot).max(it.slot_offset))).collect())
+}
+
+/// Waits until the slot's log has a cut that the map has. From then on no leader gives an earlier start, whatever its own map says.
+async fn await_leader(reader: &SlotReader, topic: &Topic, cut: SlotCut) -> Result<SlotCut> {
+    while cut.slot_offset > reader.last_start(cut.slot).max(topic.stream.first_offset()) {
+        reader.search(cut.slot, Mark::Latest).outcome().await?;
+        if reader.last_start(cut.slot) < cut.slot_offset {
+            sleep(RETRY).await;
+        }
+    }
+    Ok(cut)
 }
 
 async fn find_cut(

@@ -287,6 +287,8 @@ fn outlook<'a>(map: &'a Map, tables: &Tables, time: Option<TimeOfDay>, replica: 
         is_unread: map.may_be_unread(replica.spec().stream),
         awaits_migration: map.awaits_migration(replica.spec().stream),
         is_unmigrated: map.version() < tidelog_protocol::Version::FOURTH,
+        slot_starts: stream.map(|stream| &stream.settings.added.slot_starts),
+        map_index: map.index(),
         epoch: map.epoch(replica.spec().stream),
         refuses_new_keys: tables.refuses_new_keys(&replica.spec().replicas, replica.spec().stream),
         room_for_producers: tables.room_for_producers(replica.spec().stream),

@@ -42,6 +42,8 @@ struct Lead {
     confirming: VecDeque<(Round, PartitionRequest)>,
     /// The last entry that it had when light callers last went ahead.
     overtaken_at: u64,
+    /// The index of the last map whose slots' starts it has put in its log.
+    starts_logged_at: u64,
 }
 
 /// One replica of a partition that has not yet become a sealed file.
@@ -148,6 +150,7 @@ impl Replica {
             let mut turn = Turn { now, spec, tuning, term: lead.term, state, outlook, group, effects };
             lead.resharding.advance(&mut turn);
         }
+        self.propose_starts(&outlook);
         let is_transferring =
             self.lead.as_ref().is_some_and(|it| it.resharding.is_transferring_state(&self.state));
         self.state.keys.note_changes(is_transferring);
@@ -255,6 +258,7 @@ impl Replica {
                 askers,
                 confirming,
                 overtaken_at: 0,
+                starts_logged_at: 0,
             });
         }
     }

@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidelog_consensus::Surroundings;
 use tidelog_protocol::thresholds::Threshold;
 use tidelog_protocol::timing::{REQUEST_TIMEOUT, RETRY};
 use tidelog_protocol::wire::Credit;
-use tidelog_protocol::{Instant, marks};
+use tidelog_protocol::{Instant, codec, marks};
 use tidelog_storage::SLOW_SYNC;
 
 use super::{Lead, Replica};
+use crate::state::Command;
 use crate::{Effect, Outlook, PartitionRequest, Phase, Task};
 
 /// A backlog of entries takes two syncs, and each may queue behind another. A queue that stands still for no longer
@@ -60,6 +62,18 @@ impl Replica {
             && self.state.phase == Phase::Open
             && !self.state.is_adopting(&self.spec)
             && self.group.can_propose()
+    }
+
+    /// Puts the cuts of `DeleteRecords` that the map has in the log. The gateway answers once the leaders give them back.
+    pub(super) fn propose_starts(&mut self, outlook: &Outlook<'_>) {
+        let may_propose = self.takes_writes();
+        let lead = self.lead.as_mut().filter(|lead| may_propose && lead.starts_logged_at < outlook.map_index);
+        let Some((lead, starts)) = lead.zip(outlook.slot_starts) else { return };
+        lead.starts_logged_at = outlook.map_index;
+        let lacking = self.state.slots.lacking_starts(starts);
+        if !lacking.is_empty() {
+            self.group.propose(&codec::encode(&Command::RaiseStarts(lacking)), Bytes::new());
+        }
     }
 
     pub(super) fn serve_waiting(

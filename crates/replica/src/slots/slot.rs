@@ -36,6 +36,8 @@ pub(super) struct Slot {
     pub voids: Option<Box<Voids>>,
     /// `None` until it has taken such a record, from version 5 on.
     pub postdates: Option<Box<Postdates>>,
+    /// The offsets below this have been deleted on request.
+    pub start: u64,
 }
 
 /// What follows a slot's numbers if the first has its top bit set. Any other is just as it was before the safeguards.
@@ -45,12 +47,16 @@ const HAS_SAFEGUARDS: u64 = 1 << 63;
 const HAS_LEDGER: u64 = 1 << 62;
 /// That bit alone says that the safeguards follow, and then any ledger, voids and postdates.
 const HAS_VOIDS: u64 = HAS_LEDGER;
+/// With this one, all those follow, and then its start.
+const HAS_START: u64 = 1 << 61;
+const FLAGS: u64 = HAS_SAFEGUARDS | HAS_LEDGER | HAS_START;
 
 impl Slot {
     /// Takes in a parent's copy. Everything in it only rises, so order does not matter.
     pub fn inherit(&mut self, theirs: &Self) {
         (self.next, self.forgotten) = (self.next.max(theirs.next), self.forgotten.max(theirs.forgotten));
         self.lost_below = self.lost_below.max(theirs.lost_below);
+        self.start = self.start.max(theirs.start);
         let version = |slot: &Self| slot.ledger.as_ref().map(|ledger| ledger.version);
         if version(theirs) > version(self) {
             self.ledger.clone_from(&theirs.ledger);
@@ -113,9 +119,13 @@ impl Serialize for Slot {
             ledger,
             voids,
             postdates,
+            start,
         } = self;
         let safeguards = (placer, jumps, refused, lost_below, has_noted_a_gap);
-        if voids.is_some() || postdates.is_some() {
+        if *start > 0 {
+            (next | HAS_START, forgotten, ((safeguards, ledger, voids, postdates), start))
+                .serialize(serializer)
+        } else if voids.is_some() || postdates.is_some() {
             (next | HAS_VOIDS, forgotten, (safeguards, ledger, voids, postdates)).serialize(serializer)
         } else if let Some(ledger) = ledger {
             (next | HAS_SAFEGUARDS | HAS_LEDGER, forgotten, (safeguards, ledger)).serialize(serializer)
@@ -149,15 +159,17 @@ impl<'de> Visitor<'de> for Fields {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Slot, A::Error> {
         let (next, forgotten): (u64, u64) = (take(&mut fields)?, take(&mut fields)?);
-        let (safeguards, ledger, voids, postdates) = match next & (HAS_SAFEGUARDS | HAS_LEDGER) {
+        let ((safeguards, ledger, voids, postdates), start) = match next & FLAGS {
             0 => Default::default(),
-            HAS_SAFEGUARDS => (take(&mut fields)?, None, None, None),
-            HAS_VOIDS => take(&mut fields)?,
-            _ => take(&mut fields).map(|(safeguards, ledger)| (safeguards, Some(ledger), None, None))?,
+            HAS_SAFEGUARDS => ((take(&mut fields)?, None, None, None), 0),
+            HAS_VOIDS => (take(&mut fields)?, 0),
+            HAS_START => take(&mut fields)?,
+            _ => take(&mut fields).map(|(safeguards, ledger)| ((safeguards, Some(ledger), None, None), 0))?,
         };
         let (placer, jumps, refused, lost_below, has_noted_a_gap): SlotSafeguards = safeguards;
         Ok(Slot {
-            next: next & !(HAS_SAFEGUARDS | HAS_LEDGER),
+            next: next & !FLAGS,
+            start,
             ledger,
             voids,
             postdates,
@@ -174,6 +186,13 @@ impl<'de> Visitor<'de> for Fields {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_start_is_stored_and_handed_on() {
+        let (slot, mut child) = (Slot { next: 9, start: 4, ..Slot::default() }, Slot::default());
+        child.inherit(&tidelog_protocol::codec::decode(&tidelog_protocol::codec::encode(&slot)).unwrap());
+        assert_eq!(child, slot);
+    }
 
     /// Its heir was cut short at a damaged table, which had a jump from 12 to `between`.
     #[test]

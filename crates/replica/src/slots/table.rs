@@ -1,6 +1,7 @@
 //! The replicated state of a partition's slots. In a stream that is not a topic it stays empty.
 
 use std::cell::OnceCell;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -165,6 +166,20 @@ impl SlotTable {
             first_slot: self.first_slot,
             next: self.slots.iter().map(|it| it.next).collect(),
             undecided: self.numbers().filter_map(undecided).collect(),
+            starts: self.numbers().map(|slot| (slot, self.slot(slot).start)).filter(|it| it.1 > 0).collect(),
+        }
+    }
+
+    /// Those of a topic's `starts` that are of its slots, and higher than it has them.
+    pub fn lacking_starts(&self, starts: &BTreeMap<u32, u64>) -> Vec<(u32, u64)> {
+        let own = starts.range(self.numbers()).map(|(slot, start)| (*slot, *start));
+        own.filter(|(slot, start)| self.slot(*slot).start < *start).collect()
+    }
+
+    pub fn raise_starts(&mut self, starts: &[(u32, u64)]) {
+        for &(slot, start) in starts {
+            let slot = self.slot_mut(slot);
+            slot.start = slot.start.max(start);
         }
     }
 

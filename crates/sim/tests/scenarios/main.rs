@@ -102,6 +102,7 @@ mod sealing;
 mod settings;
 mod sick_links;
 mod sides;
+mod slot_starts;
 mod slow_seeks;
 mod slowness;
 mod starts;

@@ -28,6 +28,8 @@ pub(super) struct SlotEnd {
     pub offset: Offset,
     /// No record below this slot offset was of an open transaction.
     pub stable: u64,
+    /// The offsets below this have been deleted on request, by the log of its partition.
+    pub start: u64,
     /// Its [ledger](Ends::ledger) speaks for the records from this native offset on.
     pub ledger_from: Offset,
     call: Ticket,
@@ -36,7 +38,14 @@ pub(super) struct SlotEnd {
 #[cfg(test)]
 impl SlotEnd {
     pub fn at(slot_offset: u64, offset: Offset) -> Self {
-        Self { slot_offset, offset, stable: slot_offset, ledger_from: offset, call: Ticket::default() }
+        Self {
+            slot_offset,
+            offset,
+            stable: slot_offset,
+            start: 0,
+            ledger_from: offset,
+            call: Ticket::default(),
+        }
     }
 }
 
@@ -64,6 +73,8 @@ pub(super) struct Ends {
     ledgers: FastMap<u32, SlotLedger>,
     /// From zero to the topic's [first offset](Stream::first_offset), if that is higher. It is every slot's first jump.
     origin: Option<Jump>,
+    /// The topic's, when the reader was made.
+    starts: BTreeMap<u32, u64>,
     /// Something has happened since it last chose what to ask.
     has_news: bool,
 }
@@ -87,6 +98,7 @@ impl Ends {
             ledgers: FastMap::default(),
             voids,
             origin: Some(Jump { from: 0, to: stream.first_offset() }).filter(|it| it.to > 0),
+            starts: stream.settings.added.slot_starts.clone(),
             has_news,
         }
     }
@@ -130,6 +142,11 @@ impl Ends {
     /// No record of the topic has a lower offset, native or in its slot.
     pub fn first_offset(&self) -> Offset {
         self.origin.map_or(0, |it| it.to)
+    }
+
+    /// The slot's offsets below this have been deleted on request.
+    pub fn start(&self, slot: u32) -> u64 {
+        self.starts.get(&slot).copied().unwrap_or(0).max(self.latest(slot).map_or(0, |end| end.start))
     }
 
     /// As of the last end that came with them.
@@ -274,14 +291,16 @@ impl Ends {
     fn on_ends(
         &mut self,
         call: Ticket,
-        SlotEnds { offset, first_slot, next, undecided }: SlotEnds,
+        SlotEnds { offset, first_slot, next, undecided, starts }: SlotEnds,
         (ledger_from, ledgers): (Offset, Vec<(u32, SlotLedger)>),
     ) {
         let (mut undecided, mut ledgers) = (undecided.into_iter().peekable(), ledgers.into_iter().peekable());
+        let mut starts = starts.into_iter().peekable();
         for (slot, slot_offset) in (first_slot..self.slots.count()).zip(next) {
             let stable = undecided.next_if(|it| it.0 == slot).map_or(slot_offset, |(_, first)| first);
+            let start = starts.next_if(|it| it.0 == slot).map_or(0, |(_, start)| start);
             let (end, ledger) = (
-                SlotEnd { slot_offset, offset, stable, ledger_from, call },
+                SlotEnd { slot_offset, offset, stable, start, ledger_from, call },
                 ledgers.next_if(|it| it.0 == slot),
             );
             let known = self.known.entry(slot).or_insert(end);

@@ -251,6 +251,11 @@ impl SlotReader {
         self.ends.get(slot, ticket).map(|end| end.stable)
     }
 
+    /// The offset below which `DeleteRecords` had deleted the slot's records, by its leader, when its end was last heard.
+    pub fn last_start(&self, slot: u32) -> u64 {
+        self.ends.latest(slot).map_or(0, |end| end.start)
+    }
+
     /// Where the slot ended when that was last heard, or else zero.
     pub fn last_end(&self, slot: u32) -> u64 {
         self.ends.latest(slot).map_or(0, |end| end.slot_offset)

@@ -15,6 +15,8 @@ pub struct SlotEnds {
     pub next: Vec<u64>,
     /// The slots that have records of an open transaction, ascending, each with the slot offset of the first.
     pub undecided: Vec<(u32, u64)>,
+    /// The slots whose first records have been deleted on request, ascending, each with the slot offset at which it now starts.
+    pub starts: Vec<(u32, u64)>,
 }
 
 /// Slot offsets that a forced seal or a restore has passed over. No record that was kept has one.
