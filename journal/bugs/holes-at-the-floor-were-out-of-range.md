@@ -32,12 +32,13 @@ A file that was compacted before its topic had either had no placeholders, so it
 | Always write them | No file would become empty, and only empty ones go to pages. A compacted topic's splits and merges would stay in the map for ever |
 | **Write them in each file that follows one with records** | Kept. Such a file could not go to a page yet anyway. The others follow only emptied partitions |
 | Let an emptied partition expire without raising the floor | Undone. An independent test found that the earliest offset then stayed at 0, where kafka-python 2.0 rested, and that a fetch below a `DeleteRecords` was served |
-| **Delete an emptied partition only together with one that has records** | Kept. It frees nothing anyway, and a reader of the whole topic has then missed something. It is the controller's choice, so it needs no version. It does not help another slot's consumer, since partitions go in one order. At most 512 wait so, and none if no sealed partition has records |
+| Delete an emptied partition only together with one that has records | Replaced by the next. It frees nothing anyway, and a reader of the whole topic has then missed something. It is the controller's choice, so it needs no version. It does not help another slot's consumer, since partitions go in one order. At most 512 wait so, and none if no sealed partition has records |
+| **A second floor, which emptied partitions do not raise** | Kept. Only that one expires a place, and a reader between the two moves up to the first. The earliest offset goes by the first, but for a client that may be Sarama. A search notes that it has passed emptied partitions, and a fetch below a `DeleteRecords` is then out of range. A partition that follows a gap raises both, or its reader would not hear of the gap |
 
 Three scenarios counted every stored record against the live values, and so failed on the placeholders. They now count those apart, and allow one for each slot of a file.
 
-**Tests.** `test_a_cut_among_records_that_were_compacted_before_the_retention_stays_in_range` and `test_no_place_expires_with_a_partition_that_compaction_has_emptied`. `test_no_place_expires_when_an_emptied_partition_goes_with_another_slots_records` shows what is left.
+**Tests.** `test_a_cut_among_records_that_were_compacted_before_the_retention_stays_in_range` and `test_no_place_expires_with_a_partition_that_compaction_has_emptied`. `test_no_place_expires_when_an_emptied_partition_goes_with_another_slots_records` has the second floor, and both faults of the attempt that was undone.
 
-**Cost.** Up to one small record for each slot in each file of a compacted topic. Up to 512 emptied partitions stay in the map past their retention.
+**Cost.** Up to one small record for each slot in each file of a compacted topic. The map and each listing have the second floor only while it differs from the first.
 
 The error stays where nothing is known: for a file that release 0.3 compacted, and one whose ancestors had all gone to pages.

@@ -126,7 +126,6 @@ def test_no_place_expires_with_a_partition_that_compaction_has_emptied(site: Sit
     wait_for(lambda: first not in lineage(site, topic), lambda: "it does not go with the next")
 
 
-@known_issue("an emptied partition raises the floor of all its slots")
 def test_no_place_expires_when_an_emptied_partition_goes_with_another_slots_records(site: Site) -> None:
     topic = site.create("expired-beside", 2)
     configure(site, topic, {"cleanup.policy": "compact", "min.cleanable.dirty.ratio": "0"})
@@ -147,13 +146,13 @@ def test_no_place_expires_when_an_emptied_partition_goes_with_another_slots_reco
     configure(site, topic, {"cleanup.policy": "compact,delete", "retention.bytes": "5000"})
     wait_for(lambda: first not in lineage(site, topic), lambda: "nothing is deleted", 60)
     assert not is_out_of_range(site, topic, 1, 5)
-    stopped = ["Kafka's consumer"] if is_out_of_range(site, topic, 1, 4) else []
-    try:
-        assert "new" in site.nodes.tidelog(*resume)
-    except subprocess.CalledProcessError:
-        stopped.append("the native reader")
-    if stopped:
-        raise WrongLog(f"{stopped} had missed nothing")
+    assert not is_out_of_range(site, topic, 1, 4)
+    assert "new" in site.nodes.tidelog(*resume)
+    # Sarama would go to the end if its commit were below the earliest offset.
+    earliest = [Connection(site.nodes).name_library(it).offsets(topic, [1], -2) for it in ("sarama", "kgo")]
+    assert earliest == [[(0, 0)], [(0, 5)]]
+    assert purge(site, topic, 2, slot=1) == 2
+    assert [is_out_of_range(site, topic, 1, offset) for offset in (1, 2)] == [True, False]
 
 
 def test_a_consumer_before_a_deleted_marker_goes_on_and_one_before_a_record_does_not(site: Site) -> None:

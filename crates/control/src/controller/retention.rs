@@ -139,8 +139,6 @@ fn due(survey: &Survey, lineage: &Lineage) -> Vec<Due> {
     let (mut has_records, mut awaits_records) = (false, false);
     // A page or a partition goes whole, and so only if the stream would still be at its limit without it.
     let (map, stream) = (survey.map, lineage.stream.id);
-    // To delete only what compaction has emptied frees nothing, and would expire the places of readers that have missed nothing.
-    let spares_emptied = map.clean_below(stream).is_some() && lineage.sealed_bytes > 0;
     let pages = lineage.pages.iter().map(|page| (page.last, map.last_seal_in(stream, page), page.bytes));
     let entries = lineage.sealed().filter_map(|id| map.entry(id));
     let partitions = entries.map(|entry| (entry.partition.id, map.last_seal(entry), entry.bytes()));
@@ -165,9 +163,7 @@ fn due(survey: &Survey, lineage: &Lineage) -> Vec<Due> {
         }
         has_records |= size > 0;
         awaits_records |= size == 0 && has_the_last_keys(survey, lineage, id);
-        let is_spared = spares_emptied && due.len() < EXPIRIES_PER_TICK / 2;
-        let may_be_last =
-            !is_misdated && half_merges.is_empty() && (has_records || !awaits_records && !is_spared);
+        let may_be_last = !is_misdated && half_merges.is_empty() && (has_records || !awaits_records);
         if may_be_last {
             (has_records, awaits_records) = (false, false);
         }

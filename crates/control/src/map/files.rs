@@ -2,7 +2,9 @@
 
 use tidelog_protocol::{NodeId, Partition, PartitionId, StreamId, Version};
 
-use super::Map;
+use super::lineage::Contents;
+use super::pages::PageSummary;
+use super::{Entry, Map};
 use crate::{Applied, Expiry};
 
 impl Map {
@@ -23,8 +25,14 @@ impl Map {
         let pages = if last.is_some() { lineage.pages.len() } else { last_page.map_or(0, |page| page + 1) };
         let expired = Vec::from_iter(lineage.sealed().take(last.map_or(0, |last| last + 1)));
         self.note_last_copies(stream, pages, &expired);
+        let may_be_emptied = self.clean_below(stream).is_some();
+        let contents =
+            |bytes| if bytes == 0 && may_be_emptied { Contents::Emptied } else { Contents::Records };
+        // A page does not say which of its partitions follow a gap.
+        let has_no_gap = self.lossy_hashes(stream).is_none();
+        let of_page = |page: &PageSummary| if has_no_gap { contents(page.bytes) } else { Contents::Records };
         let Some(lineage) = self.streams.get_mut(&stream) else { return };
-        for page in (0..pages).filter_map(|_| lineage.expire_page()) {
+        for page in (0..pages).filter_map(|_| lineage.expire_page(of_page)) {
             self.forcing.forget_page(&page);
             if self.version < Version::FIFTH {
                 self.safeguards.kept_endings.retain(|id, _| !page.has(*id));
@@ -41,10 +49,14 @@ impl Map {
             {
                 self.note_kept_ending(id, stream, ending);
             }
+            let follows_a_gap =
+                |it: &&Entry| !it.partition.parents.is_empty() && self.was_born_open(&it.partition);
+            let plain = self.entry(id).filter(|it| !follows_a_gap(it));
+            let contents = plain.map_or(Contents::Records, |it| contents(it.bytes()));
             if let (Some(partition), Some(lineage)) =
                 (self.remove(id, applied), self.streams.get_mut(&stream))
             {
-                lineage.expire(&partition);
+                lineage.expire(&partition, contents);
             }
         }
     }

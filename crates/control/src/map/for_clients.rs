@@ -151,9 +151,9 @@ impl Map {
         pages: &mut dyn Pages,
     ) -> Result<Option<LineagePage>, Unloaded> {
         let Some(lineage) = self.streams.get(&from.stream) else { return Ok(None) };
-        let mut floor = lineage.floor_within(from.range);
+        let mut floors = lineage.floors_within(from.range);
         if after == LineagePage::ONLY_THE_EARLIEST {
-            self.pass_deleted_records(from, &mut floor);
+            self.pass_deleted_records(from, &mut floors.floor);
         }
         let from = &Progress::of(from);
         let unread =
@@ -169,7 +169,7 @@ impl Map {
                 .map(|it| self.locate(&self.amended(it).partition))
                 .collect(),
             more: listing.more,
-            floor,
+            ..floors
         }))
     }
 

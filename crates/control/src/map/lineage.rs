@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::Routes;
+use tidelog_protocol::wire::{LineagePage, Routes};
 use tidelog_protocol::{Ending, HashRange, KeyHash, Numbered, Offset, Partition, PartitionId};
 use tidelog_protocol::{RangeMap, Stream, marks};
 
@@ -28,6 +28,9 @@ pub(crate) struct Lineage {
     sealed: VecDeque<PartitionId>,
     /// Retention has deleted records below these offsets, and none at or above them.
     floor: RangeMap<Offset>,
+    /// The same, but for the partitions that compaction had emptied, if any such has gone. See [`LineagePage::missed_below`](tidelog_protocol::wire::LineagePage::missed_below).
+    #[number(1)]
+    missed_below: Option<RangeMap<Offset>>,
     /// The partitions that were sealed before all of those, oldest first.
     pub pages: VecDeque<PageSummary>,
     /// See [`Map::forgotten_producers`](super::Map::forgotten_producers).
@@ -39,6 +42,15 @@ struct Span {
     id: PartitionId,
     range: HashRange,
     end: Offset,
+}
+
+/// What a reader has missed if a partition or a page expires before it has got through.
+#[derive(Clone, Copy)]
+pub(super) enum Contents {
+    /// Records, or the warning of a gap.
+    Records,
+    /// Nothing: compaction has dropped every record.
+    Emptied,
 }
 
 /// The end of a span that is open.
@@ -57,6 +69,7 @@ impl Lineage {
             spans,
             sealed,
             floor,
+            missed_below: None,
             pages,
             forgotten_producers,
         }
@@ -106,11 +119,15 @@ impl Lineage {
         recent.filter(|span| is_unread(span.range, span.end, from)).map(|span| span.id)
     }
 
-    /// The floor inside `range`, and zero outside it, which keeps a narrow reader's pages small.
-    pub(super) fn floor_within(&self, range: HashRange) -> RangeMap<Offset> {
-        let mut floor = RangeMap::default();
-        self.floor.within(range).for_each(|(run, offset)| floor.set(run, *offset));
-        floor
+    /// A listing of no partitions, with the floors inside `range`. They are zero outside it, which keeps a narrow reader's pages small.
+    pub(super) fn floors_within(&self, range: HashRange) -> LineagePage {
+        let within = |whole: &RangeMap<Offset>| {
+            let mut part = RangeMap::default();
+            part.copy(range, whole);
+            part
+        };
+        let (floor, missed_below) = (within(&self.floor), self.missed_below.as_ref().map(within));
+        LineagePage { partitions: Vec::new(), more: false, floor, missed_below }
     }
 
     /// Adds an open partition at the current epoch. Its parents must have been sealed.
@@ -132,7 +149,7 @@ impl Lineage {
     }
 
     /// Drops `partition`, which must be the oldest sealed one.
-    pub(super) fn expire(&mut self, partition: &Partition) {
+    pub(super) fn expire(&mut self, partition: &Partition, contents: Contents) {
         let oldest = self.sealed.pop_front();
         assert_eq!(oldest, Some(partition.id), "parents expire before their children");
         self.spans.remove(self.place_of(partition.id));
@@ -140,8 +157,17 @@ impl Lineage {
         self.sealed_bytes = self.sealed_bytes.saturating_sub(ending.bytes);
         // An empty partition takes no record with it, so it must not expire anyone's checkpoint.
         if ending.offset > partition.start {
-            self.floor.raise(partition.range, ending.offset);
+            self.raise_floor(partition.range, ending.offset, contents);
         }
+    }
+
+    fn raise_floor(&mut self, range: HashRange, end: Offset, contents: Contents) {
+        match contents {
+            Contents::Records => self.missed_below.iter_mut().for_each(|it| it.raise(range, end)),
+            Contents::Emptied => _ = self.missed_below.get_or_insert_with(|| self.floor.clone()),
+        }
+        self.floor.raise(range, end);
+        self.missed_below.take_if(|it| *it == self.floor);
     }
 
     /// Drops a sealed partition whose records another now has.
@@ -173,11 +199,14 @@ impl Lineage {
     }
 
     /// Drops the oldest page.
-    pub(super) fn expire_page(&mut self) -> Option<PageSummary> {
+    pub(super) fn expire_page(
+        &mut self,
+        contents_of: impl Fn(&PageSummary) -> Contents,
+    ) -> Option<PageSummary> {
         let page = self.pages.pop_front()?;
         marks::reached("a page expired");
         self.sealed_bytes = self.sealed_bytes.saturating_sub(page.bytes);
-        page.ends.iter().for_each(|(run, end)| self.floor.raise(run, *end));
+        page.ends.iter().for_each(|(run, end)| self.raise_floor(run, *end, contents_of(&page)));
         Some(page)
     }
 

@@ -1,5 +1,6 @@
 //! Rounds of compaction beside retention, deletions on request, drains and wrong clocks, before and after the switch to version 5.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tidelog_protocol::wire::{AfterGaps, RestoreAs, RestoreOptions};
 
@@ -412,4 +413,25 @@ fn settings_that_leave_the_key_seq_header_out_keep_the_note_that_it_was_on() {
     }
     let settings = &cluster.topic().settings;
     assert!(settings.has_had_key_seq_header() && !settings.has_key_seq_header());
+}
+
+#[test]
+fn only_a_partition_that_has_records_expires_a_place() {
+    let mut cluster = topic(Version::SIXTH, 3, 1);
+    let floors = |cluster: &Cluster| {
+        let (from, mut pages) = (Checkpoint::origin(cluster.topic().id, HashRange::ALL), BTreeMap::new());
+        let page = cluster.map.lineage(&from, (PartitionId(0), 1), &mut pages).unwrap().unwrap();
+        (page.missed_below().lowest(HashRange::ALL), page.floor.lowest(HashRange::ALL))
+    };
+    cluster.traffic.record_bytes = 0;
+    let emptied = cluster.write_and_roll(0);
+    cluster.traffic.record_bytes = 100;
+    let end = cluster.write_and_roll(0);
+    cluster.configure(|it| it.added.compaction.is_on = true);
+    cluster.run_until(30, |it| it.map.clean_below(it.topic().id).is_some());
+    for (offset, expected) in [(emptied, (0, emptied)), (end, (end, end))] {
+        cluster.delete_below(0, offset);
+        cluster.run_until(60, |it| !it.keeps(offset));
+        assert_eq!(floors(&cluster), expected);
+    }
 }

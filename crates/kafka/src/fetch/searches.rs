@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, Weak};
 use kafka_protocol::ResponseError;
 use tidelog_client::{Admin, Found, Mark, Search};
 use tidelog_protocol::timing::{IDLE_TIMEOUT, REQUEST_TIMEOUT};
-use tidelog_protocol::wire::{Request, Response};
+use tidelog_protocol::wire::{LineagePage, Request, Response};
 use tidelog_protocol::{Checkpoint, HashRange, PartitionId, RangeMap, StreamId};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -53,8 +53,8 @@ enum Payer {
 
 struct Searcher {
     reader: OpenReader,
-    /// Whether retention had deleted nothing, and when.
-    is_whole: tokio::sync::Mutex<Option<(bool, Instant)>>,
+    /// What retention had deleted, and when.
+    floors: tokio::sync::Mutex<Option<(Option<Arc<LineagePage>>, Instant)>>,
 }
 
 struct Begun {
@@ -107,11 +107,16 @@ impl Searches {
     ) -> Vec<Result<Found>> {
         let (stream, reader) = (topic.stream.id, &searcher.reader);
         // To look for a quiet slot's first record takes a read in every partition before it. So only its end is asked for.
-        let is_whole = places.iter().any(|(_, mark)| *mark == Mark::Earliest)
-            && searcher.has_all_its_records(&session.admin, stream).await;
-        let is_known = |mark| is_whole && mark == Mark::Earliest;
+        let floors = match places.iter().any(|(_, mark)| *mark == Mark::Earliest) {
+            true => searcher.floors(&session.admin, stream).await,
+            false => None,
+        };
+        let is_known = |slot, mark| {
+            let is_whole = |floors| leeway.begins_at_the_first_offset(topic.slots.range(slot), floors);
+            mark == Mark::Earliest && floors.as_deref().is_some_and(is_whole)
+        };
         let begin = |&(slot, mark): &(u32, Mark)| {
-            let sought = if is_known(mark) { Mark::Latest } else { mark };
+            let sought = if is_known(slot, mark) { Mark::Latest } else { mark };
             self.begin(session, searcher, key(stream, slot, mark), sought)
         };
         let begun: Vec<_> = places.iter().map(begin).collect();
@@ -120,7 +125,7 @@ impl Searches {
             let is_resumed = begun.as_ref().is_ok_and(|it| it.is_resumed);
             let found = async { self.wait_for(key(stream, slot, mark), begun?).await }.await;
             let first = Found { offset: topic.stream.first_offset(), timestamp: None };
-            let found = found.map(|found| if is_known(mark) { first } else { found });
+            let found = found.map(|found| if is_known(slot, mark) { first } else { found });
             let needs_end = |found: &Found| match mark {
                 Mark::Earliest => is_resumed || leeway.needs_voids(found.offset, reader.last_end(slot)),
                 _ => is_resumed,
@@ -177,7 +182,7 @@ impl Searches {
             Payer::Caller => session.readers.for_searches(topic)?,
             Payer::Node => session.readers.for_searches_through(&session.nodes_own, topic)?,
         };
-        let searcher = Arc::new(Searcher { reader, is_whole: None.into() });
+        let searcher = Arc::new(Searcher { reader, floors: None.into() });
         searchers.insert((topic.stream.id, payer), Arc::downgrade(&searcher));
         Ok(searcher)
     }
@@ -206,19 +211,25 @@ impl Searches {
 }
 
 impl Searcher {
-    /// Whether retention has deleted nothing, as far as this node knows. If it has since, a fetch finds that out.
-    async fn has_all_its_records(&self, admin: &Admin, stream: StreamId) -> bool {
+    /// What retention has deleted, as far as this node knows. If it has deleted more since, a fetch finds that out.
+    async fn floors(&self, admin: &Admin, stream: StreamId) -> Option<Arc<LineagePage>> {
         let ask = async {
-            let mut known = self.is_whole.lock().await;
-            if let Some((is_whole, _)) = known.filter(|(_, at)| at.elapsed() < REQUEST_TIMEOUT) {
-                return is_whole;
+            let mut known = self.floors.lock().await;
+            if let Some((floors, _)) = known.as_ref().filter(|(_, at)| at.elapsed() < REQUEST_TIMEOUT) {
+                return floors.clone();
             }
             let (from, after) = (Checkpoint::origin(stream, HashRange::ALL), PartitionId(0));
-            let answer = admin.call(Request::Lineage { from, after }).await;
-            let is_whole = matches!(answer, Ok(Response::Lineage(page)) if page.floor == RangeMap::default());
-            known.insert((is_whole, Instant::now())).0
+            let floors = match admin.call(Request::Lineage { from, after }).await {
+                Ok(Response::Lineage(page)) => Some(LineagePage { partitions: Vec::new(), ..page }.into()),
+                _ => None,
+            };
+            known.insert((floors, Instant::now())).0.clone()
         };
-        timeout(PATIENCE, ask).await.unwrap_or(false)
+        timeout(PATIENCE, ask).await.ok().flatten()
+    }
+
+    async fn has_all_its_records(&self, admin: &Admin, stream: StreamId) -> bool {
+        self.floors(admin, stream).await.is_some_and(|it| it.floor == RangeMap::default())
     }
 }
 

@@ -4,13 +4,15 @@
 //! from one to the other in steps. A fetch from below it is served too, if only offsets without records lie between.
 
 use tidelog_client::{Found, Mark, SlotReader, Voids};
+use tidelog_protocol::HashRange;
 use tidelog_protocol::Stream;
-use tidelog_protocol::wire::Jump;
+use tidelog_protocol::wire::{Jump, LineagePage};
 
 /// The offsets without records over which a client's earliest offset is moved back, so that no commit that a fetch would
 /// accept is below it.
 #[derive(Clone, Copy)]
 pub(super) struct Leeway {
+    /// Those of jumps, and of expired partitions that compaction had emptied.
     pub jumps: bool,
     /// Those of resends and transactions.
     pub others: bool,
@@ -23,6 +25,12 @@ pub(super) struct SlotStart {
 }
 
 impl Leeway {
+    /// Whether retention has deleted nothing that moves the earliest offset of the slot that has these hashes.
+    pub fn begins_at_the_first_offset(self, slot: HashRange, floors: &LineagePage) -> bool {
+        let floor = if self.jumps { floors.missed_below() } else { &floors.floor };
+        floor.within(slot).all(|(_, offset)| *offset == 0)
+    }
+
     /// Whether the earliest offset depends on the voids of a slot that has this `first` record and this `end`.
     pub fn needs_voids(self, first: u64, end: u64) -> bool {
         end >= Jump::LEAST || self.others && first > 0

@@ -185,9 +185,17 @@ pub struct LineagePage {
     pub more: bool,
     /// Retention has deleted records below these offsets, and none at or above them.
     pub floor: RangeMap<Offset>,
+    /// See [`missed_below`](Self::missed_below()). It is absent if it is the floor.
+    pub missed_below: Option<RangeMap<Offset>>,
 }
 
 impl LineagePage {
+    /// A place below these offsets has expired. From there to the floor, retention has deleted only partitions that compaction had
+    /// emptied, so a reader goes on from the floor.
+    pub fn missed_below(&self) -> &RangeMap<Offset> {
+        self.missed_below.as_ref().unwrap_or(&self.floor)
+    }
+
     /// A listing after this id has no partitions. Its floor is where a new reader begins, which is also past what `DeleteRecords` has deleted.
     pub const ONLY_THE_EARLIEST: PartitionId = PartitionId(u64::MAX - 1);
 }

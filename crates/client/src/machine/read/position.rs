@@ -77,6 +77,8 @@ pub(super) struct Position {
     /// It was asked for the oldest records there are, and has delivered none. These partitions were open then. Whatever
     /// expires before them was saved before it began, so it has missed nothing that it was owed.
     pub follows_floor: Option<RangeMap<PartitionId>>,
+    /// Since it last adopted any, some hashes have been moved past emptied partitions that had expired.
+    pub has_passed_emptied: bool,
     /// Its reader has no use for records once they have expired.
     pub skips_expired: bool,
     /// Present if its reader is to be told of them.
@@ -96,6 +98,7 @@ impl Position {
             known: BTreeMap::new(),
             eager,
             follows_floor: None,
+            has_passed_emptied: false,
             skips_expired: false,
             gaps: None,
             trail: Trail::default(),
@@ -104,6 +107,7 @@ impl Position {
 
     /// Starts reading `range` from `next`.
     pub fn adopt(&mut self, range: HashRange, next: &RangeMap<Offset>) {
+        self.has_passed_emptied = false;
         self.next.copy(range, next);
         self.trail.copy(range, &Trail::default());
         self.at.set(range, UNPLACED);
@@ -292,6 +296,7 @@ impl Position {
     pub fn on_lineage(&mut self, page: LineagePage, places: Option<HashRange>) -> Result<(), Error> {
         let mut oldest = RangeMap::filled(UNPLACED);
         page.partitions.iter().rev().for_each(|it| oldest.set(it.partition.range, it.partition.id));
+        self.pass_emptied(&page);
         self.heed_floor(&page.floor, &oldest, places)?;
         places.into_iter().for_each(|range| self.leave_the_absorbed(range, &page));
         page.partitions.into_iter().rev().for_each(|located| self.learn(located));
@@ -336,6 +341,22 @@ impl Position {
                 marks::reached("reader passed expired offsets that had no record");
                 self.next.raise(run, floor);
                 self.trail.note_dated(run);
+            }
+        }
+    }
+
+    /// Moves the hashes up to the floor that have only emptied partitions on the way.
+    fn pass_emptied(&mut self, page: &LineagePage) {
+        let Some(missed_below) = &page.missed_below else { return };
+        for (whole, &floor) in self.reading.ranges().flat_map(|range| page.floor.within(range)) {
+            for (part, &missed_below) in missed_below.within(whole) {
+                let passing = self.next.within(part).filter(|(_, next)| (missed_below..floor).contains(next));
+                for run in Vec::from_iter(passing.map(|(run, _)| run)) {
+                    marks::reached("reader passed expired partitions that compaction had emptied");
+                    self.next.raise(run, floor);
+                    self.trail.note_dated(run);
+                    self.has_passed_emptied = true;
+                }
             }
         }
     }

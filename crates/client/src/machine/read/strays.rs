@@ -70,9 +70,12 @@ impl Inquiry {
         let page = match answer {
             Ok(Response::Lineage(page)) => page,
             // Nobody can read what is in a bad page, and the reader will hear of a deletion anyway.
-            Err(it) if it.is_of_a_bad_page() || matches!(it, Refusal::UnknownStream(_)) => {
-                LineagePage { partitions: Vec::new(), more: false, floor: RangeMap::default() }
-            }
+            Err(it) if it.is_of_a_bad_page() || matches!(it, Refusal::UnknownStream(_)) => LineagePage {
+                partitions: Vec::new(),
+                more: false,
+                floor: RangeMap::default(),
+                missed_below: None,
+            },
             Err(refusal) => return Err(refusal.into()),
             Ok(_) => return Err(Error::Protocol),
         };

@@ -218,6 +218,11 @@ impl Walk {
         self.position.unplaced().next().is_none()
     }
 
+    /// Whether it has gone past expired partitions that compaction had emptied, since it last adopted any hashes.
+    pub fn has_passed_emptied(&self) -> bool {
+        self.position.has_passed_emptied
+    }
+
     pub fn skip_expired(&mut self) {
         self.position.skips_expired = true;
     }

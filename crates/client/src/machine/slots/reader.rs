@@ -327,8 +327,12 @@ impl SlotReader {
             let end = place.as_ref().ok().map(|it| it.found).filter(|found| found.timestamp.is_none());
             cursor.is_beyond_end = end.is_some_and(|end| end.offset < offset);
             let voids = self.ends.voids(slot).filter(|_| cursor.has_asked_for_voids);
-            cursor.source =
-                source_of((cursor, self.reads_uncommitted), place, self.ends.first_offset(), voids);
+            cursor.source = source_of(
+                (cursor, self.reads_uncommitted),
+                place,
+                (self.ends.first_offset(), self.ends.start(slot)),
+                voids,
+            );
             cursor.has_asked_for_voids = cursor.source == Source::Unknown;
             if cursor.has_asked_for_voids {
                 self.ends.want_voids(slot);
@@ -483,14 +487,16 @@ const BEYOND_ANY_JUMP: u64 = 1 << 53;
 fn source_of(
     (cursor, reads_uncommitted): (&Cursor, bool),
     place: Result<Place, Error>,
-    first: u64,
+    (first, start): (u64, u64),
     voids: Option<&Voids>,
 ) -> Source {
-    let Place { found, from, is_at_floor, .. } = match place {
+    let Place { found, from, is_at_floor, follows_emptied, .. } = match place {
         Ok(place) => place,
         Err(error) => return Source::Failed(FetchError::Failed(error)),
     };
     let offset = cursor.offsets.end;
+    // Nobody who is in emptied partitions has missed a record, but `DeleteRecords` may have put their offsets out of range.
+    let is_at_floor = is_at_floor || follows_emptied && offset < start;
     let may_be_foreign = cursor.provenance == Provenance::Unknown
         && offset.saturating_sub(first) > Jump::LEAST
         && offset < BEYOND_ANY_JUMP

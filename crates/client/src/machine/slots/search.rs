@@ -58,6 +58,8 @@ pub(super) struct Place {
     pub from: Offset,
     /// Retention has deleted whatever came just before it.
     pub is_at_floor: bool,
+    /// It has deleted partitions before it that compaction had emptied.
+    pub follows_emptied: bool,
     /// The slot offset that follows the last record that it met before the mark.
     pub below: u64,
     /// For a slot offset, no later one of the slot's lies below this native offset, not even one that has no record.
@@ -83,6 +85,8 @@ pub(super) struct Search {
     above: Found,
     above_at: Offset,
     is_at_floor: bool,
+    /// Set by whoever makes the probes. See [`Place::follows_emptied`].
+    pub follows_emptied: bool,
     probes: u32,
     /// Where the probe under way has seen every record from.
     probed_from: Offset,
@@ -125,6 +129,7 @@ impl Search {
             above,
             above_at: end,
             is_at_floor: false,
+            follows_emptied: false,
             probes: 0,
             probed_from: start,
             has_narrowed: false,
@@ -161,12 +166,13 @@ impl Search {
     }
 
     pub fn place(&self) -> Option<Place> {
-        let Self { above: found, is_at_floor, next_start, .. } = *self;
+        let Self { above: found, is_at_floor, follows_emptied, next_start, .. } = *self;
         let from = self.offsets.start.max(self.above_at);
         self.offsets.is_empty().then_some(Place {
             found,
             from,
             is_at_floor,
+            follows_emptied,
             mark_at: self.offsets.start,
             next_start,
             below: self.below,

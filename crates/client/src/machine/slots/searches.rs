@@ -246,6 +246,7 @@ impl Prober {
         walk.set_buffer_bytes(share_bytes.min(*read_bytes).max(PROBE_BUFFER_BYTES));
         let due = walk.turn_beside_others(now, endpoints, net);
         let Some((_, search)) = running else { return due.map(Some) };
+        search.follows_emptied |= walk.has_passed_emptied();
         let range = slots.range(search.slot);
         let outcome = match due {
             Ok(due) => {

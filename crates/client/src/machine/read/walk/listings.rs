@@ -22,7 +22,7 @@ impl Walk {
             match answer {
                 Ok(Response::Lineage(page)) => {
                     let topic = self.topic.as_deref().and_then(|it| Some((it, it.hash.slots()?)));
-                    match topic.filter(|_| self.position.is_overtaken_by(&page.floor)) {
+                    match topic.filter(|_| self.position.is_overtaken_by(page.missed_below())) {
                         Some(topic) => {
                             self.overtaken = Some((page, places, Lulls::ask(now, topic, endpoints)).into())
                         }
@@ -51,7 +51,7 @@ impl Walk {
     fn await_lulls(&mut self, now: Instant, endpoints: &mut Endpoints) -> Result<Option<Instant>, Error> {
         let due = self.overtaken.as_mut().and_then(|it| it.2.turn(now, endpoints));
         if let Some((page, places, lulls)) = self.overtaken.take_if(|_| due.is_none()).map(|it| *it) {
-            self.position.pass_lulls(&lulls.end(endpoints), &page.floor);
+            self.position.pass_lulls(&lulls.end(endpoints), page.missed_below());
             self.must_replan = true;
             self.on_listing(page, places)?;
         }

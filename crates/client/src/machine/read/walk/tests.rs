@@ -24,7 +24,7 @@ fn partition(id: u64, parent: Option<u64>, start: Offset, sealed: Option<(Offset
 }
 
 fn list(walk: &mut Walk, partitions: Vec<Located>) {
-    let page = LineagePage { partitions, more: false, floor: RangeMap::default() };
+    let page = LineagePage { partitions, more: false, floor: RangeMap::default(), missed_below: None };
     walk.position.on_lineage(page, Some(HashRange::ALL)).unwrap();
     walk.replan();
 }
