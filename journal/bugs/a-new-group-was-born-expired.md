@@ -1,6 +1,6 @@
 # A new group was born expired
 
-**Found by** an independent test of the core, with no fault. Release 0.3.0 has it too. It is open.
+**Found by** an independent test of the core, with no fault. Release 0.3.0 has it too.
 
 **How it showed.** While a partition expired twice a second, 15 of 182 new groups failed with "the checkpoint has expired" before their first record, and again when restarted. No plain reader did.
 
@@ -14,6 +14,14 @@ A commit at the floor does not show that nobody has read. A silent gap is worse 
 |---|---|
 | Make the group at offset 0, and let that mean the earliest | A group that was made on a young stream and then left would skip in silence. Release 0.3's members would fail |
 | Follow the floor at every gain | Another member may have read part of that partition, and the group would have a silent gap |
-| The group keeps the partitions that were open at its birth, and tells each member | With a note of whether its hashes have had an owner, that would cure it. It needs new forms of the creation, the snapshot and the assignment, and was not built |
+| The group keeps the partitions that were open at its birth, and a set of the hashes that have had an owner | A member could cut that set into runs that nothing counts. The first member is granted every hash, so its id says as much |
+| A member says in its heartbeats that it has read nothing, so that its successor may follow too | One that dies says nothing, and one that lives has nearly always read something by its second heartbeat |
 
-**Tests.** `known_issue_a_new_group_begins_at_what_is_left_of_the_history_from_before_it` is expected to fail. `a_new_group_does_not_pass_over_what_was_saved_after_it_began` bounds any later fix.
+**Fix.** The group keeps the partitions that were open at its [birth](../../crates/groups/src/birth.rs), and which member had its first grant. Only that member's assignments carry them, and only until it commits progress, leaves or is granted hashes again, which another may have had meanwhile.
+The member follows the floor for its first gain alone, and not for hashes for which the application has given a place.
+
+A reset to the earliest record is a birth too. It is the remedy for an expiry, and with 256 partitions that roll every ten minutes the floor moves every two seconds, so the remedy failed as the creation did.
+
+**Left.** If the first member dies before its first commit, its successor is told of an expiry, as it must be: the group cannot know that the first had printed nothing.
+
+**Tests.** `new_groups.rs` has the first member, the reset, the bound and the successor. `only_the_first_grant_of_a_new_group_follows_the_floor` has each way in which a birth ends.

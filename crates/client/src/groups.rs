@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::Rng;
 use tidelog_protocol::timing::{RECENT, RETRY};
 use tidelog_protocol::wire::{
-    Description, GroupChange, GroupKey, GroupRequest, GroupResponse, GroupState, MemberState, Nonce,
-    RecordId, Refusal, Request, Response, Shards,
+    Description, Earliest, GroupChange, GroupKey, GroupRequest, GroupResponse, GroupState, MemberState,
+    Nonce, RecordId, Refusal, Request, Response, Shards,
 };
 use tidelog_protocol::{
     Checkpoint, HashRange, Offset, Partition, PartitionId, RangeMap, StreamId, Timestamp,
@@ -164,6 +164,7 @@ impl Admin {
     pub async fn reset_group(&self, stream: &str, group: &str, start: Start) -> Result<(), Error> {
         // A reader that knows the end refuses a checkpoint that is beyond it.
         let until_end = matches!(start, Start::Checkpoint(_));
+        let open = if start == Start::Earliest { Some(self.open_partitions(stream).await?) } else { None };
         let (waited, options) =
             (self.client.options().call_timeout, ReaderOptions { start, until_end, ..Default::default() });
         let timed_out =
@@ -172,7 +173,17 @@ impl Admin {
         let reader = tokio::time::timeout(waited, opening).await.map_err(timed_out)??;
         let Checkpoint { stream, next, .. } = reader.checkpoint();
         drop(reader);
-        self.replace_group(GroupKey { stream, name: group.into() }, Some(next)).await
+        self.replace_group(GroupKey { stream, name: group.into() }, Some(next), open).await
+    }
+
+    /// As far as a node knows. Older ones, even of an earlier stream of this name, only let a group follow the floor less far.
+    async fn open_partitions(&self, stream: &str) -> Result<RangeMap<PartitionId>, Error> {
+        let Response::Resolve(_, routes) = self.call(Request::Resolve(stream.into())).await? else {
+            return Err(Error::Protocol);
+        };
+        let mut open = RangeMap::default();
+        routes.partitions.into_iter().for_each(|(range, partition)| open.set(range, partition));
+        Ok(open)
     }
 
     /// Where a member that is to start at `time` begins `group`. One that exists has no use for it, so a time to come will do.
@@ -189,15 +200,25 @@ impl Admin {
     /// Forgets a group that has no members.
     pub async fn delete_group(&self, stream: &str, group: &str) -> Result<(), Error> {
         let key = GroupKey { stream: self.current_stream(stream).await?.id, name: group.into() };
-        self.replace_group(key, None).await
+        self.replace_group(key, None, None).await
     }
 
     /// Puts a group at `start`, or deletes it. A request that comes late undoes nothing.
-    async fn replace_group(&self, key: GroupKey, start: Option<RangeMap<Offset>>) -> Result<(), Error> {
+    async fn replace_group(
+        &self,
+        key: GroupKey,
+        start: Option<RangeMap<Offset>>,
+        open: Option<RangeMap<PartitionId>>,
+    ) -> Result<(), Error> {
         let (nonce, mut date, may_date) = (Nonce(fresh_random().random()), 0, self.reads_dates().await?);
         let (began, waited) = (tokio::time::Instant::now(), self.client.options().call_timeout);
         while began.elapsed() < waited {
-            let mut change = GroupChange::Dated { date, nonce, start: start.clone() };
+            let mut change = match (start.clone(), open.clone()) {
+                (Some(start), Some(open)) => {
+                    GroupChange::DatedToEarliest(date, nonce, Earliest { start, open })
+                }
+                (start, _) => GroupChange::Dated { date, nonce, start },
+            };
             if !may_date {
                 change.drop_date();
             }

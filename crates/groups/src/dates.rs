@@ -36,9 +36,9 @@ impl Dates {
 
     fn admits(&mut self, step: &mut Step, shard: &CoordinatorShard) -> bool {
         if let Step::Request(GroupRequest::Change(key, change)) = step
-            && let GroupChange::Dated { date, .. } = change
+            && let Some(date) = change.date()
         {
-            if *date < self.current_from.get(key).copied().unwrap_or(self.others_from) {
+            if date < self.current_from.get(key).copied().unwrap_or(self.others_from) {
                 return false;
             }
             change.drop_date();

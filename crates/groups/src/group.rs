@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{
-    Assignment, GroupChange, GroupState, Heartbeat, Lifeline, MemberState, Probe, RecordId, Refusal, Tenure,
+    Assignment, Earliest, GroupChange, GroupState, Heartbeat, Lifeline, MemberState, Probe, RecordId,
+    Refusal, Tenure,
 };
 use tidelog_protocol::{HashRange, KeyHash, MemberId, Numbered, Offset, RangeMap, marks};
 
+use crate::birth::Birth;
 use crate::shares::Shares;
 use crate::skips::Skips;
 
@@ -33,6 +35,8 @@ pub(crate) struct Group {
     shares: Shares,
     #[number(1)]
     pub skips: Skips,
+    #[number(2)]
+    birth: Option<Birth>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +58,12 @@ impl Group {
             memberships: BTreeMap::new(),
             shares: Shares::default(),
             skips: Skips::default(),
+            birth: None,
         }
+    }
+
+    pub fn at_earliest(Earliest { start, open }: Earliest) -> Self {
+        Self { birth: Some(Birth::new(open)), ..Self::new(start) }
     }
 
     pub fn committed(&self) -> &RangeMap<Offset> {
@@ -70,6 +79,7 @@ impl Group {
         Self::size_without_runs(1, self.memberships.len())
             + self.committed.run_count()
             + self.unowned.run_count()
+            + self.birth.as_ref().map_or(0, Birth::size)
     }
 
     pub fn size_without_runs(groups: usize, members: usize) -> usize {
@@ -90,11 +100,16 @@ impl Group {
             // The same entry may change what its member owns first.
             GroupChange::LifelineClosed { probe, .. } => 2 * probe.progress.len(),
             GroupChange::Reset(_, start) => start.run_count().saturating_sub(self.committed.run_count()),
+            GroupChange::ResetToEarliest(_, Earliest { start, open }) => {
+                start.run_count().saturating_sub(self.committed.run_count()) + open.run_count()
+            }
             GroupChange::Create(_)
+            | GroupChange::CreateAtEarliest(..)
             | GroupChange::CreateOnce(..)
             | GroupChange::Delete(_)
             | GroupChange::Skip(..)
             | GroupChange::Dated { .. }
+            | GroupChange::DatedToEarliest(..)
             | GroupChange::ConnectionClosed(_) => 0,
         }
     }
@@ -156,12 +171,19 @@ impl Group {
         // A repeat must not let go of hashes that the answer to the original has granted since.
         if heartbeat.seq > membership.last_seq {
             (membership.last_seq, membership.lifeline) = (heartbeat.seq, heartbeat.lifeline);
+            self.birth.take_if(|birth| {
+                let is_further = |(range, next): &(HashRange, Offset)| self.committed.lowest(*range) < *next;
+                birth.is_first_owner(heartbeat.member) && heartbeat.progress.iter().any(is_further)
+            });
             membership.commit(&heartbeat.progress, &mut self.committed);
             let released = membership.owned.without(&heartbeat.holding).collect();
             transfer(released, &mut membership.owned, &mut self.unowned);
         }
         let Some(share) = self.shares.of(heartbeat.member) else { return };
-        let granted = self.unowned.ranges_within(share).collect();
+        let granted: Vec<_> = self.unowned.ranges_within(share).collect();
+        if !granted.is_empty() {
+            self.birth = self.birth.take().and_then(|birth| birth.after_a_grant(heartbeat.member));
+        }
         transfer(granted, &mut self.unowned, &mut membership.owned);
     }
 
@@ -177,6 +199,7 @@ impl Group {
         let Some(membership) = self.memberships.remove(&member) else { return false };
         set_all(&mut self.unowned, membership.owned.ranges(), true);
         self.shares.remove(member);
+        self.birth.take_if(|birth| birth.is_first_owner(member));
         assert_eq!(self.shares.iter().count(), self.memberships.len(), "each member has one share");
         assert!(
             !self.memberships.is_empty() || self.unowned.lowest(HashRange::ALL),
@@ -201,6 +224,7 @@ impl Group {
             ranges: runs.map(|(range, next)| (range, *next)).collect(),
             next_heartbeat_in: interval,
             skipped: self.skips.within(share),
+            follows_floor: self.birth.as_ref().and_then(|birth| birth.leeway_of(member)),
         })
     }
 

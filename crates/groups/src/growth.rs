@@ -108,7 +108,11 @@ fn take_unreserved(
     let is_excess = |(_, step): &mut Waiting| {
         let Step::Request(GroupRequest::Change(
             key,
-            GroupChange::Create(_) | GroupChange::CreateOnce(..) | GroupChange::Reset(..),
+            GroupChange::Create(_)
+            | GroupChange::CreateOnce(..)
+            | GroupChange::CreateAtEarliest(..)
+            | GroupChange::Reset(..)
+            | GroupChange::ResetToEarliest(..),
         )) = step
         else {
             return false;
@@ -139,6 +143,7 @@ fn take_unreserved(
 fn runs_of_new(change: &GroupChange) -> usize {
     match change {
         GroupChange::Reset(_, start) => start.run_count() - 1,
+        GroupChange::ResetToEarliest(_, it) => it.start.run_count() - 1 + it.open.run_count(),
         GroupChange::LifelineClosed { probe, .. } => 2 * probe.progress.len(),
         // The shard itself refuses a new group, and a member owns nothing until its first heartbeat has been applied.
         _ => 0,

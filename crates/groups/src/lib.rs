@@ -6,6 +6,7 @@
 //!
 //! Nothing here knows where partitions lie, so a reshard moves no key between members. Kafka's groups and transactions live in the same shards.
 
+mod birth;
 mod connections;
 mod coordinator;
 mod crowds;

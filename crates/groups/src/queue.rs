@@ -145,6 +145,9 @@ pub(crate) fn ranges_in(request: &GroupRequest) -> usize {
         GroupChange::Create(start) | GroupChange::CreateOnce(_, start) | GroupChange::Reset(_, start) => {
             start.run_count()
         }
+        GroupChange::CreateAtEarliest(_, it)
+        | GroupChange::ResetToEarliest(_, it)
+        | GroupChange::DatedToEarliest(_, _, it) => it.start.run_count() + it.open.run_count(),
         GroupChange::Dated { start, .. } => start.as_ref().map_or(0, |it| it.run_count()),
         GroupChange::LifelineClosed { probe, .. } => probe.progress.len(),
         GroupChange::Delete(_) | GroupChange::Skip(..) | GroupChange::ConnectionClosed(_) => 0,

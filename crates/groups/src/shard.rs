@@ -86,7 +86,9 @@ impl Step {
             Self::Request(GroupRequest::Change(
                 _,
                 GroupChange::CreateOnce(nonce, _)
+                | GroupChange::CreateAtEarliest(nonce, _)
                 | GroupChange::Reset(nonce, _)
+                | GroupChange::ResetToEarliest(nonce, _)
                 | GroupChange::Delete(nonce)
                 | GroupChange::Skip(nonce, _),
             )) => Some(*nonce),
@@ -503,24 +505,29 @@ impl CoordinatorShard {
                 self.groups.get_mut(key).into_iter().for_each(|group| group.on_last_probe(probe))
             }
             // No entry has a dated change.
-            GroupChange::ConnectionClosed(_) | GroupChange::Dated { .. } => {}
+            GroupChange::ConnectionClosed(_)
+            | GroupChange::Dated { .. }
+            | GroupChange::DatedToEarliest(..) => {}
             GroupChange::Create(_) if self.groups.contains_key(key) => {}
             GroupChange::Create(start) => self.put(key, Group::new(start.clone()))?,
             GroupChange::CreateOnce(nonce, _)
+            | GroupChange::CreateAtEarliest(nonce, _)
             | GroupChange::Reset(nonce, _)
+            | GroupChange::ResetToEarliest(nonce, _)
             | GroupChange::Delete(nonce)
             | GroupChange::Skip(nonce, _)
                 if self.done.contains(nonce) => {}
-            GroupChange::CreateOnce(nonce, start) => {
-                if !self.groups.contains_key(key) {
-                    self.put(key, Group::new(start.clone()))?;
-                }
-                remember(&mut self.done, *nonce);
+            GroupChange::CreateOnce(nonce, _) | GroupChange::CreateAtEarliest(nonce, _)
+                if self.groups.contains_key(key) =>
+            {
+                remember(&mut self.done, *nonce)
             }
-            GroupChange::Reset(nonce, start) => {
-                self.insist_on_no_members(key)?;
-                self.put(key, Group::new(start.clone()))?;
-                remember(&mut self.done, *nonce);
+            GroupChange::CreateOnce(nonce, start) | GroupChange::Reset(nonce, start) => {
+                self.put_once(key, Group::new(start.clone()), *nonce)?
+            }
+            GroupChange::CreateAtEarliest(nonce, earliest)
+            | GroupChange::ResetToEarliest(nonce, earliest) => {
+                self.put_once(key, Group::at_earliest(earliest.clone()), *nonce)?
             }
             GroupChange::Skip(nonce, record) => {
                 self.groups.get_mut(key).ok_or_else(|| no_such(key))?.skip(*record)?;
@@ -535,6 +542,14 @@ impl CoordinatorShard {
                 }
             }
         }
+        Ok(())
+    }
+
+    /// Makes a group, or replaces one that has no members.
+    fn put_once(&mut self, key: &GroupKey, group: Group, nonce: Nonce) -> Result<(), Refusal> {
+        self.insist_on_no_members(key)?;
+        self.put(key, group)?;
+        remember(&mut self.done, nonce);
         Ok(())
     }
 

@@ -574,3 +574,36 @@ fn a_wide_stream_gets_no_more_groups_than_there_is_room_for_their_commits() {
     assert_eq!(1 + made, 16 + ROOM_BYTES / 32 / (PARTITIONS - 128));
     assert!(create(GroupKey { stream: StreamId(2), ..key("other") }) && create(key("job-0")));
 }
+
+#[test]
+fn only_the_first_grant_of_a_new_group_follows_the_floor() {
+    let open = RangeMap::filled(tidelog_protocol::PartitionId(7));
+    let born = || {
+        let (mut shard, earliest) =
+            (Shard::empty(), Earliest { start: RangeMap::filled(10), open: open.clone() });
+        shard.change(GroupChange::CreateAtEarliest(Nonce(1), earliest)).unwrap();
+        let first = shard.join(1);
+        assert_eq!(first.follows_floor.as_ref(), Some(&open));
+        (shard, first)
+    };
+    let follows = |answer| matches!(answer, GroupResponse::Assigned(it) if it.follows_floor.is_some());
+
+    let (mut shard, first) = born();
+    assert!(follows(shard.heartbeat(committing(1, &first, 10))), "it has yet to get anywhere");
+    assert!(!follows(shard.heartbeat(Heartbeat { seq: 3, ..committing(1, &first, 11) })));
+
+    let (mut shard, first) = born();
+    shard.heartbeat(Heartbeat { leaving: true, ..committing(1, &first, 10) });
+    assert_eq!(shard.join(2).follows_floor, None, "the first may have read without committing");
+
+    // The second takes half, and gives it back.
+    let (mut shard, first) = born();
+    let second = shard.join(2);
+    let holding = RangeMap::from_iter(RangeMap::filled(true).without(&RangeMap::from_iter([second.share])));
+    let keeping_half = |seq| Heartbeat { seq, holding: holding.clone(), ..committing(1, &first, 10) };
+    assert!(follows(shard.heartbeat(keeping_half(2))));
+    let holding_nothing = Heartbeat { holding: RangeMap::default(), ..committing(2, &second, 10) };
+    assert!(!follows(shard.heartbeat(holding_nothing.clone())));
+    shard.heartbeat(Heartbeat { seq: 3, leaving: true, ..holding_nothing });
+    assert!(!follows(shard.heartbeat(keeping_half(3))));
+}

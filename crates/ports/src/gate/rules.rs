@@ -198,7 +198,10 @@ impl<'a> Bearer<'a> {
             Request::Group(GroupRequest::List(_)) => self.on_name(Right::Consume, None),
             Request::Group(
                 GroupRequest::Describe(group)
-                | GroupRequest::Change(group, GroupChange::Heartbeat(_) | GroupChange::Create(_)),
+                | GroupRequest::Change(
+                    group,
+                    GroupChange::Heartbeat(_) | GroupChange::Create(_) | GroupChange::CreateAtEarliest(..),
+                ),
             ) => self.on_stream(Right::Consume, group.stream),
             Request::Group(GroupRequest::Change(group, _)) => self.on_stream(Right::Admin, group.stream),
             Request::Group(GroupRequest::Kafka(_, _, action))

@@ -204,13 +204,43 @@ pub enum GroupChange {
         /// Without any, the group is deleted.
         start: Option<RangeMap<Offset>>,
     },
+    /// As [`CreateOnce`](Self::CreateOnce), for a group that begins at the earliest record.
+    CreateAtEarliest(Nonce, Earliest),
+    /// The same for [`Reset`](Self::Reset).
+    ResetToEarliest(Nonce, Earliest),
+    /// That, with a date as [`Dated`](Self::Dated) has.
+    DatedToEarliest(u64, Nonce, Earliest),
+}
+
+/// Where a stream's earliest record was. Retention may move that before the group has read anything.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Earliest {
+    /// Retention's floor.
+    pub start: RangeMap<Offset>,
+    /// The partitions that were open before then. Whatever expires before them was saved before the group began, so its first
+    /// reader follows the floor as far as these.
+    pub open: RangeMap<PartitionId>,
 }
 
 impl GroupChange {
+    /// Its date, if it has one.
+    pub fn date(&self) -> Option<u64> {
+        match self {
+            Self::Dated { date, .. } | Self::DatedToEarliest(date, ..) => Some(*date),
+            _ => None,
+        }
+    }
+
     /// Makes it the same change without a date.
     pub fn drop_date(&mut self) {
-        if let Self::Dated { nonce, start, .. } = self {
-            *self = start.take().map_or(Self::Delete(*nonce), |start| Self::Reset(*nonce, start));
+        match self {
+            Self::Dated { nonce, start, .. } => {
+                *self = start.take().map_or(Self::Delete(*nonce), |start| Self::Reset(*nonce, start))
+            }
+            Self::DatedToEarliest(_, nonce, earliest) => {
+                *self = Self::ResetToEarliest(*nonce, earliest.clone())
+            }
+            _ => {}
         }
     }
 }
@@ -311,7 +341,7 @@ pub enum GroupResponse {
 pub struct Shards(pub u32);
 
 /// What a member should read.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, crate::Numbered)]
 pub struct Assignment {
     /// Names this spell of membership.
     pub since: u64,
@@ -326,6 +356,9 @@ pub struct Assignment {
     pub next_heartbeat_in: Duration,
     /// The records in its share that it must not deliver.
     pub skipped: Vec<RecordId>,
+    /// Present if the group began at the [earliest](Earliest::open) record, and nobody else has ever had these ranges.
+    #[number(1)]
+    pub follows_floor: Option<RangeMap<PartitionId>>,
 }
 
 /// A group at one moment.

@@ -1,8 +1,8 @@
 //! Retention deletes the earliest partition after a group has been made there, and before its first read.
 
 use tidelog_control::Standing;
-use tidelog_protocol::PartitionId;
-use tidelog_protocol::wire::AdminChange;
+use tidelog_protocol::wire::{AdminChange, Earliest, GroupChange, GroupKey, GroupRequest, Nonce, Request};
+use tidelog_protocol::{PartitionId, RangeMap};
 use tidelog_sim::Application;
 
 use crate::script::*;
@@ -39,8 +39,7 @@ fn gets_a_record(s: &mut Stage, member: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the group was born expired")]
-fn known_issue_a_new_group_begins_at_what_is_left_of_the_history_from_before_it() {
+fn a_new_group_begins_at_what_is_left_of_the_history_from_before_it() {
     scenario().play(|s| {
         let (founder, open) = found_a_group(s);
         expire(s, P1);
@@ -60,5 +59,36 @@ fn a_new_group_does_not_pass_over_what_was_saved_after_it_began() {
         expire(s, open);
         let reads = gets_a_record(s, founder);
         s.expect(Promise::Checkpoints, !reads, "the group has skipped a record in silence");
+    });
+}
+
+/// The first may have printed some of the records that have gone, and died before its first commit.
+#[test]
+fn a_second_member_does_not_pass_over_what_the_first_may_have_begun() {
+    scenario().play(|s| {
+        let (founder, open) = found_a_group(s);
+        s.restart_worker(founder);
+        expire(s, P1);
+        s.administer(AdminChange::ConfigureStream(STREAM.into(), Default::default()));
+        s.assume(s.map().standing(open) != Standing::Gone);
+        let reads = gets_a_record(s, founder) || gets_a_record(s, founder);
+        s.expect(Promise::Checkpoints, !reads, "the second member has skipped a record in silence");
+    });
+}
+
+#[test]
+fn a_group_that_is_reset_to_the_earliest_record_begins_at_what_is_left() {
+    scenario().play(|s| {
+        s.save(Van(1));
+        let open = s.rolled(P1);
+        let key = GroupKey { stream: s.map().stream_named(STREAM).unwrap().id, name: "billing".into() };
+        let earliest = Earliest { start: RangeMap::default(), open: RangeMap::filled(open) };
+        let reset = GroupChange::ResetToEarliest(Nonce(1), earliest);
+        s.demand(Request::Group(GroupRequest::Change(key, reset)));
+        expire(s, P1);
+        s.administer(AdminChange::ConfigureStream(STREAM.into(), Default::default()));
+        let member = s.add_application(STREAM, Default::default(), SLOW_TO_BEGIN);
+        let reads = gets_a_record(s, member);
+        s.expect(Promise::Checkpoints, reads, "the group had expired as soon as it was reset");
     });
 }

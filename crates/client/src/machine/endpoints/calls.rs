@@ -185,6 +185,7 @@ impl OpenCall {
                 | Request::Group(GroupRequest::Change(
                     _,
                     GroupChange::Reset(..)
+                        | GroupChange::DatedToEarliest(..)
                         | GroupChange::Delete(_)
                         | GroupChange::Skip(..)
                         | GroupChange::Dated { .. }

@@ -1,6 +1,9 @@
 //! Making the group, when a member finds that there is none.
 
-use tidelog_protocol::wire::{CallId, GroupChange, GroupKey, GroupRequest, Refusal, Request, Response};
+use rand::Rng;
+use tidelog_protocol::wire::{
+    CallId, Earliest, GroupChange, GroupKey, GroupRequest, Nonce, Refusal, Request, Response,
+};
 use tidelog_protocol::{HashRange, Instant, Offset, RangeMap};
 
 use super::landmark::Former;
@@ -91,14 +94,20 @@ impl Creation {
                 let seems_lost = self.former.as_ref().is_some_and(|it| it.seems_lost(&bounds.end));
                 self.step = Some((call, Step::Missing { start: bounds.start, seems_lost }));
             } else {
-                self.create(key, bounds.start, endpoints);
+                let earliest = Earliest { start: bounds.start, open: bounds.open };
+                let change = GroupChange::CreateAtEarliest(Nonce(endpoints.random().random()), earliest);
+                self.ask_for(key, change, endpoints);
             }
         }
         Ok(Some(self.opening.due()))
     }
 
     fn create(&mut self, key: &GroupKey, start: RangeMap<Offset>, endpoints: &mut Endpoints) {
-        let create = GroupRequest::Change(key.clone(), GroupChange::Create(start));
+        self.ask_for(key, GroupChange::Create(start), endpoints);
+    }
+
+    fn ask_for(&mut self, key: &GroupKey, creation: GroupChange, endpoints: &mut Endpoints) {
+        let create = GroupRequest::Change(key.clone(), creation);
         self.step = Some((endpoints.call_once(Request::Group(create)), Step::Create));
     }
 }

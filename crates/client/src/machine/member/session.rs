@@ -7,7 +7,7 @@ use std::task::Poll;
 
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::GroupKey;
-use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, RangeMap, Stream, marks};
+use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, PartitionId, RangeMap, Stream, marks};
 
 use super::creation::Creation;
 use super::finish::Finish;
@@ -53,6 +53,10 @@ pub(super) struct Session {
     has_unmarked_place: bool,
     /// It has made the group from its own start, whose trail the group's commits do not keep.
     is_founder: bool,
+    /// How far the group let it follow the floor, when it last offered the application some hashes.
+    follows_floor: Option<RangeMap<PartitionId>>,
+    /// It has begun to read some hashes. It may have to again without having committed anything.
+    has_begun: bool,
     stay: Stay,
     creation: Option<Creation>,
     landmark: Landmark,
@@ -84,6 +88,8 @@ impl Session {
             last_progress: now,
             has_unmarked_place: false,
             is_founder: false,
+            follows_floor: None,
+            has_begun: false,
             stay: Stay::Staying,
             creation: None,
             landmark: Landmark::default(),
@@ -287,8 +293,14 @@ impl Session {
     fn take_consent(&mut self, endpoints: &mut Endpoints) {
         self.commit_if_automatic();
         match self.progress.complete_change() {
-            Some(OwnerChange::Gained { range, .. }) => {
+            Some(OwnerChange::Gained { range, restored }) => {
                 self.walk.adopt(range, self.progress.handed_out(), endpoints);
+                // What follows a place that has been reached by reading is owed.
+                let has_read = std::mem::replace(&mut self.has_begun, true);
+                if let Some(mut open) = self.follows_floor.take().filter(|_| !has_read) {
+                    restored.ranges().for_each(|range| open.set(range, PartitionId(0)));
+                    self.walk.follow_floor(open);
+                }
                 self.walk.recall(range, self.progress.trail());
                 if std::mem::take(&mut self.has_unmarked_place) {
                     self.walk.mind_strays();
@@ -322,6 +334,7 @@ impl Session {
             {
                 from = from.past(&start.trail);
             }
+            self.follows_floor = self.membership.assignment()?.follows_floor.clone();
             return Some(GroupEvent::Gained { from, fence });
         }
         while !self.is_at_end() {

@@ -105,8 +105,9 @@ impl Position {
         }
     }
 
-    /// Starts reading `range` from `next`.
+    /// Starts reading `range` from `next`, and no longer follows the floor.
     pub fn adopt(&mut self, range: HashRange, next: &RangeMap<Offset>) {
+        self.follows_floor = None;
         self.has_passed_emptied = false;
         self.next.copy(range, next);
         self.trail.copy(range, &Trail::default());
