@@ -14,4 +14,16 @@ To refuse whenever the controller is silent would stop reads of history while on
 
 **Cost.** While most nodes are down, a running native reader no longer gets a topic's history from a survivor that has no leader of it. No new reader could begin without one anyway.
 
-**Limits.** A node still goes by its old settings if it is cut off together with a leader of the topic, or with most nodes. That was not tried. It is a known issue, without a test.
+## A node that is cut off together with a leader
+
+Such a node still went by its old settings. Nothing that it can see tells it otherwise, so the controller waits instead: a topic that gets compaction or a shorter life drops no tombstone until every node has reported a map that has the change.
+
+| option | why not |
+|---|---|
+| Ask the controller's own memory of the reports, at each round | A new controller has none from a dead node, which would then keep every topic's tombstones though it knew their settings. So the map notes when all have heard |
+| Wait only for the topic's holders | Any node serves a released partition |
+| Drop the overdue tombstones as soon as the last node has heard | It may be cut off again before it hears of the rounds that it has missed, and then serves old files for half a life. So the lives begin anew |
+
+**Cost.** A node that is dead during such a change keeps the topic's tombstones until it is removed. A topic that is compacted from its creation waits for nobody.
+
+**Test.** `tombstones_wait_until_every_node_has_heard_that_they_may_go`.

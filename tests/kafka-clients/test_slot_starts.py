@@ -137,7 +137,7 @@ def test_no_place_expires_when_an_emptied_partition_goes_with_another_slots_reco
     produce(site, topic, [{"key": "van-0", "value": "old", "partition": 0}] * 8)
     site.nodes.tidelog("partition", "split", topic, first)
     write_vans(site, topic, "new")
-    produce(site, topic, [{"key": "large", "value": os.urandom(9000).hex(), "partition": 1}])
+    produce(site, topic, [{"key": "large", "value": os.urandom(18000).hex(), "partition": 1}])
     for child in lineage(site, topic)[-2:]:
         site.nodes.tidelog("partition", "roll", topic, child)
     wait_for(lambda: "old" not in site.nodes.tidelog("consume", topic, "--until-end"), lambda: "it is kept")

@@ -105,6 +105,15 @@ pub enum Change {
     ExpireAsJudged(Expiry),
     /// Adds to the [late commits](Map::late_commits). From [`Version::FIFTH`] on.
     LateCommits(std::collections::BTreeSet<tidelog_protocol::TransactionId>),
+    /// Every node has reported a map that has a topic's [unheard settings](Map::unheard_settings).
+    SettingsHeard {
+        /// The topic.
+        stream: StreamId,
+        /// The index of those settings.
+        index: u64,
+        /// The [steady time](Map::steady_time).
+        at: Timestamp,
+    },
 }
 
 /// A deletion of a stream's oldest sealed partitions, and what the controller went by.

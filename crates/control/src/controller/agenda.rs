@@ -185,6 +185,9 @@ fn has_same_subject(one: &Change, other: &Change) -> bool {
             one == other
         }
         (Change::ExpireAsJudged(one), Change::ExpireAsJudged(other)) => one.stream == other.stream,
+        (Change::SettingsHeard { stream: one, .. }, Change::SettingsHeard { stream: other, .. }) => {
+            one == other
+        }
         (Change::SetVoters(one, _), Change::SetVoters(other, _)) => one == other,
         (
             Change::ForcedSeal(one)

@@ -74,6 +74,7 @@ impl Map {
             Change::Compact(step) => self.compact(step, &mut applied),
             Change::LateCommits(transactions) => self.note_late_commits(transactions),
             Change::Transacting(topic) => self.note_transactions(*topic),
+            Change::SettingsHeard { stream, index, at } => self.note_settings_heard(*stream, *index, *at),
             Change::DeletionHeard(stream) => _ = self.safeguards.deletions.remove(stream),
         }
         self.forget_kept_terms();
@@ -250,7 +251,10 @@ impl Map {
     }
 
     fn configure_stream(&mut self, id: StreamId, settings: &StreamSettings) -> Result<(), Refusal> {
-        let Lineage { stream, .. } = self.streams.get_mut(&id).ok_or_else(just_deleted)?;
+        let Lineage { stream, unheard_settings, .. } = self.streams.get_mut(&id).ok_or_else(just_deleted)?;
+        if settings.added.compaction.drops_tombstones_sooner_than(&stream.settings.added.compaction) {
+            *unheard_settings = Some(self.index);
+        }
         stream.had_key_expiry |= stream.settings.key_expiry.is_some();
         let kept = std::mem::replace(&mut stream.settings, settings.clone()).added;
         stream.settings.added.first_offset = kept.first_offset;

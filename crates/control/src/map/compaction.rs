@@ -114,6 +114,24 @@ impl Map {
         self.additions.later.compactions.tombstones.get(&id).copied()
     }
 
+    /// The index at which a topic got compaction or a shorter life for its tombstones, until every node is known to have heard.
+    /// A node that is cut off stops serving old files after half of that life, but only if it knows of it.
+    pub(crate) fn unheard_settings(&self, stream: StreamId) -> Option<u64> {
+        self.streams.get(&stream)?.unheard_settings
+    }
+
+    /// The last node to hear may have been cut off again at once, so the tombstones' lives begin anew.
+    pub(super) fn note_settings_heard(&mut self, stream: StreamId, index: u64, at: Timestamp) {
+        let Some(lineage) = self.streams.get_mut(&stream).filter(|it| it.unheard_settings == Some(index))
+        else {
+            return;
+        };
+        lineage.unheard_settings = None;
+        for id in Vec::from_iter(lineage.sealed()) {
+            self.compactions().tombstones.entry(id).and_modify(|it| it.since = it.since.max(at));
+        }
+    }
+
     /// Whether `child` follows `parent` by a roll that lost nothing, so that one partition could stand for both.
     pub(crate) fn may_absorb(&self, parent: &Partition, child: &Partition) -> bool {
         let is_plain = |it: &Partition| !self.is_condemned(it.id) && !self.may_lack_tables(it.id);

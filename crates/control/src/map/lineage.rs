@@ -35,6 +35,9 @@ pub(crate) struct Lineage {
     pub pages: VecDeque<PageSummary>,
     /// See [`Map::forgotten_producers`](super::Map::forgotten_producers).
     pub(super) forgotten_producers: RangeMap<u64>,
+    /// See [`Map::unheard_settings`](super::Map::unheard_settings).
+    #[number(2)]
+    pub(super) unheard_settings: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,6 +75,7 @@ impl Lineage {
             missed_below: None,
             pages,
             forgotten_producers,
+            unheard_settings: None,
         }
     }
 

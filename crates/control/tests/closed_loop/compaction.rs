@@ -435,3 +435,30 @@ fn only_a_partition_that_has_records_expires_a_place() {
         assert_eq!(floors(&cluster), expected);
     }
 }
+
+/// A node that has the old settings would go on serving the values that those tombstones delete.
+#[test]
+fn tombstones_wait_until_every_node_has_heard_that_they_may_go() {
+    for was_compacted in [false, true] {
+        let mut cluster = topic(Version::SIXTH, 5, 1);
+        cluster.write_and_roll(0);
+        if was_compacted {
+            cluster.compact();
+        }
+        let is_idle = |id: NodeId| !cluster.holders().contains(&id) && id != cluster.nodes[0].member.id;
+        let away = cluster.nodes.iter().position(|it| is_idle(it.member.id)).unwrap();
+        cluster.nodes[away].up = false;
+        cluster.configure(|it| it.added.compaction.tombstone_life = Duration::from_secs(20));
+        cluster.compact();
+        // Each round halves the file.
+        let size = |cluster: &Cluster| cluster.sealed()[0].ending.unwrap().bytes;
+        let before = size(&cluster);
+        cluster.run(60);
+        cluster.fail_over();
+        cluster.run(60);
+        assert_eq!(size(&cluster), before, "they have gone while a node was away");
+        cluster.nodes[away].up = true;
+        let waited = cluster.run_until(60, |it| size(it) < before);
+        assert!(waited >= 20.0, "they have gone {waited} s after it heard");
+    }
+}

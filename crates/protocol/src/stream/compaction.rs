@@ -36,3 +36,10 @@ impl Default for Compaction {
         }
     }
 }
+
+impl Compaction {
+    /// Whether a node that has only the `earlier` settings would go on serving old files for too long.
+    pub fn drops_tombstones_sooner_than(&self, earlier: &Self) -> bool {
+        self.is_on && (!earlier.is_on || self.tombstone_life < earlier.tombstone_life)
+    }
+}

@@ -55,7 +55,7 @@ impl Compactor {
             self.rests.retain(|_, rest| survey.now - rest.until < survey.policy.rest * (1 << MAX_DOUBLINGS));
             steps.extend(self.begin(survey, now));
         }
-        steps.into_iter().map(Change::Compact).collect()
+        steps.into_iter().map(Change::Compact).chain(settings_heard(survey, now)).collect()
     }
 
     fn rest(&mut self, survey: &Survey, round: &Round) {
@@ -84,6 +84,22 @@ impl Compactor {
         };
         due.into_iter().filter_map(assign).collect()
     }
+}
+
+/// Time does not show that a silent node has stopped serving, so it is waited for until it has been removed.
+fn settings_heard(
+    &Survey { now, map, liveness, .. }: &Survey,
+    at: Timestamp,
+) -> impl Iterator<Item = Change> {
+    let have_all_heard = move |index: &u64| {
+        let mut reports =
+            map.nodes().filter(|it| !it.superseded).map(|it| liveness.latest(now, map, it.member.id));
+        reports.all(|heard| heard.is_some_and(|it| it.report.map_index >= *index))
+    };
+    map.streams().filter_map(move |topic| {
+        let index = map.unheard_settings(topic.id).filter(have_all_heard)?;
+        Some(Change::SettingsHeard { stream: topic.id, index, at })
+    })
 }
 
 fn newest(round: &Round) -> PartitionId {

@@ -266,7 +266,8 @@ impl Topic<'_> {
     /// The offset below which a partition's tombstones have had their time.
     fn spent_tombstones(&self, entry: &Entry) -> Offset {
         let life = self.stream.settings.added.compaction.tombstone_life;
-        let tombstones = self.survey.map.tombstones(entry.partition.id).filter(|_| !self.has_paged_records);
+        let may_go = !self.has_paged_records && self.survey.map.unheard_settings(self.stream.id).is_none();
+        let tombstones = self.survey.map.tombstones(entry.partition.id).filter(|_| may_go);
         tombstones.filter(|it| self.steady_time - it.since >= life).map_or(0, |it| it.below)
     }
 

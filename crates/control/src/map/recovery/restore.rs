@@ -152,6 +152,8 @@ impl Map {
         self.partitions
             .values_mut()
             .for_each(|entry| entry.holders_since = entry.holders_since.min(self.index));
+        let unheard = self.streams.values_mut().filter_map(|it| it.unheard_settings.as_mut());
+        unheard.for_each(|index| *index = self.index.min(*index));
     }
 
     /// Empties the partitions that cannot be kept. Returns how each open one is to end, and last those that leave gaps.
