@@ -142,6 +142,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
   - [A reader shunned healthy holders](bugs/a-reader-shunned-healthy-holders.md)
   - [A topic's name never uses an offset twice](bugs/a-name-never-uses-an-offset-twice.md)
   - [A node gave an earliest offset from before a cut](bugs/a-stale-earliest-offset.md)
+  - [`retention.bytes` deleted what Kafka keeps](bugs/retention-bytes-deleted-what-kafka-keeps.md)
   - [The earliest offset was before a jump](bugs/the-earliest-offset-was-before-a-jump.md)
 
 ## Disks

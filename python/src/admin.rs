@@ -218,6 +218,7 @@ impl Changes {
             new.partition_rate.or(bytes_per_s.is_none().then_some(Autoscale::DEFAULT_RECORDS_PER_S));
         settings.autoscale =
             new.autoscale.map(|(min, max)| Autoscale { min, max, records_per_s, bytes_per_s, merge_delay });
+        settings.retains_stored_bytes &= settings.retention.bytes == new.retention_bytes;
         (settings.retention.age, settings.retention.bytes) = (time(new.retention)?, new.retention_bytes);
         (settings.replicas, settings.roll_bytes, settings.key_expiry) =
             (new.replicas, new.roll_bytes, time(new.key_expiry)?);

@@ -114,10 +114,12 @@ pub enum Change {
         /// The [steady time](Map::steady_time).
         at: Timestamp,
     },
+    /// Holders have measured these sealed files.
+    Measured(Vec<(PartitionId, crate::StoredSize)>),
 }
 
 /// A deletion of a stream's oldest sealed partitions, and what the controller went by.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, tidelog_protocol::Numbered)]
 pub struct Expiry {
     /// The stream.
     pub stream: StreamId,
@@ -127,6 +129,9 @@ pub struct Expiry {
     pub retention: tidelog_protocol::Retention,
     /// The [index](Map::index) of the map.
     pub judged_at: u64,
+    /// Whether the retention's limit counted stored bytes.
+    #[number(1)]
+    pub counts_stored_bytes: bool,
 }
 
 impl Change {

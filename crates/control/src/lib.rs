@@ -20,7 +20,9 @@ pub use change::{
 };
 pub use controller::{Controller, Order, answer_from_map};
 pub use map::{Additions, Fifth, Generation, Later, Transacted};
-pub use map::{Ancestors, COORDINATOR_SHARDS, Map, NodeInfo, Safeguards, Standing, Superseded, Testator};
+pub use map::{
+    Ancestors, COORDINATOR_SHARDS, Map, NodeInfo, Safeguards, Standing, StoredSize, Superseded, Testator,
+};
 pub use map::{
     Attempt, Folder, Inheritance, JUMP, MapPage, Object, Paged, Pages, Salvaged, Unloaded, Upload,
 };

@@ -96,6 +96,8 @@ pub struct Report {
     pub uploads: Vec<(Attempt, Option<Object>)>,
     /// How far it has got with its part in each round of compaction, once that is done.
     pub rounds: Vec<(crate::RoundId, crate::RoundProgress)>,
+    /// Some of its files that the map has [unmeasured](crate::Map::unmeasured).
+    pub sizes: Vec<(PartitionId, crate::StoredSize)>,
     /// Why it cannot use the object store.
     pub store_error: Option<String>,
     /// Some objects that the map names, and that it has found missing or damaged.

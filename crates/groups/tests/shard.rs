@@ -6,8 +6,8 @@ use std::time::Duration;
 use tidelog_groups::{Coordinator, CoordinatorShard, Order, Partitions};
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{
-    Assignment, Call, CallId, Caller, Commits, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat,
-    LIFELINE_LEASE, Lifeline, Nonce, Probe, Refusal, Shards, Tenure,
+    Assignment, Call, CallId, Caller, Commits, Earliest, GroupChange, GroupKey, GroupRequest, GroupResponse,
+    Heartbeat, LIFELINE_LEASE, Lifeline, Nonce, Probe, Refusal, Shards, Tenure,
 };
 use tidelog_protocol::{
     BootId, HashRange, Instant, KeyHash, MemberId, NodeId, Offset, RangeMap, StreamId, codec,
@@ -160,7 +160,7 @@ fn a_leave_that_is_asked_twice_is_clean_twice() {
 fn a_dated_change_undoes_nothing_that_came_after_its_date_under_any_coordinator() {
     for (start, has_election) in [(None, false), (Some(RangeMap::filled(3)), false), (None, true)] {
         let mut shard = Shard::with_group();
-        let change = |date| GroupChange::Dated { date, nonce: Nonce(1), start: start.clone() };
+        let change = |date| GroupChange::Dated { date, nonce: Nonce(1), start: start.clone(), open: None };
         let date_after = |shard: &mut Shard, date| match shard.change(change(date)) {
             Ok(GroupResponse::Outdated(later)) => later,
             other => panic!("the answer is {other:?}"),

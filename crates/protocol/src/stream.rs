@@ -79,6 +79,10 @@ pub struct StreamSettings {
     pub tags: BTreeMap<String, String>,
     /// The settings that came with cluster version 4.
     pub added: Box<AddedSettings>,
+    /// The [retention's limit](Retention::bytes) counts the bytes that records are stored in, as Kafka's `retention.bytes` does.
+    /// Otherwise it counts them before compression.
+    #[number(1)]
+    pub retains_stored_bytes: bool,
 }
 
 /// The settings that came with cluster version 4. A stream from before then has the defaults.
@@ -137,6 +141,7 @@ impl StreamSettings {
         }
         is_less(self.retention.age, other.retention.age)
             || is_less(self.retention.bytes, other.retention.bytes)
+            || self.retention.bytes.is_some() && other.retains_stored_bytes && !self.retains_stored_bytes
             || is_less(self.key_expiry, other.key_expiry)
             || self.added.compaction.is_on && !other.added.compaction.is_on
     }
@@ -148,6 +153,7 @@ impl Default for StreamSettings {
             replicas: 3,
             autoscale: None,
             retention: Retention::default(),
+            retains_stored_bytes: false,
             roll_bytes: 1 << 30,
             roll_age: None,
             local_retention: Duration::from_hours(4),

@@ -152,7 +152,12 @@ impl Lineage {
         });
         let partitions =
             unfinished.by_ref().take(self.page_partitions).map(|part| part.located(epoch)).collect();
-        LineagePage { partitions, more: unfinished.next().is_some(), floor: self.floor.clone() }
+        LineagePage {
+            missed_below: None,
+            partitions,
+            more: unfinished.next().is_some(),
+            floor: self.floor.clone(),
+        }
     }
 
     pub fn end(&self, id: PartitionId) -> Result<End, Refusal> {

@@ -200,7 +200,7 @@ fn has_same_subject(one: &Change, other: &Change) -> bool {
             | Change::ForcedSealWithGaps(other, ..),
         ) => one.partition == other.partition,
         (Change::Archive(one), Change::Archive(other)) => discriminant(one) == discriminant(other),
-        (Change::Elapsed(_), Change::Elapsed(_)) => true,
+        (Change::Elapsed(_), Change::Elapsed(_)) | (Change::Measured(_), Change::Measured(_)) => true,
         _ => one == other,
     }
 }

@@ -354,7 +354,7 @@ fn page_length(survey: &Survey, lineage: &Lineage) -> Option<usize> {
     // A page expires whole, so it must not make retention overshoot by more than a partition may.
     let (Retention { age, bytes: max_bytes }, mut bytes) = (lineage.stream.settings.retention, 0);
     let fits = |entry: &&&Entry| {
-        bytes += entry.bytes();
+        bytes += entry.retained_bytes(&lineage.stream.settings);
         age.is_none_or(|age| entry.sealed_at - oldest[0].sealed_at <= age / RETENTION_STEPS)
             && max_bytes.is_none_or(|max| bytes <= max / u64::from(RETENTION_STEPS))
     };

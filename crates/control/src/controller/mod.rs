@@ -393,6 +393,7 @@ impl Controller {
         self.census.update(&survey);
         changes.extend(self.copier.changes(&survey, &mut self.census));
         changes.extend(deletions::changes(&survey));
+        changes.extend(retention::measurements(&survey));
         changes.extend(self.recovery.begin_jumps(&survey));
         if self.liveness.clock.is_set() {
             let placer = self.placer.get_or_insert_with(|| Placer::new(&survey, &mut self.random));

@@ -78,6 +78,14 @@ fn is_read_in_vain(survey: &Survey, lineage: &Lineage) -> bool {
         && reports().flat_map(|it| &it.waits).all(|it| map.stream_of(it.heir) != Some(stream))
 }
 
+/// The sizes that holders have reported, and the map lacks.
+pub(super) fn measurements(&Survey { now, map, liveness, .. }: &Survey) -> Option<Change> {
+    let reports = map.nodes().filter_map(|it| liveness.latest(now, map, it.member.id));
+    let sizes = reports.flat_map(|it| it.report.sizes.iter().copied());
+    let news = BTreeMap::from_iter(sizes.filter(|(id, size)| map.lacks_size(*id, *size)));
+    (!news.is_empty()).then(|| Change::Measured(news.into_iter().collect()))
+}
+
 pub(super) fn changes(survey: &Survey, awaited: &mut AwaitedTables) -> Vec<Change> {
     let streams = BTreeSet::from_iter(limited(survey).map(|it| it.stream.id));
     awaited.0.retain(|id, _| streams.contains(id));
@@ -91,8 +99,15 @@ pub(super) fn changes(survey: &Survey, awaited: &mut AwaitedTables) -> Vec<Chang
             tracing::info!(stream = lineage.stream.name, %through, "deleting history that is past retention");
             let (stream, retention) = (lineage.stream.id, lineage.stream.settings.retention);
             let judged_at = survey.map.index();
+            let counts_stored_bytes = lineage.stream.settings.retains_stored_bytes;
             Some(match survey.map.version() >= Version::FIFTH {
-                true => Change::ExpireAsJudged(Expiry { stream, through, retention, judged_at }),
+                true => Change::ExpireAsJudged(Expiry {
+                    stream,
+                    through,
+                    retention,
+                    judged_at,
+                    counts_stored_bytes,
+                }),
                 false => Change::ExpireUnder { stream, through, retention },
             })
         })
@@ -131,30 +146,38 @@ fn due_and_needed_by(survey: &Survey, lineage: &Lineage) -> Vec<(Due, Vec<Partit
 
 /// The oldest first.
 fn due(survey: &Survey, lineage: &Lineage) -> Vec<Due> {
-    let Retention { age: max_age, bytes: max_bytes } = lineage.stream.settings.retention;
-    let open_bytes = lineage.open().filter_map(|id| survey.loads.get(id)).map(|load| load.total_bytes);
-    let mut bytes = open_bytes.fold(lineage.sealed_bytes, u64::saturating_add);
+    let settings = &lineage.stream.settings;
+    let Retention { age: max_age, bytes: max_bytes } = settings.retention;
+    // Only a sealed partition has a stored size.
+    let open = lineage.open().filter(|_| !settings.retains_stored_bytes);
+    let open_bytes = open.filter_map(|id| survey.loads.get(id)).map(|load| load.total_bytes);
+    let mut bytes = open_bytes.fold(survey.map.retained_bytes(lineage), u64::saturating_add);
     let (mut due, mut half_merges) = (Vec::<Due>::new(), BTreeSet::new());
     // Of those after the newest that may be the last.
     let (mut has_records, mut awaits_records) = (false, false);
     // A page or a partition goes whole, and so only if the stream would still be at its limit without it.
     let (map, stream) = (survey.map, lineage.stream.id);
-    let pages = lineage.pages.iter().map(|page| (page.last, map.last_seal_in(stream, page), page.bytes));
+    let pages = lineage
+        .pages
+        .iter()
+        .map(|page| (page.last, map.last_seal_in(stream, page), page.bytes, page.retained_bytes(settings)));
     let entries = lineage.sealed().filter_map(|id| map.entry(id));
-    let partitions = entries.map(|entry| (entry.partition.id, map.last_seal(entry), entry.bytes()));
-    for (id, seal, size) in pages.chain(partitions).take(EXPIRIES_PER_TICK) {
+    let partitions = entries.map(|entry| {
+        (entry.partition.id, map.last_seal(entry), entry.bytes(), entry.retained_bytes(settings))
+    });
+    for (id, seal, size, counted) in pages.chain(partitions).take(EXPIRIES_PER_TICK) {
         let age = survey.time.earliest - seal.at;
         // One that a fast clock has dated goes with the next, which was sealed after it, if it is due but for that date.
         let is_misdated = seal.at > survey.time.latest;
         let is_too_old =
             max_age.is_some_and(|max| map.steady_age(seal) >= max && (age >= max || is_misdated));
-        let is_too_big = max_bytes.is_some_and(|max| bytes >= max.saturating_add(size));
+        let is_too_big = max_bytes.is_some_and(|max| bytes >= max.saturating_add(counted));
         let is_surplus =
             is_too_old || is_too_big || is_vacant(map, lineage, id) && !awaits_the_switch(map, lineage, id);
         if !is_surplus || age < survey.policy.linger && !is_misdated {
             break;
         }
-        bytes = bytes.saturating_sub(size);
+        bytes = bytes.saturating_sub(counted);
         // A merge's parents go together, or the oldest partitions would not tile the hashes.
         if let Some(child) = merged_into(survey.map, id)
             && !half_merges.remove(&child)

@@ -217,10 +217,14 @@ fn outgrown(survey: &Survey, entry: &Entry, settings: &StreamSettings, siblings:
 
 /// With a store, what was sealed up to this time is the next that retention will take.
 fn next_to_expire(survey: &Survey, lineage: &Lineage) -> Option<Timestamp> {
-    let (map, retention) = (survey.map, lineage.stream.settings.retention);
+    let (map, settings) = (survey.map, &lineage.stream.settings);
+    let retention = settings.retention;
     let by_size = |limit: u64| {
-        let pages = lineage.pages.iter().map(|page| (page.last_sealed_at, page.bytes));
-        let entries = lineage.sealed().filter_map(|id| map.entry(id)).map(|it| (it.sealed_at, it.bytes()));
+        let pages = lineage.pages.iter().map(|page| (page.last_sealed_at, page.retained_bytes(settings)));
+        let entries = lineage
+            .sealed()
+            .filter_map(|id| map.entry(id))
+            .map(|it| (it.sealed_at, it.retained_bytes(settings)));
         let (mut bytes, mut oldest) = (0, None);
         for (sealed_at, size) in pages.chain(entries).take(MAX_OLDEST) {
             (bytes, oldest) = (bytes + size, Some(sealed_at).filter(|it| *it <= survey.time.earliest));
@@ -231,7 +235,7 @@ fn next_to_expire(survey: &Survey, lineage: &Lineage) -> Option<Timestamp> {
         oldest
     };
     map.archives_key_tables().then_some(())?;
-    let by_size = retention.bytes.filter(|limit| lineage.sealed_bytes > limit / 2).and_then(by_size);
+    let by_size = retention.bytes.filter(|limit| map.retained_bytes(lineage) > limit / 2).and_then(by_size);
     let due = by_size.max(retention.age.map(|age| survey.time.earliest - age / 2))?;
     // One that has only keys stays until later records expire, so a stream that is all quiet does not roll again.
     let mut latest = lineage.sealed().rev().take(MAX_OLDEST).filter_map(|id| map.entry(id));

@@ -75,6 +75,7 @@ impl Map {
             Change::LateCommits(transactions) => self.note_late_commits(transactions),
             Change::Transacting(topic) => self.note_transactions(*topic),
             Change::SettingsHeard { stream, index, at } => self.note_settings_heard(*stream, *index, *at),
+            Change::Measured(sizes) => self.note_sizes(sizes),
             Change::DeletionHeard(stream) => _ = self.safeguards.deletions.remove(stream),
         }
         self.forget_kept_terms();
@@ -338,6 +339,7 @@ impl Map {
             copies,
             object,
             is_archived,
+            stored_size: None,
         };
         let earlier = self.partitions.insert(entry.partition.id, Box::new(entry));
         assert!(earlier.is_none(), "a partition opens once");

@@ -14,6 +14,7 @@ impl Map {
         let mut rewritten =
             lineage.sealed().filter(|id| self.generation(*id).is_some() || self.is_condemned(*id));
         lineage.stream.settings.retention == expiry.retention
+            && lineage.stream.settings.retains_stored_bytes == expiry.counts_stored_bytes
             && rewritten.all(|id| self.entry(id).is_none_or(|it| it.holders_since <= expiry.judged_at))
     }
 

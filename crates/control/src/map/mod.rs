@@ -32,6 +32,7 @@ mod roster;
 mod safeguards;
 mod seals;
 mod silence;
+mod sizes;
 mod slot_starts;
 mod stamps;
 mod stream_ids;
@@ -71,6 +72,7 @@ pub use recovery::{
 pub use roster::NodeInfo;
 use roster::Roster;
 pub use safeguards::Safeguards;
+pub use sizes::StoredSize;
 pub use transactions::Transacted;
 use version::OldKeys;
 
@@ -138,6 +140,8 @@ pub(crate) struct Entry {
     pub copies: u8,
     pub object: Option<Object>,
     pub is_archived: bool,
+    #[number(1)]
+    stored_size: Option<StoredSize>,
 }
 
 impl Entry {

@@ -64,6 +64,9 @@ pub(crate) struct PageSummary {
     /// For each hash, the end of the last partition over it that has records.
     pub ends: RangeMap<Offset>,
     highest_end: Offset,
+    /// As [`Entry::stored_bytes`]. A page from before those were kept has zero.
+    #[number(1)]
+    pub(super) stored_bytes: u64,
 }
 
 /// An attempt to write a page of a stream's `count` oldest partitions. It ends if any of those expires.
@@ -125,7 +128,8 @@ impl PageSummary {
         let last = entries.last()?;
         let highest_end = ends.iter().map(|(_, end)| *end).max()?;
         let (last, last_sealed_at) = (last.partition.id, last.sealed_at);
-        Some(Self { attempt, ids, last, last_sealed_at, bytes, ends, highest_end })
+        let stored_bytes = entries.iter().map(|it| it.stored_bytes()).sum();
+        Some(Self { attempt, ids, last, last_sealed_at, bytes, ends, highest_end, stored_bytes })
     }
 
     /// How many it has.

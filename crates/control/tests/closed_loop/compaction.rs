@@ -157,6 +157,7 @@ fn a_limit_on_the_size_takes_older_partitions_before_one_that_has_absorbed_young
         let through = PartitionId(2);
         let (stream, retention) = (cluster.topic().id, cluster.topic().settings.retention);
         cluster.apply(Change::ExpireAsJudged(Expiry {
+            counts_stored_bytes: false,
             stream,
             through,
             retention,
@@ -208,7 +209,13 @@ fn an_expiry_does_nothing_under_another_retention_or_after_the_switch() {
     let (stream, retention) = (cluster.topic().id, Retention::default());
     cluster.apply(Change::ExpireUnder { stream, through: FIRST, retention });
     let (retention, judged_at) = (Retention { age: Some(HOUR), bytes: None }, cluster.map.index());
-    cluster.apply(Change::ExpireAsJudged(Expiry { stream, through: FIRST, retention, judged_at }));
+    cluster.apply(Change::ExpireAsJudged(Expiry {
+        stream,
+        through: FIRST,
+        retention,
+        judged_at,
+        counts_stored_bytes: false,
+    }));
     assert!(cluster.keeps(end));
 }
 

@@ -47,6 +47,26 @@ fn by_size() {
 }
 
 #[test]
+fn by_stored_size() {
+    let mut settings = StreamSettings {
+        retention: Retention { age: None, bytes: Some(50 * 100_000) },
+        ..Default::default()
+    };
+    settings.retains_stored_bytes = true;
+    let mut cluster = Cluster::with_stream(3, 4, settings, 1);
+    cluster.traffic.records_per_s = 1000.0;
+    // No file is measured meanwhile.
+    cluster.copying_stalls = true;
+    cluster.run(150);
+    assert!(records_kept(&mut cluster) > 145_000);
+    cluster.copying_stalls = false;
+    for _ in 0..50 {
+        cluster.run(7);
+        assert!((100_000..120_000).contains(&records_kept(&mut cluster)));
+    }
+}
+
+#[test]
 fn a_limit_on_the_size_of_a_stream_that_is_just_over_it_deletes_nothing() {
     let mut cluster = Cluster::with_stream(3, 1, StreamSettings::default(), 1);
     cluster.traffic.records_per_s = 1000.0;

@@ -74,7 +74,9 @@ impl Settings {
     pub fn change<'a>(&mut self, changes: impl Iterator<Item = (&'a str, Change<'a>)>) -> Result<()> {
         // On a topic that is compact already, only tidelog's own commands can have set one. That holds.
         let mut kept = if self.is_compact() { self.stream.retention } else { Retention::default() };
-        self.stream.retention = self.retention();
+        let retention = self.retention();
+        self.stream.retains_stored_bytes |= retention.bytes != self.stream.retention.bytes;
+        self.stream.retention = retention;
         self.stream.tags.retain(|tag, _| ![AGE_TAG, BYTES_TAG].contains(&tag.as_str()));
         let (said_compact, mut switch) = (self.says_compact(), None);
         self.stream.tags.extend(self.policy().map(|policy| (format!("{TAG_PREFIX}{POLICY}"), policy)));
@@ -195,8 +197,11 @@ impl Settings {
                 self.stream.set_key_seq_header(value.is_some_and(|it| it.eq_ignore_ascii_case("true")))
             }
             RETENTION_MS => retention.age = limit.map(Duration::from_millis),
-            // Kafka's limit is for each partition.
-            RETENTION_BYTES => retention.bytes = limit.map(|it| it.saturating_mul(self.slots.count().into())),
+            // Kafka's limit is for each partition, and counts compressed batches.
+            RETENTION_BYTES => {
+                retention.bytes = limit.map(|it| it.saturating_mul(self.slots.count().into()));
+                self.stream.retains_stored_bytes = limit.is_some();
+            }
             POLICY | BATCH_BYTES | MS_BEFORE | MS_AFTER => {
                 tags.remove(&tag);
                 tags.extend(value.map(|it| (tag, it)));

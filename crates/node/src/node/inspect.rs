@@ -141,6 +141,7 @@ impl Node {
         let lagging = laggards.find(&self.groups().collect::<Vec<_>>(), &self.cx);
         self.laggards = laggards;
         let unreadable = crate::partitions::with_bad_objects(self.map.map(), &mut self.cx.tiering);
+        let sizes = self.partitions.sizes.report(self.map.map(), &mut self.cx.store);
         let (cx, files) = (&self.cx, self.partitions.files());
         // Until a change of members is over, the voter that has left may be needed for an election.
         let groups_led = self.system_groups().filter(|it| it.leading_term().is_some());
@@ -191,6 +192,7 @@ impl Node {
             store_error: cx.tiering.error().map(ToString::to_string),
             bad_objects: cx.tiering.bad_objects().map(|name| name.to_string()).collect(),
             unreadable,
+            sizes,
             groups_led: groups_led.map(|group| (group.id(), group.members().voters.clone())).collect(),
         }
     }

@@ -11,6 +11,7 @@ mod recovery;
 mod redirects;
 mod released;
 mod replicas;
+mod sizes;
 mod supply;
 mod tables;
 
@@ -61,6 +62,7 @@ pub(crate) struct Partitions {
     handed_on: LeftBehind,
     reopened: Reopened,
     tables: Tables,
+    pub sizes: sizes::Sizes,
     commit_waits: CommitWaits,
     /// What is left of those that are being sealed by force, and the write that makes each durable.
     remains: FastMap<PartitionId, (u64, Survivor)>,
@@ -104,6 +106,7 @@ impl Partitions {
             handed_on: LeftBehind::load(left_behind::HANDED_ON, store),
             reopened: Reopened::load(store),
             tables,
+            sizes: Default::default(),
             commit_waits,
             remains,
             setting_aside: BTreeMap::new(),

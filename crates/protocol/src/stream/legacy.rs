@@ -86,6 +86,7 @@ impl From<StreamSettings> for super::StreamSettings {
             key_expiry,
             tags,
             added: added.into(),
+            ..Self::default()
         }
     }
 }

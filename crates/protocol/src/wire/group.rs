@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::kafka_group::{self, Action, Offsets, Rights, Slots, TopicOffsets};
 use super::{Nonce, Refusal, kafka_transaction};
-use crate::{HashRange, KeyHash, MemberId, Numbered, Offset, RangeMap, StreamId, TransactionId, codec};
+use crate::{
+    HashRange, KeyHash, MemberId, Numbered, Offset, PartitionId, RangeMap, StreamId, TransactionId, codec,
+};
 
 /// How long after *sending* a heartbeat that was accepted a member may go on delivering.
 pub const LEASE: Duration = Duration::from_secs(5);

@@ -210,6 +210,13 @@ impl Store {
         })
     }
 
+    /// The size of its records as they are stored, which leaves out its tables.
+    pub fn measure_records(&mut self, generation: (PartitionId, Ending)) -> Pending<u64> {
+        self.read_by_footer(generation, |_, footer| {
+            Ok(footer.chunks.iter().map(|it| u64::from(it.region.bytes)).sum())
+        })
+    }
+
     fn read_by_footer<T: Send + 'static>(
         &mut self,
         (partition, ending): (PartitionId, Ending),

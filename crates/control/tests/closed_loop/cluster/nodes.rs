@@ -1,6 +1,6 @@
 //! Nodes that do what the map says, one step later, whenever a majority of them is up.
 
-use tidelog_control::{Capacity, Change, MAX_LACKING, Order, PartitionReport, Report, Standing};
+use tidelog_control::{Capacity, Change, MAX_LACKING, Order, PartitionReport, Report, Standing, StoredSize};
 use tidelog_protocol::Versions;
 use tidelog_protocol::*;
 
@@ -114,6 +114,12 @@ impl Cluster {
         }
     }
 
+    /// Its files are stored in a quarter of their size.
+    fn sizes(&self, me: NodeId) -> Vec<(PartitionId, StoredSize)> {
+        let unmeasured = self.map.unmeasured(me).filter(|_| !self.copying_stalls);
+        unmeasured.map(|(id, it)| (id, StoredSize { digest: it.digest, bytes: it.bytes / 4 })).collect()
+    }
+
     pub fn report(&mut self, n: usize) -> Report {
         self.nodes[n].report_at = self.now.instant + self.map.report_interval();
         let me = self.nodes[n].member.id;
@@ -164,6 +170,7 @@ impl Cluster {
             lost_peers: Vec::new(),
             remains: Vec::new(),
             uploads: Vec::new(),
+            sizes: self.sizes(me),
             rounds: self.round_progress(),
             store_error: None,
             bad_objects: Vec::new(),

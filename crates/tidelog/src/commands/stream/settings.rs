@@ -69,6 +69,7 @@ impl Settings {
         settings.autoscale = self.autoscale_from(settings.autoscale)?;
         settings.retention.age = self.retention.unwrap_or(settings.retention.age);
         settings.retention.bytes = self.retention_bytes.unwrap_or(settings.retention.bytes);
+        settings.retains_stored_bytes &= self.retention_bytes.is_none();
         settings.roll_bytes = self.roll_bytes.unwrap_or(settings.roll_bytes);
         settings.roll_age = self.roll_age.unwrap_or(settings.roll_age);
         settings.local_retention = self.local_retention.unwrap_or(settings.local_retention);
@@ -121,6 +122,7 @@ pub fn for_scripts(stream: &Stream) -> Value {
         key_expiry,
         tags,
         added,
+        retains_stored_bytes,
     } = &stream.settings;
     json!({
         "name": stream.name,
@@ -143,6 +145,7 @@ pub fn for_scripts(stream: &Stream) -> Value {
             "merge_delay_seconds": scale.merge_delay.as_secs_f64(),
         })),
         "retention": {"seconds": retention.age.map(|age| age.as_secs_f64()), "bytes": retention.bytes},
+        "retains_stored_bytes": retains_stored_bytes,
         "roll_bytes": roll_bytes,
         "roll_age_seconds": roll_age.map(|age| age.as_secs_f64()),
         "local_retention_seconds": local_retention.as_secs_f64(),
@@ -164,8 +167,9 @@ pub fn row(stream: &Stream) -> String {
         format!("{min}..{max} at {rates}, merging after {}", humantime::format_duration(merge_delay))
     });
     let age = retention.age.map(|age| humantime::format_duration(age).to_string());
+    let unit = if stream.settings.retains_stored_bytes { " compressed" } else { "" };
     let limits: Vec<_> =
-        age.into_iter().chain(retention.bytes.map(|bytes| ByteSize(bytes).to_string())).collect();
+        age.into_iter().chain(retention.bytes.map(|bytes| format!("{}{unit}", ByteSize(bytes)))).collect();
     let keeps = if limits.is_empty() { "everything".into() } else { limits.join(" or ") };
     format!("{}\t{replicas}\t{autoscale}\t{keeps}\t{}", stream.name, output::time(stream.created_at))
 }
