@@ -10,4 +10,13 @@ An independent record of clients' requests later found that a search which was o
 
 **Test.** `a_search_for_a_time_begins_again_if_retention_overtakes_it`.
 
-**Cost.** None. A time within a partition that expires just as the reader begins is still an error, since records that it asked for have gone.
+## A time just above the floor
+
+A time that some kept record was before still gave a plain checkpoint, and that expired if retention took any of its partitions as the reader began. An independent test had 44 of 590 reads near the floor fail so, and the lead stayed untraced.
+The first guess was that it was [a new group's fault](a-new-group-was-born-expired.md), since 830 reads from a time had not failed. Those were from before all that was kept.
+With 16 partitions that rolled ten times a second, 40 of 133 reads from 11 s ago failed before their first record, and none of 114 from an hour ago, which had missed more.
+
+The error was true, in that records from after that time had gone. But the same command would have succeeded a moment later, with just the records that were left.
+So a start from a time now follows the floor as the earliest does, and so does a group that a member makes there. A token never does, nor a group that has been reset to a time: its operator has seen those records counted.
+
+**Test.** `a_start_from_a_time_begins_at_what_retention_has_left`.

@@ -62,7 +62,7 @@ impl Admin {
         Ok(self.seek(&Filter::default(), stream, range, (time, Edge::Start)).await?.checkpoint)
     }
 
-    /// The same, as a reader's start. A time before all that is kept is the earliest, which retention cannot overtake as it begins.
+    /// The same, as a reader's start. A time before all that is kept is the earliest. Retention cannot overtake either as the reader begins.
     pub async fn start_at(&self, stream: &str, range: HashRange, time: Timestamp) -> Result<Start, Error> {
         self.start_for(&Filter::default(), stream, range, time).await
     }
@@ -84,7 +84,8 @@ impl Admin {
         time: Timestamp,
     ) -> Result<Start, Error> {
         let place = self.seek(filter, stream, range, (time, Edge::Start)).await?;
-        Ok(if place.is_past_some { Start::Checkpoint(place.checkpoint) } else { Start::Earliest })
+        let found = Checkpoint { is_of_a_time: true, ..place.checkpoint };
+        Ok(if place.is_past_some { Start::Checkpoint(found) } else { Start::Earliest })
     }
 
     /// The place is right only for records that pass `filter`.

@@ -43,6 +43,10 @@ pub struct Checkpoint {
     /// What its reader knows of the history that it has read. Only tokens carry it.
     #[serde(skip)]
     pub trail: Trail,
+    /// It is no reader's place, but where a search has found a time. A reader that starts there follows retention's floor until it
+    /// has a record, as if the search had been made a moment later. No token carries this.
+    #[serde(skip)]
+    pub is_of_a_time: bool,
 }
 
 impl Checkpoint {
@@ -55,6 +59,7 @@ impl Checkpoint {
             stream_created_at: None,
             taken_in: None,
             trail: Trail::default(),
+            is_of_a_time: false,
         }
     }
 

@@ -79,6 +79,7 @@ impl Token {
             stream_created_at,
             taken_in: taken_in.map(RestoreMark),
             trail: Trail { anchors, latest, gaps: gaps.into(), undated: None },
+            is_of_a_time: false,
         })
     }
 }

@@ -206,7 +206,7 @@ pub enum GroupChange {
         /// Without any, the group is deleted.
         start: Option<RangeMap<Offset>>,
     },
-    /// As [`CreateOnce`](Self::CreateOnce), for a group that begins at the earliest record.
+    /// As [`CreateOnce`](Self::CreateOnce), for a group that begins at the earliest record, or the earliest since some time.
     CreateAtEarliest(Nonce, Earliest),
     /// The same for [`Reset`](Self::Reset).
     ResetToEarliest(Nonce, Earliest),
@@ -217,7 +217,7 @@ pub enum GroupChange {
 /// Where a stream's earliest record was. Retention may move that before the group has read anything.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Earliest {
-    /// Retention's floor.
+    /// Retention's floor, or where that time was found.
     pub start: RangeMap<Offset>,
     /// The partitions that were open before then. Whatever expires before them was saved before the group began, so its first
     /// reader follows the floor as far as these.

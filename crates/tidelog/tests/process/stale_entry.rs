@@ -349,3 +349,33 @@ async fn a_search_for_a_time_begins_again_if_retention_overtakes_it() {
         Client::new(&late).unwrap().pinned().admin().start_at("s", HashRange::ALL, Timestamp(1)).await;
     assert_eq!(start, Ok(tidelog_client::Start::Earliest));
 }
+
+/// Retention takes the partition in which the time was found before the reader begins.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_start_from_a_time_begins_at_what_retention_has_left() {
+    use tidelog_client::{Error, GroupEvent, GroupOptions, ReaderOptions, Start};
+    let cluster = TestCluster::with_stream(1, 1);
+    let client = Client::new(&cluster.addresses()).unwrap();
+    let read =
+        async |start| client.reader("s", ReaderOptions { start, ..Default::default() }).await?.next().await;
+    cluster.save_numbers(0..5);
+    let first = read(Start::Earliest).await.unwrap().unwrap();
+    let time = Timestamp(first.iter().next().unwrap().saved_at.0 + 1);
+    cluster.save_numbers(5..10);
+    cluster.roll_all();
+    let start = client.admin().start_at("s", HashRange::ALL, time).await.unwrap();
+    let Start::Checkpoint(place) = &start else { panic!("a record is before that time") };
+    cluster.tidelog("stream configure s --retention 1s").succeeds();
+    let is_gone = || cluster.tidelog("consume s --until-end").run().stdout.is_empty();
+    eventually("it has expired", || is_gone().then_some(()));
+    cluster.tidelog("stream configure s --retention off").succeeds();
+    cluster.save_numbers(10..20);
+
+    let token = Start::Checkpoint(place.to_string().parse().unwrap());
+    assert!(matches!(read(token).await, Err(Error::Expired { .. })));
+    assert_eq!(read(start.clone()).await.unwrap().unwrap().iter().next().unwrap().offset, 10);
+    let mut member = client.join("s", "g", GroupOptions { start, ..Default::default() }).await.unwrap();
+    assert!(matches!(member.next().await, Ok(Some(GroupEvent::Gained { .. }))));
+    let Ok(Some(GroupEvent::Records(records))) = member.next().await else { panic!("the group has expired") };
+    assert_eq!(records.iter().next().unwrap().offset, 10);
+}

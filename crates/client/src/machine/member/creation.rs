@@ -4,7 +4,7 @@ use rand::Rng;
 use tidelog_protocol::wire::{
     CallId, Earliest, GroupChange, GroupKey, GroupRequest, Nonce, Refusal, Request, Response,
 };
-use tidelog_protocol::{HashRange, Instant, Offset, RangeMap};
+use tidelog_protocol::{HashRange, Instant, Offset, PartitionId, RangeMap};
 
 use super::landmark::Former;
 use crate::Error;
@@ -20,6 +20,9 @@ pub(super) struct Creation {
     former: Option<Former>,
     /// It does not begin at the earliest record, so it may be beyond where a lost group was.
     may_skip: bool,
+    follows_floor: bool,
+    /// The partitions that were open when its start was found, if it [follows the floor](Earliest::open).
+    open: Option<RangeMap<PartitionId>>,
     step: Option<(CallId, Step)>,
 }
 
@@ -40,9 +43,9 @@ impl Creation {
     pub fn new(stream: &str, start: Start, former: Option<Former>) -> Self {
         // An opening that knows the end refuses a checkpoint that is beyond it.
         let needs_end = former.is_some() || matches!(start, Start::Checkpoint(_));
-        let may_skip = start != Start::Earliest;
+        let (may_skip, follows_floor) = (start != Start::Earliest, start.follows_floor());
         let opening = Opening::new(stream, HashRange::ALL, Some(start), needs_end);
-        Self { stream: stream.into(), opening, former, may_skip, step: None }
+        Self { stream: stream.into(), opening, former, may_skip, follows_floor, open: None, step: None }
     }
 
     /// It gives when it next needs a turn, or `None` once the group exists.
@@ -60,7 +63,10 @@ impl Creation {
                     let is_deleted = missing == key.as_deleted();
                     let may_be_lost = missing == key.as_perhaps_lost() || seems_lost && !is_deleted;
                     match self.former.take() {
-                        Some(former) if may_be_lost => self.create(key, former.committed, endpoints),
+                        Some(former) if may_be_lost => {
+                            self.open = None;
+                            self.create(key, former.committed, endpoints)
+                        }
                         None if may_be_lost => {
                             let call = endpoints.call(Request::HasLatelyLostGroups(key.stream));
                             self.step = Some((call, Step::Lately(start)));
@@ -89,24 +95,25 @@ impl Creation {
             if bounds.stream.id != key.stream {
                 return Err(Error::StreamDeleted(self.stream.clone()));
             }
+            self.open = self.follows_floor.then_some(bounds.open);
             if self.may_skip {
                 let call = endpoints.call(Request::Group(GroupRequest::Describe(key.clone())));
                 let seems_lost = self.former.as_ref().is_some_and(|it| it.seems_lost(&bounds.end));
                 self.step = Some((call, Step::Missing { start: bounds.start, seems_lost }));
             } else {
-                let earliest = Earliest { start: bounds.start, open: bounds.open };
-                let change = GroupChange::CreateAtEarliest(Nonce(endpoints.random().random()), earliest);
-                self.ask_for(key, change, endpoints);
+                self.create(key, bounds.start, endpoints);
             }
         }
         Ok(Some(self.opening.due()))
     }
 
     fn create(&mut self, key: &GroupKey, start: RangeMap<Offset>, endpoints: &mut Endpoints) {
-        self.ask_for(key, GroupChange::Create(start), endpoints);
-    }
-
-    fn ask_for(&mut self, key: &GroupKey, creation: GroupChange, endpoints: &mut Endpoints) {
+        let creation = match self.open.take() {
+            Some(open) => {
+                GroupChange::CreateAtEarliest(Nonce(endpoints.random().random()), Earliest { start, open })
+            }
+            None => GroupChange::Create(start),
+        };
         let create = GroupRequest::Change(key.clone(), creation);
         self.step = Some((endpoints.call_once(Request::Group(create)), Step::Create));
     }

@@ -192,7 +192,7 @@ impl Reader {
                 .checking_ends()
                 .noting_gaps();
             walk.adopt(self.options.range, &bounds.start, &mut self.endpoints);
-            if self.options.start == Start::Earliest {
+            if self.options.start.follows_floor() {
                 walk.follow_floor(bounds.open.clone());
             }
             walk.recall(self.options.range, &bounds.trail);

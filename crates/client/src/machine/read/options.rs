@@ -16,6 +16,13 @@ pub enum Start {
     Checkpoint(Checkpoint),
 }
 
+impl Start {
+    /// Whether retention moves it on until the first record has been read. Nobody has been given the records that have gone.
+    pub(crate) fn follows_floor(&self) -> bool {
+        matches!(self, Self::Earliest | Self::Checkpoint(Checkpoint { is_of_a_time: true, .. }))
+    }
+}
+
 /// What a reader reads.
 #[derive(Clone, Debug)]
 pub struct ReaderOptions {
