@@ -160,7 +160,7 @@ fn a_leave_that_is_asked_twice_is_clean_twice() {
 fn a_dated_change_undoes_nothing_that_came_after_its_date_under_any_coordinator() {
     for (start, has_election) in [(None, false), (Some(RangeMap::filled(3)), false), (None, true)] {
         let mut shard = Shard::with_group();
-        let change = |date| GroupChange::Dated { date, nonce: Nonce(1), start: start.clone(), open: None };
+        let change = |date| GroupChange::Dated { date, nonce: Nonce(1), start: start.clone() };
         let date_after = |shard: &mut Shard, date| match shard.change(change(date)) {
             Ok(GroupResponse::Outdated(later)) => later,
             other => panic!("the answer is {other:?}"),
