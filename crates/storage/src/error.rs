@@ -49,6 +49,9 @@ pub enum OpenError {
     /// The folder has been used at a cluster version that this build does not speak.
     #[error(transparent)]
     ClusterVersion(#[from] tidelog_protocol::UnsupportedVersion),
+    /// The folder has been used by a build of another draft.
+    #[error("the data folder is left as it was: {0}")]
+    Draft(#[from] tidelog_protocol::OtherDraft),
     /// Nothing tells whether this write-ahead file is another node's, or has this one's last records.
     #[error(
         "{0} does not say whose it is, and a write before it is lost. If it came from another folder, move it away. If this node \

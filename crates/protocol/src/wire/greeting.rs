@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, NodeId, Versions, codec};
+use crate::{ClusterId, Draft, NodeId, OtherDraft, Versions, codec};
 
 const MAGIC: [u8; 4] = *b"TIDE";
 /// The version of the protocol. It changes only if the builds on either side cannot talk at all: anything less is a matter
@@ -44,6 +44,7 @@ pub struct Presence {
 pub struct Greeting {
     magic: [u8; 4],
     version: u16,
+    draft: Draft,
     role: Role,
 }
 
@@ -62,11 +63,14 @@ pub enum BadGreeting {
     /// Our protocol, in a version that we do not know.
     #[error("protocol version {0} is unknown here: this node speaks version {VERSION}")]
     Version(u16),
+    /// A build of another draft.
+    #[error("this node refuses the program that has dialled it: {0}")]
+    Draft(#[from] OtherDraft),
 }
 
 impl From<Role> for Greeting {
     fn from(role: Role) -> Self {
-        Self { magic: MAGIC, version: VERSION, role }
+        Self { magic: MAGIC, version: VERSION, draft: Draft::OF_THIS_BUILD, role }
     }
 }
 
@@ -74,12 +78,27 @@ impl Greeting {
     /// Checks a connection's first frame, and says who sent it.
     pub fn accept(mut body: &[u8]) -> Result<Role, BadGreeting> {
         match codec::take(&mut body) {
-            Ok((MAGIC, VERSION)) => codec::decode(body).map_err(|_| BadGreeting::Foreign),
+            Ok((MAGIC, VERSION)) => {
+                codec::take::<Draft>(&mut body).map_err(|_| BadGreeting::Foreign)?.check()?;
+                codec::decode(body).map_err(|_| BadGreeting::Foreign)
+            }
             Ok((MAGIC, old @ ..VERSION)) => {
                 Err(codec::decode(body).map_or(BadGreeting::Foreign, |role| BadGreeting::OldBuild(role, old)))
             }
             Ok((MAGIC, version)) => Err(BadGreeting::Version(version)),
             _ => Err(BadGreeting::Foreign),
         }
+    }
+}
+
+#[test]
+fn a_build_of_another_draft_is_refused() {
+    for role in [Role::Client, Role::Node] {
+        let (ours, draft) = (Greeting::from(role), Draft(Draft::OF_THIS_BUILD.0 + 1));
+        assert_eq!(Greeting::accept(&codec::encode(&ours)), Ok(role));
+        assert_eq!(
+            Greeting::accept(&codec::encode(&Greeting { draft, ..ours })),
+            Err(OtherDraft(draft).into())
+        );
     }
 }

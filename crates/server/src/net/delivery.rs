@@ -83,6 +83,10 @@ impl<S: Service> Delivery<'_, S> {
         let role = match Greeting::accept(body) {
             // The service knows what to tell an old build.
             Ok(role) | Err(tidelog_protocol::wire::BadGreeting::OldBuild(role, _)) => role,
+            Err(bad @ tidelog_protocol::wire::BadGreeting::Draft(_)) if trust == Trust::Full => {
+                tracing::warn!("{bad}");
+                return Err(NodeFrame::Goodbye(bad.to_string()));
+            }
             Err(bad) => return Err(NodeFrame::Goodbye(bad.to_string())),
         };
         let party = match role {

@@ -4,7 +4,7 @@
 //! copies, written one after the other, so that neither a crash nor damage takes both.
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{NodeId, Version, Versions, codec};
+use tidelog_protocol::{Draft, NodeId, Version, Versions, codec};
 
 use crate::error::WriteError;
 use crate::{Disk, FORMAT_VERSION, Fatal, FileName, OpenError, piece};
@@ -79,7 +79,10 @@ impl Manifest {
     pub fn save(&self, disk: &dyn Disk) -> Result<(), WriteError> {
         let mut bytes = MAGIC.to_vec();
         codec::encode_into(&(FORMAT_VERSION, self), &mut bytes);
-        bytes.resize((bytes.len() + piece::CHECKSUM_BYTES).next_multiple_of(512) - piece::CHECKSUM_BYTES, 0);
+        let draft = if self.version >= Version::SIXTH { Draft::OF_THIS_BUILD.0 } else { 0 }.to_le_bytes();
+        let tail_bytes = draft.len() + piece::CHECKSUM_BYTES;
+        bytes.resize((bytes.len() + tail_bytes).next_multiple_of(512) - tail_bytes, 0);
+        bytes.extend(draft);
         piece::close(&mut bytes, 0, 0);
         // If only one copy is good, it must not be the one that a crash can tear.
         let (mut copies, so_far) = (Vec::new(), Versions { oldest: Version::NONE, newest: self.version });
@@ -102,11 +105,51 @@ impl Manifest {
         };
         match codec::take(&mut body) {
             Ok(FORMAT_VERSION) => {
-                versions.check(versions.migrated(codec::take(&mut { body }).unwrap_or_default()))?;
+                let version = codec::take(&mut { body }).unwrap_or_default();
+                versions.check(versions.migrated(version))?;
+                // It comes last, where a build finds it whatever else another draft has changed.
+                if let Some(draft) = body.last_chunk().filter(|_| version >= Version::SIXTH) {
+                    Draft(u16::from_le_bytes(*draft)).check()?;
+                }
                 Ok(codec::take(&mut body).ok())
             }
             Ok(version) => Err(OpenError::Version(version)),
             Err(_) => Ok(None),
         }
     }
+}
+
+#[test]
+fn a_folder_of_another_draft_is_refused_unchanged() {
+    use rand::SeedableRng;
+
+    use crate::{MemoryDisk, Options, Store};
+
+    let disk: std::sync::Arc<dyn Disk> = std::sync::Arc::new(MemoryDisk::new());
+    let (options, random) = (Options::default(), &mut tidelog_protocol::Random::seed_from_u64(1));
+    drop(Store::open(disk.clone(), options, random).unwrap());
+    let (manifest, _) = Manifest::load(&*disk, options.versions).unwrap().unwrap();
+    Manifest { version: Version::SIXTH, ..manifest }.save(&*disk).unwrap();
+    drop(Store::open(disk.clone(), options, random).unwrap());
+
+    let read = |file| disk.read(file, 0, disk.size(file).unwrap() as usize).unwrap();
+    let other = Draft(Draft::OF_THIS_BUILD.0 + 1);
+    for copy in COPIES {
+        let mut bytes = read(copy).to_vec();
+        bytes.truncate(bytes.len() - piece::CHECKSUM_BYTES - size_of::<Draft>());
+        bytes.extend(other.0.to_le_bytes());
+        piece::close(&mut bytes, 0, 0);
+        disk.write(copy, 0, &bytes).unwrap();
+    }
+    let contents = || Vec::from_iter(disk.list().unwrap().into_iter().map(|file| (file, read(file))));
+    let before = contents();
+    let refusals = [
+        Store::open(disk.clone(), options, random).err(),
+        Store::open_to_salvage(disk.clone(), options, random).err(),
+    ];
+    assert!(
+        refusals.iter().all(|it| matches!(it, Some(OpenError::Draft(why)) if why.0 == other)),
+        "{refusals:?}"
+    );
+    assert!(contents() == before);
 }
