@@ -207,6 +207,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Versions: one number, which an operator raises](versions.md)
 - [Migrating at a stop of all nodes, instead of running beside old builds](migration.md)
 - [Packaging, and a test run that uses its cores](packaging.md)
+- [Whose a consumer group is](whose-a-group-is.md)
 - [Security](security.md)
 - [No request may cost much more than its size](hostile-requests.md)
 - [Watching a cluster: one figure for health](watching-a-cluster.md)
@@ -239,6 +240,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [A late election on lossy links](bugs/a-late-election-on-lossy-links.md)
 - [Nodes that stutter](stuttering-nodes.md)
 - [The wire format: postcard, and by hand for what every record pays](wire-format.md)
+- [Numbered fields: a list at the end of each struct](numbered-fields.md)
 - [Beside Kafka, like for like](beside-kafka.md)
 - [What a future for each record costs](a-future-for-each-record.md)
 - [Stretching the batch interval](stretching-the-interval.md)

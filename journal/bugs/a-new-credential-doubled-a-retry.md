@@ -31,7 +31,9 @@ Between credentials that would let a forged row fail 16 batches of another's pro
 
 **Cost.** New records that equal the producer's first are refused too, while the other row has that batch. Each failure raises the epoch, so the next record has number 0 again, until the gateway has refused 16.
 An independent test with Sarama 1.45 and 1.62 lost the answer to the second of 80 equal records. 16 sends failed, of which 15 were new and not stored. With the loss at the 31st record, only the retry failed.
-That is open: `test_known_issue_saramas_equal_record_under_a_new_credential_is_stored` is expected to fail.
+
+**Both are fixed by `credential create --replaces`,** since the new credential then has the old one's rows. Only an administrator can say so, so nothing is forged.
+Between unrelated credentials they stay limits. Tests: `test_saramas_equal_record_under_a_new_credential_is_stored` and `test_saramas_recut_retry_under_a_new_credential_is_stored_once`.
 
 ## Kinesis
 

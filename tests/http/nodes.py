@@ -120,13 +120,14 @@ class SecuredNodes(Nodes):
         self.tidelog("certs", "--dir", self.secrets, "--hosts", "127.0.0.1")
         self.node_flags = ["--identity", self.secrets / "node-127.0.0.1.toml"]
         self.environment["TIDELOG_CREDENTIALS"] = str(self.secrets / "admin.toml")
-        self.authority, self.admin = str(self.secrets / "ca.pem"), self._load("admin")
+        self.authority, self.admin = str(self.secrets / "ca.pem"), self.login("admin")
 
     def issue(self, name, *rights):
         """A new credential's id and secret."""
         self.tidelog("credential", "create", name, *rights, "--out", self.secrets / f"{name}.toml")
-        return self._load(name)
+        return self.login(name)
 
-    def _load(self, name):
+    def login(self, name: str) -> tuple[str, str]:
+        """The id and the secret in the file of this name."""
         saved = tomllib.loads((self.secrets / f"{name}.toml").read_text())
         return saved["id"], saved["secret"]

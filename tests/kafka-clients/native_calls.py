@@ -14,6 +14,11 @@ from nodes import SecuredNodes
 
 GOLDEN = (Path(__file__).parents[1] / "golden/clients.txt").read_text()
 STRUCTS = dict(re.findall(r"^\d+ (\S+) = (.*)", GOLDEN, re.MULTILINE))
+_DRAFT = re.findall(
+    r"Self\((\d+)\)", (Path(__file__).parents[2] / "crates/protocol/src/draft.rs").read_text()
+)[0]
+#: The protocol's version, the draft, and the role of a client.
+GREETING = b"TIDE\4" + varint(int(_DRAFT)) + b"\0"
 #: Each variant of these is a call of its own. Of any other enum, the first will do.
 CALL_ENUMS = {"AdminRequest", "AdminChange", "GroupRequest", "GroupChange", "KinesisChange", "Action"}
 #: The file has both kinds of `Action` under one name. These are a transaction's, in order.
@@ -57,13 +62,14 @@ CALLS = {re.sub(r"Group\.(?=\w+\.)", "", name): path for name, path in CALLS.ite
 
 
 def encode(call: str, text: str, numbers: dict[str, int]) -> bytes:
-    """Strings are `text`, lists have one item, and options are empty. `numbers` has values by type."""
+    """Strings are `text`, lists have one item, and the optional is absent. `numbers` has values by type."""
     choices = iter(CALLS[call])
 
     def variant(number: int, _: str, layout: str) -> bytes:
         return varint(number) + value(layout)
 
     def value(layout: str) -> bytes:
+        layout = re.sub(r"\[Field<\w+>\]", "bool", layout)
         layout = re.sub(r"([\w<>]+|\([^()]*\)|\[[^\[\]]*\]|\{[^{}]*\})\?+", "bool", layout)
         layout = re.sub(r"\{(?=(string|u32|[A-Z]\w*):)", "[", layout)
         layout = re.sub(r"\b(?!string:|u32:)[a-z]\w*:", "", layout)
@@ -100,7 +106,7 @@ def ask(nodes: SecuredNodes, login: tuple[str, str], request: bytes) -> bytes:
         link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         link.sendall(
             b"".join(
-                struct.pack("<II", len(it), crc32c(it)) + it for it in (proof, b"TIDE\3\0", b"\1\1" + request)
+                struct.pack("<II", len(it), crc32c(it)) + it for it in (proof, GREETING, b"\1\1" + request)
             )
         )
         with link.makefile("rb") as frames:

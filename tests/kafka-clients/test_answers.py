@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 import signal
+import subprocess
 
 import pytest
 from by_hand import Connection, batch
@@ -96,26 +97,31 @@ def test_saramas_restamped_retry_under_a_new_credential_is_not_stored_again(
     assert new.produce(topic, batch("km 1", producer, 0, epoch + 1, 1002)) == (0, 1)
 
 
-class TakenForARetry(Exception):
-    pass
+def sarama_and_its_replacement(site: Site, topic: str) -> tuple[Connection, Connection]:
+    outgoing = site.nodes.issue(f"outgoing-{topic}", "--produce", topic)
+    incoming = site.nodes.issue(f"incoming-{topic}", "--produce", topic, "--replaces", outgoing[0])
+    old, new = (Connection(site.nodes, 0, it).name_library("sarama") for it in [outgoing, incoming])
+    return old, new
 
 
-@pytest.mark.xfail(strict=True, raises=TakenForARetry, reason="it is the same bytes as a restamped retry")
-def test_known_issue_saramas_equal_record_under_a_new_credential_is_stored(secured_site: Site) -> None:
-    nodes, topic = secured_site.nodes, secured_site.create("rotated-heartbeat", 1)
-    old, new = (
-        Connection(nodes, 0, nodes.issue(f"{it}-{topic}", "--produce", topic)).name_library("sarama")
-        for it in ["outgoing", "incoming"]
-    )
+def test_saramas_equal_record_under_a_new_credential_is_stored(secured_site: Site) -> None:
+    topic = secured_site.create("rotated-heartbeat", 1)
+    old, new = sarama_and_its_replacement(secured_site, topic)
     producer = old.producer_id()
     for n in range(2):
         assert old.produce(topic, batch("alive", producer, n, timestamp=1000 + n)) == (0, n)
-    assert new.produce(topic, batch("alive", producer, 1, 0, 1002))[0] == UNKNOWN_SERVER_ERROR
-    # Sarama gives that retry up, and begins an epoch with its next record.
-    answer = new.produce(topic, batch("alive", producer, 0, 1, 1003))
-    if answer[0] == UNKNOWN_SERVER_ERROR:
-        raise TakenForARetry
-    assert answer == (0, 2)
+    assert new.produce(topic, batch("alive", producer, 1, 0, 1002)) == (0, 1)
+    assert new.produce(topic, batch("alive", producer, 2, 0, 1003)) == (0, 2)
+    assert values(secured_site, topic) == ["alive"] * 3
+
+
+def test_saramas_recut_retry_under_a_new_credential_is_stored_once(secured_site: Site) -> None:
+    topic = secured_site.create("rotated-and-recut", 1)
+    old, new = sarama_and_its_replacement(secured_site, topic)
+    producer = old.producer_id()
+    assert old.produce(topic, batch(["1", "2"], producer, 0, timestamp=1000))[0] == 0
+    new.produce(topic, batch("2", producer, 0, 1, 1001))
+    assert values(secured_site, topic) == ["1", "2"]
 
 
 def test_a_revocation_denies_no_batch_that_is_stored(secured_site: Site) -> None:
@@ -127,7 +133,10 @@ def test_a_revocation_denies_no_batch_that_is_stored(secured_site: Site) -> None
     os.kill(nodes.nodes[holder]["pid"], signal.SIGSTOP)
     try:
         connection.begin_produce(topic, batch("on its way", producer, 1))
-        nodes.tidelog("credential", "revoke", writer[0])
+        with pytest.raises(subprocess.CalledProcessError):
+            nodes.tidelog("credential", "revoke", writer[0], "--timeout", "1s")
+        listed = nodes.json("credential", "list")
+        assert [it["revoked"] for it in listed if it["id"] == writer[0]] == [True]
         error, _ = connection.produced()
     finally:
         os.kill(nodes.nodes[holder]["pid"], signal.SIGCONT)

@@ -228,19 +228,6 @@ def test_a_first_reading_that_an_idempotent_sarama_gives_up_is_not_locked_out(si
     expect(site, topic, ["1", "2"])
 
 
-@known_issue("another credential's row may be forged, and has a mark only of each batch's first record")
-def test_saramas_recut_retry_under_a_new_credential_is_stored_once(secured_site: Site) -> None:
-    nodes, topic = secured_site.nodes, secured_site.create("rotated-and-recut", 1)
-    old, new = (
-        Connection(nodes, 0, nodes.issue(f"{it}-{topic}", "--produce", topic)).name_library("sarama")
-        for it in ["outgoing", "incoming"]
-    )
-    producer = old.producer_id()
-    assert old.produce(topic, batch(["1", "2"], producer, 0, timestamp=1000))[0] == 0
-    new.produce(topic, batch("2", producer, 0, 1, 1001))
-    expect(secured_site, topic, ["1", "2"])
-
-
 # It shows a limit: docs/limits.md#a-write-quota-can-double
 @known_issue("a request that waits for its quota is dropped only once its node has seen the hang-up")
 def test_a_batch_that_times_out_behind_a_write_quota_is_stored_once(secured_site: Site) -> None:

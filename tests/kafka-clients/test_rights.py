@@ -210,8 +210,9 @@ def node(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SecuredNodes]:
 
 
 def issue_logins(node: SecuredNodes, names: list[str]) -> dict[str, Login]:
-    """The owner is last, since its calls may delete things."""
+    """The owner is last, since its calls may delete things. Sharing the groups gives no other right."""
     streams = ",".join(["unmade", *names])
+    shared = ["--groups", "bills-*"]
     rights = {
         "monitor": ["--monitor"],
         "neighbour": ["--admin", "another"],
@@ -222,7 +223,9 @@ def issue_logins(node: SecuredNodes, names: list[str]) -> dict[str, Login]:
         "owner": ["--admin", streams],
     }
     return {
-        name: node.issue(f"{name} {names[0][-3:]}".replace(" ", "-"), *flags)
+        name: node.issue(
+            f"{name} {names[0][-3:]}".replace(" ", "-"), *flags, *([] if name == "monitor" else shared)
+        )
         for name, flags in rights.items()
     }
 

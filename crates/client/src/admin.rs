@@ -40,6 +40,21 @@ pub struct Admin {
     pub(crate) nonce: Option<Nonce>,
 }
 
+/// A credential that is to be [issued](Admin::issue).
+#[derive(Clone, Debug, Default)]
+pub struct NewCredential {
+    /// What people call it. It may use the consumer groups of earlier credentials of this name.
+    pub name: String,
+    /// What it allows.
+    pub grants: Vec<Grant>,
+    /// How fast it may write and read.
+    pub quota: tidelog_protocol::Quota,
+    /// Patterns of the consumer groups that are reserved for it.
+    pub groups: Vec<String>,
+    /// The credential whose groups and Kafka producers it takes over. That one stays valid until it is revoked.
+    pub replaces: Option<CredentialId>,
+}
+
 impl Client {
     /// An administrator with a connection of its own.
     ///
@@ -334,8 +349,12 @@ impl Admin {
 
     /// The same, if it is still this one.
     pub async fn delete_this_stream(&self, name: &str, id: StreamId) -> Result<(), Error> {
-        let request =
-            AdminRequest::Change(self.nonce(), AdminChange::DeleteThisStream(name.into(), id), None);
+        self.change_everywhere(AdminChange::DeleteThisStream(name.into(), id)).await
+    }
+
+    /// Makes a change, and waits until the nodes that must have heard of it.
+    async fn change_everywhere(&self, change: AdminChange) -> Result<(), Error> {
+        let request = AdminRequest::Change(self.nonce(), change, None);
         let began = tokio::time::Instant::now();
         while let AdminResponse::Obstacles(unheard) = self.ask(request.clone()).await? {
             if began.elapsed() >= self.client.options().call_timeout {
@@ -455,25 +474,37 @@ impl Admin {
         grants: Vec<Grant>,
         quota: tidelog_protocol::Quota,
     ) -> Result<Proof, Error> {
+        self.issue(NewCredential { name: name.into(), grants, quota, ..NewCredential::default() }).await
+    }
+
+    /// The same, with every option.
+    pub async fn issue(&self, new: NewCredential) -> Result<Proof, Error> {
         let ticket = Secret::random();
         let AdminResponse::Secret(secret) = self.ask(AdminRequest::Claim(Hidden(ticket.0))).await? else {
             return Err(Error::Protocol);
         };
-        let id = ticket.claims();
-        self.change(AdminChange::Issue(Credential { id, name: name.into(), grants, revoked: false, quota }))
-            .await?;
+        let (id, NewCredential { name, grants, quota, groups, replaces }) = (ticket.claims(), new);
+        self.change(AdminChange::Issue(Credential {
+            quota,
+            groups,
+            replaces,
+            ..Credential::new(id, &name, grants)
+        }))
+        .await?;
         Ok(Proof { id, secret: Secret(secret.0) })
     }
 
-    /// Revokes a credential for good. Each node closes its connections as soon as it hears.
+    /// Revokes a credential for good. Each node closes its connections as soon as it hears. If some have not by the call's
+    /// timeout, it fails with [`Error::TimedOut`] and names them. The credential is revoked all the same.
     pub async fn revoke_credential(&self, id: CredentialId) -> Result<(), Error> {
         let is_own = self.client.options().credentials.as_ref().is_some_and(|it| it.proof().id == id);
-        match self.change(AdminChange::Revoke(id)).await {
+        match self.change_everywhere(AdminChange::Revoke(id)).await {
             // The node can shut the caller out before the answer comes, which says as much.
             Err(Error::TimedOut { trouble, .. }) if is_own && trouble == Refusal::revoked().to_string() => {
                 Ok(())
             }
-            answer => answer.map(drop),
+            Err(Error::Refused(why)) if is_own && why == Refusal::revoked() => Ok(()),
+            answer => answer,
         }
     }
 

@@ -231,9 +231,9 @@ fn refusal(group: &str, error: kafka_group::Error) -> Error {
     use kafka_group::Error::{GroupNotFound, Superseded, Unauthorized, UnknownMember};
     Error::from(match error {
         GroupNotFound => Refusal::NotFound(format!("there is no Kafka group `{group}`")),
-        Unauthorized => {
-            Refusal::Denied(format!("Kafka group `{group}` reads a topic that these credentials may not"))
-        }
+        Unauthorized => Refusal::Denied(format!(
+            "Kafka group `{group}` is another credential's, or reads a topic that these credentials may not"
+        )),
         UnknownMember | Superseded => Refusal::Invalid(format!(
             "Kafka group `{group}` has members: stop them, and allow their session timeout for any that were killed"
         )),

@@ -45,7 +45,7 @@ mod tally;
 mod transactions;
 mod write;
 
-pub use admin::Admin;
+pub use admin::{Admin, NewCredential};
 pub use backlog::{Backlog, Uncommitted};
 pub use client::{Client, ClientOptions};
 pub use deputy::{BeginWrite, Deputy, IsDeleted};

@@ -90,6 +90,8 @@ pub struct Report {
     pub commit_waits: Vec<(Duration, u64)>,
     /// The actual voters of the metadata group and the coordinator shards, for those that it leads.
     pub groups_led: Vec<(LogId, Vec<NodeId>)>,
+    /// Some of those shards' groups that every credential from before there were owners may use.
+    pub shared_groups: Vec<String>,
     /// What it holds of each condemned partition that is not sealed yet.
     pub remains: Vec<Remains>,
     /// Its uploads that are over, each with its object if it worked, until the map has ended them.

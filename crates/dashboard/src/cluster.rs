@@ -50,11 +50,14 @@ async fn survey(viewer: &Viewer) -> Result<(Value, f64), Error> {
     Ok((figures, (status.nodes.len() + streams.len()) as f64 / NODES_AND_STREAMS_PER_S))
 }
 
-/// A viewer who may not list streams sees those that its credential names.
+/// A viewer who may not list streams sees those that it may write or read.
 async fn stream_names(viewer: &Viewer) -> Result<BTreeSet<String>, Error> {
     match (viewer.session.admin.streams().await, &viewer.credential) {
-        (Err(Error::Refused(Refusal::Denied(_))), Some(credential)) => {
-            Ok(credential.grants.iter().filter_map(|grant| grant.stream.clone()).collect())
+        (Err(Error::Refused(Refusal::Denied(_))), Some(credential)) if credential.grants.is_empty() => {
+            Ok(BTreeSet::new())
+        }
+        (Err(Error::Refused(Refusal::Denied(_))), Some(_)) => {
+            Ok(viewer.session.admin.usable_streams().await?.into_iter().map(|stream| stream.name).collect())
         }
         (streams, _) => Ok(streams?.into_iter().map(|stream| stream.name).collect()),
     }

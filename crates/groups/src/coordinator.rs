@@ -14,13 +14,14 @@ use tidelog_protocol::wire::{
     Call, CallId, Caller, Commits, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat,
     MAX_NAME_BYTES, Probe, Refusal, Shards, Tenure,
 };
-use tidelog_protocol::{Instant, MemberId, Now, StreamId, TransactionId, Version};
+use tidelog_protocol::{CredentialId, Instant, MemberId, Now, StreamId, TransactionId, Version};
 
 use crate::crowds;
 use crate::dates::Dates;
 use crate::growth::{Growth, Partitions};
 use crate::kafka::{self, Timers};
 use crate::liveness::{Liveness, SLACK};
+use crate::owners::{Claim, Credentials, Users};
 use crate::queue::{MAX_ENTRY_WEIGHT, Queue, Waiting, ranges_in};
 use crate::shard::{Command, CoordinatorShard, Effect, Step};
 use crate::transactions::{self, Addressee, Chore, Courier, Receipt, Whereabouts};
@@ -66,6 +67,7 @@ pub struct Coordinator {
     growth: Growth,
     dates: Dates,
     courier: Courier,
+    users: Users,
 }
 
 impl Coordinator {
@@ -85,6 +87,7 @@ impl Coordinator {
             rules: Step::Safeguards,
             growth: Growth::default(),
             dates: Dates::new(shard),
+            users: Users::default(),
             courier: Courier::new(now, &shard.transactions),
         }
     }
@@ -119,6 +122,22 @@ impl Coordinator {
     pub fn raise_fences_after_a_move(&mut self, first_fence: u64) -> Order {
         self.proposed = Some(vec![None]);
         Order::Propose(Command(vec![Step::RaiseFencesAfterAMove(first_fence)]))
+    }
+
+    /// Takes a request that has come with a credential, unless its group is another's.
+    pub fn on_request_by(
+        &mut self,
+        now: Instant,
+        (call, by): (Call, CredentialId),
+        request: GroupRequest,
+        (shard, credentials): (&CoordinatorShard, &impl Credentials),
+        orders: &mut Vec<Order>,
+    ) {
+        match self.users.admit((call.caller, by), &request, shard, credentials) {
+            Ok(()) => self.on_request(now, call, request, orders),
+            Err(answer) => orders.push(Order::Reply(call, *answer)),
+        }
+        self.users.prune(&self.waiting);
     }
 
     /// Takes a request. It is answered once it has been through the log.
@@ -300,6 +319,9 @@ impl Coordinator {
             let why = "this stream's groups have more members than the nodes have memory for: stop some, or raise --memory";
             self.refuse(crowds::take_excess(&mut entry, shard, (kib as usize) << 10), why, shard, orders);
         }
+        let (claims, denials) = self.users.screen(&mut entry, shard);
+        orders.extend(denials.into_iter().map(|(call, answer)| Order::Reply(call, answer)));
+        self.users.prune(&self.waiting);
         self.commit_from = now + BETWEEN_ENTRIES.mul_f64(cost as f64 / MAX_ENTRY_WEIGHT as f64);
         let first = [Some(self.rules.clone()), self.room_kib.map(Step::Room)].into_iter().flatten();
         let first = first.chain(Vec::from_iter(entry.iter().filter_map(|(_, step)| match step {
@@ -310,7 +332,11 @@ impl Coordinator {
         })));
         let has_nonce = entry.iter().any(|(_, step)| step.nonce().is_some());
         let last = has_nonce.then_some((None, Step::RefuseForGood));
-        let (calls, steps) = first.map(|step| (None, step)).chain(entry).chain(last).unzip();
+        let first = Vec::from_iter(first.map(|step| (None, step)));
+        let places_before = first.len();
+        let claims =
+            claims.into_iter().map(|it| (None, Step::Claim(Claim { step: places_before + it.step, ..it })));
+        let (calls, steps) = first.into_iter().chain(entry).chain(claims).chain(last).unzip();
         self.proposed = Some(calls);
         orders.push(Order::Propose(Command(steps)));
         self.check_at

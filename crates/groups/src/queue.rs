@@ -51,6 +51,10 @@ impl Queue {
         self.lines.is_empty()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Waiting> {
+        self.lines.values().flat_map(|line| &line.steps)
+    }
+
     /// A queue that others have filled still gives each line a share. Those fall faster than lines come, so they add up to
     /// about as much again.
     pub fn has_room_for(&self, step: &Step) -> bool {

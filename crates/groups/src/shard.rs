@@ -1,5 +1,6 @@
 //! The replicated state of one shard of the consumer groups.
 
+mod claims;
 mod legacy;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -17,6 +18,7 @@ use tidelog_protocol::{MemberId, Numbered, StreamId};
 use crate::deletions::DeletedGroups;
 use crate::group::Group;
 use crate::kafka::{KafkaGroups, Timeout};
+use crate::owners::{Claim, Owners};
 use crate::transactions::{Chore, Transactions};
 
 const MAX_GROUPS: usize = 10_000;
@@ -68,6 +70,8 @@ pub(crate) enum Step {
     RaiseFencesAfterAMove(u64),
     /// In place of [`Self::Safeguards`] from version 5 on: this entry goes by [`Rules::Shares`].
     Shares,
+    /// It takes effect once all the steps of its entry have.
+    Claim(Claim),
 }
 
 /// How an entry is applied. Every build must apply an old entry as the first one did.
@@ -123,6 +127,7 @@ impl Step {
             | Self::RaiseFences(_)
             | Self::RaiseFencesAfterAMove(_)
             | Self::NoteRights(..)
+            | Self::Claim(_)
             | Self::TimeOut(..) => (None, None),
         }
     }
@@ -153,6 +158,8 @@ pub struct CoordinatorShard {
     /// Kafka's transactions.
     #[number(3)]
     pub transactions: Transactions,
+    #[number(9)]
+    pub(crate) owners: Owners,
 }
 
 impl CoordinatorShard {
@@ -205,7 +212,9 @@ impl CoordinatorShard {
             nonce.into_iter().for_each(|nonce| remember(&mut self.refused, (nonce, answer.clone())));
             Some((number, answer))
         });
-        Effect(refusals.collect())
+        let effect = Effect(refusals.collect());
+        self.settle_claims(command, &effect);
+        effect
     }
 
     /// Each native group and how many members it has.
@@ -226,9 +235,15 @@ impl CoordinatorShard {
     /// A number that rises with every change, and each group's commits.
     pub fn commits(&self) -> (u64, Commits) {
         let native = self.groups.iter().map(|(key, group)| (key.clone(), group.committed().clone()));
+        let owners = self.owners.clone().into_iter().collect();
         (
             self.index,
-            Commits { native: native.collect(), kafka: self.kafka.commits(), doubted: self.kafka.doubted() },
+            Commits {
+                native: native.collect(),
+                kafka: self.kafka.commits(),
+                doubted: self.kafka.doubted(),
+                owners,
+            },
         )
     }
 
@@ -449,7 +464,7 @@ impl CoordinatorShard {
     fn step(&mut self, step: &Step, rules: Rules) -> Result<(), Refusal> {
         match step {
             Step::Request(GroupRequest::Change(key, change)) => return self.change(key, change, rules),
-            Step::Request(_) | Step::Chore(_) => {}
+            Step::Request(_) | Step::Chore(_) | Step::Claim(_) => {}
             Step::Safeguards | Step::Shares | Step::Room(_) | Step::RefuseForGood => {}
             Step::TimeOut(name, timeout) => self.kafka.time_out(name, timeout),
             Step::NoteRights(name, streams) => self.kafka.note_rights(name, streams),
@@ -475,6 +490,7 @@ impl CoordinatorShard {
                     .kafka
                     .iter()
                     .for_each(|(name, offsets)| self.kafka.inherit(name, offsets, commits.doubted.get(name)));
+                self.owners.extend(commits.owners.iter().cloned());
                 for (key, next) in &commits.native {
                     let create = GroupRequest::Change(key.clone(), GroupChange::Create(next.clone()));
                     // They may have grown beyond where a new one is refused.

@@ -17,8 +17,7 @@ pub(crate) fn tenant_of(rights: &Rights) -> Tenant {
 
 /// The same, whatever the order of the streams, and however often each is named.
 pub(crate) fn holder_of(rights: &Rights) -> Tenant {
-    let Rights::Only(streams) = rights else { return None };
-    tenant_of(&Rights::Only(BTreeSet::from_iter(streams).into_iter().cloned().collect()))
+    tenant_of(&Rights::Only(BTreeSet::from_iter(rights.streams()?).into_iter().cloned().collect()))
 }
 
 /// How much more `tenant` may have of a table's `room`. It may have half, and whatever one has beyond that counts only against itself.

@@ -37,7 +37,7 @@ pub(crate) enum Effect {
     /// Pass it on to this node, or for want of one to any that may know a way.
     Forward(Option<NodeId>, PartitionRequest),
     AskController(Box<ControllerRequest>),
-    AskCoordinator(Call, Box<GroupRequest>),
+    AskCoordinator(Call, Box<GroupRequest>, Option<tidelog_protocol::CredentialId>),
     /// The controller should hear how this node is.
     ReportSoon,
     /// The node has come to belong to a cluster.

@@ -1,5 +1,6 @@
 //! The shards of the consumer groups' state, and the coordinator that runs wherever one is led.
 
+mod credentials;
 mod holds;
 mod notices;
 mod producer_ids;
@@ -14,8 +15,11 @@ use tidelog_protocol::wire::kafka_transaction as transaction;
 use tidelog_protocol::wire::{
     Call, Commits, GroupRequest, GroupResponse, NodeFrame, Refusal, Response, Shards,
 };
-use tidelog_protocol::{Instant, LogId, NodeId, Now, PartitionId, TransactionId, Version, marks};
+use tidelog_protocol::{
+    CredentialId, Instant, LogId, NodeId, Now, PartitionId, TransactionId, Version, marks,
+};
 
+use self::credentials::InMap;
 use self::holds::Holds;
 use self::producer_ids::ProducerIds;
 use crate::context::{self, Context};
@@ -26,6 +30,9 @@ use crate::shard_state::ShardState;
 
 /// One of these is each shard's room. Its state is in snapshots and catalogues too, and a node may have all four shards.
 const PARTS_OF_THE_MEMORY: usize = 64;
+
+/// One more than a status names, so that it can say that there are others.
+const MOST_REPORTED_GROUPS: usize = 9;
 
 const _: () = assert!(COORDINATOR_SHARDS <= TransactionId::MAX_SHARDS);
 
@@ -133,6 +140,13 @@ impl CoordinatorShards {
 
     pub fn groups(&self) -> impl Iterator<Item = &Group> {
         self.shards.iter().filter_map(|shard| shard.membership.group())
+    }
+
+    /// The names of a few groups that have no one owner, of the shards that it coordinates.
+    pub fn shared_groups(&self, map: &Map) -> Vec<String> {
+        let (offices, known) = (self.shards.iter().filter_map(|shard| shard.membership.office()), InMap(map));
+        let groups = offices.flat_map(|(_, replica)| replica.state().0.shared_groups(&known));
+        groups.take(MOST_REPORTED_GROUPS).map(|group| group.name().into()).collect()
     }
 
     pub fn group_mut(&mut self, shard: u32) -> Option<&mut Group> {
@@ -251,7 +265,14 @@ impl Shard {
 
 impl CoordinatorShards {
     /// Gives `request` to its shard's coordinator, or moves it one step closer.
-    pub fn ask(&mut self, hops: u8, call: Call, mut request: GroupRequest, map: &Map, cx: &mut Context) {
+    pub fn ask(
+        &mut self,
+        hops: u8,
+        (call, by): (Call, Option<CredentialId>),
+        mut request: GroupRequest,
+        map: &Map,
+        cx: &mut Context,
+    ) {
         // The caller's map is behind. Its commit would be acknowledged, and then forgotten with the stream.
         if let GroupRequest::Kafka(_, _, action) = &request
             && let Action::Commit(_, _, offsets) = &**action
@@ -291,7 +312,11 @@ impl CoordinatorShards {
                     init.spare_id = id;
                 }
             }
-            coordinator.on_request(cx.now.instant, call, request, &mut shard.orders);
+            let (now, known) = (cx.now.instant, (&replica.state().0, &InMap(map)));
+            match by {
+                Some(by) => coordinator.on_request_by(now, (call, by), request, known, &mut shard.orders),
+                None => coordinator.on_request(now, call, request, &mut shard.orders),
+            }
             if coordinator.is_held_up(cx.now.instant) {
                 cx.answer(call.caller, NodeFrame::Pending(call.id));
             }
@@ -301,7 +326,7 @@ impl CoordinatorShards {
         let next =
             shard.membership.route(cx).or_else(detour).filter(|next| *next != cx.me && hops < MAX_HOPS);
         if let Some(next) = next.filter(|next| cx.peers.has_room_to_relay(*next)) {
-            return cx.peers.post(next, PeerMessage::GroupCall(hops + 1, call, Box::new(request)));
+            return cx.peers.post(next, PeerMessage::GroupCall(hops + 1, call, Box::new(request), by));
         }
         marks::reached("call found no coordinator");
         if hops > 0 {

@@ -2,6 +2,7 @@
 
 mod legacy;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::num::NonZeroU64;
 use std::str::FromStr;
@@ -33,6 +34,36 @@ pub struct Credential {
     pub revoked: bool,
     /// How fast it may write and read. A revoked credential has none.
     pub quota: Quota,
+    /// Patterns of the consumer groups that it may use, whoever has used them first. Others may not use those.
+    #[number(1)]
+    pub groups: Vec<String>,
+    /// The credential whose groups and Kafka producers it takes over.
+    #[number(2)]
+    pub replaces: Option<CredentialId>,
+    /// What it has from earlier credentials. The map sets it, and ignores what a client gives.
+    #[number(3)]
+    pub succession: Succession,
+}
+
+/// What a credential has from the one that it replaces, and from earlier ones of its name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
+pub struct Succession {
+    /// The first of the chain that it replaces.
+    pub origin: Option<CredentialId>,
+    /// Their names, other than its own.
+    pub former_names: BTreeSet<String>,
+    /// It and all of those were issued since groups have had owners.
+    pub is_newer_than_owners: bool,
+}
+
+/// Whether `name` matches `pattern`, in which each `*` stands for any text.
+///
+/// `name` may be a pattern too. Then all that it matches does so.
+pub fn matches_pattern(pattern: &str, name: &str) -> bool {
+    let mut parts = pattern.split('*');
+    let Some(rest) = parts.next().and_then(|first| name.strip_prefix(first)) else { return false };
+    let Some(last) = parts.next_back() else { return rest.is_empty() };
+    parts.try_fold(rest, |rest, part| Some(rest.split_once(part)?.1)).is_some_and(|rest| rest.ends_with(last))
 }
 
 /// The bytes of records that a credential may move in a second, at each node. `None` sets no limit.
@@ -64,12 +95,12 @@ impl Quota {
     }
 }
 
-/// One right over one stream, or over all.
+/// One right over some streams, or over all.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     /// What is allowed.
     pub right: Right,
-    /// The stream's name. Without one it covers every stream, and [`Right::Admin`] covers the cluster too.
+    /// A stream's name, or a [pattern](matches_pattern). Without one it covers every stream, and [`Right::Admin`] covers the cluster too.
     pub stream: Option<String>,
 }
 
@@ -89,6 +120,22 @@ pub enum Right {
 pub struct Hidden(pub [u8; 32]);
 
 impl Credential {
+    /// A valid one that has only these grants.
+    pub fn new(id: CredentialId, name: &str, grants: Vec<Grant>) -> Self {
+        let (revoked, quota, groups, replaces, succession) = Default::default();
+        Self { id, name: name.into(), grants, revoked, quota, groups, replaces, succession }
+    }
+
+    /// Whose its Kafka producers are. A replacement has the same, so a producer that changes over keeps its sequence numbers.
+    pub fn origin(&self) -> CredentialId {
+        self.succession.origin.unwrap_or(self.id)
+    }
+
+    /// Whether it has what belongs to credentials of this name.
+    pub fn succeeds(&self, name: &str) -> bool {
+        self.name == name || self.succession.former_names.contains(name)
+    }
+
     /// Whether it may write to any stream.
     pub fn may_write_somewhere(&self) -> bool {
         !self.revoked && self.grants.iter().any(|grant| grant.right != Right::Consume)
@@ -96,7 +143,9 @@ impl Credential {
 
     /// Whether it has `right` over `stream`. `None` asks about all streams and the cluster itself.
     pub fn allows(&self, right: Right, stream: Option<&str>) -> bool {
-        let covers = |grant: &Grant| grant.stream.is_none() || grant.stream.as_deref() == stream;
+        let covers = |grant: &Grant| {
+            grant.stream.as_ref().is_none_or(|pattern| stream.is_some_and(|it| matches_pattern(pattern, it)))
+        };
         let gives = |grant: &Grant| grant.right == right || grant.right == Right::Admin;
         !self.revoked && self.grants.iter().any(|grant| covers(grant) && gives(grant))
     }
@@ -152,4 +201,37 @@ impl fmt::Display for Grant {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}:{}", self.right, self.stream.as_deref().unwrap_or("*"))
     }
+}
+
+#[test]
+fn a_star_stands_for_any_text_and_nothing_else_does() {
+    let cases = [
+        (
+            "fleet.eu.*",
+            ["fleet.eu.", "fleet.eu.readings", "fleet.eu.de.*"],
+            ["fleet.eu", "fleetXeu.a", "fleet.*"],
+        ),
+        (
+            "*.readings",
+            [".readings", "a.readings.readings", "eu*.readings"],
+            ["readings", "a.readings2", "*"],
+        ),
+        ("ab*ba", ["abba", "ab-ba", "abbaba"], ["aba", "ab", "abbab"]),
+        ("a*b*b", ["abb", "a1b2b", "abbb"], ["ab", "abba", "bab"]),
+    ];
+    for (pattern, matching, others) in cases {
+        assert!(matching.iter().all(|name| matches_pattern(pattern, name)), "{pattern}");
+        assert!(!others.iter().any(|name| matches_pattern(pattern, name)), "{pattern}");
+    }
+    assert!(
+        matches_pattern("vans", "vans")
+            && !matches_pattern("vans", "vans2")
+            && !matches_pattern("vans", "van*")
+    );
+    let region = Credential::new(
+        CredentialId(1),
+        "region",
+        vec![Grant { right: Right::Admin, stream: Some("**".into()) }],
+    );
+    assert!(region.allows(Right::Consume, Some("vans")) && !region.allows(Right::Admin, None));
 }

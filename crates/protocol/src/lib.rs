@@ -45,7 +45,9 @@ mod time;
 mod transaction;
 mod version;
 
-pub use access::{Credential, CredentialId, Grant, Hidden, Quota, QuotaChange, Right};
+pub use access::{
+    Credential, CredentialId, Grant, Hidden, Quota, QuotaChange, Right, Succession, matches_pattern,
+};
 pub use block::{BlockWriter, FlatBlock};
 pub use broker::{Broker, Brokers};
 pub use checkpoint::{Anchor, Checkpoint, DamagedCheckpoint, RestoreMark, Trail};

@@ -122,7 +122,7 @@ impl Cluster {
     /// Every close here is a hang-up, which is the harder case for a member that lives.
     pub fn on_closed(&mut self, now: Instant, node: NodeId, conn: ConnId) {
         self.connections.on_hangup(conn);
-        if let Some(report) = self.connections.on_closed(now, conn)
+        if let Some((report, _)) = self.connections.on_closed(now, conn)
             && self.ailing.get(&node) != Some(&Ailment::Dead)
         {
             let caller = Caller { node, boot: BootId(1), conn, relay: None };
@@ -139,7 +139,7 @@ impl Cluster {
         match frame {
             ClientFrame::Ping => self.outgoing.push((conn, NodeFrame::Pong)),
             ClientFrame::Call(id, Request::Group(request)) => {
-                self.connections.on_request(conn, &request);
+                self.connections.on_request((None, conn), &request);
                 self.relay(
                     now,
                     Call { caller: Caller { node, boot: BootId(1), conn, relay: None }, id },
@@ -147,7 +147,7 @@ impl Cluster {
                 );
             }
             ClientFrame::Call(id, Request::Lifeline(key, probe)) => {
-                self.connections.on_probe(now, conn, &key, probe);
+                self.connections.on_probe(now, (None, conn), &key, probe);
                 self.outgoing.push((conn, NodeFrame::Reply(id, Ok(Response::Group(GroupResponse::Done)))));
             }
             ClientFrame::Call(id, Request::Identify) => {

@@ -19,10 +19,12 @@
 //! | [`ageing`] | elapsed time counted, so that no wall clock can hurry a deletion |
 //! | [`retention`] | old history deleted |
 //! | [`compaction`] | superseded records dropped from topics |
+//! | [`access`] | revocations confirmed by every node |
 //! | [`deletions`] | deleted streams' names freed |
 //! | [`sizing`] | as many nodes as the load asks for |
 //! | [`recovery`] | forced seals finished, and no offset used twice where disks have gone back in time |
 
+mod access;
 mod ageing;
 mod agenda;
 mod archiving;

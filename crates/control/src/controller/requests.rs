@@ -18,7 +18,7 @@ use crate::{Change, Map};
 
 /// The longest that a status or a description is held.
 const LONGEST_HOLD: Duration = Duration::from_millis(800);
-/// The longest that the answer to a deletion waits for replicas that seem to be up.
+/// The longest that the answer to a deletion or a revocation waits for nodes that seem to be up.
 const LONGEST_DELETION: Duration = Duration::from_secs(3);
 /// The longest that a forced seal waits for the nodes to say what they have of a sealed partition.
 const LONGEST_INQUIRY: Duration = Duration::from_secs(3);
@@ -33,7 +33,7 @@ pub(super) struct Requests {
     recheck_at: Instant,
     /// The calls whose change has been proposed.
     waiting: BTreeMap<Nonce, Vec<Call>>,
-    /// Recent deletions of streams, each with when it was first proposed. Their calls are held once it is done.
+    /// Recent deletions of streams and revocations, each with when it was first proposed. Their calls are held once it is done.
     deletions: BTreeMap<Nonce, (Instant, AdminRequest)>,
     /// Since the last look at the held calls.
     stops: stopping::Verdicts,
@@ -172,8 +172,7 @@ impl Controller {
                             .deletions
                             .get(nonce)
                             .is_some_and(|(at, _)| now.instant < *at + LONGEST_DELETION)
-                        && deleted_by(change)
-                            .is_some_and(|name| super::deletions::is_awaited(&survey, name)) =>
+                        && is_about_to_be_heard(&survey, change) =>
                 {
                     None
                 }
@@ -182,6 +181,9 @@ impl Controller {
                         && let Some(name) = deleted_by(change) =>
                 {
                     Some(Ok(super::deletions::answer(&survey, name)))
+                }
+                Some(Answer::Given(answer)) if answer.is_ok() && matches!(change, AdminChange::Revoke(_)) => {
+                    Some(Ok(super::access::answer_revocation(&survey)))
                 }
                 Some(Answer::Given(answer)) => Some((**answer).clone()),
                 Some(Answer::Awaited) => return self.requests.wait(*nonce, held.call),
@@ -195,7 +197,7 @@ impl Controller {
                     // A refusal stays in every node's map, with thousands of others.
                     let edit = edit.map_err(Refusal::shortened);
                     self.agenda.propose(now.instant, Change::Asked(*nonce, edit, *by), orders);
-                    if deleted_by(change).is_some() {
+                    if deleted_by(change).is_some() || matches!(change, AdminChange::Revoke(_)) {
                         self.requests.deletions.retain(|_, (at, _)| now.instant < *at + LONGEST_DELETION);
                         self.requests.deletions.insert(*nonce, (now.instant, held.request.clone()));
                     }
@@ -247,6 +249,14 @@ fn forced_by(request: &AdminRequest, map: &Map) -> Option<PartitionId> {
             _,
         ) => map.answer(*nonce).is_none().then_some(*id),
         _ => None,
+    }
+}
+
+/// Whether a change that has been made waits to be heard of by a node that is up.
+fn is_about_to_be_heard(survey: &Survey, change: &AdminChange) -> bool {
+    match change {
+        AdminChange::Revoke(_) => super::access::is_revocation_awaited(survey),
+        _ => deleted_by(change).is_some_and(|name| super::deletions::is_awaited(survey, name)),
     }
 }
 

@@ -46,6 +46,7 @@ pub(super) fn cluster(
     status.warnings.extend(abridged(map.topics_to_read_again().map(to_read_again).collect()));
     status.warnings.extend(Evidence { survey, stop: None }.warning_of_all_disks().map(String::from));
     status.warnings.extend(abridged(super::exposure::warnings(survey)));
+    status.warnings.extend(super::access::warning_of_shared_groups(survey));
     status.warnings.extend(abridged(super::key_room::warnings(survey)));
     status.warnings.extend(abridged(super::transactions::warnings(map)));
     if let Some(voters) = liveness.voters(now, map, LogId::Metadata) {

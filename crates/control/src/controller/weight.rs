@@ -215,8 +215,15 @@ fn tag_bytes(settings: &StreamSettings) -> usize {
     settings.tags.iter().map(|(key, value)| text_bytes(key.len() + value.len())).sum()
 }
 
-fn credential_bytes(Credential { name, grants, .. }: &Credential) -> usize {
-    grants.iter().flat_map(|it| &it.stream).chain([name]).map(|it| text_bytes(it.len())).sum()
+fn credential_bytes(Credential { name, grants, groups, succession, .. }: &Credential) -> usize {
+    grants
+        .iter()
+        .flat_map(|it| &it.stream)
+        .chain(groups)
+        .chain(&succession.former_names)
+        .chain([name])
+        .map(|it| text_bytes(it.len()))
+        .sum()
 }
 
 fn text_bytes(length: usize) -> usize {

@@ -161,9 +161,9 @@ impl Map {
             Ok(Edit::RemoveNode(id)) => {
                 (!self.needs(*id)).then(|| self.roster.forget(self.index, *id)).ok_or_else(nodes_changed)
             }
-            Ok(Edit::Issue(credential)) => self.keyring.issue(credential),
+            Ok(Edit::Issue(credential)) => self.keyring.issue(credential, self.version),
             Ok(Edit::ChangeQuota(id, change)) => self.keyring.change_quota(*id, *change),
-            Ok(Edit::Revoke(id)) => self.keyring.revoke(*id),
+            Ok(Edit::Revoke(id)) => self.keyring.revoke(*id, self.index),
             Ok(Edit::UseStore(url)) => self.use_store(url),
             Ok(Edit::TakeOverStore) => self.ask_for_takeover(),
             Ok(Edit::AllowWrites) => self.allow_writes(),

@@ -1,9 +1,12 @@
 //! The credentials that have been issued. They count only on nodes that run with security.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_protocol::wire::Refusal;
-use tidelog_protocol::{Credential, CredentialId, Grant, Numbered, Quota, QuotaChange, Right};
+use tidelog_protocol::{
+    Credential, CredentialId, Grant, Numbered, Quota, QuotaChange, Right, Succession, Version,
+    matches_pattern,
+};
 
 use super::Map;
 
@@ -15,40 +18,67 @@ const MAX_NAME_BYTES: usize = 128;
 pub(super) struct Keyring {
     by_id: BTreeMap<CredentialId, Credential>,
     revocations: u64,
+    /// The map's index at the last of those.
+    #[number(1)]
+    last_revoked_at: u64,
+    /// The valid credentials that have patterns of groups.
+    #[number(2)]
+    reserving: BTreeSet<CredentialId>,
+    /// How many have been issued since groups have had owners.
+    #[number(3)]
+    newer_than_owners: usize,
 }
 
 impl Default for Keyring {
     fn default() -> Self {
         let grants = vec![Grant { right: Right::Admin, stream: None }];
-        let first = Credential {
-            id: CredentialId::FIRST,
-            name: "admin".into(),
-            grants,
-            revoked: false,
-            quota: Default::default(),
-        };
-        Self { by_id: [(first.id, first)].into(), revocations: 0 }
+        let first = Credential::new(CredentialId::FIRST, "admin", grants);
+        let (revocations, last_revoked_at, reserving, newer_than_owners) = Default::default();
+        Self { by_id: [(first.id, first)].into(), revocations, last_revoked_at, reserving, newer_than_owners }
     }
 }
 
 impl Keyring {
-    pub fn issue(&mut self, credential: &Credential) -> Result<(), Refusal> {
-        let Credential { id, name, grants, .. } = credential;
-        let mut names = grants.iter().flat_map(|grant| &grant.stream).chain([name]);
-        let complaint = if grants.len() > MAX_GRANTS || names.any(|name| name.len() > MAX_NAME_BYTES) {
+    pub fn issue(&mut self, credential: &Credential, version: Version) -> Result<(), Refusal> {
+        let Credential { id, name, grants, groups, replaces, .. } = credential;
+        if let Some(replaced) = replaces {
+            self.named(*replaced)?;
+        }
+        let mut names = grants.iter().flat_map(|grant| &grant.stream).chain(groups).chain([name]);
+        let complaint = if grants.len() + groups.len() > MAX_GRANTS
+            || names.any(|name| name.len() > MAX_NAME_BYTES)
+        {
             format!("a credential has at most {MAX_GRANTS} grants, and a name at most {MAX_NAME_BYTES} bytes")
         } else if self.by_id.len() >= MAX_CREDENTIALS {
             format!("the cluster has issued {MAX_CREDENTIALS} credentials, which is its limit")
         } else if self.by_id.contains_key(id) {
             format!("credential {id} has been issued before")
         } else {
-            self.by_id.insert(*id, credential.clone());
+            let has_owners = version >= Version::SIXTH;
+            let succession = if has_owners { self.succession_of(credential) } else { Succession::default() };
+            self.newer_than_owners += usize::from(has_owners);
+            self.reserving.extend((!groups.is_empty() && !credential.revoked).then_some(*id));
+            self.by_id.insert(*id, Credential { succession, ..credential.clone() });
             return Ok(());
         };
         Err(Refusal::Invalid(complaint))
     }
 
-    pub fn revoke(&mut self, id: CredentialId) -> Result<(), Refusal> {
+    /// To be called `admin` is not to succeed the first credential, which nobody named.
+    fn succession_of(&self, new: &Credential) -> Succession {
+        let replaced = new.replaces.and_then(|id| self.by_id.get(&id));
+        let namesakes = self.by_id.values().filter(|it| it.name == new.name && it.id != CredentialId::FIRST);
+        let earlier = namesakes.chain(replaced);
+        let names = earlier.clone().flat_map(|it| it.succession.former_names.iter().chain([&it.name]));
+        Succession {
+            origin: replaced.map(Credential::origin),
+            former_names: names.filter(|name| **name != new.name).cloned().collect(),
+            is_newer_than_owners: earlier.into_iter().all(|it| it.succession.is_newer_than_owners),
+        }
+    }
+
+    /// `index` is the map's.
+    pub fn revoke(&mut self, id: CredentialId, index: u64) -> Result<(), Refusal> {
         if !self.by_id.values().any(|other| other.id != id && other.allows(Right::Admin, None)) {
             let complaint =
                 "nobody could administer the cluster without it: first create another with `--admin '*'`";
@@ -56,7 +86,8 @@ impl Keyring {
         }
         let credential = self.named(id)?;
         (credential.revoked, credential.quota) = (true, Quota::default());
-        self.revocations += 1;
+        self.reserving.remove(&id);
+        (self.revocations, self.last_revoked_at) = (self.revocations + 1, index);
         Ok(())
     }
 
@@ -91,11 +122,27 @@ impl Map {
         self.keyring.by_id.values()
     }
 
+    /// The valid credentials whose patterns match this group's name.
+    pub fn credentials_reserving(&self, group: &str) -> impl Iterator<Item = &Credential> {
+        let with_patterns = self.keyring.reserving.iter().filter_map(|id| self.credential(*id));
+        with_patterns.filter(move |it| it.groups.iter().any(|pattern| matches_pattern(pattern, group)))
+    }
+
+    /// Whether any but the first was issued before groups had owners.
+    pub fn has_credentials_older_than_owners(&self) -> bool {
+        self.keyring.by_id.len() > self.keyring.newer_than_owners + 1
+    }
+
+    /// A node whose map has this index knows of every revocation. It is of no use after a restore, until the next.
+    pub(crate) fn last_revoked_at(&self) -> u64 {
+        self.keyring.last_revoked_at
+    }
+
     /// For a restore: revokes what `other` has revoked, as long as that leaves an administrator.
     pub fn adopt_revocations(&mut self, other: &Self) {
         for Credential { id, .. } in other.credentials().filter(|it| it.revoked) {
             if !self.is_revoked(*id) {
-                _ = self.keyring.revoke(*id);
+                _ = self.keyring.revoke(*id, self.index);
             }
         }
     }
@@ -104,4 +151,27 @@ impl Map {
     pub fn revocations(&self) -> u64 {
         self.keyring.revocations
     }
+}
+
+#[test]
+fn a_credential_succeeds_its_namesakes_and_the_one_that_it_replaces() {
+    let mut keyring = Keyring::default();
+    let mut issue = |id, name, replaces: Option<u128>, version| {
+        let forged = Succession { origin: Some(CredentialId(1)), ..Succession::default() };
+        let (id, replaces) = (CredentialId(id), replaces.map(CredentialId));
+        let new = Credential { replaces, succession: forged, ..Credential::new(id, name, Vec::new()) };
+        keyring.issue(&new, version)?;
+        let issued @ Credential { succession, .. } = &keyring.by_id[&id];
+        Ok::<_, Refusal>((
+            issued.origin().0,
+            Vec::from_iter(succession.former_names.clone()).concat(),
+            succession.is_newer_than_owners,
+        ))
+    };
+    assert_eq!(issue(1, "a", None, Version::FIFTH), Ok((1, "".into(), false)));
+    assert_eq!(issue(2, "b", Some(1), Version::SIXTH), Ok((1, "a".into(), false)));
+    assert_eq!(issue(3, "b", None, Version::SIXTH), Ok((3, "a".into(), false)));
+    assert_eq!(issue(4, "c", Some(2), Version::SIXTH), Ok((1, "ab".into(), false)));
+    assert_eq!(issue(5, "admin", None, Version::SIXTH), Ok((5, "".into(), true)));
+    assert!(matches!(issue(6, "d", Some(99), Version::SIXTH), Err(Refusal::NotFound(_))));
 }

@@ -118,13 +118,7 @@ fn a_revoked_credential_changes_nothing_even_through_a_node_that_has_not_heard()
     let mut cluster = Cluster::bootstrap(3, 1);
     let issue = |id| {
         let grants = vec![Grant { right: Right::Admin, stream: None }];
-        AdminChange::Issue(Credential {
-            id: CredentialId(id),
-            name: "ops".into(),
-            grants,
-            revoked: false,
-            quota: Default::default(),
-        })
+        AdminChange::Issue(Credential::new(CredentialId(id), "ops", grants))
     };
     let by_first = |nonce, change| AdminRequest::Change(Nonce(nonce), change, Some(CredentialId::FIRST));
     cluster.ask(by_first(1, issue(1))).unwrap();

@@ -89,8 +89,9 @@ impl KafkaGroups {
         let maker = group.map_or_else(|| tenant_of(rights), |group| group.maker);
         let room = self.room((rules, shards_room), group, maker, Need::of(action));
         let note_maker = |group: &mut Group| {
-            if let (true, Rights::Only(streams)) = (group.is_empty() && rules >= Rules::Safeguards, rights) {
-                group.makers_streams = Some(streams.clone());
+            if let (true, Some(streams)) = (group.is_empty() && rules >= Rules::Safeguards, rights.streams())
+            {
+                group.makers_streams = Some(streams.to_vec());
             }
         };
         let has_consumers = group.is_some_and(|it| !it.consumers.is_empty());
@@ -282,6 +283,24 @@ impl KafkaGroups {
     /// The same, for a listing.
     pub fn overhead_of_list(&self) -> usize {
         self.groups.len() * ITEM_BYTES
+    }
+
+    pub fn has(&self, name: &str) -> bool {
+        self.groups.contains_key(name)
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        self.groups.keys()
+    }
+
+    /// Those that it has offsets of.
+    pub fn topics_of(&self, name: &str) -> Vec<&str> {
+        self.groups
+            .get(name)
+            .into_iter()
+            .flat_map(|group| group.offsets.topics())
+            .map(|(topic, _)| topic)
+            .collect()
     }
 
     /// The streams that have offsets, with repeats.

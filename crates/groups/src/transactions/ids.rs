@@ -478,7 +478,7 @@ impl Id {
             };
         let guard: usize = match &self.guard {
             Guard::Maker(Rights::All) => 0,
-            Guard::Maker(Rights::Only(topics)) => topics.iter().map(of_name).sum(),
+            Guard::Maker(Rights::Only(topics) | Rights::Matching(topics)) => topics.iter().map(of_name).sum(),
             Guard::Written(topics) => topics.iter().map(of_name).sum(),
         };
         ID_BYTES + name.len() + guard + self.unfinished.iter().map(of_transaction).sum::<usize>()
@@ -491,7 +491,9 @@ impl Guard {
     fn admits(&self, rights: &Rights) -> bool {
         match self {
             Self::Maker(Rights::All) => *rights == Rights::All,
-            Self::Maker(Rights::Only(topics)) => topics.iter().all(|topic| rights.cover(topic)),
+            Self::Maker(Rights::Only(topics) | Rights::Matching(topics)) => {
+                topics.iter().all(|topic| rights.cover(topic))
+            }
             Self::Written(topics) => topics.iter().all(|topic| rights.cover(topic)),
         }
     }

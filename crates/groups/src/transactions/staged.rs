@@ -237,6 +237,10 @@ impl Staged {
         *rights == Rights::All || entries.all(|entry| entry.topics().all(|topic| rights.cover(topic)))
     }
 
+    pub fn has_offsets(&self, group: &str) -> bool {
+        self.entries.get(group).is_some_and(|all| all.values().any(|entry| !entry.offsets.is_empty()))
+    }
+
     /// How many offsets it walks to stage more for this producer.
     pub(super) fn walked_for(&self, group: &str, producer: u64) -> usize {
         self.entries.get(group).map_or(0, |all| all.get(&producer).map_or(0, |it| it.offsets.len()))

@@ -102,7 +102,7 @@ impl<T: Default> Batch<T> {
 }
 
 /// What one of this node's own clients asks of a coordinator.
-pub(crate) type GroupCall = (Call, Box<GroupRequest>);
+pub(crate) type GroupCall = (Call, Box<GroupRequest>, Option<tidelog_protocol::CredentialId>);
 
 pub(crate) struct Batcher {
     schedule: Schedule,

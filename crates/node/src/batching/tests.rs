@@ -431,7 +431,11 @@ fn a_leader_waits_for_a_promised_burst_but_only_once_for_a_peer_that_is_silent_o
 fn a_heartbeat_leaves_with_the_writes_or_ahead_of_a_later_call() {
     let key = GroupKey { stream: StreamId(1), name: "billing".into() };
     let call = |change| {
-        (Call { caller: caller(ME), id: CallId(1) }, Box::new(GroupRequest::Change(key.clone(), change)))
+        (
+            Call { caller: caller(ME), id: CallId(1) },
+            Box::new(GroupRequest::Change(key.clone(), change)),
+            None,
+        )
     };
     let (member, tenure, (progress, holding)) = (MemberId(1), Tenure::Since(1), Default::default());
     let heartbeat = Heartbeat { member, tenure, seq: 1, progress, holding, lifeline: None, leaving: false };

@@ -45,7 +45,13 @@ fn without_date(request: Request) -> Request {
 }
 
 impl Clients {
-    pub fn on_call(&mut self, call: Call, request: Request, map: &Map, cx: &mut Context) {
+    pub fn on_call(
+        &mut self,
+        (call, by): (Call, Option<tidelog_protocol::CredentialId>),
+        request: Request,
+        map: &Map,
+        cx: &mut Context,
+    ) {
         if let Err(refusal) = super::bounds::check(&request) {
             return cx.reply(call, Err(refusal));
         }
@@ -114,11 +120,11 @@ impl Clients {
                 }
             }
             Request::Group(request) => {
-                self.members.on_request(call.caller.conn, &request);
-                cx.effects.push_back(Effect::AskCoordinator(call, Box::new(request)))
+                self.members.on_request((by, call.caller.conn), &request);
+                cx.effects.push_back(Effect::AskCoordinator(call, Box::new(request), by))
             }
             Request::Lifeline(key, probe) => {
-                self.members.on_probe(cx.now.instant, call.caller.conn, &key, probe);
+                self.members.on_probe(cx.now.instant, (by, call.caller.conn), &key, probe);
                 cx.reply(call, Ok(Response::Group(GroupResponse::Done)))
             }
             // A write to a partition that has since expired could only be answered "unknown".

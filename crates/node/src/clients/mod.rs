@@ -111,9 +111,9 @@ impl Clients {
 
     /// `conn` has ended, and not by this node's wish. If it was a group member's, that may have died.
     pub fn on_lost(&mut self, conn: ConnId, cx: &mut Context) {
-        if let Some(report) = self.members.on_closed(cx.now.instant, conn) {
+        if let Some((report, by)) = self.members.on_closed(cx.now.instant, conn) {
             let call = Call { caller: caller_on(conn, cx), id: CallId(0) };
-            cx.effects.push_back(Effect::AskCoordinator(call, Box::new(report)));
+            cx.effects.push_back(Effect::AskCoordinator(call, Box::new(report), by));
         }
     }
 

@@ -66,7 +66,7 @@ pub(super) fn send(
         Addressee::Group(group) => {
             let action = date.map_or(Action::Notify(notice), |date| Action::NotifyAt(notice, date));
             let request = GroupRequest::Transaction(Request::new(&group, action).into());
-            Effect::AskCoordinator(Call { caller, id }, request.into())
+            Effect::AskCoordinator(Call { caller, id }, request.into(), None)
         }
     });
 }

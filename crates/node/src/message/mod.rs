@@ -51,7 +51,7 @@ pub(crate) enum PeerMessage {
     /// On its way to the leader of the metadata group, after so many hops.
     ControllerRequest(u8, Box<ControllerRequest>),
     /// On its way to a coordinator of consumer groups, after so many hops.
-    GroupCall(u8, Call, Box<GroupRequest>),
+    GroupCall(u8, Call, Box<GroupRequest>, Option<tidelog_protocol::CredentialId>),
     /// "I know of nobody who leads this coordinator shard: try another of its voters."
     NoCoordinator(u32),
     /// From the controller: hand this leadership to that node.

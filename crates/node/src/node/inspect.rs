@@ -193,6 +193,7 @@ impl Node {
             bad_objects: cx.tiering.bad_objects().map(|name| name.to_string()).collect(),
             unreadable,
             sizes,
+            shared_groups: self.shards.shared_groups(self.map()),
             groups_led: groups_led.map(|group| (group.id(), group.members().voters.clone())).collect(),
         }
     }

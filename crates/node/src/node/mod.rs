@@ -197,7 +197,7 @@ impl Node {
         self.cx.tiering.finish(now.instant, done);
     }
 
-    /// Takes a frame, with the credential of its connection if it has one. That only shares out what is scarce.
+    /// Takes a frame, with the credential of its connection if it has one. That shares out what is scarce, and says whose groups it may use.
     pub fn on_frame_from(
         &mut self,
         now: Now,
@@ -390,8 +390,8 @@ impl Node {
         self.mind_superseded_logs();
         self.heed_word_of_given_up(net);
         self.take_writes_unless_replaced().into_iter().for_each(|writes| self.on_writes(writes));
-        for (call, request) in self.batcher.take_group_calls() {
-            self.shards.ask(0, call, *request, self.map.map(), &mut self.cx);
+        for (call, request, by) in self.batcher.take_group_calls() {
+            self.shards.ask(0, (call, by), *request, self.map.map(), &mut self.cx);
         }
         self.mind_recount();
         self.batcher.take_proposals().into_iter().for_each(|request| self.propose(request));

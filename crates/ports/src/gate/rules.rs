@@ -72,9 +72,10 @@ impl<'a> Bearer<'a> {
     /// Those for slots are marked as this credential's, since anybody can name any producer id.
     fn screen_batches(&mut self, batches: &mut Batches) -> Option<NodeFrame> {
         let (mut allowed, mut acks) = (Vec::new(), Vec::new());
+        let origin = self.map.credential(self.id).map_or(self.id, Credential::origin);
         for (batch, _) in batches.iter().flatten() {
             match self.admit_batch(&batch) {
-                Ok(()) => allowed.push(Batch { slot: batch.slot.map(|it| it.owned_by(self.id)), ..batch }),
+                Ok(()) => allowed.push(Batch { slot: batch.slot.map(|it| it.owned_by(origin)), ..batch }),
                 Err(status) => acks.push(Ack { tag: batch.tag, status }),
             }
         }
@@ -136,7 +137,7 @@ impl<'a> Bearer<'a> {
         if streams.is_empty() {
             self.on_name(rights[0], None)?;
         }
-        Ok(Rights::Only(streams))
+        Ok(Rights::over(streams))
     }
 
     /// The stream that a batch names is the client's word, so its partition is checked as well.

@@ -42,7 +42,7 @@ impl From<Credential> for StoredCredential {
 impl From<StoredCredential> for Credential {
     fn from(StoredCredential { id, name, grants, state }: StoredCredential) -> Self {
         let quota = if let CredentialState::Limited(quota) = state { quota } else { Quota::default() };
-        Self { id, name, grants, revoked: state == CredentialState::Revoked, quota }
+        Self { revoked: state == CredentialState::Revoked, quota, ..Self::new(id, &name, grants) }
     }
 }
 

@@ -28,6 +28,31 @@ pub struct GroupKey {
     pub name: String,
 }
 
+/// Names a group of either kind.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum GroupName {
+    /// One of a stream's own.
+    Native(GroupKey),
+    /// One of Kafka's, which may read many topics.
+    Kafka(String),
+}
+
+impl GroupName {
+    /// What people call it.
+    pub fn name(&self) -> &str {
+        let (Self::Native(GroupKey { name, .. }) | Self::Kafka(name)) = self;
+        name
+    }
+
+    /// Which of `shards` shards has the group.
+    pub fn shard(&self, shards: u32) -> u32 {
+        match self {
+            Self::Native(key) => key.shard(shards),
+            Self::Kafka(name) => shard_of(name, shards),
+        }
+    }
+}
+
 /// Something to ask of a coordinator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GroupRequest {
@@ -46,6 +71,19 @@ pub enum GroupRequest {
 }
 
 impl GroupRequest {
+    /// The group that it is about, if it is about one.
+    pub fn group(&self) -> Option<GroupName> {
+        use kafka_transaction::Action::{Notify, NotifyAt, Stage};
+        match self {
+            Self::Describe(key) | Self::Change(key, _) => Some(GroupName::Native(key.clone())),
+            Self::Kafka(name, ..) => Some(GroupName::Kafka(name.clone())),
+            Self::Transaction(it) if matches!(it.action, Stage(..) | Notify(_) | NotifyAt(..)) => {
+                Some(GroupName::Kafka(it.name.clone()))
+            }
+            Self::List(_) | Self::ListKafka(..) | Self::Transaction(_) => None,
+        }
+    }
+
     /// Which of `shards` shards can answer.
     pub fn shard(&self, shards: u32) -> u32 {
         match self {
@@ -94,6 +132,9 @@ pub struct Commits {
     /// Those of each Kafka group's offsets that are [in doubt](Self::doubt).
     #[number(1)]
     pub doubted: BTreeMap<String, Slots>,
+    /// The name of the credential that each belongs to, or `None` if it is free. A group from before there were owners is not here.
+    #[number(9)]
+    pub owners: Vec<(GroupName, Option<String>)>,
 }
 
 /// The offsets that a Kafka group gets if a transaction commits, of which it has yet to hear.
@@ -154,6 +195,7 @@ impl Commits {
                 .into_iter()
                 .filter(|(name, _)| shard_of(name, shards) == shard)
                 .collect(),
+            owners: self.owners.iter().filter(|(group, _)| group.shard(shards) == shard).cloned().collect(),
         }
     }
 }
@@ -165,6 +207,7 @@ impl<'a> FromIterator<&'a Self> for Commits {
             all.native.extend_from_slice(&shard.native);
             all.kafka.extend_from_slice(&shard.kafka);
             all.doubted.extend(shard.doubted.clone());
+            all.owners.extend_from_slice(&shard.owners);
         }
         all
     }

@@ -61,6 +61,8 @@ pub enum Rights {
     All,
     /// Only these.
     Only(Vec<String>),
+    /// Those that match any of these [patterns](crate::matches_pattern). In old entries a pattern is among [`Only`](Self::Only), and matches nothing.
+    Matching(Vec<String>),
 }
 
 /// A place in the log of a group's shard. Whoever asks later gets a higher one.
@@ -298,7 +300,7 @@ pub enum Error {
     GroupNotFound,
     /// The group has members.
     NonEmptyGroup,
-    /// The group has offsets of a topic on which the caller has no right.
+    /// The group is another credential's, or has offsets of a topic on which the caller has no right.
     Unauthorized,
     /// The member was never given that epoch, and must join again.
     FencedEpoch,
@@ -333,6 +335,20 @@ impl Rights {
         match self {
             Self::All => true,
             Self::Only(topics) => topics.iter().any(|it| it == topic),
+            Self::Matching(patterns) => patterns.iter().any(|it| crate::matches_pattern(it, topic)),
+        }
+    }
+
+    /// The rights over these names and patterns.
+    pub fn over(streams: Vec<String>) -> Self {
+        if streams.iter().any(|it| it.contains('*')) { Self::Matching(streams) } else { Self::Only(streams) }
+    }
+
+    /// Those names and patterns, unless they are over every stream.
+    pub fn streams(&self) -> Option<&[String]> {
+        match self {
+            Self::All => None,
+            Self::Only(streams) | Self::Matching(streams) => Some(streams),
         }
     }
 }

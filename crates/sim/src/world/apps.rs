@@ -43,8 +43,7 @@ impl World {
     pub fn issue_credential(&mut self, name: &str, rights: &[Right]) -> Checked<CredentialId> {
         let id = Secret(self.random.random()).claims();
         let grants = rights.iter().map(|&right| Grant { right, stream: None }).collect();
-        let credential =
-            Credential { id, name: name.into(), grants, revoked: false, quota: Default::default() };
+        let credential = Credential::new(id, name, grants);
         self.demand_change(AdminChange::Issue(credential)).map(|()| id)
     }
 

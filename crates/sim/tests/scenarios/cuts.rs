@@ -4,7 +4,7 @@ use tidelog_control::Standing;
 use tidelog_node::Purpose;
 use tidelog_sim::Conditions;
 
-use tidelog_protocol::wire::{AdminChange, Request, Response};
+use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, Nonce, Request, Response};
 use tidelog_protocol::{Credential, CredentialId, Grant, Right};
 
 use crate::script::*;
@@ -349,6 +349,34 @@ fn votes_take_half_a_second_to_come_back() {
     });
 }
 
+#[test]
+fn a_revocation_names_the_nodes_that_have_not_heard() {
+    Scenario::of(5, 1).play(|s| {
+        let (id, grants) = (CredentialId(1), vec![Grant { right: Right::Consume, stream: None }]);
+        s.administer(AdminChange::Issue(Credential::new(id, "reader", grants)));
+        s.wait(secs(1));
+        let voters = s.members::<3>(METADATA);
+        let pair = Vec::from_iter(s.nodes().filter(|node| !voters.contains(node)));
+        s.cut(&voters.map(Host::Node), &[pair[0], pair[1]].map(Host::Node));
+        s.connect_operator(Some(voters[0]));
+        let revoke = Request::Admin(AdminRequest::Change(Nonce(7), AdminChange::Revoke(id), None));
+        for _ in 0..2 {
+            let answer = s.ask(revoke.clone()).unwrap();
+            let Ok(Response::Admin(AdminResponse::Obstacles(why))) = answer else {
+                panic!("it says {answer:?}")
+            };
+            let named =
+                Vec::from_iter(s.nodes().filter(|node| why.concat().contains(s.address_of(*node).as_str())));
+            assert_eq!(named, pair);
+            s.wait(secs(30));
+        }
+        s.reconnect_all();
+        s.wait(secs(10));
+        assert_eq!(s.ask(revoke).unwrap(), Ok(Response::Admin(AdminResponse::Done)));
+        assert!(s.nodes().all(|node| s.node(node).is_some_and(|it| it.map().is_revoked(id))));
+    });
+}
+
 /// A secured node honours a credential that its map shows as valid, unless that map has gone unchecked for 30 s.
 /// It shows a limit: docs/limits.md#nodes-that-reach-each-other
 #[test]
@@ -356,13 +384,7 @@ fn votes_take_half_a_second_to_come_back() {
 fn known_issue_two_nodes_that_reach_only_each_other_honour_a_revoked_credential() {
     Scenario::of(5, 1).play(|s| {
         let (id, grants) = (CredentialId(1), vec![Grant { right: Right::Consume, stream: None }]);
-        s.administer(AdminChange::Issue(Credential {
-            id,
-            name: "reader".into(),
-            grants,
-            revoked: false,
-            quota: Default::default(),
-        }));
+        s.administer(AdminChange::Issue(Credential::new(id, "reader", grants)));
         s.wait(secs(1));
         let voters = s.members::<3>(METADATA);
         let pair = Vec::from_iter(s.nodes().filter(|node| !voters.contains(node)));

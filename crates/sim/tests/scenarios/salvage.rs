@@ -551,17 +551,12 @@ fn an_object_from_before_the_upgrade_is_made_again_by_a_salvage() {
 fn a_revocation_just_before_every_node_dies_is_salvaged() {
     disaster(3, 1).on_seeds(4).play(|s| {
         let (id, (grants, quota)) = (CredentialId(1), Default::default());
-        s.administer(AdminChange::Issue(Credential {
-            id,
-            name: "leaked".into(),
-            grants,
-            revoked: false,
-            quota,
-        }));
+        s.administer(AdminChange::Issue(Credential { quota, ..Credential::new(id, "leaked", grants) }));
         s.wait(secs(3));
         let leader = s.leader(METADATA);
-        let revoke = AdminRequest::Change(Nonce(7), AdminChange::Revoke(id), None);
-        s.ask(Request::Admin(revoke)).unwrap().unwrap();
+        // The answer would come only once every node has it.
+        s.change(AdminChange::Revoke(id));
+        assert!(s.run_until(secs(5), |s| s.node(leader).is_some_and(|it| it.map().is_revoked(id))).unwrap());
         cut_all_power(s);
         s.nodes().filter(|node| *node != leader).for_each(|node| s.salvage(node).unwrap());
         s.restore_beside(3);
@@ -574,7 +569,7 @@ fn salvage_a_last_change(scenario: Scenario) {
     scenario.on_seeds(4).play(|s| {
         s.wait(secs(3));
         let (id, leader, (grants, quota)) = (CredentialId(1), s.leader(METADATA), Default::default());
-        let issue = AdminChange::Issue(Credential { id, name: "new".into(), grants, revoked: false, quota });
+        let issue = AdminChange::Issue(Credential { quota, ..Credential::new(id, "new", grants) });
         s.ask(Request::Admin(AdminRequest::Change(Nonce(7), issue, None))).unwrap().unwrap();
         cut_all_power(s);
         s.nodes().filter(|node| *node != leader).for_each(|node| s.salvage(node).unwrap());

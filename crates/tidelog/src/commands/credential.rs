@@ -5,7 +5,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tidelog_protocol::{Credential, CredentialId, Grant, Quota, QuotaChange, Right};
+use tidelog_client::NewCredential;
+use tidelog_protocol::{Credential, CredentialId, Grant, Quota, QuotaChange, Right, Stream};
 
 use crate::session::Session;
 use crate::{output, units};
@@ -32,6 +33,12 @@ enum Action {
         out: PathBuf,
         #[command(flatten)]
         rights: Rights,
+        /// Consumer groups that only it and administrators may use, such as 'billing*'. Others belong to whoever uses them first
+        #[arg(long, value_name = "GROUPS", value_delimiter = ',', conflicts_with = "monitor")]
+        groups: Vec<String>,
+        /// The credential whose groups and running Kafka producers it takes over. Revoke that one afterwards
+        #[arg(long, value_name = "ID")]
+        replaces: Option<CredentialId>,
         #[command(flatten)]
         quotas: Quotas,
     },
@@ -45,7 +52,7 @@ enum Action {
         #[command(flatten)]
         quotas: Quotas,
     },
-    /// Take a credential's rights away for good, and close its connections
+    /// Take a credential's rights away for good, and close its connections. It fails if some node has not heard
     Revoke {
         /// As `tidelog credential list` shows it
         id: CredentialId,
@@ -55,14 +62,14 @@ enum Action {
 #[derive(Debug, clap::Args)]
 #[group(required = true, multiple = true)]
 struct Rights {
-    /// The streams that it may write, or '*' for all
-    #[arg(long, value_name = "STREAMS", value_delimiter = ',')]
+    /// The streams that it may write, such as 'fleet.eu.*', or '*' for all
+    #[arg(long, value_name = "STREAMS", value_delimiter = ',', value_parser = streams)]
     produce: Vec<String>,
-    /// The streams that it may read, or '*' for all
-    #[arg(long, value_name = "STREAMS", value_delimiter = ',')]
+    /// The streams that it may read, such as 'fleet.eu.*', or '*' for all
+    #[arg(long, value_name = "STREAMS", value_delimiter = ',', value_parser = streams)]
     consume: Vec<String>,
     /// The streams that it may do anything to, or '*' for all and the cluster itself
-    #[arg(long, value_name = "STREAMS", value_delimiter = ',')]
+    #[arg(long, value_name = "STREAMS", value_delimiter = ',', value_parser = streams)]
     admin: Vec<String>,
     /// It may see `tidelog status` and /metrics, as any credential may, and nothing else
     #[arg(long, conflicts_with_all = ["produce", "consume", "admin"])]
@@ -95,15 +102,21 @@ fn rate(text: &str) -> Result<Rate, &'static str> {
     NonZeroU64::new(units::bytes(text)?).map(Some).ok_or("a quota is above zero: `off` lifts it")
 }
 
+/// Any other text would give a right that opens nothing.
+fn streams(pattern: &str) -> Result<String, String> {
+    let checked = Stream::check_name(&pattern.replace('*', "_"));
+    checked.map(|()| pattern.into()).map_err(|rule| format!("{rule}, and `*` stands for any text"))
+}
+
 pub async fn run(Args { action, session }: Args) -> Result<()> {
     let client = session.client()?;
     match action {
-        Action::Create { name, out, rights, quotas } => {
+        Action::Create { name, out, rights, groups, replaces, quotas } => {
             let ours = client.options().credentials.as_ref().context(NOT_SECURED)?;
             ensure!(!out.exists(), "{} exists already: give another --out", out.display());
             let quota = Quota::default().changed(quotas.into());
-            let proof =
-                client.admin().issue_credential_with_quota(&name, rights.into_grants(), quota).await?;
+            let new = NewCredential { name, grants: rights.into_grants(), quota, groups, replaces };
+            let proof = client.admin().issue(new).await?;
             let id = proof.id;
             ours.with_proof(proof)
                 .save(&out)
@@ -139,23 +152,29 @@ impl Rights {
 
 fn print(credentials: &[Credential], json: bool) -> Result<()> {
     if json {
-        return credentials.iter().try_for_each(|Credential { id, name, grants, revoked, quota }| {
-            let grants: Vec<_> = grants.iter().map(Grant::to_string).collect();
-            output::line(json!({
-                "id": id.to_string(),
-                "name": name,
-                "grants": grants,
-                "revoked": revoked,
-                "write_quota": quota.write_bytes_per_s,
-                "read_quota": quota.read_bytes_per_s,
-            }))
-        });
+        return credentials.iter().try_for_each(
+            |Credential { id, name, grants, revoked, quota, groups, replaces, .. }| {
+                let grants: Vec<_> = grants.iter().map(Grant::to_string).collect();
+                output::line(json!({
+                    "id": id.to_string(),
+                    "name": name,
+                    "grants": grants,
+                    "groups": groups,
+                    "replaces": replaces.map(|id| id.to_string()),
+                    "revoked": revoked,
+                    "write_quota": quota.write_bytes_per_s,
+                    "read_quota": quota.read_bytes_per_s,
+                }))
+            },
+        );
     }
-    let rows = credentials.iter().map(|Credential { id, name, grants, revoked, quota }| {
+    let rows = credentials.iter().map(|Credential { id, name, grants, revoked, quota, groups, .. }| {
         let [write, read] = [quota.write_bytes_per_s, quota.read_bytes_per_s]
             .map(|rate| rate.map_or("-".into(), |it| format!("{it} B/s")));
         let state = if *revoked { "revoked" } else { "valid" };
-        format!("{id}\t{name}\t{state}\t{}\t{write}\t{read}", output::list(grants))
+        let rights =
+            grants.iter().map(Grant::to_string).chain(groups.iter().map(|it| format!("groups:{it}")));
+        format!("{id}\t{name}\t{state}\t{}\t{write}\t{read}", output::list(rights))
     });
     output::table("ID\tNAME\tSTATE\tRIGHTS\tWRITE QUOTA\tREAD QUOTA", rows)
 }

@@ -134,6 +134,7 @@ impl Cluster {
         let blames_all = self.nodes.iter().position(|node| node.slow) == Some(n);
         let peers = self.nodes.iter().take(16).filter(|peer| peer.member.id != me);
         Report {
+            shared_groups: Vec::new(),
             clients: node.clients,
             bytes: Default::default(),
             waits: Vec::new(),

@@ -76,7 +76,7 @@ impl Node {
                 self.cx.reply(Call { caller, id }, reply)
             }
             Ok(ClientFrame::Call(id, request)) => {
-                self.clients.on_call(Call { caller, id }, request, self.map.map(), &mut self.cx)
+                self.clients.on_call((Call { caller, id }, payer.0), request, self.map.map(), &mut self.cx)
             }
             Ok(ClientFrame::Subscribe(subscription)) => {
                 let stream = self.map.map().stream_of(subscription.partition);

@@ -53,8 +53,8 @@ impl Node {
             PeerMessage::ControllerRequest(hops, request) => {
                 self.metadata.ask(hops, *request, self.map.map(), &mut self.cx)
             }
-            PeerMessage::GroupCall(hops, call, request) => {
-                self.shards.ask(hops, call, *request, self.map.map(), &mut self.cx)
+            PeerMessage::GroupCall(hops, call, request, by) => {
+                self.shards.ask(hops, (call, by), *request, self.map.map(), &mut self.cx)
             }
             PeerMessage::WantCommits(map_index) => self.shards.want_commits(map_index),
             PeerMessage::NoCoordinator(shard) => self.shards.on_no_coordinator(shard, from, &mut self.cx),
@@ -163,9 +163,9 @@ impl Node {
                     self.take_hop(hop, request);
                 }
                 Effect::AskController(request) => self.metadata.ask(0, *request, map, cx),
-                Effect::AskCoordinator(call, request) => {
-                    if let Some((call, request)) = self.batcher.hold_group_call((call, request)) {
-                        self.shards.ask(0, call, *request, map, cx);
+                Effect::AskCoordinator(call, request, by) => {
+                    if let Some((call, request, by)) = self.batcher.hold_group_call((call, request, by)) {
+                        self.shards.ask(0, (call, by), *request, map, cx);
                     }
                 }
                 Effect::ReportSoon => self.reporter.report_soon(cx.now.instant),
