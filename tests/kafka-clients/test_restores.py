@@ -47,7 +47,7 @@ def test_a_topic_keeps_its_id_through_restores(tmp_path):
 
 
 def test_a_group_that_no_catalogue_has_waits_until_it_is_reset_or_admitted(tmp_path: Path) -> None:
-    """Each would begin at the end, and skip the reading. The last asks for no stable offsets, and gets another error."""
+    """The first would skip the reading. The last asks for no stable offsets, and gets another error."""
     store = f"file://{tmp_path}/store"
     with cluster(tmp_path / "old", "--object-store", store) as site:
         topic = site.create("young", 1)
