@@ -49,6 +49,9 @@ def jobs(folder: Path, times: Times) -> Iterator[Job]:
 
 
 def _rust_tests(messages: Path, times: Times) -> Iterator[Job]:
+    # As under Cargo. The tests of a procedural macro link to Rust's own libraries.
+    libraries = subprocess.check_output(["rustc", "--print", "target-libdir"], text=True).strip()
+    environment = os.environ | {"LD_LIBRARY_PATH": libraries}
     for built in map(json.loads, messages.read_text().splitlines()):
         if not built.get("executable") or not built["profile"]["test"]:
             continue
@@ -58,14 +61,15 @@ def _rust_tests(messages: Path, times: Times) -> Iterator[Job]:
         variants: dict[str, dict[str, str]] = {suite: {}}
         if suite in ON_FLAT_BLOCKS:
             variants[f"{suite}/flat"] = {"STORAGE_BLOCKS": "flat"}
-        for line in subprocess.check_output([program, "--list", "--format=terse"], text=True).splitlines():
+        listing = subprocess.check_output([program, "--list", "--format=terse"], env=environment, text=True)
+        for line in listing.splitlines():
             test = line.removesuffix(": test")
             # With one thread, a test would run on the main one, which has neither its name nor its stack.
             command = [program, "--exact", test, "--test-threads=2"]
             for variant, variables in variants.items():
                 name = f"{variant} {test}"
                 expected = times.get(name, UNLISTED[kind])
-                yield Job(name, kind, command, expected, folder=crate, environment=os.environ | variables)
+                yield Job(name, kind, command, expected, folder=crate, environment=environment | variables)
 
 
 def _python_tests(ids: Path, times: Times) -> Iterator[Job]:
