@@ -206,6 +206,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [The shell around a node](the-shell.md)
 - [Versions: one number, which an operator raises](versions.md)
 - [Migrating at a stop of all nodes, instead of running beside old builds](migration.md)
+- [Serving at one version, and testing from recorded disks](one-version.md)
 - [Packaging, and a test run that uses its cores](packaging.md)
 - [Whose a consumer group is](whose-a-group-is.md)
 - [Security](security.md)

@@ -21,4 +21,5 @@ So that `InternalFailure` now has status 400, which SDKs do not retry. The test 
 **A parent that release 0.2 had itself sealed** hands on no doubt. So a log that is whole but spans under two minutes now has all retries doubted too, unless the stream began with it.
 That fails more retries in shards that are young or nearly idle. Test: `a_retry_of_what_release_0_2_stored_in_a_busy_partitions_parent_is_not_stored`.
 
-**Left.** A child that has no records does not roll, and nothing in it says which release opened it.
+**An empty child** at first did not roll, and nothing in it says which release opened it. Now [every partition rolls](../one-version.md), and the map says which release it migrated from.
+Test: `a_retry_of_what_release_0_2_stored_in_an_empty_partitions_parent_is_not_stored`.

@@ -5,7 +5,7 @@
 
 use rand::Rng;
 use tidelog_protocol::wire::{AdminChange, AdminResponse, Amendment, Nonce, Refusal};
-use tidelog_protocol::{Stream, StreamSettings, Version};
+use tidelog_protocol::{Stream, StreamSettings};
 
 use crate::client::fresh_random;
 use crate::{Admin, Error};
@@ -20,17 +20,14 @@ impl Admin {
     ) -> Result<(), E> {
         let mut nonce = self.nonce.unwrap_or_else(|| Nonce(fresh_random().random::<u64>() | 1 << 63));
         let mut read = self.stream_afresh(name).await?;
-        let mut revision = self.reads_dates().await?.then_some(0);
+        let mut revision = 0;
         // No nonce is passed over unused, so every try at one call comes to the same ones.
         loop {
             let to = edit(read.settings.clone())?;
             let amendment = Box::new(Amendment { stream: read.id, from: read.settings.clone(), to });
-            let change = match revision {
-                Some(revision) => AdminChange::AmendRevision(name.into(), amendment, revision),
-                None => AdminChange::AmendStream(name.into(), amendment),
-            };
+            let change = AdminChange::AmendRevision(name.into(), amendment, revision);
             match self.once(nonce).change(change).await {
-                Ok(AdminResponse::Revision(current)) => revision = revision.and(Some(current)),
+                Ok(AdminResponse::Revision(current)) => revision = current,
                 answer if Self::was_overtaken(&answer) => {}
                 answer => return Ok(answer.map(drop)?),
             }
@@ -42,11 +39,6 @@ impl Admin {
     /// Whether `answer` has an amendment go on with the nonce after its own, since another change came first.
     pub fn was_overtaken(answer: &Result<AdminResponse, Error>) -> bool {
         matches!(answer, Ok(AdminResponse::Outdated | AdminResponse::Revision(_)))
-    }
-
-    /// Whether every node can read a change that says how old it is. A retry may go to any of them.
-    pub(crate) async fn reads_dates(&self) -> Result<bool, Error> {
-        Ok(self.identify().await?.versions.oldest >= Version::FIFTH)
     }
 
     async fn read_again(&self, read: &Stream) -> Result<Stream, Error> {

@@ -210,18 +210,15 @@ impl Admin {
         start: Option<RangeMap<Offset>>,
         open: Option<RangeMap<PartitionId>>,
     ) -> Result<(), Error> {
-        let (nonce, mut date, may_date) = (Nonce(fresh_random().random()), 0, self.reads_dates().await?);
+        let (nonce, mut date) = (Nonce(fresh_random().random()), 0);
         let (began, waited) = (tokio::time::Instant::now(), self.client.options().call_timeout);
         while began.elapsed() < waited {
-            let mut change = match (start.clone(), open.clone()) {
+            let change = match (start.clone(), open.clone()) {
                 (Some(start), Some(open)) => {
                     GroupChange::DatedToEarliest(date, nonce, Earliest { start, open })
                 }
                 (start, _) => GroupChange::Dated { date, nonce, start },
             };
-            if !may_date {
-                change.drop_date();
-            }
             match self.ask_group(GroupRequest::Change(key.clone(), change)).await? {
                 GroupResponse::Outdated(later) => date = later,
                 _ => return Ok(()),

@@ -2,11 +2,11 @@
 //!
 //! Each of these may be done again. That changes nothing, but finishes the job if it was cut short.
 
+use tidelog_protocol::ClusterId;
 use tidelog_protocol::wire::{
     AdminChange, Bootstrap, Identity, ObjectCheck, Refusal, Request, Response, RestoreOptions, Restored,
     StorePlan,
 };
-use tidelog_protocol::{ClusterId, Version};
 
 use crate::machine::bootstrap_for;
 use crate::{Admin, Error};
@@ -99,9 +99,6 @@ impl Admin {
     /// afterwards, and a later call says how far it has got. A restore has read only the latest objects.
     pub async fn check_objects(&self, patience: std::time::Duration) -> Result<ObjectCheck, Error> {
         let node = self.only(self.client.seeds().first().ok_or(Error::Protocol)?);
-        if node.identify().await?.versions.newest < Version::FIFTH {
-            return Err(Refusal::Invalid("a node of release 0.3 cannot do that".into()).into());
-        }
         let (began, mut retries) = (tokio::time::Instant::now(), true);
         loop {
             match node.call(Request::CheckObjects { retries: std::mem::take(&mut retries) }).await? {

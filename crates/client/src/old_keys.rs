@@ -173,7 +173,6 @@ impl Claimer<'_> {
                 SlotClaim::Refused => {
                     calls.extend(keys.chunks(keys.len() / 2).map(|it| begin(step, home, it)))
                 }
-                SlotClaim::NotKept => return Err(self.failure(AppendError::AlreadyStored)),
                 SlotClaim::GrantedEverywhere => answers.taken_back.set(slots.range(home), true),
                 SlotClaim::Granted | SlotClaim::Free => {}
             }
@@ -241,7 +240,6 @@ impl Claimer<'_> {
 
     fn failure(&self, error: AppendError) -> Error {
         match error {
-            AppendError::AlreadyStored => self.unfinished("a leader keeps no claims yet"),
             AppendError::StreamDeleted => Error::StreamDeleted(self.topic.name.clone()),
             error => self.unfinished(&error.to_string()),
         }

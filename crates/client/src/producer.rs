@@ -62,6 +62,9 @@ pub struct Delivery {
 
 impl Client {
     /// A producer with a connection of its own. It fails if there is no such stream.
+    ///
+    /// While the nodes run an older release it waits, beyond the [call timeout](crate::ClientOptions::call_timeout), so that a
+    /// gateway can be deployed before they are upgraded.
     pub async fn producer(&self, stream: &str) -> Result<Producer, Error> {
         Producer::open(Shared::connect(self), stream).await
     }
@@ -72,15 +75,18 @@ impl Producer {
         let handle = shared.driver.with(|Dispatcher(pool), _| pool.open(stream));
         let producer = Self { shared, handle, tally: Tally::default() };
         let Shared { driver, call_timeout: waited, .. } = &*producer.shared;
-        match tokio::time::timeout(*waited, driver.wait(|Dispatcher(pool), _| pool.resolution(handle))).await
-        {
-            Ok(resolution) => resolution?,
-            Err(_) => {
-                let trouble = driver.peek(|Dispatcher(pool)| pool.trouble().into());
+        let resolution = || driver.wait(|Dispatcher(pool), _| pool.resolution(handle));
+        loop {
+            if let Ok(resolution) = tokio::time::timeout(*waited, resolution()).await {
+                resolution?;
+                return Ok(producer);
+            }
+            let trouble = driver.peek(|Dispatcher(pool)| pool.trouble().into());
+            if !driver.with(|Dispatcher(pool), _| pool.take_has_met_an_older_node()) {
                 return Err(Error::TimedOut { waited: *waited, trouble });
             }
+            tracing::warn!(stream, trouble, "the producer waits for the nodes to be upgraded");
         }
-        Ok(producer)
     }
 
     /// Another producer, of any stream, that shares this one's connection and buffer.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidelog_protocol::wire::{End, LineagePage, Refusal, Request, Response};
 use tidelog_protocol::{
     Anchor, Checkpoint, FastSet, HashRange, Offset, Partition, PartitionId, RangeMap, Sieve, Stream,
-    Timestamp, Trail, Version, timing,
+    Timestamp, Trail, timing,
 };
 use tokio::time::Instant;
 
@@ -140,7 +140,6 @@ impl Admin {
             }
         };
         let (mut next, mut waiting_since) = (RangeMap::default(), Instant::now());
-        let may_date = self.identify().await?.versions.newest >= Version::FIFTH;
         legs.iter().for_each(|(range, partition)| next.set(*range, partition.start));
         while !legs.is_empty() {
             let (mut searches, mut onward) = (Vec::new(), Vec::new());
@@ -148,7 +147,7 @@ impl Admin {
                 let end = match partition.ending.filter(|ending| ending.last_saved_at >= time) {
                     Some(ending) => ending.offset,
                     None => {
-                        match self.end_at(partition.id, (time, edge), (&mut waiting_since, may_date)).await? {
+                        match self.end_at(partition.id, (time, edge), &mut waiting_since).await? {
                             End::Open(end, _) => end,
                             End::Sealed(it) if edge == Edge::Start && it.last_saved_at >= time => it.end,
                             // The map is behind, and the time may lie in a child.
@@ -230,12 +229,11 @@ impl Admin {
         &self,
         id: PartitionId,
         (time, edge): (Timestamp, Edge),
-        (waiting_since, may_date): (&mut Instant, bool),
+        waiting_since: &mut Instant,
     ) -> Result<End, Error> {
         let mut last_date = None;
         loop {
-            let request = if may_date { Request::DatedEnd(id) } else { Request::End(id) };
-            let (offset, next_date, is_saving) = match self.call(request).await? {
+            let (offset, next_date, is_saving) = match self.call(Request::DatedEnd(id)).await? {
                 Response::DatedEnd { offset, next_date, is_saving } => (offset, next_date, is_saving),
                 Response::End(end) => return Ok(end),
                 _ => return Err(Error::Protocol),

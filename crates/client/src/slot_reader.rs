@@ -166,7 +166,7 @@ impl SlotReader {
         self.driver.with(|it, _| it.reader.want_voids(slot));
     }
 
-    /// The same for every slot, and only for jumps. Unlike that, it may be asked of a node of release 0.3.
+    /// The same for every slot, and only for jumps.
     pub fn want_jumps(&self) {
         self.driver.with(|it, _| it.reader.want_jumps());
     }

@@ -55,8 +55,6 @@ pub enum SlotClaim {
     Free,
     /// Native producers have one of the keys.
     Refused,
-    /// The cluster is at a version that keeps no claims.
-    NotKept,
 }
 
 type Machine = machine::SlotWriter<(oneshot::Sender<Result<u64, AppendError>>, Option<Share<Target>>)>;
@@ -229,7 +227,6 @@ impl SlotWriter {
                 Ok(ClaimStep::ALL_TAKEN) => Ok(SlotClaim::GrantedEverywhere),
                 Ok(_) => Ok(SlotClaim::Free),
                 Err(AppendError::Behind) => Ok(SlotClaim::Refused),
-                Err(AppendError::AlreadyStored) => Ok(SlotClaim::NotKept),
                 Err(error) => Err(error),
             }
         }

@@ -37,7 +37,7 @@ pub struct Write<'a> {
     /// producer, is not known to be saved: were this stored first, that one never could be.
     pub may_be_first: bool,
     /// Lets that number be above the key's next. It is for the copy of a record that [jumps](tidelog_protocol::Record::jumps) over
-    /// a loss: no lower number can be stored afterwards. It is ignored below cluster version 5.
+    /// a loss: no lower number can be stored afterwards.
     pub may_jump: bool,
     /// Places a record that has an empty key. One with a key is refused, since that key would be in two partitions.
     pub hash: Option<KeyHash>,
@@ -48,8 +48,7 @@ pub struct Write<'a> {
     pub deadline: Option<Duration>,
     /// So many more seconds are added to that once it has been sent, when giving up could only leave it in doubt.
     pub grace_seconds: u16,
-    /// For a gateway whose callers may try a record again at another gateway. It is ignored beside a `key_seq`, and the cluster
-    /// must be at [`Version::SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS).
+    /// For a gateway whose callers may try a record again at another gateway. It is ignored beside a `key_seq`.
     pub receipt: Option<Receipt>,
 }
 

@@ -94,8 +94,7 @@ pub enum Change {
     Branch(crate::Branch),
     /// As [`ForcedSealWithTerms`](Self::ForcedSealWithTerms), where folders have been moved and nothing is known to be lost.
     ForcedSealOfAMove(ForcedSeal, Vec<(PartitionId, Vec<LogPosition>)>),
-    /// Raises a map from an older build to this version, whatever its nodes last registered. It is its leader's first change, so it
-    /// does the work of a [`Branch`](Self::Branch) too, or of [`Elected`](Self::Elected) if that has no causes.
+    /// As [`MigrateWhole`](Self::MigrateWhole), from each replica's own map. It is only replayed.
     Migrate(Version, crate::Branch),
     /// Moves a round of compaction on.
     Compact(crate::RoundStep),
@@ -116,6 +115,12 @@ pub enum Change {
     },
     /// Holders have measured these sealed files.
     Measured(Vec<(PartitionId, crate::StoredSize)>),
+    /// Raises this map, the leader's, from an older build to this version, whatever its nodes last registered. Replicas that began
+    /// from different snapshots may have made different maps of the old entries, and all take this one.
+    ///
+    /// It is its leader's first change, so it does the work of a [`Branch`](Self::Branch) too, or of [`Elected`](Self::Elected) if
+    /// that has no causes.
+    MigrateWhole(Version, crate::Branch, Box<Map>),
 }
 
 /// A deletion of a stream's oldest sealed partitions, and what the controller went by.
@@ -137,14 +142,15 @@ pub struct Expiry {
 impl Change {
     /// Whether it begins a new history.
     pub fn is_branch(&self) -> bool {
-        matches!(self, Self::Branch(_)) || matches!(self, Self::Migrate(_, it) if !it.causes.is_empty())
+        matches!(self, Self::Branch(_))
+            || matches!(self, Self::Migrate(_, it) | Self::MigrateWhole(_, it, _) if !it.causes.is_empty())
     }
 
     /// The stamp that it gives the map, if any.
     pub fn stamp(&self) -> Option<u32> {
         match self {
             Self::Elected(stamp) => Some(*stamp),
-            Self::Branch(it) | Self::Migrate(_, it) => Some(it.stamp),
+            Self::Branch(it) | Self::Migrate(_, it) | Self::MigrateWhole(_, it, _) => Some(it.stamp),
             _ => None,
         }
     }

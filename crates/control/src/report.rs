@@ -252,8 +252,6 @@ pub struct PartitionReport {
     pub crowds_a_node: bool,
     /// Whether its file is damaged, and no other replica can repair it.
     pub is_beyond_repair: bool,
-    /// It has an older release's blocks, and takes no records until it has rolled.
-    pub must_roll: bool,
     /// How full its key table is. At 1 it refuses new keys.
     pub key_table_fullness: f32,
     /// It has refused new keys in this interval, or has lately told producers to slow down. So its load may be more than it has saved.

@@ -14,7 +14,7 @@ use tidelog_protocol::wire::{
     Call, CallId, Caller, Commits, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat,
     MAX_NAME_BYTES, Probe, Refusal, Shards, Tenure,
 };
-use tidelog_protocol::{CredentialId, Instant, MemberId, Now, StreamId, TransactionId, Version};
+use tidelog_protocol::{CredentialId, Instant, MemberId, Now, StreamId, TransactionId};
 
 use crate::crowds;
 use crate::dates::Dates;
@@ -62,8 +62,6 @@ pub struct Coordinator {
     kafka_timers: Timers,
     check_at: Instant,
     room_kib: Option<u32>,
-    /// The first step of each entry, which says by which rules that goes.
-    rules: Step,
     growth: Growth,
     dates: Dates,
     courier: Courier,
@@ -84,7 +82,6 @@ impl Coordinator {
             kafka_timers: Timers::default(),
             check_at: now,
             room_kib: None,
-            rules: Step::Safeguards,
             growth: Growth::default(),
             dates: Dates::new(shard),
             users: Users::default(),
@@ -95,13 +92,6 @@ impl Coordinator {
     /// Keeps the shard from growing much beyond `bytes`.
     pub fn set_room(&mut self, bytes: usize) {
         self.room_kib = (bytes >> 10).try_into().ok();
-    }
-
-    /// Goes by the rules of this cluster version from now on.
-    pub fn set_version(&mut self, version: Version) {
-        if version >= Version::FIFTH {
-            self.rules = Step::Shares;
-        }
     }
 
     /// Gives a restored cluster's shard its groups, and fences above all of the old cluster's. This must come
@@ -118,7 +108,7 @@ impl Coordinator {
         Order::Propose(Command(vec![Step::RaiseFences(first_fence)]))
     }
 
-    /// The same for any shard whose folders have only been moved, once the cluster is at version 5.
+    /// The same for any shard whose folders have only been moved.
     pub fn raise_fences_after_a_move(&mut self, first_fence: u64) -> Order {
         self.proposed = Some(vec![None]);
         Order::Propose(Command(vec![Step::RaiseFencesAfterAMove(first_fence)]))
@@ -323,7 +313,7 @@ impl Coordinator {
         orders.extend(denials.into_iter().map(|(call, answer)| Order::Reply(call, answer)));
         self.users.prune(&self.waiting);
         self.commit_from = now + BETWEEN_ENTRIES.mul_f64(cost as f64 / MAX_ENTRY_WEIGHT as f64);
-        let first = [Some(self.rules.clone()), self.room_kib.map(Step::Room)].into_iter().flatten();
+        let first = [Some(Step::Shares), self.room_kib.map(Step::Room)].into_iter().flatten();
         let first = first.chain(Vec::from_iter(entry.iter().filter_map(|(_, step)| match step {
             Step::Request(GroupRequest::Kafka(name, rights, action)) => {
                 Some(Step::NoteRights(name.clone(), shard.kafka().rights_to_note(name, rights, action)?))

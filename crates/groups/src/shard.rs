@@ -13,7 +13,7 @@ use tidelog_protocol::wire::{
     Commits, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, Lifeline, Nonce, Refusal, Shards,
     StagedCommit, Tenure,
 };
-use tidelog_protocol::{MemberId, Numbered, StreamId};
+use tidelog_protocol::{MemberId, Numbered, StreamId, Version};
 
 use crate::deletions::DeletedGroups;
 use crate::group::Group;
@@ -66,12 +66,15 @@ pub(crate) enum Step {
     NoteRights(String, Vec<String>),
     /// The coordinator does something to transactions by itself.
     Chore(Chore),
-    /// As [`Self::RaiseFences`], but the folders have only been moved, so each producer may still end its transaction. It needs version 5.
+    /// As [`Self::RaiseFences`], but the folders have only been moved, so each producer may still end its transaction.
     RaiseFencesAfterAMove(u64),
     /// In place of [`Self::Safeguards`] from version 5 on: this entry goes by [`Rules::Shares`].
     Shares,
     /// It takes effect once all the steps of its entry have.
     Claim(Claim),
+    /// The shard becomes this one, its leader's. Replicas that began from different snapshots of an older build may have made
+    /// different shards of its entries. It is its entry's only step.
+    Migrate(Box<CoordinatorShard>),
 }
 
 /// How an entry is applied. Every build must apply an old entry as the first one did.
@@ -122,6 +125,7 @@ impl Step {
             | Self::Inherit(..)
             | Self::Safeguards
             | Self::Shares
+            | Self::Migrate(_)
             | Self::Room(_)
             | Self::RefuseForGood
             | Self::RaiseFences(_)
@@ -160,6 +164,9 @@ pub struct CoordinatorShard {
     pub transactions: Transactions,
     #[number(9)]
     pub(crate) owners: Owners,
+    /// The version that it was last migrated to, if any.
+    #[number(20)]
+    migrated_to: Version,
 }
 
 impl CoordinatorShard {
@@ -171,8 +178,24 @@ impl CoordinatorShard {
         Ok(shard)
     }
 
+    /// Whether it has had the entry that takes it to `version`.
+    pub fn has_migrated_to(&self, version: Version) -> bool {
+        self.migrated_to >= version
+    }
+
+    /// That entry. No other may be on its way.
+    pub fn migration(&self, version: Version) -> Command {
+        Command(vec![Step::Migrate(Box::new(Self { migrated_to: version, ..self.clone() }))])
+    }
+
     /// Applies the command of the entry at `index`. It is total and deterministic.
     pub fn apply(&mut self, index: u64, command: &Command) -> Effect {
+        if let [Step::Migrate(leaders)] = &command.0[..] {
+            self.clone_from(leaders);
+            self.transactions.recount();
+            self.index = self.first_fence + index;
+            return Effect::default();
+        }
         self.index = self.first_fence + index;
         let rules = match command.0.first() {
             Some(Step::Shares) => Rules::Shares,
@@ -465,7 +488,7 @@ impl CoordinatorShard {
         match step {
             Step::Request(GroupRequest::Change(key, change)) => return self.change(key, change, rules),
             Step::Request(_) | Step::Chore(_) | Step::Claim(_) => {}
-            Step::Safeguards | Step::Shares | Step::Room(_) | Step::RefuseForGood => {}
+            Step::Safeguards | Step::Shares | Step::Migrate(_) | Step::Room(_) | Step::RefuseForGood => {}
             Step::TimeOut(name, timeout) => self.kafka.time_out(name, timeout),
             Step::NoteRights(name, streams) => self.kafka.note_rights(name, streams),
             Step::Expire(key, member) => drop(self.groups.get_mut(key).map(|group| group.dismiss(*member))),
@@ -624,4 +647,16 @@ fn remember<T>(recent: &mut VecDeque<T>, item: T) {
         recent.pop_front();
     }
     recent.push_back(item);
+}
+
+/// One has filled a field as it replayed, and the other began from a snapshot that lacked it.
+#[test]
+fn replicas_that_have_made_different_shards_of_old_entries_agree_after_the_migration() {
+    let replayed = CoordinatorShard { done: [Nonce(7)].into(), ..CoordinatorShard::default() };
+    let migration = stored::decode(&stored::encode(&replayed.migration(Version::SIXTH))).unwrap();
+    let [leader, follower] = [replayed, CoordinatorShard::default()].map(|mut shard| {
+        shard.apply(10, &migration);
+        shard
+    });
+    assert!(leader == follower && leader.has_migrated_to(Version::SIXTH) && leader.index == 10);
 }

@@ -1,5 +1,8 @@
 //! A Kafka group's rules, one request at a time. Whole groups are tested in the simulator, and with real clients.
 
+#[path = "old_rules/mod.rs"]
+mod old_rules;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,6 +21,8 @@ const CALL: Call =
 const DONE: Result<Answer, Error> = Ok(Answer::Done);
 
 struct Shard {
+    /// That of the release which writes its entries.
+    version: Version,
     shard: CoordinatorShard,
     coordinator: Coordinator,
     index: u64,
@@ -36,9 +41,8 @@ impl Shard {
 
     fn at(version: Version) -> Self {
         let (shard, now) = (CoordinatorShard::default(), Instant(0));
-        let (mut coordinator, group) = (Coordinator::new(now, &shard, Shards(1)), "billing".into());
-        coordinator.set_version(version);
-        Self { shard, coordinator, index: 0, now, group, rights: Rights::All, stream: StreamId(1) }
+        let (coordinator, group) = (Coordinator::new(now, &shard, Shards(1)), "billing".into());
+        Self { version, shard, coordinator, index: 0, now, group, rights: Rights::All, stream: StreamId(1) }
     }
 
     /// A stable group whose leader is `a`.
@@ -61,7 +65,10 @@ impl Shard {
             |id| (id >= self.stream).then_some(tidelog_groups::Partitions { open: 1, all: 1 }),
             &mut orders,
         );
-        if let Some(Order::Propose(command)) = orders.last().cloned() {
+        if let Some(Order::Propose(mut command)) = orders.last().cloned() {
+            if self.version < Version::FIFTH {
+                command = old_rules::as_of_release_0_3(&command);
+            }
             self.index += 1;
             let effect = self.shard.apply(self.index, &codec::decode(&codec::encode(&command)).unwrap());
             self.coordinator.on_applied(self.now, &self.shard, &command, effect, &mut orders);

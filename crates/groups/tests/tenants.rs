@@ -1,5 +1,8 @@
 //! No tenant's transactions shut another out, or outgrow their shard.
 
+#[path = "old_rules/mod.rs"]
+mod old_rules;
+
 use std::time::Duration;
 
 use tidelog_groups::{Coordinator, CoordinatorShard, Order, Receipt, Transactions, Whereabouts};
@@ -22,6 +25,8 @@ const ROOM: usize = 256 << 10;
 
 /// Each team may use the one topic that has its name.
 struct Shard {
+    /// That of the release which writes its entries.
+    version: Version,
     shard: CoordinatorShard,
     coordinator: Coordinator,
     index: u64,
@@ -50,8 +55,7 @@ impl Shard {
         let (shard, now) = (CoordinatorShard::default(), Now { instant: Instant(0), wall: Timestamp(0) });
         let mut coordinator = Coordinator::new(now.instant, &shard, Shards(1));
         coordinator.set_room(ROOM);
-        coordinator.set_version(version);
-        Self { shard, coordinator, index: 0, now }
+        Self { version, shard, coordinator, index: 0, now }
     }
 
     /// Every participant saves its notice at once.
@@ -62,7 +66,10 @@ impl Shard {
         coordinator.turn(now.instant, shard, |_| Some(Default::default()), &mut orders);
         while let Some(order) = orders.pop() {
             match order {
-                Order::Propose(command) => {
+                Order::Propose(mut command) => {
+                    if self.version < Version::FIFTH {
+                        command = old_rules::as_of_release_0_3(&command);
+                    }
                     self.index += 1;
                     let effect = self.shard.apply(self.index, &command);
                     self.coordinator.on_applied(self.now.instant, &self.shard, &command, effect, &mut orders);
@@ -265,13 +272,13 @@ fn an_id_is_held_by_the_tenant_that_has_last_started_it() {
 }
 
 #[test]
-fn a_transaction_that_is_open_at_the_switch_stays_its_producers() {
+fn a_transaction_that_is_open_at_the_upgrade_stays_its_producers() {
     let (mut shard, holder) = (Shard::at(Version::FOURTH), "orders clicks");
     shard.start("orders", "billing").unwrap();
     let producer = shard.start(holder, "billing").unwrap();
     for are_own in [[true, true, false], [true, false, false]] {
         shard.ask(holder, "billing", |stamp| Action::Add(stamp, producer, slots("orders", 1))).unwrap();
-        shard.coordinator.set_version(Version::FIFTH);
+        shard.version = Version::FIFTH;
         let is_own = |team| shard.ask(team, "billing", |_| Action::DescribeOwn).is_ok();
         assert_eq!([holder, "orders", "clicks"].map(is_own), are_own);
         shard.ask(holder, "billing", |stamp| Action::End(stamp, producer, Outcome::Committed)).unwrap();

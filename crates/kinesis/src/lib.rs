@@ -49,7 +49,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Extension, Router};
 use tidelog_client::{BeginWrite, Client, ClientOptions, Deputy, PoolOptions, ambient};
-use tidelog_protocol::{CredentialId, Version};
+use tidelog_protocol::{ClusterId, CredentialId};
 use tidelog_security::{ClusterKey, NodeIdentity};
 use tokio::time::Instant;
 
@@ -76,7 +76,7 @@ struct Service {
 
 /// Serves `POST /` through `client`. Given a node's identity, it checks each request's signature, and its
 /// response has the caller's [`CredentialId`] as an extension.
-/// A request is served only if it has the cluster's [`Version`] as an extension, and a write needs a [`BeginWrite`] too.
+/// A request is served only if it has the node's [`ClusterId`] as an extension, and a write needs a [`BeginWrite`] too.
 pub fn routes(client: &Client, identity: Option<&NodeIdentity>, memory_bytes: usize) -> Router {
     let pool = PoolOptions { buffer_bytes: session::BUFFER_BYTES, ..PoolOptions::default() };
     let client = client.with(ClientOptions { call_timeout: PATIENCE, pool, credentials: None });
@@ -135,14 +135,14 @@ impl Service {
         let (_space, (caller, session), body) = self.arrivals.run(admit).await.map_err(doubted)?;
         let unjoined =
             || Kind::ServiceUnavailable.because("this node is starting, or has not joined a cluster");
-        let version = *head.extensions.get::<Version>().ok_or_else(unjoined)?;
+        head.extensions.get::<ClusterId>().ok_or_else(unjoined)?;
         let write = is_put.then(|| begin_write(&head.extensions)).transpose().map_err(doubted)?;
         let operation = Operation::decode(target, encoding, &body)?;
         let subject: Subject = encoding.decode(&body)?;
         let invocation = calls::invocation(&head.headers);
         let call = invocation.map(|id| CallId::of(caller, id, &body));
         let ids = call.zip(invocation).map(|(call, id)| [call, call.made_by(None, id)]);
-        let receipts = ids.map(|ids| self.switch.forms(Instant::now(), version, ids));
+        let receipts = ids.map(|ids| self.switch.forms(Instant::now(), ids));
         let is_from_kpl = text(&head.headers, header::USER_AGENT.as_str()).is_some_and(kpl::is_named_in);
         drop(body);
         let times = signature

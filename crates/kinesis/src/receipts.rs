@@ -1,8 +1,7 @@
 //! What the receipts of a call's records are made from.
 //!
 //! An SDK may be given a new credential between two attempts, so they must not depend on the caller. But those of release 0.3
-//! do, and all nodes must agree. So the caller is left out from [`Version::FIFTH`] on, and a retry that may span the switch
-//! first asks its shards for the receipts of the other form.
+//! do. So a retry that may span an upgrade first asks its shards for the receipts of that form.
 
 use std::collections::BTreeSet;
 use std::sync::OnceLock;
@@ -10,7 +9,6 @@ use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tidelog_client::{Outcome, Producer, Reason, Receipt, Write};
-use tidelog_protocol::Version;
 use tokio::time::Instant;
 
 use crate::calls::CallId;
@@ -27,16 +25,12 @@ pub(crate) struct Forms {
     pub other: Option<CallId>,
 }
 
-/// When this node served its first call at the fifth version.
+/// When this node served its first call. It may have been upgraded just before.
 #[derive(Default)]
 pub(crate) struct Switch(OnceLock<Instant>);
 
 impl Switch {
-    pub fn forms(&self, now: Instant, version: Version, [with_caller, without]: [CallId; 2]) -> Forms {
-        if version < Version::FIFTH {
-            // This node may only have yet to hear of the switch.
-            return Forms { own: with_caller, other: (without != with_caller).then_some(without) };
-        }
+    pub fn forms(&self, now: Instant, [with_caller, without]: [CallId; 2]) -> Forms {
         let is_recent = now < *self.0.get_or_init(|| now) + SWITCHING_TIME;
         Forms { own: without, other: (is_recent && without != with_caller).then_some(with_caller) }
     }
@@ -98,11 +92,10 @@ fn no_record_goes_ahead_of_an_unanswered_one_of_its_key() {
 }
 
 #[test]
-fn a_retry_near_the_switch_knows_both_forms() {
+fn a_retry_soon_after_a_start_knows_both_forms() {
     let (switch, now) = (Switch::default(), Instant::now());
     let ids @ [with_caller, without] = [CallId::random(), CallId::random()];
-    let forms = |after, version| switch.forms(now + after * SWITCHING_TIME, version, ids);
-    assert_eq!(forms(0, Version::FOURTH), Forms { own: with_caller, other: Some(without) });
-    assert_eq!(forms(5, Version::FIFTH), Forms { own: without, other: Some(with_caller) });
-    assert_eq!(forms(6, Version::FIFTH), Forms { own: without, other: None });
+    let forms = |after| switch.forms(now + after * SWITCHING_TIME, ids);
+    assert_eq!(forms(5), Forms { own: without, other: Some(with_caller) });
+    assert_eq!(forms(6), Forms { own: without, other: None });
 }

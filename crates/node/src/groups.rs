@@ -15,9 +15,7 @@ use tidelog_protocol::wire::kafka_transaction as transaction;
 use tidelog_protocol::wire::{
     Call, Commits, GroupRequest, GroupResponse, NodeFrame, Refusal, Response, Shards,
 };
-use tidelog_protocol::{
-    CredentialId, Instant, LogId, NodeId, Now, PartitionId, TransactionId, Version, marks,
-};
+use tidelog_protocol::{CredentialId, Instant, LogId, NodeId, Now, PartitionId, TransactionId, marks};
 
 use self::credentials::InMap;
 use self::holds::Holds;
@@ -164,6 +162,22 @@ impl Shard {
         })
     }
 
+    /// Whether the shard is an older build's. Its leader then has every replica take its own state, before any other entry.
+    fn migrates(&mut self, cx: &Context) -> bool {
+        let (build, bootstrap) = (cx.version.build, cx.peers.transport().bootstrap.as_ref());
+        let Some(replica) = self.membership.replica() else { return false };
+        let ShardState(shard) = replica.state();
+        if !bootstrap.is_some_and(|it| build.must_migrate(it.version)) || shard.has_migrated_to(build.oldest)
+        {
+            return false;
+        }
+        if replica.group.leading_term().is_some() && replica.is_idle() {
+            let migration = shard.migration(build.oldest);
+            self.membership.propose(migration);
+        }
+        true
+    }
+
     /// Until a restored cluster has its map, nobody knows which groups there are. Nor does anybody know where the fences
     /// begin while a branch is due.
     fn take_office(&mut self, (number, room_bytes): (u32, usize), map: &Map, cx: &Context) -> bool {
@@ -171,6 +185,7 @@ impl Shard {
             cx.peers.transport().bootstrap.as_ref().is_some_and(|it| it.restore_from.is_none());
         (is_new_cluster || map.bootstrap().is_some())
             && cx.peers.causes().is_empty()
+            && !self.migrates(cx)
             && self.membership.take_office(|term, replica| {
                 tracing::info!(log = ?replica.group.id(), term, "coordinating consumer groups");
                 let (shard, Inheritance { first_fence, commits }) = (&replica.state().0, map.inheritance());
@@ -180,7 +195,6 @@ impl Shard {
                 self.orphans_aborted_for = None;
                 if shard.first_fence() < *first_fence {
                     let is_a_move = map.has_moved_with_its_decisions(shard.first_fence())
-                        && cx.store.version() >= Version::FIFTH
                         && (shard.first_fence() > 0 || map.restored_from().is_empty());
                     self.orders.push(match shard.first_fence() {
                         _ if is_a_move => coordinator.raise_fences_after_a_move(*first_fence),
@@ -250,7 +264,7 @@ impl Shard {
                 }
                 Order::Notify(call, to, notice) => {
                     // No entry has been applied since the order was given.
-                    let office = self.membership.office().filter(|_| cx.store.version() >= Version::FIFTH);
+                    let office = self.membership.office();
                     notices::send(call, to, (notice, office.map(|(_, it)| it.state().0.notice_date())), cx)
                 }
                 Order::Propose(command) => {
@@ -279,16 +293,6 @@ impl CoordinatorShards {
             && let Some((topic, _)) = offsets.iter().find(|(_, topic)| map.has_deleted(topic.stream))
         {
             return cx.reply(call, Err(Refusal::UnknownStream(topic.clone())));
-        }
-        if let GroupRequest::Transaction(request) = &mut request
-            && cx.store.version() < Version::FIFTH
-        {
-            let why = "that needs cluster version 5: run `tidelog upgrade --to 5`";
-            match request.action {
-                transaction::Action::Free(_) => return cx.reply(call, Err(Refusal::Invalid(why.into()))),
-                transaction::Action::DescribeOwn => request.action = transaction::Action::Describe,
-                _ => {}
-            }
         }
         let number = request.shard(COORDINATOR_SHARDS);
         let (log, shard) = (LogId::CoordinatorShard(number), &mut self.shards[number as usize]);
@@ -368,11 +372,10 @@ impl CoordinatorShards {
             }
             shard.send_wanted_commits(number, map, cx);
             shard.abort_orphans(now, number, map);
-            if let Some((coordinator, _)) = shard.membership.office_mut() {
-                coordinator.set_version(cx.store.version());
-                if has_gathered {
-                    coordinator.on_company(now);
-                }
+            if let Some((coordinator, _)) = shard.membership.office_mut()
+                && has_gathered
+            {
+                coordinator.on_company(now);
             }
             wake_at = wake_at.min(if now < arrived_at {
                 arrived_at

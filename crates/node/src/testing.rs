@@ -35,8 +35,6 @@ pub fn batch(partition: u64) -> Batch<'static> {
         unsettled: 0,
         fresh: true,
         follows_holes: false,
-        wants_refused_keys: false,
-        wants_moves: false,
         lease: tidelog_protocol::wire::Lease::Endless,
         slot: None,
         records: b"records",

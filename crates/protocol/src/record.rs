@@ -52,7 +52,7 @@ pub struct Record<'a> {
     /// The key's own sequence number, by which a resent record is recognised.
     pub key_seq: Option<u64>,
     /// In a log, its `key_seq` is above its key's next, since those between were lost. In a native batch, it may be, since it is a
-    /// copy of such a record. A leader sets and heeds it only from [`Version::FIFTH`](crate::Version::FIFTH) on.
+    /// copy of such a record.
     pub jumps: bool,
     /// The producer chose the hash, giving up order and `key_seq` for this key.
     pub explicit_hash: bool,
@@ -72,7 +72,7 @@ pub struct Record<'a> {
     pub headers: Headers<'a>,
     /// In a topic, its place among the records of its [slot](crate::Slots). Only the leader sets it.
     /// On a record's way to the leader it may hold a *receipt* instead, which is not stored: a number that every attempt at
-    /// that record has, whoever sends it. Only from [`Version::SAFEGUARDS`](crate::Version::SAFEGUARDS) on.
+    /// that record has, whoever sends it.
     pub slot_offset: Option<u64>,
     /// Its part in a Kafka transaction. Only the leader sets it. Readers hand out no marker, and no record that is not committed.
     pub transaction: Option<TransactionPart>,

@@ -45,12 +45,8 @@ pub struct Versions {
 impl Versions {
     /// What this build speaks.
     pub const OF_THIS_BUILD: Self = Self { oldest: Version::SIXTH, newest: Version::SIXTH };
-    /// What release 0.3.0 speaks. Tests have a node pose as that, to get a cluster that has not switched to a later version.
-    pub const OF_RELEASE_0_3: Self = Self { oldest: Version::FOURTH, newest: Version::FOURTH };
-    /// What release 0.2 speaks. Tests have a node pose as that, to get folders and objects in its formats.
-    pub const OF_THE_LAST_RELEASE: Self = Self::up_to(Version::DIRECT_WRITES);
 
-    /// What a build from before version 4 speaks.
+    /// What a build from before version 4 speaks. The tests of storage write its formats with this.
     pub const fn up_to(newest: Version) -> Self {
         Self { oldest: Version::FIRST, newest }
     }

@@ -41,8 +41,6 @@ fn golden_formats_of_clients() {
         unsettled: 7,
         fresh: true,
         follows_holes: false,
-        wants_refused_keys: false,
-        wants_moves: false,
         lease: Lease::Endless,
         slot: None,
         records: &record,
@@ -59,11 +57,6 @@ fn golden_formats_of_clients() {
         .bytes("a page", &page.finish(700).bytes)
         .bytes("a batch, after its connection", &writes(batch).encoded)
         .bytes("a batch that follows gaps", &writes(Batch { follows_holes: true, ..batch }).encoded)
-        .bytes(
-            "a batch that wants its refused keys",
-            &writes(Batch { wants_refused_keys: true, ..batch }).encoded,
-        )
-        .bytes("a batch that wants to hear of moves", &writes(Batch { wants_moves: true, ..batch }).encoded)
         .bytes("a batch that wants a lease", &writes(Batch { lease: Lease::Wanted, ..batch }).encoded)
         .bytes(
             "a batch with a lease",

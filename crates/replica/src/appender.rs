@@ -31,7 +31,7 @@ use crate::places::LOOKUPS_AT_ONCE;
 use crate::receipts;
 use crate::slots::{DraftPostdates, PartitionTail, Stamper, Tails};
 use crate::state::State;
-use crate::{Load, Spec, Tuning};
+use crate::{Load, Spec};
 
 /// A producer chooses where its numbers start, and they must not wrap.
 const MAX_SEQ: u64 = u64::MAX / 2;
@@ -72,16 +72,11 @@ pub(crate) struct Appender {
     finished: Vec<Finished>,
     pub load: Load,
     sampling: Sampling,
-    writes_flat_blocks: bool,
 }
 
 impl Appender {
-    pub fn new(partition: tidelog_protocol::PartitionId, term: u64, tuning: &Tuning) -> Self {
-        Self {
-            term_start: LeaderTime { partition, term, micros: 0 },
-            writes_flat_blocks: tuning.writes_flat_blocks,
-            ..Self::default()
-        }
+    pub fn new(partition: tidelog_protocol::PartitionId, term: u64) -> Self {
+        Self { term_start: LeaderTime { partition, term, micros: 0 }, ..Self::default() }
     }
 
     /// Adds whatever is new in `writes` to the draft. Any refusals are returned, as they need not wait.
@@ -156,7 +151,7 @@ impl Appender {
         check(batch, spec).map_err(|why| AckStatus::Invalid(why.into()))?;
         if known.is_none() && state.producers.would_outgrow(self.ahead.len(), draft.room_for_producers) {
             marks::reached("new producer waited for a roll");
-            return Err(if batch.wants_moves { AckStatus::NoRoomForProducer } else { AckStatus::Busy });
+            return Err(AckStatus::NoRoomForProducer);
         }
         if let Some(slots) = spec.hash.slots() {
             if draft.has_key_seq_header {

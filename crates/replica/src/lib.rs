@@ -19,7 +19,6 @@ mod load;
 mod packing;
 mod piece;
 mod places;
-mod posing;
 mod producers;
 mod rebuilt;
 mod receipts;

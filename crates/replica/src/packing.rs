@@ -20,13 +20,13 @@ pub(crate) type Packed = (Box<Block>, Sampling);
 
 impl OwnedDraft {
     /// Its records were sent as so many `bytes`.
-    pub fn pack(mut self, bytes: usize, mut sampling: Sampling, is_flat: bool) -> Task<Packed> {
+    pub fn pack(mut self, bytes: usize, mut sampling: Sampling) -> Task<Packed> {
         Task::spawn(bytes, move || {
             let block = self.with_dependent_mut(|_, draft| {
                 let draft = std::mem::replace(draft, Draft::new(0, Default::default(), None));
                 Packer::default().block(draft, &mut sampling)
             });
-            (Box::new(if is_flat { crate::posing::flatten(&block) } else { block }), sampling)
+            (Box::new(block), sampling)
         })
     }
 }

@@ -47,11 +47,11 @@ pub enum Question {
     SlotLedgers(tidelog_protocol::Offset),
     /// That it has saved this. Unlike the others it goes through the log, and is answered with an ack.
     Notice(Box<SlotNotice>),
-    /// Where its slots end, with their jumps and their voids. Only from version 5 on.
+    /// Where its slots end, with their jumps and their voids.
     SlotVoids,
-    /// As [`Self::Notice`], with its date. Only from version 5 on.
+    /// As [`Self::Notice`], with its date.
     NoticeAt(Box<SlotNotice>, NoticeDate),
-    /// Where the partition ends, and how its next records are dated. Only from version 5 on.
+    /// Where the partition ends, and how its next records are dated.
     DatedEnd,
 }
 

@@ -69,8 +69,6 @@ pub struct Tuning {
     pub max_key_table_bytes: usize,
     /// A slot remembers an idle producer for this long, however soon its stream's keys expire.
     pub least_producer_life: Duration,
-    /// Only for a test's node that poses as an older release, to get data to migrate.
-    pub writes_flat_blocks: bool,
 }
 
 impl Default for Tuning {
@@ -80,7 +78,6 @@ impl Default for Tuning {
             piece_bytes: 512 << 10,
             max_key_table_bytes: 1 << 30,
             least_producer_life: PRODUCER_LIFE,
-            writes_flat_blocks: false,
         }
     }
 }
@@ -111,10 +108,10 @@ pub struct Outlook<'a> {
     pub forgotten_writers: Writers,
     /// It is of a topic that may be from before there were claims, and has never been read.
     pub is_unread: bool,
-    /// It takes nothing but the claims of the node that reads its topic.
+    /// It is an older release's and must roll, or its topic must be read. It takes nothing but the claims of the node that reads.
     pub awaits_migration: bool,
-    /// The map is still an older release's. Records come only if it will stay so, and get that release's blocks.
-    pub is_unmigrated: bool,
+    /// A release that kept no receipts has planned it.
+    pub predates_receipts: bool,
     /// Its topic's [starts](tidelog_protocol::Stream::slot_start).
     pub slot_starts: Option<&'a std::collections::BTreeMap<u32, u64>>,
     /// The index of the map that all this is from.

@@ -77,7 +77,7 @@ pub(crate) enum Command {
         /// The [rows](crate::receipts) of the records that came with a receipt.
         receipts: bytes::Bytes,
     },
-    /// Room is short, so the slots forget producers whose transactions have ended. From version 5 on.
+    /// Room is short, so the slots forget producers whose transactions have ended.
     ShedRows,
     /// Names the cluster whose log this is, since nothing else tells the start of its file from another cluster's. It is no entry
     /// of its own: the command of a log's first records follows it.
@@ -192,14 +192,15 @@ impl State {
         self.keys.encoded_bytes() + self.slots.row_count() * SlotTable::ROW_BYTES
     }
 
-    /// Whether an older release gave it its records. It then takes no more, and must roll.
+    /// Whether a release before 0.3 gave it its records.
     pub fn has_flat_blocks(&self) -> bool {
         self.bytes > 0 && !self.is_packed
     }
 
-    /// Whether that may have been release 0.2, which kept no receipt for a record whose retry may yet come.
-    pub fn may_predate_receipts(&self) -> bool {
-        self.has_flat_blocks() && self.receipts.serials().is_empty()
+    /// Whether release 0.2, which kept no receipts, may have stored a record whose retry is yet to come here. An empty partition
+    /// cannot tell by itself that it `was_planned_by_it`, and then only its parents can have such a record.
+    pub fn may_predate_receipts(&self, was_planned_by_it: bool) -> bool {
+        (self.has_flat_blocks() || was_planned_by_it && self.start > 0) && self.receipts.serials().is_empty()
     }
 
     pub fn from_snapshot(mut bytes: &[u8]) -> Self {

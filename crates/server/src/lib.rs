@@ -75,8 +75,6 @@ pub struct Options {
     pub security: Security,
     /// For benchmarks: a file that cuts the node off, or slows it, while it holds `mute`, `deaf` or some milliseconds.
     pub network_faults: Option<PathBuf>,
-    /// Migrates an older build's folder without waiting for most voters to run this one.
-    pub migrates_now: bool,
     /// How the node itself behaves.
     pub node: NodeConfig,
 }

@@ -39,17 +39,7 @@ pub fn run(
     kafka_service: Option<KafkaService>,
     read_topic: Option<crate::ReadTopic>,
 ) -> Result<()> {
-    let Options {
-        dir,
-        run_dir,
-        listen,
-        http,
-        kafka,
-        security,
-        node: mut config,
-        network_faults,
-        migrates_now,
-    } = options;
+    let Options { dir, run_dir, listen, http, kafka, security, node: mut config, network_faults } = options;
     process::abort_on_panic();
     KeyedHasher::use_secret_keys();
     let descriptors = process::raise_descriptor_limit();
@@ -72,11 +62,7 @@ pub fn run(
     crate::run_folder::attach(&mut disk, run_dir.as_deref())?;
     let disk = Arc::new(disk.with_memory(config.memory_bytes));
     let blame_dir = |error: anyhow::Error| anyhow!("--dir {}: {error}", dir.display());
-    let lobby = if migrates_now {
-        None
-    } else {
-        Lobby::of(&config, disk.clone()).map_err(|it| blame_dir(it.into()))?
-    };
+    let lobby = Lobby::of(&config, disk.clone()).map_err(|it| blame_dir(it.into()))?;
 
     network_faults.map(net::drill::start).transpose()?;
     let poll = mio::Poll::new()?;

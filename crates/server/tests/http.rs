@@ -30,7 +30,6 @@ fn neither_a_panic_nor_a_crowd_stops_health_checks() {
     let [listen, http] = [(); 2].map(|()| Address::from(ports.take().unwrap().as_str()));
     let node = NodeConfig { memory_bytes: MEMORY_BYTES, ..NodeConfig::new(listen.clone(), Vec::new()) };
     let options = Options {
-        migrates_now: false,
         run_dir: None,
         kafka: None,
         network_faults: None,

@@ -48,7 +48,9 @@ mod wal;
 pub use basics::Watermark;
 pub use cache::Cache;
 pub use content::Lost;
-pub use disk::{Disk, FileName, MemoryDisk, Orphaned, RealDisk, Recalled, Space, Tally, patiently};
+pub use disk::{
+    Disk, DiskImage, FileName, MemoryDisk, Orphaned, RealDisk, Recalled, Space, Tally, patiently,
+};
 pub use dump::{Dumped, dump, dump_proven};
 pub use ends::LogEnds;
 pub use entry::{Entry, HardState, Snapshot};
@@ -64,6 +66,7 @@ pub use store::{
     Accepted, COPIED_NOTE, Compared, Comparison, Counters, Depth, Done, Event, Glance, History, IntactStart,
     Job, Kept, Matches, Pending, Preview, Proof, Replayer, Scrubbed, Step, Store, Upkeep, Verdict,
 };
+pub use wal::disguise_copy;
 
 /// The version of everything that this crate writes. No build reads another, so formats now change by cluster version.
 const FORMAT_VERSION: u32 = 3;

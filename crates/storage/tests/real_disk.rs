@@ -212,7 +212,10 @@ fn an_upgrade_that_was_taken_back_is_held_against_a_folder_only_until_release_0_
             fs::File::open(path).unwrap().set_modified(time).unwrap();
         };
         let run_old_build = |seed| {
-            let options = Options { versions: Versions::OF_THE_LAST_RELEASE, ..Options::TINY };
+            let options = Options {
+                versions: Versions::up_to(tidelog_protocol::Version::DIRECT_WRITES),
+                ..Options::TINY
+            };
             let mut store = open(&Arc::new(RealDisk::open(&folder).unwrap()), options, &mut seeded(seed));
             store.raise_version(options.versions.newest);
             write(&mut store, PartitionId(seed), &entries(3, 2, 10, &mut seeded(seed)));

@@ -14,7 +14,7 @@ use tidelog_control::{
     Archival, Attempt, COORDINATOR_SHARDS, Change, Map, RoundId, RoundStep, Standing, Superseded,
 };
 use tidelog_protocol::wire::{Bootstrap, Restored};
-use tidelog_protocol::{BootId, ClusterId, Digest, Instant, NodeId, Now, PartitionId, Version, codec, marks};
+use tidelog_protocol::{BootId, ClusterId, Digest, Instant, NodeId, Now, PartitionId, codec, marks};
 
 use crate::catalogue::{self, Shards, merge};
 use crate::drafts::{self, Drafts};
@@ -343,7 +343,7 @@ impl Cataloguer {
                 || written
                     .as_ref()
                     .is_none_or(|it| it.map.index() != map.index() || self.has_new_commits(it));
-            if is_new && map.has_safeguards() && !is_stamped {
+            if is_new && !is_stamped {
                 let stored = written.and_then(|it| it.map.last_stamp()).map_or(0, |(index, _)| index);
                 self.proposals.extend(keeping.map(Change::Archive));
                 self.proposals.push(Change::Archive(Archival::Stamp { stamp: self.stamp.0.0, stored }));
@@ -353,7 +353,7 @@ impl Cataloguer {
                 let draft =
                     is_new.then(|| Catalogue::new(bootstrap.cluster, now.wall, map, self.shards.clone()));
                 match draft {
-                    Some(draft) if map.version() >= Version::FIFTH && map.knows_of_transactions(None) => {
+                    Some(draft) if map.knows_of_transactions(None) => {
                         let (unheard, until) =
                             ((0..COORDINATOR_SHARDS).collect(), now.instant + self.period / 2);
                         self.wanted_commits = Some(draft.map_index);

@@ -104,23 +104,6 @@ def damaged_footers_are_repaired_beside_a_cut_file() -> tuple[bool, str]:
         return got < 1000, f"30 s later, a reader gets {got} of 1,000 records"
 
 
-def a_migration_without_most_voters_serves_once_they_are_given_up() -> tuple[bool, str]:
-    """Two of three voters are gone for good, and the third is started with `--migrate-now`, as docs/upgrading.md says."""
-    cluster = Cluster()
-    archive = Path(__file__).parents[2] / "golden/cec5bfce.tar.gz"
-    subprocess.run(["tar", "-xzf", archive, "-C", cluster.folder], check=True)
-    addresses = [f"127.0.0.1:{27450 + 2 * number}" for number in range(3)]
-    cluster.env["TIDELOG_CLUSTER"] = addresses[0]
-    folders = ["--dir", f"{cluster.folder}/folders/node-0", "--run-dir", f"{cluster.folder}/run"]
-    cluster.start(TIDELOG, "node", *folders, "--listen", addresses[0], "--seeds", ",".join(addresses), "--migrate-now")
-    wait_for(lambda: cluster.json("status", check=False), "an answer", 60)
-    for address in addresses[1:]:
-        cluster.cli("node", "give-up", address, "--accept-loss", check=False)
-    time.sleep(20)
-    streams = cluster.json("stream", "list", check=False)
-    return not any(it.get("name") == "s" for it in streams), f"20 s after both are given up, it lists {streams}"
-
-
 def release_0_2() -> Path:
     """Its program. `LONG=1 scripts/test-known-issues` builds it."""
     return Path(__file__).parents[3] / ".tools/release-0.2/target/release/tidelog"

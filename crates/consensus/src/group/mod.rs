@@ -315,6 +315,11 @@ impl Group {
         self.raw.raft.state == StateRole::Leader
     }
 
+    /// Its log, and the index of the last entry applied.
+    pub fn applied_log(&self) -> (&Log, u64) {
+        (&self.log, self.applied.index)
+    }
+
     /// Its members, as of the last entry applied.
     pub fn members(&self) -> &Membership {
         &self.members

@@ -32,7 +32,7 @@ impl SteadyClock {
     pub fn change(&self, survey: &Survey) -> Option<Change> {
         let map = survey.map;
         if map.steady_time().is_none() {
-            let may_start = map.has_safeguards() && survey.liveness.clock.is_set();
+            let may_start = map.bootstrap().is_some() && survey.liveness.clock.is_set();
             return may_start.then_some(Change::Elapsed(survey.time.earliest));
         }
         let TimeOfDay { earliest, latest } = self.read(survey.now, map)?;

@@ -33,7 +33,6 @@ pub(super) struct Load {
     pub producers: usize,
     pub crowds_a_node: bool,
     pub is_beyond_repair: bool,
-    pub must_roll: bool,
     pub key_table_fullness: f32,
     pub has_refused_keys: bool,
     pub records_per_s: f64,
@@ -74,7 +73,6 @@ impl Loads {
         (load.next_offset, load.total_bytes) = (report.next_offset, report.total_bytes);
         (load.producers, load.crowds_a_node) = (report.producers, report.crowds_a_node);
         load.is_beyond_repair = report.is_beyond_repair;
-        load.must_roll = report.must_roll;
         load.key_table_fullness = report.key_table_fullness;
         load.has_refused_keys = report.has_refused_keys;
 

@@ -271,18 +271,14 @@ impl Controller {
         self.serve_held(now, map, orders).min(self.last_tick + self.tick)
     }
 
-    /// The time by which keys age. That is the steady time, or below the version that has one, the nodes' clocks together.
-    /// A new controller may not know.
+    /// The time by which keys age, which is the steady time. A new controller may not know.
     pub fn time_of_day(&self, now: Now, map: &Map) -> Option<TimeOfDay> {
-        match map.has_safeguards() {
-            true => self.steady_clock.read(now.instant, map),
-            false => self.liveness.clock.is_set().then(|| self.liveness.clock.read(now)),
-        }
+        self.steady_clock.read(now.instant, map)
     }
 
-    /// What most nodes' clocks show, if they agree, and the nodes may be told.
-    pub fn agreed_time(&self, now: Now, map: &Map) -> Option<tidelog_protocol::Timestamp> {
-        self.liveness.clock.agreed(now).filter(|_| map.version() >= tidelog_protocol::Version::FIFTH)
+    /// What most nodes' clocks show, if they agree.
+    pub fn agreed_time(&self, now: Now) -> Option<tidelog_protocol::Timestamp> {
+        self.liveness.clock.agreed(now)
     }
 
     /// How many things keep the cluster from being healthy, by the reports that it has.

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidelog_protocol::{Instant, Partition, PartitionId, Retention, Stream, StreamId, Version};
+use tidelog_protocol::{Instant, Partition, PartitionId, Retention, StreamId};
 
 use super::last_tables::Needed;
 use super::survey::Survey;
@@ -90,7 +90,6 @@ pub(super) fn changes(survey: &Survey, awaited: &mut AwaitedTables) -> Vec<Chang
     let streams = BTreeSet::from_iter(limited(survey).map(|it| it.stream.id));
     awaited.0.retain(|id, _| streams.contains(id));
     limited(survey)
-        .filter(|it| survey.map.version() >= Version::FIFTH || !may_be_overtaken(survey.map, &it.stream))
         .filter_map(|lineage| {
             let free = due_and_needed_by(survey, lineage).into_iter().take_while(|(_, by)| by.is_empty());
             let mut free = Vec::from_iter(free.map(|(it, _)| it));
@@ -100,24 +99,15 @@ pub(super) fn changes(survey: &Survey, awaited: &mut AwaitedTables) -> Vec<Chang
             let (stream, retention) = (lineage.stream.id, lineage.stream.settings.retention);
             let judged_at = survey.map.index();
             let counts_stored_bytes = lineage.stream.settings.retains_stored_bytes;
-            Some(match survey.map.version() >= Version::FIFTH {
-                true => Change::ExpireAsJudged(Expiry {
-                    stream,
-                    through,
-                    retention,
-                    judged_at,
-                    counts_stored_bytes,
-                }),
-                false => Change::ExpireUnder { stream, through, retention },
-            })
+            Some(Change::ExpireAsJudged(Expiry {
+                stream,
+                through,
+                retention,
+                judged_at,
+                counts_stored_bytes,
+            }))
         })
         .collect()
-}
-
-/// Whether a commit may be on its way that gives a partition later records, or takes the stream below its size.
-fn may_be_overtaken(map: &Map, stream: &Stream) -> bool {
-    let mut drafts = map.rounds().values().filter(|it| it.stream == stream.id).flat_map(|it| it.drafts());
-    drafts.any(|(target, _)| target.members.len() > 1 || stream.settings.retention.bytes.is_some())
 }
 
 /// The open partitions that must roll before some of a stream's history can go.
@@ -172,8 +162,7 @@ fn due(survey: &Survey, lineage: &Lineage) -> Vec<Due> {
         let is_too_old =
             max_age.is_some_and(|max| map.steady_age(seal) >= max && (age >= max || is_misdated));
         let is_too_big = max_bytes.is_some_and(|max| bytes >= max.saturating_add(counted));
-        let is_surplus =
-            is_too_old || is_too_big || is_vacant(map, lineage, id) && !awaits_the_switch(map, lineage, id);
+        let is_surplus = is_too_old || is_too_big || is_vacant(map, lineage, id);
         if !is_surplus || age < survey.policy.linger && !is_misdated {
             break;
         }
@@ -194,15 +183,6 @@ fn due(survey: &Survey, lineage: &Lineage) -> Vec<Due> {
     }
     while due.pop_if(|it| !it.may_be_last).is_some() {}
     due
-}
-
-/// Whether a lost node or the store may have records of a partition, or of the page that ends with it, which nobody has deleted.
-/// Below [`Version::FIFTH`] the map would forget to have those kept.
-fn awaits_the_switch(map: &Map, lineage: &Lineage, id: PartitionId) -> bool {
-    let in_page =
-        || lineage.pages.iter().any(|page| page.last == id && map.condemned_in(page).next().is_some());
-    map.version() < Version::FIFTH
-        && map.entry(id).map_or_else(in_page, |it| map.may_have_lost_records(&it.partition))
 }
 
 /// Whether all the records of a partition, or of the page that ends with it, have been deleted on request.

@@ -128,7 +128,8 @@ pub(super) fn misplaced_intents<'a>(
         !can_sync(child) && can_sync(&parent.replicas) && placer.can_keep_replicas(survey, parent)
     };
     survey.map.intents().filter(move |intent| {
-        let waiting = intent.parents().filter(|id| survey.fresh_load(*id).is_some_and(|load| load.must_roll));
+        let waiting =
+            intent.parents().filter(|id| survey.fresh_load(*id).is_some() && survey.map.must_roll(*id));
         let is_misplaced = |parent: &Entry| {
             let mut children = intent.children.iter().map(|child| &child.replicas[..]);
             children.any(|child| could_be_better(child) || is_better_in_place(&parent.partition, child))
@@ -191,8 +192,8 @@ fn outgrown(survey: &Survey, entry: &Entry, settings: &StreamSettings, siblings:
         && survey.is_out_of_room(entry.partition.id);
     if load.total_bytes >= settings.roll_bytes {
         Some(format!("it holds {} bytes", load.total_bytes))
-    } else if load.must_roll {
-        Some("it has an older release's records, and takes no more".into())
+    } else if survey.map.must_roll(entry.partition.id) {
+        Some("it is an older release's, and takes no more records".into())
     } else if load.is_beyond_repair {
         Some("every copy is damaged, and no reader would reach its later records".into())
     } else if load.producers >= survey.policy.max_producers {

@@ -155,7 +155,7 @@ pub(super) fn problems(survey: &Survey, census: &Census, recovery: &Recovery) ->
             let (id, name) = (open.id, &stream.name);
             if survey.loads.get(id).is_none_or(|load| now - load.heard_at >= liveness.patience(map)) {
                 problems.push(format!("partition {id} of `{name}` has no leader"));
-            } else if survey.loads.get(id).is_some_and(|load| load.must_roll) {
+            } else if map.must_roll(id) {
                 problems.push(format!(
                     "partition {id} of `{name}` takes no writes until the migration has rolled it"
                 ));

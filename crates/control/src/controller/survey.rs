@@ -151,8 +151,9 @@ impl<'a> Survey<'a> {
     /// The same for a roll that is due. That needs no room for records, and may be the only way to get some.
     pub fn may_roll(&self, partition: &Partition) -> bool {
         !self.is_engaged(partition.id)
+            && self.fresh_load(partition.id).is_some()
             // Its writes would wait out the rest.
-            && self.fresh_load(partition.id).is_some_and(|load| load.must_roll || !self.agenda.is_resting(self.now, partition.id))
+            && (self.map.must_roll(partition.id) || !self.agenda.is_resting(self.now, partition.id))
             && self.can_seal(&partition.replicas)
     }
 
@@ -186,7 +187,7 @@ impl<'a> Survey<'a> {
 
     /// Whether this is such a roll.
     pub fn migrates(&self, reshard: Reshard) -> bool {
-        matches!(reshard, Reshard::Roll(id) if self.loads.get(id).is_some_and(|load| load.must_roll))
+        matches!(reshard, Reshard::Roll(id) if self.map.must_roll(id))
     }
 
     fn room_within(&self, limit: usize) -> usize {

@@ -71,6 +71,9 @@ impl Map {
             Change::Elected(stamp) => self.note_leader(parent, *stamp),
             Change::Branch(branch) => self.branch(parent, branch),
             Change::Migrate(version, opening) => self.migrate(parent, *version, opening),
+            Change::MigrateWhole(version, opening, leaders) => {
+                self.migrate_whole(parent, *version, opening, leaders)
+            }
             Change::Compact(step) => self.compact(step, &mut applied),
             Change::LateCommits(transactions) => self.note_late_commits(transactions),
             Change::Transacting(topic) => self.note_transactions(*topic),

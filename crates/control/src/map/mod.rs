@@ -123,6 +123,8 @@ pub struct Map {
     /// The streams whose new groups an operator has admitted since the last loss.
     #[number(32)]
     admitting: BTreeSet<StreamId>,
+    #[number(4)]
+    last_migration: version::Migration,
 }
 
 /// An open or sealed partition, and the map's notes on it.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Refusal, Writers};
-use tidelog_protocol::{HashRange, Slots, Stream, StreamId, Version};
+use tidelog_protocol::{HashRange, PartitionId, Slots, Stream, StreamId, Version};
 
 use super::{Map, NodeInfo};
 
@@ -20,6 +20,14 @@ impl OldKeys {
     fn forgotten(self) -> Option<Writers> {
         self.read.filter(|(epoch, _)| *epoch < self.lost_in).map(|(_, writers)| writers)
     }
+}
+
+/// What the last migration found.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Migration {
+    from: Version,
+    /// No later partition has been planned by the older build.
+    last_partition: PartitionId,
 }
 
 impl Map {
@@ -48,8 +56,35 @@ impl Map {
         Ok(())
     }
 
-    /// `parent` is the index of the change before. The work that is left for later is noted here, and holds up writes through
-    /// [`awaits_migration`](Self::awaits_migration).
+    /// Takes the map that the leader had at `parent`, the index of the change before, and migrates that. The work that is left
+    /// holds up writes, through [`must_roll`](Self::must_roll) and [`awaits_migration`](Self::awaits_migration).
+    pub(super) fn migrate_whole(
+        &mut self,
+        parent: u64,
+        version: Version,
+        opening: &crate::Branch,
+        leaders: &Self,
+    ) {
+        debug_assert_eq!(leaders.index, parent, "a leader proposes nothing before its migration");
+        if leaders.index == parent {
+            *self = Self { index: self.index, ..leaders.clone() };
+        }
+        self.last_migration = Migration { from: self.version, last_partition: self.last_partition };
+        self.migrate(parent, version, opening);
+    }
+
+    /// Whether an older build has planned this partition. While it is open it takes no records, and is rolled. So no log has
+    /// records of two builds, and its replicas' children all have their leader's tables.
+    pub fn must_roll(&self, partition: PartitionId) -> bool {
+        partition <= self.last_migration.last_partition
+    }
+
+    /// Whether that was release 0.2 or earlier, which kept no receipts, and no note of the children that a forced seal dropped.
+    pub fn is_of_release_0_2(&self, partition: PartitionId) -> bool {
+        self.must_roll(partition) && self.last_migration.from < Version::SAFEGUARDS
+    }
+
+    /// `parent` is the index of the change before.
     pub(super) fn migrate(&mut self, parent: u64, version: Version, opening: &crate::Branch) {
         self.switch_to(version);
         match opening.causes.is_empty() {
@@ -69,8 +104,7 @@ impl Map {
     /// No read gets past history that an operator has given up, so such a topic does not wait for one.
     pub fn awaits_migration(&self, stream: StreamId) -> bool {
         let has_several_slots = |it: &Stream| it.hash.slots().is_some_and(|slots| slots.count() > 1);
-        self.version >= Version::FOURTH
-            && self.may_be_unread(stream)
+        self.may_be_unread(stream)
             && self.stream(stream).is_some_and(has_several_slots)
             && !self.has_waived_history(stream)
     }
@@ -119,7 +153,7 @@ impl Map {
     /// its slots ended. The cluster is not healthy meanwhile. No read gets past lost history, so that must expire.
     pub(crate) fn keeps_records_for_a_read(&self, topic: StreamId) -> bool {
         let is_restored = self.bootstrap().is_some_and(|it| it.restore_from.is_some());
-        is_restored && self.has_safeguards() && self.may_be_unread(topic) && !self.has_waived_history(topic)
+        is_restored && self.may_be_unread(topic) && !self.has_waived_history(topic)
     }
 
     /// Those that have been told, and may have forgotten.
@@ -153,4 +187,18 @@ impl Map {
     pub(crate) fn present(&self) -> impl Iterator<Item = &NodeInfo> {
         self.nodes().filter(|node| !node.superseded)
     }
+}
+
+/// One has filled a field as it replayed, and the other began from a snapshot that lacked it.
+#[test]
+fn replicas_that_have_made_different_maps_of_old_entries_agree_after_the_migration() {
+    let from_a_snapshot = Map { version: Version::FIFTH, index: 9, ..Map::default() };
+    let replayed = Map { wanted_nodes: Some(7), ..from_a_snapshot.clone() };
+    let opening = crate::Branch { causes: [].into(), stamp: 1, at: tidelog_protocol::Timestamp(0) };
+    let migration = crate::Change::MigrateWhole(Version::SIXTH, opening, replayed.clone().into());
+    let [leader, follower] = [replayed, from_a_snapshot].map(|mut map| {
+        map.apply(10, &migration);
+        map
+    });
+    assert!(leader == follower && (leader.version, leader.index) == (Version::SIXTH, 10));
 }

@@ -1,4 +1,4 @@
-//! Rounds of compaction beside retention, deletions on request, drains and wrong clocks, before and after the switch to version 5.
+//! Rounds of compaction beside retention, deletions on request, drains and wrong clocks.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,17 +12,22 @@ use tidelog_protocol::*;
 
 use crate::cluster::{Cluster, STREAM};
 
-const VERSIONS: [Version; 2] = [Version::FOURTH, Version::FIFTH];
+const NOW: Version = Versions::OF_THIS_BUILD.newest;
+/// Those under which a partition may have absorbed another.
+const VERSIONS: [Version; 2] = [Version::FOURTH, NOW];
 const HOUR: Duration = Duration::from_secs(3600);
 const FIRST: PartitionId = PartitionId(1);
 /// A partition may be absorbed so many seconds after its seal.
 const SETTLING: u64 = 305;
 
 /// Compaction is off, and its first round will take in all that is sealed.
-fn topic(version: Version, nodes: usize, partitions: u32) -> Cluster {
-    let (mut cluster, mut settings) = (Cluster::bootstrap(nodes, 1), StreamSettings::default());
+fn topic(nodes: usize, partitions: u32) -> Cluster {
+    topic_in(NOW, nodes, partitions)
+}
+
+fn topic_in(version: Version, nodes: usize, partitions: u32) -> Cluster {
+    let (mut cluster, mut settings) = (Cluster::bootstrap_in(version, nodes, 1), StreamSettings::default());
     cluster.run(5);
-    cluster.change(AdminChange::Upgrade(version)).unwrap();
     settings.added.compaction.dirty_ratio = 0.0;
     let hash = HashFunction::Slots(Slots::new(partitions, Partitioner::Murmur2).unwrap());
     cluster.change(AdminChange::CreateStream { name: STREAM.into(), partitions, hash, settings }).unwrap();
@@ -123,19 +128,15 @@ fn absorb_young_records(cluster: &mut Cluster) -> Offset {
 
 #[test]
 fn retention_goes_by_the_youngest_records_that_a_partition_has_absorbed() {
-    use Version as V;
-    for (absorbed_at, kept_at) in [(V::FOURTH, V::FOURTH), (V::FOURTH, V::FIFTH), (V::FIFTH, V::FIFTH)] {
+    for absorbed_at in VERSIONS {
         for clock_error in [Duration::ZERO, HOUR] {
-            let mut cluster = topic(absorbed_at, 3, 1);
+            let mut cluster = topic_in(absorbed_at, 3, 1);
             let end = absorb_young_records(&mut cluster);
-            cluster.change(AdminChange::Upgrade(kept_at)).unwrap();
+            cluster.change(AdminChange::Upgrade(NOW)).unwrap();
             cluster.set_clocks_ahead(clock_error);
             cluster.configure(|it| it.retention.age = Some(Duration::from_secs(600)));
             cluster.run(590 - SETTLING);
-            assert!(
-                cluster.keeps(end),
-                "absorbed at {absorbed_at}, kept at {kept_at}, {clock_error:?} ahead"
-            );
+            assert!(cluster.keeps(end), "absorbed at {absorbed_at}, {clock_error:?} ahead");
             // Without a retention there are few readings of the steady time, so it counts from the round.
             cluster.run_until(SETTLING + 100, |it| !it.keeps(end));
         }
@@ -145,13 +146,13 @@ fn retention_goes_by_the_youngest_records_that_a_partition_has_absorbed() {
 #[test]
 fn a_limit_on_the_size_takes_older_partitions_before_one_that_has_absorbed_younger_records() {
     for absorbed_at in VERSIONS {
-        let mut cluster = topic(absorbed_at, 3, 2);
+        let mut cluster = topic_in(absorbed_at, 3, 2);
         cluster.write_and_roll(0);
         cluster.write_and_roll(1);
         let end = cluster.write_and_roll(0);
         cluster.run(SETTLING);
         cluster.compact();
-        cluster.change(AdminChange::Upgrade(Version::FIFTH)).unwrap();
+        cluster.change(AdminChange::Upgrade(NOW)).unwrap();
         cluster.run(10);
         cluster.configure(|it| it.retention.bytes = Some(u64::MAX / 2));
         let through = PartitionId(2);
@@ -169,42 +170,38 @@ fn a_limit_on_the_size_takes_older_partitions_before_one_that_has_absorbed_young
 
 #[test]
 fn a_deletion_on_request_takes_nothing_that_a_round_absorbs_meanwhile() {
-    for version in VERSIONS {
-        let mut cluster = topic(version, 3, 1);
-        let [first_end, end] = [(); 2].map(|()| cluster.write_and_roll(0));
-        cluster.run(SETTLING);
-        cluster.reach_a_commit();
-        // The controller hears of the request while its commit waits in the log.
-        cluster.step_without_commits(1);
-        cluster.delete_below(0, first_end);
-        cluster.step_without_commits(5);
-        cluster.run(20);
-        assert!(cluster.keeps(end) && cluster.sealed().len() == 1, "at version {version}");
-        cluster.delete_below(0, end);
-        cluster.run_until(5, |it| !it.keeps(end));
-    }
+    let mut cluster = topic(3, 1);
+    let [first_end, end] = [(); 2].map(|()| cluster.write_and_roll(0));
+    cluster.run(SETTLING);
+    cluster.reach_a_commit();
+    // The controller hears of the request while its commit waits in the log.
+    cluster.step_without_commits(1);
+    cluster.delete_below(0, first_end);
+    cluster.step_without_commits(5);
+    cluster.run(20);
+    assert!(cluster.keeps(end) && cluster.sealed().len() == 1);
+    cluster.delete_below(0, end);
+    cluster.run_until(5, |it| !it.keeps(end));
 }
 
 #[test]
 fn a_limit_on_the_size_is_judged_again_after_a_round_has_shrunk_the_topic() {
-    for version in VERSIONS {
-        let mut cluster = topic(version, 3, 1);
-        (0..4).for_each(|_| _ = cluster.write_and_roll(0));
-        cluster.run(20);
-        let bytes = |it: &Cluster| it.sealed().iter().map(|it| it.ending.unwrap().bytes).sum::<u64>();
-        let limit = bytes(&cluster) * 2 / 5;
-        cluster.reach_a_commit();
-        cluster.step_without_commits(1);
-        cluster.configure(|it| it.retention.bytes = Some(limit));
-        cluster.step_without_commits(5);
-        cluster.run(20);
-        assert!(bytes(&cluster) >= limit, "at version {version}");
-    }
+    let mut cluster = topic(3, 1);
+    (0..4).for_each(|_| _ = cluster.write_and_roll(0));
+    cluster.run(20);
+    let bytes = |it: &Cluster| it.sealed().iter().map(|it| it.ending.unwrap().bytes).sum::<u64>();
+    let limit = bytes(&cluster) * 2 / 5;
+    cluster.reach_a_commit();
+    cluster.step_without_commits(1);
+    cluster.configure(|it| it.retention.bytes = Some(limit));
+    cluster.step_without_commits(5);
+    cluster.run(20);
+    assert!(bytes(&cluster) >= limit);
 }
 
 #[test]
-fn an_expiry_does_nothing_under_another_retention_or_after_the_switch() {
-    let mut cluster = topic(Version::FIFTH, 3, 1);
+fn an_expiry_does_nothing_under_another_retention_or_in_an_older_releases_form() {
+    let mut cluster = topic(3, 1);
     let end = cluster.write_and_roll(0);
     let (stream, retention) = (cluster.topic().id, Retention::default());
     cluster.apply(Change::ExpireUnder { stream, through: FIRST, retention });
@@ -221,7 +218,7 @@ fn an_expiry_does_nothing_under_another_retention_or_after_the_switch() {
 
 #[test]
 fn a_partition_that_a_fast_clock_has_dated_does_not_go_with_another_slots_deleted_records() {
-    let mut cluster = topic(Version::FIFTH, 3, 2);
+    let mut cluster = topic(3, 2);
     cluster.set_clocks_ahead(HOUR);
     let end = cluster.write_and_roll(0);
     cluster.set_clocks_ahead(Duration::ZERO);
@@ -235,43 +232,39 @@ fn a_partition_that_a_fast_clock_has_dated_does_not_go_with_another_slots_delete
 
 #[test]
 fn a_round_gives_nothing_back_to_a_node_that_is_drained_meanwhile() {
-    for version in VERSIONS {
-        let mut cluster = topic(version, 6, 1);
-        cluster.write_and_roll(0);
-        cluster.reach_a_commit();
-        cluster.rounds_stall = true;
-        let leaver = cluster.holders()[0];
-        cluster.edit(Edit::SetDraining(leaver, true));
-        cluster.run_until(60, |it| it.status().nodes.iter().any(|node| node.drained));
-        cluster.rounds_stall = false;
-        cluster.run_until(60, |it| {
-            assert!(!it.holders().contains(&leaver), "at version {version}");
-            it.map.generation(FIRST).is_some()
-        });
-    }
+    let mut cluster = topic(6, 1);
+    cluster.write_and_roll(0);
+    cluster.reach_a_commit();
+    cluster.rounds_stall = true;
+    let leaver = cluster.holders()[0];
+    cluster.edit(Edit::SetDraining(leaver, true));
+    cluster.run_until(60, |it| it.status().nodes.iter().any(|node| node.drained));
+    cluster.rounds_stall = false;
+    cluster.run_until(60, |it| {
+        assert!(!it.holders().contains(&leaver));
+        it.map.generation(FIRST).is_some()
+    });
 }
 
 #[test]
 fn a_round_takes_no_copies_that_were_added_meanwhile() {
-    for version in VERSIONS {
-        let mut cluster = topic(version, 6, 1);
-        cluster.write_and_roll(0);
-        cluster.reach_a_commit();
-        cluster.rounds_stall = true;
-        cluster.configure(|it| it.replicas = 5);
-        cluster.run_until(60, |it| it.holders().len() == 5 && it.is_healthy());
-        cluster.rounds_stall = false;
-        cluster.run_until(60, |it| {
-            assert_eq!(it.holders().len(), 5, "at version {version}");
-            it.map.generation(FIRST).is_some()
-        });
-    }
+    let mut cluster = topic(6, 1);
+    cluster.write_and_roll(0);
+    cluster.reach_a_commit();
+    cluster.rounds_stall = true;
+    cluster.configure(|it| it.replicas = 5);
+    cluster.run_until(60, |it| it.holders().len() == 5 && it.is_healthy());
+    cluster.rounds_stall = false;
+    cluster.run_until(60, |it| {
+        assert_eq!(it.holders().len(), 5);
+        it.map.generation(FIRST).is_some()
+    });
 }
 
 #[test]
 fn a_commit_does_nothing_if_its_holders_have_changed_on_its_way() {
     for is_drained in [true, false] {
-        let mut cluster = topic(Version::FIFTH, 6, 1);
+        let mut cluster = topic(6, 1);
         cluster.write_and_roll(0);
         let ((round, _), holders) = (cluster.reach_a_commit(), cluster.holders());
         let other = (1..=6).map(NodeId).find(|it| !holders.contains(it)).unwrap();
@@ -285,9 +278,8 @@ fn a_commit_does_nothing_if_its_holders_have_changed_on_its_way() {
 }
 
 #[test]
-#[should_panic(expected = "it commits on a draining holder")]
-fn known_issue_a_commit_follows_a_drain_of_its_holder_into_the_log_at_version_4() {
-    let mut cluster = topic(Version::FOURTH, 6, 1);
+fn a_commit_that_follows_a_drain_of_its_holder_into_the_log_does_nothing() {
+    let mut cluster = topic(6, 1);
     cluster.write_and_roll(0);
     let ((round, _), leaver) = (cluster.reach_a_commit(), cluster.holders()[0]);
     let drain = AdminChange::Drain(cluster.map.member(leaver).unwrap().address.clone());
@@ -301,7 +293,7 @@ fn known_issue_a_commit_follows_a_drain_of_its_holder_into_the_log_at_version_4(
 
 #[test]
 fn a_node_is_not_drained_while_a_commit_that_names_it_may_be_on_its_way() {
-    let mut cluster = topic(Version::FOURTH, 7, 1);
+    let mut cluster = topic(7, 1);
     cluster.write_and_roll(0);
     let (_, mut round) = cluster.reach_a_commit();
     cluster.run(10);
@@ -321,25 +313,23 @@ fn a_node_is_not_drained_while_a_commit_that_names_it_may_be_on_its_way() {
 #[test]
 fn no_clock_shortens_the_least_lag_or_a_tombstones_life() {
     let minutes = |count: u64| Duration::from_secs(60 * count);
-    for version in VERSIONS {
-        let mut cluster = topic(version, 3, 1);
-        cluster.configure(|it| {
-            let it = &mut it.added.compaction;
-            (it.is_on, it.min_lag, it.tombstone_life) = (true, minutes(2), minutes(3));
-        });
-        cluster.write_and_roll(0);
-        for (hours, least) in [(2, 119.0), (4, 179.0)] {
-            cluster.set_clocks_ahead(HOUR * hours);
-            let before = cluster.map.generation(FIRST);
-            let waited = cluster.run_until(least as u64 + 20, |it| it.map.generation(FIRST) != before);
-            assert!(waited >= least, "it took only {waited} s at version {version}");
-        }
+    let mut cluster = topic(3, 1);
+    cluster.configure(|it| {
+        let it = &mut it.added.compaction;
+        (it.is_on, it.min_lag, it.tombstone_life) = (true, minutes(2), minutes(3));
+    });
+    cluster.write_and_roll(0);
+    for (hours, least) in [(2, 119.0), (4, 179.0)] {
+        cluster.set_clocks_ahead(HOUR * hours);
+        let before = cluster.map.generation(FIRST);
+        let waited = cluster.run_until(least as u64 + 20, |it| it.map.generation(FIRST) != before);
+        assert!(waited >= least, "it took only {waited} s");
     }
 }
 
 #[test]
 fn a_round_does_not_begin_within_the_least_lag_whoever_has_planned_it() {
-    let mut cluster = topic(Version::FIFTH, 3, 1);
+    let mut cluster = topic(3, 1);
     cluster.write_and_roll(0);
     let (id, mut round) = cluster.reach_a_commit();
     cluster.apply(Change::Compact(RoundStep::Abandon(id)));
@@ -351,7 +341,7 @@ fn a_round_does_not_begin_within_the_least_lag_whoever_has_planned_it() {
 
 #[test]
 fn an_heir_whose_parent_is_absorbed_meanwhile_reads_the_absorbers_tables() {
-    let mut cluster = topic(Version::FOURTH, 3, 2);
+    let mut cluster = topic(3, 2);
     for place in [0, 1, 0, 1] {
         cluster.write_and_roll(place);
     }
@@ -365,7 +355,7 @@ fn an_heir_whose_parent_is_absorbed_meanwhile_reads_the_absorbers_tables() {
 
 #[test]
 fn a_restore_has_a_choice_if_an_archived_partition_follows_one_that_is_to_be_uploaded_again() {
-    let mut cluster = topic(Version::FIFTH, 3, 1);
+    let mut cluster = topic(3, 1);
     let [first_end, end] = [(); 2].map(|()| cluster.write_and_roll(0));
     cluster.archive_all();
     cluster
@@ -381,7 +371,7 @@ fn a_restore_has_a_choice_if_an_archived_partition_follows_one_that_is_to_be_upl
 
 #[test]
 fn a_seal_that_a_fast_clock_has_dated_holds_compaction_up_only_for_the_least_lag() {
-    let mut cluster = topic(Version::FIFTH, 3, 1);
+    let mut cluster = topic(3, 1);
     cluster.configure(|it| it.added.compaction.min_lag = Duration::from_secs(10));
     cluster.set_clocks_ahead(HOUR);
     cluster.write_and_roll(0);
@@ -393,7 +383,7 @@ fn a_seal_that_a_fast_clock_has_dated_holds_compaction_up_only_for_the_least_lag
 /// An archived partition is given no more copies.
 #[test]
 fn a_partition_absorbs_none_that_has_more_copies_and_compaction_goes_on() {
-    let mut cluster = topic(Version::FIFTH, 6, 1);
+    let mut cluster = topic(6, 1);
     cluster.write_and_roll(0);
     cluster.archive_all();
     cluster.configure(|it| it.replicas = 5);
@@ -411,7 +401,7 @@ fn a_partition_absorbs_none_that_has_more_copies_and_compaction_goes_on() {
 
 #[test]
 fn settings_that_leave_the_key_seq_header_out_keep_the_note_that_it_was_on() {
-    let mut cluster = topic(Version::FOURTH, 3, 1);
+    let mut cluster = topic(3, 1);
     let without = cluster.topic().settings.clone();
     let mut with = without.clone();
     with.set_key_seq_header(true);
@@ -424,7 +414,7 @@ fn settings_that_leave_the_key_seq_header_out_keep_the_note_that_it_was_on() {
 
 #[test]
 fn only_a_partition_that_has_records_expires_a_place() {
-    let mut cluster = topic(Version::SIXTH, 3, 1);
+    let mut cluster = topic(3, 1);
     let floors = |cluster: &Cluster| {
         let (from, mut pages) = (Checkpoint::origin(cluster.topic().id, HashRange::ALL), BTreeMap::new());
         let page = cluster.map.lineage(&from, (PartitionId(0), 1), &mut pages).unwrap().unwrap();
@@ -447,7 +437,7 @@ fn only_a_partition_that_has_records_expires_a_place() {
 #[test]
 fn tombstones_wait_until_every_node_has_heard_that_they_may_go() {
     for was_compacted in [false, true] {
-        let mut cluster = topic(Version::SIXTH, 5, 1);
+        let mut cluster = topic(5, 1);
         cluster.write_and_roll(0);
         if was_compacted {
             cluster.compact();

@@ -192,7 +192,6 @@ fn the_map_names_a_silent_node_through_an_election_and_until_it_reports() {
 #[test]
 fn a_node_that_returns_without_a_restart_has_been_there_for_the_shortest_time() {
     let mut cluster = busy(5, 1);
-    cluster.change(AdminChange::Upgrade(tidelog_protocol::Version::FIFTH)).unwrap();
     let senior = cluster.map.nodes().min_by_key(|it| cluster.map.present_since(it)).unwrap().member.id;
     let place = cluster.nodes.iter().position(|it| it.member.id == senior).unwrap();
     cluster.nodes[place].up = false;
@@ -206,8 +205,7 @@ fn a_node_that_returns_without_a_restart_has_been_there_for_the_shortest_time() 
 
 #[test]
 fn a_node_that_ceases_to_be_slow_has_been_there_for_the_shortest_time() {
-    let mut cluster = busy(5, 1);
-    cluster.change(AdminChange::Upgrade(tidelog_protocol::Version::FIFTH)).unwrap();
+    let cluster = busy(5, 1);
     let mut map = cluster.map.clone();
     let senior = map.nodes().min_by_key(|it| map.present_since(it)).unwrap().member.id;
     for slow in [[senior].into(), [].into()] {

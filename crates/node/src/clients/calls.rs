@@ -29,21 +29,6 @@ fn identify(call: CallId, identity: Identity, map: &Map) -> Response {
     }
 }
 
-/// The same change, as a leader of release 0.3 can read it.
-fn without_date(request: Request) -> Request {
-    use tidelog_protocol::wire::{AdminChange, AdminRequest, GroupRequest};
-    match request {
-        Request::Group(GroupRequest::Change(key, mut change)) => {
-            change.drop_date();
-            Request::Group(GroupRequest::Change(key, change))
-        }
-        Request::Admin(AdminRequest::Change(nonce, AdminChange::AmendRevision(name, amendment, _), by)) => {
-            Request::Admin(AdminRequest::Change(nonce, AdminChange::AmendStream(name, amendment), by))
-        }
-        other => other,
-    }
-}
-
 impl Clients {
     pub fn on_call(
         &mut self,
@@ -55,15 +40,10 @@ impl Clients {
         if let Err(refusal) = super::bounds::check(&request) {
             return cx.reply(call, Err(refusal));
         }
-        let has_dates = cx.store.version() >= tidelog_protocol::Version::FIFTH;
-        let request = if has_dates { request } else { without_date(request) };
         match request {
             Request::Identify => {
                 let (member, zone) = (self.me.clone(), self.bulletin.zone.clone());
-                let (bootstrap, mut versions) = (cx.peers.transport().bootstrap.clone(), cx.version.build);
-                if has_dates {
-                    versions.oldest = cx.store.version();
-                }
+                let (bootstrap, versions) = (cx.peers.transport().bootstrap.clone(), cx.version.build);
                 let identity = Identity { member, zone, bootstrap, versions, closed_by: cx.closed_by() };
                 cx.reply(call, Ok(identify(call.id, identity, map)));
             }
@@ -94,21 +74,13 @@ impl Clients {
             }
             Request::Members => self.bulletin.on_call(call, map, cx),
             Request::KafkaZone(client) => self.kafka_zones.on_call(call, client, map, cx),
-            Request::DatedEnd(partition) if cx.store.version() >= tidelog_protocol::Version::FIFTH => {
-                ask_leader(call, partition, Question::DatedEnd, cx)
-            }
-            Request::End(partition) | Request::DatedEnd(partition) => {
-                ask_leader(call, partition, Question::End, cx)
-            }
+            Request::DatedEnd(partition) => ask_leader(call, partition, Question::DatedEnd, cx),
+            Request::End(partition) => ask_leader(call, partition, Question::End, cx),
             Request::FindReceipts(partition, search) => {
                 ask_leader(call, partition, Question::Receipts(search), cx)
             }
-            Request::SlotVoids(partition) if cx.store.version() >= tidelog_protocol::Version::FIFTH => {
-                ask_leader(call, partition, Question::SlotVoids, cx)
-            }
-            Request::SlotJumps(partition) | Request::SlotVoids(partition) => {
-                ask_leader(call, partition, Question::SlotJumps, cx)
-            }
+            Request::SlotVoids(partition) => ask_leader(call, partition, Question::SlotVoids, cx),
+            Request::SlotJumps(partition) => ask_leader(call, partition, Question::SlotJumps, cx),
             Request::SlotLedgers(partition, from) => {
                 ask_leader(call, partition, Question::SlotLedgers(from), cx)
             }

@@ -125,7 +125,8 @@ impl MapCopy {
             return;
         }
         // It is the whole map. As a change it would be copied, logged and sent to every node, and then snapshotted.
-        let is_large = matches!(change, Change::Restore(_)) && codec::encoded_bytes(change) > RECENT_BYTES;
+        let is_large = matches!(change, Change::Restore(_)) && codec::encoded_bytes(change) > RECENT_BYTES
+            || matches!(change, Change::MigrateWhole(..));
         // No changes lead across a branch, since the map that asks for them may be of the history that is left.
         if is_large || change.is_branch() {
             let mut map = self.map.clone();

@@ -19,21 +19,21 @@ pub(crate) enum ControllerRequest {
     Call(Call, Request),
     /// What a run of a node has of the partitions that are being sealed by force.
     Survivors(NodeId, BootId, Vec<tidelog_control::Survivor>),
-    /// What `status` should say of a node's disk. Since [`Version::SAFEGUARDS`].
+    /// What `status` should say of a node's disk.
     Notices(NodeId, Notices),
-    /// The nodes that the sender has been told to give up. Since [`Version::SAFEGUARDS`].
+    /// The nodes that the sender has been told to give up.
     GivenUp(Vec<NodeId>),
     /// A report that has [waits](Report::waits). Only heirs wait, so it is not sent before [`Version::SAFEGUARDS`].
     ReportWithWaits(Report, Vec<tidelog_control::Wait>),
-    /// Open partitions that wait for a jump, since their logs may have gone back in time. Since [`Version::SAFEGUARDS`].
+    /// Open partitions that wait for a jump, since their logs may have gone back in time.
     Copied(Vec<PartitionId>),
-    /// Sealed partitions that a node has from a history which is left, and is to be a holder of. Since [`Version::SAFEGUARDS`].
+    /// Sealed partitions that a node has from a history which is left, and is to be a holder of.
     HandedOn(NodeId, Vec<PartitionId>),
     /// The answer to [`PeerMessage::WantHolding`](super::PeerMessage::WantHolding).
     Holding((NodeId, BootId), (PartitionId, Ending), tidelog_control::Holding),
     /// A coordinator waits to begin a transaction in this topic, or else in a group.
     Transacting(Option<tidelog_protocol::StreamId>),
-    /// [Late commits](tidelog_control::Map::late_commits) that the sender's map lacks. Since [`Version::FIFTH`].
+    /// [Late commits](tidelog_control::Map::late_commits) that the sender's map lacks.
     LateCommits(std::collections::BTreeSet<tidelog_protocol::TransactionId>),
     /// As `Commits`, and then the index of the sender's map. It answers [`PeerMessage::WantCommits`](super::PeerMessage::WantCommits).
     WantedCommits(u32, u64, Commits, u64),
@@ -54,6 +54,6 @@ pub(crate) enum MapUpdate {
     Changes { after: u64, changes: Vec<(u64, Bytes)> },
     /// An encoded map.
     Whole(Bytes),
-    /// As `Changes`, from a map that has a stamp. Since [`Version::SAFEGUARDS`].
+    /// As `Changes`, from a map that has a stamp.
     Following { after: Point, changes: Vec<(u64, Bytes)> },
 }

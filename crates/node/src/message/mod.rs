@@ -74,33 +74,33 @@ pub(crate) enum PeerMessage {
     DirectWrites(Writes),
     /// An `Answer` for the receiver's own clients.
     DirectAcks(WriteAcks),
-    /// About the tables of an heir's ancestor. Since [`Version::SAFEGUARDS`].
+    /// About the tables of an heir's ancestor.
     Tables(TableMessage),
-    /// Between a node that stops or has started, and its witnesses. Since [`Version::SAFEGUARDS`].
+    /// Between a node that stops or has started, and its witnesses.
     Witness(witness::Message),
-    /// From the controller, in answer to a report: the nodes that have been given up. Since [`Version::SAFEGUARDS`].
+    /// From the controller, in answer to a report: the nodes that have been given up.
     GivenUp(Vec<NodeId>),
     /// About the zone of a Kafka client.
     KafkaZone(crate::clients::KafkaZoneMessage),
     /// From the controller, in answer to a report: how many clients have their entry nodes in each zone.
     ZoneCounts(crate::clients::ZoneCounts),
-    /// About whether the store has some objects. Since [`Version::SAFEGUARDS`], and before it between builds that speak it.
+    /// About whether the store has some objects.
     Look(tidelog_tiering::Look),
     /// "These have just left my pings unanswered."
     Verdicts(Vec<NodeId>),
-    /// From the controller, which cannot fetch the pages of the map that this call needs. Since [`Version::SAFEGUARDS`].
+    /// From the controller, which cannot fetch the pages of the map that this call needs.
     Listing(Call, Box<Request>),
-    /// On behalf of a node that was given up. Since [`Version::SAFEGUARDS`].
+    /// On behalf of a node that was given up.
     WantHistory(PartitionId),
     /// The answer, from a holder that has one.
     History(PartitionId, tidelog_storage::History),
-    /// Goes ahead of all that the metadata group and the shards say while a branch is due. Since [`Version::SAFEGUARDS`].
+    /// Goes ahead of all that the metadata group and the shards say while a branch is due.
     Causes(Vec<Cause>),
     /// From a node whose log of the metadata group is superseded: "which map has your log led to?"
     WantLogPoint,
     /// The answer. A node without a log gives the empty map's point.
     LogPoint(tidelog_control::Point),
-    /// "A node is in touch with a fork of our history, whose latest branch has this index." Since [`Version::SAFEGUARDS`].
+    /// "A node is in touch with a fork of our history, whose latest branch has this index."
     Disputed(u64),
     /// From the controller: "what have you of the sealed partition that has this ending?" Since [`Version::SAFEGUARDS`].
     WantHolding(PartitionId, Ending),
@@ -110,13 +110,13 @@ pub(crate) enum PeerMessage {
     BurstEnd(BurstEnd),
     /// To an entry node: "I passed your clients' writes to a node that is now down."
     LostWrites(LostWrites),
-    /// From the controller, in answer to the report that had `shown`: what most nodes' clocks show. Since version 5.
+    /// From the controller, in answer to the report that had `shown`: what most nodes' clocks show.
     AgreedTime { shown: Timestamp, agreed: Timestamp },
-    /// "What does your own clock show?", with a number for the answer. Since version 5.
+    /// "What does your own clock show?", with a number for the answer.
     WantClock(u64),
     /// The answer.
     Clock(u64, Timestamp),
-    /// From the controller: "send your shards' commits for a catalogue, once your map has this index." Since version 5.
+    /// From the controller: "send your shards' commits for a catalogue, once your map has this index."
     WantCommits(u64),
     /// "A restore has replaced our cluster."
     Closure(crate::recovery::closure::Closure),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tidelog_control::{Branch, Cause, Change, Kinship, Map};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::{Digest, Instant, NodeId, Timestamp, Version, codec, marks};
+use tidelog_protocol::{Digest, Instant, NodeId, Timestamp, codec, marks};
 
 use super::MetadataHost;
 use crate::context::Context;
@@ -24,7 +24,7 @@ impl MetadataHost {
         let Some(replica) = self.membership.replica() else { return true };
         let map = &replica.state().0;
         let must_migrate = cx.version.build.must_migrate(map.version());
-        let Some(term) = replica.group.leading_term().filter(|_| must_migrate || map.has_safeguards()) else {
+        let Some(term) = replica.group.leading_term().filter(|_| map.bootstrap().is_some()) else {
             return true;
         };
         // Each boot is random, so no other disk that leads in this term has the same.
@@ -41,7 +41,8 @@ impl MetadataHost {
                 tracing::info!(%from, %to, "migrating the cluster to a new version");
                 let causes = if must_branch { causes } else { BTreeSet::new() };
                 let opening = Branch { causes, stamp: stamp(0), at: cx.now.wall };
-                self.membership.propose(Change::Migrate(to, opening));
+                let change = Change::MigrateWhole(to, opening, Box::new(map.clone()));
+                self.membership.propose(change);
             }
             self.membership.vacate_office();
             return false;
@@ -154,10 +155,8 @@ impl MetadataHost {
     }
 }
 
-/// Nodes of earlier releases cannot be asked.
 fn ask_for_clocks(map: &Map, cx: &mut Context) -> Poll {
-    let may_ask =
-        |it: &NodeId| map.version() >= Version::FIFTH && *it != cx.me && cx.peers.health().is_connected(*it);
+    let may_ask = |it: &NodeId| *it != cx.me && cx.peers.health().is_connected(*it);
     let voters = Vec::from_iter(map.voters().iter().copied().filter(may_ask));
     let poll = Poll::new(cx.now.instant, voters.clone());
     voters.into_iter().for_each(|it| cx.peers.post(it, PeerMessage::WantClock(poll.number())));

@@ -89,7 +89,7 @@ impl MetadataHost {
                 if let Some(time) = office.controller.time_of_day(now, map) {
                     cx.peers.post(report.member.id, PeerMessage::Time(time));
                 }
-                if let Some(agreed) = office.controller.agreed_time(now, map).filter(|_| still_leads) {
+                if let Some(agreed) = office.controller.agreed_time(now).filter(|_| still_leads) {
                     cx.peers.post(report.member.id, PeerMessage::AgreedTime { shown: report.clock, agreed });
                 }
                 if let Some(counts) =

@@ -11,32 +11,17 @@ pub(super) const MIGRATING: &str =
 
 impl Node {
     /// Whether its map is an older build's, and has yet to be migrated. It then serves only an operator who asks why, or gives nodes up.
-    ///
-    /// Once most voters are given up, that map can never change. Its partitions then go on by its version's rules.
     pub fn is_migrating(&self) -> bool {
-        self.has_an_old_map() && !self.has_given_up_most_voters()
-    }
-
-    pub(super) fn has_an_old_map(&self) -> bool {
         self.cx.version.build.must_migrate(self.map().version())
     }
 
-    fn has_given_up_most_voters(&self) -> bool {
-        let (voters, given_up) = (self.map().voters(), &self.cx.suspicion.misgivings.given_up);
-        !voters.is_empty() && 2 * voters.iter().filter(|it| given_up.contains(it)).count() >= voters.len()
-    }
-
-    /// Adds its own to what its `groups` wait for. Without most voters no seal can be forced, so none is asked for.
+    /// Without most voters it cannot migrate, and no seal can be forced. So then it names those, and asks for no seal.
     pub(super) fn add_wait_of_a_migration(&self, groups: &mut Vec<WaitingGroup>) {
-        if !self.has_an_old_map() {
-            return;
-        }
-        let (own, given_up) = (self.wait_of_a_migration(), &self.cx.suspicion.misgivings.given_up);
-        if own.is_some() || self.has_given_up_most_voters() {
-            groups.retain(|group| !group.silent.iter().all(|it| given_up.contains(&it.id)));
-            groups.iter_mut().for_each(|group| group.to_seal = None);
-            groups.extend(own);
-        }
+        let Some(own) = self.wait_of_a_migration() else { return };
+        let given_up = &self.cx.suspicion.misgivings.given_up;
+        groups.retain(|group| !group.silent.iter().all(|it| given_up.contains(&it.id)));
+        groups.iter_mut().for_each(|group| group.to_seal = None);
+        groups.push(own);
     }
 
     /// The voters without which it cannot migrate.

@@ -278,7 +278,6 @@ impl Partitions {
                 producers: replica.producers(),
                 key_table_fullness: replica.key_table_fullness(),
                 has_refused_keys: load.has_refused_keys || replica.slows_producers(now.instant),
-                must_roll: replica.must_roll(),
                 is_beyond_repair: self
                     .files
                     .archive

@@ -5,7 +5,7 @@ use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{
     AckStatus, Batch, Caller, End, NodeFrame, Refusal, Response, Routes, WriteAcks, Writes,
 };
-use tidelog_protocol::{FastMap, Partition, PartitionId, Version, marks};
+use tidelog_protocol::{FastMap, Partition, PartitionId, marks};
 use tidelog_replica::{PartitionRequest, Question, Task};
 use tidelog_tiering::{Ask, Error};
 
@@ -214,10 +214,9 @@ impl Partitions {
     }
 }
 
-/// Whether a batch is for a partition that a forced seal has kept whole, and all on its way back can read of that.
+/// Whether a native batch is for a partition that a forced seal has kept whole.
 fn is_told_of_a_move(batch: &Batch<'_>, map: &Map) -> bool {
-    batch.wants_moves
-        && map.version() >= Version::FIFTH
+    batch.slot.is_none()
         && matches!(map.standing(batch.partition), Standing::Sealed(it) if map.was_kept_whole(it))
 }
 

@@ -3,7 +3,7 @@
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::{Push, Refusal, Succession};
-use tidelog_protocol::{Instant, Offset, Page, Partition, PartitionId, Version, marks};
+use tidelog_protocol::{Instant, Offset, Page, Partition, PartitionId, marks};
 use tidelog_replica::Supply;
 use tidelog_tiering::{Error, Name, Stored, Tiering};
 
@@ -23,14 +23,13 @@ pub(super) fn object(id: PartitionId, map: &Map, tiering: &mut Tiering) -> Optio
     Some(Stored { id, object: object?, digest: partition.ending?.digest })
 }
 
-/// The partitions whose objects this node has found missing or damaged. An earlier release takes them all for released.
+/// The partitions whose objects this node has found missing or damaged.
 pub(crate) fn with_bad_objects(map: &Map, tiering: &mut Tiering) -> Vec<Partition> {
     let names = Vec::from_iter(tiering.bad_objects());
     let partition_of = |name| {
         let Name::Data(id, attempt) = name else { return None };
         let (partition, object) = map.recall(id, &mut tiering.pages()).ok()??;
-        ((is_released(id, map) || map.version() >= Version::FIFTH) && object?.attempt == attempt)
-            .then_some(partition)
+        (object?.attempt == attempt).then_some(partition)
     };
     names.into_iter().filter_map(partition_of).collect()
 }

@@ -11,7 +11,7 @@ use tidelog_protocol::timing::RECENT;
 use tidelog_protocol::{Ending, Instant, LogId, LogPosition, PartitionId, codec};
 use tidelog_storage::{Event, History, Kept, Store, Verdict};
 
-/// The frame after the hello. Since [`Version::SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS).
+/// The frame after the hello.
 pub(crate) type KeptEndings = Vec<(PartitionId, Ending, Vec<LogPosition>)>;
 /// The answer to that.
 pub(crate) type OtherLogs = Vec<PartitionId>;

@@ -176,7 +176,6 @@ impl Transport {
             return marks::reached("congested link dropped a message");
         }
         self.waiting_bytes -= link.waiting_bytes();
-        link.bundler.carries_leases = self.version >= Version::FIFTH;
         link.add(self.now, message);
         self.waiting_bytes += link.waiting_bytes();
         self.loaded.extend(link.is_loaded().then_some(to));

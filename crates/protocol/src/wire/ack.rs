@@ -116,7 +116,7 @@ pub enum AckStatus {
     /// The batch is for a slot, which has had later numbers of its producer, and does not remember these.
     Behind,
     /// The batch is for a slot that has no row for its producer or for one of its keys, and a replica has no memory for another.
-    /// A native batch that [can read it](super::Batch::wants_moves) gets this in place of `Busy`, while its producer must wait for a roll.
+    /// A native batch gets this while its producer must wait for a roll.
     NoRoomForProducer,
     /// The batch is for a slot, and [has unclaimed keys](super::SlotAppend::has_unclaimed_keys), but native producers have come.
     /// Or its keys were [claimed](super::SlotAppend::claimed_in) before a loss.
@@ -136,15 +136,14 @@ pub enum AckStatus {
     /// The batch is transactional, and its slot has no open transaction of its producer.
     NotInTransaction,
     /// A topic does not take these keys from native producers, for this reason, and none of the batch was stored. It may
-    /// have more such keys. Only a batch that [asks for it](super::Batch::wants_refused_keys) gets this.
+    /// have more such keys.
     KeysRefused(Vec<KeyHash>, String),
     /// The batch is for a slot, which did not have it at this time, and its lease does not [cover](super::LeaderTime::covers) that.
     Lapsed(super::LeaderTime),
     /// The entry node has passed the batch on, and has had no answer in time. It may yet be stored, and a probe will tell.
     Overdue,
     /// The partition was sealed by force and has kept its whole log, as when its folders are moved. A backup that is not
-    /// declared looks the same. Only a batch that [asks for it](super::Batch::wants_moves) gets this, from
-    /// [`Version::FIFTH`](crate::Version::FIFTH) on.
+    /// declared looks the same. Only a native batch gets this.
     Moved {
         /// One past the last of the producer's numbers that it decided.
         next_seq: u64,

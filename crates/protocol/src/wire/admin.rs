@@ -92,18 +92,16 @@ pub enum AdminChange {
     IssueProducerIds(u16),
     /// Raises the cluster version, for good. Every node must be up, and speak the new one.
     Upgrade(Version),
-    /// Changes the settings of the stream with this name, or is answered [`AdminResponse::Outdated`]. From
-    /// [`Version::SAFEGUARDS`] on.
+    /// Changes the settings of the stream with this name, or is answered [`AdminResponse::Outdated`].
     AmendStream(String, Box<Amendment>),
-    /// Says that this is the real cluster, and no backup of it, so that it is to have the object store. From
-    /// [`Version::SAFEGUARDS`] on.
+    /// Says that this is the real cluster, and no backup of it, so that it is to have the object store.
     TakeOverStore,
     /// Says that this topic's keys from before [`Version::SAFEGUARDS`] have all been claimed, from the partitions that were
-    /// open in this [epoch](super::Routes::epoch), and whose they are. From that version on.
+    /// open in this [epoch](super::Routes::epoch), and whose they are.
     OldKeysClaimed(crate::StreamId, u64, super::Writers),
-    /// A [`ForceSeal`](Self::ForceSeal) that does no more than this. From [`Version::SAFEGUARDS`] on.
+    /// A [`ForceSeal`](Self::ForceSeal) that does no more than this.
     ForceSealAsAgreed(String, PartitionId, Box<super::Consent>),
-    /// Deletes the stream with this name, if it is still this one. From [`Version::SAFEGUARDS`] on.
+    /// Deletes the stream with this name, if it is still this one.
     DeleteThisStream(String, crate::StreamId),
     /// The same for [`Kinesis`](Self::Kinesis).
     KinesisOfThisStream(String, crate::StreamId, KinesisChange),
@@ -114,7 +112,7 @@ pub enum AdminChange {
     /// Lets this topic be read again, though a loss may have left it with only a part of some of Kafka's transactions.
     AcceptTornTransactions(String),
     /// As [`AmendStream`](Self::AmendStream), but only if the stream has been configured so many times. Otherwise it is answered with
-    /// [`AdminResponse::Revision`]. Below [`Version::FIFTH`] the count is ignored, and a node of release 0.3 could not read it.
+    /// [`AdminResponse::Revision`].
     AmendRevision(String, Box<Amendment>, u64),
     /// Lets a [drill](super::RestoreAs::Drill) take records.
     AllowWrites,

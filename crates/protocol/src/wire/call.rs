@@ -120,16 +120,14 @@ pub enum Request {
     Waits,
     /// Has this node wait no more. It is answered with [`AdminResponse::Done`].
     GiveUp(super::GiveUp),
-    /// As [`SlotEnds`](Self::SlotEnds), with their jumps. A cluster that keeps none answers as it does that.
+    /// As [`SlotEnds`](Self::SlotEnds), with their jumps.
     SlotJumps(PartitionId),
-    /// A place in a stream that is past the pages of the map that have nothing from this time on. From
-    /// [`Version::SAFEGUARDS`](crate::Version::SAFEGUARDS) on.
+    /// A place in a stream that is past the pages of the map that have nothing from this time on.
     PastPages(crate::StreamId, crate::HashRange, crate::Timestamp),
     /// As [`Lineage`](Self::Lineage), but it leaves out all that was sealed from the first missing or damaged page of the map on,
     /// whatever its id. Ask it only after a refusal that [says to](Refusal::is_of_a_bad_page).
     EarlierLineage(Checkpoint, PartitionId),
-    /// How far the lineage of the stream with this name is settled, from the node's own map alone. A node of release 0.2
-    /// could not read it.
+    /// How far the lineage of the stream with this name is settled, from the node's own map alone.
     Outline(String),
     /// What an id is to the stream with this name, on the same terms.
     Kin(String, PartitionId),
@@ -147,13 +145,11 @@ pub enum Request {
     ByteCounts,
     /// Who sends this node the most of a stream's records. The first such call starts a count.
     Busiest(crate::StreamId),
-    /// As [`SlotJumps`](Self::SlotJumps), with their voids. Below [`Version::FIFTH`](crate::Version::FIFTH) it is answered as that
-    /// is, and a node of release 0.3 could not read it.
+    /// As [`SlotJumps`](Self::SlotJumps), with their voids.
     SlotVoids(PartitionId),
-    /// As [`End`](Self::End), with how the records after it will be dated. It is on the same terms as [`SlotVoids`](Self::SlotVoids).
+    /// As [`End`](Self::End), with how the records after it will be dated.
     DatedEnd(PartitionId),
-    /// Has the node read every object back, unless it has begun to, and asks how far it has got. A node of release 0.3 could not
-    /// read it.
+    /// Has the node read every object back, unless it has begun to, and asks how far it has got.
     CheckObjects {
         /// If it has finished, it is to try those again that were not whole.
         retries: bool,
@@ -283,7 +279,7 @@ pub struct Identity {
     pub zone: String,
     /// How its cluster was bootstrapped, if it has one.
     pub bootstrap: Option<Bootstrap>,
-    /// The cluster versions that its build speaks. From version 5 on, it leaves out those that its cluster has passed.
+    /// The cluster versions that its build speaks.
     pub versions: Versions,
     /// The cluster that has been restored in the place of its own, if it serves only an operator for that.
     pub closed_by: Option<crate::ClusterId>,

@@ -68,6 +68,13 @@ pub enum BadGreeting {
     Draft(#[from] OtherDraft),
 }
 
+impl BadGreeting {
+    /// Whether a node that says this in its goodbye runs an older build. A later one would deny the greeting instead.
+    pub fn is_said_by_an_older_node(goodbye: &str) -> bool {
+        goodbye.starts_with(&format!("protocol version {VERSION} is unknown here"))
+    }
+}
+
 impl From<Role> for Greeting {
     fn from(role: Role) -> Self {
         Self { magic: MAGIC, version: VERSION, draft: Draft::OF_THIS_BUILD, role }

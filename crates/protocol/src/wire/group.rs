@@ -240,7 +240,7 @@ pub enum GroupChange {
     /// Has the group's members pass over one record.
     Skip(Nonce, RecordId),
     /// A [`Reset`](Self::Reset) or a [`Delete`](Self::Delete) that is answered with [`GroupResponse::Outdated`] if the group may have
-    /// changed since its date. Below [`Version::FIFTH`](crate::Version::FIFTH) the date is ignored, and a node of release 0.3 could not read it.
+    /// changed since its date.
     Dated {
         /// From such an answer, or else zero.
         date: u64,

@@ -50,10 +50,10 @@ pub enum Action {
     Stage(Stamp, Producer, Option<Speaker>, Offsets),
     /// For a group, and only from a coordinator.
     Notify(Notice),
-    /// The same, with the notice's date. From version 5 on.
+    /// The same, with the notice's date.
     NotifyAt(Notice, NoticeDate),
     /// Aborts what the id has open, fences its producer, and lets any credential take it. It does nothing once the id has another
-    /// producer id than this. From version 5 on.
+    /// producer id than this.
     Free(u64),
     /// As [`Self::Describe`], but only for callers that may write the same topics as the id's holder, or all. Below version 5 a
     /// node takes it for that.
@@ -124,7 +124,7 @@ pub struct News {
 }
 
 impl News {
-    /// The ack by which a slot refuses a notice until it has been told how this transaction ended. From version 5 on.
+    /// The ack by which a slot refuses a notice until it has been told how this transaction ended.
     pub fn as_question(self) -> super::AckStatus {
         let (first_seq, first_offset) = (self.producer.id, self.transaction.0);
         super::AckStatus::Committed { first_seq, next_seq: first_seq + 1, first_offset, skipped: Vec::new() }

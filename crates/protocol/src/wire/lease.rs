@@ -25,7 +25,7 @@ impl LeaderTime {
     }
 }
 
-/// Until when a native batch may be appended. Only leaders at [`Version::FIFTH`](crate::Version::FIFTH) or later heed it.
+/// Until when a native batch may be appended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Lease {
     /// However late it comes.

@@ -45,12 +45,8 @@ pub struct Batch<'a> {
     /// Every lower number is known to be decided, and these records have never been sent before.
     pub fresh: bool,
     /// Each of its records that has a `key_seq` follows one that may not be stored, and so must not be its key's first.
-    /// It gets [`NoRoomForKey`](super::Skip::NoRoomForKey) instead. A build that does not know this flag ignores it.
+    /// It gets [`NoRoomForKey`](super::Skip::NoRoomForKey) instead.
     pub follows_holes: bool,
-    /// Its sender can read [`KeysRefused`](super::AckStatus::KeysRefused). This flag is ignored likewise.
-    pub wants_refused_keys: bool,
-    /// The same for [`Moved`](super::AckStatus::Moved), and for [`NoRoomForProducer`](super::AckStatus::NoRoomForProducer).
-    pub wants_moves: bool,
     /// Until when its new records may be appended. A batch for a slot has that in its header.
     pub lease: Lease,
     /// Present if the batch is for one slot of a topic, and so goes by Kafka's rules.
@@ -80,8 +76,6 @@ impl<'a> Batch<'a> {
             unsettled,
             fresh,
             follows_holes,
-            wants_refused_keys,
-            wants_moves,
             lease,
             slot,
             records: _,
@@ -95,7 +89,6 @@ impl<'a> Batch<'a> {
         put_varint(first_seq, out);
         put_varint(unsettled.into(), out);
         let flags = u8::from(fresh) | u8::from(slot.is_some()) << 1 | u8::from(follows_holes) << 2;
-        let flags = flags | u8::from(wants_refused_keys) << 4 | u8::from(wants_moves) << 5;
         match lease {
             Lease::Endless => out.push(flags),
             Lease::Wanted => out.push(flags | 64),
@@ -128,8 +121,6 @@ impl<'a> Batch<'a> {
                 flags & 1 != 0
             },
             follows_holes: flags & 4 != 0,
-            wants_refused_keys: flags & 16 != 0,
-            wants_moves: flags & 32 != 0,
             lease: match flags & (64 | 128) {
                 0 => Lease::Endless,
                 64 => Lease::Wanted,

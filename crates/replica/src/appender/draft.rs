@@ -2,7 +2,7 @@
 
 use tidelog_consensus::Surroundings;
 use tidelog_protocol::wire::{Caller, LeaderTime, Lease, WriteAcks, Writers};
-use tidelog_protocol::{RangeMap, Timestamp, Version};
+use tidelog_protocol::{RangeMap, Timestamp};
 
 use super::{Appender, Unmet};
 use crate::keys::Span;
@@ -27,12 +27,10 @@ pub(crate) struct Draft<'a> {
     pub(super) room_for_producers: usize,
     pub(super) may_forget_keys: bool,
     pub(super) has_key_seq_header: bool,
-    pub(super) marks_jumps: bool,
     pub(super) lossy_hashes: Option<RangeMap<bool>>,
     forgotten_writers: Writers,
     is_unread: bool,
     pub(super) awaits_migration: bool,
-    pub(super) is_unmigrated: bool,
     epoch: u64,
     /// Written rows.
     pub(super) receipts: Vec<u8>,
@@ -52,7 +50,7 @@ impl Draft<'_> {
 
     /// Whether a record that has been admitted is stored as one that [jumps](tidelog_protocol::Record::jumps).
     pub(super) fn is_a_jump(&self, known: Option<Span>, key_seq: u64) -> bool {
-        self.marks_jumps && known.is_some_and(|it| it.is_skipped_by(key_seq))
+        known.is_some_and(|it| it.is_skipped_by(key_seq))
     }
 
     fn time(&self, around: &Surroundings<'_>) -> LeaderTime {
@@ -61,7 +59,7 @@ impl Draft<'_> {
 
     /// The leader's time, if `lease` keeps it from appending.
     pub(super) fn time_beyond(&self, lease: Lease, around: &Surroundings<'_>) -> Option<LeaderTime> {
-        Some(self.time(around)).filter(|now| !lease.covers(*now) && around.store.version() >= Version::FIFTH)
+        Some(self.time(around)).filter(|now| !lease.covers(*now))
     }
 
     pub(super) fn drafting<'a>(
@@ -75,8 +73,6 @@ impl Draft<'_> {
             numbers_of,
             may_forget_keys: self.may_forget_keys,
             refuses_new_rows: self.refuses_new_keys,
-            has_safeguards: around.store.version() >= Version::SAFEGUARDS,
-            notes_numbered_batches: around.store.version() >= Version::FIFTH,
             forgotten_writers: self.forgotten_writers,
             is_unread: self.is_unread,
             epoch: self.epoch,
@@ -93,7 +89,7 @@ impl Appender {
         (spec, state): (&Spec, &State),
         bytes: usize,
         outlook: &Outlook<'_>,
-        (wall, version): (Timestamp, Version),
+        wall: Timestamp,
     ) -> Draft<'a> {
         assert!(state.phase == Phase::Open, "only an open partition takes records");
         self.next_offset = self.next_offset.max(state.next_offset);
@@ -122,12 +118,10 @@ impl Appender {
                 || outlook.had_key_expiry
                 || state.keys.has_been_swept(),
             has_key_seq_header: outlook.has_key_seq_header,
-            marks_jumps: version >= Version::FIFTH,
             lossy_hashes: outlook.lossy_hashes.cloned(),
             forgotten_writers: outlook.forgotten_writers,
             is_unread: outlook.is_unread,
             awaits_migration: outlook.awaits_migration,
-            is_unmigrated: outlook.is_unmigrated,
             epoch: outlook.epoch,
             receipts: Vec::new(),
             acks: Vec::new(),

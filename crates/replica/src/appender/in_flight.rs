@@ -48,14 +48,12 @@ impl Appender {
     pub fn finish(
         &mut self,
         (requests, since): (Vec<PartitionRequest>, Instant),
-        (state, version): (&State, tidelog_protocol::Version),
+        state: &State,
         make: impl for<'a> FnOnce(&mut Self, &'a [PartitionRequest]) -> Draft<'a>,
     ) {
-        let (mut rest, mut is_flat) = (None, self.writes_flat_blocks);
+        let mut rest = None;
         let draft = OwnedDraft::new(requests, |requests| {
-            let Draft { block, saved_at, sent_bytes, advances, receipts, acks, is_unmigrated, .. } =
-                make(self, requests);
-            is_flat |= is_unmigrated;
+            let Draft { block, saved_at, sent_bytes, advances, receipts, acks, .. } = make(self, requests);
             rest = Some((block.next_offset(), saved_at, sent_bytes, advances, receipts, acks));
             block
         });
@@ -64,14 +62,12 @@ impl Appender {
         let has_records = next_offset > std::mem::replace(&mut self.next_offset, next_offset);
         let saved_at = has_records.then_some(saved_at);
         self.dated_at = saved_at.unwrap_or(self.dated_at);
-        let block = has_records.then(|| draft.pack(sent_bytes, self.sampling, is_flat));
+        let block = has_records.then(|| draft.pack(sent_bytes, self.sampling));
         let (slots, mut checks) = self.stamper.finish_draft(&state.slots);
         let postdates = std::mem::take(&mut self.postdates);
-        if version >= tidelog_protocol::Version::FIFTH {
-            self.tails.note_voids(&slots, &mut checks, &state.slots);
-            self.tail.note_lull(next_offset, &mut checks, &state.slots);
-            postdates.note(&mut checks);
-        }
+        self.tails.note_voids(&slots, &mut checks, &state.slots);
+        self.tail.note_lull(next_offset, &mut checks, &state.slots);
+        postdates.note(&mut checks);
         let command = (has_records || !advances.is_empty() || !checks.is_empty()).then(|| {
             let slots = (!slots.is_empty() || !checks.is_empty()).then_some((slots, checks));
             let mut command = Vec::with_capacity(advances.usual_bytes() + receipts.len());

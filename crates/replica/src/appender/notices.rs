@@ -89,10 +89,8 @@ impl Appender {
                     around,
                 )?;
             }
-            if around.store.version() >= tidelog_protocol::Version::FIFTH {
-                let last_loss = spec.last_loss.get(slots.range(slot).first()).start;
-                self.stamper.ledgers.mind_a_gap(slot, last_loss, &state.slots);
-            }
+            let last_loss = spec.last_loss.get(slots.range(slot).first()).start;
+            self.stamper.ledgers.mind_a_gap(slot, last_loss, &state.slots);
             if let Some(news) = notice.news {
                 self.stamper.note_abort((slot, news), &state.slots, (self.drafts, draft.refuses_new_keys));
             }

@@ -17,7 +17,7 @@ pub(super) fn check_headers(batch: &Batch<'_>, first_new_seq: u64) -> Result<(),
         (batch.first_seq..).zip(Records(batch.records).flatten()).filter(|(seq, _)| *seq >= first_new_seq);
     let refused =
         new.map(|(_, (record, _))| record).filter(|it| !it.filler && !it.headers.agree_with(it.key_seq));
-    refuse_keys(batch, refused.map(|it| it.hash), UNTRUE_KEY_SEQ_HEADER)
+    refuse_keys(refused.map(|it| it.hash), UNTRUE_KEY_SEQ_HEADER)
 }
 
 impl Appender {
@@ -71,8 +71,7 @@ impl Appender {
         draft: &mut Draft<'_>,
         state: &State,
     ) -> Result<bool, Skip> {
-        let may_jump = jumps && draft.marks_jumps;
-        let known = self.keys_ahead.get(key, &state.keys).map(|it| it.before(may_jump));
+        let known = self.keys_ahead.get(key, &state.keys).map(|it| it.before(jumps));
         let status = Span::admit(known, key_seq);
         if may_be_stored && status == Err(Skip::MayBeForgotten) && state.keys.has_had(key, key_seq) {
             return Err(Skip::AlreadySaved);
@@ -99,36 +98,4 @@ impl Appender {
         self.keys_ahead.set((self.drafts, draft.likely_records), key, status?);
         Ok(draft.is_a_jump(known, key_seq))
     }
-}
-
-/// That release's producer withdraws every record in flight of a key that is named.
-#[test]
-#[should_panic(expected = "a sound record's key is refused")]
-fn known_issue_an_untrue_header_fails_no_other_record_of_release_0_3s_producer() {
-    use tidelog_protocol::{HeaderBuf, KEY_SEQ_HEADER, KeyHash};
-    let (sound, mut records) = (Record::new(KeyHash(1), b"van", b""), Vec::new());
-    let mut headers = HeaderBuf::default();
-    headers.push(KEY_SEQ_HEADER, Some(b"x"));
-    [sound, Record { headers: headers.as_headers(), ..sound }]
-        .iter()
-        .for_each(|it| it.encode_into(&mut records));
-    let (tag, lease) = (tidelog_protocol::wire::Tag(0, 0), tidelog_protocol::wire::Lease::Endless);
-    let batch = Batch {
-        tag,
-        producer: tidelog_protocol::ProducerId(1),
-        stream: tidelog_protocol::StreamId(1),
-        partition: tidelog_protocol::PartitionId(1),
-        epoch: 1,
-        first_seq: 0,
-        unsettled: 0,
-        fresh: true,
-        follows_holes: false,
-        wants_refused_keys: true,
-        wants_moves: false,
-        lease,
-        slot: None,
-        records: &records,
-    };
-    let names_it = matches!(check_headers(&batch, 0), Err(AckStatus::KeysRefused(keys, _)) if keys.contains(&sound.hash));
-    assert!(!names_it, "a sound record's key is refused");
 }

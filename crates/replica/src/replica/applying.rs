@@ -81,11 +81,6 @@ impl<'a> Applying<'a> {
 }
 
 impl Replica {
-    /// Whether it takes no records until it has rolled, since it has an older release's.
-    pub fn must_roll(&self) -> bool {
-        self.state.has_flat_blocks() && !self.tuning.writes_flat_blocks
-    }
-
     /// Whether it leads, and must roll before its records can be dated by this clock again.
     pub fn dates_far_ahead(&self, wall: tidelog_protocol::Timestamp) -> bool {
         self.lead.as_ref().is_some_and(|lead| lead.appender.dates_far_ahead(&self.state, wall))

@@ -156,8 +156,7 @@ impl Replica {
         self.state.keys.note_changes(is_transferring);
         self.state.slots.note_changes(is_transferring);
         let refuses_new_keys = outlook.refuses_new_keys || self.key_table_fullness() >= 1.0;
-        let awaits_migration = outlook.awaits_migration || self.must_roll() && !outlook.is_unmigrated;
-        self.serve_waiting(Outlook { refuses_new_keys, awaits_migration, ..outlook }, around, effects);
+        self.serve_waiting(Outlook { refuses_new_keys, ..outlook }, around, effects);
         self.room_for_receipts = outlook.room_for_receipts.unwrap_or(usize::MAX);
         Advancing(asked)
     }
@@ -246,7 +245,7 @@ impl Replica {
         }
         if let (None, Some(term)) = (&self.lead, term) {
             tracing::debug!(partition = %self.spec.id, term, "leading");
-            let appender = Appender::new(self.spec.id, term, &self.tuning);
+            let appender = Appender::new(self.spec.id, term);
             let (resharding, askers, confirming) = Default::default();
             self.lead = Some(Lead {
                 term,

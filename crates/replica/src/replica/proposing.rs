@@ -116,13 +116,8 @@ impl Replica {
         if self.takes_writes()
             && let Some(lead) = self.lead.as_mut().filter(|it| it.appender.stamper.claims.has_changes())
         {
-            lead.appender.finish((Vec::new(), now), (&self.state, around.store.version()), |appender, _| {
-                appender.draft(
-                    (&self.spec, &self.state),
-                    0,
-                    &outlook,
-                    (around.now.wall, around.store.version()),
-                )
+            lead.appender.finish((Vec::new(), now), &self.state, |appender, _| {
+                appender.draft((&self.spec, &self.state), 0, &outlook, around.now.wall)
             });
         }
         self.hold_time = REQUEST_TIMEOUT;
@@ -227,14 +222,9 @@ impl Replica {
         let credits =
             Vec::from_iter(self.waiting.range(..if have_queued { count } else { 0 }).map(credit_of));
         let requests = self.waiting.drain(..count).map(|(_, request)| request).collect();
-        let version = around.store.version();
-        lead.appender.finish((requests, since), (&self.state, version), |appender, requests| {
-            let mut draft = appender.draft(
-                (&self.spec, &self.state),
-                record_bytes,
-                &outlook,
-                (around.now.wall, around.store.version()),
-            );
+        lead.appender.finish((requests, since), &self.state, |appender, requests| {
+            let mut draft =
+                appender.draft((&self.spec, &self.state), record_bytes, &outlook, around.now.wall);
             for (place, request) in requests.iter().enumerate() {
                 if let Some(notice) = request.notice() {
                     appender.add_notice(

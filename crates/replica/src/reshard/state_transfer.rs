@@ -24,7 +24,7 @@ use super::{Signal, Turn};
 use crate::Effect;
 use crate::piece::{Piece, Reach, Source};
 use crate::receipts;
-use crate::slots::SlotTable;
+use crate::slots::{SlotTable, old_batches};
 
 /// How long a piece may go unanswered, at least and at most. In between, it gets twice what the last one took.
 const PATIENCE: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration::from_millis(1600);
@@ -410,7 +410,10 @@ impl StateTransfer {
             to.slots += 1;
         }
         let places_bytes = places.len() * SlotTable::ROW_BYTES;
-        let slot_rows = slots.rows_for(turn.spec.slots_within(recipient.range), places.into_iter());
+        let mut slot_rows = slots.rows_for(turn.spec.slots_within(recipient.range), places.into_iter());
+        if let Some(slots) = turn.spec.hash.slots().filter(|_| turn.state.has_flat_blocks()) {
+            old_batches::recall_for_a_child(&mut slot_rows, slots, turn.group.applied_log());
+        }
 
         let (left, room) = (self.receipts_left(recipient, turn), room.saturating_sub(places_bytes));
         let end = left.end.min(left.start.saturating_add(room.div_ceil(receipts::Row::BYTES) as u64));
@@ -419,7 +422,7 @@ impl StateTransfer {
         // Only the last piece can speak for the rows that were passed over.
         if max_bytes == usize::MAX {
             turn.state.receipts.write_calls(turn.tuning.piece_bytes / 2, &mut receipts);
-            if turn.state.may_predate_receipts() && !turn.tuning.writes_flat_blocks {
+            if turn.state.may_predate_receipts(turn.outlook.predates_receipts) {
                 turn.state.unreceipted.write_doubts(turn.tuning.piece_bytes / 2, &mut receipts);
             }
         }

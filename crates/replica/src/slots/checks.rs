@@ -137,9 +137,9 @@ pub(super) enum Taken {
     Past([Option<u64>; 2]),
     /// All of it. Its producer [restamps retries](Habit::RestampsRetries), and so may begin an epoch before it has done with the earlier ones.
     Restampable,
-    /// All of it, and each record has a `key_seq`. It needs version 5.
+    /// All of it, and each record has a `key_seq`.
     Numbered,
-    /// All of it, in a transaction. It needs version 5.
+    /// All of it, in a transaction.
     InTransaction,
 }
 

@@ -22,32 +22,26 @@ pub(crate) struct Claims {
 }
 
 /// Refuses a native batch for these keys, if there are any.
-pub(crate) fn refuse_keys(
-    batch: &Batch<'_>,
-    keys: impl Iterator<Item = KeyHash>,
-    why: &str,
-) -> Result<(), AckStatus> {
+pub(crate) fn refuse_keys(keys: impl Iterator<Item = KeyHash>, why: &str) -> Result<(), AckStatus> {
     match Vec::from_iter(keys.take(MAX_REFUSED_KEYS)) {
         keys if keys.is_empty() => Ok(()),
-        keys if batch.wants_refused_keys => Err(AckStatus::KeysRefused(keys, why.into())),
-        _ => Err(AckStatus::Invalid(why.into())),
+        keys => Err(AckStatus::KeysRefused(keys, why.into())),
     }
 }
 
 impl Claims {
-    /// Takes up the table, and says whether the cluster keeps claims. An earlier leader may have heard so first.
-    pub(super) fn begin(&mut self, table: &SlotTable, has_safeguards: bool) -> bool {
-        if self.placers.is_empty() && (has_safeguards || table.is_guarded()) {
+    /// Takes up the table.
+    pub(super) fn begin(&mut self, table: &SlotTable) {
+        if self.placers.is_empty() {
             self.first_slot = table.numbers().start;
             self.placers.extend(table.numbers().map(|slot| table.slot(slot).placer.clone()));
             if self.placers.iter().any(|it| it.stage == Stage::Unguarded) {
                 self.change(Change::Reach(Stage::Undecided));
             }
         }
-        !self.placers.is_empty()
     }
 
-    /// Answers a gateway. There is no answer while the cluster cannot keep it.
+    /// Answers a gateway.
     pub(super) fn claim(
         &mut self,
         (slot, call, batch): (u32, SlotCall, &Batch<'_>),
@@ -58,9 +52,7 @@ impl Claims {
         if !table.numbers().contains(&slot) || keys.clone().any(|(_, key)| slots.of_hash(key) != slot) {
             return Err(AckStatus::Invalid("the slot is not this partition's, or not its keys'".into()));
         }
-        if !self.begin(table, drafting.has_safeguards) {
-            return Ok(None);
-        }
+        self.begin(table);
         let step = match call {
             SlotCall::Claim(step) => step,
             SlotCall::Look(..) => return Ok(Some(0)),
@@ -150,10 +142,7 @@ impl Claims {
         drafting: Drafting<'_>,
     ) -> Result<(), AckStatus> {
         let is_unclaimed = append.has_unclaimed_keys;
-        if !self.begin(table, drafting.has_safeguards) {
-            // A client's word is no proof of the cluster's version. If it is true, this node will soon hear so.
-            return if is_unclaimed { Err(AckStatus::Busy) } else { Ok(()) };
-        }
+        self.begin(table);
         if append.claimed_in.is_some_and(|epoch| epoch < self.placer(slot).last_loss) {
             return Err(AckStatus::Unclaimed);
         }
@@ -186,7 +175,11 @@ impl Claims {
         (slots, table): (Slots, &SlotTable),
         drafting: Drafting<'_>,
     ) -> Result<(), AckStatus> {
-        if batch.is_probe() || !self.begin(table, drafting.has_safeguards) || slots.count() == 1 {
+        if batch.is_probe() {
+            return Ok(());
+        }
+        self.begin(table);
+        if slots.count() == 1 {
             return Ok(());
         }
         let placer_of = |it: &Record<'_>| self.placer(slots.of_hash(it.hash));
@@ -200,7 +193,7 @@ impl Claims {
         let new = Vec::from_iter(records.clone().filter(|it| !is_known(it)));
         let refuse = |is_refused: &dyn Fn(&Placer, KeyHash) -> bool, why: &str| {
             let refused = new.iter().filter(|it| is_refused(placer_of(it), it.hash) && !is_numbered(it));
-            refuse_keys(batch, refused.map(|it| it.hash), why)
+            refuse_keys(refused.map(|it| it.hash), why)
         };
         refuse(&|placer, key| placer.refuses(Side::Native, key), NOT_FOR_NATIVE_PRODUCERS)?;
         if drafting.forgotten_writers.has_strays {
@@ -251,7 +244,8 @@ impl Claims {
 
     /// Takes no more strays that nobody has claimed, or that were claimed before the epoch of a `loss`.
     pub fn fence(&mut self, table: &SlotTable, loss: u64) {
-        if self.begin(table, true) && self.placers.iter().any(|it| it.stage < Stage::Fenced) {
+        self.begin(table);
+        if self.placers.iter().any(|it| it.stage < Stage::Fenced) {
             self.change(Change::Reach(Stage::Fenced));
         }
         if self.placers.iter().any(|it| it.last_loss < loss) {
@@ -262,7 +256,7 @@ impl Claims {
     /// These are all the partition's keys that are in other slots, unless there are too many to say.
     pub fn on_gathered(&mut self, strays: Option<BTreeSet<KeyHash>>, (slots, table): (Slots, &SlotTable)) {
         marks::reached("a partition gathered its strays");
-        self.begin(table, true);
+        self.begin(table);
         for slot in table.numbers().filter(|_| strays.is_none()) {
             if self.placer(slot).stage != Stage::Native {
                 self.change(Change::GiveRest(slot, Side::Kafka));

@@ -76,24 +76,24 @@ mod tests {
     #[test]
     fn a_copy_that_comes_in_time_is_a_repeat_and_a_retry_takes_its_numbers_back() {
         let requests = [(1, 0, 0), (1, 0, 0), (2, 0, 1), (3, 0, 0), (4, 1, 1)];
-        assert_eq!(lead(&mut partition(true), &requests), [0, 0, 1, 0, 1].map(Ok));
+        assert_eq!(lead(&mut partition(), &requests), [0, 0, 1, 0, 1].map(Ok));
     }
 
     #[test]
     fn a_late_copy_of_a_request_that_followed_a_contest_does_not_get_its_batch_stored_twice() {
-        assert_eq!(lead(&mut partition(true), &WITH_A_LATE_COPY), [Ok(0), Ok(1), CONTESTED, Ok(2), Ok(0)]);
+        assert_eq!(lead(&mut partition(), &WITH_A_LATE_COPY), [Ok(0), Ok(1), CONTESTED, Ok(2), Ok(0)]);
     }
 
     #[test]
     fn nor_does_a_late_copy_that_reaches_a_new_leader() {
-        let mut partition = partition(true);
+        let mut partition = partition();
         let answers = WITH_A_LATE_COPY.map(|request| lead(&mut partition, &[request]).remove(0));
         assert_eq!(answers, [Ok(0), Ok(1), CONTESTED, Ok(2), Ok(0)]);
     }
 
     #[test]
     fn nor_does_a_late_copy_of_a_retry_that_was_a_repeat_and_so_stored_nothing() {
-        let mut partition = partition(true);
+        let mut partition = partition();
         let requests = [(0, 0, 0)].into_iter().chain(WITH_A_LATE_COPY);
         let answers = Vec::from_iter(requests.map(|request| lead(&mut partition, &[request]).remove(0)));
         assert_eq!(answers, [Ok(0), Ok(0), Ok(1), CONTESTED, Ok(2), Ok(0)]);
@@ -111,9 +111,9 @@ mod tests {
         for history in histories {
             // The last two are late copies.
             let requests = [&history[..], &history[..2]].concat();
-            let answers = lead(&mut partition(true), &requests);
+            let answers = lead(&mut partition(), &requests);
             for size in [1, 2, 4] {
-                let mut partition = partition(true);
+                let mut partition = partition();
                 let apart = Vec::from_iter(requests.chunks(size).flat_map(|it| lead(&mut partition, it)));
                 assert_eq!(apart, answers, "{requests:?}");
             }
@@ -132,7 +132,7 @@ mod tests {
 
     #[test]
     fn nor_does_one_that_reaches_a_child_whichever_piece_came_last() {
-        let (mut parent, mut child) = (partition(true), partition(true));
+        let (mut parent, mut child) = (partition(), partition());
         let pieces = [(0, 0, 0), (1, 0, 0)].map(|request| {
             lead(&mut parent, &[request]);
             parent.table.rows_for(0..1, 0..1)

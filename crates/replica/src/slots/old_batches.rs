@@ -9,16 +9,34 @@ use tidelog_protocol::Slots;
 use tidelog_protocol::wire::Caution;
 use tidelog_storage::Log;
 
-use super::SlotTable;
 use super::checks::Contents;
+use super::row::Row;
+use super::{SlotRows, SlotTable};
 
 /// A batch that was never answered is among a log's last.
 const MAX_BYTES_READ: usize = 16 << 20;
 
-/// Tells the rows of the `table` that `log` has built up to `last_index`.
-pub(crate) fn recall(table: &mut SlotTable, slots: Slots, (log, last_index): (&Log, u64)) {
+/// Tells the rows of the `table` that `log` has built up to `last_index`. It blocks.
+pub(crate) fn recall(table: &mut SlotTable, slots: Slots, log: (&Log, u64)) {
+    table.amend_rows_without_checks(teacher(slots, log));
+}
+
+/// The same for copies of its rows. Each replica's own table stays as its log has built it.
+pub(crate) fn recall_for_a_child(rows: &mut SlotRows, slots: Slots, log: (&Log, u64)) {
+    let mut teach = teacher(slots, log);
+    for packed in &mut rows.rows {
+        let mut row = packed.unpack();
+        if row.lacks_checks() {
+            teach(&mut row);
+            *packed = row.pack();
+        }
+    }
+}
+
+/// It reads the log when it is first called.
+fn teacher(slots: Slots, (log, last_index): (&Log, u64)) -> impl FnMut(&mut Row) {
     let mut records = None;
-    table.amend_rows_without_checks(|row| {
+    move |row| {
         let (records, slot) =
             (records.get_or_insert_with(|| last_records(slots, log, last_index)), row.key().0.into());
         row.learn_contents(|offsets| {
@@ -26,7 +44,7 @@ pub(crate) fn recall(table: &mut SlotTable, slots: Slots, (log, last_index): (&L
                 offsets.map(|offset| Some(&records.get(&(slot, offset))?[..])).collect();
             Some(Contents::of(&batch?.concat(), Caution::default()))
         });
-    });
+    }
 }
 
 /// Each is encoded, and comes with its slot and its offset there.

@@ -51,10 +51,6 @@ pub(crate) struct Stamper {
 pub(crate) struct Drafting<'a> {
     pub number: u64,
     pub refuses_new_rows: bool,
-    /// The cluster's version allows checks and placers.
-    pub has_safeguards: bool,
-    /// It allows [`Taken::Numbered`] and [`Taken::InTransaction`] too.
-    pub notes_numbered_batches: bool,
     /// Any key that a slot does not know of may be theirs, until the topic has been read again.
     pub forgotten_writers: Writers,
     /// The topic may have keys from before there were claims, and has never been read.
@@ -293,7 +289,7 @@ impl Stamper {
                 || Records(batch.records).flatten().all(may_be_older))
             && self.after_loss.refuses(row_key, attempt, (slots, &table.slot(slot).refused))
         {
-            self.checks.placers.extend(self.after_loss.new.drain(..).filter(|_| drafting.has_safeguards));
+            self.checks.placers.append(&mut self.after_loss.new);
             marks::reached("a batch may have been read before a loss");
             return Err(AckStatus::MayBeStored);
         }
@@ -317,14 +313,10 @@ impl Stamper {
             }
             Decision::OldRepeat => return said(committed(0, sequence.first)),
             Decision::Renumber(slot_offset) => (slot_offset, Taken::Renumbered, 0),
-            Decision::Append if transaction.is_some() && drafting.notes_numbered_batches => {
+            Decision::Append if transaction.is_some() => {
                 (self.next_of(slot, table).0, Taken::InTransaction, 0)
             }
-            Decision::Append => (
-                self.next_of(slot, table).0,
-                Taken::whole(caution, numbered == count && drafting.notes_numbered_batches),
-                0,
-            ),
+            Decision::Append => (self.next_of(slot, table).0, Taken::whole(caution, numbered == count), 0),
             Decision::AppendPast(failed) => (self.next_of(slot, table).0, Taken::Past(failed), 0),
             Decision::AppendAfter(count) => (self.next_of(slot, table).0, Taken::InPart, count),
         };
@@ -342,8 +334,6 @@ impl Stamper {
             // The numbers that it was judged by may be in flight.
             return said(refusal);
         }
-        // An earlier leader may have heard of the version before this node has.
-        let may_check = drafting.has_safeguards || known.as_ref().is_some_and(Row::has_checks);
         let check = Check {
             owner,
             proof: Proof::Contents(contents),
@@ -352,7 +342,7 @@ impl Stamper {
             may_be_overtaken: caution.may_be_overtaken(),
             taken,
         };
-        let check = (may_check && sequence.is_issued()).then_some(check);
+        let check = sequence.is_issued().then_some(check);
         let key = (slot as u16, sequence.producer);
         let placed = Placed { key, epoch: sequence.epoch, first: sequence.first, next, slot_offset };
         let row = Row::with(known.as_ref(), placed, check);
@@ -533,7 +523,7 @@ mod tests {
     #[test]
     fn a_blocks_header_names_a_batchs_producer_only_if_the_cluster_issued_its_id() {
         let records = [record_in(0, "van"), record_in(0, "van")].concat();
-        let batches = partition(true).entry(|stamper, table, drafting| {
+        let batches = partition().entry(|stamper, table, drafting| {
             [(7, 0), (7, 2), (7 | Sequence::SELF_CHOSEN, 0)].map(|(id, first_seq)| {
                 let batch = Batch {
                     producer: ProducerId(id.into()),
@@ -550,7 +540,7 @@ mod tests {
 
     #[test]
     fn a_row_displaces_no_more_batches_than_it_can_remember_until_their_retries() {
-        let (mut partition, vans) = (partition(true), vans(80));
+        let (mut partition, vans) = (partition(), vans(80));
         let mut is_stored = |van: &str, second: u64| {
             let (record, caution) =
                 (record_in(0, van), Caution { habits: RENUMBERING, ..Caution::default() });
@@ -568,9 +558,9 @@ mod tests {
     /// A backup that is put back without a word is taken for a move.
     #[test]
     fn only_a_client_that_never_overtakes_itself_jumps_where_no_loss_is_known() {
-        let (mut old, vans) = (partition(true), vans(2));
+        let (mut old, vans) = (partition(), vans(2));
         assert_eq!(count_stored(&mut old, (0, &vans[0]), false), 100);
-        let mut heir = partition(true);
+        let mut heir = partition();
         heir.table = SlotTable::new(0..1, 1 << 32);
         heir.table.adopt(&old.table.rows_for(0..1, 0..100), 1 << 32, true);
         let spec = Spec {
@@ -592,11 +582,11 @@ mod tests {
 
     #[test]
     fn known_producers_go_on_after_a_jump_though_their_node_is_full() {
-        let (mut old, mut heir, vans) = (partition(true), partition(true), vans(6));
+        let (mut old, mut heir, vans) = (partition(), partition(), vans(6));
         (0..5).for_each(|n| _ = count_stored(&mut old, (n as u64, &vans[n]), false));
         heir.table = SlotTable::new(0..1, 1 << 33);
         heir.table.adopt(&old.table.rows_for(0..1, 0..100), 1 << 33, true);
-        let mut later = partition(true);
+        let mut later = partition();
         assert_eq!(count_stored(&mut heir, (5, &vans[5]), true), 100);
         // The table is now much larger.
         later.table = SlotTable::new(0..1, 1 << 34);
@@ -606,7 +596,7 @@ mod tests {
 
     #[test]
     fn rows_stop_growing_on_a_full_node_but_go_on_in_order() {
-        let (mut partition, vans) = (partition(true), vans(14));
+        let (mut partition, vans) = (partition(), vans(14));
         let mut reuse = |n: usize, is_full| count_stored(&mut partition, (0, &vans[n]), is_full);
         assert_eq!([reuse(0, false), reuse(1, true)], [100, 100]);
         assert_eq!((2..12).map(|n| reuse(n, true)).min(), Some(0));

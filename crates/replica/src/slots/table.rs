@@ -141,9 +141,7 @@ impl SlotTable {
     }
 
     pub(super) fn amend_rows_without_checks(&mut self, mut amend: impl FnMut(&mut Row)) {
-        let rows = self.rows.all().iter().map(PackedRow::unpack).filter(|it| {
-            !it.has_checks() && Sequence { producer: it.key().1, epoch: 0, first: 0 }.is_issued()
-        });
+        let rows = self.rows.all().iter().map(PackedRow::unpack).filter(Row::lacks_checks);
         for mut row in Vec::from_iter(rows) {
             amend(&mut row);
             self.rows.put(row.pack());

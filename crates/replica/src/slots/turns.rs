@@ -51,7 +51,7 @@ mod tests {
 
     #[test]
     fn only_the_latest_turn_stores_anything_under_any_leader_and_in_a_child() {
-        let (mut parent, mut child) = (partition(true), partition(true));
+        let (mut parent, mut child) = (partition(), partition());
         assert_eq!(send(&mut parent, 0, 0), Ok(0));
         let first = Look::turn_after(0, 9);
         let second = Look::turn_after(first, 9);

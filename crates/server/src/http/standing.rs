@@ -1,4 +1,4 @@
-//! Telling a service what its callers may have no right to ask: the cluster's version, and whether a write may begin.
+//! Telling a service what its callers may have no right to ask: whether the node has joined a cluster, and whether a write may begin.
 
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
@@ -11,7 +11,7 @@ use tidelog_flow::Meters;
 use tidelog_ports::Writes;
 use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::wire::GREETING_TIME;
-use tidelog_protocol::{CredentialId, StreamId, Version, Versions};
+use tidelog_protocol::{ClusterId, CredentialId, StreamId};
 
 use crate::NodeHandle;
 
@@ -45,41 +45,40 @@ pub(super) fn meters_of(node: NodeHandle, clock_start: Instant) -> MetersOf {
 #[derive(Clone)]
 pub(super) struct Standing {
     node: NodeHandle,
-    /// The version never falls, so the node is asked only until it is the newest.
-    newest: Arc<OnceLock<Version>>,
+    /// It never changes, so the node is asked only until it has one.
+    cluster: Arc<OnceLock<ClusterId>>,
     pub begin_write: BeginWrite,
 }
 
 impl Standing {
     pub fn of(node: NodeHandle, writes: Writes) -> Self {
         let begin_write = move || writes.begin(Instant::now().into()).map(|it| Box::new(it) as _);
-        Self { node, newest: Arc::default(), begin_write: Arc::new(begin_write) }
+        Self { node, cluster: Arc::default(), begin_write: Arc::new(begin_write) }
     }
 
     /// Only a node that has joined knows it. One that is starting is given a while.
-    async fn version(&self) -> Option<Version> {
-        if let Some(version) = self.newest.get() {
-            return Some(*version);
+    async fn cluster(&self) -> Option<ClusterId> {
+        if let Some(cluster) = self.cluster.get() {
+            return Some(*cluster);
         }
+        let of_node =
+            |node: &tidelog_node::Node| Some(node.map().bootstrap().filter(|_| node.has_joined())?.cluster);
         let ask = async {
             loop {
-                match self.node.look(|node| node.has_joined().then(|| node.version())).await.flatten() {
-                    Some(version) => return version,
+                match self.node.look(of_node).await.flatten() {
+                    Some(cluster) => return cluster,
                     None => tokio::time::sleep(RETRY).await,
                 }
             }
         };
-        let version = tokio::time::timeout(GREETING_TIME, ask).await.ok()?;
-        if version == Versions::OF_THIS_BUILD.newest {
-            _ = self.newest.set(version);
-        }
-        Some(version)
+        let cluster = tokio::time::timeout(GREETING_TIME, ask).await.ok()?;
+        Some(*self.cluster.get_or_init(|| cluster))
     }
 }
 
 pub(super) async fn tell(State(standing): State<Standing>, mut request: Request, next: Next) -> Response {
-    if let Some(version) = standing.version().await {
-        request.extensions_mut().insert(version);
+    if let Some(cluster) = standing.cluster().await {
+        request.extensions_mut().insert(cluster);
     }
     request.extensions_mut().insert(standing.begin_write);
     next.run(request).await

@@ -60,6 +60,11 @@ impl Agreement {
         Ok(())
     }
 
+    /// A replica had this `content` after this entry, before the run began.
+    pub fn note_earlier(&mut self, log: LogId, position: LogPosition, content: (Offset, Digest)) {
+        self.applied.insert((log, position.index), (position.term, content));
+    }
+
     pub fn electorates(&self, log: LogId) -> &[Vec<NodeId>] {
         self.electorates.get(&log).map_or(&[], Vec::as_slice)
     }

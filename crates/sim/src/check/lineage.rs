@@ -8,7 +8,7 @@ use tidelog_control::{JUMP, Map, Pages, Standing};
 use tidelog_protocol::wire::{Loss, SlotCut};
 use tidelog_protocol::{
     FastMap, HashRange, Instant, KeyHash, NodeId, Offset, Partition, PartitionId, RangeMap, Retention,
-    StreamId,
+    StreamId, Version, codec,
 };
 
 use super::Checked;
@@ -91,7 +91,11 @@ impl Lineage {
         if map.index() > 0 && *map == self.map {
             return Ok(());
         }
-        let digest = tidelog_protocol::codec::checksum(&tidelog_protocol::codec::encode(map));
+        // An older build's snapshot lacks the numbered fields that a replay fills. Those agree only from the migration on.
+        let digest = codec::checksum(&match map.version() < Version::SIXTH {
+            true => codec::encode(&codec::stored::Unmarked(map)),
+            false => codec::encode(map),
+        });
         let agrees = *self.digests.entry(map.index()).or_insert(digest) == digest;
         require!(Agreement, agrees, "there are two different maps at index {}", map.index());
         if map.index() > self.map.index() {

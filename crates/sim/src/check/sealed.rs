@@ -11,12 +11,25 @@ use crate::{ReplicaState, require};
 pub(crate) struct Seals {
     parents: FastMap<PartitionId, (IntentId, Ending)>,
     children: FastSet<PartitionId>,
+    /// The parents that were sealed before the run began, whose replicas may have yet to replay that.
+    earlier: FastSet<PartitionId>,
 }
 
 impl Checker {
     /// A backup of the cluster starts with partitions that the `original` opened.
     pub fn note_backup_of(&mut self, original: &Self) {
         self.seals.children.clone_from(&original.seals.children);
+    }
+
+    /// These seals were applied, and these children opened by them, before the run began.
+    pub fn note_earlier_seals(
+        &mut self,
+        parents: &[(PartitionId, IntentId, Ending)],
+        children: &[PartitionId],
+    ) {
+        self.seals.parents.extend(parents.iter().map(|(id, intent, ending)| (*id, (*intent, *ending))));
+        self.seals.children.extend(children);
+        self.seals.earlier.extend(parents.iter().map(|it| it.0));
     }
 
     /// Disks have gone back in time, perhaps to before some partitions were sealed.
@@ -54,6 +67,11 @@ impl Checker {
         else {
             return Ok(());
         };
+        let is_on_its_way =
+            furthest.applied.index < ending.position.index && furthest.content.0 <= ending.offset;
+        if is_on_its_way && self.seals.earlier.contains(&id) {
+            return Ok(());
+        }
         let has_ended =
             furthest.phase != Some(Phase::Open) && furthest.content == (ending.offset, ending.digest);
         require!(

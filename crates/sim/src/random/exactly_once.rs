@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidelog_protocol::wire::{AdminChange, AdminRequest, Nonce, Request};
-use tidelog_protocol::{
-    Compaction, HashFunction, Instant, Partitioner, Random, Slots, StreamSettings, Version,
-};
+use tidelog_protocol::{Compaction, HashFunction, Instant, Partitioner, Random, Slots, StreamSettings};
 
 use super::topic::reshard;
 use super::topic_owner::TopicOwner;
@@ -69,16 +67,13 @@ impl ExactlyOnce {
         }
     }
 
-    /// Makes one of the topics, or both, unless the cluster is of an older build.
+    /// Makes one of the topics, or both.
     pub fn begin(
         &mut self,
         world: &mut World,
         mut settings: impl FnMut() -> StreamSettings,
         mut extra_dice: Option<Random>,
     ) -> Checked {
-        if world.map().version() < Version::FOURTH {
-            return Ok(());
-        }
         let has_changelog;
         (self.has_transactions, has_changelog) =
             self.random.one_of([(true, false), (false, true), (true, true)]);

@@ -96,7 +96,7 @@ fn run(seed: u64, search: Search) -> Checked<Summary> {
     tracing::info!("{nodes} nodes, {bootstrap_nodes} bootstrap nodes, {setup:?}");
 
     let mut world = World::new(setup.clone(), random.random());
-    let upgrade = Upgrade::draw(&mut world, Random::seed_from_u64(seed ^ 1 << 60));
+    let upgrade = Upgrade::draw(Random::seed_from_u64(seed ^ 1 << 60));
     world.bootstrap(nodes, bootstrap_nodes)?;
     let mut workload = Workload::begin(&mut world, random.fork())?;
     let topic = Topic::draw(&mut world, || workload.settings(), Random::seed_from_u64(seed ^ 1 << 61))?;

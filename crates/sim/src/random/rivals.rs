@@ -23,11 +23,10 @@ pub(super) fn run_storm(
     let backed_up_at = world.now() + random.up_to(until - world.now());
     storm.run(&mut world, backed_up_at)?;
     let backups: Vec<_> = world.nodes().map(|node| world.back_up(node)).collect();
-    // Below version 3, nothing tells a backup from its cluster.
-    let (can_tell, catalogue) = (world.map().has_safeguards(), world.last_catalogue());
+    let catalogue = world.last_catalogue();
     let (index, doubts) = (world.map().index(), world.checker.lineage.jumps.clone());
     storm.run(&mut world, until)?;
-    let (mut rival, producer) = if can_tell && random.chance(0.7) {
+    let (mut rival, producer) = if random.chance(0.7) {
         // The next catalogue may have been on its way. Until the one after, a clone that nobody declares is a known issue.
         let mut ways = vec![Restoration::Files, Restoration::DeclaredBlocks];
         // Nor is one later if it has the same stamp, as it has when the store's answer to the last was lost.

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use tidelog_protocol::wire::{AdminChange, CallId, Reshard};
-use tidelog_protocol::{Instant, KeyHash, Random, StreamSettings, Version};
+use tidelog_protocol::{Instant, KeyHash, Random, StreamSettings};
 
 use crate::dice::{Dice, ms, secs};
 use crate::{Checked, Conduct, Host, Sending, World};
@@ -91,7 +91,7 @@ impl Topic {
 
     fn add_producer(&mut self, world: &mut World, id: Option<(u64, u32)>) {
         // Only a slot that keeps checks of its batches can make up for the last two.
-        let known = if world.map().has_safeguards() { &HABITS[..] } else { &HABITS[..3] };
+        let known = &HABITS[..];
         let (conduct, random) =
             (id.map_or(Conduct::Overtaking, |_| *self.conduct.one_of(known)), &mut self.random);
         let sending = Sending {
@@ -102,10 +102,7 @@ impl Topic {
             padding_bytes: random.magnitude(1, 256) as usize,
             conduct,
         };
-        // An older build takes no numbered readings through Kafka's API, and its blocks can have no holes.
-        let is_current = world.map().version() >= Version::FOURTH;
-        let resends =
-            self.has_vans && is_current && !world.checker.clocks.do_keys_expire() && self.conduct.chance(0.5);
+        let resends = self.has_vans && !world.checker.clocks.do_keys_expire() && self.conduct.chance(0.5);
         self.clients.push(if resends {
             world.add_resending_gateway(sending)
         } else {

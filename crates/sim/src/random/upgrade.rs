@@ -1,4 +1,6 @@
-//! An operator who gives nodes the new build during the storm, with no care for what else is down, and so has the cluster migrate.
+//! An operator who gives nodes a later build during the storm, with no care for what else is down, and so has the cluster migrate.
+//!
+//! That build is this one under a higher version. Scenarios start from the disks of older ones.
 
 use rand::Rng;
 use tidelog_protocol::{Instant, Random, Version, Versions};
@@ -6,11 +8,11 @@ use tidelog_protocol::{Instant, Random, Version, Versions};
 use crate::dice::{Dice, ms};
 use crate::{Checked, World};
 
-const NEW: Versions = Versions::OF_THIS_BUILD;
+const OLD: Versions = Versions::OF_THIS_BUILD;
+const NEW: Versions = Versions { oldest: Version(OLD.newest.0 + 1), newest: Version(OLD.newest.0 + 1) };
 
 pub(super) struct Upgrade {
     random: Random,
-    old_build: Versions,
     /// The nodes that have the old build, and those that have been given the new one.
     old: Vec<usize>,
     new: Vec<usize>,
@@ -18,17 +20,10 @@ pub(super) struct Upgrade {
 }
 
 impl Upgrade {
-    /// Most runs have none. In the others, the cluster begins with an old build.
-    pub fn draw(world: &mut World, mut random: Random) -> Self {
-        // It takes no number from the others' draws, so that those stay as they were.
-        let mut dice = random.clone().fork();
-        let is_first = dice.chance(0.3);
-        let later = dice.one_of([Version::DIRECT_WRITES, Version::SAFEGUARDS]);
-        let old_build = Versions::up_to(if is_first { Version::FIRST } else { later });
-        let (build, next_at) =
-            if random.chance(0.1) { (old_build, Instant(0)) } else { (NEW, Instant::NEVER) };
-        world.give_new_machines(build);
-        Self { random, old_build, old: Vec::new(), new: Vec::new(), next_at }
+    /// Most runs have none.
+    pub fn draw(mut random: Random) -> Self {
+        let next_at = if random.chance(0.1) { Instant(0) } else { Instant::NEVER };
+        Self { random, old: Vec::new(), new: Vec::new(), next_at }
     }
 
     pub fn act(&mut self, world: &mut World) -> Checked {
@@ -45,7 +40,7 @@ impl Upgrade {
         if let Some(place) = waiting.filter(|_| self.random.chance(0.2)) {
             let node = self.new.swap_remove(place);
             self.old.push(node);
-            return install(world, node, self.old_build);
+            return install(world, node, OLD);
         }
         let node = self.old.swap_remove(self.random.random_range(0..self.old.len()));
         self.new.push(node);
@@ -62,7 +57,7 @@ impl Upgrade {
     }
 }
 
-pub(super) fn install(world: &mut World, node: usize, build: Versions) -> Checked {
+fn install(world: &mut World, node: usize, build: Versions) -> Checked {
     tracing::info!("n{node} is given a build that speaks {build}");
     world.reconfigure(node, |config| config.storage.versions = build);
     if world.is_running(node) || world.is_in_lobby(node) {

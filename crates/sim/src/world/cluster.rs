@@ -72,6 +72,12 @@ impl World {
 
     /// Starts a node on a new machine, with the first `seeds` nodes as its seeds.
     pub fn add_node(&mut self, seeds: usize) -> Checked<usize> {
+        let node = self.add_machine(seeds);
+        self.start(node)?;
+        Ok(node)
+    }
+
+    pub(super) fn add_machine(&mut self, seeds: usize) -> usize {
         let node = self.servers.len();
         let zone = self.machine_of(node) / self.setup.zone_run % self.setup.zones;
         self.net.zones.insert(Host::Node(node), zone);
@@ -83,8 +89,7 @@ impl World {
             ..self.setup.config.clone()
         };
         self.servers.push(Server::new(config));
-        self.start(node)?;
-        Ok(node)
+        node
     }
 
     /// The first node on the machine that `node` is on.

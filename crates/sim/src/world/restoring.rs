@@ -13,7 +13,7 @@ use tidelog_control::{Map, Standing};
 use tidelog_node::{Salvage, SalvageError, SalvageReport};
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::{AdminChange, AfterGaps, Request, Restored, StorePlan};
-use tidelog_protocol::{Checkpoint, HashRange, Instant, PartitionId, Stream, Versions, marks};
+use tidelog_protocol::{Checkpoint, HashRange, Instant, PartitionId, Stream, marks};
 use tidelog_storage::MemoryDisk;
 use tidelog_tiering::{Bucket, Catalogue, Name, salvage};
 
@@ -124,11 +124,6 @@ impl World {
         prepare(&mut heir);
         heir.bootstrap(nodes, nodes.min(3))?;
         Ok(heir)
-    }
-
-    /// Gives the nodes that have yet to start another build.
-    pub fn install(&mut self, build: Versions) {
-        self.setup.config.storage.versions = build;
     }
 
     /// The operator who restores this cluster says `--accept-gaps`.

@@ -360,7 +360,8 @@ impl World {
             tracing::info!("stops: {given_up}");
             self.kill(index);
         } else if let Some(unsupported) = process.gate.node.unsupported_version() {
-            let reached = tidelog_protocol::Versions::OF_THIS_BUILD.migrated(self.map().version());
+            let builds = self.servers.iter().map(|it| it.config.storage.versions.oldest);
+            let reached = builds.fold(self.map().version(), Ord::max);
             require!(Sanity, unsupported.cluster <= reached, "n{index} stopped: {unsupported}");
             tracing::info!("stops: {unsupported}");
             self.kill(index);

@@ -2,7 +2,7 @@
 
 use tidelog_control::Standing;
 use tidelog_protocol::wire::{AdminChange, Amendment, Reshard};
-use tidelog_protocol::{HashFunction, Partitioner, Slots, StreamSettings, Versions};
+use tidelog_protocol::{HashFunction, Partitioner, Slots, StreamSettings};
 use tidelog_sim::{Changelog, Restoration, Service};
 use tidelog_storage::MemoryDisk;
 
@@ -87,16 +87,11 @@ fn a_backup_compacts_nothing_into_the_store() {
 #[test]
 fn a_backup_from_before_the_first_stamp_leaves_the_store_alone() {
     scenario()
-        .with_nodes(|config| {
-            (config.storage.versions, config.control.catalogue_every) =
-                (Versions::OF_THE_LAST_RELEASE, secs(1))
-        })
+        .with_nodes(|config| config.control.catalogue_every = secs(1))
+        .on_sample("catalogue-under-way-2")
         .play(|s| {
-            s.wait(secs(9));
             s.hold_store_requests("catalogue", secs(5));
-            s.wait(secs(1));
-            s.nodes().for_each(|node| s.kill(node));
-            s.nodes().for_each(|node| crate::migration::start_new_build(s, node));
+            s.nodes().for_each(|node| s.start(node));
             s.until("it has migrated", |world| world.map().has_safeguards());
             s.nodes().for_each(|node| s.kill(node));
             s.assume(s.map().last_stamp().is_none());

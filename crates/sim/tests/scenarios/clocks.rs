@@ -89,13 +89,7 @@ fn resend_after_a_sweep(s: &mut Stage) {
 
 #[test]
 fn a_leader_whose_clock_is_fast_looks_for_silent_keys() {
-    let old = Scenario::of(3, 1)
-        .with_nodes(|node| node.storage.versions = tidelog_protocol::Versions::OF_RELEASE_0_3);
-    [old, Scenario::of(3, 1)].into_iter().for_each(look_for_silent_keys_by_a_fast_clock);
-}
-
-fn look_for_silent_keys_by_a_fast_clock(scenario: Scenario) {
-    scenario.with_stream(remember_keys_for_a_day).play(|s| {
+    Scenario::of(3, 1).with_stream(remember_keys_for_a_day).play(|s| {
         s.save(numbered());
         s.wait(secs(2));
         // A new leader sweeps at once. The old one would not for hours.

@@ -90,13 +90,6 @@ fn a_deletion_is_not_done_while_replicas_that_are_cut_off_can_save_records() {
     delete_behind_a_cut(|answer| !answer.contains("may still be taking records"));
 }
 
-/// That release's client does not look at the answer's obstacle.
-#[test]
-#[should_panic(expected = "a deleted stream saved a record")]
-fn known_issue_release_0_3_takes_a_deletion_for_done_while_replicas_are_cut_off() {
-    delete_behind_a_cut(|answer| answer.starts_with("Some(Ok("));
-}
-
 #[track_caller]
 fn delete_behind_a_cut(is_done: fn(&str) -> bool) {
     Scenario::of(6, 1).play(|s| {

@@ -286,11 +286,8 @@ fn a_leader_that_an_old_disk_cannot_hear_is_fenced() {
 
 #[test]
 fn a_cluster_of_the_last_version_comes_back_from_a_loss_of_power() {
-    crate::other_stores::of_the_last_release(five()).losing_records().play(|s| {
-        s.kill(0);
-        s.stop(1);
-        s.nodes().for_each(|node| s.cut_power(node));
-        s.nodes().for_each(|node| crate::migration::start_new_build(s, node));
+    crate::migration::sample("five-voters-stopped-unevenly-2").losing_records().play(|s| {
+        s.nodes().for_each(|node| s.start(node));
         EVERY_KIND.into_iter().for_each(|kept| kept.commit(s));
     });
 }

@@ -1,8 +1,8 @@
 //! A partition that is deleted takes with it neither what a forced seal or a restore has cut off, nor its range's only keys.
 
 use tidelog_control::Standing;
+use tidelog_protocol::Offset;
 use tidelog_protocol::wire::{AdminChange, SlotCut};
-use tidelog_protocol::{Offset, Versions};
 
 use crate::forced_seals::{expect_end, expect_set_aside, force, members};
 use crate::heirs::{expect_outcome, numbered};
@@ -67,15 +67,15 @@ fn a_lost_node_sets_its_records_aside_after_what_was_kept_has_expired() {
     });
 }
 
+/// Release 0.3 has put the deletion off, since it would have forgotten to have the lost nodes' records kept.
 #[test]
-fn below_version_5_a_partition_that_was_cut_short_waits_for_the_switch_to_be_deleted_on_request() {
-    topic().with_nodes(|it| it.storage.versions = Versions::OF_RELEASE_0_3).play(|s| {
-        let lost = cut_off_two_records(s);
-        delete_below(s, 1);
-        s.wait(secs(20));
-        expect_them_set_aside(s, lost);
-        crate::migration::migrate(s);
+fn a_partition_that_was_cut_short_and_trimmed_before_the_upgrade_is_deleted_and_its_rest_set_aside() {
+    crate::migration::sample("cut-short-and-trimmed-4").losing_records().play(|s| {
+        let (lost, topic) = ([s.cast[0], s.cast[1]], s.map().stream_named(STREAM).unwrap().id);
+        s.note_earlier_cuts(topic, &[SlotCut { slot: 0, slot_offset: 1, offset: 1, deletes: true }]);
+        s.nodes().filter(|node| !lost.contains(node)).for_each(|node| s.start(node));
         until_it_is_gone(s);
+        expect_them_set_aside(s, lost);
     });
 }
 

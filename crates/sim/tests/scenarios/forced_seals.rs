@@ -9,7 +9,6 @@ use tidelog_storage::{Disk, FileName};
 use crate::damage::lose_the_only_copies;
 use crate::heirs::{expect_outcome, numbered};
 use crate::object_store::archiving;
-use crate::other_stores::of_the_last_release;
 use crate::script::*;
 
 pub fn force(s: &mut Stage, id: PartitionId) {
@@ -218,16 +217,19 @@ fn a_node_that_returns_with_a_dropped_child_sets_its_records_aside() {
 }
 
 #[test]
-fn below_version_3_a_node_that_returns_with_a_dropped_child_sets_its_records_aside() {
-    return_with_a_dropped_child(of_the_last_release(Scenario::of(9, 1)));
+fn a_node_that_returns_with_a_child_that_release_0_2_has_dropped_sets_its_records_aside() {
+    crate::migration::sample("dropped-child-2").losing_records().play(|s| {
+        crate::migration::migrate(s);
+        s.wait(secs(5));
+        s.cast[1..].iter().for_each(|node| expect_set_aside(s, *node, PartitionId(s.cast[0] as u64), 1));
+    });
 }
 
 #[test]
 fn a_resend_from_before_the_migration_is_known_after_a_forced_seal() {
-    of_the_last_release(Scenario::of(7, 1)).losing_records().play(|s| {
-        let [a, b, c] = members(s);
+    crate::migration::sample("numbered-off-the-voters-2").losing_records().play(|s| {
+        let [a, b, c] = s.cast[..].try_into().unwrap();
         s.write_through(a);
-        s.save(numbered(1, 0));
         // The forced seal must meet the old entries, so it comes before the migration's roll.
         let child = s.hold(raft(P2));
         crate::migration::migrate(s);

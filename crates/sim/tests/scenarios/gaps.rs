@@ -2,12 +2,12 @@
 
 use tidelog_control::Standing;
 use tidelog_protocol::wire::AdminChange;
-use tidelog_protocol::{Partition, PartitionId, StreamSettings, Versions};
+use tidelog_protocol::{Partition, PartitionId, StreamSettings};
 use tidelog_sim::{Sending, Service};
 use tidelog_storage::{Disk, FileName};
 
 use crate::forced_seals::force;
-use crate::given_up_history::{lose_p1_and_go_on, sole_copies, write_anew};
+use crate::given_up_history::{sole_copies, write_anew};
 use crate::heirs::{expect_outcome, numbered};
 use crate::histories::{back_up, put_back};
 use crate::script::*;
@@ -38,12 +38,10 @@ fn a_salvage_of_a_minority_keeps_a_prefix() {
 /// The old map has nowhere to note the gap, and the new cluster reads the salvaged tables all the same.
 #[test]
 fn no_number_in_a_gap_is_called_saved_after_the_restore_of_an_older_cluster() {
-    sole_copies().with_nodes(|node| node.storage.versions = Versions::OF_THE_LAST_RELEASE).play(|s| {
-        let (holder, _) = lose_p1_and_go_on(s);
-        s.nodes().for_each(|node| s.cut_power(node));
+    sole_copies().on_sample("given-up-history-2").play(|s| {
+        let holder = s.cast[0];
         s.nodes().filter(|node| *node != holder).for_each(|node| s.salvage(node).unwrap());
         s.restore_beside_with(3, |new| {
-            new.install(Versions::OF_THIS_BUILD);
             new.accept_gaps();
         });
         s.write_through(0);

@@ -1,41 +1,32 @@
 //! Giving a node up before the cluster has been upgraded, and at the second try.
 
-use tidelog_protocol::Versions;
 use tidelog_protocol::wire::{GiveUp, Request};
 
 use crate::bad_disks::EVERY_KIND;
 use crate::giving_up::waits_for;
-use crate::migration::start_new_build;
+use crate::migration::sample;
 use crate::script::*;
-
-fn old_cluster(nodes: usize) -> Scenario {
-    Scenario::of(nodes, 2).with_nodes(|node| node.storage.versions = Versions::OF_THE_LAST_RELEASE)
-}
 
 #[test]
 fn a_node_is_given_up_before_the_cluster_has_been_upgraded() {
     for dead in 0..3 {
-        old_cluster(3).play(|s| {
-            s.save_everywhere();
-            s.nodes().for_each(|node| s.cut_power(node));
-            s.nodes().filter(|node| *node != dead).for_each(|node| start_new_build(s, node));
+        sample("power-lost-2").play(|s| {
+            s.nodes().filter(|node| *node != dead).for_each(|node| s.start(node));
             s.wait(secs(3));
             // A producer that still has the old routes is answered `unknown` at first, as after any forced seal.
             s.write_through((dead + 1) % 3);
             s.give_up_and_save(dead);
             EVERY_KIND.into_iter().for_each(|kept| kept.commit(s));
             s.wipe(dead);
-            start_new_build(s, dead);
+            s.start(dead);
         });
     }
 }
 
 #[test]
 fn a_wait_before_the_cluster_has_been_upgraded_is_ended_by_trusting_the_disks() {
-    old_cluster(3).play(|s| {
-        s.save_everywhere();
-        s.nodes().for_each(|node| s.cut_power(node));
-        (1..3).for_each(|node| start_new_build(s, node));
+    sample("power-lost-2").play(|s| {
+        (1..3).for_each(|node| s.start(node));
         s.wait(secs(3));
         for trusts_disk in [true, false] {
             for node in 1..3 {
@@ -45,18 +36,16 @@ fn a_wait_before_the_cluster_has_been_upgraded_is_ended_by_trusting_the_disks() 
             }
             EVERY_KIND.into_iter().for_each(|kept| kept.commit(s));
         }
-        start_new_build(s, 0);
+        s.start(0);
     });
 }
 
 #[test]
 fn a_sole_replica_has_moved_before_the_cluster_has_been_upgraded() {
-    old_cluster(1).bootstrapped_by(1).with_stream(|stream| stream.replicas = 1).play(|s| {
-        s.save(Van(1));
-        s.stop(0);
+    sample("sole-node-2").play(|s| {
         let folder = s.back_up(0);
         s.restore(0, &folder, Restoration::Files);
-        start_new_build(s, 0);
+        s.start(0);
         s.wait(secs(3));
         s.give_up_and_save(0);
     });

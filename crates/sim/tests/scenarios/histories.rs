@@ -3,7 +3,7 @@
 use tidelog_control::Standing;
 use tidelog_protocol::wire::{AdminChange, GroupChange, GroupKey, GroupRequest, GroupResponse};
 use tidelog_protocol::wire::{Heartbeat, Request, Response, Tenure};
-use tidelog_protocol::{MemberId, Offset, PartitionId, RangeMap, Retention, Versions};
+use tidelog_protocol::{MemberId, Offset, PartitionId, RangeMap, Retention};
 use tidelog_sim::Progress;
 use tidelog_storage::MemoryDisk;
 
@@ -431,11 +431,8 @@ fn a_node_whose_map_is_from_before_a_loss_does_not_say_that_no_group_is_lost() {
 
 #[test]
 fn going_on_twice_from_a_backup_below_version_3_uses_no_offset_again() {
-    let scenario =
-        Scenario::of(3, 1).with_nodes(|node| node.storage.versions = Versions::OF_THE_LAST_RELEASE);
-    scenario.losing_records().play(|s| {
+    crate::migration::sample("one-partition-2").losing_records().play(|s| {
         let backups = back_up(s);
-        s.nodes().for_each(|node| s.reconfigure(node, |it| it.storage.versions = Versions::OF_THIS_BUILD));
         let [used, offset] = [(); 2].map(|()| {
             put_back(s, &backups, Restoration::DeclaredBlocks);
             s.give_up(0).unwrap().unwrap();

@@ -1,7 +1,6 @@
 //! The store has, or is about to have, the last copy of some records.
 
 use tidelog_control::Attempt;
-use tidelog_protocol::Versions;
 use tidelog_sim::{Host, Service};
 use tidelog_tiering::Name;
 
@@ -10,10 +9,6 @@ use crate::script::*;
 
 fn without_pages() -> Scenario {
     archiving(3, 1).with_nodes(|config| config.control.page_partitions = 1000)
-}
-
-fn of_the_last_release() -> Scenario {
-    without_pages().with_nodes(|config| config.storage.versions = Versions::OF_THE_LAST_RELEASE)
 }
 
 /// Flips a bit of an object's first chunk.
@@ -89,7 +84,7 @@ fn the_objects_of_dropped_children_outlast_later_restores() {
 
 #[test]
 fn a_restore_that_raises_the_version_keeps_just_the_objects_of_its_dropped_children() {
-    restore_three_times(of_the_last_release());
+    restore_three_times(without_pages().on_sample("uncatalogued-child-2"));
 }
 
 fn restore_three_times(scenario: Scenario) {
@@ -97,9 +92,14 @@ fn restore_three_times(scenario: Scenario) {
     scenario.losing_records().play(|s| {
         let mut kept = Vec::new();
         for restore in 0..3 {
-            s.wait(secs(6));
-            s.save_everywhere();
-            if restore < 2 {
+            let is_saved = restore == 0 && !s.cast.is_empty();
+            if is_saved {
+                kept.extend(s.object_of(tidelog_protocol::PartitionId(s.cast[0] as u64)));
+            } else {
+                s.wait(secs(6));
+                s.save_everywhere();
+            }
+            if restore < 2 && !is_saved {
                 let stream = s.map().stream_named(STREAM).unwrap().id;
                 let open = s.map().open_partitions(stream).next().unwrap().id;
                 let (roll, trap, last) = (s.roll(open), s.hold(raft(open)), s.objects_in("catalogue/").pop());
@@ -117,7 +117,7 @@ fn restore_three_times(scenario: Scenario) {
                 s.replace_object(&format!("restored-from/only-{open}-{attempt}"), Some(Vec::new()));
             }
             s.nodes().for_each(|node| s.cut_power(node));
-            s.restore_beside_with(3, |new| new.install(Versions::OF_THIS_BUILD));
+            s.restore_beside(3);
             s.add_gateway(&[STREAM], Default::default(), None);
         }
         s.administer(tidelog_protocol::wire::AdminChange::DeleteStream(STREAM.into()));
@@ -239,27 +239,27 @@ fn a_restore_that_is_tried_again_keeps_nothing_for_a_child_that_only_its_first_t
 /// The first try has noted where its map ended, and then lost the race for the store to the old cluster.
 #[test]
 fn a_restore_that_is_tried_again_keeps_nothing_for_its_first_try() {
-    restore_after_a_failed_try(without_pages(), Versions::OF_THIS_BUILD);
-}
-
-#[test]
-fn a_restore_from_the_last_release_keeps_nothing_for_its_first_try() {
-    restore_after_a_failed_try(of_the_last_release(), Versions::OF_THIS_BUILD);
-}
-
-fn restore_after_a_failed_try(scenario: Scenario, build: Versions) {
-    scenario.losing_records().play(|s| {
+    without_pages().losing_records().play(|s| {
         s.save_everywhere();
         s.rolled(P1);
         until_released(s, P1);
         s.wait(secs(1));
         s.nodes().for_each(|node| s.cut_power(node));
-        s.replace_object("restored-from/0-0", Some(Vec::new()));
-        s.restore_beside_with(3, |new| new.install(build));
-        s.administer(tidelog_protocol::wire::AdminChange::DeleteStream(STREAM.into()));
-        let is_swept = s.comes_true(secs(5), |world| world.objects_in("data/").is_empty());
-        s.expect(Promise::Recovery, is_swept, "a deleted stream's object stays");
+        restore_after_a_failed_try(s);
     });
+}
+
+#[test]
+fn a_restore_from_the_last_release_keeps_nothing_for_its_first_try() {
+    without_pages().on_sample("released-2").losing_records().play(restore_after_a_failed_try);
+}
+
+fn restore_after_a_failed_try(s: &mut Stage) {
+    s.replace_object("restored-from/0-0", Some(Vec::new()));
+    s.restore_beside(3);
+    s.administer(tidelog_protocol::wire::AdminChange::DeleteStream(STREAM.into()));
+    let is_swept = s.comes_true(secs(5), |world| world.objects_in("data/").is_empty());
+    s.expect(Promise::Recovery, is_swept, "a deleted stream's object stays");
 }
 
 /// An upload that was given up has landed after all, and the store has lost the object that took its place.

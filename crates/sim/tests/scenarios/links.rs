@@ -167,21 +167,10 @@ fn a_reader_resumes_through_a_node_that_knows_an_older_stream_by_the_name() {
     });
 }
 
-#[test]
-fn a_producer_hears_that_its_stream_is_deleted_and_asks_a_node_that_has_not() {
-    let scenario = Scenario::of(7, 2)
-        .with_nodes(|config| config.storage.versions = tidelog_protocol::Versions::OF_THE_LAST_RELEASE);
-    hear_of_a_deletion_and_ask_a_stale_node(scenario, |s| s.create(STREAM));
-}
-
-/// From version 3, the name cannot be used again while the only replica has not heard.
+/// The name cannot be used again while the only replica has not heard.
 #[test]
 fn a_producer_hears_that_its_stream_is_deleted_while_the_name_is_kept() {
-    hear_of_a_deletion_and_ask_a_stale_node(Scenario::of(7, 2), |s| s.wait(ms(100)));
-}
-
-fn hear_of_a_deletion_and_ask_a_stale_node(scenario: Scenario, after_the_deletion: fn(&mut Stage)) {
-    scenario.with_stream(|stream| stream.replicas = 1).play(|s| {
+    Scenario::of(7, 2).with_stream(|stream| stream.replicas = 1).play(|s| {
         let (stale, informed) = (s.leader(P1), s.leader(P2));
         let voters: [_; 3] = s.members(METADATA);
         s.assume(!voters.contains(&stale) && stale != informed);
@@ -190,8 +179,7 @@ fn hear_of_a_deletion_and_ask_a_stale_node(scenario: Scenario, after_the_deletio
         s.save(second);
         s.hold(map_news().to(stale));
         s.administer(AdminChange::DeleteStream(STREAM.into()));
-        after_the_deletion(s);
-        s.wait(ms(100));
+        s.wait(ms(200));
         let told = s.send(second);
         s.answer_to(told);
         let next = s.send(first);

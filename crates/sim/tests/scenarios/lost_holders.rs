@@ -3,17 +3,15 @@
 use std::cell::RefCell;
 
 use tidelog_client::Error;
-use tidelog_protocol::{HashRange, Versions};
+use tidelog_protocol::HashRange;
 use tidelog_sim::Progress;
 
 use crate::object_store::{archiving, until_released};
 use crate::script::*;
 
-const BUILDS: [Versions; 2] = [Versions::OF_THIS_BUILD, Versions::OF_THE_LAST_RELEASE];
-
-fn held_by_one(build: Versions) -> Scenario {
+fn held_by_one() -> Scenario {
     let scenario = archiving(4, 1).with_stream(|it| (it.replicas, it.local_retention) = (1, secs(3600)));
-    scenario.with_nodes(|config| (config.control.recopy_after, config.storage.versions) = (secs(600), build))
+    scenario.with_nodes(|config| config.control.recopy_after = secs(600))
 }
 
 /// Gives the stream three replicas, which seals `P1`. Its one holder is returned.
@@ -41,22 +39,26 @@ fn another_clusters(scenario: Scenario, script: impl Fn(&mut Stage)) -> Vec<u8> 
 
 #[test]
 fn a_reader_does_not_wait_for_the_dead_holder_of_an_archived_partition() {
-    for build in BUILDS {
-        held_by_one(build).play(|s| {
-            let write = s.send(Van(1));
-            s.saved(write);
-            let holder = archive(s);
-            s.kill(holder);
-            let reader = s.read(ReaderOptions::default());
-            s.delivered(reader, write);
-            s.start(holder);
-        });
-    }
+    let read_without = |s: &mut Stage, holder| {
+        s.kill(holder);
+        let reader = s.read(ReaderOptions::default());
+        s.delivered(reader, s.first_write());
+        s.start(holder);
+    };
+    held_by_one().play(|s| {
+        s.save(Van(1));
+        let holder = archive(s);
+        read_without(s, holder);
+    });
+    held_by_one().on_sample("archived-on-one-holder-2").play(|s| {
+        crate::migration::migrate(s);
+        read_without(s, s.cast[0]);
+    });
 }
 
 #[test]
 fn a_reader_waits_for_the_holder_if_the_object_is_missing() {
-    held_by_one(Versions::OF_THIS_BUILD).play(|s| {
+    held_by_one().play(|s| {
         let write = s.send(Van(1));
         s.saved(write);
         let (holder, name) = (archive(s), s.object_of(P1).unwrap());
@@ -72,28 +74,26 @@ fn a_reader_waits_for_the_holder_if_the_object_is_missing() {
 
 #[test]
 fn no_object_gives_a_producer_in_doubt_a_wrong_count() {
-    for build in BUILDS {
-        let foreign = another_clusters(held_by_one(build), |s| {
-            (0..2).for_each(|_| _ = s.save(Van(2)));
-            archive(s);
-        });
-        let flip = |tenths: usize| {
-            move |good: &[u8]| {
-                let mut bad = good.to_vec();
-                bad[(good.len() - 1) * tenths / 10] ^= 1;
-                Some(bad)
-            }
-        };
-        (0..=10).for_each(|tenths| ask_a_spoilt_object(build, &format!("flip {tenths}"), flip(tenths)));
-        ask_a_spoilt_object(build, "good", |good| Some(good.to_vec()));
-        ask_a_spoilt_object(build, "missing", |_| None);
-        ask_a_spoilt_object(build, "cut short", |good| Some(good[..good.len() / 2].to_vec()));
-        ask_a_spoilt_object(build, "foreign", |_| Some(foreign.clone()));
-    }
+    let foreign = another_clusters(held_by_one(), |s| {
+        (0..2).for_each(|_| _ = s.save(Van(2)));
+        archive(s);
+    });
+    let flip = |tenths: usize| {
+        move |good: &[u8]| {
+            let mut bad = good.to_vec();
+            bad[(good.len() - 1) * tenths / 10] ^= 1;
+            Some(bad)
+        }
+    };
+    (0..=10).for_each(|tenths| ask_a_spoilt_object(&format!("flip {tenths}"), flip(tenths)));
+    ask_a_spoilt_object("good", |good| Some(good.to_vec()));
+    ask_a_spoilt_object("missing", |_| None);
+    ask_a_spoilt_object("cut short", |good| Some(good[..good.len() / 2].to_vec()));
+    ask_a_spoilt_object("foreign", |_| Some(foreign.clone()));
 }
 
-fn ask_a_spoilt_object(build: Versions, how: &str, spoil: impl Fn(&[u8]) -> Option<Vec<u8>>) {
-    held_by_one(build).variant(format!("{build}, {how}")).play(|s| {
+fn ask_a_spoilt_object(how: &str, spoil: impl Fn(&[u8]) -> Option<Vec<u8>>) {
+    held_by_one().variant(how.into()).play(|s| {
         s.save(Van(1));
         let (gateway, nodes) = ([s.gateway()], s.nodes().map(Host::Node).collect::<Vec<_>>());
         s.cut_one_way(&nodes, &gateway);
@@ -118,19 +118,25 @@ fn ask_a_spoilt_object(build: Versions, how: &str, spoil: impl Fn(&[u8]) -> Opti
 /// Only the footer says whose an object is, and the nodes have that in memory.
 #[test]
 fn an_object_is_overwritten_by_another_clusters_after_its_footer_was_read() {
-    overwrite_after_the_footer_was_read(Versions::OF_THIS_BUILD);
+    overwrite_after_the_footer_was_read(false);
 }
 
 /// Its footer has no summary that would show the index to be another's.
 #[test]
 fn an_unpacked_object_is_overwritten_by_another_clusters_after_its_footer_was_read() {
-    overwrite_after_the_footer_was_read(Versions::OF_THE_LAST_RELEASE);
+    overwrite_after_the_footer_was_read(true);
 }
 
-fn overwrite_after_the_footer_was_read(build: Versions) {
-    let scenario =
-        || archiving(3, 2).with_nodes(|it| (it.control.page_partitions, it.storage.versions) = (100, build));
+fn overwrite_after_the_footer_was_read(is_old: bool) {
+    let scenario = |sample: &str| {
+        let scenario = archiving(3, 2).with_nodes(|it| it.control.page_partitions = 100);
+        if is_old { scenario.on_sample(sample) } else { scenario }
+    };
     let fill = |s: &mut Stage, order: [_; 2]| {
+        if is_old {
+            crate::migration::migrate(s);
+            return Van(s.cast[0] as u32);
+        }
         for id in order {
             (0..2).for_each(|_| _ = s.save(Reading { padding_bytes: 100, ..s.van_in(id).into() }));
         }
@@ -139,9 +145,9 @@ fn overwrite_after_the_footer_was_read(build: Versions) {
         until_released(s, P1);
         van
     };
-    let foreign = another_clusters(scenario(), |s| _ = fill(s, [P2, P1]));
+    let foreign = another_clusters(scenario("two-filled-backwards-2"), |s| _ = fill(s, [P2, P1]));
     for is_narrow in [false, true] {
-        scenario().variant(format!("narrow: {is_narrow}")).play(|s| {
+        scenario("two-filled-2").variant(format!("narrow: {is_narrow}")).play(|s| {
             let (van, name) = (fill(s, [P1, P2]), s.object_of(P1).unwrap());
             let range = HashRange::only(s.range_of(P1).first());
             let first = s.read(ReaderOptions { range, until_end: true, ..Default::default() });

@@ -1,7 +1,7 @@
 //! The store cannot give an heir an ancestor's table. It reads the records, or else waits until an operator lets it go on.
 
+use tidelog_protocol::PartitionId;
 use tidelog_protocol::wire::AdminChange;
-use tidelog_protocol::{PartitionId, Versions};
 use tidelog_tiering::Name;
 
 use crate::heirs::{expect_outcome, numbered};
@@ -15,8 +15,9 @@ pub fn without_pages(scenario: Scenario) -> Scenario {
     scenario.with_nodes(|node| node.control.page_partitions = 1000).losing_records()
 }
 
-pub fn of_the_last_release() -> Scenario {
-    archiving(3, 1).with_nodes(|node| node.storage.versions = Versions::OF_THE_LAST_RELEASE).losing_records()
+/// It starts from this sample of release 0.2.
+pub fn of_the_last_release(sample: &str) -> Scenario {
+    archiving(0, 0).on_sample(format!("{sample}-2")).losing_records()
 }
 
 /// Saves these numbers of some vans, and rolls the partition. Gives its child, once only the store has them.
@@ -31,7 +32,7 @@ pub fn archive(s: &mut Stage, id: PartitionId, vans: std::ops::Range<u32>, key_s
 
 pub fn restore(s: &mut Stage) {
     s.nodes().for_each(|node| s.cut_power(node));
-    s.restore_beside_with(3, |new| new.install(Versions::OF_THIS_BUILD));
+    s.restore_beside(3);
     s.write_through(0);
 }
 
@@ -135,39 +136,30 @@ fn the_keys_of_an_ancestor_that_can_be_read_cannot_be_given_up() {
 /// Some vans are in every partition, and some only in the first. The split and the merge give the lineage two ways back.
 #[test]
 fn an_heir_rebuilds_its_keys_from_all_the_objects_of_the_last_release() {
-    of_the_last_release().reaches("an heir rebuilt an ancestor's keys from its records").play(|s| {
-        let second = archive(s, P1, 0..2 * VANS, 0);
-        let split = s.split(second);
-        s.succeeds(&split);
-        (0..VANS).for_each(|van| _ = s.save(numbered(van, 1)));
-        let merge = s.merge(split.0.children[0].id, split.0.children[1].id);
-        s.succeeds(&merge);
-        (0..VANS).for_each(|van| _ = s.save(numbered(van, 2)));
-        archive(s, merge.child(), 0..VANS, 3);
-        restore(s);
-        for van in 0..VANS {
-            (0..4).for_each(|key_seq| expect_outcome(s, numbered(van, key_seq), "repeat"));
-            expect_outcome(s, numbered(van, 4), "stored");
-            expect_outcome(s, numbered(VANS + van, 0), "repeat");
-            expect_outcome(s, numbered(VANS + van, 1), "stored");
-        }
-    });
+    of_the_last_release("split-and-merged")
+        .reaches("an heir rebuilt an ancestor's keys from its records")
+        .play(|s| {
+            restore(s);
+            for van in 0..VANS {
+                (0..4).for_each(|key_seq| expect_outcome(s, numbered(van, key_seq), "repeat"));
+                expect_outcome(s, numbered(van, 4), "stored");
+                expect_outcome(s, numbered(VANS + van, 0), "repeat");
+                expect_outcome(s, numbered(VANS + van, 1), "stored");
+            }
+        });
 }
 
 #[test]
 fn an_operator_can_cut_a_long_rebuilding_short() {
-    without_pages(of_the_last_release()).play(|s| {
-        let mut ids = vec![P1];
-        (0..8).for_each(|key_seq| ids.push(archive(s, ids[key_seq], 0..1, key_seq as u64)));
-        s.nodes().for_each(|node| s.cut_power(node));
+    without_pages(of_the_last_release("eight-rolls")).play(|s| {
+        let last = PartitionId(s.cast[0] as u64);
         s.restore_beside_with(3, |new| {
-            new.install(Versions::OF_THIS_BUILD);
             new.hold_store_requests("data", ms(700));
         });
         s.write_through(0);
-        expect_problem(s, &format!("go on without the rest {}", advice(ids[7])));
+        expect_problem(s, &format!("go on without the rest {}", advice(last)));
         s.wait(secs(3));
-        s.administer(AdminChange::ForceSeal(STREAM.into(), ids[7]));
+        s.administer(AdminChange::ForceSeal(STREAM.into(), last));
         let since = s.now();
         expect_outcome(s, numbered(0, 7), "repeat");
         s.expect(Promise::Majority, s.now() - since < secs(5), "writes have stalled");

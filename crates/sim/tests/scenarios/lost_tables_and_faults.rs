@@ -1,7 +1,7 @@
 //! More befalls an heir while it reads its keys from records, or waits for an object.
 
+use tidelog_protocol::PartitionId;
 use tidelog_protocol::wire::{AdminChange, Reshard};
-use tidelog_protocol::{PartitionId, Versions};
 use tidelog_sim::Service;
 
 use crate::heirs::{expect_outcome, numbered};
@@ -26,11 +26,7 @@ pub fn damage_table(s: &mut Stage, id: PartitionId) -> (String, Vec<u8>, Vec<u8>
 
 /// Van 1 is only in the first of six partitions. Returns when the heir is in the middle of them.
 fn begin_rebuilding(s: &mut Stage) {
-    let mut id = archive(s, P1, 0..2, 0);
-    (1..6).for_each(|key_seq| id = archive(s, id, 0..1, key_seq));
-    s.nodes().for_each(|node| s.cut_power(node));
     s.restore_beside_with(3, |new| {
-        new.install(Versions::OF_THIS_BUILD);
         new.hold_store_requests("data", ms(300));
     });
     s.write_through(0);
@@ -70,7 +66,7 @@ fn a_rebuilding_outlasts_its_leader_an_outage_and_a_reshard() {
         }),
     ];
     for (name, fault) in faults {
-        of_the_last_release().variant(name.into()).reaches(REBUILT).play(|s| {
+        of_the_last_release("six-rolls").variant(name.into()).reaches(REBUILT).play(|s| {
             begin_rebuilding(s);
             fault(s, heir(s));
             expect_every_key(s);
@@ -81,7 +77,7 @@ fn a_rebuilding_outlasts_its_leader_an_outage_and_a_reshard() {
 #[test]
 fn a_rebuilding_begins_again_after_a_second_restore() {
     for salvaged in [0, 3] {
-        of_the_last_release().variant(format!("{salvaged} salvaged")).reaches(REBUILT).play(|s| {
+        of_the_last_release("six-rolls").variant(format!("{salvaged} salvaged")).reaches(REBUILT).play(|s| {
             begin_rebuilding(s);
             s.nodes().for_each(|node| s.cut_power(node));
             s.hold_store_requests("data", secs(0));
@@ -239,12 +235,9 @@ fn a_rebuilt_key_does_not_expire_because_every_clock_was_a_little_slow() {
 #[test]
 fn a_fast_clock_and_a_dead_node_cost_no_key_after_a_restore_from_the_last_release() {
     for (fast, dead) in [(0, 1), (1, 0), (1, 2), (2, 1)] {
-        let scenario = without_pages(of_the_last_release()).with_stream(|it| it.key_expiry = Some(secs(60)));
+        let scenario = without_pages(of_the_last_release("keys-that-last-a-minute"));
         scenario.variant(format!("n{fast} and n{dead}")).play(|s| {
-            archive(s, P1, 0..VANS, 0);
-            s.nodes().for_each(|node| s.cut_power(node));
             s.restore_beside_with(3, |new| {
-                new.install(Versions::OF_THIS_BUILD);
                 new.skew_clock(Host::Node(fast), 3_600_000);
             });
             s.kill(dead);
@@ -278,15 +271,16 @@ fn a_rebuilt_key_does_not_expire_because_one_clock_of_the_restored_cluster_is_fa
 #[test]
 fn a_key_that_had_expired_is_not_rebuilt() {
     for is_old in [false, true] {
-        let scenario = if is_old { of_the_last_release() } else { archiving(3, 1) };
+        let scenario =
+            if is_old { of_the_last_release("key-expired-after-its-seal") } else { archiving(3, 1) };
         let scenario = without_pages(scenario).with_stream(|it| it.key_expiry = Some(secs(20)));
         scenario.variant(format!("old: {is_old}")).play(|s| {
-            let second = archive(s, P1, 0..1, 0);
-            s.wait(secs(40));
-            archive(s, second, 1..VANS, 0);
             if is_old {
                 restore(s);
             } else {
+                let second = archive(s, P1, 0..1, 0);
+                s.wait(secs(40));
+                archive(s, second, 1..VANS, 0);
                 let objects = [P1, second].map(|id| damage_table(s, id));
                 s.nodes().for_each(|node| s.cut_power(node));
                 s.restore_beside_with(3, |new| {
@@ -306,15 +300,16 @@ fn a_key_that_had_expired_is_not_rebuilt() {
 #[test]
 fn a_key_that_comes_back_with_its_partition_calls_no_new_reading_saved_and_expires_again() {
     for is_old in [false, true] {
-        let scenario = if is_old { of_the_last_release() } else { archiving(3, 1) };
+        let scenario =
+            if is_old { of_the_last_release("key-expired-before-its-seal") } else { archiving(3, 1) };
         let scenario = without_pages(scenario).with_stream(|it| it.key_expiry = Some(secs(20)));
         scenario.variant(format!("old: {is_old}")).play(|s| {
-            s.save(numbered(0, 0));
-            s.wait(secs(40));
-            archive(s, P1, 1..VANS, 0);
             if is_old {
                 restore(s);
             } else {
+                s.save(numbered(0, 0));
+                s.wait(secs(40));
+                archive(s, P1, 1..VANS, 0);
                 let (name, whole, damaged) = damage_table(s, P1);
                 restore_with(s, &name, Some(damaged));
                 s.wait(secs(3));

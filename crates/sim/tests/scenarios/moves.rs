@@ -13,7 +13,7 @@ use crate::histories::{expect_readable, next_place, put_back};
 use crate::script::*;
 
 /// The nodes must have stopped. They are not started.
-fn copy_folders(s: &mut Stage, nodes: impl IntoIterator<Item = usize>) {
+pub fn copy_folders(s: &mut Stage, nodes: impl IntoIterator<Item = usize>) {
     for node in nodes {
         let folder = s.back_up(node);
         s.restore(node, &folder, Restoration::Files);
@@ -291,21 +291,13 @@ fn known_issue_a_reading_in_doubt_at_a_give_up_can_be_sent_again_after_its_keys_
     });
 }
 
-/// A node of release 0.3 could not pass the answer on.
 #[test]
-#[should_panic(expected = "is unknown, and not stored")]
-fn known_issue_a_move_drops_a_reading_in_doubt_at_version_4() {
-    let scenario = Scenario::of(3, 1).with_stream(|stream| stream.key_expiry = Some(secs(3600)));
-    scenario.with_nodes(|node| node.storage.versions = tidelog_protocol::Versions::OF_RELEASE_0_3).play(
-        |s| {
-            s.save(numbered(1, 1));
-            s.wait(secs(3));
-            s.nodes().for_each(|node| s.stop(node));
-            copy_folders(s, 0..3);
-            s.nodes().for_each(|node| s.start(node));
-            expect_outcome(s, numbered(1, 2), "stored");
-        },
-    );
+fn a_move_in_the_stop_of_an_upgrade_drops_no_reading_where_keys_expire() {
+    crate::migration::sample("keys-expire-4").play(|s| {
+        copy_folders(s, 0..3);
+        s.nodes().for_each(|node| s.start(node));
+        expect_outcome(s, numbered(1, 2), "stored");
+    });
 }
 
 #[test]

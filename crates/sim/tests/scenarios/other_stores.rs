@@ -1,8 +1,8 @@
 //! The store is not what a node takes it for, or the cluster is not the one that has the store.
 
 use tidelog_client::Error;
+use tidelog_protocol::PartitionId;
 use tidelog_protocol::wire::AdminChange;
-use tidelog_protocol::{PartitionId, Version, Versions};
 use tidelog_sim::{Progress, Service};
 
 use crate::object_store::{archiving, expect_problem, until_released};
@@ -10,10 +10,6 @@ use crate::script::*;
 
 pub fn without_pages(nodes: usize, partitions: u32) -> Scenario {
     archiving(nodes, partitions).with_nodes(|config| config.control.page_partitions = 1000)
-}
-
-pub fn of_the_last_release(scenario: Scenario) -> Scenario {
-    scenario.with_nodes(|config| config.storage.versions = Versions::OF_THE_LAST_RELEASE)
 }
 
 #[track_caller]
@@ -162,7 +158,6 @@ fn a_missing_object_that_has_been_replaced_is_not_reported_for_good() {
 fn a_backup_that_is_started_beside_the_cluster_changes_nothing_in_the_store() {
     for is_late in [false, true] {
         without_pages(3, 1).losing_records().variant(format!("late: {is_late}")).play(|s| {
-            assert!(s.map().version() >= Version::SAFEGUARDS);
             let backups: Vec<_> = s.nodes().map(|node| s.back_up(node)).collect();
             s.save_everywhere();
             let child = s.rolled(P1);

@@ -1,7 +1,6 @@
 //! Places that hold no record: before resends that have expired, and at an end that is still being saved.
 
 use tidelog_control::Standing;
-use tidelog_protocol::Versions;
 use tidelog_protocol::wire::{Request, Response};
 use tidelog_sim::Sending;
 
@@ -45,21 +44,6 @@ fn a_consumer_is_out_of_range_only_if_retention_has_deleted_a_record_of_its() {
         let behind = Vec::from_iter(s.expire_last_resends().iter().map(|end| end - 1));
         s.add_placed_slot_consumer(&behind, false);
         s.settle_slots();
-    });
-}
-
-#[test]
-fn below_version_5_no_void_is_noted_and_a_consumer_before_one_is_told() {
-    topic().with_nodes(|it| it.storage.versions = Versions::OF_RELEASE_0_3).play(|s| {
-        let ends = s.expire_last_resends();
-        crate::migration::migrate(s);
-        s.add_placed_slot_consumer(&ends, false);
-        let ((), reached) = tidelog_protocol::marks::watch(|| s.settle_slots());
-        s.expect(
-            Promise::Sanity,
-            reached.contains_key(TOLD),
-            "a void was noted that release 0.3 could not read",
-        );
     });
 }
 
@@ -118,12 +102,11 @@ impl Stage {
     }
 }
 
-/// From version 5 on, one wrong clock is outvoted.
+/// One wrong clock is outvoted, and all are not.
 #[track_caller]
 fn with_any_wrong_clocks(script: impl Fn(&mut Stage, Wrong)) {
-    let (old, new) = (Versions::OF_RELEASE_0_3, Versions::OF_THIS_BUILD);
-    for (build, wrong) in [(old, Wrong::Leader), (new, Wrong::Leader), (new, Wrong::All)] {
-        Scenario::of(3, 1).with_nodes(|node| node.storage.versions = build).play(|s| script(s, wrong));
+    for wrong in [Wrong::Leader, Wrong::All] {
+        Scenario::of(3, 1).play(|s| script(s, wrong));
     }
 }
 

@@ -98,19 +98,22 @@ fn a_record_is_in_doubt_at_the_grandparent() {
 
 #[test]
 fn a_record_that_was_given_up_arrives_after_the_next() {
-    give_up_a_record_that_is_late(Scenario::of(4, 1));
+    give_up_a_record_that_is_late(false);
 }
 
-/// No leader refuses it for its deadline there, so only its filler keeps it out.
+/// Its batch has a lease that has yet to run out, so only its filler keeps it out.
 #[test]
-fn a_record_that_was_given_up_arrives_after_the_next_at_version_4() {
-    let versions = tidelog_protocol::Versions::OF_RELEASE_0_3;
-    give_up_a_record_that_is_late(Scenario::of(4, 1).with_nodes(|it| it.storage.versions = versions));
+fn a_record_that_was_given_up_arrives_after_the_next_within_its_lease() {
+    give_up_a_record_that_is_late(true);
 }
 
-fn give_up_a_record_that_is_late(scenario: Scenario) {
-    scenario.reaches("filler took a number").play(|s| {
+fn give_up_a_record_that_is_late(has_a_lease: bool) {
+    Scenario::of(4, 1).reaches("filler took a number").play(|s| {
         let van = relayed(s);
+        if has_a_lease {
+            let earlier = s.send_with(van, Some(secs(1)));
+            s.saved(earlier);
+        }
         let late = s.hold(requests(P1));
         let first = s.send_with(van, Some(ms(100)));
         let answer = s.answer_to(first);
@@ -268,16 +271,6 @@ fn no_record_in_doubt_outlives_a_producer_that_is_closed_without_a_majority() {
     for earlier_deadline in [None, Some(secs(5))] {
         close_a_producer_without_a_majority(Scenario::of(5, 1), earlier_deadline);
     }
-}
-
-#[test]
-#[should_panic(expected = "it is stored after the next producer's")]
-fn known_issue_a_record_in_doubt_outlives_a_closed_producer_at_version_4() {
-    let versions = tidelog_protocol::Versions::OF_RELEASE_0_3;
-    close_a_producer_without_a_majority(
-        Scenario::of(5, 1).with_nodes(|it| it.storage.versions = versions),
-        None,
-    );
 }
 
 fn close_a_producer_without_a_majority(scenario: Scenario, earlier_deadline: Option<std::time::Duration>) {

@@ -188,39 +188,27 @@ fn receipts_that_have_made_way_are_found_in_the_log_after_a_failover_and_after_a
 
 #[test]
 fn a_retry_of_what_release_0_2_stored_is_not_stored_after_the_migration() {
-    retry_across_the_migration(|_| ());
+    retry_across_the_migration("retried-2");
 }
 
 #[test]
 fn a_retry_of_what_release_0_2_stored_in_a_busy_partitions_parent_is_not_stored() {
-    retry_across_the_migration(|s| {
-        s.rolled(P1);
-        s.save(Van(2));
-    });
+    retry_across_the_migration("retried-in-a-busy-partitions-parent-2");
 }
 
 #[test]
-#[should_panic(expected = "a retry was answered [Saved")]
-fn known_issue_a_retry_of_what_release_0_2_stored_before_a_roll_is_stored_again() {
-    retry_across_the_migration(|s| _ = s.rolled(P1));
+fn a_retry_of_what_release_0_2_stored_in_an_empty_partitions_parent_is_not_stored() {
+    retry_across_the_migration("retried-in-a-parent-2");
 }
 
-fn retry_across_the_migration(before_the_stop: fn(&mut Stage)) {
-    let old = tidelog_protocol::Versions::up_to(tidelog_protocol::Version::DIRECT_WRITES);
-    Scenario::of(3, 1)
-        .with_nodes(|node| node.storage.versions = old)
-        .reaches("receipt may have made way")
-        .play(|s| {
-            let (second, _first) = (s.write_through(0), s.write_through(0));
-            let write = s.send(Van(1));
-            s.saved(write);
-            before_the_stop(s);
-            crate::migration::migrate(s);
-            s.try_again(second, write, Receipt::Retry);
-            s.until("the second attempt is answered", |world| world.second_outcomes(second).is_some());
-            let outcomes = s.second_outcomes(second).unwrap();
-            let is_in_doubt =
-                matches!(outcomes[..], [Outcome::Unknown(_) | Outcome::Saved { offset: None, .. }]);
-            s.expect(Promise::Saved, is_in_doubt, format_args!("a retry was answered {outcomes:?}"));
-        });
+fn retry_across_the_migration(sample: &str) {
+    crate::migration::sample(sample).reaches("receipt may have made way").play(|s| {
+        let (second, write) = (s.write_through(0), s.first_write());
+        crate::migration::migrate(s);
+        s.try_again(second, write, Receipt::Retry);
+        s.until("the second attempt is answered", |world| world.second_outcomes(second).is_some());
+        let outcomes = s.second_outcomes(second).unwrap();
+        let is_in_doubt = matches!(outcomes[..], [Outcome::Unknown(_) | Outcome::Saved { offset: None, .. }]);
+        s.expect(Promise::Saved, is_in_doubt, format_args!("a retry was answered {outcomes:?}"));
+    });
 }

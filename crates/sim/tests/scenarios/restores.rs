@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tidelog_control::Standing;
 use tidelog_protocol::wire::{AdminChange, Bootstrap, ObjectCheck, Request, Response, RestoreAs, StorePlan};
-use tidelog_protocol::{ClusterId, Member, NodeId, Timestamp, Versions};
+use tidelog_protocol::{ClusterId, Member, NodeId, Timestamp};
 use tidelog_sim::Service;
 
 use crate::object_store::archiving;
@@ -185,19 +185,15 @@ fn check_objects(s: &mut Stage) -> ObjectCheck {
 
 #[test]
 fn a_restore_from_the_last_release_uses_no_offset_again() {
-    crate::lost_tables::of_the_last_release().play(|s| {
-        s.save_everywhere();
-        let open = s.rolled(P1);
-        s.until("it is archived", |world| world.map().is_archived(P1));
-        s.wait(secs(1));
-        s.save_everywhere();
+    crate::lost_tables::of_the_last_release("archived-and-written").play(|s| {
+        let open = tidelog_protocol::PartitionId(s.cast[0] as u64);
         let start = |s: &Stage, id| match s.map().standing(id) {
             Standing::Open(partition) => partition.start,
             _ => unreachable!("it is open"),
         };
         let lost_from = start(s, open);
         s.nodes().for_each(|node| s.cut_power(node));
-        s.restore_beside_with(3, |new| new.install(Versions::OF_THIS_BUILD));
+        s.restore_beside(3);
         let stream = s.map().stream_named(STREAM).unwrap().id;
         let heir = s.map().open_partitions(stream).next().unwrap().id;
         s.expect(Promise::Checkpoints, start(s, heir) > lost_from + 1000, "offsets are used again");

@@ -2,7 +2,7 @@
 
 use tidelog_control::Standing;
 use tidelog_protocol::wire::{AdminChange, AdminRequest, Nonce, Request};
-use tidelog_protocol::{Credential, CredentialId, PartitionId, Versions};
+use tidelog_protocol::{Credential, CredentialId, PartitionId};
 use tidelog_sim::{Damage, Restoration, Service, World};
 use tidelog_storage::{Disk, FileName, MemoryDisk};
 
@@ -529,22 +529,17 @@ fn known_issue_copies_of_two_folders_of_which_one_is_behind_leave_the_last_recor
 
 #[test]
 fn an_object_from_before_the_upgrade_is_made_again_by_a_salvage() {
-    crate::other_stores::of_the_last_release(disaster(3, 1))
-        .with_stream(|it| it.local_retention = secs(3600))
-        .play(|s| {
-            s.save_everywhere();
-            s.rolled(P1);
-            s.wait(secs(5));
-            crate::migration::migrate(s);
-            s.wait(secs(5));
-            cut_all_power(s);
-            let name = s.object_of(P1).unwrap();
-            let whole = s.replace_object(&name, None);
-            s.salvage(0).unwrap();
-            let is_mended = s.replace_object(&name, Some(whole.clone())) == whole;
-            s.expect(Promise::Saved, is_mended, "the object is still missing");
-            s.restore_beside_with(3, |new| new.install(tidelog_protocol::Versions::OF_THIS_BUILD));
-        });
+    disaster(0, 0).on_sample("archived-and-kept-2").play(|s| {
+        crate::migration::migrate(s);
+        s.wait(secs(5));
+        cut_all_power(s);
+        let name = s.object_of(P1).unwrap();
+        let whole = s.replace_object(&name, None);
+        s.salvage(0).unwrap();
+        let is_mended = s.replace_object(&name, Some(whole.clone())) == whole;
+        s.expect(Promise::Saved, is_mended, "the object is still missing");
+        s.restore_beside(3);
+    });
 }
 
 #[test]
@@ -584,7 +579,11 @@ fn any_change_just_before_every_node_dies_is_salvaged() {
 }
 
 #[test]
-#[should_panic(expected = "a confirmed change is lost")]
-fn known_issue_a_salvage_below_version_5_loses_a_change_of_the_last_moment() {
-    salvage_a_last_change(disaster(3, 1).with_nodes(|it| it.storage.versions = Versions::OF_RELEASE_0_3));
+fn a_salvage_of_release_0_3s_folders_keeps_a_change_of_the_last_moment() {
+    disaster(0, 0).on_sample("last-change-4").on_seeds(4).play(|s| {
+        let leader = s.cast[0];
+        s.nodes().filter(|node| *node != leader).for_each(|node| s.salvage(node).unwrap());
+        s.restore_beside(3);
+        s.expect(Promise::Saved, s.map().credential(CredentialId(1)).is_some(), "a confirmed change is lost");
+    });
 }

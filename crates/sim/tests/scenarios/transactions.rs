@@ -7,7 +7,7 @@ use tidelog_protocol::wire::kafka_transaction::{
     Action, Answer, Error, Init, Participants, Producer, Request,
 };
 use tidelog_protocol::wire::{self, AdminChange, GroupRequest, GroupResponse, Nonce, Response};
-use tidelog_protocol::{Compaction, LogId, Outcome, PartitionId, StreamSettings, Versions};
+use tidelog_protocol::{Compaction, LogId, Outcome, PartitionId, StreamSettings};
 use tidelog_sim::{Promise, Restoration, Transacting, World};
 
 use crate::crashes::Kind;
@@ -302,23 +302,27 @@ fn a_restore_that_has_only_one_of_two_slots_stops_every_reader_until_it_is_accep
 /// Folders that are moved lose nothing, and no operator is asked. But every slot jumps, and every shard begins a new history.
 #[test]
 fn a_commit_that_its_participants_have_yet_to_hear_of_outlasts_a_move() {
-    for versions in [Versions::OF_THIS_BUILD, Versions::OF_RELEASE_0_3] {
-        let scenario = Scenario::of(3, 1).with_nodes(|node| node.storage.versions = versions);
-        let scenario = if versions == Versions::OF_THIS_BUILD {
-            scenario
-        } else {
-            scenario.variant(format!("{versions}"))
-        };
-        scenario.losing_records().on_seeds(6).reaches("partition sealed by force").play(|s| {
-            s.transactions_topic((4, 2));
-            s.add_transactor(BRISK);
-            s.add_committed_readers(SMALL_BUFFER_BYTES);
-            s.commit_transactions(10);
-            s.move_folders();
-            s.commit_transactions(5);
-            s.settle_slots();
-        });
-    }
+    Scenario::of(3, 1).losing_records().on_seeds(6).reaches("partition sealed by force").play(|s| {
+        s.transactions_topic((4, 2));
+        s.add_transactor(BRISK);
+        s.add_committed_readers(SMALL_BUFFER_BYTES);
+        s.commit_transactions(10);
+        s.move_folders();
+        s.commit_transactions(5);
+        s.settle_slots();
+    });
+}
+
+#[test]
+fn transactions_go_on_through_a_migration() {
+    Scenario::of(3, 1).play(|s| {
+        s.transactions_topic((4, 2));
+        s.add_transactor(BRISK);
+        s.add_committed_readers(SMALL_BUFFER_BYTES);
+        s.commit_transactions(10);
+        crate::migration::migrate(s);
+        s.commit_transactions(5);
+    });
 }
 
 #[test]
@@ -370,34 +374,41 @@ fn compaction_keeps_transactions_whole_through_a_move_however_old_they_seem() {
     });
 }
 
+fn first_slot(s: &Stage) -> Participants {
+    let topic = s.map().stream_named(World::TRANSACTIONS).unwrap().id;
+    Participants { topics: [(topic, (World::TRANSACTIONS.into(), [0].into()))].into(), groups: [].into() }
+}
+
 /// Flink commits long after it has written, and drops the records if that fails.
 #[test]
-fn a_producer_that_a_move_has_fenced_may_still_commit_from_version_5_on() {
-    for (versions, may_commit) in [(Versions::OF_THIS_BUILD, true), (Versions::OF_RELEASE_0_3, false)] {
-        let scenario = Scenario::of(3, 1).with_nodes(|node| node.storage.versions = versions);
-        scenario.variant(format!("{versions}")).losing_records().play(|s| {
-            s.transactions_topic((2, 1));
-            let topic = s.map().stream_named(World::TRANSACTIONS).unwrap().id;
-            let topics = [(topic, (World::TRANSACTIONS.into(), [0].into()))].into();
-            let (slots, producer) =
-                (Participants { topics, groups: [].into() }, s.start_producer("sink", 1, 0));
-            assert_eq!(s.transact("sink", Action::Add(stamp(2), producer, slots.clone())), Ok(Answer::Done));
+fn a_producer_that_a_move_has_fenced_may_still_commit() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        s.transactions_topic((2, 1));
+        let (slots, producer) = (first_slot(s), s.start_producer("sink", 1, 0));
+        assert_eq!(s.transact("sink", Action::Add(stamp(2), producer, slots)), Ok(Answer::Done));
+        move_and_commit(s, producer);
+    });
+}
 
-            s.move_folders();
-            let commit = |seq| Action::End(stamp(seq), producer, Outcome::Committed);
-            let add = |seq| Action::Add(stamp(seq), producer, slots.clone());
-            let answers =
-                [add(3), commit(4), commit(5), add(6)].map(|action| s.transact("sink", action).is_ok());
-            let is_right = answers == [false, may_commit, may_commit, false];
-            s.expect(Promise::Saved, is_right, format_args!("{answers:?}"));
-            let next = s.start_producer("sink", 7, 0);
-            s.expect(
-                Promise::Saved,
-                next.id != producer.id,
-                "the folders may be a backup's, and have an old epoch",
-            );
+#[test]
+fn a_transaction_that_an_older_build_left_open_may_commit_after_a_move_in_the_same_stop() {
+    for old in [4, 5] {
+        let scenario = crate::migration::sample(&format!("open-transaction-{old}"));
+        scenario.variant(old.to_string()).losing_records().play(|s| {
+            move_and_commit(s, Producer { id: s.cast[0] as u64, epoch: s.cast[1] as u16 });
         });
     }
+}
+
+fn move_and_commit(s: &mut Stage, producer: Producer) {
+    let slots = first_slot(s);
+    s.move_folders();
+    let commit = |seq| Action::End(stamp(seq), producer, Outcome::Committed);
+    let add = |seq| Action::Add(stamp(seq), producer, slots.clone());
+    let answers = [add(3), commit(4), commit(5), add(6)].map(|action| s.transact("sink", action).is_ok());
+    s.expect(Promise::Saved, answers == [false, true, true, false], format_args!("{answers:?}"));
+    let next = s.start_producer("sink", 7, 0);
+    s.expect(Promise::Saved, next.id != producer.id, "the folders may be a backup's, and have an old epoch");
 }
 
 #[test]

@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use tidelog_node::Gist;
+use tidelog_protocol::PartitionId;
 use tidelog_protocol::wire::AdminChange;
-use tidelog_protocol::{PartitionId, Versions};
 use tidelog_sim::Damage;
 use tidelog_storage::FileName;
 
@@ -274,13 +274,8 @@ fn an_heir_goes_on_once_an_ancestor_in_a_lost_page_is_given_up() {
 
 #[test]
 fn an_heir_whose_ancestor_has_an_object_of_the_last_release_knows_a_resend() {
-    let old = archiving(3, 1).with_nodes(|node| node.storage.versions = Versions::OF_THE_LAST_RELEASE);
-    old.losing_records().play(|s| {
-        s.save(numbered(0, 0));
-        s.rolled(P1);
-        until_released(s, P1);
-        s.nodes().for_each(|node| s.cut_power(node));
-        s.restore_beside_with(3, |new| new.install(Versions::OF_THIS_BUILD));
+    archiving(0, 0).on_sample("released-with-a-page-2").losing_records().play(|s| {
+        s.restore_beside(3);
         s.write_through(0);
         expect_outcome(s, numbered(0, 0), "repeat");
     });

@@ -19,7 +19,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-pub use memory::MemoryDisk;
+pub use memory::{DiskImage, MemoryDisk};
 pub use name::{FileName, Orphaned};
 pub use pages::Pages;
 pub use real::RealDisk;

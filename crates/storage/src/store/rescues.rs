@@ -27,8 +27,6 @@ pub struct Rescue {
     pub slots: Slots,
     /// It, and each that may have absorbed it, with where its log ended. Every generation keeps that, and no stranger has it.
     pub sources: Vec<(PartitionId, LogPosition)>,
-    /// Whether a draft may do without a key table that is damaged. Every node must know that an empty one then says nothing.
-    pub may_lack_keys: bool,
     /// What a later generation may have decided otherwise than this history.
     pub undecided: Undecided,
 }
@@ -155,12 +153,8 @@ impl Rescue {
             let pieces = Vec::from_iter(first.footer.producers.iter().map(|it| it.1));
             copy_table(&first.file, (TableKind::Producers, &pieces), &mut writer)?;
         }
-        let has_keys = copy_table(&last.file, (TableKind::Keys, &last.footer.keys), &mut writer)?;
-        let had_none =
-            || Ok::<_, WriteError>(if_intact(Footer::read(&last.file))?.is_some_and(|it| it.keys.is_empty()));
-        if !(has_keys || self.may_lack_keys || had_none()?) {
-            return Ok(None);
-        }
+        // If the keys are damaged, the draft goes without them.
+        copy_table(&last.file, (TableKind::Keys, &last.footer.keys), &mut writer)?;
         let (draft, ending) = writer.finish()?;
         let checksum = draft.checksum();
         draft.keep_as(FileName::Compacted(self.partition.id, checksum))?;

@@ -20,7 +20,7 @@ fn an_old_segment_is_given_the_shared_files_beside_it_only_on_the_operators_word
         large_entry_bytes: 16 << 10,
         least_shared_percent: 40,
         wal_bytes: 4 << 20,
-        versions: Versions::OF_THE_LAST_RELEASE,
+        versions: Versions::up_to(tidelog_protocol::Version::DIRECT_WRITES),
         ..Options::TINY
     };
     let (folder, random) = (tempfile::tempdir().unwrap(), &mut common::seeded(0));

@@ -1,12 +1,15 @@
 //! Folders, a store and checkpoints that real builds wrote: 0aab3ce at cluster version 2, two others at 3, 4ed45362 at 4 and
-//! 9d3d730a at 5.
-//! `scripts/golden-data` says what is in them.
+//! 9d3d730a at 5. `scripts/golden-data` says what is in them.
 
 use std::fs;
+use std::io::{Read, Write as _};
+use std::net::TcpListener;
 use std::process::Command;
+use std::time::Duration;
 
 use serde_json::{Value, json};
-use tidelog_protocol::{Partitioner, Slots, frame};
+use tidelog_client::{Client, ClientOptions, Write};
+use tidelog_protocol::{Partitioner, Slots, frame, wire};
 
 use crate::support::secured::make_certs;
 use crate::support::{TestCluster, eventually, exchange};
@@ -138,24 +141,49 @@ fn secured_nodes_migrate_too() {
 }
 
 #[test]
-fn a_node_leaves_an_old_folder_as_it_is_until_most_voters_run_this_build_or_it_is_told_to_go_on() {
-    let mut cluster = on_folders_of(BUILDS[2]);
-    let dir = cluster.nodes()[0].dir.clone();
-    let contents = || {
-        let paths = fs::read_dir(&dir).unwrap().map(|it| it.unwrap().path());
-        std::collections::BTreeMap::from_iter(paths.map(|path| (path.clone(), fs::read(path).unwrap())))
-    };
-    let before = contents();
-    cluster.start(0).unwrap();
-    let says_why = || cluster.tidelog("status --timeout 1").run().stderr.contains("Stop all nodes");
-    eventually("it says why it waits", || says_why().then_some(()));
-    cluster.stop(0).unwrap();
-    assert!(contents() == before, "the folder has changed");
+fn a_node_leaves_an_old_folder_as_it_is_until_most_voters_run_this_build() {
+    for_each_build(|build| {
+        let mut cluster = on_folders_of(build);
+        let dir = cluster.nodes()[0].dir.clone();
+        let contents = || {
+            let paths = fs::read_dir(&dir).unwrap().map(|it| it.unwrap().path());
+            std::collections::BTreeMap::from_iter(paths.map(|path| (path.clone(), fs::read(path).unwrap())))
+        };
+        let before = contents();
+        cluster.start(0).unwrap();
+        let says_why = || cluster.tidelog("status --timeout 1").run().stderr.contains("Stop all nodes");
+        eventually("it says why it waits", || says_why().then_some(()));
+        cluster.stop(0).unwrap();
+        assert!(contents() == before, "the folder has changed");
 
-    cluster.nodes_mut()[0].flags.push("--migrate-now".into());
+        (0..2).for_each(|node| cluster.start(node).unwrap());
+        eventually("it answers", || cluster.status().ok());
+        assert!(contents() != before);
+    });
+}
+
+/// One seed answers as a node of release 0.3 does. The other starts once the producer's call timeout has passed twice.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_producer_waits_for_older_nodes_to_be_upgraded() {
+    let (mut cluster, older) = (TestCluster::with_stream(1, 1), TcpListener::bind("127.0.0.1:0").unwrap());
+    cluster.stop(0).unwrap();
+    let (older_address, mut goodbye) = (older.local_addr().unwrap(), Vec::new());
+    let why = format!("protocol version {} is unknown here: this node speaks version 3", wire::VERSION);
+    frame::write(&wire::NodeFrame::Goodbye(why), &mut goodbye);
+    std::thread::spawn(move || {
+        for mut client in older.incoming().flatten() {
+            _ = client.write_all(&goodbye).and_then(|()| client.read_to_end(&mut Vec::new()));
+        }
+    });
+    let said = crate::support::tidelog(&format!("status --timeout 1 --cluster {older_address}")).run().stderr;
+    assert!(said.contains("runs an older release"), "{said}");
+
+    let options = ClientOptions { call_timeout: Duration::from_secs(3), ..ClientOptions::default() };
+    let client = Client::new(&format!("{older_address},{}", cluster.addresses())).unwrap().with(options);
+    let mut opening = std::pin::pin!(client.producer("s"));
+    assert!(tokio::time::timeout(Duration::from_secs(7), &mut opening).await.is_err(), "it has given up");
     cluster.start(0).unwrap();
-    eventually("it answers", || cluster.status().ok());
-    assert!(contents() != before);
+    assert!(opening.await.unwrap().send(Write::new("van", "1")).await.await.is_saved());
 }
 
 #[test]

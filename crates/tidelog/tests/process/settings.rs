@@ -53,8 +53,8 @@ fn a_node_that_is_behind_says_so_and_lends_no_settings_to_a_change() {
 
 /// Each change is made between the other's read and its write. The settings have been the same before, and a change of them refused.
 #[tokio::test(flavor = "multi_thread")]
-async fn below_version_3_a_change_does_not_undo_one_that_came_after_its_read() {
-    let cluster = crate::slot_claims::at_version_2().await;
+async fn a_change_does_not_undo_one_that_came_after_its_read() {
+    let cluster = TestCluster::running(1);
     cluster.tidelog("stream create s --replicas 1 --retention 1d").succeeds();
     cluster.tidelog("stream configure s --replicas 5").fails(1, "replicas");
     let admin = tidelog_client::Client::new(&cluster.addresses()).unwrap().admin();
@@ -77,8 +77,8 @@ async fn below_version_3_a_change_does_not_undo_one_that_came_after_its_read() {
 
 /// Kinesis's calls are made so, since an SDK may try one again.
 #[tokio::test(flavor = "multi_thread")]
-async fn below_version_3_a_change_under_its_callers_nonce_undoes_none_and_is_made_once() {
-    let cluster = crate::slot_claims::at_version_2().await;
+async fn a_change_under_its_callers_nonce_undoes_none_and_is_made_once() {
+    let cluster = TestCluster::running(1);
     cluster.tidelog("stream create s --replicas 1 --retention 1d").succeeds();
     let admin = tidelog_client::Client::new(&cluster.addresses()).unwrap().admin();
     let call = admin.once(tidelog_protocol::wire::Nonce(0x1234_5678_9abc_def0));
@@ -99,9 +99,9 @@ async fn below_version_3_a_change_under_its_callers_nonce_undoes_none_and_is_mad
 
 /// Another puts the old setting back before the first has its answer.
 #[tokio::test(flavor = "multi_thread")]
-async fn below_version_3_a_change_is_not_made_again_over_a_later_one() {
+async fn a_change_is_not_made_again_over_a_later_one() {
     use tidelog_protocol::wire::{AdminResponse, NodeFrame, Response};
-    let cluster = crate::slot_claims::at_version_2().await;
+    let cluster = TestCluster::running(1);
     cluster.tidelog("stream create s --replicas 1 --retention 1d").succeeds();
     let undo = format!("stream configure s --retention 1d --cluster {}", cluster.addresses());
     let once = std::sync::Arc::new(std::sync::Once::new());

@@ -9,7 +9,7 @@ use tidelog_protocol::wire::{AdminChange, AdminRequest, Nonce, Request};
 use tidelog_protocol::{Partitioner, Slots};
 
 use crate::force_seal::{doom, force};
-use crate::slot_claims::{at_version_2, older_build, upgrade_and_read};
+use crate::slot_claims::{Sample, read_old_keys, without_reads};
 use crate::support::{PATIENCE, TestCluster, eventually};
 
 /// As many go to each of two slots, so that a slot's offsets are below its partition's.
@@ -137,22 +137,15 @@ async fn only_a_consumer_that_has_missed_records_is_out_of_range_after_a_forced_
 }
 
 /// An object of version 2 does not say where its slots ended. It has ten records in each of two slots, or all in one.
-async fn store_of_version_2(slots: u32) -> (TestCluster, String) {
-    let mut old = at_version_2().await;
-    let url = format!("file://{}", old.folder().join("store").display());
-    old.tidelog(&format!("init --object-store {url}")).succeeds();
-    old.tidelog(&format!("stream create s --slots {slots} --partitions 1 --replicas 1")).succeeds();
-    save(&old, 10);
-    roll(&old);
-    old.until_archived();
-    old.kill_all().unwrap();
-    (old, url)
+fn store_of_version_2(slots: u32) -> (TestCluster, String) {
+    let sample = Sample::named(&format!("store-{slots}-slots"));
+    (sample.cluster, sample.url)
 }
 
 #[tokio::test]
 async fn a_consumer_behind_retention_is_told_so_after_a_restore_from_version_2() {
     for (slots, end) in [(2, 10), (1, 20)] {
-        let ((_old, url), mut new) = (store_of_version_2(slots).await, TestCluster::planned(1));
+        let ((_old, url), mut new) = (store_of_version_2(slots), TestCluster::planned(1));
         new.up_with(&["--restore".into(), url]).unwrap();
         assert_eq!(fetch(&new, 5).await, Ok(5));
 
@@ -165,7 +158,7 @@ async fn a_consumer_behind_retention_is_told_so_after_a_restore_from_version_2()
 
 /// That node reads no topic by itself.
 async fn restore_without_a_read(url: &str) -> TestCluster {
-    restore_onto(older_build(), url).await
+    restore_onto(without_reads(), url).await
 }
 
 async fn restore_onto(mut new: TestCluster, url: &str) -> TestCluster {
@@ -193,7 +186,7 @@ async fn restore_and_skip_the_read(url: &str) -> TestCluster {
 /// Another stream shows that retention has had its turn.
 #[tokio::test]
 async fn retention_waits_for_the_read_that_follows_a_restore_from_version_2() {
-    let (_old, url) = store_of_version_2(2).await;
+    let (_old, url) = store_of_version_2(2);
     let new = restore_without_a_read(&url).await;
     new.tidelog("stream configure s --retention 1s").succeeds();
     new.tidelog("stream create t --partitions 1 --replicas 1 --retention 1s --roll-age 1s").succeeds();
@@ -204,14 +197,14 @@ async fn retention_waits_for_the_read_that_follows_a_restore_from_version_2() {
     });
     assert_eq!(new.tidelog("consume s --until-end").succeeds().lines().count(), 20, "they expire unread");
     assert!(new.tidelog("status").succeeds().contains("retention deletes nothing"), "nobody is told");
-    upgrade_and_read(&new).await.unwrap();
+    read_old_keys(&new).await.unwrap();
     expect_only_those_behind_to_be_told(&new).await;
 }
 
 /// The read cannot end while that history is there. If it were in a page, nothing but retention could remove it.
 #[tokio::test]
 async fn retention_does_not_wait_for_a_read_of_history_that_an_operator_has_gone_on_without() {
-    let (old, url) = store_of_version_2(2).await;
+    let (old, url) = store_of_version_2(2);
     for path in files_in(&old.folder().join("store/data")) {
         std::fs::write(&path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
     }
@@ -221,13 +214,13 @@ async fn retention_does_not_wait_for_a_read_of_history_that_an_operator_has_gone
     give_up_table(&new, &id);
     new.tidelog("stream configure s --retention 1s").succeeds();
     eventually("it expires", || (oldest() != id).then_some(()));
-    upgrade_and_read(&new).await.unwrap();
+    read_old_keys(&new).await.unwrap();
 }
 
 /// The heir has gone on without those records, so only the read finds where their slots ended.
 #[tokio::test]
 async fn a_read_tells_a_slot_where_it_ended_once_a_lost_object_is_put_back() {
-    let (old, url) = store_of_version_2(2).await;
+    let (old, url) = store_of_version_2(2);
     let objects = files_in(&old.folder().join("store/data")).into_iter();
     let objects = Vec::from_iter(objects.map(|path| (std::fs::read(&path).unwrap(), path)));
     objects.iter().for_each(|(bytes, path)| std::fs::write(path, vec![0; bytes.len()]).unwrap());
@@ -235,14 +228,14 @@ async fn a_read_tells_a_slot_where_it_ended_once_a_lost_object_is_put_back() {
     give_up_table(&new, &new.tidelog("stream describe s --lineage --json").json()["partitions"][0]["id"]);
     Client::new(&new.addresses()).unwrap().admin().last_key_seq("s", "van-0").await.unwrap();
     objects.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
-    upgrade_and_read(&new).await.unwrap();
+    read_old_keys(&new).await.unwrap();
     expect_only_those_behind_to_be_told(&new).await;
 }
 
 /// The heirs have read it already, so none waits, and there is nothing for an operator to go on without.
 #[tokio::test]
 async fn retention_does_not_wait_for_a_read_of_history_that_is_lost_later() {
-    let (old, url) = store_of_version_2(2).await;
+    let (old, url) = store_of_version_2(2);
     let new = restore_without_a_read(&url).await;
     Client::new(&new.addresses()).unwrap().admin().last_key_seq("s", "van-0").await.unwrap();
     for path in files_in(&old.folder().join("store/data")) {
@@ -251,10 +244,10 @@ async fn retention_does_not_wait_for_a_read_of_history_that_is_lost_later() {
     let oldest = || new.tidelog("stream describe s --lineage --json").json()["partitions"][0]["id"].clone();
     let id = oldest();
     new.tidelog("stream configure s --retention 1s").succeeds();
-    _ = upgrade_and_read(&new).await;
+    _ = read_old_keys(&new).await;
     tokio::time::sleep(Duration::from_secs(13)).await;
     assert_ne!(oldest(), id, "retention waits");
-    upgrade_and_read(&new).await.unwrap();
+    read_old_keys(&new).await.unwrap();
     expect_only_those_behind_to_be_told(&new).await;
 }
 
@@ -270,7 +263,7 @@ async fn expect_only_those_behind_to_be_told(cluster: &TestCluster) {
 
 #[tokio::test]
 async fn a_consumer_is_told_of_old_records_that_expired_before_the_topic_was_read() {
-    let (_old, url) = store_of_version_2(2).await;
+    let (_old, url) = store_of_version_2(2);
     let new = restore_and_skip_the_read(&url).await;
     assert_eq!(fetch(&new, 5).await, Ok(5));
     expect_only_those_behind_to_be_told(&new).await;
@@ -279,14 +272,8 @@ async fn a_consumer_is_told_of_old_records_that_expired_before_the_topic_was_rea
 /// The slot's last record is not in the newest object, and is older than keys get.
 #[tokio::test]
 async fn an_heir_finds_where_a_quiet_slot_ended_though_its_keys_have_expired() {
-    let (mut old, url) = store_of_version_2(2).await;
-    old.up().unwrap();
-    old.tidelog("stream configure s --key-expiry 1s").succeeds();
-    roll(&old);
-    old.until_archived();
-    old.kill_all().unwrap();
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    let new = restore_and_skip_the_read(&url).await;
+    let sample = Sample::named("store-quiet-slots");
+    let new = restore_and_skip_the_read(&sample.url).await;
     assert_eq!(fetch(&new, 5).await, Ok(5));
     expect_only_those_behind_to_be_told(&new).await;
 }
@@ -383,12 +370,8 @@ async fn a_consumer_is_served_or_stopped_but_never_moved_at_a_jump_that_a_damage
 
 /// Nothing in the store says where the slot ended.
 async fn restore_of_expired_records() -> (TestCluster, TestCluster) {
-    let ((mut old, url), mut new) = (store_of_version_2(2).await, TestCluster::planned(1));
-    old.up().unwrap();
-    expire_all(&old);
-    roll(&old);
-    old.until_archived();
-    old.kill_all().unwrap();
+    let (Sample { cluster: old, url, .. }, mut new) =
+        (Sample::named("store-expired-records"), TestCluster::planned(1));
     new.up_with(&["--restore".into(), url]).unwrap();
     expire_all(&new);
     save(&new, 1);

@@ -6,6 +6,7 @@ use tidelog_client::{AppendError, Client, Sequence, SlotBatch};
 use tidelog_protocol::wire::{Caution, Times};
 use tidelog_protocol::{KeyHash, Record, Timestamp};
 
+use crate::slot_claims::{Sample, start_and_read};
 use crate::support::habits::RENUMBERING;
 use crate::support::{PATIENCE, TestCluster, eventually, tidelog};
 
@@ -180,11 +181,20 @@ async fn a_second_loss_raises_new_doubt_of_those_that_got_past_the_first() {
 
 #[tokio::test]
 async fn a_salvaged_batch_of_version_2_is_known_under_a_later_epoch() {
-    let mut old = crate::slot_claims::at_version_2().await;
-    old.tidelog(&format!("init --object-store file://{}", old.folder().join("store").display())).succeeds();
-    old.tidelog("stream create s --slots 1 --replicas 1").succeeds();
-    let producer = Client::new(&old.addresses()).unwrap().slot_writer().producer_id().await.unwrap();
-    let send = async |cluster: &TestCluster, epoch, value: &str| {
+    let Sample { cluster: old, url, number: producer } = Sample::named("idempotent-batch");
+    tidelog(&format!("salvage {} --object-store {url}", old.nodes()[0].dir.display())).succeeds();
+    expect_the_old_batch_to_be_known(&restored(&old), producer).await;
+}
+
+#[tokio::test]
+async fn a_batch_of_version_2_is_known_under_a_later_epoch_after_the_migration() {
+    let Sample { mut cluster, number: producer, .. } = Sample::named("idempotent-batch");
+    start_and_read(&mut cluster);
+    expect_the_old_batch_to_be_known(&cluster, producer).await;
+}
+
+async fn expect_the_old_batch_to_be_known(cluster: &TestCluster, producer: u64) {
+    let send = async |epoch, value: &str| {
         let client = Client::new(&cluster.addresses()).unwrap();
         let topic = client.admin().stream_afresh("s").await.unwrap();
         let mut batch = SlotBatch::new(topic.hash.slots().unwrap(), 0).unwrap();
@@ -197,13 +207,9 @@ async fn a_salvaged_batch_of_version_2_is_known_under_a_later_epoch() {
             .append(&topic, batch, Some(Sequence { producer, epoch, first: 0 }), PATIENCE)
             .await
     };
-    assert_eq!(send(&old, 0, "parked").await, Ok(0));
-    old.kill_all().unwrap();
-    tidelog(&format!("salvage {}", old.nodes()[0].dir.display())).succeeds();
-    let new = restored(&old);
-    assert_eq!(send(&new, 0, "parked").await, Ok(0));
-    assert_eq!(send(&new, 1, "parked").await, Err(AppendError::MayBeStored));
-    send(&new, 2, "moving").await.unwrap();
+    assert_eq!(send(0, "parked").await, Ok(0));
+    assert_eq!(send(1, "parked").await, Err(AppendError::MayBeStored));
+    send(2, "moving").await.unwrap();
 }
 
 fn salvaged(cluster: &mut TestCluster, with_the_store: &TestCluster) -> TestCluster {

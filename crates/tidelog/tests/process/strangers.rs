@@ -80,8 +80,6 @@ fn expect_only_ours_stored(ours: &TestCluster, others: &[(&str, StreamId)]) {
             unsettled: 0,
             fresh: true,
             follows_holes: false,
-            wants_refused_keys: false,
-            wants_moves: false,
             lease: tidelog_protocol::wire::Lease::Endless,
             slot: None,
             records: &records,

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::ACK_TIMEOUT;
 use tidelog_protocol::wire::{
-    AdminResponse, ClientFrame, NO_ROOM, NodeFrame, Refusal, Request, Response, closed_by,
+    AdminResponse, BadGreeting, ClientFrame, NO_ROOM, NodeFrame, Refusal, Request, Response, closed_by,
 };
 use tidelog_protocol::{Address, Instant, codec, marks};
 
@@ -53,6 +53,10 @@ impl Endpoints {
             self.entry.on_first_words(now, conn, &mut self.directory, &mut self.links, net);
         }
         match frame {
+            NodeFrame::Goodbye(reason) if BadGreeting::is_said_by_an_older_node(&reason) => {
+                self.has_met_an_older_node = true;
+                self.fail(now, conn, "runs an older release than this program: upgrade the cluster", net)
+            }
             NodeFrame::Goodbye(reason) => {
                 self.fail(now, conn, &format!("said: {reason}"), net);
                 if is_entry && reason == NO_ROOM {

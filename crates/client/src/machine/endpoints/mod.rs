@@ -65,6 +65,7 @@ pub struct Endpoints {
     whereabouts: Whereabouts,
     has_changed: bool,
     trouble: Option<String>,
+    has_met_an_older_node: bool,
     random: Random,
 }
 
@@ -87,6 +88,7 @@ impl Endpoints {
             whereabouts,
             has_changed,
             trouble,
+            has_met_an_older_node: false,
             random,
         }
     }
@@ -114,6 +116,11 @@ impl Endpoints {
     /// The last thing that went wrong with an entry node, in words for a person.
     pub fn trouble(&self) -> &str {
         self.rejection().or(self.trouble.as_deref()).unwrap_or("the node has not answered yet")
+    }
+
+    /// Whether a node has turned it away since the last call, because that node has yet to be upgraded.
+    pub fn take_has_met_an_older_node(&mut self) -> bool {
+        std::mem::take(&mut self.has_met_an_older_node)
     }
 
     /// Another node than the entry node if there is one, for a connection that should not fail with it.

@@ -93,7 +93,7 @@ impl<T> Pool<T> {
             queue.on_answer();
         }
         match status {
-            // Below version 5, that is the answer when the time is asked for.
+            // Nothing waits for it.
             AckStatus::Committed { .. } if !queue.has_unconfirmed() => {
                 queue.resume_if_fresh();
                 self.hurry(now);

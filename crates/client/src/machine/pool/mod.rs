@@ -288,6 +288,11 @@ impl<T> Pool<T> {
         self.endpoints.trouble()
     }
 
+    /// See [`Endpoints::take_has_met_an_older_node`].
+    pub fn take_has_met_an_older_node(&mut self) -> bool {
+        self.endpoints.take_has_met_an_older_node()
+    }
+
     fn on_resolved(&mut self, now: Instant, waiting: Vec<ProducerHandle>, answer: Answer) {
         self.place_incoming();
         let target = answer.and_then(|response| match response {

@@ -103,7 +103,6 @@ impl<T> Pool<T> {
         let (tag, queue) = (self.queues.tag(slot), &mut self.queues[slot]);
         let target = self.producers[queue.owner].target().expect("only a producer with a stream has queues");
         let (producer, stream, partition, epoch) = (queue.id, target.stream, queue.partition, target.epoch);
-        let wants_refused_keys = target.hash.slots().is_some();
         records.clear();
         let may_lack_routes =
             now - self.producers[queue.owner].heard_at >= KEPT_FOR || self.pushed.has_left_behind(target);
@@ -138,8 +137,6 @@ impl<T> Pool<T> {
             unsettled,
             fresh,
             follows_holes,
-            wants_refused_keys,
-            wants_moves: true,
             lease,
             slot: None,
             records,

@@ -62,7 +62,7 @@ pub(super) struct Ends {
     known: FastMap<u32, SlotEnd>,
     /// The slots whose voids must come from a call after this.
     lacking_voids: BTreeMap<u32, Ticket>,
-    /// It asks only for the jumps among them, which a node of release 0.3 can tell too.
+    /// It asks only for the jumps among them.
     pub wants_only_jumps: bool,
     voids: FastMap<u32, Voids>,
     postdated: FastMap<u32, Vec<Postdated>>,

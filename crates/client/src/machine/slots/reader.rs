@@ -138,7 +138,7 @@ impl SlotReader {
         self.ends.want_voids(slot);
     }
 
-    /// The same for every slot, and only for jumps. Unlike that, it may be asked of a node of release 0.3.
+    /// The same for every slot, and only for jumps.
     pub fn want_jumps(&mut self) {
         self.ends.wants_only_jumps = true;
         (0..self.slots.count()).for_each(|slot| self.ends.want_voids(slot));

@@ -573,8 +573,6 @@ fn probe<T>(id: QueueId, queue: &Queue<T>, routing: &Routing) -> Batch<'static> 
         unsettled: 0,
         fresh: false,
         follows_holes: false,
-        wants_refused_keys: false,
-        wants_moves: false,
         lease: tidelog_protocol::wire::Lease::Endless,
         slot: Some(SlotAppend::default().into()),
         records: &[],

@@ -5,9 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidelog_protocol::{
-    BootId, NodeId, Offset, PartitionId, RangeMap, Retention, Stream, Timestamp, Version,
-};
+use tidelog_protocol::{BootId, NodeId, Offset, PartitionId, RangeMap, Retention, Stream, Timestamp};
 
 use crate::controller::archiving::local_retention;
 use crate::controller::liveness::Fitness;
@@ -169,10 +167,7 @@ impl Topic<'_> {
     /// A restore, a drain or a full disk has released some of a topic that nodes are to keep, so that their backups are whole.
     fn fetch(&self, family: &[&Entry]) -> Option<(Timestamp, Round)> {
         let Survey { now, map, liveness, policy, .. } = *self.survey;
-        if map.version() < Version::FIFTH
-            || !map.is_archiving()
-            || local_retention(self.survey, &self.stream.settings).is_some()
-        {
+        if !map.is_archiving() || local_retention(self.survey, &self.stream.settings).is_some() {
             return None;
         }
         let (mut targets, mut bytes) = (Vec::new(), 0);

@@ -80,10 +80,7 @@ fn best_remains(
     };
     let gaps: Vec<_> = groups.iter().map(|it| it.0).filter(is_cut_short).collect();
     let seal = ForcedSeal { partition, remains, replicas, at: survey.time.latest };
-    Some(if !survey.map.has_safeguards() {
-        // Such a map has nowhere to keep the rest.
-        Change::ForcedSeal(seal)
-    } else if is_a_move && gaps.is_empty() {
+    Some(if is_a_move && gaps.is_empty() {
         Change::ForcedSealOfAMove(seal, terms)
     } else {
         Change::ForcedSealWithGaps(seal, terms, gaps)

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidelog_protocol::wire::{Refusal, Risk};
-use tidelog_protocol::{BootId, Ending, Instant, NodeId, Partition, PartitionId, Version};
+use tidelog_protocol::{BootId, Ending, Instant, NodeId, Partition, PartitionId};
 
 use super::lost_objects::with_bad_object;
 use super::replicas::{is_lost, is_replaced};
@@ -75,7 +75,7 @@ fn out_of_reach<'a>(
     let Standing::Sealed(sealed) = map.standing(id) else { return None };
     let lacks = |node| liveness.latest(now, map, node).is_none_or(|it| it.report.lacking.contains(&id));
     let lacks_an_object = match map.object(id) {
-        Some(_) => map.version() >= Version::FIFTH && with_bad_object(survey, id).is_some(),
+        Some(_) => with_bad_object(survey, id).is_some(),
         None => !sealed.replicas.is_empty(),
     };
     (lacks_an_object && sealed.replicas.iter().all(|node| lacks(*node))).then_some(sealed)

@@ -79,17 +79,22 @@ struct Group {
 impl Cluster {
     /// A cluster in three zones that has just been bootstrapped. No node has reported yet.
     pub fn bootstrap(nodes: usize, seed: u64) -> Self {
-        Self::bootstrap_with(seed, |cluster| (0..nodes).for_each(|_| cluster.add_node()))
+        Self::bootstrap_in(Versions::OF_THIS_BUILD.newest, nodes, seed)
+    }
+
+    /// The same, with a map that applies changes by the rules of this version, as when an older log is replayed.
+    pub fn bootstrap_in(version: Version, nodes: usize, seed: u64) -> Self {
+        Self::bootstrap_with(version, seed, |cluster| (0..nodes).for_each(|_| cluster.add_node()))
     }
 
     /// The same, with a node on each of these machines and in that zone.
     pub fn bootstrap_at(sites: &[(&str, &str)]) -> Self {
-        Self::bootstrap_with(1, |cluster| {
+        Self::bootstrap_with(Versions::OF_THIS_BUILD.newest, 1, |cluster| {
             sites.iter().for_each(|(machine, zone)| cluster.add_node_at(machine, zone))
         })
     }
 
-    fn bootstrap_with(seed: u64, add_nodes: impl FnOnce(&mut Self)) -> Self {
+    fn bootstrap_with(version: Version, seed: u64, add_nodes: impl FnOnce(&mut Self)) -> Self {
         let (now, random) =
             (Now { instant: Instant(0), wall: Timestamp(1 << 40) }, Random::seed_from_u64(seed));
         let controller = Controller::new(NodeId(1), Policy::default(), now, random.clone());
@@ -113,12 +118,7 @@ impl Cluster {
         let voters = cluster.nodes.iter().take(3).map(|node| node.member.clone()).collect();
         cluster.map.apply(
             1,
-            &Change::Bootstrap(Bootstrap {
-                cluster: ClusterId(1),
-                voters,
-                restore_from: None,
-                version: Version::FOURTH,
-            }),
+            &Change::Bootstrap(Bootstrap { cluster: ClusterId(1), voters, restore_from: None, version }),
         );
         cluster
     }

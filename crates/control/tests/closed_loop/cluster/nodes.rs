@@ -141,7 +141,7 @@ impl Cluster {
             member: node.member.clone(),
             zone: node.zone.clone(),
             kafka: None,
-            versions: Versions::OF_THIS_BUILD,
+            versions: Versions { oldest: tidelog_protocol::Version::FOURTH, ..Versions::OF_THIS_BUILD },
             lagging: Vec::new(),
             boot: node.boot,
             clock: Timestamp(self.now.wall.0 + node.clock_ahead_ms),
@@ -204,7 +204,6 @@ impl Cluster {
             has_refused_keys: false,
             crowds_a_node: false,
             is_beyond_repair: false,
-            must_roll: false,
         })
     }
 }

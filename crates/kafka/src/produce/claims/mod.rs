@@ -63,8 +63,6 @@ pub(crate) struct Claims {
 struct Known {
     is_all_granted: bool,
     has_native_producers: bool,
-    /// When the cluster last said that it keeps no claims.
-    not_kept_at: Option<Instant>,
     /// When a long try last timed out. A connection reads nothing while it waits, so the next must not take as long.
     stalled_at: Option<Instant>,
     /// Held by the connection that is asking every slot.
@@ -74,7 +72,6 @@ struct Known {
 /// What a topic needs claimed.
 #[derive(Clone, Copy)]
 enum Need {
-    Nothing,
     /// It has been claimed whole.
     NoMore,
     EachKey,
@@ -85,10 +82,8 @@ impl Known {
     fn need(&self) -> Option<Need> {
         if self.has_native_producers {
             Some(Need::EachKey)
-        } else if self.is_all_granted {
-            Some(Need::NoMore)
         } else {
-            self.not_kept_at.is_some_and(|at| at.elapsed() < REQUEST_TIMEOUT).then_some(Need::Nothing)
+            self.is_all_granted.then_some(Need::NoMore)
         }
     }
 
@@ -97,7 +92,6 @@ impl Known {
             SlotClaim::GrantedEverywhere => self.is_all_granted = true,
             SlotClaim::Granted | SlotClaim::Free => {}
             SlotClaim::Refused => self.has_native_producers = true,
-            SlotClaim::NotKept => self.not_kept_at = Some(Instant::now()),
         }
     }
 }
@@ -119,7 +113,6 @@ impl Claims {
             loop {
                 match self.with(topic, |known| known.need()) {
                     None => self.find_out(writer, topic, (slot, batch.strays()), timeout).await?,
-                    Some(Need::Nothing) => return Ok(true),
                     Some(Need::NoMore) => {
                         batch.leave_unclaimed();
                         return Ok(true);
@@ -167,8 +160,6 @@ impl Claims {
             for (keys, answer) in std::mem::take(&mut left).into_iter().zip(answers) {
                 match answer? {
                     SlotClaim::Refused => return Ok(false),
-                    // That leader is about to hear of the version.
-                    SlotClaim::NotKept => return Err(AppendError::Unclaimed),
                     SlotClaim::Free => left.push(keys),
                     SlotClaim::Granted | SlotClaim::GrantedEverywhere => {}
                 }

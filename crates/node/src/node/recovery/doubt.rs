@@ -299,7 +299,7 @@ impl Node {
         }
         self.act_on_misgivings();
         // It answers `status` itself, and must not go on asking for this.
-        if self.has_an_old_map() {
+        if self.is_migrating() {
             self.post_notices();
         }
         Ok(Response::Admin(AdminResponse::Done))

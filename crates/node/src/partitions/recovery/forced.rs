@@ -146,8 +146,11 @@ impl Partitions {
         };
         // Nor does retention take a partition before its ancestors, and an earlier one with its hashes would be among those.
         let has_gone_early = || {
-            let spec = self.replicas.get(id)?.spec();
             let mut earlier = map.forced_endings().filter(|(other, _)| *other < id);
+            // This node's own copy of release 0.2's map may never have had the child, so nothing says what its hashes were.
+            let Some(spec) = self.replicas.get(id).map(|it| it.spec()) else {
+                return earlier.next().filter(|_| map.is_of_release_0_2(id)).map(|_| Ending::empty_at(0));
+            };
             let is_there = |(other, _)| matches!(map.standing(other), Standing::Sealed(it) if it.stream == spec.stream && it.range.overlaps(spec.range));
             earlier.any(is_there).then_some(Ending::empty_at(0))
         };

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use tidelog_compaction::Compactor;
 use tidelog_control::{Holding, Map, Standing};
 use tidelog_protocol::timing::RECENT;
-use tidelog_protocol::{Ending, Instant, Partition, PartitionId, Version};
+use tidelog_protocol::{Ending, Instant, Partition, PartitionId};
 use tidelog_replica::undecided_spans;
 use tidelog_storage::{DraftFile, Pending, Rescue, Undecided};
 
@@ -139,8 +139,7 @@ fn plan(sealed: &Partition, map: &Map) -> Option<Rescue> {
     let chain = std::iter::successors(Some(sealed), rolled_from);
     let sources = chain.filter_map(|it| Some((it.id, it.ending?.position))).collect();
     let undecided = Undecided::new(slots, map.clean_below(topic.id).cloned().unwrap_or_default());
-    let may_lack_keys = map.version() >= Version::FIFTH;
-    Some(Rescue { partition: sealed.clone(), slots, sources, may_lack_keys, undecided })
+    Some(Rescue { partition: sealed.clone(), slots, sources, undecided })
 }
 
 impl Rescues {

@@ -19,8 +19,6 @@ const LARGE_BATCH_BYTES: usize = 2 << 10;
 pub(in crate::transport) struct Bundler {
     /// Within a zone bytes are free, and compressing them would only cost time.
     pub crosses_zones: bool,
-    /// Below version 5 a peer may be unable to read them, and no leader heeds them.
-    pub carries_leases: bool,
     sampling: Sampling,
     open: Vec<(Sender, Writes)>,
     open_bytes: usize,
@@ -75,10 +73,9 @@ impl Bundler {
         }
         let (mut writes, bytes) = (std::mem::take(&mut self.open), std::mem::take(&mut self.open_bytes));
         let mut sampling = (self.crosses_zones && self.sampling.should_try(bytes)).then_some(self.sampling);
-        let carries_leases = self.carries_leases;
         self.sealed_bytes += bytes;
         self.sealed.push(Task::spawn(bytes, move || {
-            let bundle = writer::write(&writes, sampling.as_mut(), carries_leases);
+            let bundle = writer::write(&writes, sampling.as_mut());
             writes.clear();
             Sealed { bundle, sampling, spare: writes }
         }));

@@ -34,14 +34,12 @@ use crate::message::PeerMessage;
 
 const FRESH: u8 = 1;
 const FOLLOWS_HOLES: u8 = 2;
-const WANTS_REFUSED_KEYS: u8 = 4;
 const HAS_UNSETTLED: u8 = 8;
 const HAS_SLOT: u8 = 16;
 /// Each record's hash is left out, and is the XXH3 of its key.
 const LACKS_HASHES: u8 = 32;
 /// The count of such records is one, and is left out too.
 const HAS_ONE_RECORD: u8 = 64;
-const WANTS_MOVES: u8 = 128;
 
 /// It follows a [`PeerMessage::Bundle`] in an envelope, as a byte string.
 #[derive(Debug, Serialize, Deserialize)]

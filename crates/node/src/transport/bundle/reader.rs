@@ -13,7 +13,7 @@ use tidelog_protocol::{HashFunction, KeyHash, ProducerId, Record, frame};
 use super::bundler::FULL_BYTES;
 use super::{
     Bundle, FOLLOWS_HOLES, FRESH, HAS_ONE_RECORD, HAS_SLOT, HAS_UNSETTLED, LACKS_HASHES, Sender, Source,
-    WANTS_MOVES, WANTS_REFUSED_KEYS, message_of,
+    message_of,
 };
 use crate::message::PeerMessage;
 
@@ -142,8 +142,6 @@ impl Columns<'_> {
                 flags & FRESH != 0
             },
             follows_holes: flags & FOLLOWS_HOLES != 0,
-            wants_refused_keys: flags & WANTS_REFUSED_KEYS != 0,
-            wants_moves: flags & WANTS_MOVES != 0,
             lease: if flags & HAS_UNSETTLED != 0 && heads.first() == Some(&0) {
                 codec::take::<(u8, Lease)>(heads)?.1
             } else {

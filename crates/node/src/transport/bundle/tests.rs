@@ -16,13 +16,12 @@ fn encoded(hash: HashFunction, key: &[u8], value: &[u8]) -> Vec<u8> {
 fn sealed(is_tried: bool, messages: &[PeerMessage]) -> Vec<u8> {
     let writes =
         Vec::from_iter(messages.iter().filter_map(writes_in).map(|(sender, it)| (sender, it.clone())));
-    writer::write(&writes, is_tried.then_some(&mut Default::default()), true).into()
+    writer::write(&writes, is_tried.then_some(&mut Default::default())).into()
 }
 
 fn bundler(crosses_zones: bool) -> Bundler {
     let mut bundler = Bundler::default();
     bundler.crosses_zones = crosses_zones;
-    bundler.carries_leases = true;
     bundler
 }
 
@@ -51,8 +50,6 @@ fn message() -> impl Strategy<Value = PeerMessage> {
                 unsettled: unsettled.unwrap_or(0),
                 fresh: flags[0],
                 follows_holes: flags[1],
-                wants_refused_keys: flags[2],
-                wants_moves: flags[1] != flags[2],
                 lease: [Lease::Endless, Lease::Wanted, Lease::Until { term: epoch, micros: first_seq }]
                     [slot as usize % 3],
                 records: &records,
@@ -148,11 +145,4 @@ fn large_batches_are_copied_only_to_be_compressed() {
             .count()
     });
     assert!(copies[0] == 0 && (10..20).contains(&copies[1]), "{copies:?}");
-}
-
-#[test]
-fn a_peer_that_may_be_of_release_0_3_is_sent_no_lease() {
-    let bundle =
-        |lease| writer::write(&[(None, Writes::one(ConnId(1), &Batch { lease, ..batch(1) }))], None, false);
-    assert_eq!(bundle(Lease::Wanted), bundle(Lease::Endless));
 }

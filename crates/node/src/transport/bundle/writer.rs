@@ -12,18 +12,12 @@ use tidelog_protocol::{FastMap, HashFunction, KeyHash, ProducerId, Records, Stre
 use super::bundler::FULL_BYTES;
 use super::{
     Bundle, FOLLOWS_HOLES, FRESH, HAS_ONE_RECORD, HAS_SLOT, HAS_UNSETTLED, LACKS_HASHES, Sender, Source,
-    WANTS_MOVES, WANTS_REFUSED_KEYS,
 };
 
 /// The encoded bundle of these writes. It is compressed only if there is a `sampling`, which has said to try.
-pub(super) fn write(
-    writes: &[(Sender, Writes)],
-    sampling: Option<&mut Sampling>,
-    carries_leases: bool,
-) -> Bytes {
+pub(super) fn write(writes: &[(Sender, Writes)], sampling: Option<&mut Sampling>) -> Bytes {
     thread_local!(static COLUMNS: RefCell<Columns> = RefCell::default());
     COLUMNS.with_borrow_mut(|columns| {
-        columns.carries_leases = carries_leases;
         writes.iter().for_each(|(sender, writes)| columns.put_writes(*sender, writes));
         columns.finish(writes.iter().map(|(_, writes)| writes.encoded.len()).sum(), sampling)
     })
@@ -32,7 +26,6 @@ pub(super) fn write(
 /// A bundle in the making. Each thread makes all of its bundles in the same memory, which stays in its cache.
 #[derive(Default)]
 struct Columns {
-    carries_leases: bool,
     heads: Vec<u8>,
     bodies: Vec<u8>,
     packed: Vec<u8>,
@@ -83,20 +76,16 @@ impl Columns {
             unsettled,
             fresh,
             follows_holes,
-            wants_refused_keys,
-            wants_moves,
             lease,
             ref slot,
             records,
         } = batch;
         self.put_source(Source { conn, producer, stream, epoch });
         let count = put_records(records, &mut self.bodies);
-        let has_lease = lease != Lease::Endless && self.carries_leases;
+        let has_lease = lease != Lease::Endless;
         let flag = |bit, is_set| if is_set { bit } else { 0 };
         let flags = flag(FRESH, fresh)
             | flag(FOLLOWS_HOLES, follows_holes)
-            | flag(WANTS_REFUSED_KEYS, wants_refused_keys)
-            | flag(WANTS_MOVES, wants_moves)
             | flag(HAS_UNSETTLED, unsettled > 0 || has_lease)
             | flag(HAS_SLOT, slot.is_some())
             | flag(LACKS_HASHES, count.is_some())

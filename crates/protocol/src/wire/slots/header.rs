@@ -100,8 +100,6 @@ mod tests {
             unsettled: 0,
             fresh: false,
             follows_holes: false,
-            wants_refused_keys: false,
-            wants_moves: false,
             lease: crate::wire::Lease::Endless,
             slot,
             records: b"records",

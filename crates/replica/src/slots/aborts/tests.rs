@@ -23,7 +23,7 @@ impl Slot {
     /// With a transaction open.
     fn new(caution: Caution) -> Self {
         let caution = Caution { is_transactional: true, ..caution };
-        let mut slot = Self { partition: partition(true), serial: 1, producer: 7, owner: 9, caution };
+        let mut slot = Self { partition: partition(), serial: 1, producer: 7, owner: 9, caution };
         slot.tell(None);
         slot
     }

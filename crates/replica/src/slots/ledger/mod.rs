@@ -57,11 +57,11 @@ pub(super) enum Event {
     End(TransactionId, Producer),
     /// An abort has its marker at this native offset. The list keeps only so many.
     List(TransactionId, Offset, u16),
-    /// This producer's transaction had ended by this date. From version 5 on.
+    /// This producer's transaction had ended by this date.
     Date(u64, NoticeDate),
     /// That transaction is forgotten.
     Drop(u64),
-    /// The list of aborts is kept as it is, for the gap below this slot offset, after this last loss. From version 5 on.
+    /// The list of aborts is kept as it is, for the gap below this slot offset, after this last loss.
     KeepAborts(u64, Offset),
 }
 

@@ -7,7 +7,7 @@ use crate::slots::placer::tests::{partition, spec};
 
 /// A transaction with a record is open at a jump. Its coordinator then tells of its end, or only of a higher floor.
 fn after_a_jump(outcome: Option<Outcome>, may_be_stale: bool) -> (Vec<Option<Outcome>>, SlotLedger) {
-    let (mut partition, slot) = (partition(true), (spec().hash.slots().unwrap(), 0));
+    let (mut partition, slot) = (partition(), (spec().hash.slots().unwrap(), 0));
     let [transaction, floor] = [1, 2].map(|serial| TransactionId::new(0, serial));
     let news = News { transaction, producer: Producer { id: 7, epoch: 0 }, outcome: None };
     partition.entry(|stamper, table, _| {
@@ -34,7 +34,7 @@ fn a_ledger_that_may_be_stale_gives_no_verdict_of_its_own() {
 
 #[test]
 fn a_transaction_that_was_open_at_a_jump_is_asked_about_before_a_floor_or_a_later_one_aborts_it() {
-    let (mut partition, slot) = (partition(true), (spec().hash.slots().unwrap(), 0));
+    let (mut partition, slot) = (partition(), (spec().hash.slots().unwrap(), 0));
     let [lowest, transaction, next] = [0, 1, 2].map(|serial| TransactionId::new(0, serial));
     let news = News { transaction, producer: Producer { id: 7, epoch: 0 }, outcome: None };
     let told = |news| Notice { floor: lowest, news: Some(news) };
@@ -57,7 +57,7 @@ fn a_transaction_that_was_open_at_a_jump_is_asked_about_before_a_floor_or_a_late
 
 #[test]
 fn a_full_ledger_drops_ended_transactions_under_a_low_floor_and_none_begins_again() {
-    let (mut partition, slot) = (partition(true), (Slots::new(Slots::MAX, Partitioner::Murmur2).unwrap(), 0));
+    let (mut partition, slot) = (partition(), (Slots::new(Slots::MAX, Partitioner::Murmur2).unwrap(), 0));
     let mut tell = |id: u64, outcome: Option<Outcome>, date| {
         let news =
             News { transaction: TransactionId::new(0, id), producer: Producer { id, epoch: 0 }, outcome };
@@ -81,7 +81,7 @@ fn a_full_ledger_drops_ended_transactions_under_a_low_floor_and_none_begins_agai
 
 #[test]
 fn the_aborts_from_before_a_gap_outlast_any_number_of_later_ones() {
-    let (mut partition, slot) = (partition(true), (spec().hash.slots().unwrap(), 0));
+    let (mut partition, slot) = (partition(), (spec().hash.slots().unwrap(), 0));
     for serial in 1..300 {
         let transaction = TransactionId::new(0, serial);
         let notice = |outcome| {
@@ -106,7 +106,7 @@ fn the_aborts_from_before_a_gap_outlast_any_number_of_later_ones() {
 /// Each transaction has one record, whose offsets are its serial less one. The third is open at the first gap.
 #[test]
 fn the_aborts_from_before_a_gap_outlast_a_second_gap_and_a_loss() {
-    let (mut partition, slot) = (partition(true), (spec().hash.slots().unwrap(), 0));
+    let (mut partition, slot) = (partition(), (spec().hash.slots().unwrap(), 0));
     for serial in 1..300 {
         let transaction = TransactionId::new(0, serial);
         for outcome in [None, Some(if serial == 2 { Outcome::Committed } else { Outcome::Aborted })] {
@@ -133,7 +133,7 @@ fn the_aborts_from_before_a_gap_outlast_a_second_gap_and_a_loss() {
 #[test]
 #[should_panic(expected = "its verdict is forgotten")]
 fn known_issue_the_aborts_from_before_a_gap_outlast_eight_more_gaps() {
-    let (mut partition, slot) = (partition(true), (spec().hash.slots().unwrap(), 0));
+    let (mut partition, slot) = (partition(), (spec().hash.slots().unwrap(), 0));
     for serial in 1..310 {
         let transaction = TransactionId::new(0, serial);
         for outcome in [None, Some(if serial == 1 { Outcome::Committed } else { Outcome::Aborted })] {

@@ -83,7 +83,7 @@ pub(super) enum Change {
     Begin(RowKey, u64),
     /// A slot's [ledger](super::ledger) changes. Nor is that.
     Ledger(u32, super::ledger::Event),
-    /// A slot ends in a [void](super::voids), and has room for so many. Nor is that. Only from version 5 on.
+    /// A slot ends in a [void](super::voids), and has room for so many. Nor is that.
     Void(u32, super::voids::Tail, u8),
     /// A slot has taken [postdated](super::postdated) records. Nor is that, and it too is from version 5 on.
     Postdated(u32, tidelog_protocol::wire::Postdated),

@@ -12,7 +12,6 @@ use crate::{Heir, Spec};
 /// The only partition of a topic. It has a new leader for each entry, which starts from a snapshot.
 pub(crate) struct Partition {
     pub table: SlotTable,
-    has_safeguards: bool,
 }
 
 fn slots() -> Slots {
@@ -45,8 +44,6 @@ pub(crate) fn batch(records: &[u8]) -> Batch<'_> {
         unsettled: 0,
         fresh: false,
         follows_holes: false,
-        wants_refused_keys: false,
-        wants_moves: false,
         lease: tidelog_protocol::wire::Lease::Endless,
         slot: Some(SlotAppend::default().into()),
         records,
@@ -76,12 +73,10 @@ pub(crate) fn record_in(slot: u32, key: &str) -> Vec<u8> {
 
 impl Partition {
     pub fn entry<T>(&mut self, act: impl FnOnce(&mut Stamper, &SlotTable, Drafting<'_>) -> T) -> T {
-        let (mut stamper, has_safeguards) = (Stamper::default(), self.has_safeguards);
+        let mut stamper = Stamper::default();
         let drafting = Drafting {
             number: 0,
             refuses_new_rows: false,
-            has_safeguards,
-            notes_numbered_batches: true,
             numbers_of: &|_| None,
             may_forget_keys: false,
             forgotten_writers: Default::default(),
@@ -143,13 +138,13 @@ impl Partition {
     }
 }
 
-pub(crate) fn partition(has_safeguards: bool) -> Partition {
-    Partition { table: SlotTable::new(0..slots().count(), 0), has_safeguards }
+pub(crate) fn partition() -> Partition {
+    Partition { table: SlotTable::new(0..slots().count(), 0) }
 }
 
 #[test]
 fn to_ask_who_has_a_slot_does_not_take_it() {
-    let mut partition = partition(true);
+    let mut partition = partition();
     assert_eq!(partition.claim(ClaimStep::Ask), Ok(Some(ClaimStep::FREE)));
     assert_eq!(partition.write_native(&vans(1)[0]), Ok(()));
     for step in [ClaimStep::Ask, ClaimStep::Take, ClaimStep::Confirm] {
@@ -159,9 +154,7 @@ fn to_ask_who_has_a_slot_does_not_take_it() {
 
 #[test]
 fn a_slot_remembers_that_the_whole_topic_is_claimed() {
-    let mut partition = partition(false);
-    assert_eq!([ClaimStep::Ask, ClaimStep::Confirm].map(|it| partition.claim(it)), [Ok(None), Ok(None)]);
-    partition.has_safeguards = true;
+    let mut partition = partition();
     for step in [ClaimStep::Take, ClaimStep::Ask, ClaimStep::Confirm] {
         assert_eq!(partition.claim(step), Ok(Some(ClaimStep::TAKEN)));
         assert_eq!(partition.write_native(&vans(1)[0]), Err(AckStatus::Busy));
@@ -169,19 +162,9 @@ fn a_slot_remembers_that_the_whole_topic_is_claimed() {
     assert_eq!(partition.claim(ClaimStep::Ask), Ok(Some(ClaimStep::ALL_TAKEN)));
 }
 
-/// A follower may still run a build that could not read the entry.
-#[test]
-fn a_batch_cannot_have_claims_kept_before_the_cluster_has_their_version() {
-    let (mut partition, van) = (partition(false), &vans(1)[0]);
-    assert_eq!(partition.put_unclaimed(van, 0), Err(AckStatus::Busy));
-    assert!(!partition.table.is_guarded());
-    partition.has_safeguards = true;
-    assert_eq!(partition.put_unclaimed(van, 0), Ok(Some(0)));
-}
-
 #[test]
 fn each_key_stays_with_the_side_that_had_it_first() {
-    let (mut partition, vans) = (partition(true), vans(3));
+    let (mut partition, vans) = (partition(), vans(3));
     assert_eq!(partition.write_native(&vans[0]), Ok(()));
     assert_eq!(partition.claim_key(&vans[0], ClaimStep::Take), Err(AckStatus::Behind));
     assert_eq!(partition.claim_key(&vans[1], ClaimStep::Take), Ok(Some(ClaimStep::TAKEN)));
@@ -192,7 +175,7 @@ fn each_key_stays_with_the_side_that_had_it_first() {
 
 #[test]
 fn a_slot_takes_no_unclaimed_key_once_it_has_told_of_its_strays() {
-    let (mut partition, vans) = (partition(true), vans(2));
+    let (mut partition, vans) = (partition(), vans(2));
     assert_eq!(partition.put_unclaimed(&vans[0], 0), Ok(Some(0)));
     assert_eq!(partition.write_native(&vans[0]), Err(AckStatus::Busy));
     partition.gather();
@@ -205,8 +188,7 @@ fn a_slot_takes_no_unclaimed_key_once_it_has_told_of_its_strays() {
 
 #[test]
 fn the_side_that_fills_its_list_gets_the_keys_that_are_left() {
-    let (mut ours, mut theirs, mut vans) =
-        (partition(true), partition(true), vans(slots().listed_keys() + 3));
+    let (mut ours, mut theirs, mut vans) = (partition(), partition(), vans(slots().listed_keys() + 3));
     let (first, last) = (vans.remove(0), vans.pop().unwrap());
     assert!(ours.claim_key(&first, ClaimStep::Take).is_ok());
     for (number, van) in vans.iter().enumerate() {
@@ -222,7 +204,7 @@ fn the_side_that_fills_its_list_gets_the_keys_that_are_left() {
 
 #[test]
 fn a_stray_takes_no_room_from_the_keys_whose_home_it_lands_in() {
-    let mut partition = partition(true);
+    let mut partition = partition();
     let at_home_in_1 =
         (0..).map(|n| format!("lorry-{n}")).find(|it| slots().of_key(it.as_bytes()) == 1).unwrap();
     for (number, van) in vans(slots().listed_keys()).iter().enumerate() {
@@ -240,32 +222,27 @@ fn a_stray_takes_no_room_from_the_keys_whose_home_it_lands_in() {
 #[test]
 #[should_panic(expected = "a key that nobody has is refused")]
 fn known_issue_kafkas_producers_may_place_new_keys_beside_any_number_of_native_ones() {
-    let (mut partition, mut vans) = (partition(true), vans(slots().listed_keys() + 2));
+    let (mut partition, mut vans) = (partition(), vans(slots().listed_keys() + 2));
     let new = vans.pop().unwrap();
     vans.iter().for_each(|van| partition.write_native(van).unwrap());
     assert!(partition.claim_key(&new, ClaimStep::Take).is_ok(), "a key that nobody has is refused");
 }
 
-/// Such a client does not ask which keys are refused, and could not read the answer.
 #[test]
-#[should_panic(expected = "the whole batch is refused")]
-fn known_issue_a_refused_key_takes_no_other_record_of_an_old_clients_batch_along() {
-    let (mut partition, vans) = (partition(true), vans(2));
+fn a_refusal_names_only_the_keys_that_are_refused() {
+    let (mut partition, vans) = (partition(), vans(2));
     partition.write_native(&vans[0]).unwrap();
     partition.claim_key(&vans[1], ClaimStep::Take).unwrap();
     let records = [record_in(0, &vans[0]), record_in(0, &vans[1])].concat();
-    let mut send = |wants_refused_keys| {
-        let batch = Batch { wants_refused_keys, ..batch(&records) };
-        partition.entry(|it, table, drafting| it.claims.admit_native(&batch, (slots(), table), drafting))
-    };
-    assert!(matches!(send(true), Err(AckStatus::KeysRefused(keys, _)) if keys.len() == 1));
-    assert!(!matches!(send(false), Err(AckStatus::Invalid(_))), "the whole batch is refused");
+    let answer = partition
+        .entry(|it, table, drafting| it.claims.admit_native(&batch(&records), (slots(), table), drafting));
+    assert!(matches!(answer, Err(AckStatus::KeysRefused(keys, _)) if keys.len() == 1));
 }
 
 /// The older ancestor's table comes first, and fences every slot.
 #[test]
 fn an_heir_lists_its_strays_only_once_it_has_all_its_tables() {
-    let (mut older, mut newer, van) = (partition(true), partition(true), &vans(1)[0]);
+    let (mut older, mut newer, van) = (partition(), partition(), &vans(1)[0]);
     older.claim(ClaimStep::Take).unwrap();
     newer.put_unclaimed(van, 0).unwrap();
     let tables = [newer, older].map(|it| {
@@ -293,7 +270,7 @@ fn an_heir_lists_its_strays_only_once_it_has_all_its_tables() {
 
 #[test]
 fn a_slot_that_has_heard_of_a_loss_refuses_older_claims_and_so_do_its_children() {
-    let (mut parent, mut child, van) = (partition(true), partition(true), &vans(1)[0]);
+    let (mut parent, mut child, van) = (partition(), partition(), &vans(1)[0]);
     parent.gather();
     assert!(!parent.table.is_fenced(5));
     for loss in [5, 3] {
@@ -312,7 +289,7 @@ fn a_slot_that_has_heard_of_a_loss_refuses_older_claims_and_so_do_its_children()
 /// Or else any writer could shut out all strays for good.
 #[test]
 fn claims_are_revoked_only_up_to_an_epoch_that_has_come() {
-    let (mut partition, van) = (partition(true), &vans(1)[0]);
+    let (mut partition, van) = (partition(), &vans(1)[0]);
     for (epoch, answer) in [(6u64, Err(AckStatus::Busy)), (5, Ok(Some(ClaimStep::TAKEN)))] {
         assert_eq!(partition.place(call(SlotCall::Revoke(epoch), &[])), answer);
     }
@@ -331,7 +308,7 @@ fn an_heir_refuses_the_claims_from_before_it_opened() {
     while let Some(piece) = inheritance.next(&spec, 1 << 10) {
         state.apply(Default::default(), piece, None);
     }
-    let (mut heir, van) = (Partition { table: state.slots, has_safeguards: true }, &vans(1)[0]);
+    let (mut heir, van) = (Partition { table: state.slots }, &vans(1)[0]);
     assert_eq!(heir.put_claimed(van, 4), Err(AckStatus::Unclaimed));
     assert!(heir.put_claimed(van, 5).is_ok());
 }
@@ -339,7 +316,7 @@ fn an_heir_refuses_the_claims_from_before_it_opened() {
 /// A claimed stray may land in its parent after the first piece has left.
 #[test]
 fn a_child_lists_no_strays_before_it_opens() {
-    let (mut parent, spec) = (partition(true), Spec { opens_at: None, ..spec() });
+    let (mut parent, spec) = (partition(), Spec { opens_at: None, ..spec() });
     parent.gather();
     let mut child = State::new(&spec);
     child.slots.inherit(&parent.table.rows_for(0..u32::MAX, 0..0));

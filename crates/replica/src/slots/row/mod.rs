@@ -177,7 +177,9 @@ impl Row {
             })
         }));
         if !copies.is_empty() {
-            self.aside.get_or_insert_default().batches = copies.into_iter().rev().collect();
+            // A child that has had the row as it was must take this in its place.
+            let (rank, aside) = (self.next_rank(), self.aside.get_or_insert_default());
+            (aside.rank, aside.batches) = (rank, copies.into_iter().rev().collect());
         }
     }
 
@@ -352,6 +354,12 @@ impl Row {
     /// Whether its latest batch came with a check.
     pub fn has_checks(&self) -> bool {
         self.run > 0
+    }
+
+    /// Whether it is an idempotent producer's from before there were checks.
+    pub fn lacks_checks(&self) -> bool {
+        !self.has_checks()
+            && tidelog_protocol::wire::Sequence { producer: self.key().1, epoch: 0, first: 0 }.is_issued()
     }
 
     pub fn requests(&self) -> &[Request] {

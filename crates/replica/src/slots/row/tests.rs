@@ -60,15 +60,6 @@ fn a_new_epoch_begins_at_zero_and_fences_the_old() {
     assert_eq!([judge(2, 0), judge(2, 10), judge(0, 10)], [APPEND, early(0), Err(AckStatus::StaleEpoch)]);
 }
 
-/// The row is from below version 3, so it has only that batch's numbers.
-#[test]
-#[should_panic(expected = "it is stored again")]
-fn known_issue_a_batch_from_below_version_3_is_not_known_under_a_later_epoch() {
-    let retry =
-        Claim { caution: Caution { may_repeat_old_epoch: true, ..Caution::default() }, ..claim(2, 0, 10) };
-    assert_ne!(retry.judge(after(&[0]).as_ref(), 0), APPEND, "it is stored again");
-}
-
 #[test]
 fn numbers_wrap() {
     let row = after(&[(1 << 31) - 4]);

@@ -37,11 +37,10 @@ impl World {
         self.servers[node].lobby.is_some()
     }
 
-    /// Starts a node that is not running, without that wait.
+    /// Opens the folder of a node that is not running, as at the end of that wait.
     pub fn migrate_now(&mut self, node: usize) -> Checked {
         let server = &self.servers[node];
-        let mut config = server.lobby.as_ref().map_or(&server.config, |(_, config)| config).clone();
-        config.tuning.writes_flat_blocks = config.storage.versions.newest < tidelog_protocol::Version::FOURTH;
+        let config = server.lobby.as_ref().map_or(&server.config, |(_, config)| config).clone();
         self.kill(node);
         self.withdraw_salvage(node)?;
         let (host, now) = (Host::Node(node), self.now);

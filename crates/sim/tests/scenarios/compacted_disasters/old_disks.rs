@@ -1,7 +1,7 @@
 //! A holder comes back with what it had before a round.
 
+use tidelog_protocol::Compaction;
 use tidelog_protocol::wire::{Act, AdminChange, Reshard};
-use tidelog_protocol::{Compaction, Version, Versions};
 
 use super::{OFF, roll_all, written};
 use crate::compaction::{TOPIC, Topic, cluster};
@@ -60,12 +60,6 @@ fn a_file_that_is_made_after_its_parent_was_absorbed_is_the_same_as_the_others()
     cluster(3).play(make_a_file_late);
 }
 
-#[test]
-#[should_panic(expected = "have different files")]
-fn known_issue_footers_can_name_different_parents_at_version_4() {
-    cluster(3).with_nodes(|it| it.storage.versions = Versions::up_to(Version::FOURTH)).play(make_a_file_late);
-}
-
 fn make_a_file_late(s: &mut Stage) {
     let topic = written(s, 2);
     let late = (s.leader(METADATA) + 1) % 3;
@@ -86,4 +80,16 @@ fn make_a_file_late(s: &mut Stage) {
     s.wait(secs(15));
     let trouble = s.any_file_trouble();
     s.expect(Promise::Recovery, trouble.is_none(), format_args!("{trouble:?}"));
+}
+
+/// Release 0.3 has got that far, up to the start of the late node.
+#[test]
+#[should_panic(expected = "have different files")]
+fn known_issue_footers_of_release_0_3s_partitions_can_name_different_parents() {
+    cluster(0).on_sample("file-yet-to-be-made-4").losing_records().play(|s| {
+        crate::migration::migrate(s);
+        s.wait(secs(15));
+        let trouble = s.any_file_trouble();
+        s.expect(Promise::Recovery, trouble.is_none(), format_args!("{trouble:?}"));
+    });
 }

@@ -2,15 +2,14 @@
 
 use tidelog_control::Standing;
 use tidelog_protocol::wire::{AdminChange, Reshard};
-use tidelog_protocol::{Compaction, PartitionId, Versions};
+use tidelog_protocol::{Compaction, PartitionId};
 use tidelog_storage::{Disk, FileName};
 
 use super::{OFF, end, sealed, written};
 use crate::compaction::{TOPIC, Topic, cluster};
 use crate::heirs::{expect_outcome, numbered};
-use crate::lost_tables::{archive, of_the_last_release, restore, without_pages};
+use crate::lost_tables::{restore, without_pages};
 use crate::script::*;
-use crate::upgrades::start_with;
 
 /// Runs until the newest catalogue names the first partition's next generation, and does not call it archived.
 fn catalogue_a_round(s: &mut Stage, topic: &Topic) -> (PartitionId, String) {
@@ -58,12 +57,8 @@ fn retention_goes_on_after_a_restore_whose_metadata_log_is_shorter_than_the_old_
 /// Such an object has no table, so a restore takes a key's numbers from its records.
 #[test]
 fn a_restore_has_the_numbers_of_records_that_compaction_has_dropped_from_an_object_of_release_0_2() {
-    without_pages(of_the_last_release()).with_slots(1).play(|s| {
-        s.save(numbered(1, 0));
-        s.save(Van(1));
-        archive(s, P1, 0..0, 0);
-        s.nodes().for_each(|node| s.stop(node));
-        s.nodes().for_each(|node| start_with(s, node, Versions::OF_THIS_BUILD));
+    without_pages(crate::lost_tables::of_the_last_release("released-topic")).play(|s| {
+        crate::migration::migrate(s);
         s.until_healthy();
         let mut settings = s.map().stream_named(STREAM).unwrap().settings.clone();
         settings.added.compaction.is_on = true;

@@ -35,6 +35,7 @@ pub struct Scenario {
     pub(super) setup: Setup,
     pub(super) settings: StreamSettings,
     pub(super) loses_records: bool,
+    pub(super) saved: Option<String>,
     name: String,
     takes: usize,
     skipped_seeds: u64,
@@ -54,12 +55,19 @@ impl Scenario {
             setup,
             settings,
             loses_records,
+            saved: None,
             name,
             takes: TAKES,
             skipped_seeds: 0,
             expected_marks,
             chance_mark: None,
         }
+    }
+
+    /// It begins with what an older build has left in this sample of `tests/golden/simulated`, and with no node running. The
+    /// sample has its own nodes and streams.
+    pub fn on_sample(self, name: impl Into<String>) -> Self {
+        Self { saved: Some(name.into()), ..self }
     }
 
     /// Changes what every node is started with.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidelog_client::machine::PoolOptions;
 use tidelog_protocol::{LogId, NodeId, PartitionId};
-use tidelog_sim::{Checked, Producer, Promise, Violation, World, secs};
+use tidelog_sim::{Checked, Producer, Promise, SavedCluster, Violation, World, secs};
 
 use super::scenario::{Exit, fail};
 use super::traffic::Traffic;
@@ -23,15 +23,17 @@ pub struct Stage {
     /// Who writes, unless the script names another.
     pub(super) producer: Producer,
     pub(super) traffic: Option<Traffic>,
+    /// The nodes and other numbers that the script of its sample has picked out.
+    pub cast: Vec<usize>,
 }
 
 impl Stage {
     pub(super) fn perform(scenario: &Scenario, seed: u64, script: &impl Fn(&mut Self)) {
-        let mut world = World::new(scenario.setup.clone(), seed);
         // A failure this early says nothing of the script, so it must not count as showing that a rule is needed.
-        check(set_up(&mut world, scenario).map_err(|it| Violation { promise: Promise::Scenario, ..it }));
+        let (mut world, cast) =
+            check(set_up(scenario, seed).map_err(|it| Violation { promise: Promise::Scenario, ..it }));
         let producer = world.add_gateway(&[STREAM], PoolOptions::default(), None)[0];
-        let mut stage = Self { world, producer, traffic: None };
+        let mut stage = Self { world, producer, traffic: None, cast };
         script(&mut stage);
         if scenario.loses_records {
             return;
@@ -210,14 +212,20 @@ impl Stage {
     }
 }
 
-fn set_up(world: &mut World, scenario: &Scenario) -> Checked {
+fn set_up(scenario: &Scenario, seed: u64) -> Checked<(World, Vec<usize>)> {
+    if let Some(saved) = scenario.saved.as_ref().map(|name| SavedCluster::named(name, seed)) {
+        let cast = saved.cast.iter().map(|it| *it as usize).collect();
+        return Ok((World::from_saved(scenario.setup.clone(), saved, seed)?, cast));
+    }
+    let mut world = World::new(scenario.setup.clone(), seed);
     world.bootstrap(scenario.nodes, scenario.bootstrap_nodes)?;
     match scenario.slots {
         Some(slots) => world.create_topic(STREAM, (slots, scenario.partitions), scenario.settings.clone())?,
         None => world.create_stream(STREAM, scenario.partitions, scenario.settings.clone())?,
     }
     // Every group elects a leader, and every node saves what it knows of its peers.
-    world.run_for(secs(1))
+    world.run_for(secs(1))?;
+    Ok((world, Vec::new()))
 }
 
 #[track_caller]

@@ -17,7 +17,7 @@ pub struct Folder {
     pub names: BTreeMap<FileName, Inode>,
     synced_names: BTreeMap<FileName, Inode>,
     unsynced_links: Vec<Link>,
-    next_inode: Inode,
+    pub next_inode: Inode,
     /// How many times over the folder has been copied.
     pub copies: u64,
     pub written_bytes: u64,

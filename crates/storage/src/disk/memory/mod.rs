@@ -1,6 +1,7 @@
 //! A disk in memory that can be made to do all that real ones do wrong, the same way for the same seed.
 
 mod folder;
+mod image;
 
 use std::io;
 use std::ops::Range;
@@ -11,6 +12,7 @@ use rand::seq::IndexedRandom;
 use tidelog_protocol::{NodeId, Random};
 
 use self::folder::{File, Folder, Link};
+pub use self::image::DiskImage;
 use super::{Disk, FileName, Recalled, SECTOR_BYTES, Space, Tally};
 use crate::{Fatal, WriteError};
 

@@ -35,7 +35,7 @@ pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Int
         );
     }
     if args.session.json {
-        lines.all_may_jump.follow(client, reader.stream()).await;
+        lines.all_may_jump.follow(client, reader.stream());
     }
     lines.token_suffix = filter.suffix_in(range);
     let (mut checkpoints, mut wait_notes) = (every(CHECKPOINT_INTERVAL), every(WAIT_NOTE_INTERVAL));

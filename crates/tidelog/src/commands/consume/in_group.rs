@@ -36,7 +36,7 @@ pub async fn run(
         return Ok(());
     };
     if args.session.json {
-        lines.all_may_jump.follow(client, member.stream()).await;
+        lines.all_may_jump.follow(client, member.stream());
     }
     lines.printer().keep_recent_lines();
     let mut unread = Unread::default();

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use tidelog_client::{Admin, Client};
+use tidelog_client::Client;
+use tidelog_protocol::Stream;
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::{Stream, Version};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 /// Once it is so it stays so, as the gaps do.
 #[derive(Clone, Debug, Default)]
@@ -18,27 +18,23 @@ impl AllMayJump {
     }
 
     /// Finds out, and then follows the stream's settings in the background.
-    pub async fn follow(&self, client: &Client, stream: &Stream) {
+    pub fn follow(&self, client: &Client, stream: &Stream) {
         let (this, admin, name) = (self.clone(), client.admin(), stream.name.clone());
-        self.judge(&admin, stream, true).await;
+        self.judge(stream);
         // Only a topic can be compacted.
         if stream.hash.slots().is_some() {
             tokio::spawn(async move {
                 while !this.get() {
                     sleep(REQUEST_TIMEOUT).await;
                     if let Ok(stream) = admin.stream(&name).await {
-                        this.judge(&admin, &stream, false).await;
+                        this.judge(&stream);
                     }
                 }
             });
         }
     }
 
-    /// No line says so while the cluster is known to be below version 5, since release 0.3's `produce` would refuse it.
-    async fn judge(&self, admin: &Admin, stream: &Stream, if_unknown: bool) {
-        if stream.settings.added.compaction.is_on {
-            let is_fifth = timeout(REQUEST_TIMEOUT, admin.has_reached(Version::FIFTH)).await;
-            self.0.store(is_fifth.ok().and_then(Result::ok).unwrap_or(if_unknown), Relaxed);
-        }
+    fn judge(&self, stream: &Stream) {
+        self.0.fetch_or(stream.settings.added.compaction.is_on, Relaxed);
     }
 }

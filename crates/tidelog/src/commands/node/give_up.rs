@@ -17,8 +17,7 @@ pub async fn run(session: &Session, address: &Address, accept_loss: bool) -> Res
         && admin.status().await.is_ok_and(|it| Versions::OF_THIS_BUILD.must_migrate(it.version))
     {
         output::note(
-            "This cluster has yet to migrate. If most voters are given up it never can, and its map can never change. Partitions \
-             that have all their replicas then serve, and the others may wait until you salvage the folders and restore.",
+            "This cluster has yet to migrate. If most voters are given up it never can: salvage the folders and restore.",
         );
     }
     let partition = |(stream, id): &(String, _)| json!({"stream": stream, "partition": id});

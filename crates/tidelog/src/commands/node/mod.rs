@@ -12,8 +12,8 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::builder::BoolishValueParser;
 use tidelog_client::{Client, ClientOptions};
+use tidelog_protocol::Address;
 use tidelog_protocol::pipe::PipeListener;
-use tidelog_protocol::{Address, Version, Versions};
 use tidelog_security::NodeIdentity;
 use tidelog_server::{IdentityFile, KafkaService, NodeConfig, Options, Routes, Security};
 
@@ -90,10 +90,6 @@ pub struct Args {
     /// The disk was put back from a snapshot, so catch up before voting. Give it for one start only
     #[arg(long, env = "TIDELOG_RESTORED", value_parser = BoolishValueParser::new())]
     restored: bool,
-    /// Migrate an older build's folder at once. There is no way back, and nothing is served until most metadata voters run this
-    /// build, or have been given up with `tidelog node give-up`
-    #[arg(long, env = "TIDELOG_MIGRATE_NOW", value_parser = BoolishValueParser::new())]
-    migrate_now: bool,
     /// Let admin.toml restore onto this node a cluster that has revoked it. Give it for that restore only
     #[arg(long, env = "TIDELOG_ALLOW_RESTORE", value_parser = BoolishValueParser::new())]
     allow_restore: bool,
@@ -120,9 +116,9 @@ pub struct Args {
     started_again: bool,
     #[arg(long, hide = true)]
     network_faults: Option<PathBuf>,
-    /// For tests: store data in the formats of this cluster version from before 4, as an older build would
-    #[arg(long, hide = true, value_parser = clap::value_parser!(u16).range(1..4))]
-    pose_as_version: Option<u16>,
+    /// For tests: read no old topic for its keys, so that a test can look at one before that
+    #[arg(long, hide = true)]
+    skip_topic_reads: bool,
 }
 
 pub fn run(mut args: Args) -> Result<()> {
@@ -149,7 +145,6 @@ pub fn run(mut args: Args) -> Result<()> {
         http: args.http,
         kafka: args.kafka,
         network_faults: args.network_faults,
-        migrates_now: args.migrate_now,
     };
     tidelog_client::ration_descriptors(tidelog_server::spare_descriptors);
     tidelog_client::ration_memory(tidelog_server::headroom);
@@ -163,7 +158,7 @@ pub fn run(mut args: Args) -> Result<()> {
     let own_client = client.within_node(&options.node.advertise, pipes.clone());
     let service = tidelog_kafka::Service::new((&own_client, &client), identity, memory_bytes, is_restart)
         .auto_creating(args.kafka_auto_create);
-    let read_topic = args.pose_as_version.is_none().then(|| topic_reader(&client, identity));
+    let read_topic = (!args.skip_topic_reads).then(|| topic_reader(&client, identity));
     match tidelog_server::run(options, routes, Some(KafkaService { gateway: service, pipes }), read_topic) {
         Err(why) if why.is::<tidelog_server::Suspended>() => start_again(why),
         ended => ended,
@@ -240,10 +235,6 @@ impl Args {
         config.records_per_s = self.node_rate.unwrap_or(config.records_per_s);
         if self.write_twice {
             config.storage = config.storage.without_shared_files();
-        }
-        if let Some(version) = self.pose_as_version {
-            config.storage.versions = Versions::up_to(Version(version));
-            config.tuning.writes_flat_blocks = true;
         }
         config.control.backup_window = self.backup_window.unwrap_or(config.control.backup_window);
         config.strict_recovery = self.strict_recovery;

@@ -101,8 +101,6 @@ const EMPTY_BATCH: Batch<'static> = Batch {
     unsettled: 0,
     fresh: false,
     follows_holes: false,
-    wants_refused_keys: false,
-    wants_moves: false,
     lease: tidelog_protocol::wire::Lease::Endless,
     slot: None,
     records: &[],

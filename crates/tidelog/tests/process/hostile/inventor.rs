@@ -129,8 +129,6 @@ impl<'a> Inventor<'a> {
                 unsettled,
                 fresh,
                 follows_holes: false,
-                wants_refused_keys: false,
-                wants_moves: false,
                 lease: tidelog_protocol::wire::Lease::Endless,
                 slot: None,
                 records,

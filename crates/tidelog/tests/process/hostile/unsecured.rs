@@ -93,8 +93,6 @@ fn any_batch(stream: StreamId, function: HashFunction, random: &mut Random) -> C
         unsettled: edge(random) as u32,
         fresh: random.random(),
         follows_holes: false,
-        wants_refused_keys: false,
-        wants_moves: false,
         lease: tidelog_protocol::wire::Lease::Endless,
         slot: random.random_bool(0.2).then(|| slot_header(random, edge)),
         records: &records,

@@ -35,22 +35,9 @@ async fn a_key_keeps_its_slot_if_a_restore_loses_its_claim_and_not_its_record() 
 
 /// The store has a stray from before the upgrade, and not the partition in which the upgrade's read claimed it.
 async fn restored_without_an_old_claim() -> ([TestCluster; 2], Topic, String) {
-    let (mut old, mut new) = (at_version_2().await, older_build());
-    let url = format!("file://{}", old.folder().join("store").display());
-    old.tidelog(&format!("init --object-store {url}")).succeeds();
-    let topic = Topic::on(&old).await;
+    let (sample, new, topic) = restored("store-stray-without-its-claim").await;
     let [theirs] = topic.vans();
-    topic.put_in_slot_1(&theirs, false).await.unwrap();
-    upgrade_and_read(&old).await.unwrap();
-    old.reshard(&format!("roll s {}", old.open()[1]["id"]));
-    eventually("it is archived", || {
-        let description = old.tidelog("stream describe s --lineage --json").json();
-        description["partitions"].as_array()?.iter().any(|it| it["archived"] == true).then_some(())
-    });
-    old.kill_all().unwrap();
-    new.up_with(&["--restore".into(), url]).unwrap();
-    let topic = Topic::of(&new).await;
-    ([old, new], topic, theirs)
+    ([sample.cluster, new], topic, theirs)
 }
 
 #[tokio::test]
@@ -68,7 +55,7 @@ async fn a_loss_in_a_topic_from_before_the_upgrade_is_warned_of_until_it_has_bee
             .contains("has read its old records again")
     };
     assert!(warns().await);
-    migrate(&mut cluster);
+    start_and_read(&mut cluster);
     assert!(!warns().await && !topic.takes_native(&theirs).await);
 }
 
@@ -79,33 +66,20 @@ async fn an_old_key_keeps_its_slot_if_a_restore_loses_its_claim() {
     // Kafka's producers had the topic to themselves, so they are refused nothing.
     let [_, new, ours] = topic.vans();
     assert_eq!(topic.claim(0, Some(&new), ClaimStep::Take).await, SlotClaim::Granted);
-    migrate(&mut cluster);
+    start_and_read(&mut cluster);
     assert!(!topic.takes_native(&theirs).await && topic.takes_native(&ours).await);
 }
 
 /// The record is in a file of version 2, which has no table, and the claim in the partition that followed it.
 #[tokio::test]
 async fn an_old_native_key_keeps_its_slot_if_a_restore_loses_its_claim() {
-    let (mut old, mut new) = (at_version_2().await, older_build());
-    let url = format!("file://{}", old.folder().join("store").display());
-    old.tidelog(&format!("init --object-store {url}")).succeeds();
-    let topic = Topic::on(&old).await;
+    let (_sample, mut new, topic) = restored("store-key-without-its-claim").await;
     let [ours, also_ours, theirs] = topic.vans();
-    assert!(topic.takes_native(&ours).await);
-    old.reshard(&format!("roll s {}", old.open()[0]["id"]));
-    upgrade_and_read(&old).await.unwrap();
-    // Only a catalogue from after the read can have this one.
-    old.reshard(&format!("roll s {}", old.open()[1]["id"]));
-    old.until_archived();
-    old.kill_all().unwrap();
-
-    new.up_with(&["--restore".into(), url]).unwrap();
-    let topic = Topic::of(&new).await;
     for step in [ClaimStep::Ask, ClaimStep::Take] {
         assert_eq!(topic.claim(0, Some(&ours), step).await, SlotClaim::Refused, "a key is in two slots");
     }
     assert!(topic.takes_native(&also_ours).await);
-    migrate(&mut new);
+    start_and_read(&mut new);
     assert_eq!(topic.claim(0, Some(&ours), ClaimStep::Take).await, SlotClaim::Refused);
     assert_eq!(topic.claim(0, Some(&theirs), ClaimStep::Take).await, SlotClaim::Granted);
 }

@@ -5,12 +5,9 @@ mod upgrades;
 
 use std::time::Duration;
 
-use tidelog_client::machine::bootstrap_for;
 use tidelog_client::{AppendError, Client, Outcome, SlotBatch, SlotClaim, SlotWriter, Write};
-use tidelog_protocol::wire::{
-    AdminChange, AdminRequest, Bootstrap, ClaimStep, Nonce, Request, Reshard, Writers,
-};
-use tidelog_protocol::{KeyHash, PartitionId, Record, Stream, Timestamp, Version};
+use tidelog_protocol::wire::{AdminChange, AdminRequest, ClaimStep, Nonce, Request, Reshard, Writers};
+use tidelog_protocol::{KeyHash, PartitionId, Record, Stream, Timestamp};
 
 use crate::support::{PATIENCE, TestCluster, eventually, tidelog};
 
@@ -79,15 +76,6 @@ impl Topic {
     async fn takes_reading(&self, van: &str, key_seq: u64) -> bool {
         let write = Write { key_seq: Some(key_seq), ..Write::new(van, "native") };
         self.client.producer("s").await.unwrap().send(write).await.await.is_saved()
-    }
-
-    /// As a command of version 3 did that is interrupted before its read. It returns once slot 0 keeps claims.
-    async fn switch_version_on(&self) {
-        self.client.admin().upgrade(Version::SAFEGUARDS).await.unwrap();
-        let deadline = tokio::time::Instant::now() + PATIENCE;
-        while self.claim(0, None, ClaimStep::Ask).await == SlotClaim::NotKept {
-            assert!(tokio::time::Instant::now() < deadline, "it keeps no claims");
-        }
     }
 
     async fn merge(&self) {
@@ -237,38 +225,67 @@ async fn a_van_keeps_its_slot_when_its_number_has_expired() {
     assert_eq!(claim, SlotClaim::Refused, "a key is in two slots");
 }
 
-/// A node that stores data as a build of version 3 did. It reads no topic by itself, and holds back no write for that.
-pub fn older_build() -> TestCluster {
+/// One of the samples in `tests/golden/topics`, whose README says what each holds.
+pub struct Sample {
+    /// Its node is not running. It has the sample's folder, if that has one.
+    pub cluster: TestCluster,
+    /// Where the sample's store is, if it has one.
+    pub url: String,
+    /// An epoch or a producer's id, if the README names one.
+    pub number: u64,
+}
+
+impl Sample {
+    pub fn named(name: &str) -> Self {
+        let archive = format!("{}/../../tests/golden/topics/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+        let mut cluster = TestCluster::planned(1);
+        let top = cluster.folder().to_owned();
+        assert!(
+            std::process::Command::new("tar")
+                .args(["-xzf", &archive, "-C"])
+                .arg(&top)
+                .status()
+                .unwrap()
+                .success()
+        );
+        let node = &mut cluster.nodes_mut()[0];
+        node.dir = top.join("folder");
+        if node.dir.exists() {
+            tidelog_storage::disguise_copy(&tidelog_storage::RealDisk::open(&node.dir).unwrap()).unwrap();
+        }
+        // The machine would remember this node's writes from another test, and rightly take the folder for old.
+        node.flags.extend(["--run-dir".into(), top.join("run").display().to_string(), "--trust-disk".into()]);
+        let number = std::fs::read_to_string(top.join("number")).unwrap().parse().unwrap();
+        Self { cluster, url: format!("file://{}", top.join("store").display()), number }
+    }
+}
+
+const SKIP_READS: &str = "--skip-topic-reads";
+
+/// A node that reads no topic by itself.
+pub fn without_reads() -> TestCluster {
     let mut cluster = TestCluster::planned(1);
-    cluster.nodes_mut()[0].flags.push(POSE.into());
+    cluster.nodes_mut()[0].flags.push(SKIP_READS.into());
     cluster
 }
 
-const POSE: &str = "--pose-as-version=3";
-
-/// Starts such a node again as this build, and waits until it has read its topics.
-pub fn migrate(cluster: &mut TestCluster) {
+/// Starts a node, or starts it again, and waits until it has read its topics.
+pub fn start_and_read(cluster: &mut TestCluster) {
     cluster.kill_all().unwrap();
-    cluster.nodes_mut()[0].flags.retain(|it| it != POSE);
+    cluster.nodes_mut()[0].flags.retain(|it| it != SKIP_READS);
     cluster.start(0).unwrap();
-    cluster.tidelog("upgrade --to 4").succeeds();
+    cluster.tidelog("upgrade --to 6").succeeds();
 }
 
-/// What `tidelog upgrade --to 3` did.
-pub async fn upgrade_and_read(cluster: &TestCluster) -> Result<usize, tidelog_client::Error> {
-    let client = Client::new(&cluster.addresses()).unwrap();
-    client.admin().upgrade(Version::SAFEGUARDS).await?;
-    client.claim_old_keys("s").await
+/// What a node's own read does. It gives the count of keys that are in two slots.
+pub async fn read_old_keys(cluster: &TestCluster) -> Result<usize, tidelog_client::Error> {
+    Client::new(&cluster.addresses()).unwrap().claim_old_keys("s").await
 }
 
-pub async fn at_version_2() -> TestCluster {
-    let mut cluster = older_build();
-    cluster.start(0).unwrap();
-    let admin = Client::new(&cluster.addresses()).unwrap().admin().only(&cluster.addresses().as_str().into());
-    let node = admin.identify().await.unwrap();
-    admin
-        .call(Request::Bootstrap(Bootstrap { version: Version(2), ..bootstrap_for(&[node]).unwrap() }))
-        .await
-        .unwrap();
-    cluster
+/// A node that has restored the store of this sample, and reads no topic by itself. The sample must outlive it.
+async fn restored(name: &str) -> (Sample, TestCluster, Topic) {
+    let (sample, mut new) = (Sample::named(name), without_reads());
+    new.up_with(&["--restore".into(), sample.url.clone()]).unwrap();
+    let topic = Topic::of(&new).await;
+    (sample, new, topic)
 }

@@ -23,9 +23,7 @@ impl Walk {
                 Ok(Response::Lineage(page)) => {
                     let topic = self.topic.as_deref().and_then(|it| Some((it, it.hash.slots()?)));
                     match topic.filter(|_| self.position.is_overtaken_by(page.missed_below())) {
-                        Some(topic) => {
-                            self.overtaken = Some((page, places, Lulls::ask(now, topic, endpoints)).into())
-                        }
+                        Some(topic) => self.overtaken = Some((page, places, Lulls::ask(now, topic)).into()),
                         None => self.on_listing(page, places)?,
                     }
                     lulls_due = self.await_lulls(now, endpoints)?;

@@ -1,0 +1,26 @@
+# Serving at one version
+
+**Problem.** After an upgrade from release 0.3 a cluster stayed at version 4 until an operator switched, with 22 listed faults, and 8 of the 69 open losses and wrong answers existed only there.
+267 lines in 108 files checked or carried a version. A fifth of the random seeds, and every test of the controller's closed loop, ran at version 4, which no new cluster had.
+
+**Decision.** The cluster serves only at version 6. An upgrade stops it once, as [the one from release 0.2](migration.md) did. [The architecture](../ARCHITECTURE.md#the-path-of-a-migration) has the steps.
+
+| question | chosen | what lost, and why |
+|---|---|---|
+| How replicas come to agree | The migration's entry carries the leader's map, and each shard's first entry its state | Each replica migrating its own. A field that is new in this release is filled when old entries are replayed, and is empty in an old snapshot. So the result would depend on when each replica last took one, and every new field would need a check of the version |
+| Which partitions roll | All that the older build planned, by one id in the map | Those whose leaders report flat blocks, as before. An empty child of release 0.2 has none, and so doubled a Kinesis retry. A log with two releases' records would also have to be kept apart entry by entry |
+| Release 0.2's rows of Kafka's producers | The leader reads its log, and amends the copies that it sends to the child | Amending its own table, as a salvage does. The replicas' sealed files would then differ |
+| Most voters are gone | Nothing is served. Salvage and restore | `--migrate-now`, which served on the old map for good. It alone kept the writer of flat blocks and every old rule alive |
+| Gateways that are deployed first | Opening a producer goes on for as long as older nodes keep answering | Making every call wait. `tidelog status` would hang against an old cluster, and say nothing |
+| Tests of old data | Recorded disks, from which the simulator starts | Nodes that pose as an old build, which need every old writer and every old rule. Freezing a copy of the old state machines would take over 10,000 lines |
+
+## Starting the simulator from disks
+
+The checks judge from above, so disks alone are not enough: a checker that has not seen a seal calls its child illegal, and knows of no record to demand.
+A sample therefore also has the last map, the seals, each write with its answer, and the offsets and digest that each partition had after each entry. The last makes every such scenario a comparison of this build's replay with the recording build's.
+Serialising the checker itself was weighed and dropped, since any change to a check would have spoilt every sample.
+
+Clients cannot be saved, and need not be: no native client outlives the upgrade. A scenario in which both builds must run, such as a node that goes back, takes this build to a version 7 that does not exist.
+The random search does the same in a tenth of its seeds. Its migrations used to begin below version 4, and so never met a transaction or a compacted topic.
+
+**What that gives up.** A sample has one to four runs, where a posing node had any number of seeds before the stop. The random search no longer makes old data at all.
