@@ -46,4 +46,4 @@ An abort after a commit is refused as before, since librdkafka would report succ
 After a move of the folders, a producer's abort is still carried out, but it now hears in that call that it is fenced, and not in its next.
 
 With a real librdkafka behind a proxy that holds its batch until the next transaction writes, the earlier build stored the held batch, and that sound transaction failed. Now the held batch gets `INVALID_PRODUCER_EPOCH`.
-The tests are in `test_epochs_at_aborts.py`, and ran with librdkafka 2.0.2 and 2.16. `LONG=1` adds 32,768 aborts, which use up a producer id's epochs.
+The tests are in `test_epochs_at_aborts.py`, and ran with librdkafka 2.0.2 and 2.16. `LONG=1` adds 32,768 aborts, which use up a producer id's epochs. That passed in 15 minutes on a busy machine.

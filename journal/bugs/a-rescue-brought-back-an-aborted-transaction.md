@@ -20,3 +20,16 @@
 
 A record does not name its producer. If another Kafka producer wrote between the transaction's first record and its last, in the same slot, only its last five batches are known to be its own: `known_issue_a_busy_producers_batch_among_a_transactions_is_taken_for_its_own`. The orphan or the later object still has them, for `tidelog dump`.
 If no table from between the rescued partition and the loss can be read, the records stay plain.
+
+## Records that may be another's
+
+That guess is now marked as one. A transaction's first record is known exactly, and so are all of them if no other producer has written in the slot since it began. The rest are only probably its own.
+
+| option for those | |
+|---|---|
+| leave them plain | Readers get aborted records |
+| take them out of the draft | They are lost to readers even if the transaction goes on to commit, which the rescue cannot know |
+| **let them name the transaction, and copy them to the `set-aside` file** | Chosen. `status` tells of that file. Its lines name the transaction too, so `produce` stores one only once an operator has said that it is another's |
+
+The file is written before the draft is offered, so it is there even if the operator then puts the earlier file back.
+**Test:** `a_rescue_sets_aside_the_records_that_may_be_another_producers_than_an_open_transactions`.

@@ -34,3 +34,5 @@ An heir that would abort a transaction which its coordinator has lost commits it
 A commit that no catalogue has is still lost: one of the last seconds, one whose slot changed its leader or was sealed before the next report, and one that 8,192 later ones have pushed out.
 An independent test found [the reverse](a-restore-kept-records-without-their-offsets.md) too.
 The restore still lists all such records as possibly lost, and the topic is not read until an operator accepts torn transactions.
+
+All this has since been replaced: [a catalogue is a cut](../catalogues-are-cuts.md).

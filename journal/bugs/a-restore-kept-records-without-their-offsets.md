@@ -26,3 +26,5 @@ Offsets can still be ahead of the records that a restore keeps, since those of o
 
 An independent test found the opposite tear in one more case. If the metadata leader dies among the commits and the cluster is lost within about 5 s, the new leader's first catalogue has their offsets, but not yet the slots' reports of them. So 5 to 11 jobs of 30 had offsets and no output, in three runs of three.
 The restore lists those hidden records. After 11 s nothing is amiss. A new leader could wait for each node's report before its first catalogue, which was not built.
+
+All this has since been replaced: [a catalogue is a cut](../catalogues-are-cuts.md).

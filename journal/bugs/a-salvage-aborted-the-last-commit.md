@@ -33,3 +33,5 @@ A list now has each shard's staged offsets too, and the restore commits those wh
 
 With no intact majority, a commit at the end of a log may be a deposed leader's, which the others have aborted. The disks are the same either way, so it is not kept. Below version 5 a list has no place for commits.
 `test_a_salvage_of_one_intact_folder_keeps_the_last_commit` is expected to fail.
+
+All this has since been replaced: [a catalogue is a cut](../catalogues-are-cuts.md).

@@ -23,3 +23,12 @@ A leftover whose marker release 0.3 has dropped stays as it is, and supersedes n
 No format changes. In a topic that has had transactions, a round that drops tombstones reads the sealed records once more. While the controller runs release 0.3, a newer worker may keep commit markers.
 
 **Cost.** That second read. An open transaction now holds up its slot's compaction, however old it is.
+
+## The ledger decides a leftover
+
+A round now reads that ledger, if its survey has found a leftover and no marker. A transaction that had ended at some partition's end has had its marker, and only a commit's is ever dropped.
+The leftover's own partition will not do, since the transaction was open at its end. Nor will the round's newest source, since an abort's marker may lie in a clean partition between, which the round does not read. So it asks the newest target whose tombstones it drops, of which it has every ancestor.
+A leftover before a loss or a gap stays as it is.
+
+A topic that nobody writes would never have had such a round, so the migration plans one for each compacted partition of a topic with transactions.
+**Test:** `a_record_whose_marker_release_0_3_has_dropped_is_made_plain`.

@@ -20,3 +20,9 @@ After a later loss, which may have taken such an abort, the list speaks only for
 **Cost.** Up to 128 more aborts in a slot's ledger for each gap, and its open transactions.
 
 **What is left.** A slot keeps eight such lists, since every piece of a state transfer has whole ledgers: `known_issue_the_aborts_from_before_a_gap_outlast_eight_more_gaps`. To keep more, those must first be sent in parts. Readers of release 0.3 do as they did.
+
+## The ninth gap
+
+The map now notes where each hash's last eight gaps begin, and `force-seal` refuses a ninth with the offset of the oldest, unless the operator insists. It counts from cluster version 6, since older maps have only the latest.
+It can count too many, since a slot that has had no record between two gaps keeps one list for both. That only makes it ask early.
+**Test:** `a_slots_ninth_gap_is_refused_with_what_it_would_hide_unless_the_operator_insists`.

@@ -15,16 +15,16 @@ UNKNOWN_SERVER_ERROR = -1
 
 
 class Job:
-    """A transactional producer by hand, whose id is its topic's name."""
+    """A transactional producer by hand, whose id is its topic's name unless it is given one."""
 
-    def __init__(self, coordinator: Connection, topic: str) -> None:
+    def __init__(self, coordinator: Connection, topic: str, name: str | None = None) -> None:
         self.coordinator, self.topic = coordinator, topic
         error = COORDINATOR_LOAD_IN_PROGRESS
         while error == COORDINATOR_LOAD_IN_PROGRESS:
-            answer = coordinator.ask(22, 0, text(topic) + pack("i", 60000))
+            answer = coordinator.ask(22, 0, text(name or topic) + pack("i", 60000))
             _, error, self.producer, self.epoch = struct.unpack(">ihqh", answer)
         assert error == 0
-        self.speaker = text(topic) + pack("qh", self.producer, self.epoch)
+        self.speaker = text(name or topic) + pack("qh", self.producer, self.epoch)
 
     def add(self, slot: int) -> None:
         slots = array([text(self.topic) + array([pack("i", slot)])])

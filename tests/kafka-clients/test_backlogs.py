@@ -4,6 +4,7 @@ import subprocess
 from pathlib import Path
 from urllib.request import urlopen
 
+import pytest
 from confluent_kafka import ConsumerGroupTopicPartitions, TopicPartition
 from confluent_kafka.admin import AdminClient
 from positions import Topic
@@ -63,3 +64,18 @@ def test_an_operator_skips_an_aborted_record_and_no_other(site: Site) -> None:
     site.nodes.tidelog("consume", topic, "--until-end")  # This waits for the marker, at offset 2.
     assert [skip(it) for it in [1, 0, 2, 3, 1, 1, 0]] == [None, [1], None, None, [2], None, None]
     assert skip(0, slot=1) is None
+
+
+def test_a_skip_beside_an_open_transaction_names_it(site: Site, capfd: pytest.CaptureFixture[str]) -> None:
+    topic = site.create("waiting", 1)
+    commit(site, topic, topic, 0)
+    site.nodes.tidelog("group", "reset", topic, "native", "--from", "earliest")
+    job = begin(site, topic, "undecided", **{"transactional.id": "slow-job"})
+    partition = site.nodes.json("stream", "describe", topic)[0]["partitions"][0]["id"]
+    for group, place in [(topic, 0), ("native", partition)]:
+        skip = ["group", "skip", topic, group, "--partition", place, "--offset", 0, "--timeout", 3]
+        with pytest.raises(subprocess.CalledProcessError):
+            site.nodes.tidelog(*skip)
+        assert "`slow-job`, from offset 0 of slot 0" in capfd.readouterr().err
+    job.commit_transaction(60)
+    site.nodes.tidelog("group", "skip", topic, topic, "--partition", 0, "--offset", 0)

@@ -9,18 +9,16 @@ import subprocess
 import time
 from pathlib import Path
 
-from by_hand import Connection, text
+import pytest
+from by_hand import Connection, pack, text
 from nodes import Nodes
-from programs import wait_for
-from test_after_an_abort import values
-from test_known_issues import WrongLog, known_issue
+from programs import read, wait_for
+from test_after_an_abort import Job, values
 from test_restored_offsets import has_offset, stage_offset
 from test_restores import archive, cluster
 from test_transactions import begin
 
 THREE_CATALOGUES_S = 15
-# A node writes down how far its logs are committed at least once a second.
-COMMITS_ARE_NOTED_S = 8
 
 
 def test_a_restore_keeps_the_outcomes_whose_markers_were_not_archived(tmp_path: Path) -> None:
@@ -69,7 +67,6 @@ def salvage_untold_commits(
     tmp_path: Path,
     with_offsets: bool,
     has_backups: bool = False,
-    withdraws: bool = False,
     of_copies: bool = False,
 ) -> set[str]:
     """Gives the confirmed transactions whose records are then missing."""
@@ -86,8 +83,6 @@ def salvage_untold_commits(
         committed = "abcdefg"
         for name in committed:
             jobs[name].commit_transaction(60)
-        if of_copies:
-            time.sleep(COMMITS_ARE_NOTED_S)
         for node in range(3):
             nodes.kill(node)
         del jobs
@@ -96,8 +91,6 @@ def salvage_untold_commits(
         for place, node in enumerate(nodes.nodes):
             folder = shutil.copytree(node["dir"], tmp_path / f"copy-{place}") if of_copies else node["dir"]
             nodes.tidelog("salvage", folder, *["--restored"] * (has_backups and place != holder))
-            if withdraws and place != holder:
-                withdraw_salvage(node)
     with cluster(tmp_path / "new", "--restore", store) as site:
         site.nodes.tidelog("stream", "accept-torn-transactions", topic)
         site.nodes.produce(topic, [("van", "last")])
@@ -113,25 +106,83 @@ def test_a_salvage_keeps_a_commit_that_its_slot_had_not_heard_of(tmp_path: Path)
     assert not salvage_untold_commits(tmp_path, with_offsets=False)
 
 
-def test_backups_do_not_vouch_for_a_commit(tmp_path: Path) -> None:
-    """The two nodes might have gone on without the third, and aborted what its log commits."""
-    assert salvage_untold_commits(tmp_path, with_offsets=False, has_backups=True)
-
-
-def test_a_salvage_of_copies_keeps_the_commits_that_their_logs_are_sure_of(tmp_path: Path) -> None:
-    assert not salvage_untold_commits(tmp_path, with_offsets=False, of_copies=True)
-
-
-def test_withdrawn_salvages_do_not_vouch_for_a_commit(tmp_path: Path) -> None:
-    """Two nodes have run since, and might have aborted what the third's log commits."""
-    assert salvage_untold_commits(tmp_path, with_offsets=False, withdraws=True)
-
-
 def test_a_salvage_keeps_a_last_commit_that_has_a_groups_offsets(tmp_path: Path) -> None:
     assert not salvage_untold_commits(tmp_path, with_offsets=True)
 
 
-@known_issue("one log cannot show what its coordinator has decided")
+def test_a_salvage_of_copies_keeps_the_last_commits_and_their_offsets(tmp_path: Path) -> None:
+    assert not salvage_untold_commits(tmp_path, with_offsets=True, of_copies=True)
+
+
 def test_a_salvage_of_one_intact_folder_keeps_the_last_commit(tmp_path: Path) -> None:
-    if missing := salvage_untold_commits(tmp_path, with_offsets=False, has_backups=True):
-        raise WrongLog(missing)
+    """The two backups have had it in its own term, so no later leader can have aborted it."""
+    assert not salvage_untold_commits(tmp_path, with_offsets=False, has_backups=True)
+
+
+def test_after_a_salvage_of_one_folder_a_jobs_group_waits_until_it_is_reset(tmp_path: Path) -> None:
+    """That folder may have the job's output without its offsets. Its input has had no transaction."""
+    store = f"file://{tmp_path}/store"
+    with cluster(tmp_path / "old", "--object-store", store) as site:
+        source, output = site.create("readings", 1), site.create("bills", 1)
+        site.nodes.produce(source, [("van", "billed"), ("van", "next")])
+        job = begin(site, output, "bill")
+        stage_offset(site, source, "job", job)
+        job.commit_transaction(60)
+        del job
+        archive(site, source)
+        folder = site.nodes.nodes[0]["dir"]
+        for node in range(3):
+            site.nodes.kill(node)
+        for dying in site.nodes.dying:
+            select.select([dying], [], [], 60)
+        site.nodes.tidelog("salvage", folder)
+    with cluster(tmp_path / "new", "--restore", store) as site:
+
+        def warnings() -> str:
+            return " ".join(site.nodes.json("status")[0]["warnings"])
+
+        site.nodes.tidelog("group", "admit", "--all")
+        waiting = site.client("confluent", "read", source, {"group.id": "job"})
+        wait_for(lambda: 'group "job" waits, since its commits' in warnings(), warnings)
+        assert not waiting.lines()
+        waiting.stop()
+        reset = ["--reset-offsets", "--group", "job", "--topic", source, "--to-offset", "1", "--execute"]
+        site.tool("consumer.group.ConsumerGroupCommand", *reset)
+        resumed = site.client("confluent", "read", source, {"group.id": "job"})
+        assert [it.value for it in read(resumed, 1)] == ["next"]
+
+
+@pytest.mark.parametrize("witnesses", ["backups", "withdrawn"])
+def test_a_salvage_keeps_no_commit_that_only_a_deposed_leader_has(tmp_path: Path, witnesses: str) -> None:
+    """The other two nodes may have gone on without it since, and aborted what its log commits."""
+    store = f"file://{tmp_path}/store"
+    with cluster(tmp_path / "old", "--object-store", store) as site:
+        nodes, topic = site.nodes, site.create("pay", 1)
+        offices = [Path(it["log"]).read_text().count("coordinating consumer groups") for it in nodes.nodes]
+        leader = offices.index(max(offices))
+        assert offices[leader]
+        jobs = [Job(Connection(nodes, leader), topic, f"job-{it}") for it in range(16)]
+        for job in jobs:
+            job.add(0)
+            assert job.send(job.coordinator, "unconfirmed", 0, timestamp=None) == 0
+        for node in {0, 1, 2} - {leader}:
+            os.kill(nodes.nodes[node]["pid"], signal.SIGSTOP)
+        # It puts these in the logs of the shards that it leads. Nothing tells when it has.
+        for job in jobs:
+            job.coordinator.send(26, 0, job.speaker + pack("?", True))
+        time.sleep(1)
+        for node in range(3):
+            nodes.kill(node)
+        for dying in nodes.dying:
+            select.select([dying], [], [], 60)
+        for place, node in enumerate(nodes.nodes):
+            nodes.tidelog(
+                "salvage", node["dir"], *["--restored"] * (place != leader and witnesses == "backups")
+            )
+            if place != leader and witnesses == "withdrawn":
+                withdraw_salvage(node)
+    with cluster(tmp_path / "new", "--restore", store) as site:
+        site.nodes.tidelog("stream", "accept-torn-transactions", topic)
+        site.nodes.produce(topic, [("van", "last")])
+        wait_for(lambda: "last" in values(site, topic), lambda: values(site, topic))
+        assert values(site, topic) == ["last"]

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
+use tidelog_protocol::timing::RECENT;
 use tidelog_protocol::wire::{
     GroupChange, GroupKey, GroupRequest, Nonce, RecordId, Refusal, Request, Response,
 };
@@ -181,7 +182,11 @@ impl Admin {
             Ok(Backlog(found))
         };
         let waited = self.client.options().call_timeout;
-        let timed_out = |_| Error::TimedOut { waited, trouble: "a partition is not being served".into() };
-        tokio::time::timeout(waited, reading).await.map_err(timed_out)?
+        if let Ok(found) = tokio::time::timeout(waited, reading).await {
+            return found;
+        }
+        let open = tokio::time::timeout(RECENT, self.describe_open_transactions(stream, range)).await;
+        let trouble = open.ok().and_then(Result::ok).flatten();
+        Err(Error::TimedOut { waited, trouble: trouble.unwrap_or("a partition is not being served".into()) })
     }
 }

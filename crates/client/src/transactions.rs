@@ -5,8 +5,8 @@ use std::task::Poll;
 
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::kafka_transaction::{self, Action, Answer, Summary};
-use tidelog_protocol::wire::{GroupRequest, GroupResponse, Refusal};
-use tidelog_protocol::{Instant, Now, Outcome, SavedRecord, Slots, Stream};
+use tidelog_protocol::wire::{GroupRequest, GroupResponse, Refusal, Request, Response};
+use tidelog_protocol::{HashRange, Instant, Now, Offset, Outcome, SavedRecord, Slots, Stream};
 
 use crate::machine::{Doubt, Endpoints, Verdict, Verdicts};
 use crate::{Admin, Client, Driver, Error};
@@ -48,6 +48,49 @@ impl Admin {
         };
         // The coordinator refuses it only if it has forgotten the id meanwhile.
         self.ask_about_transaction(name, Action::Free(summary.producer.id)).await.map(drop)
+    }
+
+    /// Names the transactions that have undecided records in these hashes of a stream, if any have, for a read that has waited there.
+    pub(crate) async fn describe_open_transactions(
+        &self,
+        stream: &str,
+        range: HashRange,
+    ) -> Result<Option<String>, Error> {
+        const MOST_NAMED: usize = 4;
+        let description = self.describe(stream, false).await?;
+        let Some(slots) = description.stream.hash.slots() else { return Ok(None) };
+        let mut open = BTreeMap::new();
+        for partition in
+            description.partitions.iter().map(|it| &it.partition).filter(|it| it.range.overlaps(range))
+        {
+            let Response::SlotLedgers(.., ledgers) =
+                self.call(Request::SlotLedgers(partition.id, Offset::MAX)).await?
+            else {
+                return Err(Error::Protocol);
+            };
+            for (slot, ledger) in ledgers.into_iter().filter(|(slot, _)| slots.range(*slot).overlaps(range)) {
+                open.extend(
+                    ledger.open.iter().filter_map(|it| Some((it.id, (it.producer.id, slot, it.first?)))),
+                );
+            }
+        }
+        if open.is_empty() {
+            return Ok(None);
+        }
+        // These credentials may not be allowed to see them.
+        let ids = self.transactional_ids().await.unwrap_or_default();
+        let describe = |(producer, slot, first): &(u64, u32, u64)| {
+            let id = ids.iter().find(|(_, it)| it.producer.id == *producer);
+            let owner = id.map_or(format!("producer {producer}"), |(name, _)| {
+                format!("transactional id `{}`", name.escape_debug())
+            });
+            format!("that of {owner}, from offset {first} of slot {slot}")
+        };
+        let named = Vec::from_iter(open.values().take(MOST_NAMED).map(describe)).join(", and ");
+        Ok(Some(format!(
+            "no record can be read behind an open transaction: {named}. Try again once it has ended, or abort it with \
+             `tidelog group free-transactional-id`"
+        )))
     }
 
     async fn ask_shard(

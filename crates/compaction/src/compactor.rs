@@ -46,7 +46,12 @@ pub struct Surroundings<'a> {
     pub tiering: &'a mut Tiering,
     /// Messages to send, each with its addressee.
     pub outbox: &'a mut Vec<(NodeId, Message)>,
+    /// Only replicas know what is in a key table.
+    pub read_ledgers: ReadLedgers,
 }
+
+/// Finds the slots' ledgers in a partition's key table.
+pub type ReadLedgers = fn(Bytes) -> crate::Ledgers;
 
 /// See the [crate's introduction](crate).
 pub struct Compactor {
@@ -174,9 +179,9 @@ impl Compactor {
             let (slots, settings) = topic.expect("only a topic has rounds");
             let deletes_files =
                 settings.retention != Default::default() || !settings.added.slot_starts.is_empty();
-            let (_, worker) = self
-                .worker
-                .get_or_insert_with(|| (id, Worker::new(round, (slots, deletes_files), map, &self.options)));
+            let (_, worker) = self.worker.get_or_insert_with(|| {
+                (id, Worker::new(round, (slots, deletes_files), around, &self.options))
+            });
             match worker.run(round, &mut self.limit, around) {
                 Ok(outcome) => self.report(id, RoundProgress::Made(outcome)),
                 Err(Halt::Fail(why)) => self.fail(id, why),

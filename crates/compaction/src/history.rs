@@ -27,7 +27,7 @@ impl History {
         for (hashes, loss) in map.last_loss(round.stream, HashRange::ALL).within(HashRange::ALL) {
             history.lossy_below.raise(hashes, loss.start);
         }
-        for (source, _) in &round.sources {
+        for source in round.partitions() {
             let gaps = map.gaps(round.stream).into_iter().flat_map(|it| it.within(source.range));
             for (hashes, _) in gaps.filter(|(_, last)| source.id.0 <= **last) {
                 history.lossy_below.raise(hashes, source.ending.offset);

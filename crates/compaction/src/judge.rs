@@ -1,12 +1,19 @@
 //! Which records stay. Every rule of what compaction may drop is here.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use tidelog_protocol::{HashRange, Offset, Outcome, RangeMap, SavedRecord, Slots, TransactionPart};
+use tidelog_control::Sealed;
+use tidelog_protocol::{
+    HashRange, Offset, Outcome, RangeMap, SavedRecord, Slots, TransactionId, TransactionPart, marks,
+};
 
 use crate::history::History;
 use crate::latest::{Key, Latest};
 use crate::transactions::Transactions;
+
+/// Each slot that has a ledger at a partition's end, and its transactions that had undecided records there.
+pub type Ledgers = BTreeMap<u32, BTreeSet<TransactionId>>;
 
 pub(crate) struct Judge {
     slots: Slots,
@@ -38,7 +45,7 @@ impl Judge {
     /// Looks for markers. It fails at the first transaction that it has no room for, and from then on notes only the others' ends.
     pub fn survey(&mut self, saved: &SavedRecord<'_>) -> bool {
         let (slot, may_go) = (self.slots.of_hash(saved.record.hash), self.history.is_spent(saved));
-        saved.record.transaction.is_none_or(|part| self.transactions.note(slot, part, may_go))
+        saved.record.transaction.is_none_or(|part| self.transactions.note((slot, saved.offset), part, may_go))
     }
 
     /// Takes in the sources' next record, which must have been surveyed if it is in a transaction. It fails if the round can
@@ -57,6 +64,32 @@ impl Judge {
     /// Whether an earlier round has passed it undecided, and its marker may be about to go.
     pub fn is_leftover(&self, saved: &SavedRecord<'_>) -> bool {
         is_in_a_transaction(saved) && self.history.is_spent(saved)
+    }
+
+    /// Whether the ledgers at this partition's end could decide a leftover.
+    pub fn needs_ledgers_of(&self, partition: &Sealed) -> bool {
+        self.without_markers_before(partition).next().is_some()
+    }
+
+    /// Takes those in. That partition and all before it must have been surveyed.
+    ///
+    /// A transaction that had ended by then has had its marker, and only a commit's is ever dropped. Release 0.3 dropped some too soon.
+    pub fn consult(&mut self, partition: &Sealed, ledgers: &Ledgers) {
+        let has_ended = |(slot, id): &_| ledgers.get(slot).is_some_and(|undecided| !undecided.contains(id));
+        for (slot, id) in Vec::from_iter(self.without_markers_before(partition).filter(has_ended)) {
+            marks::reached("a ledger decided a leftover");
+            self.transactions.note_commit(slot, id);
+        }
+    }
+
+    /// The transactions of the leftovers up to a partition's end whose markers it has not seen, though no loss can have taken them.
+    fn without_markers_before(&self, partition: &Sealed) -> impl Iterator<Item = (u32, TransactionId)> {
+        let is_such = |(slot, _, first): &(u32, _, Offset)| {
+            let hash = self.slots.range(*slot).first();
+            let end = partition.ending.offset.min(*self.history.spent_below.get(hash));
+            partition.range.contains(hash) && (*self.history.lossy_below.get(hash)..end).contains(first)
+        };
+        self.transactions.without_markers().filter(is_such).map(|(slot, id, _)| (slot, id))
     }
 
     /// Takes in the next leftover, which must have been surveyed. It fails if there is no room for its key.

@@ -27,5 +27,6 @@ mod tables;
 mod transactions;
 mod worker;
 
-pub use compactor::{Compactor, Options, Surroundings};
+pub use compactor::{Compactor, Options, ReadLedgers, Surroundings};
+pub use judge::Ledgers;
 pub use message::{Given, Message, Want};

@@ -5,9 +5,11 @@
 //!
 //! A record that a round has passed undecided is a *leftover*. Only a loss leaves one now, but release 0.3 left them by their age.
 //! So before any commit marker goes, the round surveys all that comes before it, and decides the leftovers that it finds.
+//! If one's marker has gone already, the slot's ledger at the end of a later partition says whether its transaction has ended.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use bytes::Bytes;
 use tidelog_control::{Round, Sealed, Target};
 use tidelog_protocol::{
     Ending, HashRange, Offset, Page, PartitionId, RangeMap, Record, SavedRecord, Slots, marks,
@@ -18,7 +20,7 @@ use crate::history::History;
 use crate::judge::{Judge, Verdict, is_tombstone};
 use crate::latest::Latest;
 use crate::starts::{Occupied, Starts};
-use crate::{Given, Want};
+use crate::{Given, ReadLedgers, Want};
 
 pub(crate) struct Pass {
     judge: Judge,
@@ -36,6 +38,9 @@ pub(crate) struct Pass {
     is_survey_full: bool,
     /// The partitions in which it has met leftovers.
     with_leftovers: BTreeSet<PartitionId>,
+    read_ledgers: ReadLedgers,
+    /// The pieces so far of the table that it is consulting.
+    table: Vec<Bytes>,
     /// The hashes in which it can learn no more.
     held_up: RangeMap<bool>,
     /// For each hash, the last source from which it has learnt anything.
@@ -51,6 +56,8 @@ enum Step {
     Recall(Sealed, Offset),
     Survey(Sealed, Offset),
     Filter(Sealed, Offset),
+    /// Reads the ledgers at a partition's end.
+    Consult(Sealed),
     /// Copies a table from a piece on.
     Carry(Sealed, TableKind, usize),
     /// Begins and ends the target that has this place.
@@ -88,12 +95,15 @@ impl Pass {
     pub fn new(
         round: &Round,
         (slots, deletes_files): (Slots, bool),
-        mut history: History,
+        (mut history, read_ledgers): (History, ReadLedgers),
         key_bytes: usize,
     ) -> Self {
         let drops_markers = history.has_spent_markers();
         let all = BTreeMap::from_iter(round.partitions().filter(|_| drops_markers).map(|it| (it.id, *it)));
         let surveying = all.values().map(|it| Step::Survey(*it, 0));
+        // The round has all that comes before these, so it misses no abort's marker.
+        let spent = round.targets.iter().rev().filter(|it| drops_markers && it.drops_tombstones_below > 0);
+        let consulting = spent.filter_map(|it| it.members.last()).map(|it| Step::Consult(*it));
         let recalling = all.values().map(|it| Step::Recall(*it, 0));
         let learning = round.sources.iter().map(|&(source, from)| Step::Learn(source, from));
         let dirty: u64 = round.sources.iter().map(|(source, from)| source.ending.offset - from).sum();
@@ -106,6 +116,7 @@ impl Pass {
             only_fetches: round.only_fetches(),
             targets: round.targets.clone(),
             steps: surveying
+                .chain(consulting)
                 .chain(recalling)
                 .chain(learning)
                 .chain((0..round.targets.len()).map(Step::Open))
@@ -113,6 +124,8 @@ impl Pass {
             surveyed_below: drops_markers.then(RangeMap::default),
             is_survey_full: false,
             with_leftovers: BTreeSet::new(),
+            read_ledgers,
+            table: Vec::new(),
             held_up: RangeMap::default(),
             last_source: RangeMap::default(),
             cleaned: Vec::new(),
@@ -138,6 +151,15 @@ impl Pass {
                     if from < it.ending.offset {
                         return Some(Need::Read(Want::Records(it.id, it.ending, from)));
                     }
+                }
+                Step::Consult(it) if !self.judge.needs_ledgers_of(&it) => {}
+                Step::Consult(it) => {
+                    return Some(Need::Read(Want::Table(
+                        it.id,
+                        it.ending,
+                        TableKind::Keys,
+                        self.table.len(),
+                    )));
                 }
                 Step::Carry(..) if self.output.as_ref().is_some_and(|it| !it.has_changed) => {}
                 Step::Carry(it, kind, piece) => {
@@ -217,6 +239,14 @@ impl Pass {
                 self.steps.push_front(Step::Filter(member, end_of(&pages, from)));
                 let output = self.output.as_mut().expect("its target is open");
                 records(&pages, from).try_for_each(|saved| output.filter(&self.judge, saved))?;
+            }
+            (Some(Step::Consult(member)), Given::Table(pieces)) if pieces.is_empty() => {
+                let ledgers = (self.read_ledgers)(std::mem::take(&mut self.table).concat().into());
+                self.judge.consult(&member, &ledgers);
+            }
+            (Some(step @ Step::Consult(_)), Given::Table(pieces)) => {
+                self.table.extend(pieces);
+                self.steps.push_front(step);
             }
             (Some(Step::Carry(member, kind, first)), Given::Table(pieces)) => {
                 if !pieces.is_empty() {

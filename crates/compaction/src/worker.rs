@@ -1,6 +1,6 @@
 //! Running a round on the node that the map names for it.
 
-use tidelog_control::{Draft, Filtered, Map, Object, Outcome, Round, Standing};
+use tidelog_control::{Draft, Filtered, Object, Outcome, Round, Standing};
 use tidelog_protocol::{PartitionId, RateLimit, Slots};
 use tidelog_storage::{DraftWriter, Pending, Store};
 
@@ -32,8 +32,13 @@ enum Stage {
 }
 
 impl Worker {
-    pub fn new(round: &Round, (slots, deletes_files): (Slots, bool), map: &Map, options: &Options) -> Self {
-        let history = History::of(round, map);
+    pub fn new(
+        round: &Round,
+        (slots, deletes_files): (Slots, bool),
+        around: &Surroundings<'_>,
+        options: &Options,
+    ) -> Self {
+        let history = (History::of(round, around.map), around.read_ledgers);
         let pass = Some(Box::new(Pass::new(round, (slots, deletes_files), history, options.key_bytes)));
         Self {
             slots,

@@ -102,7 +102,7 @@ pub enum Change {
     Transacting(Option<StreamId>),
     /// As [`ExpireUnder`](Self::ExpireUnder), unless a partition has been rewritten since. From [`Version::FIFTH`] on.
     ExpireAsJudged(Expiry),
-    /// Adds to the [late commits](Map::late_commits). From [`Version::FIFTH`] on.
+    /// Adds to the [late commits](Map::late_commits). Only cluster version 5 wrote it.
     LateCommits(std::collections::BTreeSet<tidelog_protocol::TransactionId>),
     /// Every node has reported a map that has a topic's [unheard settings](Map::unheard_settings).
     SettingsHeard {

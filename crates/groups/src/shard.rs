@@ -11,7 +11,7 @@ use tidelog_protocol::wire::kafka_group::{self, Action, Rights, Ticket};
 use tidelog_protocol::wire::kafka_transaction::NoticeDate;
 use tidelog_protocol::wire::{
     Commits, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, Lifeline, Nonce, Refusal, Shards,
-    StagedCommit, Tenure,
+    Tenure,
 };
 use tidelog_protocol::{MemberId, Numbered, StreamId, Version};
 
@@ -255,24 +255,23 @@ impl CoordinatorShard {
         NoticeDate(self.index)
     }
 
-    /// A number that rises with every change, and each group's commits.
-    pub fn commits(&self) -> (u64, Commits) {
-        let native = self.groups.iter().map(|(key, group)| (key.clone(), group.committed().clone()));
-        let owners = self.owners.clone().into_iter().collect();
-        (
-            self.index,
-            Commits {
-                native: native.collect(),
-                kafka: self.kafka.commits(),
-                doubted: self.kafka.doubted(),
-                owners,
-            },
-        )
+    /// A number that rises with every entry.
+    pub fn index(&self) -> u64 {
+        self.index
     }
 
-    /// What open transactions would add to those.
-    pub fn staged_commits(&self) -> Vec<StagedCommit> {
-        self.transactions.staged.commits(&self.kafka)
+    /// That number, and all that a restore needs of it.
+    pub fn commits(&self) -> (u64, Commits) {
+        let native = self.groups.iter().map(|(key, group)| (key.clone(), group.committed().clone()));
+        let commits = Commits {
+            native: native.collect(),
+            kafka: self.kafka.commits(),
+            doubted: self.kafka.doubted(),
+            owners: self.owners.clone().into_iter().collect(),
+            transactions: self.transactions.all_commits(),
+            staged: self.transactions.staged.commits(&self.kafka),
+        };
+        (self.index, commits)
     }
 
     /// That of a [change](crate::dates) whose caller is answered now.
@@ -509,6 +508,7 @@ impl CoordinatorShard {
             Step::Inherit(first_fence, commits) => {
                 (self.first_fence, self.index) = (*first_fence, first_fence + self.index);
                 self.transactions.begin_history();
+                self.transactions.inherit(&commits.transactions);
                 commits
                     .kafka
                     .iter()

@@ -1,6 +1,7 @@
 //! The shards of the consumer groups' state, and the coordinator that runs wherever one is led.
 
 mod credentials;
+mod cuts;
 mod holds;
 mod notices;
 mod producer_ids;
@@ -9,12 +10,10 @@ use std::time::Duration;
 
 use tidelog_consensus::{Group, Replicated, Transition};
 use tidelog_control::{COORDINATOR_SHARDS, Inheritance, Map};
-use tidelog_groups::{Coordinator, Order, Partitions, Receipt};
+use tidelog_groups::{Coordinator, CoordinatorShard, Order, Partitions, Receipt};
 use tidelog_protocol::wire::kafka_group::Action;
 use tidelog_protocol::wire::kafka_transaction as transaction;
-use tidelog_protocol::wire::{
-    Call, Commits, GroupRequest, GroupResponse, NodeFrame, Refusal, Response, Shards,
-};
+use tidelog_protocol::wire::{Call, GroupRequest, GroupResponse, NodeFrame, Refusal, Response, Shards};
 use tidelog_protocol::{CredentialId, Instant, LogId, NodeId, Now, PartitionId, TransactionId, marks};
 
 use self::credentials::InMap;
@@ -54,8 +53,7 @@ struct Shard {
     first_fence: u64,
     /// The map's last heir of transactions, when its coordinator last had orphans aborted.
     orphans_aborted_for: Option<Option<PartitionId>>,
-    /// A catalogue whose map has this index waits for its commits.
-    commits_wanted_for: Option<u64>,
+    cuts: cuts::Cuts,
 }
 
 impl CoordinatorShards {
@@ -68,7 +66,7 @@ impl CoordinatorShards {
             holds: Holds::default(),
             first_fence: 0,
             orphans_aborted_for: None,
-            commits_wanted_for: None,
+            cuts: cuts::Cuts::default(),
         });
         Self {
             shards: shards.collect(),
@@ -124,11 +122,6 @@ impl CoordinatorShards {
     /// Deletes every shard's log.
     pub fn begin_again(&mut self, map: &Map, cx: &mut Context) {
         self.shards.iter_mut().for_each(|shard| shard.membership.begin_again(map, cx));
-    }
-
-    /// A follower remembers that too, since it may be about to take office.
-    pub fn want_commits(&mut self, map_index: u64) {
-        self.shards.iter_mut().for_each(|shard| shard.commits_wanted_for = Some(map_index));
     }
 
     /// What `status` is to say of the Kafka groups that wait for an operator.
@@ -192,7 +185,7 @@ impl Shard {
                 let mut coordinator = Coordinator::new(cx.now.instant, shard, Shards(COORDINATOR_SHARDS));
                 coordinator.set_room(room_bytes);
                 self.first_fence = *first_fence;
-                self.orphans_aborted_for = None;
+                (self.orphans_aborted_for, self.cuts) = Default::default();
                 if shard.first_fence() < *first_fence {
                     let is_a_move = map.has_moved_with_its_decisions(shard.first_fence())
                         && (shard.first_fence() > 0 || map.restored_from().is_empty());
@@ -206,29 +199,15 @@ impl Shard {
             })
     }
 
-    /// What a catalogue is to have of it, if it is in office. The map may have heard of a transaction's commit before the group.
-    fn commits(&self, map: &Map) -> Option<(u64, Commits)> {
+    /// Its state, if it is in office, and has taken in whatever a restore has left it and acted on the latest loss.
+    fn ready_state(&self, map: &Map) -> Option<&CoordinatorShard> {
         let shard = self.membership.office().map(|(_, replica)| &replica.state().0);
-        let shard = shard.filter(|shard| shard.first_fence() == map.inheritance().first_fence)?;
-        let (index, mut commits) = shard.commits();
-        if !map.late_commits().is_empty() {
-            commits.settle(&shard.staged_commits(), map.late_commits());
-        }
-        Some((index, commits))
+        shard.filter(|shard| shard.first_fence() == map.inheritance().first_fence)
     }
 
     fn send_commits(&self, number: u32, map: &Map, cx: &mut Context) {
-        if let Some((index, commits)) = self.commits(map) {
+        if let Some((index, commits)) = self.ready_state(map).map(CoordinatorShard::commits) {
             cx.ask_controller(ControllerRequest::Commits(number, index, commits));
-        }
-    }
-
-    fn send_wanted_commits(&mut self, number: u32, map: &Map, cx: &mut Context) {
-        if self.commits_wanted_for.is_some_and(|wanted| wanted <= map.index())
-            && let Some((index, commits)) = self.commits(map)
-        {
-            self.commits_wanted_for = None;
-            cx.ask_controller(ControllerRequest::WantedCommits(number, index, commits, map.index()));
         }
     }
 
@@ -243,7 +222,11 @@ impl Shard {
         };
         let (shard, locate) = (&replica.state().0, |stream, slot| notices::locate(stream, slot, map));
         let due = coordinator.tend_transactions(now, shard, locate, &mut self.orders);
-        due.min(coordinator.turn(now.instant, shard, partitions_of, &mut self.orders))
+        let held_until = self.cuts.hold.until(now.instant);
+        due.min(
+            held_until
+                .unwrap_or_else(|| coordinator.turn(now.instant, shard, partitions_of, &mut self.orders)),
+        )
     }
 
     /// Returns whether it needs another turn at once, as after a proposal.
@@ -370,7 +353,7 @@ impl CoordinatorShards {
             if shard.take_office((number, self.memory_bytes / PARTS_OF_THE_MEMORY), map, cx) {
                 cx.effects.push_back(context::Effect::ReportSoon);
             }
-            shard.send_wanted_commits(number, map, cx);
+            shard.answer_cuts(number, map, cx);
             shard.abort_orphans(now, number, map);
             if let Some((coordinator, _)) = shard.membership.office_mut()
                 && has_gathered

@@ -78,7 +78,7 @@ pub use stream::{AddedSettings, Autoscale, Compaction, Retention, Stream, Stream
 pub use stream_changes::{NameInMap, StreamChanges};
 pub use tidelog_numbered::Numbered;
 pub use time::{Instant, Now, TimeOfDay, Timestamp};
-pub use transaction::{Outcome, TransactionId, TransactionPart};
+pub use transaction::{Outcome, TransactionId, TransactionPart, TransactionRun};
 pub use version::{UnsupportedVersion, Version, Versions};
 
 /// The only source of randomness in a state machine. Whoever runs the machine seeds it.

@@ -24,6 +24,39 @@ impl TransactionId {
     pub fn shard(self) -> u32 {
         self.0 as u32 % Self::MAX_SHARDS
     }
+
+    /// The one that its shard began `count` transactions later.
+    #[must_use]
+    pub fn after(self, count: u64) -> Self {
+        Self(self.0.saturating_add(count << Self::SHARD_BITS))
+    }
+}
+
+/// Transactions that one shard began one after another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransactionRun {
+    /// The first of them.
+    pub first: TransactionId,
+    /// How many follow that.
+    pub more: u64,
+}
+
+impl TransactionRun {
+    /// Both must be of one shard.
+    pub fn between(first: TransactionId, last: TransactionId) -> Self {
+        Self { first, more: (last.0 - first.0) >> TransactionId::SHARD_BITS }
+    }
+
+    /// The last of them.
+    pub fn last(self) -> TransactionId {
+        self.first.after(self.more)
+    }
+}
+
+impl From<TransactionId> for TransactionRun {
+    fn from(first: TransactionId) -> Self {
+        Self { first, more: 0 }
+    }
 }
 
 /// How a transaction has ended.

@@ -98,8 +98,6 @@ pub struct Outlook<'a> {
     pub had_key_expiry: bool,
     /// Its topic shows each record's `key_seq` as a header.
     pub has_key_seq_header: bool,
-    /// Transactions that the map knows to have committed, though a loss may take their markers.
-    pub late_commits: &'a [tidelog_protocol::TransactionId],
     /// Where a forced seal or a restore may have lost records of its stream.
     pub lossy_hashes: Option<&'a RangeMap<bool>>,
     /// Where a sealed partition of its stream has been given up, the highest partition id that there was by then.

@@ -60,11 +60,12 @@ pub use log::{Absent, Log};
 pub use object::{Export, Layout, OldForm, Selection};
 pub use options::Options;
 pub use segment::{DraftFile, DraftWriter, Part, Progress, Repair, TableKind};
-pub use store::rescues::Rescue;
-pub use store::undecided::Undecided;
+pub use store::rescues::{Rescue, Rescued};
+pub use store::undecided::{Author, Undecided};
 pub use store::{
-    Accepted, COPIED_NOTE, Compared, Comparison, Counters, Depth, Done, Event, Glance, History, IntactStart,
-    Job, Kept, Matches, Pending, Preview, Proof, Replayer, Scrubbed, Step, Store, Upkeep, Verdict,
+    Accepted, AcceptedByShards, COPIED_NOTE, Compared, Comparison, Counters, Depth, Done, Event, Glance,
+    History, IntactStart, Job, Kept, Matches, Pending, Preview, Proof, Replayer, Scrubbed, Step, Store,
+    Upkeep, Verdict,
 };
 pub use wal::disguise_copy;
 

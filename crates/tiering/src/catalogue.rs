@@ -4,7 +4,7 @@
 //! someone who has read the newest. So a cluster that has been replaced, or a leader with an old map, finds out
 //! before it can add to the chain.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -30,6 +30,9 @@ pub struct Catalogue {
     pub(crate) shards: Shards,
     /// What the restore found, if the cluster began with one.
     pub(crate) restored: Option<Restored>,
+    /// The shards that its [cut](crate::cut) had to do without. It has their commits of some other time, if any.
+    #[number(1)]
+    pub silent_shards: BTreeSet<u32>,
 }
 
 impl Catalogue {
@@ -41,6 +44,7 @@ impl Catalogue {
             map: stored::encode(map).into(),
             shards,
             restored: None,
+            silent_shards: BTreeSet::new(),
         }
     }
 
@@ -81,7 +85,12 @@ impl Catalogue {
             .map_err(|_| Error::Failed("the catalogue is from another version of tidelog".into()))
     }
 
-    /// The same, with another map.
+    /// The commits of all its shards.
+    pub fn commits(&self) -> Commits {
+        self.shards.values().map(|(_, commits)| &**commits).collect()
+    }
+
+    /// The same catalogue, with another map.
     pub fn with_map(self, map: &Map) -> Self {
         Self::new(self.cluster, self.written_at, map, self.shards)
     }

@@ -10,13 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_control::{
-    Archival, Attempt, COORDINATOR_SHARDS, Change, Map, RoundId, RoundStep, Standing, Superseded,
-};
+use tidelog_control::{Archival, Attempt, Change, Map, RoundId, RoundStep, Standing, Superseded};
 use tidelog_protocol::wire::{Bootstrap, Restored};
 use tidelog_protocol::{BootId, ClusterId, Digest, Instant, NodeId, Now, PartitionId, codec, marks};
 
 use crate::catalogue::{self, Shards, merge};
+use crate::cut::{Cut, Cutter};
 use crate::drafts::{self, Drafts};
 use crate::job::Jobs;
 use crate::presence::{self, Presence};
@@ -58,9 +57,7 @@ pub(crate) struct Cataloguer {
     /// that it has had, so no two tenures may draw the same.
     stamp: (Digest, bool),
     shards: Shards,
-    waiting: Option<Waiting>,
-    /// The coordinators are to be asked for their commits, as of this index of the map.
-    pub wanted_commits: Option<u64>,
+    pub cutter: Cutter,
     /// Where the next sweep goes on. It is away while one runs.
     cursor: Option<Cursor>,
     page_in_hand: Option<Attempt>,
@@ -97,22 +94,13 @@ pub(crate) struct Cataloguer {
     sweep_error: Option<Error>,
 }
 
-/// A catalogue whose commits are to be later than its map. With earlier ones, a restore would keep a transaction's records
-/// without its offsets, and its job would write them again.
-struct Waiting {
-    draft: Catalogue,
-    /// The shards that have yet to answer.
-    unheard: BTreeSet<u32>,
-    /// A shard that is down must not keep records out of a restore.
-    until: Instant,
-}
-
 pub(crate) struct Written {
     number: u64,
     heading: Vec<u8>,
     map: Map,
     map_bytes: usize,
     shards: Shards,
+    has_silent_shards: bool,
     restored: Option<Restored>,
     /// It follows a claim, so the store may have been emptied of what the map names.
     begins_a_chain: bool,
@@ -148,16 +136,16 @@ pub(crate) enum Round {
 
 impl Cataloguer {
     pub fn new((boot, tenure): (BootId, Tenure), period: Duration, now: Instant) -> Self {
+        let stamp = Digest::default().then(&codec::encode(&(boot, tenure.term, tenure.number)));
         Self {
             tenure,
             period,
             due_at: now,
             written: None,
             idle_rounds: 0,
-            stamp: (Digest::default().then(&codec::encode(&(boot, tenure.term, tenure.number))), false),
+            stamp: (stamp, false),
             shards: Shards::new(),
-            waiting: None,
-            wanted_commits: None,
+            cutter: Cutter::new(stamp.0),
             cursor: Some(Cursor::Start),
             page_in_hand: None,
             unconfirmed_page: None,
@@ -201,13 +189,6 @@ impl Cataloguer {
 
     pub fn on_commits(&mut self, shards: Shards) {
         merge(&mut self.shards, shards);
-    }
-
-    /// A shard's commits have come, from a node whose map had reached `map_index`.
-    pub fn on_answer(&mut self, shard: u32, map_index: u64) {
-        if let Some(waiting) = self.waiting.as_mut().filter(|it| it.draft.map_index <= map_index) {
-            waiting.unheard.remove(&shard);
-        }
     }
 
     pub fn vet(&mut self, archival: Archival, cannot_wait: bool) {
@@ -317,7 +298,7 @@ impl Cataloguer {
         jobs: &mut Jobs<Outcome>,
     ) -> Instant {
         let restore_from = bootstrap.restore_from.as_ref().filter(|_| map.bootstrap().is_none());
-        if self.waiting.take_if(|_| !map.is_archiving() || !may_write && self.written.is_none()).is_some() {
+        if (!map.is_archiving() || !may_write && self.written.is_none()) && self.cutter.abandon() {
             self.due_at = now.instant;
         }
         if restore_from.is_none() && !map.is_archiving() {
@@ -340,9 +321,9 @@ impl Cataloguer {
             }
             let is_new = self.idle_rounds >= MAX_PERIODS
                 || map.is_taking_over()
-                || written
-                    .as_ref()
-                    .is_none_or(|it| it.map.index() != map.index() || self.has_new_commits(it));
+                || written.as_ref().is_none_or(|it| {
+                    it.map.index() != map.index() || it.has_silent_shards || self.has_new_commits(it)
+                });
             if is_new && !is_stamped {
                 let stored = written.and_then(|it| it.map.last_stamp()).map_or(0, |(index, _)| index);
                 self.proposals.extend(keeping.map(Change::Archive));
@@ -350,28 +331,24 @@ impl Cataloguer {
                 (self.due_at, self.stamp.1) = (now.instant + self.period, true);
             } else {
                 self.idle_rounds = if is_new { 0 } else { self.idle_rounds + 1 };
-                let draft =
-                    is_new.then(|| Catalogue::new(bootstrap.cluster, now.wall, map, self.shards.clone()));
-                match draft {
-                    Some(draft) if map.knows_of_transactions(None) => {
-                        let (unheard, until) =
-                            ((0..COORDINATOR_SHARDS).collect(), now.instant + self.period / 2);
-                        self.wanted_commits = Some(draft.map_index);
-                        self.waiting = Some(Waiting { draft, unheard, until });
-                    }
-                    _ => self.begin_round(draft, jobs),
+                // Without transactions, no shard's commits need be of any one time.
+                if is_new && map.knows_of_transactions(None) {
+                    self.cutter.begin(now.instant, self.period / 2);
+                } else {
+                    let draft = || Catalogue::new(bootstrap.cluster, now.wall, map, self.shards.clone());
+                    self.begin_round(is_new.then(draft), jobs);
                 }
             }
         }
-        if let Some(Waiting { draft, .. }) =
-            self.waiting.take_if(|it| it.unheard.is_empty() || it.until <= now.instant)
-        {
-            self.begin_round(Some(Catalogue { shards: self.shards.clone(), ..draft }), jobs);
+        if let Some(Cut { map, shards, silent }) = self.cutter.turn(now.instant, map) {
+            let shards = self.shards.clone().into_iter().chain(shards).collect();
+            let draft = Catalogue::new(bootstrap.cluster, now.wall, &map, shards);
+            self.begin_round(Some(Catalogue { silent_shards: silent, ..draft }), jobs);
         }
         if let Some(written) = self.written.clone() {
             self.see_to_wishes(now.instant, map, written, jobs);
         }
-        self.waiting.as_ref().map_or(self.due_at, |it| it.until)
+        self.due_at.min(self.cutter.wake_at())
     }
 
     fn begin_round(&self, draft: Option<Catalogue>, jobs: &mut Jobs<Outcome>) {
@@ -626,13 +603,15 @@ async fn round(
         Err(Error::Taken(_)) => return Ok(Round::Overtaken),
         appended => appended?,
     };
-    let (map_bytes, heading, Catalogue { shards, restored, .. }) = (draft.map.len(), draft.heading(), draft);
+    let (map_bytes, heading, Catalogue { shards, restored, silent_shards, .. }) =
+        (draft.map.len(), draft.heading(), draft);
     Ok(Round::Written(Arc::new(Written {
         number,
         heading,
         map,
         map_bytes,
         shards,
+        has_silent_shards: !silent_shards.is_empty(),
         restored,
         begins_a_chain,
         lacks_versions: bucket.lacks_versions(),

@@ -7,14 +7,14 @@
 use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
-use tidelog_control::{Folder, Map};
+use tidelog_control::{COORDINATOR_SHARDS, Folder, Map};
 use tidelog_protocol::wire::{AfterGaps, Bootstrap, RestoreAs, RestoreOptions, Restored, StorePlan};
 use tidelog_protocol::{ClusterId, CredentialId, NodeId, Timestamp, marks};
 
 use crate::bucket::retried;
 use crate::catalogue::{self, Shards};
 use crate::name::DATA;
-use crate::recovery::{FindUndecided, Horizon, LostObjects, Undecided, choice};
+use crate::recovery::{FindUndecided, Horizon, LostObjects, Undecided, choice, outcomes};
 use crate::wary::Wary;
 use crate::{Bucket, Catalogue, Error, Name, Options, Stored, fence, salvage};
 
@@ -125,7 +125,7 @@ async fn newest_of(bucket: &dyn Bucket, cluster: ClusterId) -> Result<Catalogue,
 
 async fn restore(
     bucket: &dyn Bucket,
-    mut old: Catalogue,
+    old: Catalogue,
     bootstrap: &Bootstrap,
     now: Timestamp,
     chosen @ RestoreOptions { purpose, after_gaps }: RestoreOptions,
@@ -151,19 +151,20 @@ async fn restore(
         ));
     }
     let folders = salvage::folders_for(&map, &lists);
-    salvage::settle_offsets(&mut old.shards, &map, &lists);
+    let commits = outcomes::inherited_commits(&old, &mut map, &lists);
     drop(lists);
     map.forget_uploads(&lost.missing_uploads(bucket, &map).await?);
     let counts = |it: &&Folder| (it.is_intact || !it.logs.is_empty()) && !it.is_outdated(&map, &folders);
     let salvaged_nodes = folders.iter().filter(counts).map(|it| it.node).collect::<BTreeSet<_>>().len();
 
     // The new cluster's shards start their logs afresh, and their first word must replace these.
-    let shards: Shards = old.shards.into_iter().map(|(shard, (_, commits))| (shard, (0, commits))).collect();
+    let shards: Shards = (0..COORDINATOR_SHARDS)
+        .map(|it| (it, (0, commits.of_shard(it, COORDINATOR_SHARDS).into())))
+        .collect();
     let has_a_choice = match refuse_to_choose(&map, bootstrap, &folders, now) {
         Err(refusal) if after_gaps == AfterGaps::Refuse => return Err(refusal),
         result => result.is_err(),
     };
-    let commits = shards.values().map(|(_, commits)| &**commits).collect();
     let horizons = Horizon::of(&map);
     let (map, mut losses) = map.restored(bootstrap, (commits, &folders), now, chosen);
     losses.extend(lost.find(bucket, &map).await?);

@@ -10,6 +10,7 @@
 //! | `drafts` | on the metadata leader, finds a round's new objects before they replace any |
 //! | `pages` | fetches the pages of the map that questions need |
 //! | `cataloguer` | on the metadata leader, writes the map to the store, and has `sweep` delete what it does not name |
+//! | `cut` | takes the map and the coordinator shards at one instant, for the cataloguer |
 //! | `presence` | on that leader, looks for each object before it counts as archived, and rereads it before its files go |
 //! | `sizes` | finds which of many objects are there, whatever order the store lists in |
 //! | `rewrites` | puts back a lost object whose partition has one holder |
@@ -29,6 +30,7 @@ mod bucket;
 mod catalogue;
 mod cataloguer;
 mod claim;
+mod cut;
 mod drafts;
 mod fence;
 mod generations;
@@ -53,6 +55,7 @@ mod wary;
 
 pub use bucket::{Bucket, Cursor, Error, LISTING_LENGTH, Listed, Parts};
 pub use catalogue::Catalogue;
+pub use cut::{Confirmation, CutAnswer, CutId, CutOrder, CutRequest, Hold};
 pub use fence::Fence;
 pub use job::Work;
 pub use name::Name;

@@ -75,8 +75,8 @@ pub enum Event {
     Propose(Change),
     /// For [`Tiering::on_look`] on that node.
     Look(NodeId, Look),
-    /// Ask each coordinator shard for its commits, once its map has this index.
-    WantCommits(u64),
+    /// For the cut that the next catalogue is to be.
+    Cut(crate::CutOrder),
     /// The answer to [`Tiering::prepare`].
     Reply(Call, Result<Response, Refusal>),
     /// This node's own file of the partition could not be read.
@@ -280,7 +280,11 @@ impl Tiering {
     }
 
     /// Writes a draft of a partition from the object of another generation, if the store has one. Gives its ending too.
-    pub fn rescue(&mut self, rescue: Rescue, file: DraftFile) -> Pending<Option<(DraftFile, Ending)>> {
+    pub fn rescue(
+        &mut self,
+        rescue: Rescue,
+        file: DraftFile,
+    ) -> Pending<Option<(DraftFile, tidelog_storage::Rescued)>> {
         let options = self.options;
         self.offload(None, async move |bucket| {
             other_generations::rescue(&*bucket, &rescue, file, &options).await
@@ -400,11 +404,23 @@ impl Tiering {
     }
 
     /// Takes the commits of one shard of the consumer groups, as of `index` in its log, for the next catalogue.
-    /// If they were [asked for](Event::WantCommits), `map_index` is that of the sender's map, and otherwise zero.
-    pub fn on_commits(&mut self, shard: u32, (index, commits): (u64, Commits), map_index: u64) {
+    pub fn on_commits(&mut self, shard: u32, (index, commits): (u64, Commits)) {
         if let Some(cataloguer) = &mut self.cataloguer {
             cataloguer.on_commits([(shard, (index, commits.into()))].into());
-            cataloguer.on_answer(shard, map_index);
+        }
+    }
+
+    /// Takes a shard's answer to a [`CutOrder::Ask`](crate::CutOrder::Ask).
+    pub fn on_cut_answer(&mut self, shard: u32, cut: crate::CutId, answer: crate::CutAnswer) {
+        if let Some(cataloguer) = &mut self.cataloguer {
+            cataloguer.cutter.on_answer(shard, cut, answer);
+        }
+    }
+
+    /// A [`CutOrder::Confirm`](crate::CutOrder::Confirm) has been carried out, and the next turn's map has all that was committed before it.
+    pub fn on_confirmed(&mut self, confirmation: crate::Confirmation) {
+        if let Some(cataloguer) = &mut self.cataloguer {
+            cataloguer.cutter.on_confirmed(confirmation);
         }
     }
 
@@ -556,7 +572,7 @@ impl Tiering {
             let due = self.jobs.lend(move |it| Outcome::Led(tenure, it), turn);
             let questions = cataloguer.take_questions(map, store.node());
             self.events.extend(questions.into_iter().map(|(node, look)| Event::Look(node, look)));
-            self.events.extend(cataloguer.wanted_commits.take().map(Event::WantCommits));
+            self.events.extend(cataloguer.cutter.orders.drain(..).map(Event::Cut));
             self.events.extend(cataloguer.proposals.drain(..).map(Event::Propose));
             due
         });

@@ -25,7 +25,12 @@ pub struct Stakes {
 impl Stakes {
     /// The most that each seal may do.
     pub fn consent(&self) -> Consent {
-        Consent { act: Act::Seal, lost: self.lost.iter().cloned().collect(), partitions: None }
+        Consent {
+            act: Act::Seal,
+            lost: self.lost.iter().cloned().collect(),
+            partitions: None,
+            hides_old_commits: false,
+        }
     }
 
     /// Whether one of `nodes` still says that a seal of `partition` is needed. A reshard may be rolled back instead.

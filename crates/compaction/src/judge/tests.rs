@@ -85,12 +85,3 @@ fn a_commit_marker_goes_only_after_every_record_that_names_its_transaction() {
     let history = History { spent_below: RangeMap::filled(7), ..History::default() };
     assert_eq!(verdicts_of_a_round_from(7, &log, history), [Drop, KeepAsPlain, Drop, Keep, Drop, Keep, Keep]);
 }
-
-/// Its marker has gone, so it was committed. Only the slot's ledger could show that it is not still open.
-#[test]
-#[should_panic(expected = "it still names its transaction")]
-fn known_issue_a_record_whose_marker_release_0_3_has_dropped_is_made_plain() {
-    let history = History { spent_below: RangeMap::filled(2), ..History::default() };
-    let verdicts = verdicts_of_a_round_from(2, &[(0, "a", Plain), (0, "a", In(1))], history);
-    assert_eq!(verdicts, [Drop, KeepAsPlain], "it still names its transaction");
-}

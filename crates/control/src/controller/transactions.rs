@@ -1,8 +1,7 @@
 //! The controller's part in Kafka's transactions: noting the topics that have them, and naming those that a loss may have torn.
 
-use std::collections::BTreeSet;
-
-use tidelog_protocol::{Now, StreamId, TransactionId};
+use tidelog_protocol::wire::{Refusal, Risk, SlotLedger};
+use tidelog_protocol::{Now, StreamId};
 
 use super::{Controller, Order};
 use crate::{Change, Map};
@@ -14,20 +13,24 @@ impl Controller {
             self.agenda.propose(now.instant, Change::Transacting(topic), orders);
         }
     }
+}
 
-    /// A node's map lacks these [late commits](Map::late_commits).
-    pub fn on_late_commits(
-        &mut self,
-        now: Now,
-        map: &Map,
-        mut transactions: BTreeSet<TransactionId>,
-        orders: &mut Vec<Order>,
-    ) {
-        map.late_commits().iter().for_each(|known| _ = transactions.remove(known));
-        if !transactions.is_empty() {
-            self.agenda.propose(now.instant, Change::LateCommits(transactions), orders);
-        }
+/// Refuses to give up a sealed partition's records if that would hide committed ones that readers get now.
+pub(super) fn check_another_gap(map: &Map, topic: &str, risk: &Risk) -> Result<(), Refusal> {
+    let pushed_out =
+        map.stream_named(topic).into_iter().flat_map(|it| map.gaps_pushed_out(it.id, risk.range));
+    let places =
+        Vec::from_iter(pushed_out.map(|(hashes, gap)| format!("below offset {gap} in the hashes {hashes}")));
+    if places.is_empty() {
+        return Ok(());
     }
+    Err(Refusal::Invalid(format!(
+        "the slots of partition {} have had {} gaps, and keep transactions' outcomes for no more. Another would hide the committed \
+         records whose markers were lost in the oldest: {}. Have every reader get past those, and then add --hide-old-commits",
+        risk.partition,
+        SlotLedger::MAX_GAPS,
+        places.join(", and ")
+    )))
 }
 
 pub(super) fn warnings(map: &Map) -> Vec<String> {

@@ -110,6 +110,22 @@ impl Map {
         self.rounds().values().any(|round| round.attempt == Some(attempt))
     }
 
+    /// Release 0.3 could leave a record without its commit marker, and only a round that drops tombstones decides such a one.
+    /// So each compacted partition of a topic with transactions gets one, a tombstone's life from now.
+    pub(super) fn plan_rounds_for_leftovers(&mut self) {
+        let Some(since) = self.steady_time() else { return };
+        let note = |id: &PartitionId| {
+            let it = &self
+                .entry(*id)
+                .filter(|it| self.knows_of_transactions(Some(it.partition.stream)))?
+                .partition;
+            let below = self.clean_below(it.stream)?.lowest(it.range);
+            (below > it.start && self.tombstones(*id).is_none()).then_some((*id, Tombstones { below, since }))
+        };
+        let notes = Vec::from_iter(self.additions.later.compactions.generations.keys().filter_map(note));
+        self.compactions().tombstones.extend(notes);
+    }
+
     pub(crate) fn tombstones(&self, id: PartitionId) -> Option<Tombstones> {
         self.additions.later.compactions.tombstones.get(&id).copied()
     }

@@ -4,13 +4,16 @@
 //! is lost cannot say so, and its slot's ledger may be lost with it. So the map knows of a topic's transactions before the first
 //! begins, and no node serves a *torn* topic's records until an operator has accepted that.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidelog_protocol::{Numbered, PartitionId, StreamId, TransactionId, Version};
+use tidelog_protocol::wire::SlotLedger;
+use tidelog_protocol::{
+    HashRange, Numbered, Offset, PartitionId, RangeMap, StreamId, TransactionId, Version,
+};
 
 use super::Map;
 
-/// Each is needed only until the partition that has its marker is archived.
+/// As cluster version 5 kept them.
 const MOST_LATE_COMMITS: usize = 8192;
 
 /// What the map knows of transactions, once the cluster has had any.
@@ -20,6 +23,9 @@ pub struct Transacted {
     torn: BTreeSet<StreamId>,
     /// The latest partition that a forced seal or a restore has opened in one of the topics.
     last_heir: PartitionId,
+    /// For each hash of a topic, the offsets at which its latest gaps begin, in the order in which they were made.
+    #[number(1)]
+    gaps: BTreeMap<StreamId, RangeMap<Vec<Offset>>>,
 }
 
 impl Map {
@@ -51,25 +57,42 @@ impl Map {
         self.additions.transacted.as_ref().map(|it| it.last_heir)
     }
 
-    /// The latest transactions that may have committed after a seal had parted them from their first records, the oldest first.
-    /// Those records are archived before the marker is, and a restore would otherwise have to abort them.
+    /// Some transactions that committed at cluster version 5, whose slots reported them to the map.
     pub fn late_commits(&self) -> &[TransactionId] {
         &self.fifth.late_commits
     }
 
-    /// Whether leaders are to tell it of those. Only a restore needs them.
-    pub fn keeps_late_commits(&self) -> bool {
-        self.is_archiving() && self.version >= Version::FIFTH
+    /// A restore hands those on to the coordinators.
+    pub fn take_late_commits(&mut self) -> Vec<TransactionId> {
+        std::mem::take(&mut self.fifth.late_commits)
     }
 
-    /// Adds to those. Only a restore does so without an entry.
-    pub fn note_late_commits(&mut self, transactions: &BTreeSet<TransactionId>) {
+    /// Only old entries add to them.
+    pub(super) fn note_late_commits(&mut self, transactions: &BTreeSet<TransactionId>) {
         if self.version >= Version::FIFTH {
             let known = &mut self.fifth.late_commits;
             known.retain(|it| !transactions.contains(it));
             known.extend(transactions);
             known.drain(..known.len().saturating_sub(MOST_LATE_COMMITS));
         }
+    }
+
+    /// A topic has lost its records of these hashes from this offset on, and the markers among them.
+    pub(super) fn note_lost_markers(&mut self, topic: StreamId, range: HashRange, from: Offset) {
+        if let Some(it) = self.additions.transacted.as_mut().filter(|it| it.topics.contains(&topic)) {
+            it.gaps.entry(topic).or_default().update(range, |gaps| {
+                gaps.push(from);
+                gaps.drain(..gaps.len().saturating_sub(SlotLedger::MAX_GAPS));
+            });
+        }
+    }
+
+    /// The hashes in `range` whose slots would forget the outcomes at their oldest gap if they had one more, and where that gap begins.
+    pub(crate) fn gaps_pushed_out(&self, topic: StreamId, range: HashRange) -> Vec<(HashRange, Offset)> {
+        let gaps = self.additions.transacted.iter().filter_map(|it| it.gaps.get(&topic));
+        let full =
+            gaps.flat_map(|it| it.within(range)).filter(|(_, gaps)| gaps.len() >= SlotLedger::MAX_GAPS);
+        full.map(|(hashes, gaps)| (hashes, gaps[0])).collect()
     }
 
     pub(super) fn note_transactions(&mut self, topic: Option<StreamId>) {
@@ -110,5 +133,6 @@ impl Map {
     pub(super) fn forget_transactions(&mut self, stream: StreamId) {
         self.accept_tears(stream);
         self.additions.transacted.iter_mut().for_each(|it| _ = it.topics.remove(&stream));
+        self.additions.transacted.iter_mut().for_each(|it| _ = it.gaps.remove(&stream));
     }
 }

@@ -52,7 +52,8 @@ pub enum Receipt {
     Saved,
     /// The partition is sealed, and these have its slots.
     Sealed(Vec<(Range<u32>, PartitionId)>),
-    /// A slot had this transaction open at a loss, and takes the notice only once it knows how that has ended.
+    /// A slot had this transaction open at a loss, and takes the notice only once it knows how that has ended. It has
+    /// an outcome if the node knows that already.
     Question(News),
     /// Nothing, perhaps.
     Failed,
@@ -209,8 +210,9 @@ impl Courier {
                 Some(now)
             }
             (Receipt::Question(asked), _) => {
-                let answer = state
-                    .outcome_once_finished(asked.transaction)
+                let answer = asked
+                    .outcome
+                    .or_else(|| state.outcome_once_finished(asked.transaction))
                     .map(|it| News { outcome: Some(it), ..asked });
                 self.answers.extend(answer.map(|it| (to.clone(), it)));
                 Some(now + RETRY)

@@ -3,7 +3,7 @@
 //! - [`ids`] is the replicated state of each transactional id. A transaction is decided by one step there.
 //! - [`courier`] lives on the shard's leader. It tells each participant when a transaction begins and how it has ended.
 //! - [`staged`] is a group's side, in the group's own shard: the offsets that wait for a decision.
-//! - [`commits`] names the transactions that have committed, for a slot that has lost its marker.
+//! - [`commits`] names the transactions that have committed, for catalogues, and for a slot that has lost its marker.
 //! - [`remains`] is what is left of ids and of groups' producers when room is short.
 
 mod commits;
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::MAX_NAME_BYTES;
 use tidelog_protocol::wire::kafka_group::{self, Ticket};
 use tidelog_protocol::wire::kafka_transaction::{Action, Answer, Error, MAX_TIMEOUT, Request};
-use tidelog_protocol::{Numbered, Outcome, Timestamp, TransactionId, codec};
+use tidelog_protocol::{Numbered, Outcome, Timestamp, TransactionId, TransactionRun, codec};
 
 use crate::kafka::KafkaGroups;
 use crate::shard::{BYTES_PER_RUN, Rules};
@@ -73,6 +73,21 @@ impl Transactions {
     /// Those that have committed, though some of their slots or groups may not have heard. Each comes with its groups.
     pub fn untold_commits(&self) -> Vec<(TransactionId, Vec<String>)> {
         self.ids.untold_commits().collect()
+    }
+
+    /// Those that have committed, and been told to all, as far back as it remembers.
+    pub fn finished_commits(&self) -> impl Iterator<Item = TransactionRun> {
+        self.remains.finished_commits.runs()
+    }
+
+    /// Both kinds.
+    pub(crate) fn all_commits(&self) -> Vec<TransactionRun> {
+        self.finished_commits().chain(self.ids.untold_commits().map(|(id, _)| id.into())).collect()
+    }
+
+    /// These committed in the cluster that this one is restored from. A slot asks about those whose markers it lacks.
+    pub(crate) fn inherit(&mut self, committed: &[TransactionRun]) {
+        committed.iter().for_each(|run| self.remains.finished_commits.insert(*run));
     }
 
     /// Whether this transactional id can start again without a new producer id.
@@ -179,7 +194,7 @@ impl Transactions {
             Chore::TimeOut(name, transaction) => self.ids.time_out(name, *transaction),
             Chore::Finish(name, transaction) => {
                 if self.ids.finish(name, *transaction) == Some(Outcome::Committed) && rules >= Rules::Shares {
-                    self.remains.finished_commits.insert(*transaction);
+                    self.remains.finished_commits.insert((*transaction).into());
                 }
             }
             Chore::Forget(names) => {

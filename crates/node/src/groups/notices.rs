@@ -10,7 +10,7 @@ use tidelog_protocol::wire::kafka_transaction::{Action, News, Notice, NoticeDate
 use tidelog_protocol::wire::{
     Ack, AckStatus, AdminResponse, Call, CallId, End, GroupRequest, GroupResponse, NodeFrame, Response, Tag,
 };
-use tidelog_protocol::{Instant, Located, StreamId, TransactionId};
+use tidelog_protocol::{Instant, Located, Outcome, StreamId, TransactionId};
 use tidelog_replica::{Answer, PartitionRequest, Question, SlotNotice, Task};
 
 use super::{CoordinatorShards, Shard};
@@ -74,6 +74,10 @@ pub(super) fn send(
 impl Shard {
     /// Has its coordinator spread a floor once after each loss, and once in each term from then on.
     pub(super) fn abort_orphans(&mut self, now: Instant, number: u32, map: &Map) {
+        // Slots will ask how their orphans have ended, so it must first have the commits that a restore has left it.
+        if self.ready_state(map).is_none() {
+            return;
+        }
         let Some((coordinator, replica)) = self.membership.office_mut() else { return };
         let last_heir = map.last_heir_of_transactions();
         let has_had_a_loss = self.first_fence > 0 || last_heir.is_some_and(|it| it.0 > 0);
@@ -93,6 +97,9 @@ impl CoordinatorShards {
             Answer::Acks(acks) => {
                 for (_, Ack { tag: Tag(high, low), status }) in acks.iter() {
                     let receipt = match News::asked_about(&status) {
+                        Some(news) if map.late_commits().contains(&news.transaction) => {
+                            Receipt::Question(News { outcome: Some(Outcome::Committed), ..news })
+                        }
                         Some(news) => Receipt::Question(news),
                         None if matches!(status, AckStatus::Committed { .. }) => Receipt::Saved,
                         None => Receipt::Failed,

@@ -33,10 +33,8 @@ pub(crate) enum ControllerRequest {
     Holding((NodeId, BootId), (PartitionId, Ending), tidelog_control::Holding),
     /// A coordinator waits to begin a transaction in this topic, or else in a group.
     Transacting(Option<tidelog_protocol::StreamId>),
-    /// [Late commits](tidelog_control::Map::late_commits) that the sender's map lacks.
-    LateCommits(std::collections::BTreeSet<tidelog_protocol::TransactionId>),
-    /// As `Commits`, and then the index of the sender's map. It answers [`PeerMessage::WantCommits`](super::PeerMessage::WantCommits).
-    WantedCommits(u32, u64, Commits, u64),
+    /// A shard's answer to a [`PeerMessage::Cut`](super::PeerMessage::Cut).
+    Cut(u32, tidelog_tiering::CutId, tidelog_tiering::CutAnswer),
 }
 
 impl ControllerRequest {

@@ -116,8 +116,8 @@ pub(crate) enum PeerMessage {
     WantClock(u64),
     /// The answer.
     Clock(u64, Timestamp),
-    /// From the controller: "send your shards' commits for a catalogue, once your map has this index."
-    WantCommits(u64),
+    /// From the metadata leader, for whoever leads this coordinator shard.
+    Cut(u32, tidelog_tiering::CutId, tidelog_tiering::CutRequest),
     /// "A restore has replaced our cluster."
     Closure(crate::recovery::closure::Closure),
 }

@@ -57,6 +57,8 @@ pub(crate) struct Office {
     controller: Controller,
     /// Calls that wait for a majority to confirm this leader, so that their answers are not stale.
     confirming: VecDeque<(Round, Call, Request)>,
+    /// The step of a cut that waits for the same.
+    cut: Option<(Round, tidelog_tiering::Confirmation)>,
     /// The shards that have sent their commits, which they do only once they have any that a restore brought.
     heirs: BTreeSet<u32>,
     clients: crate::clients::ClientCensus,
@@ -112,6 +114,20 @@ impl MetadataHost {
         if self.term_in_office().is_some() {
             self.membership.propose(change);
         }
+    }
+
+    pub fn confirm_for_a_cut(&mut self, wish: tidelog_tiering::Confirmation) {
+        if self.membership.still_leads()
+            && let Some((office, replica)) = self.membership.office_mut()
+        {
+            office.cut = Some((replica.group.confirm_leadership(), wish));
+        }
+    }
+
+    /// That wish, once a majority has confirmed that this node leads.
+    pub fn take_confirmed_cut(&mut self) -> Option<tidelog_tiering::Confirmation> {
+        let (office, replica) = self.membership.office_mut()?;
+        office.cut.take_if(|(round, _)| replica.group.is_confirmed(*round)).map(|(_, wish)| wish)
     }
 
     /// Whether the map may forget an object that is missing. Only the leader can tell.
@@ -200,6 +216,7 @@ impl MetadataHost {
             Office {
                 controller,
                 confirming: VecDeque::new(),
+                cut: None,
                 heirs: BTreeSet::new(),
                 clients: Default::default(),
             }

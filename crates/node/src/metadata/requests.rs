@@ -119,9 +119,6 @@ impl MetadataHost {
             ControllerRequest::Transacting(topic) => {
                 office.controller.on_transacting(now, map, topic, orders)
             }
-            ControllerRequest::LateCommits(transactions) => {
-                office.controller.on_late_commits(now, map, transactions, orders)
-            }
             ControllerRequest::Copied(partitions) => office.controller.on_copied(partitions),
             ControllerRequest::HandedOn(node, files) => {
                 let is_news = |id: &_| map.node(node).is_some() && !map.should_hold(node, *id);
@@ -139,11 +136,9 @@ impl MetadataHost {
                 {
                     orders.push(Order::Propose(Change::Inherited));
                 }
-                cx.tiering.on_commits(shard, (index, commits), 0)
+                cx.tiering.on_commits(shard, (index, commits))
             }
-            ControllerRequest::WantedCommits(shard, index, commits, map_index) => {
-                cx.tiering.on_commits(shard, (index, commits), map_index)
-            }
+            ControllerRequest::Cut(shard, cut, answer) => cx.tiering.on_cut_answer(shard, cut, answer),
             ControllerRequest::Call(call, request) if office.confirming.len() < MAX_WAITING => {
                 if still_leads {
                     office.confirming.push_back((replica.group.confirm_leadership(), call, request));

@@ -224,6 +224,9 @@ impl Node {
     }
 
     fn turn_tiering(&mut self) -> Instant {
+        if let Some(confirmation) = self.metadata.take_confirmed_cut() {
+            self.cx.tiering.on_confirmed(confirmation);
+        }
         let (cx, leading) = (&mut self.cx, self.metadata.term_in_office());
         let Some(bootstrap) = &cx.peers.transport().bootstrap else { return Instant::NEVER };
         let leaders_links = leading.map(|_| cx.peers.transport());
@@ -374,7 +377,6 @@ impl Node {
             // What it lacks must be as of the index that it gives.
             self.follow_map();
             self.partitions.report_survivors(&mut self.cx);
-            self.partitions.report_late_commits(self.map.map(), &mut self.cx);
             let report = self.report(interval);
             self.cx.ask_controller(ControllerRequest::of(report));
         }

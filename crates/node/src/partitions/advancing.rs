@@ -184,10 +184,6 @@ impl Partitions {
         }
         replicas.waiting_bytes += replica.held_bytes();
 
-        // A catalogue that lacks the commit may have the transaction's offsets.
-        if replica.take_has_new_late_commit() && map.keeps_late_commits() {
-            cx.effects.push_back(context::Effect::ReportSoon);
-        }
         if replica.wants_tables() {
             self.heirs.begin(now, id);
         }
@@ -280,7 +276,6 @@ fn outlook<'a>(map: &'a Map, tables: &Tables, time: Option<TimeOfDay>, replica: 
         key_expiry: stream.and_then(|stream| stream.settings.key_expiry),
         had_key_expiry: stream.is_some_and(|stream| stream.had_key_expiry),
         has_key_seq_header: stream.is_some_and(|stream| stream.settings.has_key_seq_header()),
-        late_commits: map.late_commits(),
         gaps: map.gaps(replica.spec().stream),
         lossy_hashes: map.lossy_hashes(replica.spec().stream),
         forgotten_writers: map.forgotten_writers(replica.spec().stream, replica.spec().range),

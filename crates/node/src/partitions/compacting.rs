@@ -46,6 +46,7 @@ impl Partitions {
         let result = act(
             &mut self.compactor,
             &mut Surroundings {
+                read_ledgers: tidelog_replica::undecided_transactions,
                 now,
                 map,
                 store: &mut cx.store,

@@ -289,17 +289,6 @@ impl Partitions {
         (led.collect(), self.commit_waits.take_for_report())
     }
 
-    /// Tells the controller of the [late commits](Map::late_commits) that the map lacks. Only a restore needs them.
-    pub fn report_late_commits(&mut self, map: &Map, cx: &mut Context) {
-        if map.keeps_late_commits() {
-            let lacked = self.replicas.active_mut().flat_map(|it| it.late_commits(map.late_commits()));
-            let transactions = std::collections::BTreeSet::from_iter(lacked.copied());
-            if !transactions.is_empty() {
-                cx.ask_controller(crate::message::ControllerRequest::LateCommits(transactions));
-            }
-        }
-    }
-
     /// The heirs that it leads, and that have waited for a while for their ancestors' tables.
     pub fn waiting_heirs(&self, now: Instant) -> impl Iterator<Item = tidelog_control::Wait> {
         self.heirs.waiting(now)

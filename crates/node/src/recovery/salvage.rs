@@ -13,7 +13,9 @@ use tidelog_protocol::codec::stored;
 use tidelog_protocol::wire::Commits;
 use tidelog_protocol::{ClusterId, Ending, LogId, LogPosition, Partition, PartitionId, Random};
 use tidelog_replica::{Spec, SurvivingLog};
-use tidelog_storage::{Accepted, Disk, Export, FileName, OldForm, OpenError, Store, WriteError};
+use tidelog_storage::{
+    Accepted, AcceptedByShards, Disk, Export, FileName, OldForm, OpenError, Store, WriteError,
+};
 use tidelog_tiering::{Bucket, Catalogue, salvage, verify};
 
 use crate::Config;
@@ -77,10 +79,11 @@ impl Salvage {
                 "it is not a node's folder: give the --dir that the node ran with",
             ));
         }
-        let (mut store, accepted) = Store::open_to_salvage(disk.clone(), config.storage, random)?;
+        let (mut store, accepted, accepted_by_shards) =
+            Store::open_to_salvage(disk.clone(), config.storage, random)?;
         let mut map = MapCopy::load(&mut store, u64::MAX).map().clone();
         // A change is confirmed before any node's own copy of the map has it on disk.
-        let untold = untold_commits(&mut store, config.suspect_disk);
+        let untold = untold_commits(&mut store, &accepted_by_shards, config.suspect_disk);
         let proposed = replay(&mut store, LogId::Metadata, u64::MAX)
             .map(|(Metadata(map), last)| salvage::Proposed { map, last });
         proposed.iter().for_each(|it| map.adopt_revocations(&it.map));
@@ -202,7 +205,8 @@ impl Salvage {
 
     /// Tells the store that the node may save more than was salvaged. It publishes a later list with nothing in it,
     /// since deleting the earlier one would not undo a write of it that has yet to land.
-    pub async fn withdraw(self, bucket: &dyn Bucket) -> Result<(), SalvageError> {
+    pub async fn withdraw(mut self, bucket: &dyn Bucket) -> Result<(), SalvageError> {
+        self.untold.values_mut().for_each(|log| log.is_old = true);
         // A folder that is no longer mounted would take the list too.
         if !salvage::has_catalogues(bucket).await? {
             return Err(SalvageError::Unfit(
@@ -446,29 +450,60 @@ fn surviving_commits(store: &mut Store, map: &Map) -> Vec<(u32, (u64, Commits))>
 }
 
 /// A folder that `is_old` may be of a history that its cluster has left, so nothing in it is sure.
-fn untold_commits(store: &mut Store, is_old: bool) -> salvage::Untold {
+fn untold_commits(store: &mut Store, accepted: &AcceptedByShards, is_old: bool) -> salvage::Untold {
     let of_shard = |number| {
         let id = LogId::CoordinatorShard(number);
-        let (state, last) = replay::<ShardState>(store, id, u64::MAX)?;
-        let committed = SurvivingLog::committed_index(&store.log(id));
-        let sure = replay::<ShardState>(store, id, committed).filter(|_| !is_old);
-        let sure_commits = sure.map_or(Vec::new(), |(it, _)| it.0.transactions.untold_commits());
-        let is_demoted = store.log(id).is_demoted();
-        let progress = salvage::progress_of_a_log(last.term, state.0.commits().0);
-        let (commits, staged) = (state.0.transactions.untold_commits(), state.0.staged_commits());
-        Some((number, salvage::Unfinished { last, is_demoted, progress, commits, sure_commits, staged }))
+        let log = store.has_log(id).then(|| store.log(id))?;
+        let (committed, is_demoted) = (SurvivingLog::committed_index(&log), log.is_demoted());
+        let (ShardState(sure), _) = replay(store, id, committed)?;
+        let sure_commits = sure.transactions.untold_commits();
+        let mut decided_at = BTreeMap::from_iter(sure_commits.iter().map(|(id, _)| (*id, committed)));
+        let (ShardState(state), last) = replay_observed(store, id, u64::MAX, |ShardState(state), index| {
+            if index > committed {
+                state
+                    .transactions
+                    .untold_commits()
+                    .into_iter()
+                    .for_each(|(id, _)| _ = decided_at.entry(id).or_insert(index));
+            }
+        })?;
+        let log = salvage::Unfinished {
+            last,
+            is_demoted,
+            progress: salvage::progress_of_a_log(last.term, state.index()),
+            commits: state.transactions.untold_commits(),
+            sure_commits: if is_old { Vec::new() } else { sure_commits },
+            staged: Vec::new(),
+            decided_at,
+            // A coordinator finishes only what is committed, so this holds of its log's tail too.
+            finished: state.transactions.finished_commits().filter(|_| !is_old).collect(),
+            accepted: accepted.get(&number).copied(),
+            is_old,
+        };
+        Some((number, log))
     };
     (0..COORDINATOR_SHARDS).filter_map(of_shard).collect()
 }
 
 /// A group's state after its log up to `last_index`, committed or not, and where that ends.
 fn replay<S: StateMachine>(store: &mut Store, id: LogId, last_index: u64) -> Option<(S, LogPosition)> {
+    replay_observed(store, id, last_index, |_, _| {})
+}
+
+/// The same, and it shows `observe` the state after each entry, with that one's index.
+fn replay_observed<S: StateMachine>(
+    store: &mut Store,
+    id: LogId,
+    last_index: u64,
+    mut observe: impl FnMut(&S, u64),
+) -> Option<(S, LogPosition)> {
     const UNREADABLE: &str = "a log that has passed its checksums is in a format that this build reads";
     let (log, mut state) = (store.has_log(id).then(|| store.log(id))?, S::default());
     let last = replay_uncommitted(&log, last_index, |entry| match entry {
         Committed::Snapshot(bytes) => state = S::from_snapshot(bytes).expect(UNREADABLE),
         Committed::Entry { position, command, .. } => {
             state.apply(position.index, &stored::decode(command).expect(UNREADABLE));
+            observe(&state, position.index);
         }
     });
     Some((state, last))

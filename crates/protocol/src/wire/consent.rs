@@ -14,6 +14,8 @@ pub struct Consent {
     pub lost: Vec<Address>,
     /// The partitions that it may end. With `None`, also any that are in a reshard with the one that is named.
     pub partitions: Option<Vec<PartitionId>>,
+    /// It may leave a slot with more gaps than that keeps outcomes for, and so hide committed records before the oldest.
+    pub hides_old_commits: bool,
 }
 
 /// What forcing a partition comes to.
@@ -44,7 +46,12 @@ impl Consent {
     /// To just these risks.
     pub fn to(act: Act, risks: &[Risk]) -> Self {
         let lost = risks.iter().flat_map(|risk| &risk.lost).cloned().collect();
-        Self { act, lost, partitions: Some(risks.iter().map(|risk| risk.partition).collect()) }
+        Self {
+            act,
+            lost,
+            partitions: Some(risks.iter().map(|risk| risk.partition).collect()),
+            hides_old_commits: false,
+        }
     }
 
     /// Refuses whatever goes beyond it, in forcing `id`.

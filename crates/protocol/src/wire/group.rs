@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::kafka_group::{self, Action, Offsets, Rights, Slots, TopicOffsets};
 use super::{Nonce, Refusal, kafka_transaction};
 use crate::{
-    HashRange, KeyHash, MemberId, Numbered, Offset, PartitionId, RangeMap, StreamId, TransactionId, codec,
+    HashRange, KeyHash, MemberId, Numbered, Offset, PartitionId, RangeMap, StreamId, TransactionId,
+    TransactionRun, codec,
 };
 
 /// How long after *sending* a heartbeat that was accepted a member may go on delivering.
@@ -132,6 +133,12 @@ pub struct Commits {
     /// Those of each Kafka group's offsets that are [in doubt](Self::doubt).
     #[number(1)]
     pub doubted: BTreeMap<String, Slots>,
+    /// The transactions that are known to have committed. Their markers may never reach the store.
+    #[number(2)]
+    pub transactions: Vec<TransactionRun>,
+    /// What the transactions of which a group has yet to hear the end would add, in the order in which it was staged.
+    #[number(3)]
+    pub staged: Vec<StagedCommit>,
     /// The name of the credential that each belongs to, or `None` if it is free. A group from before there were owners is not here.
     #[number(9)]
     pub owners: Vec<(GroupName, Option<String>)>,
@@ -164,11 +171,18 @@ impl Commits {
         }
     }
 
-    /// Takes in those of `staged` whose transactions have `committed`. Both must be of the same state of a shard.
-    pub fn settle(&mut self, staged: &[StagedCommit], committed: &[TransactionId]) {
-        let committed = BTreeSet::from_iter(committed);
+    /// Takes in the staged offsets of the transactions that have committed, and gives the others.
+    pub fn settle(&mut self) -> Vec<StagedCommit> {
+        let wanted = BTreeSet::from_iter(self.staged.iter().map(|it| it.transaction));
+        let within = |run: &TransactionRun| {
+            let shard = run.first.shard();
+            wanted.range(run.first..=run.last()).filter(move |it| it.shard() == shard)
+        };
+        let committed = BTreeSet::from_iter(self.transactions.iter().flat_map(within));
+        let (settled, others): (Vec<_>, _) =
+            self.staged.drain(..).partition(|it| committed.contains(&it.transaction));
         let mut groups = BTreeMap::from_iter(self.kafka.drain(..));
-        for it in staged.iter().filter(|it| committed.contains(&it.transaction)) {
+        for it in &settled {
             let group = groups.entry(it.group.clone()).or_default();
             match group.get_mut(&it.topic) {
                 Some(old) if old.stream > it.offsets.stream => {}
@@ -177,6 +191,7 @@ impl Commits {
             }
         }
         self.kafka.extend(groups);
+        others
     }
 
     /// Which of `shards` has the Kafka group of this name.
@@ -189,6 +204,8 @@ impl Commits {
         Self {
             native: self.native.iter().filter(|(key, _)| key.shard(shards) == shard).cloned().collect(),
             kafka: self.kafka.iter().filter(|(name, _)| shard_of(name, shards) == shard).cloned().collect(),
+            transactions: self.transactions.iter().filter(|it| it.first.shard() == shard).copied().collect(),
+            staged: self.staged.iter().filter(|it| shard_of(&it.group, shards) == shard).cloned().collect(),
             doubted: self
                 .doubted
                 .clone()
@@ -206,6 +223,8 @@ impl<'a> FromIterator<&'a Self> for Commits {
         for shard in shards {
             all.native.extend_from_slice(&shard.native);
             all.kafka.extend_from_slice(&shard.kafka);
+            all.transactions.extend_from_slice(&shard.transactions);
+            all.staged.extend_from_slice(&shard.staged);
             all.doubted.extend(shard.doubted.clone());
             all.owners.extend_from_slice(&shard.owners);
         }

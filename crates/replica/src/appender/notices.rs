@@ -1,9 +1,9 @@
 //! Putting a transaction coordinator's notice in the draft: its changes to the slots' ledgers, and its markers.
 
 use tidelog_consensus::Surroundings;
-use tidelog_protocol::wire::kafka_transaction::{News, Notice, NoticeDate};
+use tidelog_protocol::Record;
+use tidelog_protocol::wire::kafka_transaction::NoticeDate;
 use tidelog_protocol::wire::{AckStatus, CallId, Caller, Tag, WriteAcks};
-use tidelog_protocol::{Outcome, Record, TransactionId, marks};
 
 use super::{Appender, Draft, MAX_SENT_BYTES};
 use crate::state::State;
@@ -19,25 +19,13 @@ impl Appender {
         draft: &mut Draft<'_>,
         (caller, (CallId(call), notice, date)): (Caller, (CallId, &SlotNotice, Option<NoticeDate>)),
         (spec, state): (&Spec, &State),
-        late_commits: &[TransactionId],
         around: &mut Surroundings<'_>,
     ) {
         let taken = AckStatus::Committed { first_seq: 0, next_seq: 0, first_offset: 0, skipped: Vec::new() };
-        let status =
-            self.hear(draft, (notice, date), (spec, state), late_commits, around).err().unwrap_or(taken);
+        let status = self.hear(draft, (notice, date), (spec, state), around).err().unwrap_or(taken);
         let mut acks = WriteAcks::with_capacity(spec.id, 1);
         acks.push(caller.conn, Tag((call >> 32) as u32, call as u32), status);
         draft.acks.push((caller, acks));
-    }
-
-    /// See [`Replica::late_commits`](crate::Replica::late_commits).
-    pub fn late_commits(&mut self, known: &[TransactionId]) -> &[TransactionId] {
-        self.stamper.ledgers.late_commits.retain(|it| !known.contains(it));
-        &self.stamper.ledgers.late_commits
-    }
-
-    pub fn take_has_new_late_commit(&mut self) -> bool {
-        std::mem::take(&mut self.stamper.ledgers.has_new_late_commit)
     }
 
     /// An error if some of the slots have not taken it in. It will then be sent again.
@@ -46,7 +34,6 @@ impl Appender {
         draft: &mut Draft<'_>,
         (&SlotNotice { stream, slots: ref told, notice }, date): (&SlotNotice, Option<NoticeDate>),
         (spec, state): (&Spec, &State),
-        late_commits: &[TransactionId],
         around: &mut Surroundings<'_>,
     ) -> Result<(), AckStatus> {
         let slots = spec
@@ -71,23 +58,11 @@ impl Appender {
             .then_some(())
             .ok_or(AckStatus::Busy)?;
             // Only a coordinator that dates its notices can answer.
-            while date.is_some()
+            if date.is_some()
                 && !may_be_stale
                 && let Some(doubt) = self.stamper.ledgers.in_doubt(slot, notice, &state.slots)
             {
-                if !late_commits.contains(&doubt.transaction) {
-                    return Err(doubt.as_question());
-                }
-                marks::reached("the map knew of a commit whose marker was lost");
-                let news = Some(News { outcome: Some(Outcome::Committed), ..doubt });
-                let notice = Notice { floor: TransactionId::default(), news };
-                self.hear(
-                    draft,
-                    (&SlotNotice { stream, slots: vec![slot], notice }, None),
-                    (spec, state),
-                    late_commits,
-                    around,
-                )?;
+                return Err(doubt.as_question());
             }
             let last_loss = spec.last_loss.get(slots.range(slot).first()).start;
             self.stamper.ledgers.mind_a_gap(slot, last_loss, &state.slots);

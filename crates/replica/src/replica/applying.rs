@@ -1,8 +1,8 @@
 //! Applying committed entries. Each block is parsed once, and the key table and the readers share what is unpacked of it.
 
 use tidelog_consensus::Committed;
+use tidelog_protocol::PartitionId;
 use tidelog_protocol::thresholds::Threshold;
-use tidelog_protocol::{PartitionId, TransactionId};
 
 use super::Replica;
 use crate::appender::Appender;
@@ -84,16 +84,6 @@ impl Replica {
     /// Whether it leads, and must roll before its records can be dated by this clock again.
     pub fn dates_far_ahead(&self, wall: tidelog_protocol::Timestamp) -> bool {
         self.lead.as_ref().is_some_and(|lead| lead.appender.dates_far_ahead(&self.state, wall))
-    }
-
-    /// The transactions that it has heard to commit as the leader, whose records may be in an earlier partition, and that are not `known`.
-    pub fn late_commits(&mut self, known: &[TransactionId]) -> &[TransactionId] {
-        self.lead.as_mut().map_or(&[], |lead| lead.appender.late_commits(known))
-    }
-
-    /// Whether it has heard of another of those since it was last asked.
-    pub fn take_has_new_late_commit(&mut self) -> bool {
-        self.lead.as_mut().is_some_and(|lead| lead.appender.take_has_new_late_commit())
     }
 
     /// The memory that records hold outside the log: waiting requests, and the unpacked frames of entries in flight.

@@ -231,7 +231,6 @@ impl Replica {
                         &mut draft,
                         (request.caller, notice),
                         (&self.spec, &self.state),
-                        outlook.late_commits,
                         around,
                     );
                     continue;

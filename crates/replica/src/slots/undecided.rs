@@ -1,20 +1,29 @@
 //! Which records belong to the transactions that were open when a partition ended, by its tables alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
 use tidelog_protocol::TransactionId;
+use tidelog_storage::Author;
 
 use crate::inheritance::slot_rows_in;
 
-/// A slot, some of its offsets, and the open transaction that has them, if any has.
-type Span = (u32, Range<u64>, Option<TransactionId>);
+/// A slot, some of its offsets, and who wrote the records there.
+type Span = (u32, Range<u64>, Author);
+
+/// Each slot that has a ledger in a file's tables, and its transactions that had undecided records at the file's end.
+pub fn undecided_transactions(tables: Bytes) -> BTreeMap<u32, BTreeSet<TransactionId>> {
+    let slots = slot_rows_in(tables).into_iter().flat_map(|it| it.slots);
+    slots
+        .filter_map(|(number, slot)| Some((number, slot.ledger?.undecided().map(|(_, id, _)| id).collect())))
+        .collect()
+}
 
 /// The spans of the slots that have undecided records, unless the file has no table of slots. Of two that overlap, the first is right.
 ///
-/// Each producer's last few batches are known exactly. The rest of what lies between a transaction's first record and its last is
-/// taken for its own, which is exact unless another producer wrote more batches than that among them.
+/// A transaction's first record and each producer's last few batches are known exactly. The rest of what lies between a transaction's
+/// first record and its last is its own if no other producer has written since it began, and otherwise only probably so.
 pub fn undecided_spans(tables: Bytes) -> Option<Vec<Span>> {
     let (table, mut spans) = (slot_rows_in(tables)?, Vec::new());
     let mut batches = BTreeMap::from_iter(table.first_undecided().map(|(slot, _)| (slot, Vec::new())));
@@ -31,13 +40,25 @@ pub fn undecided_spans(tables: Bytes) -> Option<Vec<Span>> {
             ledger.undecided().map(|(producer, id, first)| (producer, (first..first, id))),
         );
         for (producer, offsets) in batches.iter().filter(|(_, it)| ledger.first_undecided() < Some(it.end)) {
-            let owner = open.get_mut(producer).filter(|(all, _)| all.start < offsets.end).map(|(all, id)| {
-                all.end = all.end.max(offsets.end);
-                *id
-            });
-            spans.push((*number, offsets.clone(), owner));
+            let author =
+                open.get_mut(producer).filter(|(all, _)| all.start < offsets.end).map(|(all, id)| {
+                    all.end = all.end.max(offsets.end);
+                    Author::Transaction(*id)
+                });
+            spans.push((*number, offsets.clone(), author.unwrap_or(Author::Another)));
         }
-        spans.extend(open.into_values().map(|(all, id)| (*number, all, Some(id))));
+        spans.extend(
+            open.values().map(|(all, id)| (*number, all.start..all.start + 1, Author::Transaction(*id))),
+        );
+        for (producer, (all, id)) in open {
+            let has_company = ledger.may_have_shed(0)
+                || batches.iter().any(|(its, at)| *its != producer && all.start < at.end);
+            spans.push((
+                *number,
+                all,
+                if has_company { Author::Probably(id) } else { Author::Transaction(id) },
+            ));
+        }
     }
     Some(spans)
 }
@@ -54,9 +75,9 @@ mod tests {
     use crate::slots::row::{Placed, Row};
     use crate::slots::slot::Slot;
 
-    /// Each letter is a batch of one record by that producer. The capitals are `t`'s, in a transaction that is open.
-    #[track_caller]
-    fn expect_to_be_told_apart(batches: &str) {
+    /// Each letter is a batch of one record by that producer. The capitals are `t`'s, in a transaction that is open. Gives a `T` for
+    /// each record that is taken for that one's, a `?` for each that probably is, and a dot for the others.
+    fn told_apart(batches: &str) -> String {
         let (mut slot, mut rows) = (Slot::default(), BTreeMap::<u64, (Row, u32)>::new());
         let (ledger, id) = (slot.ledger.get_or_insert_default(), u64::from(b't'));
         ledger.apply(Event::Begin(TransactionId(1), Producer { id, epoch: 0 }));
@@ -69,20 +90,24 @@ mod tests {
         let table =
             SlotRows { slots: vec![(0, slot)], rows: rows.into_values().map(|it| it.0.pack()).collect() };
         let spans = undecided_spans(Tables::of_slots(HashRange::ALL, &table).bytes).unwrap();
-        for (at, letter) in (0..).zip(batches.chars()) {
-            let owner = spans.iter().find(|it| it.1.contains(&at)).and_then(|it| it.2);
-            assert_eq!(owner.is_some(), letter == 'T', "record {at} is mistaken");
-        }
+        let sign = |at| match spans.iter().find(|it| it.1.contains(&at)).map(|it| it.2) {
+            Some(Author::Transaction(_)) => 'T',
+            Some(Author::Probably(_)) => '?',
+            Some(Author::Another) | None => '.',
+        };
+        (0..batches.len() as u64).map(sign).collect()
     }
 
     #[test]
     fn a_transactions_batches_are_told_from_its_producers_earlier_ones_and_from_others() {
-        ["ttT", "aaaaaatTTTTTTTTaaaaaaa", "aTabTTTTTTaTb"].into_iter().for_each(expect_to_be_told_apart);
+        assert_eq!(told_apart("ttT"), "..T");
+        assert_eq!(told_apart("aaaaaatTTTTTTTT"), ".......TTTTTTTT");
+        assert_eq!(told_apart("aTabTTTTTTaTb"), ".T..??TTTT.T.");
     }
 
     #[test]
-    #[should_panic(expected = "record 1 is mistaken")]
-    fn known_issue_a_busy_producers_batch_among_a_transactions_is_taken_for_its_own() {
-        expect_to_be_told_apart("TaTaaaaa");
+    fn a_batch_that_may_be_a_busy_producers_is_only_probably_the_transactions() {
+        assert_eq!(told_apart("TaTaaaaa"), "T?T.....");
+        assert_eq!(told_apart("aaaaaatTTTTTTTTaaaaaaa"), ".......T??TTTTT.......");
     }
 }

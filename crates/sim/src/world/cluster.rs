@@ -121,11 +121,21 @@ impl World {
             && self.map().object(*id).is_none()
         {
             let lost = sealed.replicas.iter().filter_map(|it| Some(self.map().member(*it)?.address.clone()));
-            let consent = Consent { act: Act::GiveUpHistory, lost: lost.collect(), partitions: None };
+            let consent = Consent {
+                act: Act::GiveUpHistory,
+                lost: lost.collect(),
+                partitions: None,
+                hides_old_commits: true,
+            };
             change = AdminChange::ForceSealAsAgreed(stream.clone(), *id, Box::new(consent));
         }
         let nonce = Nonce(self.random.random());
         self.call(Request::Admin(AdminRequest::Change(nonce, change, None)))
+    }
+
+    /// An operator is about to force a seal, by a request that the script sends itself.
+    pub fn allow_force(&mut self) {
+        self.checker.lineage.is_force_allowed = true;
     }
 
     /// Makes a stream, and waits until that is done.

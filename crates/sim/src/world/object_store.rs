@@ -136,8 +136,13 @@ impl World {
 
     /// The map in the store's newest catalogue.
     pub fn catalogued_map(&self) -> Option<Map> {
+        self.newest_catalogue()?.map().ok()
+    }
+
+    /// That catalogue.
+    pub fn newest_catalogue(&self) -> Option<Catalogue> {
         let state = self.objects.state();
-        at_once(Catalogue::newest(&Snapshot(&state.objects))).ok()??.1.map().ok()
+        Some(at_once(Catalogue::newest(&Snapshot(&state.objects))).ok()??.1)
     }
 
     /// A number that rises whenever anything is written to the store, or deleted.

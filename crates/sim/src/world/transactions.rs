@@ -73,6 +73,11 @@ impl World {
             .is_some_and(|it| !it.records.is_empty() && !it.was_asked_to_commit)
     }
 
+    /// How many records have been saved for the transaction that was begun as this number, counted from zero.
+    pub fn records_of_transaction(&self, number: usize) -> usize {
+        self.checker.transactions.all.get(number).map_or(0, |it| it.records.len())
+    }
+
     /// The cluster has gone back to before the first commit, so no reader may get a transaction that it has had so far.
     pub fn undo_all_commits(&mut self) {
         self.checker.transactions.all.fill(Default::default());

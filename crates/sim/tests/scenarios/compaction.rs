@@ -603,7 +603,12 @@ fn a_forced_seal_keeps_the_generations_that_holders_have_if_the_map_is_of_anothe
             topic.run(s, secs(15));
             for _ in 0..8 {
                 for id in topic.sealed(s) {
-                    let consent = Consent { act: Act::KeepTo(0), lost: Default::default(), partitions: None };
+                    let consent = Consent {
+                        act: Act::KeepTo(0),
+                        lost: Default::default(),
+                        partitions: None,
+                        hides_old_commits: false,
+                    };
                     s.change(AdminChange::ForceSealAsAgreed(TOPIC.into(), id, Box::new(consent)));
                 }
                 topic.run(s, secs(2));

@@ -8,7 +8,11 @@ use crate::script::*;
 
 fn without(act: Act, lost: &[usize]) -> AdminChange {
     let lost = lost.iter().map(|node| Host::Node(*node).address()).collect();
-    AdminChange::ForceSealAsAgreed(STREAM.into(), P1, Box::new(Consent { act, lost, partitions: None }))
+    AdminChange::ForceSealAsAgreed(
+        STREAM.into(),
+        P1,
+        Box::new(Consent { act, lost, partitions: None, hides_old_commits: false }),
+    )
 }
 
 #[track_caller]

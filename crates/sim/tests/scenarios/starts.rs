@@ -16,7 +16,11 @@ const KEPT: &str = "a sealed partition kept its start";
 
 pub fn agreed(id: PartitionId, act: Act, lost: &[usize]) -> AdminChange {
     let lost = lost.iter().map(|node| Host::Node(*node).address()).collect();
-    AdminChange::ForceSealAsAgreed(STREAM.into(), id, Box::new(Consent { act, lost, partitions: None }))
+    AdminChange::ForceSealAsAgreed(
+        STREAM.into(),
+        id,
+        Box::new(Consent { act, lost, partitions: None, hides_old_commits: false }),
+    )
 }
 
 /// Where the command says that it would end.

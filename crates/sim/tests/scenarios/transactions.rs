@@ -491,10 +491,9 @@ fn a_restore_goes_on_though_the_store_will_not_give_a_ledger() {
     });
 }
 
-/// Each transaction commits an offset in a slot of its own.
+/// The catalogue has older offsets than records, so a job that resumed from them would write those again.
 #[test]
-#[should_panic(expected = "have their offsets")]
-fn known_issue_a_restore_has_the_offsets_of_a_group_whose_coordinator_was_down() {
+fn after_a_restore_a_group_whose_coordinator_was_down_waits_to_be_reset() {
     let scenario = Scenario::of(9, 1).with_store().with_nodes(|it| it.control.catalogue_every = secs(5));
     scenario.losing_records().play(|s| {
         // The first voters have every group's votes until then.
@@ -502,10 +501,13 @@ fn known_issue_a_restore_has_the_offsets_of_a_group_whose_coordinator_was_down()
         first.into_iter().for_each(|node| s.administer(AdminChange::Drain(s.address_of(node))));
         s.wait(secs(30));
         let partition = s.transactions_topic((1, 1))[0];
-        let fetch = kafka_group::Action::Fetch(None);
+        let fetch = kafka_group::Action::FetchStable(Some([(World::TRANSACTIONS.into(), [0].into())].into()));
         let fetch = GroupRequest::Kafka("transactions".into(), Rights::All, fetch.into());
         s.add_transactor(Transacting { aborts: 0.0, ..BRISK });
         s.commit_transactions(10);
+        s.until("a catalogue has some offsets", |it| {
+            it.newest_catalogue().is_some_and(|it| !it.commits().kafka.is_empty())
+        });
         let shard = LogId::CoordinatorShard(fetch.shard(tidelog_control::COORDINATOR_SHARDS));
         let [a, b, c] = s.members(shard);
         let others: [[usize; 3]; 2] = [s.members(METADATA), s.members(partition)];
@@ -513,7 +515,6 @@ fn known_issue_a_restore_has_the_offsets_of_a_group_whose_coordinator_was_down()
             |pair: &[usize; 2]| others.iter().all(|it| !pair.iter().all(|n| it.contains(n)));
         let pair = [[a, b], [a, c], [b, c]].into_iter().find(spares_the_others);
         s.assume(pair.is_some());
-        let committed = s.transactions_committed();
         pair.into_iter().flatten().for_each(|node| s.kill(node));
         s.wait(secs(2));
         s.administer(AdminChange::Reshard(World::TRANSACTIONS.into(), wire::Reshard::Roll(partition)));
@@ -523,16 +524,16 @@ fn known_issue_a_restore_has_the_offsets_of_a_group_whose_coordinator_was_down()
 
         s.restore_beside(3);
         s.wait(secs(3));
-        let offsets: usize = match s.ask(wire::Request::Group(fetch)).unwrap() {
-            Ok(Response::Group(GroupResponse::Kafka(Ok(kafka_group::Answer::Offsets(all))))) => {
-                all.values().map(|it| it.slots.len()).sum()
+        let hold = match s.ask(wire::Request::Group(fetch)).unwrap() {
+            Ok(Response::Group(GroupResponse::Kafka(Ok(kafka_group::Answer::HeldOffsets(.., held))))) => {
+                held.topics.into_values().next()
             }
             other => panic!("{other:?}"),
         };
         s.expect(
             Promise::Saved,
-            offsets >= committed,
-            format_args!("only {offsets} of {committed} have their offsets"),
+            hold == Some(kafka_group::Hold::InDoubt),
+            format_args!("it is held for {hold:?}"),
         );
     });
 }

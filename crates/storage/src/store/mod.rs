@@ -60,7 +60,7 @@ use self::recent::Recent;
 pub use self::repairs::Upkeep;
 use self::rewrites::Rewrites;
 use self::room::Room;
-pub use self::salvage::Accepted;
+pub use self::salvage::{Accepted, AcceptedByShards};
 pub use self::scrub::{Depth, Glance, Scrubbed};
 pub use self::setting_aside::Kept;
 use self::shared_files::SharedFiles;

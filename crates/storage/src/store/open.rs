@@ -3,17 +3,18 @@
 //! An honest folder's write-ahead log is carried on. Any other is checkpointed into new files, demotions
 //! included, so that the same damage is never judged twice.
 
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidelog_protocol::{BootId, LogId, NodeId, Random, Version, codec};
+use tidelog_protocol::{BootId, LogId, LogPosition, NodeId, Random, Version, codec};
 
 use super::Store;
 use super::missing::Watch;
 use super::reads::Shelf;
 use super::room::with_spare_room;
-use super::salvage::{Accepted, Salvage};
+use super::salvage::{Accepted, AcceptedByShards, Salvage};
 use super::shared_files::SharedFiles;
 use crate::basics::{Basics, Boot};
 use crate::error::WriteError;
@@ -25,6 +26,25 @@ use crate::{Disk, Fatal, FileName, Log, OpenError, Options, Proof, Recalled, Tal
 pub const COPIED_NOTE: &str = "copied";
 /// What a copy's logs had [`Accepted`] before a salvage demoted them. That may be tried again.
 const ACCEPTED_NOTE: &str = "accepted";
+const ACCEPTED_BY_SHARDS_NOTE: &str = "accepted by shards";
+
+/// Adds what an earlier salvage has put in this `note` to what the logs have `accepted` now, and notes it all if they are being demoted.
+fn with_noted<K: Copy + Ord + serde::Serialize + serde::de::DeserializeOwned>(
+    salvage: &mut Salvage,
+    note: &str,
+    accepted: BTreeMap<K, LogPosition>,
+    log_of: fn(K) -> LogId,
+) -> BTreeMap<K, LogPosition> {
+    let Some(basics) = &mut salvage.replay.basics else { return accepted };
+    let mut all: BTreeMap<K, _> =
+        basics.notes.get(note).and_then(|it| codec::decode(it).ok()).unwrap_or_default();
+    all.retain(|key, _| salvage.replay.logs.contains_key(&log_of(*key)));
+    all.extend(accepted);
+    if salvage.is_broken {
+        basics.notes.insert(note.into(), codec::encode(&all).into());
+    }
+    all
+}
 
 impl Store {
     /// Reads the folder and durably records a new boot. It blocks. An empty folder becomes a new node, and
@@ -45,21 +65,13 @@ impl Store {
         disk: Arc<dyn Disk>,
         options: Options,
         random: &mut Random,
-    ) -> Result<(Self, Accepted), OpenError> {
+    ) -> Result<(Self, Accepted, AcceptedByShards), OpenError> {
         let mut salvage = Salvage::read(&disk, &options, NodeId::random(random))?;
-        let mut accepted = std::mem::take(&mut salvage.accepted);
-        if let Some(basics) = &mut salvage.replay.basics {
-            let noted = basics.notes.get(ACCEPTED_NOTE).and_then(|it| codec::decode::<Accepted>(it).ok());
-            for (id, position) in
-                noted.into_iter().flatten().filter(|it| salvage.replay.logs.contains_key(&it.0.into()))
-            {
-                accepted.entry(id).or_insert(position);
-            }
-            if salvage.is_broken {
-                basics.notes.insert(ACCEPTED_NOTE.into(), codec::encode(&accepted).into());
-            }
-        }
-        Ok((Self::start(salvage, disk, options, random)?, accepted))
+        let (partitions, shards) =
+            (std::mem::take(&mut salvage.accepted), std::mem::take(&mut salvage.accepted_by_shards));
+        let partitions = with_noted(&mut salvage, ACCEPTED_NOTE, partitions, LogId::Partition);
+        let shards = with_noted(&mut salvage, ACCEPTED_BY_SHARDS_NOTE, shards, LogId::CoordinatorShard);
+        Ok((Self::start(salvage, disk, options, random)?, partitions, shards))
     }
 
     /// Those that the logs had at this start, before any was demoted. It gives them once.

@@ -7,8 +7,11 @@ use std::sync::Arc;
 
 use tidelog_protocol::{Ending, HashRange, LogPosition, Offset, Partition, PartitionId, Slots};
 
+use super::merging::Merging;
+use super::setting_aside::finish_setting_aside;
 use super::{Pending, Store};
 use crate::error::if_intact;
+use crate::lines::{append_lines_to_replay, offset_of};
 use crate::passing_on::Found;
 use crate::query::{Query, Reading};
 use crate::region::Region;
@@ -31,17 +34,44 @@ pub struct Rescue {
     pub undecided: Undecided,
 }
 
+/// The draft that a rescue has made.
+pub struct Rescued {
+    /// Its ending.
+    pub ending: Ending,
+    /// Its checksum.
+    pub checksum: u64,
+    /// Its records that [may be another producer's](Undecided::into_guesses). They must be set aside before it is offered.
+    pub guesses: Vec<Offset>,
+}
+
 impl Store {
-    /// Makes a whole draft of the longest start of the partition that this node has. Gives its ending and its checksum.
-    pub fn rescue(&mut self, rescue: Rescue) -> Pending<Option<(Ending, u64)>> {
+    /// Copies a whole draft's guesses to the partition's `set-aside` file. It fails if there is no room, or the draft is damaged.
+    pub fn set_guesses_aside(&mut self, partition: PartitionId, draft: Rescued) -> Pending<()> {
+        let (pending, settle) = Pending::new();
+        let name = FileName::Compacted(partition, draft.checksum);
+        let file = SegmentFile { name, ..SegmentFile::sealed(&self.shared.disk, partition) };
+        self.spawn(
+            Lane::Write,
+            move || copy_aside(&file, &draft.guesses),
+            move |store, result| {
+                store.watch.list_soon();
+                settle(store.unless_full(result)?.flatten().ok_or(Unavailable));
+                Ok(())
+            },
+        );
+        pending
+    }
+
+    /// Makes a whole draft of the longest start of the partition that this node has.
+    pub fn rescue(&mut self, rescue: Rescue) -> Pending<Option<Rescued>> {
         let ((pending, settle), file) = (Pending::new(), self.begin_draft());
         let (id, number, disk) = (rescue.partition.id, file.number(), self.shared.disk.clone());
         let page_bytes = self.window_bytes();
         let work = move || rescue.write(&disk, file, page_bytes);
         self.spawn(Lane::Chunks, work, move |store, result| {
             let made = store.unless_full(result)?;
-            match made.flatten() {
-                Some((_, checksum)) => _ = store.drafts.on_found(id, checksum),
+            match made.as_ref().and_then(Option::as_ref) {
+                Some(draft) => _ = store.drafts.on_found(id, draft.checksum),
                 None => store.abandon_draft(number),
             }
             settle(made.ok_or(Unavailable));
@@ -126,7 +156,7 @@ impl Rescue {
         disk: &Arc<dyn Disk>,
         draft: DraftFile,
         page_bytes: usize,
-    ) -> Result<Option<(Ending, u64)>, WriteError> {
+    ) -> Result<Option<Rescued>, WriteError> {
         let Some(real) = self.partition.ending else { return Ok(None) };
         let sources = self.best_sources(disk, real)?;
         let Some((first, last)) = sources.first().zip(sources.last()) else { return Ok(None) };
@@ -158,8 +188,28 @@ impl Rescue {
         let (draft, ending) = writer.finish()?;
         let checksum = draft.checksum();
         draft.keep_as(FileName::Compacted(self.partition.id, checksum))?;
-        Ok(Some((ending, checksum)))
+        Ok(Some(Rescued { ending, checksum, guesses: undecided.into_guesses() }))
     }
+}
+
+/// Sets a file's records at these `offsets` aside, unless it is damaged.
+fn copy_aside(file: &SegmentFile, offsets: &[Offset]) -> Result<Option<()>, WriteError> {
+    let Some(footer) = if_intact(Footer::read(file))? else { return Ok(None) };
+    let mut aside = Merging::set_aside(file.disk.clone(), file.partition)?;
+    let is_wanted = |line: &&[u8]| offset_of(line).is_some_and(|it| offsets.binary_search(&it).is_ok());
+    for chunk in &footer.chunks {
+        let Some(entries) = if_intact(chunk.recover_entries(file))? else {
+            return aside.abandon().map(|()| None);
+        };
+        for entry in entries {
+            let mut lines = Vec::new();
+            append_lines_to_replay(file.partition, &entry.block, &mut lines);
+            aside.add(
+                &Vec::from_iter(lines.split_inclusive(|byte| *byte == b'\n').filter(is_wanted)).concat(),
+            )?;
+        }
+    }
+    finish_setting_aside(file.partition, aside).map(|_| Some(()))
 }
 
 /// Copies all of a table or none of it, and says whether it has copied any.

@@ -36,10 +36,13 @@ pub struct Salvage {
     pub snapshots: BTreeMap<LogId, Snapshot>,
     /// See [`Store::open_to_salvage`](super::Store::open_to_salvage).
     pub accepted: Accepted,
+    pub accepted_by_shards: AcceptedByShards,
 }
 
 /// For some partitions, the last entry of a sound log, at a time when its node had heard of no later term.
 pub type Accepted = BTreeMap<PartitionId, LogPosition>;
+/// The same for coordinator shards.
+pub type AcceptedByShards = BTreeMap<u32, LogPosition>;
 
 impl Salvage {
     pub fn read(disk: &Arc<dyn Disk>, options: &Options, new_node: NodeId) -> Result<Self, OpenError> {
@@ -116,7 +119,13 @@ impl Salvage {
             recalled => recalled,
         };
         let is_suspect = scan.is_suspect() || has_gone_back(recalled, replay.basics.as_ref(), scan.found());
-        let accepted = accepted(&replay);
+        let accepted_by_shards =
+            accepted(
+                &replay,
+                |id| if let LogId::CoordinatorShard(number) = id { Some(number) } else { None },
+            );
+        let accepted =
+            accepted(&replay, |id| if let LogId::Partition(partition) = id { Some(partition) } else { None });
         demote(&mut replay, is_suspect);
         let lost_a_write = is_suspect || replay.last_lost.is_some();
         let is_broken = lost_a_write || replay.basics.is_none() || lost_snapshot || lost_entries;
@@ -138,6 +147,7 @@ impl Salvage {
             superseded,
             snapshots,
             accepted,
+            accepted_by_shards,
         })
     }
 
@@ -291,14 +301,14 @@ fn refill_logs(disk: &Arc<dyn Disk>, replay: &mut Replay) -> Result<bool, Fatal>
 }
 
 /// A folder that is a copy, or has lost its end, is still as it once was. One that has lost a write in the middle is not.
-fn accepted(replay: &Replay) -> Accepted {
+fn accepted<K: Ord>(replay: &Replay, key_of: fn(LogId) -> Option<K>) -> BTreeMap<K, LogPosition> {
     let of_log = |(id, content): (&LogId, &Content)| {
-        let LogId::Partition(partition) = id else { return None };
+        let key = key_of(*id)?;
         // An election that began afterwards takes nothing from that.
         let before_an_election = || replay.had_in_its_term.get(id).copied().filter(|it| content.has(*it));
         let last = content.last_of_its_term().or_else(before_an_election)?;
         let is_sound = !content.outline.demoted && !replay.is_touched(*id);
-        is_sound.then_some((*partition, last))
+        is_sound.then_some((key, last))
     };
     replay.logs.iter().filter_map(of_log).collect()
 }

@@ -16,6 +16,7 @@ mod horizon;
 mod keys;
 mod lost_objects;
 pub(crate) mod other_generations;
+pub(crate) mod outcomes;
 pub mod salvage;
 mod undecided;
 

@@ -7,8 +7,8 @@
 use std::collections::BTreeSet;
 
 use tidelog_control::Object;
-use tidelog_protocol::{Ending, PartitionId};
-use tidelog_storage::{DraftFile, Layout, Rescue, TableKind, WriteError};
+use tidelog_protocol::PartitionId;
+use tidelog_storage::{DraftFile, Layout, Rescue, Rescued, TableKind, WriteError};
 
 use crate::generations::{read_chunk, read_table};
 use crate::name::DATA;
@@ -19,13 +19,13 @@ use crate::{Bucket, Cursor, Error, Listed, Name, Options};
 /// The footer of an object that no map names is looked for in this much of its end.
 const MAX_FOOTER_BYTES: u64 = 1 << 20;
 
-/// Writes the draft, and gives its ending, if any object with intact records spans the partition.
+/// Writes the draft, if any object with intact records spans the partition.
 pub(crate) async fn rescue(
     bucket: &dyn Bucket,
     rescue: &Rescue,
     file: DraftFile,
     options: &Options,
-) -> Result<Option<(DraftFile, Ending)>, Error> {
+) -> Result<Option<(DraftFile, Rescued)>, Error> {
     let Some((source, real)) = best_object(bucket, rescue).await?.zip(rescue.partition.ending) else {
         return Ok(None);
     };
@@ -52,7 +52,9 @@ pub(crate) async fn rescue(
         pieces.iter().try_for_each(|body| writer.add_piece(TableKind::Keys, body)).map_err(unwritten)?;
         first += pieces.len();
     }
-    writer.finish().map(Some).map_err(unwritten)
+    let (file, ending) = writer.finish().map_err(unwritten)?;
+    let rescued = Rescued { ending, checksum: file.checksum(), guesses: undecided.into_guesses() };
+    Ok(Some((file, rescued)))
 }
 
 /// The earliest has lost least to compaction.

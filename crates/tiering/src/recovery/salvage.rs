@@ -3,14 +3,13 @@
 //! Each folder is salvaged by itself, and nothing is decided here. The restore takes the newest of the nodes' maps,
 //! and [the best log](Map::restored) of each partition.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidelog_control::{Attempt, COORDINATOR_SHARDS, Folder, JUMP, Kinship, Map, Object};
+use tidelog_control::{Attempt, Folder, JUMP, Kinship, Map, Object};
 use tidelog_protocol::wire::{Commits, StagedCommit};
 use tidelog_protocol::{
-    ClusterId, Ending, LogPosition, NodeId, Numbered, PartitionId, Timestamp, TransactionId,
+    ClusterId, Ending, LogPosition, Numbered, PartitionId, Timestamp, TransactionId, TransactionRun,
 };
 use tidelog_storage::{Accepted, Export};
 
@@ -40,7 +39,7 @@ pub struct List {
 pub type Untold = BTreeMap<u32, Unfinished>;
 
 /// What a folder's log of a coordinator shard says of transactions that have yet to end everywhere.
-#[derive(Clone, Debug, PartialEq, Numbered)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Unfinished {
     /// The log's last entry.
     pub last: LogPosition,
@@ -52,8 +51,20 @@ pub struct Unfinished {
     pub commits: Vec<(TransactionId, Vec<String>)>,
     /// The same, as far as it knows itself to be committed.
     pub sure_commits: Vec<(TransactionId, Vec<String>)>,
-    /// The offsets that its own groups keep aside.
+    /// In an unmarked list, the offsets that its own groups keep aside. They now go with its commits.
     pub staged: Vec<StagedCommit>,
+    /// The index of the entry that decided each of its `commits`, or of a later one that it knows to be committed.
+    #[number(1)]
+    pub decided_at: BTreeMap<TransactionId, u64>,
+    /// The transactions that have committed and ended everywhere. The folders that have their markers may be lost.
+    #[number(2)]
+    pub finished: Vec<TransactionRun>,
+    /// An entry that it has had while it was sound, and its node knew of no later term.
+    #[number(3)]
+    pub accepted: Option<LogPosition>,
+    /// The operator says that it is a backup's, or its node has gone on since.
+    #[number(4)]
+    pub is_old: bool,
 }
 
 /// The map after all of a voter's log. A change is confirmed before any folder shows it to be committed.
@@ -150,10 +161,12 @@ pub async fn add_commits(
         let newest = Catalogue::newest(bucket).await?.filter(|(_, newest)| newest.cluster == cluster);
         let (number, mut draft) = newest.ok_or_else(catalogue::none_found)?;
         let before = draft.shards.clone();
-        catalogue::merge(
-            &mut draft.shards,
-            shards.iter().cloned().map(|(shard, (index, it))| (shard, (index, it.into()))).collect(),
-        );
+        // Only the restore can tell which of a log's transactions have committed, so the catalogue keeps its own.
+        let offsets_of = |(shard, (index, commits)): &(u32, (u64, Commits))| {
+            let transactions = before.get(shard).map_or(Vec::new(), |(_, it)| it.transactions.clone());
+            (*shard, (*index, Commits { transactions, ..commits.clone() }.into()))
+        };
+        catalogue::merge(&mut draft.shards, shards.iter().map(offsets_of).collect());
         if draft.shards == before {
             return Ok(());
         }
@@ -181,47 +194,10 @@ pub(crate) fn newest_map(catalogued: Map, lists: &[List]) -> Map {
     let best = lists.iter().flat_map(|list| &list.proposed).filter(goes_on).max_by_key(|it| it.last);
     let mut map = best.map_or(committed, |it| &it.map).clone();
     lists.iter().for_each(|list| map.adopt_revocations(&list.map));
-    map.note_late_commits(&untold_commits(&map, lists));
     map
 }
 
-/// A commit is confirmed before its markers are written. It counts if a log knows it to be committed, or the best log of an
-/// intact majority has it. Only such a log is sure to have the offsets that were staged, without which a job would write the records again.
-fn untold_commits(map: &Map, lists: &[List]) -> BTreeSet<TransactionId> {
-    let ours = Vec::from_iter(lists.iter().filter(|list| !is_of_another_history(&list.map, map)));
-    // A node that has run since its salvage may have aborted what that commits.
-    let folders = Vec::from_iter(ours.iter().map(|list| list.folder.clone()));
-    let current = ours.iter().filter(|list| !list.folder.is_outdated(map, &folders));
-    let best_log = |(shard, voters): (u32, &Vec<NodeId>)| {
-        let intact = current.clone().filter(|list| list.folder.is_intact);
-        let logs = intact.filter_map(|list| Some((list.folder.node, list.untold.get(&shard)?)));
-        let logs = Vec::from_iter(logs.filter(|(_, log)| !log.is_demoted));
-        let present = voters.iter().filter(|voter| logs.iter().any(|(node, _)| node == *voter)).count();
-        let best = logs.iter().map(|(_, log)| *log).max_by_key(|log| log.last);
-        Some((shard, best.filter(|_| 2 * present > voters.len())?))
-    };
-    let best = BTreeMap::from_iter((0..).zip(map.coordinator_shards()).filter_map(best_log));
-    let has_offsets =
-        |group: &String| best.contains_key(&Commits::shard_of_kafka_group(group, COORDINATOR_SHARDS));
-    let members = current.clone().filter(|list| map.node(list.folder.node).is_some());
-    let sure = members.flat_map(|list| list.untold.values()).flat_map(|log| &log.sure_commits);
-    let commits = best.values().flat_map(|log| &log.commits).chain(sure);
-    commits.filter(|(_, groups)| groups.iter().all(has_offsets)).map(|(id, _)| *id).collect()
-}
-
-/// Where a shard's commits are those of a salvaged log, adds what that had staged for the transactions that `map` knows to have committed.
-pub(crate) fn settle_offsets(shards: &mut Shards, map: &Map, lists: &[List]) {
-    for (shard, (progress, commits)) in shards {
-        let ours = lists.iter().filter(|list| !is_of_another_history(&list.map, map));
-        if let Some(log) =
-            ours.filter_map(|list| list.untold.get(shard)).find(|log| log.progress == *progress)
-        {
-            Arc::make_mut(commits).settle(&log.staged, map.late_commits());
-        }
-    }
-}
-
-fn is_of_another_history(map: &Map, ours: &Map) -> bool {
+pub(super) fn is_of_another_history(map: &Map, ours: &Map) -> bool {
     matches!(ours.kinship(map.point()), Kinship::Superseded | Kinship::Forked)
 }
 
@@ -250,54 +226,4 @@ pub async fn lists(bucket: &dyn Bucket, cluster: ClusterId) -> Result<Vec<List>,
         }
     }
     Ok(lists)
-}
-
-#[cfg(test)]
-mod tests {
-    use tidelog_control::Change;
-    use tidelog_protocol::Member;
-    use tidelog_protocol::wire::Bootstrap;
-
-    use super::*;
-
-    /// It is so long, and has this one commit untold.
-    fn log(index: u64, commit: u64) -> Unfinished {
-        let (is_demoted, progress, sure_commits, staged) = Default::default();
-        let (last, commits) = (LogPosition { term: 1, index }, vec![(TransactionId(commit), Vec::new())]);
-        Unfinished { last, is_demoted, progress, commits, sure_commits, staged }
-    }
-
-    /// Each folder of three voters is intact or not, and has such a log of every shard.
-    fn commits_kept(folders: &[(bool, Unfinished)]) -> Vec<u64> {
-        let member = |id| Member { id: NodeId(id), address: format!("node{id}:1").as_str().into() };
-        let (cluster, voters) = (ClusterId(1), (1..=3).map(member).collect());
-        let mut map = Map::default();
-        let bootstrap =
-            Bootstrap { cluster, voters, restore_from: None, version: tidelog_protocol::Version::FIFTH };
-        map.apply(1, &Change::Bootstrap(bootstrap));
-        let list = |(node, (is_intact, log)): (u64, (bool, Unfinished))| List {
-            map: map.clone(),
-            folder: Folder { node: NodeId(node), boots: Vec::new(), is_intact, logs: BTreeMap::new() },
-            proposed: None,
-            untold: (0..COORDINATOR_SHARDS).map(|shard| (shard, log.clone())).collect(),
-        };
-        let lists = Vec::from_iter((1..).zip(folders.iter().cloned()).map(list));
-        newest_map(map, &lists).late_commits().iter().map(|it| it.0).collect()
-    }
-
-    #[test]
-    fn only_the_best_log_of_an_intact_majority_vouches_for_a_commit() {
-        assert_eq!(commits_kept(&[(true, log(5, 1)), (true, log(6, 2)), (true, log(4, 3))]), [2]);
-        assert_eq!(commits_kept(&[(true, log(5, 1)), (true, log(4, 2)), (false, log(6, 3))]), [1]);
-        assert_eq!(commits_kept(&[(true, log(5, 1))]), [0; 0], "a later leader may have aborted it");
-        for backup in [(false, log(4, 2)), (true, Unfinished { is_demoted: true, ..log(4, 2) })] {
-            assert_eq!(commits_kept(&[(true, log(5, 1)), backup]), [0; 0], "a backup makes no majority");
-        }
-    }
-
-    #[test]
-    fn a_lone_log_vouches_for_what_it_knows_to_be_committed_unless_that_has_offsets() {
-        let sure_commits = vec![(TransactionId(1), Vec::new()), (TransactionId(2), vec!["job".into()])];
-        assert_eq!(commits_kept(&[(true, Unfinished { sure_commits, ..log(5, 3) })]), [1]);
-    }
 }

@@ -9,6 +9,7 @@ use super::lost_objects;
 use super::replicas::{group_of, is_lost, is_replaced};
 use crate::controller::placement::Placer;
 use crate::controller::survey::Survey;
+use crate::controller::transactions::check_another_gap;
 use crate::{Edit, Map, Standing};
 
 /// The stream and the partition that an operator has named, and what they have agreed to, if the request says.
@@ -60,7 +61,16 @@ pub(super) fn agree(
             replicas.filter(|it| is_replaced(survey.map, **it)).filter_map(|it| survey.map.member(*it));
         replaced.for_each(|node| risk.lost.retain(|it| *it != node.address));
     }
-    consent.check(id, act, &risks).map(|()| consent)
+    consent.check(id, act, &risks)?;
+    let leaves_a_gap = |risk: &&Risk| match act {
+        Act::GiveUpHistory => true,
+        Act::KeepTo(_) => risk.reported.as_ref().is_some_and(|lost| !lost.is_empty()),
+        Act::Seal | Act::WaiveKeys => false,
+    };
+    if !consent.hides_old_commits {
+        risks.iter().filter(leaves_a_gap).try_for_each(|risk| check_another_gap(survey.map, stream, risk))?;
+    }
+    Ok(consent)
 }
 
 /// The forced seals under way. One that is seen here for long waits for a survivor.

@@ -112,13 +112,20 @@ impl Map {
     /// A sealed partition has lost its records, which the tables of its descendants go on counting.
     pub(in crate::map) fn note_gap(&mut self, id: PartitionId) {
         if self.has_safeguards()
-            && let Some(&Partition { stream, range, .. }) = self.entry(id).map(|entry| &entry.partition)
+            && let Some(&Partition { stream, range, start, ending, .. }) =
+                self.entry(id).map(|entry| &entry.partition)
         {
-            self.note_gap_in(stream, range);
+            self.note_gap_in(stream, range, ending.map_or(start, |it| it.offset));
         }
     }
 
-    pub(super) fn note_gap_in(&mut self, stream: StreamId, range: tidelog_protocol::HashRange) {
+    pub(super) fn note_gap_in(
+        &mut self,
+        stream: StreamId,
+        range: tidelog_protocol::HashRange,
+        from: tidelog_protocol::Offset,
+    ) {
+        self.note_lost_markers(stream, range, from);
         self.safeguards.heirs.gaps.entry(stream).or_default().raise(range, self.last_partition.0);
         self.tear(stream);
     }

@@ -30,7 +30,7 @@ impl Map {
             return Err(just_deleted());
         }
         marks::reached("a released partition was given up");
-        self.note_gap_in(stream, range);
+        self.note_gap_in(stream, range, start);
         Ok(())
     }
 

@@ -1,11 +1,9 @@
 //! Getting each peer's message, event of the object store and effect to the part that it is for.
 
-use std::collections::BTreeSet;
-
 use tidelog_protocol::net::Network;
 use tidelog_protocol::{LogId, NodeId, codec};
 use tidelog_replica::Answer;
-use tidelog_tiering::Event;
+use tidelog_tiering::{CutOrder, Event};
 
 use crate::context::Effect;
 use crate::message::PeerMessage;
@@ -56,7 +54,9 @@ impl Node {
             PeerMessage::GroupCall(hops, call, request, by) => {
                 self.shards.ask(hops, (call, by), *request, self.map.map(), &mut self.cx)
             }
-            PeerMessage::WantCommits(map_index) => self.shards.want_commits(map_index),
+            PeerMessage::Cut(shard, cut, request) => {
+                self.shards.on_cut_request(self.cx.now.instant, (shard, cut, request), self.map.map())
+            }
             PeerMessage::NoCoordinator(shard) => self.shards.on_no_coordinator(shard, from, &mut self.cx),
             // Balance is not worth an election that waits behind all that fills the link. The controller hands over only if it must.
             // An overloaded node's round trips are long for its own turns, which the move would shorten.
@@ -136,13 +136,15 @@ impl Node {
                     self.clients.on_page_arrived(attempt, &page, cx);
                 }
                 Event::Propose(change) => self.propose_for_the_store(change),
-                Event::WantCommits(map_index) => {
-                    self.shards.want_commits(map_index);
-                    let voters = BTreeSet::from_iter(map.coordinator_shards().iter().flatten());
-                    for voter in voters.into_iter().filter(|it| **it != cx.me) {
-                        cx.peers.post(*voter, PeerMessage::WantCommits(map_index));
+                Event::Cut(CutOrder::Ask(shard, cut, request)) => {
+                    for voter in map.coordinator_shards().get(shard as usize).into_iter().flatten() {
+                        match *voter == cx.me {
+                            true => self.shards.on_cut_request(cx.now.instant, (shard, cut, request), map),
+                            false => cx.peers.post(*voter, PeerMessage::Cut(shard, cut, request)),
+                        }
                     }
                 }
+                Event::Cut(CutOrder::Confirm(wish)) => self.metadata.confirm_for_a_cut(wish),
                 Event::Look(to, look) if to == cx.me => cx.tiering.on_look((to, to), look, map),
                 Event::Look(to, look) => cx.peers.post(to, PeerMessage::Look(look)),
                 Event::Reply(call, reply) => cx.reply(call, reply),

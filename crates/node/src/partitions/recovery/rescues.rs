@@ -16,7 +16,7 @@ use tidelog_control::{Holding, Map, Standing};
 use tidelog_protocol::timing::RECENT;
 use tidelog_protocol::{Ending, Instant, Partition, PartitionId};
 use tidelog_replica::undecided_spans;
-use tidelog_storage::{DraftFile, Pending, Rescue, Undecided};
+use tidelog_storage::{DraftFile, Pending, Rescue, Rescued, Undecided};
 
 use crate::context::Context;
 use crate::partitions::with_bad_objects;
@@ -37,10 +37,11 @@ struct Attempt {
 
 enum Stage {
     Reading(Box<Ledgers>),
-    Writing(Pending<Option<(Ending, u64)>>),
+    Writing(Pending<Option<Rescued>>),
     /// With the number of the file.
-    Fetching(u64, Pending<Option<(DraftFile, Ending)>>),
-    Keeping(Pending<()>, (Ending, u64)),
+    Fetching(u64, Pending<Option<(DraftFile, Rescued)>>),
+    Keeping(Pending<()>, Rescued),
+    SettingAside(Pending<()>, (Ending, u64)),
     Done(Option<(Ending, u64)>),
 }
 
@@ -76,7 +77,7 @@ impl Ledgers {
             match table.ok().and_then(undecided_spans) {
                 Some(spans) => spans
                     .into_iter()
-                    .for_each(|(slot, offsets, id)| self.rescue.undecided.add(slot, offsets, id)),
+                    .for_each(|(slot, offsets, author)| self.rescue.undecided.add(slot, offsets, author)),
                 None => self.unread.extend(parents.iter().filter(|it| **it > self.rescue.partition.id)),
             }
         }
@@ -91,6 +92,14 @@ impl Ledgers {
 }
 
 impl Stage {
+    fn after_writing(id: PartitionId, draft: Rescued, cx: &mut Context) -> Self {
+        let made = (draft.ending, draft.checksum);
+        match draft.guesses.is_empty() {
+            true => Self::Done(Some(made)),
+            false => Self::SettingAside(cx.store.set_guesses_aside(id, draft), made),
+        }
+    }
+
     /// There is no next if the disk is full, or the object store fails.
     fn advance(
         self,
@@ -108,15 +117,17 @@ impl Stage {
                 }
                 true => Self::Writing(cx.store.rescue(ledgers.rescue)),
             },
-            Self::Writing(job) if let Some(made) = job.take() => Self::Done(made.ok()?),
-            Self::Keeping(job, made) if let Some(kept) = job.take() => {
-                kept.ok().map(|()| Self::Done(Some(made)))?
+            Self::Writing(job) if let Some(made) = job.take() => {
+                made.ok()?.map_or(Self::Done(None), |draft| Self::after_writing(id, draft, cx))
+            }
+            Self::Keeping(job, draft) if let Some(kept) = job.take() => {
+                kept.ok().map(|()| Self::after_writing(id, draft, cx))?
+            }
+            Self::SettingAside(job, made) if let Some(result) = job.take() => {
+                result.ok().map(|()| Self::Done(Some(made)))?
             }
             Self::Fetching(number, job) if let Some(fetched) = job.take() => match fetched {
-                Ok(Some((file, ending))) => {
-                    let checksum = file.checksum();
-                    Self::Keeping(cx.store.keep_draft(id, file), (ending, checksum))
-                }
+                Ok(Some((file, draft))) => Self::Keeping(cx.store.keep_draft(id, file), draft),
                 nothing => {
                     cx.store.abandon_draft(number);
                     nothing.ok().map(|_| Self::Done(None))?

@@ -21,6 +21,9 @@ pub struct SlotLedger {
 }
 
 impl SlotLedger {
+    /// A slot keeps its list of aborts as it was at each of so many gaps. Only an operator makes one, by accepting a loss.
+    pub const MAX_GAPS: usize = 8;
+
     /// No transaction has this id, so release 0.3 makes nothing of it among the aborted.
     const NAMES_EVERY_LOSS: TransactionId = TransactionId(0);
 

@@ -7,9 +7,6 @@ use tidelog_protocol::{Offset, TransactionId};
 
 use super::Ledger;
 
-/// A slot keeps the lists of so many gaps. Only an operator makes one, by accepting a loss.
-const MAX_GAPS: usize = 8;
-
 /// Every abort of the records from the native offset `listed_from` up to the slot offset `lost_below`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct AbortsAtAGap {
@@ -34,7 +31,7 @@ impl Ledger {
         let kept = &mut self.shedding.at_gaps;
         kept.iter_mut().for_each(|earlier| earlier.open.retain(|it| open.contains(it)));
         kept.push(AbortsAtAGap { lost_below, listed_from, aborted, open, last_loss, decided_below });
-        kept.drain(..kept.len().saturating_sub(MAX_GAPS));
+        kept.drain(..kept.len().saturating_sub(SlotLedger::MAX_GAPS));
     }
 
     pub(super) fn keep_late_abort(&mut self, transaction: TransactionId, marker: Offset) {

@@ -1,7 +1,5 @@
 //! A leader's judgement of coordinators' notices, and of transactional batches.
 
-use std::collections::BTreeSet;
-
 use tidelog_protocol::wire::kafka_transaction::{News, Notice, NoticeDate, Producer};
 use tidelog_protocol::wire::{AckStatus, Sequence};
 use tidelog_protocol::{FastMap, Offset, Outcome, Slots, TransactionId, TransactionPart, marks};
@@ -25,12 +23,6 @@ pub(crate) struct Ledgers {
     ahead: FastMap<u32, Ledger>,
     /// What the draft does to them.
     events: Vec<(u32, Event)>,
-    /// The transactions that had undecided records in those before this term, and so perhaps in an earlier partition.
-    inherited: BTreeSet<TransactionId>,
-    /// Those of them that have committed since, until the map has them.
-    pub late_commits: Vec<TransactionId>,
-    /// One has been added since this was last taken.
-    pub has_new_late_commit: bool,
 }
 
 impl Ledgers {
@@ -151,10 +143,6 @@ impl Ledgers {
         if let Some(News { transaction, producer, outcome }) = news {
             let event = if outcome.is_some() { Event::End } else { Event::Begin };
             self.note(slot, event(transaction, producer), table);
-            if outcome == Some(Outcome::Committed) && self.inherited.remove(&transaction) {
-                self.late_commits.push(transaction);
-                self.has_new_late_commit = true;
-            }
         }
         if has_risen {
             self.note(slot, Event::Floor(floor), table);
@@ -213,11 +201,7 @@ impl Ledgers {
     }
 
     fn note(&mut self, slot: u32, event: Event, table: &SlotTable) {
-        let committed = || {
-            let ledger = table.slot(slot).ledger.as_deref().cloned().unwrap_or_default();
-            self.inherited.extend(ledger.undecided().map(|(_, transaction, _)| transaction));
-            ledger
-        };
+        let committed = || table.slot(slot).ledger.as_deref().cloned().unwrap_or_default();
         self.ahead.entry(slot).or_insert_with(committed).apply(event);
         self.events.push((slot, event));
     }

@@ -129,10 +129,9 @@ fn the_aborts_from_before_a_gap_outlast_a_second_gap_and_a_loss() {
     assert_eq!([0, 1 << 40].map(are_whole), [[true, true, false, true], [true, false, false, true]]);
 }
 
-/// The first transaction commits just before the first gap. Later aborts then push the ledger's own list past it.
+/// The controller refuses the ninth, unless the operator insists.
 #[test]
-#[should_panic(expected = "its verdict is forgotten")]
-fn known_issue_the_aborts_from_before_a_gap_outlast_eight_more_gaps() {
+fn the_aborts_from_before_a_gap_last_until_the_slots_ninth() {
     let (mut partition, slot) = (partition(), (spec().hash.slots().unwrap(), 0));
     for serial in 1..310 {
         let transaction = TransactionId::new(0, serial);
@@ -149,7 +148,6 @@ fn known_issue_the_aborts_from_before_a_gap_outlast_eight_more_gaps() {
         }
         partition.table.note_gap(|_| serial == 1 || (300..308).contains(&serial));
         let told = partition.table.slot(0).ledger.as_ref().unwrap().tell_after_gaps(0, 0);
-        assert!(!(2..=307).contains(&serial) || told.lists_lost_aborts_at(0, 0), "too soon, at {serial}");
-        assert!(serial == 1 || told.lists_lost_aborts_at(0, 0), "its verdict is forgotten");
+        assert_eq!(told.lists_lost_aborts_at(0, 0), (2..=307).contains(&serial), "at {serial}");
     }
 }

@@ -420,3 +420,65 @@ fn a_returning_nodes_compacted_file_does_not_take_the_place_of_a_backups_log() {
         );
     });
 }
+
+/// A busy job writes among a slow one's records, and the table remembers only its last five batches.
+#[test]
+fn a_rescue_sets_aside_the_records_that_may_be_another_producers_than_an_open_transactions() {
+    cluster(3).losing_records().play(|s| {
+        let mut settings = StreamSettings::default();
+        let id = s.create_transactions_topic((1, 1), settings.clone()).unwrap()[0];
+        let roll = |s: &mut Stage, id| {
+            s.administer(AdminChange::Reshard(World::TRANSACTIONS.into(), Reshard::Roll(id)))
+        };
+        let slow = Transacting {
+            id: "slow",
+            pause: ms(5),
+            timeout: secs(600),
+            aborts: 0.0,
+            stalls: 0.0,
+            value_bytes: 8,
+        };
+        let commit_some = |s: &mut Stage| {
+            let before = s.transactions_committed();
+            s.until("the busy job commits", |it| it.transactions_committed() > before + 6);
+        };
+        let job = s.add_transactor(slow);
+        s.until("it has written", |it| it.records_of_transaction(0) == 1);
+        s.pause(job);
+        s.add_transactor(Transacting { id: "busy", ..slow });
+        commit_some(s);
+        s.resume(job);
+        let has_written_again = s.comes_true(secs(1), |it| it.records_of_transaction(0) == 3);
+        s.assume(has_written_again);
+        s.pause(job);
+        commit_some(s);
+        roll(s, id);
+        s.wait(secs(3));
+        let backups = back_up(s);
+
+        s.resume(job);
+        s.finish_topic_clients().unwrap();
+        let open = s.map().open_partitions(sealed(s, id).stream).next().unwrap().id;
+        roll(s, open);
+        settings.added.compaction = EAGER;
+        s.administer(AdminChange::ConfigureStream(World::TRANSACTIONS.into(), settings));
+        s.until("it is compacted", |it| it.map().generation(id).is_some());
+        s.wait(secs(1));
+        let later = back_up(s);
+        later.iter().for_each(|disk| disk.remove(FileName::Sealed(open)).unwrap());
+        mix(s, &backups, &later);
+
+        s.accept_torn_transactions();
+        keep_what_is_left(s, &[id]);
+        let lines = |disk: &MemoryDisk| {
+            let file = disk.read(FileName::SetAside(id), 0, usize::MAX).unwrap();
+            String::from_utf8(file).unwrap().lines().filter(|it| it.contains("\"transaction\":")).count()
+        };
+        let most = back_up(s).iter().map(lines).max();
+        s.expect(
+            Promise::Saved,
+            most >= Some(6),
+            format_args!("{most:?} of the busy job's records are set aside"),
+        );
+    });
+}

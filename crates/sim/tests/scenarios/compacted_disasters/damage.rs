@@ -126,7 +126,12 @@ fn an_heir_does_not_take_a_lost_key_table_for_an_empty_one() {
                 problems.iter().any(|it| it.contains(words)),
                 format_args!("{problems:?}"),
             );
-            let consent = Consent { act: Act::WaiveKeys, lost: Default::default(), partitions: None };
+            let consent = Consent {
+                act: Act::WaiveKeys,
+                lost: Default::default(),
+                partitions: None,
+                hides_old_commits: false,
+            };
             s.administer(AdminChange::ForceSealAsAgreed(TOPIC.into(), ancestor, Box::new(consent)));
         }
         s.wait(secs(8));

@@ -54,7 +54,12 @@ fn compact(s: &mut Stage, topic: &Topic) {
 fn keep_what_is_left(s: &mut Stage, ids: &[PartitionId]) {
     for _ in 0..8 {
         for id in ids {
-            let consent = Consent { act: Act::KeepTo(0), lost: Default::default(), partitions: None };
+            let consent = Consent {
+                act: Act::KeepTo(0),
+                lost: Default::default(),
+                partitions: None,
+                hides_old_commits: false,
+            };
             let topic =
                 s.map().stream_of(*id).and_then(|it| s.map().stream(it)).map_or(TOPIC, |it| &it.name).into();
             s.change(AdminChange::ForceSealAsAgreed(topic, *id, Box::new(consent)));

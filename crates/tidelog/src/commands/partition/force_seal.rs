@@ -33,7 +33,7 @@ that node's may have come from another cluster.";
 const OTHER_GENERATION: &str = "\
 In a topic that is or was compacted, those records may be from before or after the compaction that the cluster knows of.
 A key then has no value if it was written again in a history that is lost, and a deleted key may have its value again.
-If a transaction was open at that loss, other producers' records among its own may be aborted with it.
+If a transaction was open at that loss, records that may be its own or another producer's end with it, and are also set aside.
 If the missing file or object can be put back, do that instead.";
 
 const SET_ASIDE: &str = "\
@@ -58,11 +58,14 @@ pub struct Args {
     /// The partition is sealed already and only its start is left: give up its records from this offset on
     #[arg(long, value_name = "OFFSET", conflicts_with = "give_up_history")]
     keep_to: Option<u64>,
+    /// Its slots have had eight gaps already: hide the committed records whose markers were lost in the oldest
+    #[arg(long)]
+    hide_old_commits: bool,
 }
 
 pub async fn run(
     session: &Session,
-    Args { stream, id, accept_loss, lost, give_up_history, keep_to }: Args,
+    Args { stream, id, accept_loss, lost, give_up_history, keep_to, hide_old_commits }: Args,
 ) -> Result<()> {
     let (admin, stream, id) = (session.admin()?, &stream, PartitionId(id));
     let risks = assess(&admin, stream, id).await?;
@@ -92,7 +95,7 @@ pub async fn run(
         None if loses_records => Act::Seal,
         None => Act::WaiveKeys,
     };
-    let mut consent = Consent::to(act, &risks);
+    let mut consent = Consent { hides_old_commits: hide_old_commits, ..Consent::to(act, &risks) };
     if !accept_loss {
         if session.json {
             output::line(json!({"outcome": "unconfirmed", "at_risk": at_risk}))?;
