@@ -136,3 +136,17 @@ tests:
         exp_samples:
           - { labels: '{alertname="TidelogCertificateExpiresSoon", instance="b"}', value: 1 }
           - { labels: '{alertname="TidelogIdentityFileIsRejected", instance="b"}', value: 1 }
+
+  - name: strays get a ticket for a while, even as a node's first readings, and copies get none
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_controller{instance="a"}', values: 1x100 }
+      - { series: 'tidelog_numbered_readings_total{instance="a", stream="old", verdict="stray"}', values: 0x40 500x60 }
+      - { series: 'tidelog_numbered_readings_total{instance="a", stream="new", verdict="passed"}', values: _x40 3x60 }
+      - { series: 'tidelog_numbered_readings_total{instance="a", stream="resent", verdict="copy"}', values: 0+9x100 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 45m
+        exp_samples:
+          - { labels: '{alertname="TidelogHasStrays", severity="ticket"}', value: 2 }
+      - { expr: *firing, eval_time: 90m, exp_samples: [] }

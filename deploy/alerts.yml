@@ -70,6 +70,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses new keys and Kafka producers. Raise --memory, or add nodes."
 
+      - alert: TidelogHasStrays
+        # A node's series for a stream may begin with strays, which is no increase.
+        expr: >-
+          sum by (stream) (
+            increase(tidelog_numbered_readings_total{verdict=~"stray|passed"}[30m]) > 0
+            or (tidelog_numbered_readings_total{verdict=~"stray|passed"} > 0
+              unless last_over_time(tidelog_numbered_readings_total[1h] offset 30m)))
+        labels: { severity: ticket }
+        annotations:
+          summary: "Readings of {{ $labels.stream }} are kept and not delivered. `tidelog top` names their keys, and `tidelog stream strays` prints them."
+
       - alert: TidelogIsSlowingProducers
         expr: rate(tidelog_busy_refusals_total[5m]) > 0 or rate(tidelog_credit_cuts_total[5m]) > 1
         for: 10m

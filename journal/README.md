@@ -305,6 +305,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Timing Python, the command line, Kinesis, POST and export](timing-the-other-interfaces.md)
 - [Every call of the Kinesis API, late or at a node that is behind](every-call-kinesis.md)
 - [Numbered readings through Kafka's API](numbered-readings.md)
+- [One rule for numbered readings](one-rule-for-numbers.md)
 - [Holes just after retention's floor were out of range](bugs/holes-at-the-floor-were-out-of-range.md)
 - [A Kafka producer's row in 200 bytes](packed-rows.md)
 - [Transactions over partitions that move](transactions.md)

@@ -10,7 +10,7 @@ The 31 were then run again, unchanged, at c180ce8a and three at a time on eight 
 In `old-sarama-kills`, a node was killed at 33.6 s. At 34.3 s Sarama 1.45 failed a new van's readings 0 to 4 with `OUT_OF_ORDER_SEQUENCE_NUMBER`, and went on with a second copy of reading 4.
 That was stored at 36.0 s as the key's first, just as the restarted node began to take writes. Reading 0 was then refused for good. The record does not name the node, but one that knew of the failure would have refused it.
 
-It is [the known issue](../docs/known-issues.md#a-vans-first-reading-is) of a first reading that fails at one node. That entry said to turn idempotence on, which does not help Sarama. The entry and the gateway's guide now say so.
+It is [the known issue](one-rule-for-numbers.md) of a first reading that fails at one node. That entry said to turn idempotence on, which does not help Sarama. The entry and the gateway's guide now say so.
 `a_first_reading_that_an_idempotent_sarama_gives_up_is_not_locked_out` shows both nodes' answers, and is expected to fail.
 
 No fix was built. [No node can prevent it](numbered-readings.md#what-is-left) if the first one dies unheard. A memory at the leader would only narrow it, and would have to pass through elections and reshards.

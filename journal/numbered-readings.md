@@ -36,7 +36,7 @@ Any number may begin a key. If a client's first batch fails and its second is st
 | refuse all of a connection's batches until the failed one is back | A retry can be cut anew, or never come. The gateway does this for three libraries, and needs their exact records for it |
 | one flag for the batch, as native producers have | A known van behind a failure would keep an unrelated new van out |
 | the leader remembers refused first readings | A batch can fail before it gets there, and leaders change |
-| **the writer remembers each key's lowest failed number, and marks later records** | Chosen. It is [in a state machine](../crates/client/src/machine/slots/failed_readings.rs), and costs nothing until something fails |
+| **the writer remembers each key's lowest failed number, and marks later records** | Chosen. It is [in a state machine](../crates/client/src/machine/unsaved.rs), and costs nothing until something fails |
 
 Marks are set each time a batch is sent. One that was in flight behind the failed batch is refused as out of order anyway, and is then sent again.
 

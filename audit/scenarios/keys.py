@@ -19,7 +19,7 @@ YEAR_S = 366 * 24 * 3600
 LASTING = ("--retention", "10m", "--key-expiry", "10m")
 # Enough partitions that every node leads one, and enough keys that each has one.
 BRIEF, BRIEF_KEYS = ("--key-expiry", "3s", "--partitions", 10), 60
-TOO_MANY_KEYS, ROOM_FOR_KEYS = 1_000_000, 360_000
+TOO_MANY_KEYS, ROOM_FOR_KEYS = 1_000_000, 310_000
 
 
 def _fit_clocks(s):

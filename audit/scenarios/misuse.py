@@ -108,7 +108,7 @@ def _number_readings(s):
     answers = send("van", 7, 8, 8, 10, 9, 7) + send("last", 2**64 - 1, 0, 2**64 - 1)
     s.expect(
         "P7",
-        [each["outcome"][0] for each in answers] == list("sssrsssrs") and "9" in answers[3]["reason"],
+        [each["outcome"][0] for each in answers] == list("sssrsssus") and "9" in answers[3]["reason"],
         "a gap is refused with the number expected",
         answers,
     )

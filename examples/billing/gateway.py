@@ -32,7 +32,8 @@ def main(stream: str) -> None:
     acknowledger.start()
     with tidelog.Client().producer(stream) as producer:
         for reading in map(json.loads, sys.stdin):
-            delivery = producer.send(reading["van"], str(reading["metres"]), key_seq=reading["seq"])
+            van, metres = reading["van"], str(reading["metres"])
+            delivery = producer.send(van, metres, key_seq=reading["seq"], key_seq_after=reading.get("after"))
             awaited.put((reading, delivery))
         awaited.put(None)
         acknowledger.join()

@@ -1,7 +1,7 @@
 """Add up each van's mileage in a SQL database. Run as many as you like, and kill any of them.
 
-The group delivers every reading at least once and in order. Each van's row holds the offset of the last
-reading in its total, and both change together, so a reading that comes again changes nothing.
+The group delivers every reading at least once and in order. Each van's row holds the offset and the number
+of the last reading in its total, and all change together, so a reading that comes again changes nothing.
 """
 
 import argparse
@@ -14,18 +14,22 @@ SCHEMA = """
         van         TEXT PRIMARY KEY,
         metres      BIGINT NOT NULL,
         readings    BIGINT NOT NULL,
-        last_offset BIGINT NOT NULL
+        last_offset BIGINT NOT NULL,
+        last_seq    BIGINT
     )
 """
 
 # The database makes the check, not this process, which may have been replaced without knowing it.
+# After a restore, a van may resend a reading that was billed and then lost. Only its number shows that.
 ADD_READING = """
-    INSERT INTO mileage VALUES (:van, :metres, 1, :offset)
+    INSERT INTO mileage VALUES (:van, :metres, 1, :offset, :seq)
     ON CONFLICT (van) DO UPDATE SET
         metres      = mileage.metres + excluded.metres,
         readings    = mileage.readings + 1,
-        last_offset = excluded.last_offset
+        last_offset = excluded.last_offset,
+        last_seq    = coalesce(excluded.last_seq, mileage.last_seq)
     WHERE excluded.last_offset > mileage.last_offset
+      AND coalesce(excluded.last_seq > mileage.last_seq, TRUE)
 """
 
 
@@ -39,7 +43,10 @@ def connect(path: str) -> sqlite3.Connection:
 
 def bill(database: sqlite3.Connection, records: list[tidelog.Record]) -> int:
     """Add the readings in one transaction, and say how many were new."""
-    rows = [{"van": it.key.decode(), "metres": int(it.value), "offset": it.offset} for it in records]
+    rows = [
+        {"van": it.key.decode(), "metres": int(it.value), "offset": it.offset, "seq": it.key_seq}
+        for it in records
+    ]
     with database:
         return database.executemany(ADD_READING, rows).rowcount
 

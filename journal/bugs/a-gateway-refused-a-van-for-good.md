@@ -4,7 +4,7 @@
 
 **Cause.** A producer lets nothing be a key's first record while an earlier number has failed. Only its own acks ended that.
 
-**Fix.** [It forgets the failure](../../crates/client/src/machine/pool/holes.rs) once the key has rested at this producer for as long as the stream's key expiry. A van that keeps sending is still held to its oldest reading, since its key cannot have been saved and expired meanwhile.
+**Fix.** [It forgets the failure](../../crates/client/src/machine/unsaved.rs) once the key has rested at this producer for as long as the stream's key expiry. A van that keeps sending is still held to its oldest reading, since its key cannot have been saved and expired meanwhile.
 The setting may have changed, so it is asked for again when such a key comes back.
 
 **Test.** `a_key_is_not_held_back_for_a_reading_that_was_saved_elsewhere_and_has_expired`.

@@ -4,7 +4,7 @@
 
 **Cause.** A producer notes each key that has failed, so that no later number is that key's first. Once its table was full it noted nothing.
 
-**Fix.** [The table](../../crates/client/src/machine/pool/holes.rs) holds five million keys, whatever the buffer. Beyond that, the lowest number that has failed stands for all of the producer's keys.
+**Fix.** [The table](../../crates/client/src/machine/unsaved.rs) holds five million keys, whatever the buffer. Beyond that, the lowest number that has failed stands for all of the producer's keys.
 
 **Test.** `a_failure_that_there_is_no_room_for_still_holds_its_key_back`.
 

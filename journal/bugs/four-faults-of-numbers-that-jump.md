@@ -6,7 +6,7 @@
 |---|---|---|---|
 | Reading 3 timed out, 5 and 6 were saved, and 3 could never be stored | The refusal of 4 closed the hole, and with it the bar on jumps | Each number that was given up bars jumps until it is stored or sent again | `no_jump_passes_a_reading_that_was_given_up_until_that_is_saved` |
 | A POST's sound jumps got 422 at one node | An old timeout's bar was still there, though another node had saved that reading | A record whose refusal lifts its bar is sent again | `a_jump_is_sent_again_if_another_producer_has_saved_what_was_given_up` |
-| After one kill, 100 of 151 stored lines were `unknown` | Their acks were lost, and a later jump had made the key table forget them | Each replica [remembers](../../crates/replica/src/keys/earlier.rs) for two minutes what keys had before they jumped | `test_stored_lines_are_called_saved_though_their_key_has_jumped_since` |
+| After one kill, 100 of 151 stored lines were `unknown` | Their acks were lost, and a later jump had made the key table forget them | Each replica [remembers](../../crates/replica/src/keys/rule.rs) for two minutes what keys had before they jumped | `test_stored_lines_are_called_saved_though_their_key_has_jumped_since` |
 | A copy that was running when compaction was turned on stopped at each gap | `consume` read the setting once | It follows it in the background | `a_running_copy_learns_that_its_topic_is_compacted` |
 
 **Tried.** A second independent test broke four first attempts.

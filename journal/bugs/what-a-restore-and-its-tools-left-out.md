@@ -5,7 +5,7 @@
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | After a restore, a quiet range had forgotten its keys, and stored a resend again. Nothing was listed or warned of. | An empty partition never rolled, and retention took the last object with its key table. | With a store, a partition that has keys rolls once its parent is half its retention old, or among the oldest quarter by size. The empty one that this leaves expires only with later records. | `a_restore_has_the_keys_of_a_range_that_has_been_quiet_for_longer_than_its_retention` |
-| A replay of `dump` stored nothing and succeeded, or used up its keys' jumps and locked their vans out. | Its lines had a bare `key_seq`, as those that are set aside once did. | They are the same lines now. | `what_dump_prints_is_stored_whatever_its_keys_have_done_since` |
+| A replay of `dump` stored nothing and succeeded, or used up its keys' jumps and locked their vans out. | Its lines had a bare `key_seq`, as those that are set aside once did. | They are the same lines now. | `what_dump_prints_is_stored_only_where_the_stream_lacks_it` |
 | After the upgrade, a salvage did not put back a lost object from before it, and said nothing. | It tried that object without a key table, but still with ties, so no size fitted. | It leaves out both. It names any object that it cannot mend. | `an_object_from_before_the_upgrade_is_made_again_by_a_salvage` |
 | A restore said that nothing was lost, though an object was damaged. | It looked only at sizes. | It reads back the latest 128 MiB, of which old folders are likeliest to have files, and says that it has read no more. | `a_restore_lists_a_recent_object_that_is_damaged` |
 

@@ -137,6 +137,7 @@ struct Settings {
     roll_age: Option<f64>,
     local_retention: f64,
     key_expiry: Option<f64>,
+    key_seq_wait: Option<f64>,
 }
 
 impl From<StreamSettings> for Settings {
@@ -154,6 +155,7 @@ impl From<StreamSettings> for Settings {
             roll_age: settings.roll_age.map(seconds),
             local_retention: seconds(settings.local_retention),
             key_expiry: settings.key_expiry.map(seconds),
+            key_seq_wait: settings.key_seq_wait.map(seconds),
         }
     }
 }
@@ -194,6 +196,7 @@ impl Changes {
                 "roll_age" => set(&name, &value, |it| &mut it.roll_age),
                 "local_retention" => set(&name, &value, |it| &mut it.local_retention),
                 "key_expiry" => set(&name, &value, |it| &mut it.key_expiry),
+                "key_seq_wait" => set(&name, &value, |it| &mut it.key_seq_wait),
                 "slots" | "hash" | "partitioner" => {
                     Err(PyTypeError::new_err(format!("only `tidelog stream create` can set `{name}`")))
                 }
@@ -222,6 +225,7 @@ impl Changes {
         (settings.retention.age, settings.retention.bytes) = (time(new.retention)?, new.retention_bytes);
         (settings.replicas, settings.roll_bytes, settings.key_expiry) =
             (new.replicas, new.roll_bytes, time(new.key_expiry)?);
+        settings.key_seq_wait = time(new.key_seq_wait)?;
         (settings.roll_age, settings.local_retention) =
             (time(new.roll_age)?, errors::duration(new.local_retention)?);
         Ok(settings)

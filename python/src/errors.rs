@@ -49,9 +49,10 @@ pub fn raise(error: Error) -> PyErr {
 }
 
 /// The partition and offset of a saved record. Any other outcome is an exception.
-pub fn saved(outcome: &Outcome) -> PyResult<(u64, Option<Offset>)> {
+pub fn saved(outcome: &Outcome) -> PyResult<(u64, Option<Offset>, bool)> {
     match outcome {
-        Outcome::Saved { partition, offset } => Ok((partition.0, *offset)),
+        Outcome::Saved { partition, offset } => Ok((partition.0, *offset, false)),
+        Outcome::Unknown(Reason::Stray { partition }) => Ok((partition.0, None, true)),
         Outcome::Refused(Reason::OutOfSequence { expected }) => Err(OutOfSequence::new_err(*expected)),
         Outcome::Refused(reason) => Err(RecordRefused::new_err(reason.to_string())),
         Outcome::Unknown(reason) => Err(OutcomeUnknown::new_err(reason.to_string())),

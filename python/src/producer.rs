@@ -4,10 +4,11 @@ use std::pin::pin;
 use std::sync::{Arc, MutexGuard};
 use std::task::{Context, Poll, Waker};
 
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyBytes;
-use tidelog_client::protocol::{HeaderBuf, KeyHash};
+use tidelog_client::protocol::{HeaderBuf, KeyHash, Predecessor};
 use tidelog_client::{Error, Outcome, Write};
 use tokio::sync::{Mutex, OnceCell};
 
@@ -69,17 +70,32 @@ impl Producer {
     }
 }
 
-/// All of a record but its key and value: its headers, its `key_seq`, whether that may be the first, its hash and its deadline.
-type Extras = (Vec<(String, Option<PyBackedBytes>)>, Option<u64>, bool, Option<u64>, Option<f64>);
+/// All of a record but its key and value: its headers, its `key_seq` and `key_seq_after`, whether it may be the first, its hash and
+/// its deadline.
+type Extras =
+    (Vec<(String, Option<PyBackedBytes>)>, Option<u64>, Option<String>, bool, Option<u64>, Option<f64>);
 
 /// A record with these and an empty key and value, and its headers.
 fn completion(
-    (headers, key_seq, may_be_first, hash, deadline): Extras,
+    (headers, key_seq, key_seq_after, may_be_first, hash, deadline): Extras,
 ) -> PyResult<(Write<'static>, HeaderBuf)> {
     let deadline = deadline.map(errors::duration).transpose()?;
+    let key_seq_after = key_seq_after.map(|it| it.parse::<Predecessor>()).transpose();
+    let key_seq_after = key_seq_after.map_err(|why| PyValueError::new_err(why.to_string()))?;
     let mut encoded = HeaderBuf::default();
     headers.iter().for_each(|(name, value)| encoded.push(name.as_bytes(), value.as_deref()));
-    Ok((Write { key_seq, may_be_first, hash: hash.map(KeyHash), deadline, ..Write::new("", "") }, encoded))
+    Ok((
+        Write {
+            key_seq,
+            key_seq_after,
+            flags_stray: true,
+            may_be_first,
+            hash: hash.map(KeyHash),
+            deadline,
+            ..Write::new("", "")
+        },
+        encoded,
+    ))
 }
 
 #[pymethods]

@@ -4,10 +4,12 @@ import contextlib
 import itertools
 import json
 import os
+import runpy
 import signal
 import sqlite3
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 
@@ -221,3 +223,13 @@ def test_a_place_does_not_stay_behind_another_workers_readings(client, tmp_path)
         for process in depot.processes:
             process.kill()
             process.wait()
+
+
+def test_a_reading_that_was_billed_and_lost_and_resent_is_billed_once_and_so_is_one_without_a_number(
+    tmp_path,
+):
+    worker = runpy.run_path(WORKER)
+    log = [(0, 1), (1, 2), (2**32, 2), (2**32 + 1, None), (2**32 + 2, 2), (2**32 + 3, 3)]
+    records = [SimpleNamespace(key=b"van", value=b"10", offset=offset, key_seq=seq) for offset, seq in log]
+    with contextlib.closing(worker["connect"](tmp_path / "billing.db")) as database:
+        assert [worker["bill"](database, [it]) for it in records * 2] == [1, 1, 0, 1, 0, 1] + [0] * 6

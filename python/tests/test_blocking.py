@@ -294,3 +294,19 @@ def test_a_first_reading_that_is_too_large_is_not_passed_by_the_next(client, str
                 producer.send("van", value, key_seq=key_seq).result()
         for key_seq in (1, 2):
             producer.send("van", "again", key_seq=key_seq).result()
+
+
+def test_a_record_names_its_predecessor_and_is_told_if_it_is_a_stray(client, stream):
+    with client.producer(stream) as producer:
+        assert not producer.send("van", "a", key_seq=1, key_seq_after="none").result().stray
+        with pytest.raises(tidelog.OutOfSequence):
+            producer.send("van", "c", key_seq=9, key_seq_after=5).result()
+        assert producer.send("van", "c", key_seq=9, key_seq_after=1).result().offset == 1
+        again = [producer.send("van", value, key_seq=9).result() for value in "cd"]
+        assert [it.stray for it in again] == [False, True]
+        # A flush does not take it for a failure.
+        producer.send("van", "e", key_seq=9)
+        with pytest.raises(ValueError, match="key_seq_after"):
+            producer.send("van", "f", key_seq=10, key_seq_after="nine")
+    with client.reader(stream, until_end=True) as reader:
+        assert [it.value for records in reader for it in records] == [b"a", b"c"]

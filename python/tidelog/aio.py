@@ -9,7 +9,7 @@ import asyncio
 import itertools
 from collections.abc import AsyncIterator, Coroutine, Generator
 from datetime import datetime
-from typing import Any
+from typing import Any, Literal
 
 from . import _native
 from ._callbacks import run_logged
@@ -34,7 +34,7 @@ from ._common import (
 from ._handover import Handover
 from ._waiting import Reads, finish
 from .errors import OutcomeUnknown, RecordRefused
-from .values import ALL_HASHES, Event, Group, HashRange, Record, Saved, Stream
+from .values import ALL_HASHES, Event, Group, HashRange, Record, Saved, Stream, as_saved
 
 CALLS_A_TURN = 128
 """Calls that need not wait would never yield to the event loop. So one in this many does."""
@@ -140,7 +140,7 @@ class Delivery:
     def __await__(self) -> Generator[Any, None, Saved]:
         if next(_awaited) % CALLS_A_TURN == 0:
             yield from _let_others_run().__await__()
-        return Saved(*(yield from finish(self._native.result()).__await__()))
+        return as_saved(*(yield from finish(self._native.result()).__await__()))
 
     async def _report(self, on_delivery: OnDelivery) -> None:
         outcome: Saved | RecordRefused | OutcomeUnknown
@@ -169,6 +169,7 @@ class Producer(ProducerBase):
         *,
         headers: Headers | None = None,
         key_seq: int | None = None,
+        key_seq_after: int | Literal["none"] | None = None,
         may_be_first: bool = True,
         hash: int | None = None,
         deadline: float | None = None,
@@ -176,7 +177,9 @@ class Producer(ProducerBase):
     ) -> Delivery:
         """Hand over a record, waiting only while the buffer is full. `on_delivery` runs on the loop."""
         check_callback(on_delivery)
-        record = as_bytes(key), as_bytes(value), (as_headers(headers), key_seq, may_be_first, hash, deadline)
+        after = None if key_seq_after is None else str(key_seq_after)
+        extras = as_headers(headers), key_seq, after, may_be_first, hash, deadline
+        record = as_bytes(key), as_bytes(value), extras
         await self._take_turn()
         delivery = Delivery(self._native.send_at_once(*record) or await finish(self._native.send(*record)))
         if on_delivery is not None:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import time
 from collections.abc import Iterator
 from datetime import datetime
-from typing import Any
+from typing import Any, Literal
 
 from . import _native
 from ._callbacks import Callbacks
@@ -29,7 +29,7 @@ from ._common import (
     unless_raising,
 )
 from .errors import OutcomeUnknown, RecordRefused
-from .values import ALL_HASHES, Event, Group, HashRange, Record, Saved, Stream
+from .values import ALL_HASHES, Event, Group, HashRange, Record, Saved, Stream, as_saved
 
 
 class Client(ClientBase):
@@ -47,7 +47,8 @@ class Client(ClientBase):
         """Change the named settings, and keep the rest. None switches one off. Times are in seconds.
 
         They are `replicas`, `autoscale=(min, max)`, `partition_rate`, `partition_byte_rate`, `merge_delay`,
-        `retention`, `retention_bytes`, `roll_bytes`, `roll_age`, `local_retention` and `key_expiry`.
+        `retention`, `retention_bytes`, `roll_bytes`, `roll_age`, `local_retention`, `key_expiry` and
+        `key_seq_wait`.
         """
         self._admin.configure_stream(name, settings).wait()
 
@@ -144,7 +145,7 @@ class Delivery:
 
         After a `Timeout` the record is still on its way, and this can be called again.
         """
-        return Saved(*self._native.result().wait(timeout))
+        return as_saved(*self._native.result().wait(timeout))
 
     def _outcome(self) -> Saved | RecordRefused | OutcomeUnknown:
         try:
@@ -170,6 +171,7 @@ class Producer(ProducerBase):
         *,
         headers: Headers | None = None,
         key_seq: int | None = None,
+        key_seq_after: int | Literal["none"] | None = None,
         may_be_first: bool = True,
         hash: int | None = None,
         deadline: float | None = None,
@@ -179,14 +181,18 @@ class Producer(ProducerBase):
 
         `headers` is a dict, or a list of names and values.
         With `key_seq`, the key's own sequence number, the record is stored once whoever sends it again.
-        Clear `may_be_first` while an earlier number of the key is not known to be saved.
+        `key_seq_after` is the key's latest earlier number that has had no ack, or "none", and the record
+        waits only for that. Otherwise it waits for the number before its own, unless it `may_be_first`
+        and its key is new.
         `hash` places one whose key is empty. After `deadline` seconds the producer gives up on it.
         `on_delivery` is called with `Saved` or the exception, on another thread, in the order sent.
         """
         check_callback(on_delivery)
         if on_delivery is not None:
             self._callbacks.wait_for_room()
-        record = as_bytes(key), as_bytes(value), (as_headers(headers), key_seq, may_be_first, hash, deadline)
+        after = None if key_seq_after is None else str(key_seq_after)
+        extras = as_headers(headers), key_seq, after, may_be_first, hash, deadline
+        record = as_bytes(key), as_bytes(value), extras
         delivery = Delivery(self._native.send_at_once(*record) or self._native.send(*record).wait())
         if on_delivery is not None:
             self._callbacks.add(lambda: on_delivery(delivery._outcome()))

@@ -30,7 +30,7 @@ class RecordRefused(TidelogError):
 
 
 class OutOfSequence(RecordRefused):
-    """The record's `key_seq` is neither its key's next, which is `expected`, nor one that is saved."""
+    """The record's `key_seq` is above its key's next, which is `expected`, and its predecessor is missing."""
 
     def __init__(self, expected: int) -> None:
         super().__init__(expected)

@@ -11,6 +11,19 @@ class Saved(NamedTuple):
     offset: int | None
     """None if it took a retry to learn that the record was saved."""
 
+    @property
+    def stray(self) -> bool:
+        """Whether its key had passed its `key_seq`. It is kept, and was delivered only if it is a resend."""
+        return isinstance(self, _Stray)
+
+
+class _Stray(Saved):
+    __slots__ = ()
+
+
+def as_saved(partition: int, offset: int | None, is_stray: bool) -> Saved:
+    return (_Stray if is_stray else Saved)(partition, offset)
+
 
 class NullValue(bytes):
     """Kafka's null value. It equals `b""`, but is sent on as a null."""

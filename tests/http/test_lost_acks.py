@@ -56,10 +56,7 @@ def test_stored_lines_are_called_saved_though_their_key_has_jumped_since(tmp_pat
     assert copy_through_a_kill(tmp_path, lambda _: None) == {"saved": len(NUMBERS)}
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a child inherits only a key's latest numbers")
-def test_known_issue_lines_before_a_jump_are_called_saved_after_a_split(tmp_path: Path) -> None:
-    """It passes if the lines had not reached the followers."""
-
+def test_lines_before_a_jump_are_called_saved_after_a_split(tmp_path: Path) -> None:
     def split(nodes: Nodes) -> None:
         nodes.up()
         nodes.tidelog("partition", "split", "s", nodes.led_partitions("s")[0]["id"])

@@ -355,3 +355,20 @@ def test_a_wrong_credential_is_answered_once_its_body_has_come(
     url = f"{secured.url()}/streams/{name}/records"
     ran = subprocess.run([*command, url + "?try=[1-50]"], stdout=PIPE, text=True, check=False)
     assert ran.stdout.splitlines() == ["401 100000 1"] + ["401 100000 0"] * 49
+
+
+def test_a_gap_fails_only_its_own_key_and_a_bridge_that_repeats_all_gets_past_it_after_a_wait(
+    nodes: Nodes,
+) -> None:
+    nodes.tidelog("stream", "create", "bridged", "--key-seq-wait", "1s")
+    body = readings([1, 2], 1) + readings([2], 2) + readings([1, 2], 3) + readings([1], 6)
+    status, text = post(nodes, "bridged", body)
+    told = [(it["outcome"], it.get("expected")) for it in answers(text)]
+    assert (status, told) == (422, [("saved", None)] * 3 + [("refused", 2), ("saved", None), ("refused", 2)])
+    wait_until(lambda: post(nodes, "bridged", body)[0] == 200, "the wait ends")
+    assert stored(nodes, "bridged") == {"van-1": ["1", "3", "6"], "van-2": ["1", "2", "3"]}
+    status, text = post(nodes, "bridged", readings([1], 2))
+    assert (status, answers(text)[0]["stray"]) == (200, True)
+    (stray,) = nodes.json("stream", "strays", "bridged")
+    status, text = post(nodes, "bridged", json.dumps(stray).encode())
+    assert status == 422 and "tidelog produce" in text

@@ -6,10 +6,10 @@ from urllib.error import HTTPError
 from urllib.request import urlopen
 
 import pytest
+from by_hand import Connection, batch
 from confluent_kafka import KafkaError
 from confluent_kafka.admin import AdminClient, ConfigResource, NewTopic
 from programs import JAVA, TOOLS, Program, Site, read, wait_for
-from test_known_issues import WrongLog, known_issue
 from test_records import consumer_at, produce
 from upheaval import reshard
 
@@ -51,7 +51,9 @@ def test_a_repeat_uses_up_its_offset_whichever_kind_of_producer_stored_it(
     assert [(it.offset(), it.headers()) for it in found] == [
         (2 * n, [("key_seq", b"%d" % (n + 1))]) for n in range(3)
     ]
-    assert (end.error().code(), end.offset()) == (KafkaError._PARTITION_EOF, 6)
+    assert (end.error().code(), end.offset()) == (KafkaError._PARTITION_EOF, 7)
+    # Each kind of producer has changed one of the other's values.
+    assert strays(site, topic) == [("van", 1), ("van", 3)]
 
 
 def test_every_client_reads_on_after_holes_at_the_end(site: Site) -> None:
@@ -112,6 +114,17 @@ def test_the_header_counts_only_in_a_topic_that_asks_for_it(site: Site) -> None:
         assert produce(site, topic, readings("van", [1, 1])) == [0, 1]
     assert stored(site, "asks") == [(0, "van", 1)]
     assert stored(site, "plain") == [(0, "van", None), (1, "van", None)]
+
+    def warned_of() -> set[str]:
+        warnings = site.nodes.json("status")[0]["warnings"]
+        return {it.split()[0] for it in warnings if "--key-seq-header" in it and config in it} & {
+            "asks",
+            "plain",
+        }
+
+    wait_for(lambda: warned_of() == {"plain"}, lambda: f"status warns of {warned_of()}")
+    site.nodes.tidelog("stream", "configure", "plain", "--key-seq-header")
+    assert not warned_of()
 
 
 def test_a_reading_that_could_not_be_judged_is_refused(site: Site) -> None:
@@ -183,10 +196,91 @@ def test_a_native_record_is_refused_if_its_header_is_not_its_key_seq(site: Site)
     assert stored(site, topic) == [(0, "agrees", 1)]
 
 
-@known_issue("a Kafka record cannot say that its number jumps")
+def strays(site: Site, topic: str) -> list[tuple[str, int]]:
+    return [(it["key"], it["key_seq"]) for it in site.nodes.json("stream", "strays", topic)]
+
+
+def after(van: str, number: int, predecessor: int | str) -> dict:
+    headers = {"key_seq": str(number), "key_seq_after": str(predecessor)}
+    return {"key": van, "value": str(number), "headers": headers}
+
+
 def test_a_mirror_goes_on_after_a_reading_that_compaction_has_dropped(site: Site) -> None:
-    mirror = site.create("mirror", 1, "--key-seq-header", "--compaction", "on")
+    mirror = site.create("mirror", 1, "--key-seq-header", "--key-seq-wait", "0s", "--compaction", "on")
     assert produce(site, mirror, readings("van", [1])) == [0]
     # The second has gone from the source meanwhile.
-    if (answers := produce(site, mirror, readings("van", [3]))) != [1]:
-        raise WrongLog(answers)
+    assert produce(site, mirror, readings("van", [3])) == [1]
+
+
+def test_with_no_wait_a_missing_reading_fails_none_that_is_sent_beside_it(site: Site) -> None:
+    admin, config = (
+        AdminClient(site.settings()),
+        {"tidelog.key.seq.header": "true", "tidelog.key.seq.wait.ms": "0"},
+    )
+    admin.create_topics([NewTopic("unwaiting", 1, config=config)])["unwaiting"].result()
+    (configs,) = admin.describe_configs([ConfigResource("topic", "unwaiting")]).values()
+    assert configs.result()["tidelog.key.seq.wait.ms"].value == "0"
+    sent = [(f"van-{van}", n) for n in range(1, 21) for van in range(100) if (van, n) != (7, 11)]
+    records = [record for van, n in sent for record in readings(van, [n])]
+    assert produce(site, "unwaiting", records, {"enable.idempotence": True}) == list(range(1999))
+    assert produce(site, "unwaiting", readings("van-7", [11])) == [1999]
+    assert [(van, n) for _, van, n in stored(site, "unwaiting")] == sent
+    assert strays(site, "unwaiting") == [("van-7", 11)]
+
+
+def test_a_short_wait_passes_all_of_a_batchs_gaps_within_its_clients_own_retries(site: Site) -> None:
+    topic, vans = site.create("waiting", 1, "--key-seq-header", "--key-seq-wait", "1s"), range(50)
+    for number in [1, 3]:
+        records = [record for van in vans for record in readings(f"van-{van}", [number])]
+        began = time.monotonic()
+        offsets = produce(site, topic, records, {"enable.idempotence": True, "linger.ms": 100})
+        assert all(isinstance(it, int) for it in offsets), offsets
+    assert time.monotonic() - began > 1 and len(stored(site, topic)) == 2 * len(vans)
+
+
+def test_a_van_that_names_predecessors_goes_on_past_a_gap_and_a_new_run_and_may_resend_all(
+    site: Site,
+) -> None:
+    topic, run = site.create("named", 1, "--key-seq-header"), 1_800_000_000 * 10**6
+    records = [after("van", 1, "none"), after("van", 5, 1), after("van", run, 5), after("van", run + 1, run)]
+    assert produce(site, topic, records + records, ONE_BATCH) == list(range(8))
+    assert [n for _, _, n in stored(site, topic)] == [1, 5, run, run + 1] and strays(site, topic) == []
+    (first,) = consumer_at(site, topic, 0).consume(1, 30)
+    assert first.headers() == [("key_seq", b"1")]
+    assert produce(site, topic, [after("van", run + 9, run + 9)])[0].name() == "INVALID_RECORD"
+
+
+@pytest.mark.parametrize("name", GATEWAYS)
+def test_the_example_gateways_pass_predecessors_on(site: Site, name: str) -> None:
+    topic = site.create(f"after-{name}", 1, "--key-seq-header")
+    gateway = site.start(name, *GATEWAYS[name], site.bootstrap, topic)
+    gateway.send(["van 1:none a", "van 7:1 b", "van 1000001:none c"])
+    assert gateway.finish().lines() == ["saved van 1", "saved van 7", "saved van 1000001"]
+
+
+@pytest.mark.parametrize("library", ["sarama", "by-hand"])
+def test_a_first_reading_that_failed_at_one_node_and_is_passed_at_another_is_kept(
+    site: Site, library: str
+) -> None:
+    topic = site.create(f"passed-{library}", 1, "--key-seq-header")
+    old, new = (Connection(site.nodes, it).name_library(library) for it in (0, 1))
+    wait_for(lambda: all(it.fetch(topic, 0, 0)[0] == 0 for it in (old, new)), lambda: "no fetch is served")
+    producer = old.producer_id()
+    # A gap in its sequence stands for any failure.
+    assert old.produce(topic, batch("1", producer, 5, key="van", key_seq="1"))[0] != 0
+    # The node that knows of the failure keeps the second reading out.
+    assert old.produce(topic, batch("2", producer, 0, 1, key="van", key_seq="2"))[0] != 0
+    errors = [new.produce(topic, batch(number, key="van", key_seq=number))[0] for number in "212"]
+    assert errors == [0, KafkaError.INVALID_RECORD, 0]
+    assert [n for _, _, n in stored(site, topic)] == [2] and strays(site, topic) == [("van", 1)]
+
+
+def test_compaction_keeps_a_stray_beside_its_keys_last_reading(site: Site) -> None:
+    eager = {"cleanup.policy": "compact", "segment.ms": "500", "min.cleanable.dirty.ratio": "0"}
+    topic = NewTopic("compacted-strays", 1, config=eager | {"tidelog.key.seq.header": "true"})
+    admin = AdminClient(site.settings())
+    admin.create_topics([topic])[topic.topic].result()
+    changed = readings("van", [3])[0] | {"value": "changed"}
+    assert produce(site, topic.topic, [*readings("van", [1, 2, 3]), changed]) == [0, 1, 2, 3]
+    wait_for(lambda: stored(site, topic.topic) == [(2, "van", 3)], lambda: "it is not compacted")
+    assert [it["value"] for it in site.nodes.json("stream", "strays", topic.topic)] == ["changed"]

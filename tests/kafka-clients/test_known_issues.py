@@ -203,31 +203,6 @@ def test_two_producers_do_not_put_one_key_in_two_slots(site):
         raise WrongLog(stored)
 
 
-@known_issue("a key may begin with any number, and only the first node knows that one has failed")
-def test_a_first_reading_that_failed_at_one_node_is_not_locked_out_through_another(site: Site) -> None:
-    topic = site.create("locked-out", 1, "--key-seq-header")
-    old, new = (Connection(site.nodes, it) for it in (0, 1))
-    # A gap in its sequence stands for any failure.
-    assert old.produce(topic, batch("1", old.producer_id(), 5, key="van", key_seq="1"))[0] != 0
-    for number in "212":
-        new.produce(topic, batch(number, key="van", key_seq=number))
-    expect(site, topic, ["1", "2"])
-
-
-@known_issue("Sarama goes on from a failed batch in a new epoch, and only the first node knows of that")
-def test_a_first_reading_that_an_idempotent_sarama_gives_up_is_not_locked_out(site: Site) -> None:
-    topic = site.create("given-up", 1, "--key-seq-header")
-    old, new = (Connection(site.nodes, it).name_library("sarama") for it in (0, 1))
-    wait_for(lambda: all(it.fetch(topic, 0, 0)[0] == 0 for it in (old, new)), lambda: "no fetch is served")
-    producer = old.producer_id()
-    assert old.produce(topic, batch("1", producer, 5, key="van", key_seq="1"))[0] != 0
-    # The node that knows of the failure keeps the second reading out.
-    assert old.produce(topic, batch("2", producer, 0, 1, key="van", key_seq="2"))[0] != 0
-    for epoch, number in enumerate("212", start=1):
-        new.produce(topic, batch(number, producer, 0, epoch, key="van", key_seq=number))
-    expect(site, topic, ["1", "2"])
-
-
 # It shows a limit: docs/limits.md#a-write-quota-can-double
 @known_issue("a request that waits for its quota is dropped only once its node has seen the hang-up")
 def test_a_batch_that_times_out_behind_a_write_quota_is_stored_once(secured_site: Site) -> None:

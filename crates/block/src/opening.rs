@@ -124,13 +124,13 @@ fn page_of_parts(
         for (base, count) in runs.by_ref().take(part.runs) {
             for _ in 0..*count {
                 let (stored, saved) = (plain, base.take(&mut plain)?);
-                let SavedRecord { offset, saved_at, record: Record { hash, key_seq, .. } } = saved;
+                let SavedRecord { offset, saved_at, record: Record { hash, key_seq, numbering, .. } } = saved;
                 if !offsets.contains(&offset) || !hashes.contains(hash) {
                     continue;
                 }
                 let stored = &stored[..stored.len() - plain.len()];
                 page_bytes += stored.len() + PAGE_BYTES_A_RECORD;
-                if let Some(fields) = base.bare_fields(stored) {
+                if let Some(fields) = base.bare_fields(stored).filter(|_| !numbering.is_kept) {
                     found.push((
                         offset,
                         Found::Bare { saved_at, hash, has_key_seq: key_seq.is_some(), fields },

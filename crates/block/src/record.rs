@@ -2,9 +2,11 @@
 //!
 //! It depends on the header and on no other record, so any run of a frame's records can be sent on as a slice.
 
-use tidelog_protocol::codec::{Malformed, put_varint, take_field, take_scattered_varint, take_varint};
+use tidelog_protocol::codec::{
+    Malformed, is_padded, pad_varint, put_varint, take_field, take_scattered_varint, take_varint,
+};
 use tidelog_protocol::{
-    HashFunction, Headers, KeyHash, Offset, Record, SavedRecord, Slots, Timestamp, TransactionPart,
+    HashFunction, Headers, KeyHash, Numbering, Offset, Record, SavedRecord, Slots, Timestamp, TransactionPart,
 };
 
 use crate::Batch;
@@ -80,7 +82,11 @@ impl Base {
         record.put_key_seq(out);
         saved_at.inspect(|time| put_varint(step(*time, self.saved_at), out));
         record.created_at.inspect(|time| put_varint(step(*time, self.saved_at), out));
-        put_field(record.key, out);
+        put_varint(record.key.len() as u64, out);
+        if record.numbering.is_kept {
+            pad_varint(out);
+        }
+        out.extend_from_slice(record.key);
         if !record.headers.is_empty() {
             put_field(record.headers.encoded(), out);
         }
@@ -97,11 +103,14 @@ impl Base {
         let (key_seq, jumps) = Record::take_key_seq(has(HAS_KEY_SEQ), bytes)?;
         let mut number = |bit| has(bit).then(|| take_varint(bytes)).transpose();
         let (saved_at, created_at) = (number(HAS_SAVED_AT)?, number(HAS_CREATED_AT)?);
-        let key = take_field(bytes)?;
+        let (before_key, key) = (*bytes, take_field(bytes)?);
+        let is_kept =
+            key_seq.is_some() && is_padded(&before_key[..before_key.len() - bytes.len() - key.len()]);
         let headers = if has(HAS_HEADERS) { Headers::parse(take_field(bytes)?)? } else { Headers::NONE };
         let record = Record {
             key_seq,
             jumps,
+            numbering: if is_kept { Numbering::KEPT } else { Numbering::PLAIN },
             explicit_hash: has(EXPLICIT_HASH),
             null_key: has(NULL_KEY),
             null_value: has(NULL_VALUE),
@@ -116,7 +125,7 @@ impl Base {
     }
 
     /// Of a record that [`take`](Self::take) has accepted: its `key_seq` if it has one, its key and its value, unless it has
-    /// more. A [`Record`]'s own encoding ends with the same bytes.
+    /// more, or is kept, which the caller must see. A [`Record`]'s own encoding ends with the same bytes.
     #[inline(always)]
     pub fn bare_fields<'a>(&self, stored: &'a [u8]) -> Option<&'a [u8]> {
         let (flags, mut fields) = stored.split_first()?;

@@ -5,7 +5,9 @@ use std::fmt;
 use std::time::Duration;
 
 use rand::{RngCore, SeedableRng};
-use tidelog_protocol::{FastMap, HashFunction, Instant, KeyHash, Offset, PartitionId, Record};
+use tidelog_protocol::{
+    FastMap, FastSet, HashFunction, Instant, KeyHash, Offset, PartitionId, Predecessor, Record,
+};
 
 /// A van, whose name is the key of its records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -98,13 +100,15 @@ pub struct Reading {
     pub van: Van,
     /// The van's own number for it.
     pub key_seq: Option<u64>,
+    /// The reading that it follows, if the van names that.
+    pub key_seq_after: Option<Predecessor>,
     /// What makes it longer than it need be.
     pub padding_bytes: usize,
 }
 
 impl From<Van> for Reading {
     fn from(van: Van) -> Self {
-        Self { van, key_seq: None, padding_bytes: 0 }
+        Self { van, key_seq: None, key_seq_after: None, padding_bytes: 0 }
     }
 }
 
@@ -128,6 +132,8 @@ pub struct Write<Why> {
     /// Where the producer or a reader has said that it is.
     pub place: Option<Place>,
     pub(crate) is_delivered: bool,
+    /// The log has it as a kept reading, perhaps as well.
+    pub is_kept: bool,
 }
 
 impl<Why> Write<Why> {
@@ -145,12 +151,14 @@ impl<Why> Write<Why> {
 pub struct History<Why> {
     pub(crate) writes: Vec<Write<Why>>,
     pub(crate) places: FastMap<Place, WriteId>,
+    /// Those of kept readings.
+    pub(crate) kept: FastSet<Place>,
     producers: usize,
 }
 
 impl<Why> Default for History<Why> {
     fn default() -> Self {
-        Self { writes: Vec::new(), places: FastMap::default(), producers: 0 }
+        Self { writes: Vec::new(), places: FastMap::default(), kept: FastSet::default(), producers: 0 }
     }
 }
 
@@ -185,6 +193,7 @@ impl<Why> History<Why> {
             answered_before: WriteId(usize::MAX),
             place: None,
             is_delivered: false,
+            is_kept: false,
         });
         id
     }

@@ -33,6 +33,12 @@ impl<Why: Debug> History<Why> {
         self.on_found(id, place)
     }
 
+    /// A reader that asks for those has found a write at `place` as a kept reading.
+    pub fn on_kept(&mut self, id: WriteId, place: Place) {
+        self.writes[id.0].is_kept = true;
+        self.kept.insert(place);
+    }
+
     fn check_answer_is_true(&self, id: WriteId) -> Checked {
         let write = &self[id];
         match (&write.answer, write.place) {
@@ -86,7 +92,9 @@ impl<Why: Debug> History<Why> {
         for (&id, partition) in &partitions {
             let offsets = partition.start..partition.ending.map_or(partition.start, |ending| ending.offset);
             let mut places = offsets.map(|offset| Place { partition: id, offset });
-            if let Some(place) = places.find(|place| !self.places.contains_key(place)) {
+            if let Some(place) =
+                places.find(|place| !self.places.contains_key(place) && !self.kept.contains(place))
+            {
                 broken!(Sealed, "no record was found at {place}, below the partition's seal");
             }
         }

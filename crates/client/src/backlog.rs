@@ -147,6 +147,7 @@ impl Admin {
             return Ok(Backlog::default());
         };
         let options = ReaderOptions {
+            shows_kept: false,
             range,
             start: Start::Checkpoint(Checkpoint { range, ..from.clone() }),
             until_end: true,

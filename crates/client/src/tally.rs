@@ -97,7 +97,7 @@ impl Ticket {
             Some(unanswered) => *unanswered -= 1,
         }
         let failure = match outcome {
-            Outcome::Saved { .. } => return,
+            Outcome::Saved { .. } | Outcome::Unknown(Reason::Stray { .. }) => return,
             Outcome::Refused(reason) => Failures { refused: 1, unknown: 0, reason: reason.clone() },
             Outcome::Unknown(reason) => Failures { refused: 0, unknown: 1, reason: reason.clone() },
         };

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tidelog_protocol::wire::Refusal;
 use tidelog_protocol::{
-    Headers, KeyHash, MAX_KEY_BYTES, MAX_NUMBERED_KEY_BYTES, MAX_VALUE_BYTES, Offset, PartitionId,
-    max_key_bytes,
+    Headers, KeyHash, MAX_KEY_BYTES, MAX_NUMBERED_KEY_BYTES, MAX_VALUE_BYTES, Numbering, Offset, PartitionId,
+    Predecessor, max_key_bytes,
 };
 
 /// A record to be saved.
@@ -33,12 +33,17 @@ pub struct Write<'a> {
     pub headers: Headers<'a>,
     /// The key's own sequence number. With it, the record is stored once whoever sends it again.
     pub key_seq: Option<u64>,
-    /// Whether that may be the first number that the key has. Clear it while an earlier record of the key, sent through any
-    /// producer, is not known to be saved: were this stored first, that one never could be.
+    /// The latest of the key's earlier records that its sender still holds, having had no ack for it. This record is delivered
+    /// once that one is, whatever numbers are missing. Without it, a record waits for the number before its own.
+    pub key_seq_after: Option<Predecessor>,
+    /// Without a `key_seq_after`, clearing this has the record wait for the number before its own even where the key has none yet.
     pub may_be_first: bool,
-    /// Lets that number be above the key's next. It is for the copy of a record that [jumps](tidelog_protocol::Record::jumps) over
-    /// a loss: no lower number can be stored afterwards.
+    /// Without a `key_seq_after`, this lets the record skip numbers, except those that this producer has not saved. It is for the
+    /// copy of a record that [jumps](tidelog_protocol::Record::jumps).
     pub may_jump: bool,
+    /// Has a stray answered as [`Reason::Stray`]. Otherwise it is [`Saved`](Outcome::Saved), as any resend is.
+    /// Neither makes a flush fail.
+    pub flags_stray: bool,
     /// Places a record that has an empty key. One with a key is refused, since that key would be in two partitions.
     pub hash: Option<KeyHash>,
     /// Lets a record have both a key and a `hash`, which gives up that key's order. It is for a gateway from a
@@ -75,8 +80,10 @@ impl<'a> Write<'a> {
             null_value: false,
             headers: Headers::NONE,
             key_seq: None,
+            key_seq_after: None,
             may_be_first: true,
             may_jump: false,
+            flags_stray: false,
             hash: None,
             may_split_key: false,
             deadline: None,
@@ -95,6 +102,12 @@ impl<'a> Write<'a> {
     #[must_use]
     pub fn key_seq(self, key_seq: u64) -> Self {
         Self { key_seq: Some(key_seq), ..self }
+    }
+
+    /// Sets [`key_seq_after`](#structfield.key_seq_after).
+    #[must_use]
+    pub fn key_seq_after(self, predecessor: Predecessor) -> Self {
+        Self { key_seq_after: Some(predecessor), ..self }
     }
 
     /// Sets [`hash`](#structfield.hash).
@@ -116,6 +129,8 @@ impl<'a> Write<'a> {
             Err(Reason::ValueTooLong)
         } else if self.key_seq.is_some() && self.hash.is_some() {
             Err(Reason::KeySeqWithHash)
+        } else if self.key_seq_after.is_some_and(|it| Numbering::named(self.key_seq, it).is_err()) {
+            Err(Reason::BadPredecessor)
         } else if self.hash.is_some() && !self.key.is_empty() && !self.may_split_key {
             Err(Reason::KeyWithHash)
         } else {
@@ -127,7 +142,7 @@ impl<'a> Write<'a> {
 /// What became of a record. Each gets exactly one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// It is on a majority's disks, exactly once.
+    /// It is on a majority's disks, exactly once. If its key had its `key_seq` already, readers get only that earlier record.
     Saved {
         /// The partition that said so. A `key_seq` that was saved before may lie in an ancestor.
         partition: PartitionId,
@@ -155,11 +170,17 @@ pub enum Reason {
     /// Its deadline passed.
     #[error("the deadline passed")]
     Deadline,
-    /// It could not be next in its key's sequence without one that was given up, or it [may not be first](Write::may_be_first).
-    #[error("an earlier record with this key and a key_seq has failed: send that one again first")]
+    /// Its predecessor has been given up, or is not saved and would be its key's first.
+    #[error(
+        "an earlier record with this key and a key_seq has failed or has yet to come: send that one first, or if it is gone \
+         give this one key_seq_after=none"
+    )]
     EarlierGivenUp,
-    /// Its `key_seq` is neither the key's next nor one that is saved.
-    #[error("key_seq is out of sequence: expected {expected}")]
+    /// Its predecessor is above its key's last `key_seq`.
+    #[error(
+        "key_seq is out of sequence: expected {expected}. Send the missing records first, or if they are gone give this one \
+         key_seq_after=none"
+    )]
     OutOfSequence {
         /// The key's next `key_seq`.
         expected: u64,
@@ -172,9 +193,24 @@ pub enum Reason {
     NoRoomForKey,
     /// The answer to a record with a `key_seq` was lost, on a stream whose keys expire, and the key table does not
     /// show it as saved. Unless it waited for as long as a key lives, it is not stored, and can be sent again.
-    /// Or its number is below where its key went on from, after a forced seal or a restore that lost records.
-    #[error("its key may have expired since its answer was lost, or has gone past it after a loss")]
+    /// Or a forced seal or a restore may have lost it after it was read.
+    #[error("its key may have expired since its answer was lost, or a loss may have taken it")]
     KeyMayHaveExpired,
+    /// Its key has gone past its `key_seq`, perhaps without it. It is kept as a stray, so it need not be sent again.
+    #[error(
+        "its key has gone past this key_seq, perhaps without it, so it is only kept: see `tidelog stream strays`"
+    )]
+    Passed,
+    /// It [flags strays](Write::flags_stray), and is one. Its bytes are kept, and readers get it only if it is a resend of a
+    /// record that was delivered.
+    #[error("its key has had this key_seq already, so it is only kept: see `tidelog stream strays`")]
+    Stray {
+        /// The partition that keeps it.
+        partition: PartitionId,
+    },
+    /// Its `key_seq_after` is not below a `key_seq`.
+    #[error("{}", tidelog_protocol::BadPredecessor)]
+    BadPredecessor,
     /// The key is over the limit.
     #[error("the key is longer than {MAX_KEY_BYTES} bytes, or {MAX_NUMBERED_KEY_BYTES} with a key_seq")]
     KeyTooLong,

@@ -146,8 +146,10 @@ impl Judge {
     }
 
     /// A native record without a key has an empty one, so those supersede nothing, like markers and null keys.
+    /// Nor does a kept reading, and nothing supersedes it.
     fn key(&self, SavedRecord { record, .. }: &SavedRecord<'_>) -> Option<Key> {
-        (!record.key.is_empty()).then(|| Key::of(self.slots.of_hash(record.hash), record.key))
+        (!record.key.is_empty() && !record.numbering.is_kept)
+            .then(|| Key::of(self.slots.of_hash(record.hash), record.key))
     }
 }
 
@@ -156,9 +158,12 @@ fn is_in_a_transaction(saved: &SavedRecord<'_>) -> bool {
 }
 
 /// Whether a record is of use only to a reader that has read earlier ones in an older generation. So is a commit marker.
+/// A kept reading lasts as long as those.
 pub(crate) fn is_tombstone(SavedRecord { record, .. }: &SavedRecord<'_>) -> bool {
     let is_commit = record.transaction.is_some_and(|part| part.outcome() == Some(Outcome::Committed));
-    is_commit || record.transaction.is_none() && record.null_value && !record.key.is_empty()
+    is_commit
+        || record.numbering.is_kept
+        || record.transaction.is_none() && record.null_value && !record.key.is_empty()
 }
 
 #[cfg(test)]

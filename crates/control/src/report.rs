@@ -256,4 +256,6 @@ pub struct PartitionReport {
     pub key_table_fullness: f32,
     /// It has refused new keys in this interval, or has lately told producers to slow down. So its load may be more than it has saved.
     pub has_refused_keys: bool,
+    /// It has stored Kafka's records with a `key_seq` header in this interval, and its topic does not heed that.
+    pub has_ignored_key_seqs: bool,
 }

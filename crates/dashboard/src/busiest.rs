@@ -30,5 +30,9 @@ pub fn busiest_as_json(busiest: &Busiest, left_out: &[Address], count: usize) ->
             rates.map(|(name, rate)| json!({field: String::from_utf8_lossy(name), "records_per_s": rate})),
         )
     });
-    json!({"records_per_s": busiest.records_per_s, "keys": keys, "clients": clients, "nodes_left_out": left_out})
+    let strays = busiest.strays.iter().take(count);
+    let strays = Value::from_iter(
+        strays.map(|(key, count)| json!({"key": String::from_utf8_lossy(key), "strays": count})),
+    );
+    json!({"records_per_s": busiest.records_per_s, "keys": keys, "clients": clients, "strays": strays, "nodes_left_out": left_out})
 }

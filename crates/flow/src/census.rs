@@ -48,7 +48,12 @@ impl Census {
         let ranked = |Frequent(counts): &Frequent| {
             Busiest::ranked(counts.iter().map(|(name, count)| (name.clone().into(), rate(*count))))
         };
-        Some(Busiest { records_per_s: rate(*records), keys: ranked(keys), clients: ranked(clients) })
+        Some(Busiest {
+            records_per_s: rate(*records),
+            keys: ranked(keys),
+            clients: ranked(clients),
+            strays: Vec::new(),
+        })
     }
 
     /// Counts a `client`'s batches. Those for a slot come from the Kafka port, which [names](Self::on_relayed) their senders.

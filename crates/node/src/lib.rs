@@ -66,7 +66,7 @@ pub use recovery::departure::GivenUp;
 pub use recovery::identity::DuplicateNode;
 pub use recovery::salvage::{Salvage, SalvageError, SalvageReport};
 pub use tidelog_consensus::{Group, Purpose};
-pub use tidelog_replica::{Phase, Signal, Tuning};
+pub use tidelog_replica::{Phase, Signal, Tuning, Verdicts};
 pub use wiretap::{Gist, PeerFrame, describe_peer_frame};
 
 /// How often a node looks over all that it has. An idle one wakes for nothing else.

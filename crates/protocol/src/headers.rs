@@ -7,9 +7,12 @@
 use std::fmt;
 
 use crate::codec::{Malformed, put_varint, take_field, take_varint};
+use crate::{BadPredecessor, Predecessor};
 
 /// The header that has a record's `key_seq` in decimal digits, where a topic [asks for that](crate::StreamSettings::has_key_seq_header).
 pub const KEY_SEQ_HEADER: &[u8] = b"key_seq";
+/// The header in which a Kafka producer names the [predecessor](Predecessor) of such a record. It is not stored.
+pub const KEY_SEQ_AFTER_HEADER: &[u8] = b"key_seq_after";
 /// Why a leader refuses the keys of records whose headers do not [agree](Headers::agree_with).
 pub const UNTRUE_KEY_SEQ_HEADER: &str = "this topic has --key-seq-header, so a record with a `key_seq` header needs that number in its `key_seq` field";
 
@@ -97,6 +100,29 @@ impl<'a> Headers<'a> {
         let is_implied =
             |it: &Header<'_>| it.name == KEY_SEQ_HEADER && !matches!(it.value, Some([b'0', _, ..]));
         self.split_last().filter(|(last, _)| is_implied(last)).map_or(*self, |(_, others)| others)
+    }
+
+    /// What the [`KEY_SEQ_AFTER_HEADER`] says, if there is that header. It must be the only one.
+    pub fn key_seq_after(&self) -> Result<Option<Predecessor>, BadPredecessor> {
+        let mut headers = self.iter().filter(|it| it.name == KEY_SEQ_AFTER_HEADER);
+        let Some(header) = headers.next() else { return Ok(None) };
+        let text = header.value.filter(|_| headers.next().is_none()).and_then(|it| str::from_utf8(it).ok());
+        text.ok_or(BadPredecessor)?.parse().map(Some)
+    }
+
+    /// Those that do not have this name. They are put in `spare`, unless only the last one has it.
+    pub fn without<'b>(&self, name: &[u8], spare: &'b mut HeaderBuf) -> Headers<'b>
+    where
+        'a: 'b,
+    {
+        let others =
+            self.split_last().filter(|(last, _)| last.name == name).map_or(*self, |(_, others)| others);
+        if others.iter().all(|it| it.name != name) {
+            return others;
+        }
+        spare.clear();
+        others.iter().filter(|it| it.name != name).for_each(|it| spare.push(it.name, it.value));
+        spare.as_headers()
     }
 
     /// Whether there are none.

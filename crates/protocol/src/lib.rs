@@ -31,6 +31,7 @@ mod headroom;
 mod ids;
 mod kinesis;
 mod lineage;
+mod numbering;
 mod page;
 mod prefetch;
 mod range_map;
@@ -56,7 +57,7 @@ pub use draft::{Draft, OtherDraft};
 pub use fast_map::{FastMap, FastSet, KeyedHasher};
 pub use fingerprint::{Fingerprint, Fingerprints};
 pub use hash::{BadHash, HashFunction, HashRange, KeyHash};
-pub use headers::{Header, HeaderBuf, Headers, KEY_SEQ_HEADER, UNTRUE_KEY_SEQ_HEADER};
+pub use headers::{Header, HeaderBuf, Headers, KEY_SEQ_AFTER_HEADER, KEY_SEQ_HEADER, UNTRUE_KEY_SEQ_HEADER};
 pub use headroom::Headroom;
 pub use ids::{
     Address, BootId, ClusterId, IntentId, LogId, Member, MemberId, NodeId, Offset, PartitionId, ProducerId,
@@ -64,6 +65,7 @@ pub use ids::{
 };
 pub use kinesis::{KinesisChange, KinesisState};
 pub use lineage::{Child, Decision, Digest, Ending, Holder, Intent, Located, LogPosition, Partition};
+pub use numbering::{BadPredecessor, KEY_SEQ_WAIT_AFTER_A_LOSS, Numbering, Predecessor};
 pub use page::{Page, PageWriter, SavedRecord};
 pub use prefetch::{prefetch, prefetch_all, prefetch_room, warm};
 pub use range_map::RangeMap;

@@ -8,9 +8,10 @@
 //! ```
 //!
 //! A `key_seq` that [jumps](Record::jumps) ends in a needless zero byte, which builds that do not know of jumps pass over.
+//! No stored record has both a `key_seq` and an explicit hash. So those two flags together say that a [`Numbering`] follows the number.
 
 use crate::codec::{self, Malformed, take_field, take_varint};
-use crate::{Headers, KeyHash, Timestamp, TransactionPart};
+use crate::{Headers, KeyHash, Numbering, Timestamp, TransactionPart};
 
 /// The longest key.
 pub const MAX_KEY_BYTES: usize = 64 << 10;
@@ -51,16 +52,17 @@ pub struct Record<'a> {
     pub value: &'a [u8],
     /// The key's own sequence number, by which a resent record is recognised.
     pub key_seq: Option<u64>,
-    /// In a log, its `key_seq` is above its key's next, since those between were lost. In a native batch, it may be, since it is a
-    /// copy of such a record.
+    /// In a log, its `key_seq` is above its key's next, since those between were lost. In a batch, it need not wait at a gap,
+    /// since it is a copy of such a record.
     pub jumps: bool,
+    /// What else goes with its `key_seq`.
+    pub numbering: Numbering,
     /// The producer chose the hash, giving up order and `key_seq` for this key.
     pub explicit_hash: bool,
     /// It stands in for a record that the producer gave up on. It uses a number and is not stored.
     pub filler: bool,
     /// It has a `key_seq`, and was sent before under another number, whose status the producer never heard.
     /// Or it has a receipt, and is a retry.
-    /// In a batch for a slot, it says that a lower `key_seq` of its key has failed, so this must not be the key's first.
     pub may_be_stored: bool,
     /// The key, which is empty, is what Kafka's clients call null.
     pub null_key: bool,
@@ -91,6 +93,7 @@ impl<'a> Record<'a> {
             value,
             key_seq: None,
             jumps: false,
+            numbering: Numbering::PLAIN,
             explicit_hash: false,
             filler: false,
             may_be_stored: false,
@@ -114,8 +117,10 @@ impl<'a> Record<'a> {
     #[inline(always)]
     pub fn encode_into(&self, out: &mut Vec<u8>) {
         let flag = |bit, set| if set { bit } else { 0 };
+        let has_numbering =
+            self.key_seq.is_some() && (self.explicit_hash || self.numbering != Numbering::PLAIN);
         let flags = flag(HAS_KEY_SEQ, self.key_seq.is_some())
-            | flag(EXPLICIT_HASH, self.explicit_hash)
+            | flag(EXPLICIT_HASH, self.explicit_hash || has_numbering)
             | flag(FILLER, self.filler)
             | flag(MAY_BE_STORED, self.may_be_stored)
             | flag(NULL_KEY, self.null_key)
@@ -128,6 +133,9 @@ impl<'a> Record<'a> {
         out.extend_from_slice(&self.hash.0.to_le_bytes());
         out.push(flags);
         self.put_key_seq(out);
+        if has_numbering {
+            self.numbering.put(self.explicit_hash, out);
+        }
         for field in [self.key, self.value] {
             codec::put_varint(field.len() as u64, out);
             out.extend_from_slice(field);
@@ -150,11 +158,8 @@ impl<'a> Record<'a> {
     pub fn put_key_seq(&self, out: &mut Vec<u8>) {
         let Some(key_seq) = self.key_seq else { return };
         codec::put_varint(key_seq, out);
-        if self.jumps
-            && key_seq < 1 << 63
-            && let Some(last) = out.pop()
-        {
-            out.extend([last | 0x80, 0]);
+        if self.jumps && key_seq < 1 << 63 {
+            codec::pad_varint(out);
         }
     }
 
@@ -165,7 +170,13 @@ impl<'a> Record<'a> {
             return Ok((None, false));
         }
         let (start, key_seq) = (*bytes, take_varint(bytes)?);
-        Ok((Some(key_seq), matches!(start[..start.len() - bytes.len()], [_, .., 0])))
+        Ok((Some(key_seq), codec::is_padded(&start[..start.len() - bytes.len()])))
+    }
+
+    /// Stands for its value in its key's row of the key table. A value that has changed has the same one by a chance of 2^-32.
+    #[inline]
+    pub fn value_digest(&self) -> u32 {
+        crate::HashFunction::Xxh3.hash(self.value).0 as u32 ^ u32::from(self.null_value)
     }
 
     /// Appends a record that is already encoded, and has no slot offset, with this one.
@@ -206,6 +217,10 @@ impl<'a> Record<'a> {
     pub fn take_after(hash: KeyHash, bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
         let (&flags, mut rest) = bytes.split_first().ok_or(Malformed)?;
         let (key_seq, jumps) = Self::take_key_seq(flags & HAS_KEY_SEQ != 0, &mut rest)?;
+        let (mut numbering, mut explicit_hash) = (Numbering::PLAIN, flags & EXPLICIT_HASH != 0);
+        if explicit_hash && key_seq.is_some() {
+            (numbering, explicit_hash, rest) = Numbering::take(rest)?;
+        }
         let (key, value) = (take_field(&mut rest)?, take_field(&mut rest)?);
         if key.len() > max_key_bytes(key_seq) || value.len() > MAX_VALUE_BYTES {
             return Err(Malformed);
@@ -213,7 +228,8 @@ impl<'a> Record<'a> {
         let mut record = Self {
             key_seq,
             jumps,
-            explicit_hash: flags & EXPLICIT_HASH != 0,
+            numbering,
+            explicit_hash,
             filler: flags & FILLER != 0,
             may_be_stored: flags & MAY_BE_STORED != 0,
             null_key: flags & NULL_KEY != 0,
@@ -235,8 +251,9 @@ impl<'a> Record<'a> {
             if flags & HAS_TIME_OR_HEADERS == 0 {
                 return None;
             }
-            if flags & HAS_KEY_SEQ != 0 {
-                codec::take::<u64>(&mut rest).ok()?;
+            Self::take_key_seq(flags & HAS_KEY_SEQ != 0, &mut rest).ok()?;
+            if flags & HAS_KEY_SEQ != 0 && flags & EXPLICIT_HASH != 0 {
+                rest = Numbering::take(rest).ok()?.2;
             }
             take_field(&mut rest).and_then(|_| take_field(&mut rest)).ok()?;
             take_varint(&mut rest).ok()?;

@@ -83,6 +83,10 @@ pub struct StreamSettings {
     /// Otherwise it counts them before compression.
     #[number(1)]
     pub retains_stored_bytes: bool,
+    /// How long a silent sender repeats a reading before its key goes past the numbers that it skips. By default the key
+    /// waits for those for ever, [unless they may have been lost](crate::KEY_SEQ_WAIT_AFTER_A_LOSS).
+    #[number(2)]
+    pub key_seq_wait: Option<Duration>,
 }
 
 /// The settings that came with cluster version 4. A stream from before then has the defaults.
@@ -160,6 +164,7 @@ impl Default for StreamSettings {
             key_expiry: None,
             tags: BTreeMap::new(),
             added: Box::default(),
+            key_seq_wait: None,
         }
     }
 }

@@ -10,6 +10,7 @@ mod in_flight;
 mod notices;
 mod once;
 mod producers;
+mod readings;
 mod slot_batches;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -18,13 +19,11 @@ use smallvec::SmallVec;
 use tidelog_block::Sampling;
 use tidelog_consensus::Surroundings;
 use tidelog_protocol::wire::{AckStatus, Batch, Caller, LeaderTime, Skip, WriteAcks, Writes};
-use tidelog_protocol::{
-    FastMap, Offset, ProducerId, Record, Records, SavedRecord, Timestamp, TransactionPart, marks,
-};
+use tidelog_protocol::{FastMap, Offset, Record, Records, SavedRecord, Timestamp, TransactionPart, marks};
 
 use self::draft::Draft;
 use self::in_flight::{Finished, InFlight};
-use self::producers::{Ahead, Unmet};
+use self::producers::Ahead;
 use self::slot_batches::is_of_a_read;
 use crate::keys::KeysAhead;
 use crate::places::LOOKUPS_AT_ONCE;
@@ -56,9 +55,6 @@ pub(crate) struct Appender {
     receipts_ahead: FastMap<u64, receipts::Row>,
     /// The calls that a retry in flight is the first to store, and the offset of its first record.
     retried_ahead: BTreeMap<receipts::Call, Offset>,
-    /// The last number of each producer that was refused for want of memory, or may have been by an earlier leader.
-    last_refusals: FastMap<ProducerId, u64>,
-    unmet: Unmet,
     pub stamper: Stamper,
     tails: Tails,
     tail: PartitionTail,
@@ -71,6 +67,8 @@ pub(crate) struct Appender {
     /// The drafts after those, while their blocks are packed. Nothing may be proposed or applied until they are in the log.
     finished: Vec<Finished>,
     pub load: Load,
+    /// Since the last acks.
+    verdicts: crate::Verdicts,
     sampling: Sampling,
 }
 
@@ -163,24 +161,7 @@ impl Appender {
         }
 
         let (first_offset, mut next_seq, mut skipped) = (draft.block.next_offset(), expected_seq, Vec::new());
-        let is_unmet = row.is_some_and(|row| self.unmet.meet(row.place));
-        if is_unmet && batch.expected_seq(0) < expected_seq {
-            self.last_refusals.insert(producer, expected_seq - 1);
-        }
-        let is_unheard = |refused: &u64| *refused >= batch.expected_seq(0);
-        let is_of_new_key = |(record, _): (Record<'_>, _)| {
-            record.key_seq.is_some() && self.keys_ahead.get(record.key, &state.keys).is_none()
-        };
-        if !draft.refuses_new_keys
-            && self.last_refusals.get(&producer).is_some_and(is_unheard)
-            && Records(batch.records).flatten().any(is_of_new_key)
-        {
-            // One of its records might be stored as its key's first, ahead of the one that was refused. So it only
-            // gets the ack of what came before, and is sent again.
-            marks::reached("batch was sent before its producer heard of a refused key");
-            return Ok(AckStatus::Committed { first_seq: expected_seq, next_seq, first_offset, skipped });
-        }
-        for (seq, (mut record, encoded)) in (batch.first_seq..).zip(Records(batch.records).sound()) {
+        for (seq, (record, encoded)) in (batch.first_seq..).zip(Records(batch.records).sound()) {
             if seq < expected_seq {
                 marks::reached("repeated record skipped");
                 continue;
@@ -192,16 +173,10 @@ impl Appender {
             } else if record.filler {
                 marks::reached("filler took a number");
                 skipped.push((seq, Skip::Filler));
-            } else if let Some(key_seq) = record.key_seq
-                && let Err(skip) = self
-                    .admit((&record, key_seq), batch.follows_holes, draft, state)
-                    .map(|it| record.jumps = it)
-            {
-                marks::reached("key table turned a record away");
-                if skip == Skip::NoRoomForKey && !batch.follows_holes {
-                    self.last_refusals.insert(producer, seq);
-                }
-                skipped.push((seq, skip));
+            } else if let Some(key_seq) = record.key_seq {
+                let skip =
+                    self.push_native_reading(draft, (&record, key_seq, encoded.len()), (spec, state), around);
+                skipped.extend(skip.map(|skip| (seq, skip)));
             } else {
                 self.push(draft, (&record, encoded.len()), (spec, state), around);
             }
@@ -239,9 +214,12 @@ impl Appender {
         saved.record.slot_offset = spec.hash.slots().map(|slots| {
             let slot = slots.of_hash(record.hash);
             let slot_offset = self.stamper.stamp(slot, &state.slots);
-            self.tails.on_stored((slots, slot), (slot_offset, part), &state.slots);
-            self.tail.on_stored(spec.id, (offset, part), &state.slots);
-            self.postdates.on_stored(slot, &saved);
+            // To a consumer a kept reading is a hole.
+            if !record.numbering.is_kept {
+                self.tails.on_stored((slots, slot), (slot_offset, part), &state.slots);
+                self.tail.on_stored(spec.id, (offset, part), &state.slots);
+                self.postdates.on_stored(slot, &saved);
+            }
             slot_offset
         });
         draft.block.push(&saved).expect(FITS);
@@ -266,6 +244,9 @@ fn check(batch: &Batch<'_>, spec: &Spec) -> Result<(), &'static str> {
         }
         if record.transaction.is_some() {
             return Err("only the leader gives a record its transaction");
+        }
+        if record.numbering.is_kept {
+            return Err("only the leader keeps a reading");
         }
         if record.explicit_hash && record.key_seq.is_some() {
             return Err("a record with an explicit hash cannot have a key_seq");

@@ -9,6 +9,12 @@ use crate::piece::Piece;
 use crate::receipts;
 use crate::state::{Command, State};
 
+/// As older releases wrote a table with every form of row. It is only read.
+const OLD_TABLE: &[u8] =
+    b"\x05\x01\x01\x02\x05\x06\x01\x37\x03\x00\x2c\x01\x00\x00\x2d\x01\x00\x00\x01\x00\x76\
+    \x61\x6e\x03\x88\x1e\x00\x00\x00\x01\x00\x00\x00\x02\x00\x62\x75\x73\x03\x90\x01\x00\
+    \x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x01\x00\x00\x00\x06\x00\x00\x00\x62\x75\x73";
+
 /// A narrow row with a date, one that has moved, and a wide one.
 fn with_every_form(keys: &KeyTable) -> KeyTable {
     let mut table = KeyTable::default();
@@ -26,7 +32,11 @@ fn golden_formats() {
         Record { key_seq: Some(key_seq), ..Record::new(KeyHash(7), b"van", b"") }.encode_into(&mut record);
         block.push(&record);
     }
-    keys.add(&Block::parse(block.finish(Timestamp(5000))).unwrap());
+    let (block, mut digested) = (Block::parse(block.finish(Timestamp(5000))).unwrap(), KeyTable::default());
+    keys.add(&block, false);
+    digested.add(&block, true);
+    let old_table: KeyTable = codec::decode(OLD_TABLE).unwrap();
+    assert_eq!(old_table.into_encoded(), with_every_form(&keys).into_encoded());
     let mut receipt = Vec::new();
     receipts::Row { receipt: 1, check: 2, partition: PartitionId(3), offset: 300 }.write(&mut receipt);
     Formats::default()
@@ -42,7 +52,9 @@ fn golden_formats() {
             "what follows that and an optional ledger, if only its second bit is set",
         )
         .bytes("a key table's row", &keys.encoded())
-        .bytes("a key table in a snapshot", &codec::encode(&with_every_form(&keys)))
+        .bytes("a key table's row with a digest", &digested.encoded())
+        .bytes("a key table in a snapshot", OLD_TABLE)
+        .bytes("a key table with digests in a snapshot", &codec::encode(&with_every_form(&digested)))
         .bytes("a piece's rows with a receipt", &Piece::rows_with(&receipt, keys.encoded()))
         .bytes("a slot's packed row", &crate::slots::sample_of_a_packed_row())
         .check("partitions", Versions::OF_THIS_BUILD.newest.0);

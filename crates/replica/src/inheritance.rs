@@ -143,7 +143,7 @@ impl Inheritance {
         Self { keys, slots, may_follow_a_loss, is_done: false }
     }
 
-    /// Lets each key jump, if so.
+    /// Has each key's row say that it precedes a loss, if so.
     pub fn short(self, may_be_short: bool) -> Self {
         Self { may_follow_a_loss: self.may_follow_a_loss || may_be_short, ..self }
     }

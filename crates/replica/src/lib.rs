@@ -35,6 +35,7 @@ pub use effects::{Advancing, CommittedBlock, Effects};
 pub use feeds::{Feeds, Headway, Source, Supply};
 pub use file_replay::FileReplay;
 pub use inheritance::{Tables, first_undecided};
+pub use keys::{Verdict, Verdicts};
 pub use load::Load;
 pub use rebuilt::Rebuilt;
 pub use receipts::find_receipts;

@@ -16,6 +16,8 @@ pub struct Load {
     pub sample: Vec<KeyHash>,
     /// Others were refused, since there was no room for their keys.
     pub has_refused_keys: bool,
+    /// Some came from Kafka's producers with a `key_seq` header, which their topic does not heed.
+    pub has_ignored_key_seqs: bool,
 }
 
 impl Load {

@@ -45,10 +45,10 @@ impl Rebuilt {
     pub fn add(&mut self, page: &Page, hashes: &RangeMap<bool>, is_recent: impl Fn(Timestamp) -> bool) {
         let records =
             page.iter().flatten().filter(|it| is_recent(it.saved_at) && *hashes.get(it.record.hash));
-        for (key, key_seq) in records.filter_map(|it| Some((it.record.key, it.record.key_seq?))) {
-            let run = self.keys.get(key).filter(|it| it.last.checked_add(1) == Some(key_seq));
-            let first = run.map_or(key_seq, |it| it.first);
-            self.keys.replace(key, Span { has_jumped: true, ..Span::from(first..=key_seq) }, 0);
+        for record in records.map(|it| it.record).filter(|it| !it.numbering.is_kept) {
+            let Some(key_seq) = record.key_seq else { continue };
+            let span = Span::after(self.keys.get(record.key), key_seq, Some(record.value_digest()));
+            self.keys.replace(record.key, span, 0);
         }
     }
 
@@ -105,10 +105,10 @@ fn joined(older: Span, newer: Span) -> Span {
 
 #[cfg(test)]
 mod tests {
-    use tidelog_protocol::wire::Skip;
     use tidelog_protocol::{KeyHash, PageWriter, Record};
 
     use super::*;
+    use crate::keys::Verdict;
     use crate::slots::SlotTable;
 
     fn of(numbers: &[u64]) -> Rebuilt {
@@ -131,13 +131,24 @@ mod tests {
         let (overcounted, bytes) = (RangeMap::filled(is_overcounted), table.encoded().into());
         let older = [Tables { range: HashRange::ALL, overcounted, lost_sweeps: Default::default(), bytes }];
         table.inherit(&rebuilt.finish(&older, HashFunction::default()));
-        let verdict = |key_seq| match Span::admit(table.get(b"van"), key_seq) {
-            Ok(_) => '+',
-            Err(Skip::AlreadySaved) => '=',
-            Err(Skip::MayBeForgotten) => '?',
-            Err(_) => '-',
+        let reading = Record::new(KeyHash(0), b"van", b"");
+        let verdict = |key_seq| match Verdict::of(&reading, key_seq, table.get(b"van"), Default::default()) {
+            Verdict::Next => '+',
+            Verdict::Repeat | Verdict::Copy => '=',
+            Verdict::Passed => '?',
+            _ => '-',
         };
         (0..10).map(verdict).collect()
+    }
+
+    #[test]
+    fn a_kept_reading_is_not_its_keys_last() {
+        let (mut page, mut rebuilt) = (PageWriter::new(0, 0), of(&[7, 8]));
+        let numbering = tidelog_protocol::Numbering::KEPT;
+        let record = Record { key_seq: Some(2), numbering, ..Record::new(KeyHash(0), b"van", b"") };
+        page.push_saved(&tidelog_protocol::SavedRecord { offset: 0, saved_at: Timestamp(0), record });
+        rebuilt.add(&page.finish(1), &RangeMap::filled(true), |_| true);
+        assert_eq!(rebuilt.keys.get(b"van").map(|it| it.first..=it.last), Some(7..=8));
     }
 
     #[test]

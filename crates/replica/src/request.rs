@@ -178,6 +178,8 @@ pub enum Effect {
     Committed(crate::CommittedBlock),
     /// An entry has been acknowledged, this long after the first of its batches reached this replica.
     Waited(Duration),
+    /// It has given these verdicts on numbered readings.
+    Judged(crate::Verdicts),
     /// Send this to every replica of a partition: to those named, or else to those in the map.
     Signal(PartitionId, Option<Vec<NodeId>>, Signal),
     /// Send this to every replica of the stream's open partitions that have any of these hashes.

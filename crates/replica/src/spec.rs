@@ -39,7 +39,7 @@ pub struct Spec {
 /// A partition that follows a forced seal or a restore.
 #[derive(Clone, Copy, Debug)]
 pub struct Heir {
-    /// Saved records may be missing before it, so each key's next number may be any higher one.
+    /// Saved records may be missing before it, so no key waits for ever at its next gap.
     pub may_follow_a_loss: bool,
     /// It goes on without some ancestor's tables, so a transaction that its ledgers have open may have a marker there.
     pub has_passed_an_ancestor: bool,
@@ -98,6 +98,8 @@ pub struct Outlook<'a> {
     pub had_key_expiry: bool,
     /// Its topic shows each record's `key_seq` as a header.
     pub has_key_seq_header: bool,
+    /// Its stream's [wait](tidelog_protocol::StreamSettings::key_seq_wait) at a gap in a key's numbers.
+    pub key_seq_wait: Option<Duration>,
     /// Where a forced seal or a restore may have lost records of its stream.
     pub lossy_hashes: Option<&'a RangeMap<bool>>,
     /// Where a sealed partition of its stream has been given up, the highest partition id that there was by then.

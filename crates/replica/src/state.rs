@@ -28,7 +28,7 @@ const ANCESTORS: Source = Source(tidelog_protocol::PartitionId(0), 0);
 /// An entry of a partition's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
-    /// The first of older releases' four forms of [`AppendBlock`](Self::AppendBlock), which are only replayed.
+    /// The first of older releases' five forms of [`AppendRecords`](Self::AppendRecords), which are only replayed.
     Append { advances: Advances, has_key_seqs: bool },
     /// A reserved child takes in some of a parent's key table.
     Inherit(Piece),
@@ -68,15 +68,8 @@ pub(crate) enum Command {
     },
     /// An ancestor has been given up, so no number that these hashes' keys or producers have had so far is called saved any more.
     NoteGap(Gap, HashFunction),
-    /// The entry's block, if it has one, holds records.
-    AppendBlock {
-        /// The next numbers that they bring native producers up to.
-        advances: Advances,
-        /// What the entry does to a topic's slots.
-        slots: Option<(SlotAdvances, SlotChecks)>,
-        /// The [rows](crate::receipts) of the records that came with a receipt.
-        receipts: bytes::Bytes,
-    },
+    /// As `AppendRecords`, where the key table takes no digests.
+    AppendBlock { advances: Advances, slots: Option<(SlotAdvances, SlotChecks)>, receipts: bytes::Bytes },
     /// Room is short, so the slots forget producers whose transactions have ended.
     ShedRows,
     /// Names the cluster whose log this is, since nothing else tells the start of its file from another cluster's. It is no entry
@@ -85,6 +78,15 @@ pub(crate) enum Command {
     /// The map says that these slots' records below these offsets have been deleted on request. Every later leader must say so
     /// too, however old its own map is.
     RaiseStarts(Vec<(u32, u64)>),
+    /// The entry's block, if it has one, holds records.
+    AppendRecords {
+        /// The next numbers that they bring native producers up to.
+        advances: Advances,
+        /// What the entry does to a topic's slots.
+        slots: Option<(SlotAdvances, SlotChecks)>,
+        /// The [rows](crate::receipts) of the records that came with a receipt.
+        receipts: bytes::Bytes,
+    },
 }
 
 impl Command {
@@ -100,7 +102,8 @@ impl Command {
     pub fn is_append(&self) -> bool {
         matches!(
             self,
-            Self::AppendBlock { .. }
+            Self::AppendRecords { .. }
+                | Self::AppendBlock { .. }
                 | Self::Append { .. }
                 | Self::AppendToSlots { .. }
                 | Self::AppendWithChecks { .. }
@@ -246,9 +249,12 @@ impl State {
     }
 
     pub fn apply(&mut self, position: LogPosition, command: Command, block: Option<&Block>) {
+        let is_digested = matches!(command, Command::AppendRecords { .. });
         match command {
-            Command::AppendBlock { advances, slots, receipts } => {
-                self.append(advances, true, block);
+            Command::AppendRecords { advances, slots, receipts }
+            | Command::AppendBlock { advances, slots, receipts } => {
+                self.append(advances, false, block);
+                block.into_iter().for_each(|block| self.keys.add(block, is_digested));
                 if let Some((slots, checks)) = slots {
                     self.slots.apply(slots, checks);
                 }
@@ -338,7 +344,7 @@ impl State {
         }
     }
 
-    fn append(&mut self, advances: Advances, may_have_key_seqs: bool, block: Option<&Block>) {
+    fn append(&mut self, advances: Advances, has_old_key_seqs: bool, block: Option<&Block>) {
         assert!(self.phase == Phase::Open, "a record was committed to a partition that is not open");
         self.producers.apply(advances);
         let Some(block) = block else { return };
@@ -351,8 +357,8 @@ impl State {
         if !self.is_packed {
             self.unreceipted.add(block);
         }
-        if may_have_key_seqs {
-            self.keys.add(block);
+        if has_old_key_seqs {
+            self.keys.add(block, false);
         }
     }
 

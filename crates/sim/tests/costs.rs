@@ -93,6 +93,7 @@ impl Load {
                 let reading = Reading {
                     van: Van(van),
                     key_seq,
+                    key_seq_after: None,
                     padding_bytes: PADDING_BYTES + usize::from(self.is_numbered),
                 };
                 world.write(*producer, reading, None).expect("the gateway has room");

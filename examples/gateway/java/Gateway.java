@@ -16,23 +16,25 @@ import org.apache.kafka.common.serialization.StringSerializer;
  *
  * <pre>java -cp 'KAFKA_JARS/*' Gateway.java BROKERS TOPIC</pre>
  *
- * Each line of input stands for a van's message: {@code VAN NUMBER VALUE}.
+ * Each line of input stands for a van's message: {@code VAN NUMBER:AFTER VALUE}. AFTER is the van's previous reading that has had
+ * no answer, or {@code none}. A van that leaves out {@code :AFTER} must skip no number.
  * Each line of output is the answer to one: {@code saved VAN NUMBER}, or {@code failed VAN NUMBER REASON}.
  */
 public class Gateway {
     static final int MOST_AT_ONCE = 5000;
 
-    record Reading(String van, String number, String value) {
+    record Reading(String van, String number, String after, String value) {
         ProducerRecord<String, String> toRecord(String topic) {
             var record = new ProducerRecord<>(topic, van, value);
             record.headers().add("key_seq", number.getBytes(UTF_8));
+            if (after != null) record.headers().add("key_seq_after", after.getBytes(UTF_8));
             return record;
         }
     }
 
     public static void main(String[] args) throws Exception {
         if (args.length != 2) throw new IllegalArgumentException("usage: Gateway BROKERS TOPIC");
-        // It waits out any outage. If it gave a van's first reading up, the second would take that place for good.
+        // It waits out any outage. If it gave up the first reading of a van that names no predecessors, the second would pass it.
         Map<String, Object> settings =
                 Map.of("bootstrap.servers", args[0], "max.block.ms", Integer.MAX_VALUE, "delivery.timeout.ms", Integer.MAX_VALUE);
         var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
@@ -41,9 +43,10 @@ public class Gateway {
             for (String line; (line = input.readLine()) != null; ) {
                 var fields = line.split(" ", 3);
                 if (fields.length == 3) {
-                    readings.add(new Reading(fields[0], fields[1], fields[2]));
+                    var numbers = fields[1].split(":", 2);
+                    readings.add(new Reading(fields[0], numbers[0], numbers.length == 2 ? numbers[1] : null, fields[2]));
                 } else {
-                    System.err.println("not VAN NUMBER VALUE: " + line);
+                    System.err.println("not VAN NUMBER:AFTER VALUE: " + line);
                 }
                 if (readings.size() == MOST_AT_ONCE || !input.ready()) {
                     save(producer, args[1], readings);
@@ -60,7 +63,7 @@ public class Gateway {
         for (var reading : readings) {
             var failure = failureOf(sends.next());
             if (failure != null) {
-                // One van's gap fails its whole batch. Sent alone and in order, the other vans' readings are saved.
+                // A reading that comes too early fails its whole batch. Sent alone and in order, the other vans' readings are saved.
                 failure = failureOf(producer.send(reading.toRecord(topic)));
             }
             var name = reading.van() + " " + reading.number();

@@ -134,3 +134,13 @@ fn a_stored_block_with_every_field_keeps_its_meaning() {
     assert!(header.frames.iter().map(|it| it.codec).eq([Codec::Plain, Codec::Zstd, Codec::Verbatim]));
     assert_eq!(Unpacker::new(decode_verbatim).read(&header, block, HashRange::ALL, 0).unwrap(), records);
 }
+
+#[test]
+fn a_kept_reading_stays_one_whatever_its_keys_length() {
+    for key in [&b""[..], &[b'k'; 127], &[b'k'; 1024]] {
+        let plain = Record { key_seq: Some(0), ..saved(0, key, b"").record };
+        let records = [plain, Record { numbering: tidelog_protocol::Numbering::KEPT, ..plain }];
+        let block = tidelog_block::Block::parse(tidelog_block::pack_records(0, NOW, None, records)).unwrap();
+        assert!(block.records().unwrap().iter().map(|it| it.record).eq(records));
+    }
+}

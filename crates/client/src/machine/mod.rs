@@ -12,6 +12,7 @@ mod read;
 mod slots;
 mod stakes;
 mod timing;
+mod unsaved;
 
 pub use bootstrap::bootstrap_for;
 pub use endpoints::{Answer, Endpoints, Score};

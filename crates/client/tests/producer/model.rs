@@ -178,6 +178,7 @@ impl Model {
         );
         match (key_seq, self.spans.get_mut(key)) {
             (None, _) => {}
+            (Some(n), None) if record.numbering.predecessor(n).is_some() => return Err(Skip::NotFirst),
             (Some(n), None) => drop(self.spans.insert(key.into(), (n, n))),
             (Some(n), Some((_, last))) if n == *last + 1 => *last = n,
             (Some(n), Some((first, last))) if (*first..=*last).contains(&n) => {

@@ -1,4 +1,6 @@
-use tidelog_protocol::{HashRange, Partitioner, Record, Timestamp, TransactionId, TransactionPart};
+use tidelog_protocol::{
+    HashRange, Numbering, Partitioner, Record, Timestamp, TransactionId, TransactionPart,
+};
 
 use super::Verdict::{Drop, Keep, KeepAsPlain};
 use super::*;
@@ -7,10 +9,11 @@ use super::*;
 enum Kind {
     Plain,
     Tombstone,
+    Kept,
     In(u64),
     Marker(u64, Outcome),
 }
-use Kind::{In, Marker, Plain, Tombstone};
+use Kind::{In, Kept, Marker, Plain, Tombstone};
 
 /// The verdict on each record of a log, in which each is saved a day after the last.
 fn verdicts(log: &[(u32, &str, Kind)], drops_tombstones_below: Offset) -> Vec<Verdict> {
@@ -22,12 +25,14 @@ fn verdicts_of_a_round_from(from: usize, log: &[(u32, &str, Kind)], history: His
     let slots = Slots::new(2, Partitioner::Murmur2).unwrap();
     let saved = Vec::from_iter((0..).zip(log).map(|(offset, &(slot, key, kind))| {
         let transaction = match kind {
-            Plain | Tombstone => None,
+            Plain | Tombstone | Kept => None,
             In(id) => Some(TransactionPart::new(TransactionId(id), None)),
             Marker(id, outcome) => Some(TransactionPart::new(TransactionId(id), Some(outcome))),
         };
         let record = Record::new(slots.place(slot, key.as_bytes()), key.as_bytes(), b"");
-        let record = Record { transaction, null_value: matches!(kind, Tombstone | Marker(..)), ..record };
+        let numbering = if matches!(kind, Kept) { Numbering::KEPT } else { Numbering::PLAIN };
+        let record =
+            Record { numbering, transaction, null_value: matches!(kind, Tombstone | Marker(..)), ..record };
         SavedRecord { offset, saved_at: Timestamp(1 + 86_400_000 * offset), record }
     }));
     let drops_tombstones_below = history.spent_below.lowest(HashRange::ALL);
@@ -84,4 +89,11 @@ fn a_commit_marker_goes_only_after_every_record_that_names_its_transaction() {
     let log = [&records[..], &[(0, "", first), (0, "", second), (0, "", abort)]].concat();
     let history = History { spent_below: RangeMap::filled(7), ..History::default() };
     assert_eq!(verdicts_of_a_round_from(7, &log, history), [Drop, KeepAsPlain, Drop, Keep, Drop, Keep, Keep]);
+}
+
+#[test]
+fn a_kept_reading_supersedes_nothing_and_lasts_as_long_as_a_tombstone() {
+    let log = [(0, "a", Kept), (0, "a", Plain), (0, "a", Kept)];
+    assert_eq!(verdicts(&log, 0), [Keep, Keep, Keep]);
+    assert_eq!(verdicts(&log, 2), [Drop, Keep, Keep]);
 }

@@ -17,6 +17,7 @@ const KEPT_HASHES: usize = 128;
 #[derive(Debug, Default)]
 pub(super) struct Loads {
     by_partition: FastMap<PartitionId, Load>,
+    pub ignored_key_seqs: super::ignored_key_seqs::IgnoredKeySeqs,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -64,6 +65,9 @@ impl Loads {
     pub fn record(&mut self, now: Instant, map: &Map, leader: NodeId, report: PartitionReport) {
         if !matches!(map.standing(report.partition), Standing::Open(_) | Standing::Reserved(..)) {
             return;
+        }
+        if let Some(stream) = map.stream_of(report.partition).filter(|_| report.has_ignored_key_seqs) {
+            self.ignored_key_seqs.note(now, stream);
         }
         let load = self.by_partition.entry(report.partition).or_default();
         if report.term < load.term {

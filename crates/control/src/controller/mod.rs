@@ -38,6 +38,7 @@ mod copies;
 mod deletions;
 mod edits;
 mod exposure;
+mod ignored_key_seqs;
 mod key_room;
 mod last_tables;
 mod liveness;

@@ -49,10 +49,15 @@ impl<'de> Visitor<'de> for Headers {
     }
 }
 
-pub(super) fn without_key_seq(headers: &HeaderBuf) -> HeaderBuf {
-    let mut others = HeaderBuf::default();
-    for header in headers.as_headers().iter().filter(|it| it.name != KEY_SEQ_HEADER) {
-        others.push(header.name, header.value);
+impl super::Record {
+    /// A topic would refuse the header of a number that is left out, so any such header goes too.
+    pub(super) fn leave_out_key_seq(&mut self) {
+        let (key_seq, all) = (self.key_seq.take(), self.headers.as_headers());
+        self.key_seq_after = None;
+        if all.key_seq() == Ok(key_seq) {
+            let mut others = HeaderBuf::default();
+            all.iter().filter(|it| it.name != KEY_SEQ_HEADER).for_each(|it| others.push(it.name, it.value));
+            self.headers = others;
+        }
     }
-    others
 }

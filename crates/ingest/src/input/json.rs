@@ -7,9 +7,11 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tidelog_protocol::{Checkpoint, Outcome, TransactionId, TransactionPart};
+use tidelog_protocol::{
+    BadPredecessor, Checkpoint, Numbering, Outcome, Predecessor, Timestamp, TransactionId, TransactionPart,
+};
 
-use super::headers::{Headers, without_key_seq};
+use super::headers::Headers;
 use super::text::{NOT_TEXT, is_text};
 use super::{Line, Record, Sink};
 
@@ -69,6 +71,7 @@ pub fn parse(line: &[u8]) -> Line {
         #[serde(default)]
         headers: Headers,
         key_seq: Option<u64>,
+        key_seq_after: Option<serde_json::Value>,
         may_be_first: Option<bool>,
         #[serde(default)]
         null_value: bool,
@@ -80,6 +83,8 @@ pub fn parse(line: &[u8]) -> Line {
         created_at_ms: Option<u64>,
         #[serde(default)]
         key_seq_may_repeat: bool,
+        #[serde(default)]
+        keys_expire: bool,
         #[serde(default)]
         key_seq_jumps: bool,
         // A line that was set aside has this, if the record was not placed by its key.
@@ -124,23 +129,35 @@ pub fn parse(line: &[u8]) -> Line {
     if fields.null_value && !value.is_empty() {
         return Err("a line with `null_value` must have an empty `value`".into());
     }
-    let mut headers = fields.headers.0?;
-    // A topic would refuse the header of a number that is left out.
-    if fields.key_seq_may_repeat && headers.as_headers().key_seq().is_ok_and(|it| it == fields.key_seq) {
-        headers = without_key_seq(&headers);
-    }
-    Ok(Record {
+    let key_seq_after = fields.key_seq_after.map(|it| predecessor(&it, fields.key_seq)).transpose();
+    let key_seq_after = key_seq_after.map_err(|why| why.to_string())?;
+    let is_set_aside = fields.key_seq_may_repeat && !fields.keys_expire && fields.key_seq.is_some();
+    let mut record = Record {
         key,
         value,
         null_value: fields.null_value,
         transaction: fields.transaction.map(|id| TransactionPart::new(TransactionId(id), outcome)),
-        headers,
-        key_seq: fields.key_seq.filter(|_| !fields.key_seq_may_repeat),
+        headers: fields.headers.0?,
+        key_seq: fields.key_seq,
+        key_seq_after,
+        set_aside: is_set_aside.then(|| Timestamp(fields.saved_at_ms.unwrap_or(0))),
         may_be_first: fields.may_be_first,
         may_jump: fields.key_seq_jumps,
         flaw: None,
         hash,
-    })
+    };
+    if fields.key_seq_may_repeat && fields.keys_expire {
+        record.leave_out_key_seq();
+    }
+    Ok(record)
+}
+
+fn predecessor(value: &serde_json::Value, key_seq: Option<u64>) -> Result<Predecessor, BadPredecessor> {
+    let predecessor = match value.as_str() {
+        Some(text) => text.parse()?,
+        None => Predecessor::Number(value.as_u64().ok_or(BadPredecessor)?),
+    };
+    Numbering::named(key_seq, predecessor).map(|_| predecessor)
 }
 
 pub(super) fn bytes(

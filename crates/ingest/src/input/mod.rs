@@ -8,6 +8,7 @@ mod json;
 mod lines;
 pub(crate) mod malformed;
 mod quotes;
+pub(crate) mod replay;
 mod shapes;
 mod table;
 #[cfg(test)]
@@ -24,7 +25,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::builder::NonEmptyStringValueParser;
 use tidelog_client::Write;
-use tidelog_protocol::{HeaderBuf, KeyHash, TransactionPart};
+use tidelog_protocol::{HeaderBuf, KeyHash, Predecessor, Timestamp, TransactionPart};
 use tokio::sync::mpsc::{self, Receiver};
 
 use self::shapes::Shapes;
@@ -42,6 +43,9 @@ pub struct Record {
     value: Vec<u8>,
     headers: HeaderBuf,
     key_seq: Option<u64>,
+    key_seq_after: Option<Predecessor>,
+    /// If it has a `key_seq` and was set aside, when it had been saved.
+    set_aside: Option<Timestamp>,
     may_be_first: Option<bool>,
     may_jump: bool,
     hash: Option<KeyHash>,
@@ -57,13 +61,20 @@ impl Record {
         self.flaw.as_ref()
     }
 
+    /// Whether it must be [compared with the log](crate::Comparison) before it is sent.
+    pub fn is_replayed(&self) -> bool {
+        self.set_aside.is_some()
+    }
+
     /// What to give a producer.
     pub fn write(&self, deadline: Option<Duration>) -> Write<'_> {
         let Self { key, value, headers, key_seq, may_be_first, may_jump, hash, null_value, .. } = self;
         Write {
             key_seq: *key_seq,
             may_be_first: may_be_first.unwrap_or(true),
+            key_seq_after: self.key_seq_after,
             may_jump: *may_jump,
+            flags_stray: true,
             hash: *hash,
             null_value: *null_value,
             may_split_key: true,

@@ -110,6 +110,12 @@ async fn serve(
 
 /// A caller that looks only at the status must not take a lost line for a saved one. Nor may a proxy be told to send them all again.
 async fn save(producer: &Producer, mut lines: Vec<Line>, deadline: Duration) -> (StatusCode, Vec<u8>) {
+    for line in lines.iter_mut().filter(|line| line.as_ref().is_ok_and(|it| it.is_replayed())) {
+        *line = Err(
+            "a numbered line that was set aside must be compared with the log: give it to `tidelog produce`"
+                .into(),
+        );
+    }
     input::malformed::settle_among(&mut lines);
     let writes = Vec::from_iter(lines.iter().flatten().map(|record| record.write(Some(deadline))));
     let mut deliveries = producer.send_all(&writes).await.into_iter();
@@ -117,7 +123,7 @@ async fn save(producer: &Producer, mut lines: Vec<Line>, deadline: Duration) -> 
     for (line, record) in (0..).zip(lines) {
         let answer = match record {
             Ok(_) => deliveries.next().expect("each record has one").await.into(),
-            Err(reason) => Answer::Refused { reason },
+            Err(reason) => Answer::refused(reason),
         };
         if !matches!(answer, Answer::Saved { .. }) {
             status = StatusCode::UNPROCESSABLE_ENTITY;

@@ -2,14 +2,16 @@
 
 use kafka_protocol::ResponseError;
 use tidelog_client::{SlotBatch, TooLarge};
-use tidelog_protocol::{Record, max_key_bytes};
+use tidelog_protocol::{HeaderBuf, Record, max_key_bytes};
 
 use super::key_seqs;
 use crate::error::{Error, Result};
 use crate::topic::Topic;
 
 pub(super) fn copy(record: Record<'_>, topic: &Topic, ours: &mut SlotBatch) -> Result<()> {
-    let record = if topic.has_key_seq_header { key_seqs::numbered(record, ours)? } else { record };
+    let mut spare = HeaderBuf::default();
+    let record =
+        if topic.has_key_seq_header { key_seqs::numbered(record, ours, &mut spare)? } else { record };
     ours.push(record).map_err(|TooLarge| too_large(&record))
 }
 

@@ -1,6 +1,6 @@
 //! Numbered readings: records with a `key_seq` header, in a topic that asks for that.
 //!
-//! The header becomes the record's own `key_seq`, which its slot judges as it does a native one. A gap may only mean that the
+//! That header and any `key_seq_after` become the record's own fields, which its slot judges as it does a native one. A gap may only mean that the
 //! readings before it are still on their way through another gateway, so it is retried for a while before it is refused for good.
 
 use std::collections::BTreeMap;
@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use kafka_protocol::ResponseError::{InvalidRecord, NotEnoughReplicas};
 use tidelog_client::{Misnumbered, SlotBatch};
-use tidelog_protocol::Record;
 use tidelog_protocol::timing::IDLE_TIMEOUT;
+use tidelog_protocol::{HeaderBuf, KEY_SEQ_AFTER_HEADER, Numbering, Record};
 use tokio::time::Instant;
 use twox_hash::XxHash3_64;
 
@@ -24,11 +24,20 @@ const PATIENCE_FOR_A_GAP: Duration = Duration::from_secs(3);
 const MAX_GAPS: usize = 1024;
 
 /// The record with its header as its `key_seq`, if it has one. It is to be added to `ours`.
-pub(super) fn numbered<'a>(record: Record<'a>, ours: &SlotBatch) -> Result<Record<'a>> {
+/// Its other headers may be put in `spare`.
+pub(super) fn numbered<'a>(
+    record: Record<'a>,
+    ours: &SlotBatch,
+    spare: &'a mut HeaderBuf,
+) -> Result<Record<'a>> {
     let why = "a record may have one `key_seq` header, whose value is a number below 2^64 in decimal digits";
-    let Some(key_seq) = record.headers.key_seq().map_err(|_| Error::new(InvalidRecord, why))? else {
+    let key_seq = record.headers.key_seq().map_err(|_| Error::new(InvalidRecord, why))?;
+    let named =
+        record.headers.key_seq_after().and_then(|it| it.map(|it| Numbering::named(key_seq, it)).transpose());
+    let named = named.map_err(|why| Error::new(InvalidRecord, why))?;
+    if key_seq.is_none() {
         return Ok(record);
-    };
+    }
     if record.null_key {
         return Err(Error::new(InvalidRecord, "a record that has a `key_seq` header needs a key"));
     }
@@ -37,7 +46,8 @@ pub(super) fn numbered<'a>(record: Record<'a>, ours: &SlotBatch) -> Result<Recor
                    key, which is murmur2 by default: give librdkafka partitioner=murmur2_random";
         return Err(Error::new(InvalidRecord, why));
     }
-    Ok(Record { key_seq: Some(key_seq), headers: record.headers.beside_key_seq(), ..record })
+    let headers = named.map_or(record.headers, |_| record.headers.without(KEY_SEQ_AFTER_HEADER, spare));
+    Ok(Record { key_seq, numbering: named.unwrap_or_default(), headers: headers.beside_key_seq(), ..record })
 }
 
 /// The gateway has refused a batch itself. Its client's later batches may be here already, and must begin none of its keys.
@@ -100,7 +110,7 @@ impl Gaps {
 
 #[cfg(test)]
 mod tests {
-    use tidelog_protocol::{HeaderBuf, KeyHash, Partitioner, Slots, StreamId};
+    use tidelog_protocol::{KeyHash, Partitioner, Slots, StreamId};
 
     use super::*;
 
@@ -110,7 +120,9 @@ mod tests {
         headers.iter().for_each(|(name, value)| buffer.push(name.as_bytes(), Some(value.as_bytes())));
         let record = Record { headers: buffer.as_headers(), ..Record::new(KeyHash(0), b"van", b"") };
         let ours = SlotBatch::new(Slots::new(1, Partitioner::Murmur2)?, 0)?;
-        numbered(record, &ours).ok().map(|it| (it.key_seq, it.headers.iter().count()))
+        numbered(record, &ours, &mut HeaderBuf::default())
+            .ok()
+            .map(|it| (it.key_seq, it.headers.iter().count()))
     }
 
     #[test]
@@ -124,6 +136,19 @@ mod tests {
             assert_eq!(taken(&[("key_seq", bad)]), None, "{bad}");
         }
         assert_eq!(taken(&[("key_seq", "7"), ("key_seq", "7")]), None);
+    }
+
+    #[test]
+    fn a_predecessors_header_is_never_stored_and_must_be_below_the_number() {
+        let (number, after, unit) = (("key_seq", "7"), ("key_seq_after", "none"), ("unit", "km"));
+        for headers in [[unit, number, after], [after, unit, number], [unit, ("key_seq_after", "6"), number]]
+        {
+            assert_eq!(taken(&headers), Some((Some(7), 1)));
+        }
+        for bad in [[unit, after], [number, ("key_seq_after", "7")], [number, ("key_seq_after", "")]] {
+            assert_eq!(taken(&bad), None, "{bad:?}");
+        }
+        assert_eq!(taken(&[number, after, after]), None);
     }
 
     #[test]

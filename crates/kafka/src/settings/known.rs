@@ -18,6 +18,7 @@ pub(super) const BATCH_BYTES: &str = "max.message.bytes";
 pub(super) const MS_BEFORE: &str = "message.timestamp.before.max.ms";
 pub(super) const MS_AFTER: &str = "message.timestamp.after.max.ms";
 pub(super) const KEY_SEQ_HEADER: &str = "tidelog.key.seq.header";
+pub(super) const KEY_SEQ_WAIT_MS: &str = "tidelog.key.seq.wait.ms";
 /// Kafka's default. Any record in a batch of this size is within tidelog's own limit, which no config can raise.
 pub(super) const MAX_BATCH_BYTES: i64 = tidelog_protocol::MAX_VALUE_BYTES as i64 + 12;
 
@@ -43,6 +44,7 @@ impl Kind {
             BATCH_BYTES => Self::Int(0..=MAX_BATCH_BYTES),
             MS_BEFORE | MS_AFTER => Self::Long(0),
             KEY_SEQ_HEADER => Self::Boolean,
+            KEY_SEQ_WAIT_MS => Self::Long(-1),
             "message.timestamp.type" => Self::OneOf(&["CreateTime"]),
             COMPACTS => Self::Boolean,
             TOMBSTONE_MS | MIN_LAG_MS => Self::Long(0),

@@ -196,6 +196,7 @@ impl Settings {
             known::KEY_SEQ_HEADER => {
                 self.stream.set_key_seq_header(value.is_some_and(|it| it.eq_ignore_ascii_case("true")))
             }
+            known::KEY_SEQ_WAIT_MS => self.stream.key_seq_wait = limit.map(Duration::from_millis),
             RETENTION_MS => retention.age = limit.map(Duration::from_millis),
             // Kafka's limit is for each partition, and counts compressed batches.
             RETENTION_BYTES => {
@@ -242,6 +243,11 @@ impl Settings {
         ]
         .into_iter()
         .chain(self.stream.has_key_seq_header().then(|| tagged(known::KEY_SEQ_HEADER, &false)))
+        .chain(
+            self.stream
+                .key_seq_wait
+                .map(|it| setting(known::KEY_SEQ_WAIT_MS, Some(it.as_millis().to_string()), &-1)),
+        )
         .chain(of_compaction)
         .chain(held_back)
     }

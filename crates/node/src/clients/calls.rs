@@ -56,7 +56,7 @@ impl Clients {
             }
             _ if cx.peers.transport().bootstrap.is_none() => cx.reply(call, Err(Refusal::NoCluster)),
             // The node has answered these itself.
-            Request::Waits | Request::GiveUp(_) | Request::Reopen => {}
+            Request::Waits | Request::Busiest(_) | Request::GiveUp(_) | Request::Reopen => {}
             Request::HasLatelyLostGroups(stream) => match map.may_have_lost_groups(stream) {
                 false if map.bootstrap().is_none() => {
                     cx.reply(call, Err(Refusal::Unavailable("this node has no map yet".into())))
@@ -68,9 +68,6 @@ impl Clients {
             Request::CheckObjects { retries } => {
                 let check = cx.tiering.check_objects(map, retries);
                 cx.reply(call, check.map(Response::CheckObjects))
-            }
-            Request::Busiest(stream) => {
-                cx.reply(call, Ok(Response::Busiest(self.census.ask(cx.now.instant, stream))))
             }
             Request::Members => self.bulletin.on_call(call, map, cx),
             Request::KafkaZone(client) => self.kafka_zones.on_call(call, client, map, cx),

@@ -8,6 +8,7 @@ use tidelog_protocol::net::ConnId;
 use tidelog_protocol::{BootId, Brokers, Member, NodeId, PartitionId, UnsupportedVersion, Version};
 
 use super::Node;
+use crate::Verdicts;
 use crate::message::Channel;
 use crate::{Audience, Metrics, ReplicaView, brokers, clients};
 
@@ -131,6 +132,7 @@ impl Node {
     pub(super) fn report(&mut self, interval: Duration) -> Report {
         self.cx.wall_clock.on_report(self.cx.now, self.map.map().nodes().len());
         let now = self.cx.agreed_now();
+        self.partitions.verdicts.retain(|stream, _| self.map.map().stream(*stream).is_some());
         let (led, commit_waits) = self.partitions.take_report(interval, now);
         let (busy_percent, was_behind) = (
             self.load.take_busy_percent(interval),
@@ -252,6 +254,13 @@ impl Node {
     /// How many log entries it has acknowledged after about each wait, shortest first.
     pub fn commit_waits(&self) -> Vec<(Duration, u64)> {
         self.partitions.commit_waits()
+    }
+
+    /// For each stream by its name, the verdicts that it has given on numbered readings since its start.
+    pub fn verdicts(&self) -> Vec<(String, Verdicts)> {
+        let named =
+            |(id, verdicts): (_, &Verdicts)| Some((self.map().stream(id)?.name.clone(), verdicts.clone()));
+        self.partitions.verdicts.iter().map(|(id, it)| (*id, it)).filter_map(named).collect()
     }
 
     /// The size of the records that it has sent to readers who were behind.

@@ -245,6 +245,11 @@ impl Partitions {
                     );
                     self.feeds.on_committed(cx.now.instant, block);
                 }
+                Effect::Judged(verdicts) => {
+                    if let Some(hosted) = self.replicas.hosted.get(&id) {
+                        self.verdicts.entry(hosted.replica.spec().stream).or_default().add_all(&verdicts);
+                    }
+                }
                 Effect::Waited(wait) => {
                     self.commit_waits.record(wait);
                     self.files.archive.on_commit(wait);
@@ -276,6 +281,7 @@ fn outlook<'a>(map: &'a Map, tables: &Tables, time: Option<TimeOfDay>, replica: 
         key_expiry: stream.and_then(|stream| stream.settings.key_expiry),
         had_key_expiry: stream.is_some_and(|stream| stream.had_key_expiry),
         has_key_seq_header: stream.is_some_and(|stream| stream.settings.has_key_seq_header()),
+        key_seq_wait: stream.and_then(|stream| stream.settings.key_seq_wait),
         gaps: map.gaps(replica.spec().stream),
         lossy_hashes: map.lossy_hashes(replica.spec().stream),
         forgotten_writers: map.forgotten_writers(replica.spec().stream, replica.spec().range),

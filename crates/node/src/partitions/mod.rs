@@ -64,6 +64,8 @@ pub(crate) struct Partitions {
     tables: Tables,
     pub sizes: sizes::Sizes,
     commit_waits: CommitWaits,
+    /// On the numbered readings of the partitions that it has led since its start.
+    pub verdicts: BTreeMap<StreamId, tidelog_replica::Verdicts>,
     /// What is left of those that are being sealed by force, and the write that makes each durable.
     remains: FastMap<PartitionId, (u64, Survivor)>,
     /// The partitions whose records are being set aside, with their streams where those are known.
@@ -108,6 +110,7 @@ impl Partitions {
             tables,
             sizes: Default::default(),
             commit_waits,
+            verdicts: BTreeMap::new(),
             remains,
             setting_aside: BTreeMap::new(),
             former_streams: BTreeMap::new(),
@@ -278,6 +281,7 @@ impl Partitions {
                 producers: replica.producers(),
                 key_table_fullness: replica.key_table_fullness(),
                 has_refused_keys: load.has_refused_keys || replica.slows_producers(now.instant),
+                has_ignored_key_seqs: load.has_ignored_key_seqs,
                 is_beyond_repair: self
                     .files
                     .archive

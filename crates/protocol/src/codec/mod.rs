@@ -60,6 +60,19 @@ pub fn put_varint(number: u64, out: &mut Vec<u8>) {
     }
 }
 
+/// Gives the varint that `out` ends with a needless zero byte. That is a flag which leaves its value as it is.
+#[inline]
+pub fn pad_varint(out: &mut Vec<u8>) {
+    *out.last_mut().expect("it ends with a varint") |= 0x80;
+    out.push(0);
+}
+
+/// Whether this varint has been [padded](pad_varint).
+#[inline(always)]
+pub fn is_padded(varint: &[u8]) -> bool {
+    matches!(varint, [_, .., 0])
+}
+
 #[inline]
 fn put_long_varint(number: u64, out: &mut Vec<u8>) {
     if number >= 1 << 56 || out.capacity() - out.len() < size_of::<u64>() {

@@ -65,7 +65,7 @@ pub enum AckStatus {
         next_seq: u64,
         /// The offset of the first record stored. The others follow it in order.
         first_offset: Offset,
-        /// The numbers from `first_seq` on that took no offset, ascending.
+        /// The numbers from `first_seq` on whose records are not delivered, ascending. Only the [kept](Skip::is_kept) took an offset.
         skipped: Vec<(u64, Skip)>,
     },
     /// The leader lacks earlier numbers. Send again from this one. Those below it are in its log,
@@ -126,11 +126,11 @@ pub enum AckStatus {
     /// The batch is for a slot, which has the same records under other numbers, or may have had them before a
     /// loss. It did not store those again.
     MayBeStored,
-    /// The batch is for a slot, and none of it was stored, since one record's `key_seq` is neither a repeat nor its key's next.
+    /// The batch is for a slot, and none of it was stored, since one record's `key_seq` has come too early, or is below its key's first.
     Misnumbered {
         /// That record's place in the batch.
         record: u32,
-        /// The key's next number. It has none if the record [may not be its first](crate::Record::may_be_stored), or there is no room for it.
+        /// The key's next number, or if it has none the record's predecessor. There is neither if there is no room for the key.
         expected: Option<u64>,
     },
     /// The batch is transactional, and its slot has no open transaction of its producer.
@@ -170,14 +170,14 @@ impl AckStatus {
     }
 }
 
-/// Why a record used up its number without being stored.
+/// Why a record used up its number, and is not delivered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Skip {
     /// It was a filler.
     Filler,
-    /// Its `key_seq` was saved before.
+    /// Its `key_seq` and its value are its key's last.
     AlreadySaved,
-    /// Its `key_seq` is not the key's next.
+    /// Its predecessor is above its key's last `key_seq`.
     OutOfSequence {
         /// The key's next `key_seq`.
         expected: u64,
@@ -194,6 +194,22 @@ pub enum Skip {
         /// That attempt's place.
         offset: Offset,
     },
+    /// It has a predecessor, and its key has no `key_seq` yet.
+    NotFirst,
+    /// It is kept as a *copy*: its `key_seq` was saved a little before its key's last.
+    Copy,
+    /// It is kept as a *stray*: its `key_seq` was saved long before, or with another value. Or it is as [`Passed`](Self::Passed),
+    /// and its sender or its stream has agreed to gaps.
+    Stray,
+    /// It is kept as a stray, and its key has gone past its `key_seq`, perhaps without it.
+    Passed,
+}
+
+impl Skip {
+    /// Whether the record is in the log as a [kept reading](crate::Numbering::is_kept).
+    pub fn is_kept(self) -> bool {
+        matches!(self, Self::Copy | Self::Stray | Self::Passed)
+    }
 }
 
 /// Partitions that have been opened, or are certain to be. A child's id is above its parents', so for

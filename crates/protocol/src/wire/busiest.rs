@@ -14,6 +14,8 @@ pub struct Busiest {
     pub keys: Vec<(Bytes, f64)>,
     /// The same for clients: `ADDRESS:PORT` for a native connection, and `CLIENT_ID@ADDRESS` for Kafka's.
     pub clients: Vec<(Bytes, f64)>,
+    /// The keys that have last had strays, each with how many since the node that judged them started.
+    pub strays: Vec<(Bytes, u64)>,
 }
 
 impl Busiest {
@@ -25,6 +27,13 @@ impl Busiest {
             own.drain(..).chain(other).for_each(|(name, rate)| *sums.entry(name).or_default() += rate);
             *own = Self::ranked(sums);
         }
+        let mut strays = FastMap::<_, u64>::default();
+        self.strays
+            .drain(..)
+            .chain(other.strays)
+            .for_each(|(key, count)| *strays.entry(key).or_default() += count);
+        self.strays.extend(strays);
+        self.strays.sort_unstable_by(|a, b| b.1.cmp(&a.1).then_with(|| a.0.cmp(&b.0)));
     }
 
     /// The highest hundred of these rates.

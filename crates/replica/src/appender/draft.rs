@@ -4,8 +4,8 @@ use tidelog_consensus::Surroundings;
 use tidelog_protocol::wire::{Caller, LeaderTime, Lease, WriteAcks, Writers};
 use tidelog_protocol::{RangeMap, Timestamp};
 
-use super::{Appender, Unmet};
-use crate::keys::Span;
+use super::Appender;
+use crate::keys::{Span, Terms};
 use crate::producers::Advances;
 use crate::slots::Drafting;
 use crate::state::{Phase, State};
@@ -27,6 +27,7 @@ pub(crate) struct Draft<'a> {
     pub(super) room_for_producers: usize,
     pub(super) may_forget_keys: bool,
     pub(super) has_key_seq_header: bool,
+    pub(super) terms: Terms,
     pub(super) lossy_hashes: Option<RangeMap<bool>>,
     forgotten_writers: Writers,
     is_unread: bool,
@@ -48,11 +49,6 @@ impl Draft<'_> {
         self.acks[requests..].iter_mut().for_each(|(_, acks)| acks.credit = credit);
     }
 
-    /// Whether a record that has been admitted is stored as one that [jumps](tidelog_protocol::Record::jumps).
-    pub(super) fn is_a_jump(&self, known: Option<Span>, key_seq: u64) -> bool {
-        known.is_some_and(|it| it.is_skipped_by(key_seq))
-    }
-
     fn time(&self, around: &Surroundings<'_>) -> LeaderTime {
         LeaderTime { micros: around.now.instant.0, ..self.term_start }
     }
@@ -72,6 +68,7 @@ impl Draft<'_> {
             number,
             numbers_of,
             may_forget_keys: self.may_forget_keys,
+            terms: self.terms,
             refuses_new_rows: self.refuses_new_keys,
             forgotten_writers: self.forgotten_writers,
             is_unread: self.is_unread,
@@ -93,9 +90,6 @@ impl Appender {
     ) -> Draft<'a> {
         assert!(state.phase == Phase::Open, "only an open partition takes records");
         self.next_offset = self.next_offset.max(state.next_offset);
-        if self.drafts == 0 {
-            self.unmet = Unmet::all(state.producers.len());
-        }
         if self.unacknowledged() == 0 {
             assert_eq!(self.next_offset, state.next_offset, "offsets are taken only by entries in flight");
             assert!(self.ahead.is_empty() && self.keys_ahead.is_empty(), "only entries in flight are ahead");
@@ -118,6 +112,13 @@ impl Appender {
                 || outlook.had_key_expiry
                 || state.keys.has_been_swept(),
             has_key_seq_header: outlook.has_key_seq_header,
+            terms: Terms {
+                wait: outlook.key_seq_wait,
+                key_expiry: outlook.key_expiry,
+                follows_a_loss: outlook
+                    .lossy_hashes
+                    .is_some_and(|it| it.ranges_within(spec.range).next().is_some()),
+            },
             lossy_hashes: outlook.lossy_hashes.cloned(),
             forgotten_writers: outlook.forgotten_writers,
             is_unread: outlook.is_unread,

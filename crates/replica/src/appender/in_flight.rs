@@ -72,7 +72,7 @@ impl Appender {
             let slots = (!slots.is_empty() || !checks.is_empty()).then_some((slots, checks));
             let mut command = Vec::with_capacity(advances.usual_bytes() + receipts.len());
             codec::encode_into(
-                &Command::AppendBlock { advances, slots, receipts: receipts.into() },
+                &Command::AppendRecords { advances, slots, receipts: receipts.into() },
                 &mut command,
             );
             command
@@ -142,6 +142,9 @@ impl Appender {
         assert!(self.finished.is_empty(), "what is ahead is forgotten only by the entries in flight");
         while let Some(entry) = self.in_flight.pop_front_if(|entry| entry.index <= applied) {
             self.keys_ahead.on_applied(entry.draft);
+            effects.extend(
+                (!self.verdicts.is_empty()).then(|| Effect::Judged(std::mem::take(&mut self.verdicts))),
+            );
             self.receipts_ahead.retain(|_, row| row.offset >= state.next_offset);
             self.retried_ahead.retain(|_, offset| *offset >= state.next_offset);
             effects.extend((!entry.acks.is_empty()).then(|| Effect::Waited(now - entry.since)));

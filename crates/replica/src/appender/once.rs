@@ -1,11 +1,10 @@
-//! Storing a record once, whichever producer sends it: by its receipt, or by its `key_seq`.
+//! Storing a record once, whichever producer sends it, by its receipt.
 
 use tidelog_consensus::Surroundings;
 use tidelog_protocol::wire::{AckStatus, Batch, Skip};
 use tidelog_protocol::{Record, Records, UNTRUE_KEY_SEQ_HEADER, marks};
 
 use super::{Appender, Draft};
-use crate::keys::Span;
 use crate::slots::refuse_keys;
 use crate::state::State;
 use crate::{Spec, receipts};
@@ -61,41 +60,5 @@ impl Appender {
         }
         self.push(draft, (record, sent_bytes), (spec, state), around);
         Ok(())
-    }
-
-    /// Judges a `key_seq` that would be the draft's next record. If it is admitted, says whether it is stored as one that jumps.
-    pub(super) fn admit(
-        &mut self,
-        (&Record { hash, key, may_be_stored, jumps, .. }, key_seq): (&Record<'_>, u64),
-        follows_hole: bool,
-        draft: &mut Draft<'_>,
-        state: &State,
-    ) -> Result<bool, Skip> {
-        let known = self.keys_ahead.get(key, &state.keys).map(|it| it.before(jumps));
-        let status = Span::admit(known, key_seq);
-        if may_be_stored && status == Err(Skip::MayBeForgotten) && state.keys.has_had(key, key_seq) {
-            return Err(Skip::AlreadySaved);
-        }
-        // However long ago it was first sent, it must not be stored twice, nor called refused.
-        if may_be_stored && draft.may_forget_keys && status != Err(Skip::AlreadySaved) {
-            return Err(Skip::MayBeForgotten);
-        }
-        // Readers may have had it from a log that is lost, and would count it again at a new offset.
-        let may_be_lost = may_be_stored && draft.lossy_hashes.as_ref().is_some_and(|lossy| *lossy.get(hash));
-        if may_be_lost && status != Err(Skip::AlreadySaved) {
-            marks::reached("unsettled record may have been lost");
-            return Err(Skip::MayBeForgotten);
-        }
-        if known.is_none() && draft.refuses_new_keys {
-            marks::reached("new key refused for want of memory");
-            self.load.has_refused_keys = true;
-            return Err(Skip::NoRoomForKey);
-        }
-        if known.is_none() && follows_hole {
-            marks::reached("record was kept from being its key's first");
-            return Err(Skip::NoRoomForKey);
-        }
-        self.keys_ahead.set((self.drafts, draft.likely_records), key, status?);
-        Ok(draft.is_a_jump(known, key_seq))
     }
 }

@@ -1,4 +1,4 @@
-//! What a leader knows of producers beyond the committed table. Both parts are small, since each is read for every batch.
+//! What a leader knows of producers beyond the committed table. It is small, since it is read for every batch.
 
 use std::collections::VecDeque;
 
@@ -53,23 +53,6 @@ impl Ahead {
     }
 }
 
-/// A bit for each row that earlier leaders made: its producer has yet to send this one a batch.
-#[derive(Default)]
-pub(super) struct Unmet(Vec<u8>);
-
-impl Unmet {
-    pub fn all(rows: usize) -> Self {
-        Self(std::iter::repeat_n(u8::MAX, rows / 8).chain([(1 << (rows % 8)) - 1]).collect())
-    }
-
-    /// Says whether this is the first batch of the producer that has this row.
-    #[inline]
-    pub fn meet(&mut self, place: u32) -> bool {
-        let bit = 1 << (place % 8);
-        self.0.get_mut(place as usize / 8).filter(|bits| **bits & bit != 0).map(|bits| *bits ^= bit).is_some()
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -87,13 +70,5 @@ mod tests {
         ahead.on_applied(2);
         ahead.set(3, ProducerId(3), 1);
         assert_eq!(numbers(&ahead), [None, None]);
-    }
-
-    #[test]
-    fn each_earlier_row_is_met_once_and_no_later_one_is() {
-        for rows in 0..20 {
-            let mut unmet = Unmet::all(rows as usize);
-            assert!((0..30).chain(0..30).filter(|place| unmet.meet(*place)).eq(0..rows));
-        }
     }
 }

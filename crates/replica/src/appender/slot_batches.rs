@@ -5,9 +5,8 @@ use tidelog_protocol::wire::{AckStatus, Batch};
 use tidelog_protocol::{Record, Records, marks};
 
 use super::{Appender, Draft, FITS, check};
-use crate::Spec;
-use crate::keys::Span;
 use crate::state::State;
+use crate::{Spec, Verdict};
 
 /// Whether it tells a slot what a read of its topic has found.
 pub(super) fn is_of_a_read(batch: &Batch<'_>) -> bool {
@@ -34,12 +33,14 @@ impl Appender {
         if placement.is_new && placement.batch.span > 0 {
             let mut records = Records(batch.records).flatten().skip(placement.left_out as usize).peekable();
             let is_a_repeat = |(record, _): &(Record<'_>, _)| {
-                record.key_seq.is_some_and(|key_seq| Span::admit(numbers_of(record.key), key_seq).is_err())
+                record.key_seq.is_some_and(|it| self.judge(record, it, draft, state).0 == Verdict::Repeat)
             };
-            let mut placed = placement.batch;
+            let (mut placed, begins_with_a_repeat) =
+                (placement.batch, records.peek().is_some_and(is_a_repeat));
             if self.stamper.may_begin_slot(placed.slot, &state.slots)
-                && let Some((_, encoded)) = records.next_if(is_a_repeat)
+                && let Some((repeat, encoded)) = records.next_if(|_| begins_with_a_repeat)
             {
+                self.verdicts.add(repeat.key, Verdict::Repeat);
                 marks::reached("a repeat began its slot, and left a placeholder");
                 let placeholder = Record::placeholder(spec.hash.slots().expect("it is a topic"), placed.slot);
                 self.push(draft, (&placeholder, encoded.len()), (spec, state), around);
@@ -51,21 +52,49 @@ impl Appender {
             }
             for (mut record, encoded) in records {
                 if let Some(key_seq) = record.key_seq {
-                    let known = self.keys_ahead.get(record.key, &state.keys);
-                    // The stamper has refused any batch with a number that is neither a repeat nor the next.
-                    let Ok(span) = Span::admit(known, key_seq) else {
+                    let judged = self.judge(&record, key_seq, draft, state);
+                    assert!(judged.0 != Verdict::Early, "the stamper refuses such a batch");
+                    let Some(stored) = self.settle((&record, key_seq), judged, draft) else {
                         marks::reached("a repeated key_seq left a hole");
                         self.stamper.stamp(placement.batch.slot, &state.slots);
                         draft.block.skip_to(draft.block.next_record() + 1);
                         draft.sent_bytes += encoded.len();
                         continue;
                     };
-                    self.keys_ahead.set((self.drafts, draft.likely_records), record.key, span);
-                    record.jumps = draft.is_a_jump(known, key_seq);
+                    record = stored;
+                } else if !draft.has_key_seq_header && !record.headers.is_empty() {
+                    self.load.has_ignored_key_seqs |= record.headers.key_seq() != Ok(None);
                 }
                 self.push_as(draft, (&record, encoded.len(), placed.transaction()), (spec, state), around);
             }
         }
+        if let AckStatus::Misnumbered { record, expected: Some(expected) } = placement.status
+            && let Some((refused, _)) = Records(batch.records).flatten().nth(record as usize)
+        {
+            match refused.key_seq > Some(expected) {
+                true => self.verdicts.add(refused.key, Verdict::Early),
+                false => self.keep_passed_readings(draft, batch, (spec, state), around),
+            }
+        }
         Ok(placement.status)
+    }
+
+    /// A refused batch's readings can be sent again, except those that their keys have passed. So those are kept now.
+    fn keep_passed_readings<'a>(
+        &mut self,
+        draft: &mut Draft<'a>,
+        batch: &Batch<'a>,
+        (spec, state): (&Spec, &State),
+        around: &mut Surroundings<'_>,
+    ) {
+        for (record, encoded) in Records(batch.records).flatten() {
+            let Some(key_seq) = record.key_seq else { continue };
+            let judged @ (Verdict::Passed, _) = self.judge(&record, key_seq, draft, state) else { continue };
+            if !draft.terms.acknowledges_passed(&record)
+                && let Some(kept) = self.settle((&record, key_seq), judged, draft)
+            {
+                self.push(draft, (&kept, encoded.len()), (spec, state), around);
+            }
+        }
     }
 }

@@ -1,16 +1,17 @@
-//! The first and last `key_seq` saved for each key, by which a resent record is recognised.
+//! The first and last `key_seq` delivered for each key, by which the [rule] judges its readings.
 //!
 //! A fleet has millions of keys and every replica holds its share, so the rows lie end to end in [pages], and the
-//! [index] holds only their places. A key costs its own length and at most 20 bytes, or 30 if its numbers need over 32 bits.
+//! [index] holds only their places. A key costs its own length and at most 24 bytes, or 30 if its numbers need over 32 bits.
 
 mod ahead;
-mod earlier;
 mod index;
 mod pages;
 mod row;
+mod rule;
 mod stored;
 #[cfg(test)]
 mod tests;
+mod verdicts;
 
 use std::ops::Range;
 
@@ -20,11 +21,13 @@ use tidelog_block::Block;
 use tidelog_protocol::{Records, SavedRecord, Timestamp};
 
 pub(crate) use self::ahead::KeysAhead;
-use self::earlier::EarlierSpans;
 use self::index::{Hash, Index};
 use self::pages::Pages;
 use self::row::rows;
 pub(crate) use self::row::{Row, Span, second_of};
+pub(crate) use self::rule::Terms;
+pub use self::rule::Verdict;
+pub use self::verdicts::Verdicts;
 use crate::places::LOOKUPS_AT_ONCE;
 
 #[derive(Debug, Default)]
@@ -37,7 +40,6 @@ pub(crate) struct KeyTable {
     changes: Option<Vec<u32>>,
     /// How many records it has taken in since it was loaded.
     saved_count: u64,
-    pub earlier: EarlierSpans,
 }
 
 impl KeyTable {
@@ -49,12 +51,6 @@ impl KeyTable {
 
     pub fn get(&self, key: &[u8]) -> Option<Span> {
         Some(self.find(self.index.hash(key), key)?.1.span)
-    }
-
-    /// Whether the number is known to be saved, though its key may have jumped since.
-    pub fn has_had(&self, key: &[u8], key_seq: u64) -> bool {
-        self.get(key).is_some_and(|it| (it.first..=it.last).contains(&key_seq))
-            || self.earlier.contains(key, key_seq)
     }
 
     /// Starts loading the rows of those records that have a `key_seq`.
@@ -84,51 +80,49 @@ impl KeyTable {
         hashes
     }
 
-    /// Takes in a committed block, all of whose `key_seq` records the leader has admitted. Only their frames are unpacked.
-    pub fn add(&mut self, block: &Block) {
+    /// Takes in a committed block's delivered readings, which its leader has judged. Only their frames are unpacked.
+    ///
+    /// An older release's entry is not `digested`. Replicas' tables must be equal, whichever release has applied it.
+    pub fn add(&mut self, block: &Block, is_digested: bool) {
         let mut numbered = Vec::new();
         let walked = block.walk(
             |frame| frame.has_key_seqs,
             |SavedRecord { record, .. }| {
-                if let Some(key_seq) = record.key_seq {
+                if let Some(key_seq) = record.key_seq.filter(|_| !record.numbering.is_kept) {
                     if numbered.is_empty() {
                         numbered.reserve(block.count());
                     }
-                    numbered.push((record.key, (key_seq, record.jumps)));
+                    numbered.push((record.key, key_seq, is_digested.then(|| record.value_digest())));
                 }
             },
         );
         walked.expect("a committed block is damaged");
         for numbered in numbered.chunks(LOOKUPS_AT_ONCE) {
-            let hashes = self.warm_batch(numbered.iter().map(|(key, _)| *key));
-            numbered.iter().zip(&hashes).for_each(|(&(key, number), hash)| self.save(*hash, key, number));
+            let hashes = self.warm_batch(numbered.iter().map(|(key, ..)| *key));
+            numbered.iter().zip(&hashes).for_each(|(reading, hash)| self.save(*hash, *reading));
         }
     }
 
     #[inline]
-    fn save(&mut self, hash: Hash, key: &[u8], (key_seq, jumps): (u64, bool)) {
+    fn save(&mut self, hash: Hash, reading @ (key, key_seq, digest): (&[u8], u64, Option<u32>)) {
         self.saved_count += 1;
-        match self.index.find(hash, Some) {
-            Some(place) if self.pages.advance(place, (key, key_seq), self.clock) => {
+        match self.index.find(hash, Some).zip(digest) {
+            Some((place, digest)) if self.pages.advance(place, (key, key_seq, digest), self.clock) => {
                 self.changes.iter_mut().for_each(|changes| changes.push(place))
             }
-            _ => self.rewrite(hash, key, (key_seq, jumps)),
+            _ => self.rewrite(hash, reading),
         }
     }
 
-    fn rewrite(&mut self, hash: Hash, key: &[u8], (key_seq, jumps): (u64, bool)) {
+    fn rewrite(&mut self, hash: Hash, (key, key_seq, digest): (&[u8], u64, Option<u32>)) {
         // The block's date is from its leader's clock, which may be wrong. So the row waits for the cluster's.
         let (saved_in_second, is_undated) = (self.clock, true);
-        let mut left_behind = None;
         self.update(hash, key, |old| {
-            let known = old.map(|row| row.span.before(jumps));
-            left_behind = known.filter(|it| jumps && it.is_skipped_by(key_seq));
-            debug_assert!(known.is_none_or(|known| known.last < key_seq), "a key_seq is stored once");
-            let span = Span::admit(known, key_seq)
-                .unwrap_or(Span::from(known.map_or(key_seq, |it| it.first)..=key_seq));
-            Row { key, span, saved_in_second, is_undated }.unless_outranked_by(old)
+            let known = old.map(|row| row.span);
+            debug_assert!(known.is_none_or(|known| known.last < key_seq), "a key's delivered numbers rise");
+            Row { key, span: Span::after(known, key_seq, digest), saved_in_second, is_undated }
+                .unless_outranked_by(old)
         });
-        left_behind.into_iter().for_each(|span| self.earlier.add(key, span));
     }
 
     pub fn saved_count(&self) -> u64 {
@@ -177,8 +171,6 @@ impl KeyTable {
             let row = Row { saved_in_second, is_undated: false, ..row };
             if !row.is_older_than(silent_since) {
                 self.pages.put(None, row);
-            } else if row.span.has_jumped {
-                self.earlier.remove(row.key);
             }
         });
         self.pages.shrink_to_fit();
@@ -188,7 +180,6 @@ impl KeyTable {
 
     /// Any of the numbers of the keys that are `affected` may be of a record that is lost.
     pub fn note_gap(&mut self, affected: impl Fn(&[u8]) -> bool) {
-        self.earlier = EarlierSpans::default();
         let (mut place, end, mut key) = (0, self.end(), Vec::new());
         while place < end {
             let (row, length) = self.rows_in(place..end).next().expect("rows fill their places");

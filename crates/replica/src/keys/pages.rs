@@ -1,29 +1,32 @@
 //! A key table's rows, as memory and snapshots hold them: end to end in small pages, so that a table grows without being copied.
 //!
 //! ```text
-//! narrow:  head: 2 bytes | first: 4 bytes | last: 4 bytes | date: 2 bytes   | key
-//! wide:    head: 2 bytes | first: 8 bytes | last: 8 bytes | second: 4 bytes | key
-//! head:    undated: 1 bit | may jump: 1 bit | has jumped: 1 bit | wide: 1 bit | moved: 1 bit | length: 11 bits
+//! narrow:  head: 2 bytes | first: 4 bytes | last: 4 bytes | date: 2 bytes   | digest: 4 bytes | key
+//! wide:    head: 2 bytes | front: 8 bytes | last: 8 bytes | second: 4 bytes | key
+//! head:    undated: 1 bit | precedes a loss: 1 bit | has a digest: 1 bit | wide: 1 bit | moved: 1 bit | length: 11 bits
 //! ```
 //!
 //! Seconds come from sweeps, so a table has few, and a *date* is a position in its list of them. A row that no longer fits the
 //! narrow form is written again at the end, and its old copy is marked as *moved* until the next sweep. That has the
-//! new place where its first number was.
+//! new place where its first number was. A [front](Span::front) has the first number and any digest. Older releases' narrow rows
+//! have no room for one, and their third flag is ignored.
 
 use std::ops::Range;
 
 use bytes::{Buf, BufMut};
 use tidelog_protocol::{FastMap, FastSet, prefetch};
 
-use super::Row;
 use super::row::UNDATED;
+use super::{Row, Span};
 
 /// A row's *place* is its page's number times this, plus where it begins in that page.
 const PAGE_BYTES: usize = 16 << 10;
-const NARROW_BYTES: usize = 12;
+const NARROW_BYTES: usize = 16;
 const WIDE_BYTES: usize = 22;
+const NARROW_LAST_AT: usize = 6;
 /// Enough for a row's numbers and a usual key.
 const USUAL_ROW_BYTES: usize = 32;
+const HAS_DIGEST: u16 = 1 << 13;
 const WIDE: u16 = 1 << 12;
 const MOVED: u16 = 1 << 11;
 const LENGTH: u16 = MOVED - 1;
@@ -63,6 +66,29 @@ impl Pages {
         Self { count, encoded_bytes, ..this }
     }
 
+    /// The same for an older release's pages. Their rows come in the order that [`drain`](Self::drain) would give.
+    pub fn from_parts_without_digests(seconds: Vec<u32>, pages: &[&[u8]]) -> Self {
+        let (dates, mut this, mut taken_early) =
+            (Dates { seconds, ..Dates::default() }, Self::default(), FastSet::default());
+        let row_at = |place: usize| read::<false>(&pages[place / PAGE_BYTES][place % PAGE_BYTES..], &dates);
+        for (number, page) in pages.iter().enumerate() {
+            let mut at = 0;
+            while at < page.len() {
+                let place = number * PAGE_BYTES + at;
+                let (length, row) = row_at(place);
+                let row = row.unwrap_or_else(|| {
+                    taken_early.insert(new_place(&page[at..]));
+                    row_at(new_place(&page[at..]) as usize).1.expect("a wide row never moves")
+                });
+                if !taken_early.remove(&(place as u32)) {
+                    this.put(None, row);
+                }
+                at += length;
+            }
+        }
+        this
+    }
+
     pub fn count(&self) -> usize {
         self.count
     }
@@ -98,7 +124,7 @@ impl Pages {
     /// Unless it has moved.
     #[inline]
     pub fn row_at(&self, place: u32) -> Option<Row<'_>> {
-        read(self.bytes_from(place as usize), &self.dates).1
+        read::<true>(self.bytes_from(place as usize), &self.dates).1
     }
 
     /// What lies between two places, each of which is the end of a row.
@@ -109,7 +135,7 @@ impl Pages {
             if self.bytes_from(start).is_empty() {
                 start = start.next_multiple_of(PAGE_BYTES);
             }
-            let (length, row) = read(self.bytes_from(start), &self.dates);
+            let (length, row) = read::<true>(self.bytes_from(start), &self.dates);
             places.start = start + length;
             Some((start..places.start, row))
         })
@@ -133,7 +159,7 @@ impl Pages {
                     Some(_) if !taken_early.is_empty() && taken_early.remove(&(places.start as u32)) => {}
                     Some(row) => take(row),
                     None => {
-                        let new_place = (&self.bytes_from(places.start)[size_of::<u16>()..]).get_u32_le();
+                        let new_place = new_place(self.bytes_from(places.start));
                         take(self.row_at(new_place).expect("a wide row never moves"));
                         taken_early.insert(new_place);
                     }
@@ -143,20 +169,34 @@ impl Pages {
         }
     }
 
-    /// Gives the row at `place` its next number, and says whether it has. It does so only if that is all that changes: the
-    /// row is this key's, narrow, undated, of this `second` and with no jump, and `key_seq` follows its last.
+    /// Gives the row at `place` its next number and digest, and says whether it has. It does so only if that is all that
+    /// changes: the row is this key's, undated, of this `second` and with no other flag, and `key_seq` follows its last.
     #[inline]
-    pub fn advance(&mut self, place: u32, (key, key_seq): (&[u8], u64), second: u32) -> bool {
+    pub fn advance(&mut self, place: u32, (key, key_seq, digest): (&[u8], u64, u32), second: u32) -> bool {
         let row = &mut self.pages[place as usize / PAGE_BYTES][place as usize % PAGE_BYTES..];
-        let Some((numbers, rest)) = row.split_first_chunk_mut::<NARROW_BYTES>() else { return false };
-        let [head_low, head_high, _, _, _, _, last @ .., date_low, date_high] = numbers;
-        let is_next = usize::from(u16::from_le_bytes([*head_low, *head_high]))
-            == key.len() + usize::from(UNDATED)
-            && u32::from_le_bytes(*last).checked_add(1).map(u64::from) == Some(key_seq)
-            && self.dates.second(u16::from_le_bytes([*date_low, *date_high])) == second
-            && rest.starts_with(key);
+        let (head, mut fields) = (usize::from((&*row).get_u16_le()), &row[size_of::<u16>()..]);
+        let usual = key.len() + usize::from(UNDATED | HAS_DIGEST);
+        if head == usual {
+            let (_, last, date) = (fields.get_u32_le(), fields.get_u32_le(), fields.get_u16_le());
+            let is_next = last.checked_add(1).map(u64::from) == Some(key_seq)
+                && self.dates.second(date) == second
+                && row[NARROW_BYTES..].starts_with(key);
+            if is_next {
+                (&mut row[NARROW_LAST_AT..]).put_u32_le(key_seq as u32);
+                (&mut row[NARROW_BYTES - size_of_val(&digest)..]).put_u32_le(digest);
+            }
+            return is_next;
+        }
+        if head != usual + usize::from(WIDE) {
+            return false;
+        }
+        let (first, last, _) = Span::of_front(fields.get_u64_le(), fields.get_u64_le(), true);
+        let is_next =
+            last.checked_add(1) == Some(key_seq) && fields.get_u32_le() == second && fields.starts_with(key);
         if is_next {
-            *last = (key_seq as u32).to_le_bytes();
+            let mut out = &mut row[size_of::<u16>()..];
+            out.put_u64_le(Span { digest: Some(digest), ..Span::from(first..=key_seq) }.front());
+            out.put_u64_le(key_seq);
         }
         is_next
     }
@@ -213,29 +253,39 @@ impl Pages {
 
 /// The length of the row that `bytes` begin with, and that row unless it has moved.
 #[inline(always)]
-fn read<'a>(bytes: &'a [u8], dates: &Dates) -> (usize, Option<Row<'a>>) {
+fn read<'a, const HAS_DIGESTS: bool>(bytes: &'a [u8], dates: &Dates) -> (usize, Option<Row<'a>>) {
     let mut rest = bytes;
     let head = rest.get_u16_le();
-    let (numbers, second) = match head & WIDE {
-        0 => ((rest.get_u32_le().into(), rest.get_u32_le().into()), dates.second(rest.get_u16_le())),
-        _ => ((rest.get_u64_le(), rest.get_u64_le()), rest.get_u32_le()),
+    let has_digest = HAS_DIGESTS && head & HAS_DIGEST != 0;
+    let (numbers, second) = if head & WIDE == 0 {
+        let (first, last, date) = (rest.get_u32_le(), rest.get_u32_le(), rest.get_u16_le());
+        let digest = HAS_DIGESTS.then(|| rest.get_u32_le()).filter(|_| has_digest);
+        ((first.into(), last.into(), digest), dates.second(date))
+    } else {
+        (Span::of_front(rest.get_u64_le(), rest.get_u64_le(), has_digest), rest.get_u32_le())
     };
     let (key, rest) = rest.split_at((head & LENGTH).into());
     (bytes.len() - rest.len(), (head & MOVED == 0).then(|| Row::new(key, numbers, second, head)))
 }
 
+/// Where the row has moved to that `bytes` begin with.
+fn new_place(bytes: &[u8]) -> u32 {
+    (&bytes[size_of::<u16>()..]).get_u32_le()
+}
+
 /// All of a row but its key: narrow with a `date`, and otherwise wide.
 #[inline(always)]
 fn write_numbers(row: Row<'_>, date: Option<u16>, mut out: impl BufMut) {
-    let head = row.key.len() as u16 | row.flags();
+    let head = row.key.len() as u16 | row.flags() | row.span.digest.map_or(0, |_| HAS_DIGEST);
     if let Some(date) = date {
         out.put_u16_le(head);
         out.put_u32_le(row.span.first as u32);
         out.put_u32_le(row.span.last as u32);
         out.put_u16_le(date);
+        out.put_u32_le(row.span.digest.unwrap_or(0));
     } else {
         out.put_u16_le(head | WIDE);
-        out.put_u64_le(row.span.first);
+        out.put_u64_le(row.span.front());
         out.put_u64_le(row.span.last);
         out.put_u32_le(row.saved_in_second);
     }

@@ -1,7 +1,9 @@
 //! One key's numbers, and their form in pieces and in sealed files.
 //!
 //! ```text
-//! first: 8 bytes | last: 8 bytes | second: 4 bytes | undated: 1 bit | may jump: 1 bit | has jumped: 1 bit | length: 13 bits | key
+//! first: 8 bytes | last: 8 bytes | second: 4 bytes | head: 2 bytes | key
+//! in place of first, if it has a digest: last less first: 4 bytes | digest: 4 bytes
+//! head: undated: 1 bit | precedes a loss: 1 bit | ignored: 1 bit | has a digest: 1 bit | length: 12 bits
 //! ```
 //!
 //! A row was last saved no later than its second. But it is saved *undated*, since its leader's clock may be wrong, and
@@ -11,56 +13,52 @@ use std::ops::RangeInclusive;
 
 use bytes::{Buf, BufMut};
 use tidelog_protocol::Timestamp;
-use tidelog_protocol::wire::Skip;
 
 const HEADER_BYTES: usize = 22;
 pub(super) const UNDATED: u16 = 1 << 15;
-/// These two are set only since [`Version::SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS).
-const MAY_JUMP: u16 = 1 << 14;
-const HAS_JUMPED: u16 = 1 << 13;
+pub(super) const PRECEDES_A_LOSS: u16 = 1 << 14;
+const HAS_DIGEST: u16 = 1 << 12;
+const LENGTH: u16 = HAS_DIGEST - 1;
 
-/// The numbers saved for one key. Every number from the first to the last has been.
+/// The numbers that one key has had since its latest gap. Every number from the first to the last has been delivered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Span {
     pub first: u64,
     pub last: u64,
-    /// Later ones may have been saved and lost, so the next may be any higher one.
-    pub may_jump: bool,
-    /// It began again after such a loss, so some numbers below the first are stored too.
-    pub has_jumped: bool,
+    /// [That](tidelog_protocol::Record::value_digest) of the last. It has none if an older release saved it, or it is given up.
+    pub digest: Option<u32>,
+    /// Later ones may have been saved and lost, so a gap after the last is not waited at for ever.
+    pub precedes_a_loss: bool,
 }
 
 impl Span {
-    /// The span once `key_seq` is stored, or why it must not be. A key's first record may have any number.
-    pub fn admit(known: Option<Self>, key_seq: u64) -> Result<Self, Skip> {
-        match known {
-            None => Ok(Self::from(key_seq..=key_seq)),
-            Some(span) if span.last.checked_add(1) == Some(key_seq) => {
-                Ok(Self { last: key_seq, may_jump: false, ..span })
-            }
-            Some(span) if (span.first..=span.last).contains(&key_seq) => Err(Skip::AlreadySaved),
-            Some(span) if span.may_jump && key_seq > span.last => {
-                Ok(Self { has_jumped: true, ..Self::from(key_seq..=key_seq) })
-            }
-            Some(span) if span.has_jumped && key_seq < span.first => Err(Skip::MayBeForgotten),
-            Some(span) => Err(Skip::OutOfSequence { expected: span.last.saturating_add(1) }),
+    /// The span once a reading with this number and `digest` has been delivered.
+    #[inline]
+    pub fn after(known: Option<Self>, key_seq: u64, digest: Option<u32>) -> Self {
+        let run = known.filter(|it| it.last.checked_add(1) == Some(key_seq));
+        Self { digest, ..Self::from(run.map_or(key_seq, |it| it.first)..=key_seq) }
+    }
+
+    /// Its first number and any digest, in eight bytes. With a digest, it forgets numbers that are 2^32 below the last.
+    #[inline]
+    pub(super) fn front(self) -> u64 {
+        let distance = self.last.saturating_sub(self.first).min(u32::MAX.into());
+        self.digest.map_or(self.first, |digest| distance | u64::from(digest) << 32)
+    }
+
+    /// The first number, the last and the digest that have this [`front`](Self::front).
+    #[inline]
+    pub(super) fn of_front(front: u64, last: u64, has_digest: bool) -> (u64, u64, Option<u32>) {
+        match has_digest {
+            true => (last.saturating_sub(u64::from(front as u32)), last, Some((front >> 32) as u32)),
+            false => (front, last, None),
         }
-    }
-
-    /// The span by which a record is judged, if that says that it `jumps`.
-    pub fn before(self, jumps: bool) -> Self {
-        Self { may_jump: self.may_jump || jumps, ..self }
-    }
-
-    /// Whether `key_seq` is above the next number.
-    pub fn is_skipped_by(self, key_seq: u64) -> bool {
-        key_seq > self.last.saturating_add(1)
     }
 }
 
 impl From<RangeInclusive<u64>> for Span {
     fn from(numbers: RangeInclusive<u64>) -> Self {
-        Self { first: *numbers.start(), last: *numbers.end(), may_jump: false, has_jumped: false }
+        Self { first: *numbers.start(), last: *numbers.end(), digest: None, precedes_a_loss: false }
     }
 }
 
@@ -76,42 +74,45 @@ impl<'a> Row<'a> {
     #[inline]
     pub fn parse(bytes: &'a [u8]) -> Option<Self> {
         let (mut header, rest) = bytes.split_at_checked(HEADER_BYTES)?;
-        let (first, last) = (header.get_u64_le(), header.get_u64_le());
-        let (saved_in_second, length) = (header.get_u32_le(), header.get_u16_le());
-        let key = rest.get(..(length & !(UNDATED | MAY_JUMP | HAS_JUMPED)).into())?;
-        Some(Self::new(key, (first, last), saved_in_second, length))
+        let (front, last) = (header.get_u64_le(), header.get_u64_le());
+        let (saved_in_second, head) = (header.get_u32_le(), header.get_u16_le());
+        let key = rest.get(..(head & LENGTH).into())?;
+        Some(Self::new(key, Span::of_front(front, last, head & HAS_DIGEST != 0), saved_in_second, head))
     }
 
-    /// Only the top three bits of `flags` count.
+    /// Only the top two bits of `flags` count.
     #[inline]
-    pub(super) fn new(key: &'a [u8], (first, last): (u64, u64), saved_in_second: u32, flags: u16) -> Self {
-        let span = Span { first, last, may_jump: flags & MAY_JUMP != 0, has_jumped: flags & HAS_JUMPED != 0 };
+    pub(super) fn new(
+        key: &'a [u8],
+        (first, last, digest): (u64, u64, Option<u32>),
+        saved_in_second: u32,
+        flags: u16,
+    ) -> Self {
+        let span = Span { first, last, digest, precedes_a_loss: flags & PRECEDES_A_LOSS != 0 };
         Self { key, span, saved_in_second, is_undated: flags & UNDATED != 0 }
     }
 
     #[inline]
     pub(super) fn flags(&self) -> u16 {
-        (UNDATED * u16::from(self.is_undated))
-            | (MAY_JUMP * u16::from(self.span.may_jump))
-            | (HAS_JUMPED * u16::from(self.span.has_jumped))
+        (UNDATED * u16::from(self.is_undated)) | (PRECEDES_A_LOSS * u16::from(self.span.precedes_a_loss))
     }
 
     pub fn write(&self, mut out: impl BufMut) {
-        out.put_u64_le(self.span.first);
+        out.put_u64_le(self.span.front());
         out.put_u64_le(self.span.last);
         out.put_u32_le(self.saved_in_second);
-        out.put_u16_le(self.key.len() as u16 | self.flags());
+        out.put_u16_le(self.key.len() as u16 | self.flags() | self.span.digest.map_or(0, |_| HAS_DIGEST));
         out.put_slice(self.key);
     }
 
     /// The same, where later records of its key may have been lost.
     pub fn after_a_loss(self) -> Self {
-        Self { span: Span { may_jump: true, ..self.span }, ..self }
+        Self { span: Span { precedes_a_loss: true, ..self.span }, ..self }
     }
 
-    /// The same, where any of its numbers may be of a record that is lost. None is stored again, or called saved.
+    /// The same, where any of its numbers may be of a record that is lost. None is delivered again, or called delivered.
     pub fn after_a_gap(self) -> Self {
-        Self { span: Span { first: self.span.last.saturating_add(1), has_jumped: true, ..self.span }, ..self }
+        Self { span: Span { first: self.span.last.saturating_add(1), digest: None, ..self.span }, ..self }
     }
 
     /// Whether a sweep of the keys that are `silent_since` could forget it. None that dates it comes before `swept_from`.

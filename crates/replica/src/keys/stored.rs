@@ -14,8 +14,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{KeyTable, Pages};
 
-/// No row is this short.
-const PAGES_FOLLOW: &[u8] = &[1];
+/// No row is as short as these.
+const PAGES_FOLLOW: &[u8] = &[2];
+const PAGES_WITHOUT_DIGESTS_FOLLOW: &[u8] = &[1];
 
 /// Is written in one go, where a plain slice would be written byte by byte.
 struct Whole<'a>(&'a [u8]);
@@ -57,9 +58,11 @@ impl<'de> Visitor<'de> for Fields {
         let mut table =
             KeyTable { clock: fields.next_element()?.ok_or_else(missing)?, ..KeyTable::default() };
         match fields.next_element()?.ok_or_else(missing)? {
-            PAGES_FOLLOW => {
+            form @ (PAGES_FOLLOW | PAGES_WITHOUT_DIGESTS_FOLLOW) => {
                 let (seconds, pages): (_, Vec<&[u8]>) = fields.next_element()?.ok_or_else(missing)?;
-                table.pages = Pages::from_parts(seconds, &pages);
+                let load =
+                    if form == PAGES_FOLLOW { Pages::from_parts } else { Pages::from_parts_without_digests };
+                table.pages = load(seconds, &pages);
                 table.index.rebuild(&table.pages, 0);
             }
             rows => table.inherit(rows),

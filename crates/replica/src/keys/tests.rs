@@ -1,67 +1,86 @@
 use std::collections::BTreeMap;
 
 use tidelog_block::pack_records;
-use tidelog_protocol::wire::Skip;
-use tidelog_protocol::{KeyHash, Record, codec};
+use tidelog_protocol::{KeyHash, Numbering, Record, codec};
 
 use super::*;
 
+const READING: Record<'static> = Record::new(KeyHash(0), b"van-7", b"");
+
 fn save(table: &mut KeyTable, second: u64, key: &str, key_seq: u64) {
     let record = Record { key_seq: Some(key_seq), ..Record::new(KeyHash(0), key.as_bytes(), b"") };
-    table.add(&Block::parse(pack_records(0, Timestamp(second * 1000), None, [record])).unwrap());
+    table.add(&Block::parse(pack_records(0, Timestamp(second * 1000), None, [record])).unwrap(), true);
+}
+
+/// What a key has once `save` has been given these numbers.
+fn saved(numbers: std::ops::RangeInclusive<u64>) -> Option<Span> {
+    Some(Span { digest: Some(READING.value_digest()), ..Span::from(numbers) })
+}
+
+fn verdicts<const N: usize>(table: &KeyTable, numbers: [u64; N]) -> [Verdict; N] {
+    numbers.map(|key_seq| Verdict::of(&READING, key_seq, table.get(READING.key), Terms::default()))
 }
 
 #[test]
-fn only_the_next_number_is_admitted() {
-    let span = Some(Span::from(5..=7));
-    assert_eq!(Span::admit(span, 8), Ok(Span::from(5..=8)));
-    assert_eq!(Span::admit(span, 5), Err(Skip::AlreadySaved));
-    assert_eq!(Span::admit(span, 4), Err(Skip::OutOfSequence { expected: 8 }));
-    assert_eq!(Span::admit(span, 9), Err(Skip::OutOfSequence { expected: 8 }));
-}
-
-#[test]
-fn after_a_loss_a_key_jumps_once_and_the_gap_is_not_called_saved() {
+fn a_key_precedes_a_loss_until_its_next_reading_and_a_gap_is_not_called_saved() {
     let mut table = KeyTable::default();
     save(&mut table, 0, "van-7", 5);
     let (mut heir, mut row) = (KeyTable::default(), Vec::new());
     table.row_at(0).unwrap().after_a_loss().write(&mut row);
     heir.inherit(&row);
-    assert_eq!(Span::admit(heir.get(b"van-7"), 5), Err(Skip::AlreadySaved));
+    assert_eq!(heir.get(b"van-7"), saved(5..=5).map(|it| Span { precedes_a_loss: true, ..it }));
     save(&mut heir, 0, "van-7", 9);
-    let admit = |key_seq| Span::admit(heir.get(b"van-7"), key_seq).map(drop);
-    assert_eq!([admit(7), admit(9), admit(10)], [Err(Skip::MayBeForgotten), Err(Skip::AlreadySaved), Ok(())]);
-    assert_eq!(admit(11), Err(Skip::OutOfSequence { expected: 10 }));
+    assert_eq!(heir.get(b"van-7"), saved(9..=9));
+    assert_eq!(
+        verdicts(&heir, [7, 9, 10, 11]),
+        [Verdict::Passed, Verdict::Repeat, Verdict::Next, Verdict::Early]
+    );
 }
 
-/// Its one key has had the numbers 2, 4 and 6, each by a jump.
-fn after_jumps() -> KeyTable {
+#[test]
+fn no_number_is_called_delivered_once_its_history_is_given_up() {
     let mut table = KeyTable::default();
-    [2, 4, 6]
-        .into_iter()
-        .for_each(|key_seq| table.rewrite(table.index.hash(b"van"), b"van", (key_seq, true)));
-    table
-}
-
-fn numbers_had(table: &KeyTable) -> Vec<u64> {
-    (0..9).filter(|it| table.has_had(b"van", *it)).collect()
-}
-
-#[test]
-fn a_number_is_known_to_be_saved_after_its_key_has_jumped_but_not_after_a_gap() {
-    let mut table = after_jumps();
-    assert_eq!(numbers_had(&table), [2, 4, 6]);
+    (4..=6).for_each(|key_seq| save(&mut table, 0, "van-7", key_seq));
     table.note_gap(|_| true);
-    assert!(!table.has_had(b"van", 2) && !table.has_had(b"van", 4), "their records may be lost");
+    assert_eq!(verdicts(&table, [5, 6, 7]), [Verdict::Passed, Verdict::Passed, Verdict::Next]);
 }
 
 #[test]
-#[should_panic(expected = "a producer that has lost their acks is told `unknown`")]
-fn known_issue_a_child_knows_the_numbers_that_a_key_had_before_it_jumped() {
-    let mut child = KeyTable::default();
-    child.inherit(&after_jumps().encoded());
-    assert!(child.has_had(b"van", 6));
-    assert_eq!(numbers_had(&child), [2, 4, 6], "a producer that has lost their acks is told `unknown`");
+fn a_kept_reading_changes_no_row_and_an_older_releases_entry_leaves_no_digest() {
+    let mut table = KeyTable::default();
+    let block = |numbering, key_seq| {
+        let record = Record { key_seq: Some(key_seq), numbering, ..READING };
+        Block::parse(pack_records(0, Timestamp(0), None, [record])).unwrap()
+    };
+    table.add(&block(Numbering::PLAIN, 5), false);
+    table.add(&block(Numbering::KEPT, 2), true);
+    assert_eq!(table.get(b"van-7"), Some(Span::from(5..=5)));
+    assert_eq!(verdicts(&table, [5]), [Verdict::Copy]);
+    table.add(&block(Numbering::PLAIN, 6), true);
+    assert_eq!(table.get(b"van-7"), saved(5..=6));
+}
+
+/// A dated narrow row that has jumped, one that has moved, and the wide one that it has become, which may jump.
+#[test]
+fn pages_without_digests_are_read_in_the_order_of_their_keys() {
+    let narrow = |head: u16, first: u32, key: &[u8]| {
+        [&head.to_le_bytes()[..], &first.to_le_bytes(), &[9, 0, 0, 0, 1, 0], key].concat()
+    };
+    let wide = [
+        &0x5003_u16.to_le_bytes()[..],
+        &1_u64.to_le_bytes(),
+        &(1_u64 << 32).to_le_bytes(),
+        &[6, 0, 0, 0],
+        b"bus",
+    ]
+    .concat();
+    let page = Bytes::from([narrow(0x0803, 30, b"bus"), narrow(0x2003, 7, b"van"), wide].concat());
+    let table: KeyTable =
+        codec::decode(&codec::encode(&(5_u32, Bytes::from_static(&[1]), vec![5_u32], vec![page]))).unwrap();
+    let encoded = table.into_encoded();
+    let found = Vec::from_iter(rows(&encoded).map(|it| (it.key, it.span, it.saved_in_second)));
+    let bus = Span { precedes_a_loss: true, ..Span::from(1..=1 << 32) };
+    assert_eq!(found, [(&b"bus"[..], bus, 6), (b"van", Span::from(7..=9), 5)]);
 }
 
 #[test]
@@ -72,7 +91,7 @@ fn an_older_copy_of_a_row_changes_nothing() {
     save(&mut table, 3, "van-7", 6);
     table.inherit(&older);
     let restored: KeyTable = codec::decode(&codec::encode(&table)).unwrap();
-    assert_eq!(restored.get(b"van-7"), Some(Span::from(5..=6)));
+    assert_eq!(restored.get(b"van-7"), saved(5..=6));
 }
 
 #[test]
@@ -83,8 +102,8 @@ fn an_expired_key_starts_afresh() {
     save(&mut table, 20, "van-8", 1);
     table.sweep(Timestamp(20_000), Timestamp(15_000));
     save(&mut table, 21, "van-7", 3);
-    assert_eq!(table.get(b"van-7"), Some(Span::from(3..=3)));
-    assert_eq!(table.get(b"van-8"), Some(Span::from(1..=1)));
+    assert_eq!(table.get(b"van-7"), saved(3..=3));
+    assert_eq!(table.get(b"van-8"), saved(1..=1));
 }
 
 #[test]
@@ -96,7 +115,7 @@ fn keys_expire_and_the_others_keep_their_numbers() {
         (0..5000).filter(|n| stays(*n)).for_each(|n| save(&mut table, 0, &key(n), n + 1));
         table.sweep(Timestamp(20_000), Timestamp(15_000));
         for n in 0..5000 {
-            assert_eq!(table.get(key(n).as_bytes()), stays(n).then(|| Span::from(n..=n + 1)));
+            assert_eq!(table.get(key(n).as_bytes()), saved(n..=n + 1).filter(|_| stays(n)));
         }
         assert_eq!(table.rows().count(), table.len());
         assert!(table.memory_bytes() <= table.encoded().len() + 24 * table.len() + 200);
@@ -130,12 +149,12 @@ fn a_replica_that_restarts_stamps_rows_as_the_others_do() {
 
 fn row(key: &[u8], last: u64, second: u32) -> Vec<u8> {
     let mut bytes = Vec::new();
-    Row::new(key, (last / 2, last), second, 0).write(&mut bytes);
+    Row::new(key, (last / 2, last, (last % 3 == 1).then_some(last as u32)), second, 0).write(&mut bytes);
     bytes
 }
 
 #[test]
-fn a_key_costs_its_length_and_20_bytes_at_every_size() {
+fn a_key_costs_its_length_and_24_bytes_at_every_size() {
     let mut table = KeyTable::default();
     for count in 1..=500_000 {
         table.inherit(&row(
@@ -143,7 +162,7 @@ fn a_key_costs_its_length_and_20_bytes_at_every_size() {
             4_000_000_000,
             1_800_000_000 + count % 100,
         ));
-        assert!(count < 20_000 || table.memory_bytes() <= (16 + 20) * count as usize, "at {count} keys");
+        assert!(count < 20_000 || table.memory_bytes() <= (16 + 24) * count as usize, "at {count} keys");
     }
 }
 
@@ -217,12 +236,16 @@ fn a_row_is_advanced_in_place_only_by_its_own_keys_next_number() {
     let mut table = KeyTable::default();
     save(&mut table, 0, "van-7", 5);
     save(&mut table, 0, "van-8", u32::MAX.into());
-    // The index may give the row of another key whose hash is alike.
-    for (key, key_seq, second) in [("van-9", 6, 0), ("van-", 6, 0), ("van-7", 7, 0), ("van-7", 6, 1)] {
-        assert!(!table.pages.advance(0, (key.as_bytes(), key_seq), second));
+    save(&mut table, 0, "van-9", 1 << 40);
+    let (digest, wide) = (READING.value_digest(), table.pages.rows().last().unwrap().0);
+    for (place, own, last) in [(0, "van-7", 5), (wide, "van-9", 1 << 40)] {
+        // The index may give the row of another key whose hash is alike.
+        for (key, step, second) in [("van-1", 1, 0), ("van-", 1, 0), (own, 2, 0), (own, 1, 1)] {
+            assert!(!table.pages.advance(place, (key.as_bytes(), last + step, digest), second));
+        }
+        assert!(table.pages.advance(place, (own.as_bytes(), last + 1, 77), 0));
+        assert_eq!(table.get(own.as_bytes()), Some(Span { digest: Some(77), ..Span::from(last..=last + 1) }));
     }
-    assert!(table.pages.advance(0, (b"van-7", 6), 0));
     save(&mut table, 0, "van-8", 1 << 32);
-    assert_eq!(table.get(b"van-7"), Some(Span::from(5..=6)));
-    assert_eq!(table.get(b"van-8"), Some(Span::from(u32::MAX.into()..=1 << 32)));
+    assert_eq!(table.get(b"van-8"), saved(u32::MAX.into()..=1 << 32));
 }

@@ -229,9 +229,10 @@ impl ReceiptTable {
 /// Adds to `found` each of the ascending receipts `wanted` that a log entry's `command` has stored, with its record's offset.
 pub fn find_receipts(command: &[u8], wanted: &[u64], found: &mut Vec<(u64, Offset)>) {
     let Some(command) = tidelog_consensus::owners_command(command) else { return };
-    use crate::state::Command::{AppendBlock, AppendWithReceipts};
-    let Ok(AppendBlock { receipts, .. } | AppendWithReceipts { receipts, .. }) =
-        crate::state::Command::decode(command)
+    use crate::state::Command::{AppendBlock, AppendRecords, AppendWithReceipts};
+    let Ok(
+        AppendRecords { receipts, .. } | AppendBlock { receipts, .. } | AppendWithReceipts { receipts, .. },
+    ) = crate::state::Command::decode(command)
     else {
         return;
     };

@@ -208,8 +208,6 @@ impl Replica {
     /// Bounds the receipts that are kept, and the entries that a start would replay.
     fn trim_state(&mut self, now: Instant) {
         self.state.receipts.forget(now, self.room_for_receipts);
-        let room_bytes = self.room_for_receipts.saturating_sub(self.state.receipts.memory_bytes());
-        self.state.keys.earlier.forget(now, room_bytes);
         // No snapshot has the last pieces, and a sealed log has little more to replay.
         if self.state.last_pieces.is_empty() && self.group.is_due_a_snapshot(self.tuning.snapshot_after_bytes)
         {
@@ -274,7 +272,6 @@ impl Replica {
             .min(resharding)
             .min(gathering.unwrap_or(Instant::NEVER))
             .min(self.state.receipts.wake_at())
-            .min(self.state.keys.earlier.wake_at())
     }
 
     /// What never changes about it.
@@ -342,9 +339,9 @@ impl Replica {
         self.producer_table_bytes() + self.key_table_bytes()
     }
 
-    /// The memory that its receipts and its keys' earlier numbers hold, which it gives up as its [`Outlook`] says.
+    /// The memory that its receipts hold, which it gives up as its [`Outlook`] says.
     pub fn receipt_bytes(&self) -> usize {
-        self.state.receipts.memory_bytes() + self.state.keys.earlier.memory_bytes()
+        self.state.receipts.memory_bytes()
     }
 
     /// The memory that waiting requests hold.

@@ -1,39 +1,43 @@
 //! Judging the `key_seq`s of a batch for a slot, by the table that judges native records.
 //!
-//! Kafka's protocol has one answer and one offset for a whole batch. So a repeat uses up its offset and leaves a hole, and any
-//! other number that is not its key's next refuses the batch.
+//! Kafka's protocol has one answer and one offset for a whole batch. So a reading that is not delivered uses up its offset, and
+//! one that cannot be acknowledged refuses the batch.
 
-use tidelog_protocol::wire::{AckStatus, Skip};
-use tidelog_protocol::{FastMap, HeaderBuf, KEY_SEQ_HEADER, Record, Records, marks};
+use tidelog_protocol::wire::AckStatus;
+use tidelog_protocol::{
+    FastMap, HeaderBuf, KEY_SEQ_AFTER_HEADER, KEY_SEQ_HEADER, Numbering, Predecessor, Record, Records, marks,
+};
 
 use super::Drafting;
+use crate::Verdict;
 use crate::keys::Span;
 
-/// Fails unless each of the `records` from `first` on is a repeat, or may be stored once those before it are. It changes nothing.
+/// Fails unless each of the `records` from `first` on can be acknowledged once those before it are stored. It changes nothing.
 pub(super) fn judge(records: &[u8], first: u32, drafting: Drafting<'_>) -> Result<(), AckStatus> {
     let (mut records, mut in_batch) = (Records(records), FastMap::<&[u8], Span>::default());
     for index in 0.. {
         let Some(Ok((record, _))) = records.next() else { break };
         let Some(key_seq) = record.key_seq.filter(|_| index >= first) else { continue };
         let known = in_batch.get(record.key).copied().or_else(|| (drafting.numbers_of)(record.key));
-        let misnumbered =
-            AckStatus::Misnumbered { record: index, expected: known.map(|it| it.last.saturating_add(1)) };
-        match Span::admit(known, key_seq) {
-            Ok(_) if known.is_none() && drafting.refuses_new_rows => {
-                marks::reached("new key of a slot refused for want of memory");
-                return Err(misnumbered);
-            }
-            Ok(_) if known.is_none() && record.may_be_stored => {
+        let verdict = Verdict::of(&record, key_seq, known, drafting.terms);
+        if verdict == Verdict::First && drafting.refuses_new_rows {
+            marks::reached("new key of a slot refused for want of memory");
+            return Err(AckStatus::Misnumbered { record: index, expected: None });
+        }
+        if verdict == Verdict::Early
+            || verdict == Verdict::Passed && !drafting.terms.acknowledges_passed(&record)
+        {
+            marks::reached("a batch was refused for a key_seq");
+            if known.is_none() {
                 marks::reached("a slot's reading was kept from being its key's first");
-                return Err(misnumbered);
             }
-            // Most of a fleet's batches have one record, and need no map.
-            Ok(span) => in_batch.extend((!records.0.is_empty()).then_some((record.key, span))),
-            Err(Skip::AlreadySaved) => {}
-            Err(_) => {
-                marks::reached("a batch was refused for a key_seq");
-                return Err(misnumbered);
-            }
+            let expected =
+                known.map(|it| it.last.saturating_add(1)).or(record.numbering.predecessor(key_seq));
+            return Err(AckStatus::Misnumbered { record: index, expected });
+        }
+        // Most of a fleet's batches have one record, and need no map. No digest decides whether a batch is refused.
+        if verdict.is_delivered() && !records.0.is_empty() {
+            in_batch.insert(record.key, Span::after(known, key_seq, None));
         }
     }
     Ok(())
@@ -49,17 +53,23 @@ pub(super) fn other_form(records: &[u8]) -> Option<Vec<u8>> {
     for record in records() {
         let record = match (record.key_seq, shown(&record)) {
             (None, key_seq @ Some(_)) => {
-                Record { key_seq, headers: record.headers.beside_key_seq(), ..record }
+                let headers = record.headers.without(KEY_SEQ_AFTER_HEADER, &mut headers);
+                Record { key_seq, headers: headers.beside_key_seq(), ..record }
             }
             (Some(key_seq), None) => {
                 headers.clear();
                 record.headers.iter().for_each(|it| headers.push(it.name, it.value));
                 headers.push(KEY_SEQ_HEADER, Some(key_seq.to_string().as_bytes()));
+                if record.numbering.is_named() {
+                    let after =
+                        record.numbering.predecessor(key_seq).map_or(Predecessor::None, Predecessor::Number);
+                    headers.push(KEY_SEQ_AFTER_HEADER, Some(after.to_string().as_bytes()));
+                }
                 Record { key_seq: None, headers: headers.as_headers(), ..record }
             }
             _ => Record { key_seq: None, ..record },
         };
-        Record { may_be_stored: false, ..record }.encode_into(&mut other);
+        Record { numbering: Numbering::PLAIN, ..record }.encode_into(&mut other);
     }
     Some(other)
 }

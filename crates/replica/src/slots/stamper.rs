@@ -61,6 +61,7 @@ pub(crate) struct Drafting<'a> {
     pub numbers_of: &'a dyn Fn(&[u8]) -> Option<Span>,
     /// That table has lost keys, or may yet.
     pub may_forget_keys: bool,
+    pub terms: crate::keys::Terms,
     pub wall: Timestamp,
     pub time: tidelog_protocol::wire::LeaderTime,
 }

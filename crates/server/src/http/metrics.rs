@@ -1,5 +1,5 @@
 //! `/metrics`. The node keeps plain numbers, which are copied when someone asks. Their only labels are a
-//! histogram's buckets. One node, the metadata group's leader, adds series for each stream and group.
+//! histogram's buckets, and the stream and verdict of numbered readings. One node, the metadata group's leader, adds series for each stream and group.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,11 +12,12 @@ use axum::response::{IntoResponse, Response};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
-use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use tidelog_node::Metrics;
-use tidelog_protocol::Credential;
+use tidelog_node::{Metrics, Verdicts};
+use tidelog_protocol::{Credential, Right};
 
 use super::ClusterMetrics;
 use super::health::SILENT;
@@ -30,6 +31,7 @@ const WAIT_BUCKETS_S: [f64; 13] =
 struct Figures {
     commit_waits: Waits,
     metrics: Metrics,
+    verdicts: Vec<(String, Verdicts)>,
     traffic: Traffic,
     objects: Arc<tidelog_bucket::Counters>,
     connections: usize,
@@ -50,6 +52,7 @@ pub(super) async fn serve(
     let figures = node.look_at_loop(|node_loop| Figures {
         commit_waits: Waits(node_loop.node().commit_waits()),
         metrics: node_loop.node().metrics(),
+        verdicts: node_loop.node().verdicts(),
         traffic: node_loop.sockets.traffic(),
         objects: node_loop.object_store.counters.clone(),
         connections: node_loop.sockets.connections(),
@@ -58,7 +61,14 @@ pub(super) async fn serve(
         loop_stalled: node_loop.stalls.total(),
         wal_stalled: node_loop.lanes.wal_stalls.total(),
     });
-    let Some(figures) = figures.await else { return SILENT.into_response() };
+    let Some(mut figures) = figures.await else { return SILENT.into_response() };
+    // A monitor's credential has no grants, and is made for these figures.
+    if let Some(caller) = credential.as_ref().filter(|it| !it.grants.is_empty()) {
+        let may_see = |stream: &str| {
+            [Right::Produce, Right::Consume].iter().any(|right| caller.allows(*right, Some(stream)))
+        };
+        figures.verdicts.retain(|(stream, _)| may_see(stream));
+    }
     let mut text = String::new();
     if let Some(cluster_metrics) = cluster_metrics.filter(|_| figures.metrics.is_controller) {
         text = cluster_metrics(credential.map(|Extension(credential)| credential)).await;
@@ -108,6 +118,15 @@ impl Figures {
                 "Whether the identity file is unusable, so that the node keeps the one that it read earlier";
             registry.register("identity_file_rejected", help, ConstGauge::new(i64::from(file.is_rejected())));
         }
+        let readings = Family::<[(&str, String); 2], Counter>::default();
+        for (stream, verdicts) in &self.verdicts {
+            for (verdict, count) in verdicts.counts() {
+                readings
+                    .get_or_create(&[("stream", stream.clone()), ("verdict", verdict.name().into())])
+                    .inc_by(count);
+            }
+        }
+        registry.register("numbered_readings", "Records with a key_seq that this node has judged", readings);
         let help = "Time from a write reaching its leader here to its ack, for each log entry";
         registry.register("commit_wait_seconds", help, self.commit_waits.clone());
         encode(&mut text, &registry).expect("a string takes any write");

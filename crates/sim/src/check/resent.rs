@@ -1,12 +1,13 @@
-//! P7: a reading that carries its van's own number is stored once, however often it is sent.
+//! P7: a reading that carries its van's own number is delivered once, however often it is sent, and otherwise kept.
 
-use tidelog_protocol::{Instant, StreamId};
+use tidelog_client::Reason;
+use tidelog_protocol::{Instant, Predecessor, StreamId};
 
 use super::{Checked, Checker};
-use crate::{Write, require};
+use crate::{Answer, Reading, Write, require};
 
 impl Checker {
-    /// Each van's stored numbers run on by one. Where records may have gone unseen, they at least rise.
+    /// Each van's delivered numbers run on by one, unless the van or its stream has let them skip. Where records may have gone unseen, they at least rise.
     pub(super) fn check_key_seqs(&self) -> Checked {
         for ((stream, van), log) in self.history.logs_by_van(|id| self.lineage.stream_of(id)) {
             let is_whole = stream.is_some_and(|stream| self.lineage.is_fully_read(stream));
@@ -15,8 +16,13 @@ impl Checker {
             for [(earlier, first, old), (later, second, new)] in numbered.collect::<Vec<_>>().array_windows()
             {
                 let stored_by = new.saved_in().map_or(Instant::NEVER, |_| new.answered_at);
-                // A key may jump forward once, over a partition that may have lost some of its records.
-                let may_jump = self.lineage.may_have_lost(van.hash(), earlier.partition..later.partition);
+                // A key may go on past a partition that may have lost some of its records.
+                let may_jump =
+                    match new.reading.key_seq_after {
+                        Some(Predecessor::Number(predecessor)) => predecessor <= *first,
+                        Some(Predecessor::None) => true,
+                        None => stream.is_some_and(|it| self.has_a_wait(it)),
+                    } || self.lineage.may_have_lost(van.hash(), earlier.partition..later.partition);
                 let follows = if is_whole && !may_jump { *second == first + 1 } else { second > first };
                 require!(
                     Resent,
@@ -49,6 +55,34 @@ impl Checker {
             was_sent && is_current,
             "{key}'s last number is given as {last:?}, after {saved:?} was saved"
         );
+        Ok(())
+    }
+
+    fn has_a_wait(&self, stream: StreamId) -> bool {
+        self.lineage.map.stream(stream).is_some_and(|it| it.settings.key_seq_wait.is_some())
+    }
+
+    /// Whether a write may be called saved though no reading with its number is delivered, since a higher one has been.
+    pub(super) fn may_be_passed(&self, stream: StreamId, write: &Write) -> bool {
+        let Reading { van, key_seq, key_seq_after, .. } = write.reading;
+        let is_higher =
+            |(_, other, _): (_, &Write, _)| other.reading.van == van && other.reading.key_seq > key_seq;
+        (key_seq_after.is_some() || self.has_a_wait(stream)) && self.history.stored().any(is_higher)
+    }
+
+    /// A reading that was told that its key has passed it need not be sent again. Call this once all the stream has been read.
+    pub(super) fn check_passed_are_kept(&self, stream: StreamId) -> Checked {
+        let is_passed = |it: &Write| it.answer == Some(Answer::Unknown(Reason::Passed));
+        for (id, write) in self.history.iter().filter(|(_, it)| is_passed(it) && !it.is_kept) {
+            let own = self.history.stored().filter(|(_, it, _)| it.reading.van == write.reading.van);
+            let is_elsewhere =
+                own.last().is_none_or(|(.., at)| self.lineage.stream_of(at.partition) != Some(stream));
+            require!(
+                Resent,
+                is_elsewhere || self.lineage.has_deleted_any(),
+                "{id} was passed, and is not kept"
+            );
+        }
         Ok(())
     }
 

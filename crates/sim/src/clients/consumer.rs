@@ -121,7 +121,12 @@ impl Consumer {
                 (Poll::Ready(Ok(Some(records))), Some(sink)) => {
                     let offsets: Vec<_> = records.iter().map(|saved| saved.offset).collect();
                     tracing::debug!("read {offsets:?} of p{}", records.partition());
-                    records.iter().try_for_each(|saved| sink.take(records.partition(), &saved, checker))?;
+                    for saved in records.iter() {
+                        match saved.record.numbering.is_kept && self.options.shows_kept {
+                            true => checker.on_kept(records.partition(), &saved)?,
+                            false => sink.take(records.partition(), &saved, checker)?,
+                        }
+                    }
                     self.busy_until = now + self.slowness;
                     self.store()?;
                 }

@@ -82,12 +82,27 @@ impl Gateway {
         let (key, value) = (reading.van.key(), id.value(reading.padding_bytes));
         let receipt = self.gives_receipts.then_some(Receipt::Keep(receipt_of(id)));
         let may_be_first = self.first_key_seq.is_none() || self.first_key_seq == reading.key_seq;
-        let write =
-            Write { key_seq: reading.key_seq, may_be_first, deadline, receipt, ..Write::new(&key, &value) };
+        let write = Write {
+            key_seq: reading.key_seq,
+            key_seq_after: reading.key_seq_after,
+            may_be_first,
+            deadline,
+            receipt,
+            ..Write::new(&key, &value)
+        };
         self.pool.submit(moment.local.instant, producer.handle, id, write).ok()?;
         history.start(moment.real, producer.name, reading, deadline);
         self.unanswered.push(id);
         Some(id)
+    }
+
+    /// Sends the very bytes of a numbered write again. Its outcome is among the second attempts'.
+    pub fn resend(&mut self, moment: Moment, id: WriteId, history: &History) {
+        let Reading { van, key_seq, key_seq_after, padding_bytes } = history[id].reading;
+        let (key, value) = (van.key(), id.value(padding_bytes));
+        let write = Write { key_seq, key_seq_after, flags_stray: true, ..Write::new(&key, &value) };
+        self.pool.submit(moment.local.instant, self.producers[0].handle, id, write).expect("it has room");
+        self.second_attempts.push((id, None));
     }
 
     /// Sends another gateway's write, or only asks where it is.
@@ -113,7 +128,10 @@ impl Client for Gateway {
         let wake_at = self.pool.turn(moment.local, net);
         while let Some((id, outcome)) = self.pool.next_outcome() {
             tracing::debug!("{id}: {outcome:?}");
-            if let Some(attempt) = self.second_attempts.iter_mut().find(|it| **it == (id, None)) {
+            // A numbered write is answered before its resend.
+            let is_own = || checker.history[id].reading.key_seq.is_some() && self.unanswered.contains(&id);
+            if let Some(attempt) = self.second_attempts.iter_mut().find(|it| **it == (id, None) && !is_own())
+            {
                 attempt.1 = Some(outcome);
                 continue;
             }
@@ -162,6 +180,7 @@ fn check_has_cause(id: WriteId, stream: Option<&str>, reason: Reason, checker: &
                     || checker.clocks.stream_with_own_expiry.is_some_and(|it| stream == Some(it))
                     || checker.lineage.may_have_lost(write.reading.van.hash(), ..))
         }
+        Reason::Passed => write.reading.key_seq.is_some(),
         Reason::Expired => checker.lineage.has_forgotten(write.reading.van.hash()),
         Reason::StreamDeleted => checker.lineage.has_deleted_any(),
         Reason::Cluster(refusal) => {

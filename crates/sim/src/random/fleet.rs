@@ -65,7 +65,7 @@ impl Fleet {
         }
         for (range, producer, van) in &mut self.partitions {
             *van = (*van + 1..).find(|it| range.contains(Van(*it).hash())).expect("there is no end of vans");
-            let reading = Reading { van: Van(*van), key_seq: Some(1), padding_bytes: self.padding_bytes };
+            let reading = Reading { key_seq: Some(1), padding_bytes: self.padding_bytes, ..Van(*van).into() };
             world.write(*producer, reading, None);
         }
         self.rounds += 1;

@@ -7,8 +7,8 @@ use tidelog_client::machine::PoolOptions;
 use tidelog_client::{GroupOptions, ReaderOptions, Start};
 use tidelog_protocol::wire::{AdminChange, AdminRequest, Request, Reshard};
 use tidelog_protocol::{
-    Address, Autoscale, Checkpoint, HashFunction, HashRange, Instant, KeyHash, Random, Retention,
-    StreamSettings,
+    Address, Autoscale, Checkpoint, HashFunction, HashRange, Instant, KeyHash, Predecessor, Random,
+    Retention, StreamSettings,
 };
 
 use crate::agenda::Agenda;
@@ -202,8 +202,7 @@ impl Workload {
         let producer = *random.one_of(&self.producers);
         for _ in 0..random.magnitude(1, self.longest_burst) {
             let padding_bytes = random.magnitude(1, self.longest_padding_bytes) as usize;
-            let reading =
-                Reading { van: Van(random.random_range(0..self.vans)), key_seq: None, padding_bytes };
+            let reading = Reading { padding_bytes, ..Van(random.random_range(0..self.vans)).into() };
             let deadline = random.chance(self.deadline_share).then(|| random.span(ms(2), secs(4)));
             world.write(producer, reading, deadline);
         }
@@ -214,7 +213,8 @@ impl Workload {
     }
 
     /// A van sends its next few readings through any gateway, starting from about the last that it knows
-    /// to be saved. So most are sent several times, by different producers at once.
+    /// to be saved. So most are sent several times, by different producers at once. A third of the vans name
+    /// predecessors, and so pass the numbers that they skip, which another gateway may yet bring.
     fn write_numbered(&mut self, world: &mut World) {
         let (van, random) = (self.numbered_van(), &mut self.random);
         let Some(&producer) = random.any_of(&self.numbering) else { return };
@@ -228,7 +228,9 @@ impl Workload {
         let first = (last + random.one_of([0, 1, 2, 2, 2, 2, 3])).saturating_sub(1);
         for key_seq in first..first + random.random_range(1..=4) {
             let deadline = random.chance(self.deadline_share).then(|| random.span(ms(2), secs(4)));
-            world.write(producer, Reading { key_seq: Some(key_seq), ..van.into() }, deadline);
+            let after = if key_seq == first { Predecessor::None } else { Predecessor::Number(key_seq - 1) };
+            let key_seq_after = (van.0 % 3 == 1).then_some(after);
+            world.write(producer, Reading { key_seq: Some(key_seq), key_seq_after, ..van.into() }, deadline);
         }
     }
 
@@ -303,6 +305,7 @@ impl Workload {
             until_end: random.chance(0.4),
             eager: random.chance(0.3),
             skips_expired: false,
+            shows_kept: false,
             buffer_bytes: random.magnitude(4 << 10, 1 << 20) as usize,
         };
         let slowness = if random.chance(0.3) { random.span(ms(1), ms(30)) } else { Duration::ZERO };

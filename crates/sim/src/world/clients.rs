@@ -86,6 +86,19 @@ impl World {
         self.wake(host);
     }
 
+    /// Has a gateway send the very bytes of a numbered write again.
+    pub fn resend(&mut self, by: Producer, write: WriteId) {
+        let (host, now) = (Host::Gateway(by.gateway), self.now);
+        let moment = self.cpu(host).moment(now);
+        self.gateways[by.gateway].resend(moment, write, &self.checker.history);
+        self.wake(host);
+    }
+
+    /// Whether a consumer that asks for kept readings has found this write among them.
+    pub fn is_kept(&self, write: WriteId) -> bool {
+        self.checker.history[write].is_kept
+    }
+
     /// What became of all those, in order, once each has its outcome.
     pub fn second_outcomes(&self, by: Producer) -> Option<Vec<Outcome>> {
         self.gateways[by.gateway].second_attempts.iter().map(|(_, outcome)| outcome.clone()).collect()

@@ -369,7 +369,7 @@ impl World {
     }
 
     pub(crate) fn read_to_end(&mut self, stream: &str, deadline: Instant) -> Checked<Progress> {
-        let options = ReaderOptions { until_end: true, ..ReaderOptions::default() };
+        let options = ReaderOptions { until_end: true, shows_kept: true, ..ReaderOptions::default() };
         let auditor = self.add_consumer(stream, options, Duration::ZERO, None);
         let has_stopped = |world: &Self| *world.progress(auditor) != Progress::Reading;
         if !self.run_until(deadline - self.now, has_stopped)? {

@@ -129,7 +129,7 @@ impl World {
                 history.on_answer(Instant(at), id, answer)?;
             }
             if let Some(&SavedWrite { van, key_seq, padding_bytes, producer, sent_at, saved }) = write {
-                let reading = Reading { van: Van(van), key_seq, padding_bytes };
+                let reading = Reading { van: Van(van), key_seq, key_seq_after: None, padding_bytes };
                 let id = history.start(Instant(sent_at), producer, reading, None);
                 owed.extend(
                     saved.map(|(at, partition, offset)| ((at, id), Answer::Saved(partition, offset))),

@@ -23,7 +23,7 @@ fn a_first_reading_that_missed_its_deadline_is_not_locked_out() {
 /// The second reading is sent before the refusal of the first is heard of, and arrives when there is room.
 #[test]
 fn a_first_reading_that_found_no_memory_is_not_locked_out() {
-    Scenario::of(5, 1).reaches("batch was sent before its producer heard of a refused key").play(|s| {
+    Scenario::of(5, 1).reaches("record was kept from being its key's first").play(|s| {
         let (follower, entry_node) = (limit_a_followers_memory(s), s.outsider(P1));
         s.write_through(entry_node);
         fill_with_keys(s);
@@ -94,19 +94,26 @@ fn fail_at_one_producer_and_go_on_at_another(s: &mut Stage, says_so: bool) {
     }
     let second = s.send(numbered(2, 1));
     s.answer_to(second);
-    (0..3).for_each(|key_seq| _ = s.save(numbered(2, key_seq)));
 }
 
 #[test]
 fn a_reading_that_may_not_be_first_does_not_lock_out_one_that_failed_at_another_producer() {
-    Scenario::of(5, 1).play(|s| fail_at_one_producer_and_go_on_at_another(s, true));
+    Scenario::of(5, 1).play(|s| {
+        fail_at_one_producer_and_go_on_at_another(s, true);
+        (0..3).for_each(|key_seq| _ = s.save(numbered(2, key_seq)));
+    });
 }
 
 /// A key's first record may have any number. Unless its sender says so, nobody can know that there was one before.
 #[test]
-#[should_panic(expected = "OutOfSequence")]
-fn known_issue_a_first_reading_that_failed_at_another_producer_is_locked_out() {
-    Scenario::of(5, 1).play(|s| fail_at_one_producer_and_go_on_at_another(s, false));
+fn a_first_reading_that_a_silent_sender_has_passed_at_another_producer_is_kept() {
+    Scenario::of(5, 1).play(|s| {
+        fail_at_one_producer_and_go_on_at_another(s, false);
+        let late = s.send(numbered(2, 0));
+        let answer = s.answer_to(late);
+        let is_kept = answer == tidelog_sim::Answer::Unknown(tidelog_client::Reason::Passed);
+        s.expect(Promise::Resent, is_kept, format_args!("it is answered {answer:?}"));
+    });
 }
 
 /// The van sends the reading that failed through another gateway, rests until its key has expired, and comes back.

@@ -262,8 +262,7 @@ fn move_folders(s: &mut Stage) {
 }
 
 #[test]
-#[should_panic(expected = "is stored, and not refused")]
-fn known_issue_a_move_long_after_a_loss_lets_no_key_jump() {
+fn a_move_long_after_a_loss_lets_no_key_jump_at_once() {
     Scenario::of(3, 1).losing_records().play(|s| {
         let backups = back_up(s);
         put_back(s, &backups, Restoration::DeclaredBlocks);

@@ -29,6 +29,18 @@ pub fn expect_outcome(s: &mut Stage, reading: Reading, expected: &str) {
     expect_outcome_of(s, write, expected);
 }
 
+/// Demands that these readings are refused while their vans may still resend earlier ones, and are stored after that.
+#[track_caller]
+pub fn expect_jumps(s: &mut Stage, readings: impl IntoIterator<Item = Reading> + Clone) {
+    for reading in readings.clone() {
+        expect_outcome(s, reading, "refused");
+    }
+    s.wait(tidelog_protocol::KEY_SEQ_WAIT_AFTER_A_LOSS + secs(1));
+    for reading in readings {
+        expect_outcome(s, reading, "stored");
+    }
+}
+
 #[track_caller]
 fn expect_outcome_of(s: &mut Stage, write: WriteId, expected: &str) {
     let outcome = match s.answer_to(write) {
@@ -40,7 +52,7 @@ fn expect_outcome_of(s: &mut Stage, write: WriteId, expected: &str) {
     s.expect(Promise::Resent, outcome == expected, format_args!("{write} is {outcome}, and not {expected}"));
 }
 
-fn restore(s: &mut Stage, salvaged: usize) {
+pub fn restore(s: &mut Stage, salvaged: usize) {
     s.nodes().for_each(|node| s.cut_power(node));
     (0..salvaged).for_each(|node| s.salvage(node).unwrap());
     s.restore_beside(3);
@@ -79,7 +91,7 @@ fn a_key_goes_on_past_its_records_in_doubt_after_a_salvage_that_follows_an_earli
         s.wait(secs(10));
         restore(s, 3);
         // A producer that had the next in doubt is told `unknown`, and the record is not stored.
-        expect_outcome(s, numbered(1, 3), "stored");
+        expect_jumps(s, [numbered(1, 3)]);
     });
 }
 
@@ -115,9 +127,9 @@ fn after_a_restore_keys_go_on_from_the_archive_and_may_jump_once() {
         s.until("it is archived", |world| world.map().is_archived(P1));
         save_numbers(s, 3..6);
         restore(s, 0);
+        (0..VANS).for_each(|van| expect_outcome(s, numbered(van, 2), "repeat"));
+        expect_jumps(s, (0..VANS).map(|van| numbered(van, 6)));
         for van in 0..VANS {
-            expect_outcome(s, numbered(van, 2), "repeat");
-            expect_outcome(s, numbered(van, 6), "stored");
             expect_outcome(s, numbered(van, 4), "unknown");
             expect_outcome(s, numbered(van, 8), "refused");
         }
@@ -397,8 +409,7 @@ fn a_reading_in_doubt_that_a_restore_lost_is_not_stored_again() {
         s.restore_beside(3);
         s.take_over_gateway();
         writes.into_iter().for_each(|write| expect_outcome_of(s, write, "unknown"));
-        expect_outcome(s, numbered(1, 4), "stored");
-        expect_outcome(s, numbered(99, 1), "stored");
+        expect_jumps(s, [numbered(1, 4), numbered(99, 1)]);
     });
 }
 
@@ -443,8 +454,7 @@ fn a_reader_that_runs_through_a_forced_seal_gets_a_reading_in_doubt_once() {
         s.resume(gateway);
         s.wait(secs(3));
         writes.into_iter().for_each(|write| expect_outcome_of(s, write, "unknown"));
-        expect_outcome(s, numbered(1, 4), "stored");
-        expect_outcome(s, numbered(99, 1), "stored");
+        expect_jumps(s, [numbered(1, 4), numbered(99, 1)]);
     });
 }
 
@@ -506,7 +516,7 @@ fn a_new_key_goes_on_after_a_forced_seal_though_the_heirs_first_answer_is_lost()
         s.wait(ms(100));
         s.lift(lost);
         writes.into_iter().for_each(|write| expect_outcome_of(s, write, "unknown"));
-        expect_outcome(s, numbered(99, 2), "stored");
+        expect_jumps(s, [numbered(99, 2)]);
     });
 }
 

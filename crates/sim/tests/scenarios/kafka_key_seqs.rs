@@ -30,7 +30,8 @@ fn resent_readings_are_stored_once_through_a_crash_at_each_step_of_a_reshard() {
         Scenario::of(5, 2)
             .with_slots(6)
             .with_nodes(|node| node.tuning.piece_bytes = 512)
-            .reaches("a repeated key_seq left a hole")
+            .reaches("a reading was kept")
+            .reaches_by_chance("a repeated key_seq left a hole")
             .variant(format!("{crash:?} of {victim:?} at {step:?} of a {kind:?}"))
             .play(|s| {
                 let [_, gateway] = s.add_resending_gateways(LOSSY);

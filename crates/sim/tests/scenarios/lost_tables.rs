@@ -106,10 +106,8 @@ fn an_heir_goes_on_from_earlier_tables_once_missing_objects_are_given_up() {
         s.administer(AdminChange::ForceSeal(STREAM.into(), fourth));
         s.wait(secs(1));
         s.expect(Promise::Resent, has_a_loss(s), "a record in doubt would be stored again");
-        for van in 0..VANS {
-            expect_outcome(s, numbered(van, 0), "repeat");
-            expect_outcome(s, numbered(van, 3), "stored");
-        }
+        (0..VANS).for_each(|van| expect_outcome(s, numbered(van, 0), "repeat"));
+        crate::heirs::expect_jumps(s, (0..VANS).map(|van| numbered(van, 3)));
         names.iter().zip(bytes).for_each(|(name, bytes)| _ = s.replace_object(name, Some(bytes)));
     });
 }

@@ -81,6 +81,7 @@ mod missing_pages;
 mod moves;
 mod near_readers;
 mod new_groups;
+mod numbers;
 mod object_store;
 mod old_ledgers;
 mod old_routes;

@@ -278,16 +278,15 @@ fn a_move_stores_a_reading_in_doubt_where_there_has_been_a_loss() {
 
 /// The backup lacks nothing, but no node can know that.
 #[test]
-#[should_panic(expected = "is unknown, and not stored")]
-fn known_issue_a_reading_in_doubt_at_a_give_up_can_be_sent_again_after_its_keys_next() {
+fn a_reading_in_doubt_at_a_give_up_can_be_sent_again_after_its_keys_next() {
     Scenario::of(3, 1).losing_records().play(|s| {
         s.save(numbered(1, 1));
         let backups = crate::histories::back_up(s);
         put_back(s, &backups, Restoration::DeclaredBlocks);
         s.give_up(0).unwrap().unwrap();
         expect_outcome(s, numbered(1, 2), "unknown");
-        s.save(numbered(1, 3));
-        expect_outcome(s, numbered(1, 2), "stored");
+        expect_outcome(s, numbered(1, 3), "refused");
+        (2..4).for_each(|key_seq| expect_outcome(s, numbered(1, key_seq), "stored"));
     });
 }
 
@@ -311,6 +310,6 @@ fn a_backup_that_was_taken_for_a_move_can_still_be_declared() {
         put_back(s, &folders, Restoration::DeclaredBlocks);
         s.give_up(0).unwrap().unwrap();
         s.write_through(0);
-        expect_outcome(s, numbered(1, 3), "stored");
+        crate::heirs::expect_jumps(s, [numbered(1, 3)]);
     });
 }

@@ -12,7 +12,7 @@ use crate::output;
 
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = "It prints lines that `tidelog produce` stores without their key_seq. They may be another cluster's, may be in the \
+    after_help = "It prints lines for `tidelog produce`, which stores a numbered one only if the stream lacks it. Others may be another cluster's, may be in the \
     stream already, or at the end of a segment may never have been saved. So replaying them can double and reorder records. \
     It exits with 0 if a footer shows that it has printed them all, and with 1 if some are missing. A segment has no \
     footer, so one that shows no damage gives 3."

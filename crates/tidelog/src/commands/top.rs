@@ -37,5 +37,11 @@ pub async fn run(Args { stream, count, session }: Args) -> Result<()> {
             )?;
         }
     }
+    if !busiest.strays.is_empty() {
+        let strays = busiest.strays.iter().take(count);
+        let rows =
+            strays.map(|(key, count)| format!("{}\t{count}", String::from_utf8_lossy(key).escape_debug()));
+        output::table("\nKEY\tSTRAYS", rows)?;
+    }
     Ok(())
 }

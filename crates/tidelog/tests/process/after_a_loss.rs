@@ -29,18 +29,25 @@ fn with_a_jump() -> (TestCluster, TestCluster, PathBuf) {
     old.kill(0).unwrap();
     let mut new = TestCluster::planned(1);
     new.up_with(&["--restore".into(), format!("file://{}", store.display())]).unwrap();
-    new.tidelog("produce s").input(readings(5..6)).succeeds();
+    new.tidelog("produce s").input(readings(5..6)).fails(1, "expected 3");
+    new.tidelog("produce s")
+        .input(readings(5..6).replacen('{', r#"{"key_seq_after": "none", "#, 1))
+        .succeeds();
     (old, new, store)
 }
 
 #[test]
-fn what_dump_prints_is_stored_whatever_its_keys_have_done_since() {
+fn what_dump_prints_is_stored_only_where_the_stream_lacks_it() {
     let (_old, new, store) = with_a_jump();
     let files = Vec::from_iter(objects(&store).iter().map(|it| it.display().to_string()));
     let lines = new.tidelog(&format!("dump {}", files.join(" "))).succeeds();
-    new.tidelog("produce s").input(lines).succeeds();
+    new.tidelog("produce s").input(lines.clone()).succeeds();
     new.tidelog("produce s").input(readings(6..7)).succeeds();
-    assert_eq!(values(&new, "s"), [0, 1, 2, 5, 0, 1, 2, 6]);
+    assert_eq!(values(&new, "s"), [0, 1, 2, 5, 6]);
+    new.tidelog("stream create other --replicas 1").succeeds();
+    new.tidelog("produce other").input(readings(5..6)).succeeds();
+    new.tidelog("produce other").input(lines).succeeds();
+    assert_eq!(values(&new, "other"), [5, 0, 1, 2], "its key has gone on");
 }
 
 /// The restore lists an earlier one's loss, and with half of the folders its own, from below the end of what it has kept.

@@ -108,6 +108,21 @@ fn the_folders_of_an_earlier_build_migrate_with_nothing_lost() {
     });
 }
 
+/// Old rows have no digests, so only the log can tell that one of these has changed.
+#[test]
+fn a_file_that_is_sent_again_after_the_migration_delivers_nothing_and_a_changed_reading_is_kept() {
+    let mut cluster = on_folders_of("9d3d730a");
+    (0..3).for_each(|node| cluster.start(node).unwrap());
+    cluster.expect_healthy();
+    let reading = |n: u32| {
+        let value = if n == 299 { "changed".into() } else { n.to_string() };
+        format!("{}\n", json!({"key": format!("van-{}", n % 10), "value": value, "key_seq": n / 10}))
+    };
+    cluster.tidelog("produce s").input((0..300).map(reading).collect::<String>()).succeeds();
+    assert_eq!(read(&cluster, "s"), Vec::from_iter(0..300));
+    assert_eq!(cluster.tidelog("stream strays s").json()["value"], "changed");
+}
+
 #[test]
 fn the_store_of_an_earlier_build_is_restored_with_nothing_lost() {
     for_each_build(|build| {

@@ -108,7 +108,8 @@ async fn what_is_set_aside_is_replayed_though_its_keys_have_gone_on() {
     cluster.tidelog("stream create s --slots 2 --partitions 1").succeeds();
     let (mut cluster, id, nodes) = doom(cluster);
     let save = |cluster: &TestCluster, n: u32| {
-        let line = format!(r#"{{"key": "van-7", "key_seq": {n}, "value": "reading {n}"}}"#);
+        let line =
+            format!(r#"{{"key": "van-7", "key_seq": {n}, "key_seq_after": "none", "value": "reading {n}"}}"#);
         cluster.tidelog("produce s").input(line).succeeds();
     };
     save(&cluster, 1);
@@ -152,7 +153,8 @@ async fn what_is_set_aside_is_replayed_though_its_keys_have_gone_on() {
 fn a_copy_takes_a_key_that_has_jumped_over_a_loss() {
     let (mut cluster, id, nodes) = doomed();
     let save = |cluster: &TestCluster, key_seq| {
-        let line = format!(r#"{{"key": "van-7", "value": "", "key_seq": {key_seq}}}"#);
+        let line =
+            format!(r#"{{"key": "van-7", "value": "", "key_seq": {key_seq}, "key_seq_after": "none"}}"#);
         cluster.tidelog("produce s").input(line).succeeds()
     };
     save(&cluster, 0);

@@ -24,6 +24,7 @@ mod library;
 mod lost_group;
 mod lost_parent;
 mod nodes;
+mod numbers;
 mod object_store;
 mod old_disks;
 mod outages;

@@ -2,7 +2,8 @@
 //
 //	go run ./gateway BROKERS TOPIC
 //
-// Each line of input stands for a van's message: `VAN NUMBER VALUE`.
+// Each line of input stands for a van's message: `VAN NUMBER:AFTER VALUE`. AFTER is the van's previous reading that has had no
+// answer, or `none`. A van that leaves out `:AFTER` must skip no number.
 // Each line of output is the answer to one: `saved VAN NUMBER`, or `failed VAN NUMBER REASON`.
 package main
 
@@ -23,11 +24,14 @@ const (
 	longestLine = 2 << 20
 )
 
-type reading struct{ van, number, value string }
+type reading struct{ van, number, after, value string }
 
 func (r reading) record() *kgo.Record {
-	header := kgo.RecordHeader{Key: "key_seq", Value: []byte(r.number)}
-	return &kgo.Record{Key: []byte(r.van), Value: []byte(r.value), Headers: []kgo.RecordHeader{header}}
+	headers := []kgo.RecordHeader{{Key: "key_seq", Value: []byte(r.number)}}
+	if r.after != "" {
+		headers = append(headers, kgo.RecordHeader{Key: "key_seq_after", Value: []byte(r.after)})
+	}
+	return &kgo.Record{Key: []byte(r.van), Value: []byte(r.value), Headers: headers}
 }
 
 func main() {
@@ -63,9 +67,10 @@ func listen(arrived chan<- reading) error {
 	lines.Buffer(nil, longestLine)
 	for lines.Scan() {
 		if fields := strings.SplitN(lines.Text(), " ", 3); len(fields) == 3 {
-			arrived <- reading{fields[0], fields[1], fields[2]}
+			number, after, _ := strings.Cut(fields[1], ":")
+			arrived <- reading{fields[0], number, after, fields[2]}
 		} else {
-			log.Printf("not VAN NUMBER VALUE: %q", lines.Text())
+			log.Printf("not VAN NUMBER:AFTER VALUE: %q", lines.Text())
 		}
 	}
 	return lines.Err()
@@ -84,7 +89,7 @@ func save(client *kgo.Client, readings []reading) {
 	for i, r := range readings {
 		err := failures[records[i]]
 		if err != nil {
-			// One van's gap fails its whole batch. Sent alone and in order, the other vans' readings are saved.
+			// A reading that comes too early fails its whole batch. Sent alone and in order, the other vans' readings are saved.
 			err = client.ProduceSync(context.Background(), r.record()).FirstErr()
 		}
 		if err == nil {

@@ -15,7 +15,7 @@ impl<T> Pool<T> {
     pub(super) fn on_acks(&mut self, now: Instant, conn: ConnId, acks: Acks, net: &mut dyn Network) {
         let credit = acks.credit;
         self.leases.on_acks(now);
-        self.buffer.holes.now = now;
+        self.buffer.unsaved.set_time(now);
         self.timetable.on_acks(acks.iter().nth(1).is_some(), self.queues.flowing_bytes());
         if acks.iter().any(|ack| matches!(ack.status, AckStatus::Committed { .. })) {
             self.endpoints.on_saved(now, conn, !credit.is_ample());

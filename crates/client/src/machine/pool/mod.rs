@@ -10,9 +10,7 @@
 mod acks;
 mod breakers;
 mod flow;
-mod holes;
 mod incoming;
-mod jumps;
 mod leases;
 mod line;
 mod lots;
@@ -35,7 +33,7 @@ use tidelog_protocol::compression::Sampling;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::POLL;
 use tidelog_protocol::wire::{NodeFrame, Refusal, Response};
-use tidelog_protocol::{FastMap, Instant, Now, StreamId};
+use tidelog_protocol::{Instant, Now, StreamId};
 
 use super::timing::OWED_TIMEOUT;
 use super::{Answer, Endpoints};
@@ -110,8 +108,6 @@ pub struct Pool<T = u64> {
     latest_routes: RouteMap,
     pushed: Pushed,
     refreshes: Vec<Refresh>,
-    /// Of the streams that have one, as last heard of. There is none while it is being asked for again.
-    key_expiries: FastMap<StreamId, Duration>,
     /// No record's deadline is before this.
     next_deadline: Instant,
     /// Finding what is overdue takes a look at everything, so it is not done before this.
@@ -144,7 +140,6 @@ impl<T> Pool<T> {
             latest_routes: RouteMap::default(),
             pushed: Pushed::default(),
             refreshes: Vec::new(),
-            key_expiries: FastMap::default(),
             next_deadline: Instant::NEVER,
             may_sweep_at: Instant(0),
             may_probe_at: Instant(0),
@@ -156,7 +151,7 @@ impl<T> Pool<T> {
     /// Starts a producer on the stream with this name. It can be given records at once.
     pub fn open(&mut self, stream: &str) -> ProducerHandle {
         let producer = self.producers.open(stream, &mut self.endpoints);
-        self.buffer.holes.forget(producer);
+        self.buffer.unsaved.forget(producer.scope());
         producer
     }
 
@@ -196,19 +191,13 @@ impl<T> Pool<T> {
         if self.is_full() {
             return Err(Full(token));
         }
+        self.buffer.unsaved.set_time(now);
         if let Err(reason) = if self.is_stopped { Err(Reason::Stopped) } else { write.check() } {
-            if let Some(key_seq) = write.key_seq {
-                self.buffer.holes.open_unsent(now, producer, write.key, key_seq);
-            }
-            self.buffer.turn_away(token, reason);
+            self.buffer.turn_away((producer, token), &write, reason);
             self.wants_turn = true;
             return Ok(());
         }
         let record = self.buffer.admit(now, producer, token, write);
-        let key_expiry = || self.key_expiries.get(&self.producers[producer].target()?.stream).copied();
-        if self.buffer.holes.on_submitted(now, (producer, &write), key_expiry) {
-            self.refresh_key_expiry(now, producer);
-        }
         self.wants_turn |= self.incoming.is_empty() || record.deadline < self.next_deadline;
         self.next_deadline = self.next_deadline.min(record.deadline);
         self.incoming.push(record);
@@ -242,7 +231,7 @@ impl<T> Pool<T> {
     /// Whether nothing of the producer's can be stored after a record that is sent from now on. One that was
     /// [`Unknown`](Outcome::Unknown) at its deadline can, until the partition has been told to pass over it, or its lease has ended.
     pub fn is_settled(&self, producer: ProducerHandle) -> bool {
-        let has_lapsed = |deadline| self.leases.have_ended(self.buffer.holes.now, deadline);
+        let has_lapsed = |deadline| self.leases.have_ended(self.buffer.unsaved.now(), deadline);
         self.producers[producer].is_settled(&self.queues, has_lapsed)
             && self.incoming.iter().all(|record| record.owner != producer)
     }
@@ -253,7 +242,7 @@ impl<T> Pool<T> {
         self.place_incoming();
         let id = self.producers.ids.next(self.endpoints.random());
         self.producers[producer].abandon(&Reason::Stopped, &mut self.queues, &mut self.buffer, id);
-        self.buffer.holes.forget(producer);
+        self.buffer.unsaved.forget(producer.scope());
         if self.resolution(producer).is_some() {
             self.producers.look_up(producer, &mut self.endpoints);
         }
@@ -296,10 +285,7 @@ impl<T> Pool<T> {
     fn on_resolved(&mut self, now: Instant, waiting: Vec<ProducerHandle>, answer: Answer) {
         self.place_incoming();
         let target = answer.and_then(|response| match response {
-            Response::Resolve(stream, routes) => {
-                self.note_key_expiry(&stream);
-                Ok(Target::new(&stream, &routes, &mut self.latest_routes))
-            }
+            Response::Resolve(stream, routes) => Ok(Target::new(&stream, &routes, &mut self.latest_routes)),
             _ => Err(Refusal::Invalid(crate::Error::Protocol.to_string())),
         });
         for producer in waiting {
@@ -386,7 +372,7 @@ impl<T> Endpoint for Pool<T> {
     }
 
     fn turn(&mut self, Now { instant: now, .. }: Now, net: &mut dyn Network) -> Instant {
-        self.buffer.holes.now = now;
+        self.buffer.unsaved.set_time(now);
         self.timetable.advance(now);
         self.pushed.expire(now);
         while let Some((call, answer)) = self.endpoints.next_answer() {
@@ -398,7 +384,6 @@ impl<T> Endpoint for Pool<T> {
         if self.sweep_due() <= now {
             self.sweep(now, net);
         }
-        self.recheck_key_expiries(now);
         while let Some(producer) = self.producers.next_to_reroute() {
             self.producers[producer].reroute(&mut self.queues);
             self.producers.remove_if_finished(producer);

@@ -3,17 +3,17 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidelog_protocol::{HashFunction, Instant, KeyHash, Record};
+use tidelog_protocol::{HashFunction, Instant, KeyHash, Numbering, Record};
 
 use super::ProducerHandle;
-use super::holes::Holes;
 use super::lots::{Encoded, Lots};
+use crate::machine::unsaved::{KeyId, Unsaved};
 use crate::{Outcome, Reason, Receipt, Write};
 
 /// What a record costs beyond its key and value: its bookkeeping, and often a queue of its own.
 const OVERHEAD_BYTES: usize = 128;
 /// The most that encoding adds to a key and a value.
-const ENCODING_BYTES: usize = 24;
+const ENCODING_BYTES: usize = 40;
 
 /// Lots may hold this much beyond what their records count for, or else a quarter of the limit.
 const LEAST_SLACK_BYTES: usize = 64 << 10;
@@ -33,11 +33,9 @@ pub(super) struct Pending<T> {
     /// What it counts for against the buffer and the window.
     pub weight: usize,
     pub has_key_seq: bool,
-    pub may_be_first: bool,
-    /// It has been sent without its leave to jump, and has had no answer since.
-    pub was_barred: bool,
-    /// It has been sent as one that [must not be its key's first](super::holes).
-    pub followed_hole: bool,
+    pub flags_stray: bool,
+    /// Its key, if it has a `key_seq` and names no predecessor.
+    silent_key: Option<KeyId>,
     /// It has a `key_seq`, and an earlier attempt got a status that we never heard.
     may_be_stored: bool,
     /// That attempt was in a partition which has expired, or has been lost.
@@ -106,7 +104,7 @@ pub(super) struct Buffer<T> {
     next_serial: u64,
     outcomes: VecDeque<(T, Outcome)>,
     pub lots: Lots,
-    pub holes: Holes,
+    pub unsaved: Unsaved,
 }
 
 impl<T> Buffer<T> {
@@ -117,7 +115,7 @@ impl<T> Buffer<T> {
             next_serial: 0,
             outcomes: VecDeque::new(),
             lots: Lots::default(),
-            holes: Holes::new(),
+            unsaved: Unsaved::beside(limit_bytes),
         }
     }
 
@@ -140,8 +138,9 @@ impl<T> Buffer<T> {
 
     pub fn admit(&mut self, now: Instant, owner: ProducerHandle, token: T, write: Write<'_>) -> Pending<T> {
         let Write {
-            key, value, headers, key_seq, may_be_first, hash, deadline, grace_seconds, receipt, ..
+            key, value, headers, key_seq, hash, deadline, grace_seconds, receipt, flags_stray, ..
         } = write;
+        let (numbering, silent_key) = self.number(owner, &write);
         let (explicit_hash, hash) = (hash.is_some(), hash.unwrap_or(KeyHash(0)));
         let bytes = key.len() + value.len() + headers.encoded().len();
         let (slot_offset, filler, may_be_stored) = match receipt.filter(|_| key_seq.is_none()) {
@@ -154,6 +153,7 @@ impl<T> Buffer<T> {
             headers,
             key_seq,
             jumps: write.may_jump,
+            numbering,
             explicit_hash,
             slot_offset,
             filler,
@@ -175,25 +175,67 @@ impl<T> Buffer<T> {
             grace_seconds,
             weight,
             has_key_seq: key_seq.is_some(),
-            may_be_first,
-            was_barred: false,
-            followed_hole: false,
+            flags_stray,
+            silent_key,
             may_be_stored: false,
             was_forgotten: false,
             was_in_a_deleted_stream: false,
         }
     }
 
-    pub fn turn_away(&mut self, token: T, reason: Reason) {
+    #[inline]
+    fn number(&mut self, owner: ProducerHandle, write: &Write<'_>) -> (Numbering, Option<KeyId>) {
+        let Some(key_seq) = write.key_seq else { return (Numbering::PLAIN, None) };
+        if let Some(predecessor) = write.key_seq_after {
+            return (Numbering::named(write.key_seq, predecessor).expect("it has been checked"), None);
+        }
+        let key = KeyId::new(owner.scope(), write.key);
+        let numbering = self.unsaved.on_submitted(key, key_seq, write.may_jump);
+        let less_one = Numbering::silent(key_seq, key_seq.checked_sub(1), None);
+        (if write.may_be_first { numbering } else { less_one }, Some(key))
+    }
+
+    pub fn turn_away(&mut self, (owner, token): (ProducerHandle, T), write: &Write<'_>, reason: Reason) {
+        if let Some(key_seq) = write.key_seq {
+            self.unsaved.on_failed(KeyId::new(owner.scope(), write.key), key_seq);
+        }
         self.outcomes.push_back((token, Outcome::Refused(reason)));
     }
 
     /// Only a record's first outcome counts.
     pub fn answer(&mut self, record: &mut Pending<T>, outcome: Outcome) {
-        if let Some(token) = record.token.take() {
-            self.pending_bytes -= record.weight;
-            self.outcomes.push_back((token, outcome));
+        let Some(token) = record.token.take() else { return };
+        if let Some(key) = record.silent_key {
+            self.unsaved.on_answered(key);
+            if !outcome.is_saved() || self.unsaved.has_failures() {
+                self.note(key, record.record().key_seq.expect("it is numbered"), &outcome);
+            }
         }
+        self.pending_bytes -= record.weight;
+        self.outcomes.push_back((token, outcome));
+    }
+
+    fn note(&mut self, key: KeyId, key_seq: u64, outcome: &Outcome) {
+        match outcome {
+            Outcome::Saved { .. } | Outcome::Unknown(Reason::Stray { .. } | Reason::Passed) => {
+                self.unsaved.on_reached(key, key_seq)
+            }
+            Outcome::Refused(Reason::OutOfSequence { expected }) => {
+                self.unsaved.on_reached(key, expected.saturating_sub(1));
+                self.unsaved.on_refused(key, key_seq, *expected);
+            }
+            Outcome::Refused(Reason::EarlierGivenUp) => self.unsaved.on_refused(key, key_seq, 0),
+            _ => self.unsaved.on_failed(key, key_seq),
+        }
+    }
+
+    /// Whether the record's key has passed it only by a jump of this producer's own, between its first attempt and this one.
+    pub fn is_behind_its_own_jump(&self, record: &Pending<T>) -> bool {
+        let reading = record
+            .silent_key
+            .filter(|_| record.may_be_stored && !record.was_forgotten)
+            .zip(record.record().key_seq);
+        reading.is_some_and(|(key, key_seq)| self.unsaved.is_followed_by_a_jump(key, key_seq))
     }
 
     /// The record is settled, and its memory can take another.
@@ -206,7 +248,6 @@ impl<T> Buffer<T> {
 
     /// Answers "refused" if the record certainly is not stored, and "unknown" otherwise.
     pub fn give_up(&mut self, record: &mut Pending<T>, was_sent: bool, reason: Reason) {
-        self.holes.open_given_up(record);
         let is_unknown = was_sent || record.may_be_stored || record.was_in_a_deleted_stream;
         self.answer(record, if is_unknown { Outcome::Unknown(reason) } else { Outcome::Refused(reason) });
     }

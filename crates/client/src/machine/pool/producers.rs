@@ -13,8 +13,13 @@ use crate::machine::Endpoints;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ProducerHandle(u32);
 
-#[cfg(test)]
 impl ProducerHandle {
+    /// Sets its keys apart from other producers' in the table of unsaved readings.
+    pub(super) fn scope(self) -> u64 {
+        self.0.into()
+    }
+
+    #[cfg(test)]
     pub(super) const FIRST: Self = Self(0);
 }
 
@@ -77,11 +82,6 @@ impl<T> Producers<T> {
     pub fn end_lookup(&mut self, call: CallId) -> Option<Vec<ProducerHandle>> {
         let at = self.lookups.iter().position(|lookup| lookup.call == call)?;
         Some(self.lookups.swap_remove(at).waiting)
-    }
-
-    /// Unless it has been closed.
-    pub fn get(&self, handle: ProducerHandle) -> Option<&Producer<T>> {
-        self.slots[handle.0 as usize].as_ref()
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Producer<T>> {

@@ -21,8 +21,6 @@ use tidelog_protocol::{Instant, KeyHash, Offset, PartitionId, ProducerId, Random
 
 use super::ProducerHandle;
 use super::breakers::Circuit;
-use super::holes::Holes;
-use super::jumps::GivenUp;
 use super::line::Line;
 use super::pending::{Buffer, Pending};
 use super::withdrawn::Withdrawn;
@@ -102,7 +100,6 @@ pub(super) struct Numbering {
     pub first_seq: u64,
     pub unsettled: u32,
     pub fresh: bool,
-    pub follows_holes: bool,
     /// When all its records will have been given up. A probe has that of the records which it asks about.
     pub deadline: Instant,
 }
@@ -118,11 +115,20 @@ impl Placement<'_> {
     /// For a count, which says only that records were decided.
     pub const UNTOLD: Placement<'static> = Placement { first_seq: u64::MAX, first_offset: 0, skipped: &[] };
 
-    fn of(&self, seq: u64) -> Option<Result<Offset, Skip>> {
-        let before = seq.checked_sub(self.first_seq)?;
-        Some(match self.skipped.binary_search_by_key(&seq, |(seq, _)| *seq) {
-            Ok(at) => Err(self.skipped[at].1),
-            Err(skips) => Ok(self.first_offset.wrapping_add(before).wrapping_sub(skips as u64)),
+    /// What became of each number from `from` on.
+    fn each(&self, from: u64) -> impl Iterator<Item = Option<Result<Offset, Skip>>> {
+        let (mut skipped, mut offsetless) = (self.skipped, 0);
+        (from..).map(move |seq| {
+            while let [(earlier, skip), rest @ ..] = skipped
+                && *earlier < seq
+            {
+                (skipped, offsetless) = (rest, offsetless + u64::from(!skip.is_kept()));
+            }
+            let before = seq.checked_sub(self.first_seq)?;
+            Some(match skipped.first() {
+                Some(&(own, skip)) if own == seq => Err(skip),
+                _ => Ok(self.first_offset.wrapping_add(before).wrapping_sub(offsetless)),
+            })
         })
     }
 }
@@ -313,7 +319,6 @@ impl<T> Queue<T> {
         &mut self,
         now: Instant,
         records: (&mut Vec<u8>, usize),
-        holes: &mut Holes,
         random: &mut Random,
     ) -> Numbering {
         let (first_seq, unsettled) = (self.next_seq + self.cursor as u64, self.cursor as u32);
@@ -326,7 +331,9 @@ impl<T> Queue<T> {
         if self.cursor == 0 {
             self.waiting_since = now;
         }
-        let follows_holes = !is_probe && self.load(records, holes);
+        if !is_probe {
+            self.load(records);
+        }
         let loaded = (unsettled as usize..self.cursor).filter_map(|at| self.records.get(at));
         let deadline = loaded.filter(|it| !it.is_answered()).map(|it| it.deadline).max();
         self.last_deadline = self.last_deadline.max(deadline.unwrap_or_default());
@@ -336,7 +343,7 @@ impl<T> Queue<T> {
             self.due = now + self.ack_timeout() + self.backoff.clone().next(random);
         }
         self.state = State::Flowing;
-        Numbering { first_seq, unsettled, fresh, follows_holes, deadline }
+        Numbering { first_seq, unsettled, fresh, deadline }
     }
 
     /// Its producer may have missed some routes. A partition that has expired since could not say that it has stored nothing.
@@ -383,7 +390,7 @@ impl<T> Queue<T> {
         } else {
             (self.progress_at, self.asking_since) = (now, self.asking_since.min(now));
         }
-        Numbering { first_seq: self.next_seq, unsettled: 0, fresh: true, follows_holes: false, deadline: now }
+        Numbering { first_seq: self.next_seq, unsettled: 0, fresh: true, deadline: now }
     }
 
     /// A leader has answered. With nothing in doubt, a pause has no more reason.
@@ -399,31 +406,15 @@ impl<T> Queue<T> {
         Circuit { partition: self.partition, is_for_newcomers: self.is_shut_out }
     }
 
-    /// Says whether its `key_seq`s follow holes. Either all do or none does.
-    fn load(&mut self, (batch, max_bytes): (&mut Vec<u8>, usize), holes: &mut Holes) -> bool {
-        let (is_resend, mut follows_holes) = (self.cursor < self.numbered, None);
+    fn load(&mut self, (batch, max_bytes): (&mut Vec<u8>, usize)) {
+        let is_resend = self.cursor < self.numbered;
         while self.cursor < self.sendable()
             && let Some(record) = self.records.get_mut(self.cursor)
             && batch.len() < max_bytes
         {
-            if record.has_key_seq {
-                let follows_hole = !record.may_be_first || holes.has_one_before(record);
-                if *follows_holes.get_or_insert(follows_hole) != follows_hole {
-                    break;
-                }
-                record.followed_hole |= follows_hole;
-                if self.cursor >= self.numbered {
-                    holes.tell(record, |it, key_seq| it.on_sending(key_seq, record.record().jumps));
-                }
-            }
             let seq = self.next_seq + self.cursor as u64;
             match self.withdrawn.as_ref().and_then(|it| it.reason_for(seq, record)) {
                 Some(_) => Record::FILLER.encode_into(batch),
-                None if record.was_barred || follows_holes == Some(true) && holes.bars_jump_of(record) => {
-                    record.was_barred = true;
-                    holes.tell(record, GivenUp::on_barred);
-                    Record { jumps: false, ..record.record() }.encode_into(batch)
-                }
                 None => batch.extend_from_slice(record.encoded()),
             }
             record.on_sent();
@@ -437,19 +428,17 @@ impl<T> Queue<T> {
             self.owed_from = self.owed_from.max(self.next_seq + self.cursor as u64);
         }
         self.numbered = self.numbered.max(self.cursor);
-        follows_holes == Some(true)
     }
 
     /// Settles every number below `next_seq`.
     pub fn decide(&mut self, now: Instant, next_seq: u64, placement: &Placement<'_>, buffer: &mut Buffer<T>) {
         let count = next_seq.saturating_sub(self.next_seq).min(self.numbered as u64);
-        for _ in 0..count {
+        for place in placement.each(self.next_seq).take(count as usize) {
             let Some(record) = self.records.pop_front() else { break };
             if self.cursor > 0 {
                 self.cursor -= 1;
                 self.in_flight_bytes -= record.weight;
             }
-            let place = placement.of(self.next_seq);
             (self.next_seq, self.numbered) = (self.next_seq + 1, self.numbered - 1);
             self.settle(record, place, buffer);
         }
@@ -470,24 +459,8 @@ impl<T> Queue<T> {
         buffer: &mut Buffer<T>,
     ) {
         let saved = |offset| Outcome::Saved { partition: self.partition, offset };
-        let was_barred = std::mem::take(&mut record.was_barred);
-        if was_barred {
-            buffer.holes.tell(&record, GivenUp::on_answered);
-        }
-        match place {
-            _ if record.is_answered() => return,
-            Some(Ok(_) | Err(Skip::AlreadySaved)) => buffer.holes.close(&record, None),
-            Some(Err(Skip::OutOfSequence { expected })) => {
-                buffer.holes.close(&record, Some(expected));
-                if was_barred && !buffer.holes.bars_jump_of(&record) {
-                    self.held_below = self.end_seq();
-                    return self.ask_again(record);
-                }
-            }
-            // After a loss its key may go on from any number, whether or not the key table has it.
-            Some(Err(Skip::MayBeForgotten)) if record.was_forgotten => buffer.holes.pass(&record),
-            None | Some(Err(Skip::Filler)) if record.was_forgotten => buffer.holes.open_while_asking(&record),
-            _ => buffer.holes.open(&record),
+        if record.is_answered() {
+            return;
         }
         // The record has been counted already.
         if let Some(reason) = self.withdrawn.as_ref().and_then(|it| it.reason_for(self.next_seq - 1, &record))
@@ -498,14 +471,20 @@ impl<T> Queue<T> {
         }
         let outcome = match place {
             Some(Ok(offset)) => saved(Some(offset)),
-            Some(Err(Skip::AlreadySaved)) => saved(None),
+            Some(Err(Skip::Passed)) if !buffer.is_behind_its_own_jump(&record) => {
+                Outcome::Unknown(Reason::Passed)
+            }
+            Some(Err(Skip::Stray | Skip::Passed)) if record.flags_stray => {
+                Outcome::Unknown(Reason::Stray { partition: self.partition })
+            }
+            Some(Err(Skip::AlreadySaved | Skip::Copy | Skip::Stray | Skip::Passed)) => saved(None),
             Some(Err(Skip::SavedAt { partition, offset })) => {
                 Outcome::Saved { partition, offset: Some(offset) }
             }
             Some(Err(Skip::OutOfSequence { expected })) => {
                 Outcome::Refused(Reason::OutOfSequence { expected })
             }
-            Some(Err(Skip::NoRoomForKey)) if record.followed_hole => Outcome::Refused(Reason::EarlierGivenUp),
+            Some(Err(Skip::NotFirst)) => Outcome::Refused(Reason::EarlierGivenUp),
             Some(Err(Skip::NoRoomForKey)) => Outcome::Refused(Reason::NoRoomForKey),
             Some(Err(Skip::MayBeForgotten)) if record.was_forgotten => Outcome::Unknown(Reason::Expired),
             Some(Err(Skip::MayBeForgotten)) => Outcome::Unknown(Reason::KeyMayHaveExpired),

@@ -117,10 +117,10 @@ impl<T> Pool<T> {
             || is_too_risky && queue.may_ask_the_time(self.leases.are_acks_coming(now));
         let is_in_vain = is_risky && !self.leases.has_heard_from(partition);
         let batch_bytes = if is_in_vain && is_too_risky { 1 } else { self.flow.batch_bytes() };
-        let Numbering { first_seq, unsettled, fresh, follows_holes, deadline } = if asks {
+        let Numbering { first_seq, unsettled, fresh, deadline } = if asks {
             queue.ask_the_time(now)
         } else {
-            queue.next_batch(now, (records, batch_bytes), &mut self.buffer.holes, self.endpoints.random())
+            queue.next_batch(now, (records, batch_bytes), self.endpoints.random())
         };
         if is_in_vain || is_too_risky {
             queue.await_leader();
@@ -136,7 +136,7 @@ impl<T> Pool<T> {
             first_seq,
             unsettled,
             fresh,
-            follows_holes,
+            follows_holes: false,
             lease,
             slot: None,
             records,

@@ -199,6 +199,9 @@ impl Reader {
             if matches!(&self.options.start, Start::Checkpoint(place) if place.taken_in.is_none()) {
                 walk.mind_strays();
             }
+            if self.options.shows_kept {
+                walk.show_kept();
+            }
             if self.options.skips_expired {
                 walk.skip_expired();
             }

@@ -38,6 +38,8 @@ pub struct ReaderOptions {
     pub eager: bool,
     /// Pass over records that expire before they are read, in place of failing with [`Error::Expired`](crate::Error::Expired).
     pub skips_expired: bool,
+    /// Also hand out the [kept readings](tidelog_protocol::Numbering::is_kept), which are no part of the stream.
+    pub shows_kept: bool,
     /// About the most that is held of records which have not been handed out.
     pub buffer_bytes: usize,
 }
@@ -50,6 +52,7 @@ impl Default for ReaderOptions {
             until_end: false,
             eager: false,
             skips_expired: false,
+            shows_kept: false,
             buffer_bytes: 16 << 20,
         }
     }

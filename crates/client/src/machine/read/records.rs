@@ -21,6 +21,8 @@ pub struct Records {
     key_seqs_may_repeat: bool,
     /// Some of them may be of a transaction, or markers.
     pub(super) has_transactions: bool,
+    /// Some of them may be kept readings.
+    pub(super) has_kept: bool,
 }
 
 impl Records {
@@ -59,7 +61,7 @@ impl Records {
     /// Checks that `page` decodes, and holds only records of `range`.
     pub(super) fn check(partition: PartitionId, range: HashRange, page: Page) -> Result<Self, Malformed> {
         let (mut len, mut last, mut latest) = (0, (0, Timestamp(0)), Timestamp(0));
-        let mut has_transactions = false;
+        let (mut has_transactions, mut has_kept) = (false, false);
         for saved in page.iter() {
             let SavedRecord { offset, saved_at, record } = saved?;
             if !range.contains(record.hash) {
@@ -67,6 +69,7 @@ impl Records {
             }
             (len, last, latest) = (len + 1, (offset + 1, saved_at), latest.max(saved_at));
             has_transactions |= record.transaction.is_some();
+            has_kept |= record.numbering.is_kept;
         }
         let anchor = Anchor::new(last.0, last.1).max(Anchor::new(page.next, page.last_saved_at));
         Ok(Self {
@@ -79,6 +82,7 @@ impl Records {
             latest,
             key_seqs_may_repeat: false,
             has_transactions,
+            has_kept,
         })
     }
 
@@ -101,6 +105,7 @@ impl Records {
     pub(super) fn append(&mut self, later: Self) {
         self.len += later.len;
         self.has_transactions |= later.has_transactions;
+        self.has_kept |= later.has_kept;
         (self.anchor, self.latest) = (self.anchor.max(later.anchor), self.latest.max(later.latest));
         self.more.push(later.page);
         self.more.extend(later.more);

@@ -64,6 +64,7 @@ pub(crate) struct Walk {
     /// Its topic, if it is to hand out only committed records. It gets `committed` when it first meets a transaction.
     topic: Option<Box<Stream>>,
     committed: Option<Box<Committed>>,
+    hides_kept: bool,
     buffer_bytes: usize,
     buffered_bytes: usize,
     /// Its feeds' windows add up to no more. It grows by all that arrives.
@@ -97,6 +98,7 @@ impl Walk {
             overtaken: None,
             topic: None,
             committed: None,
+            hides_kept: false,
             buffer_bytes,
             buffered_bytes: 0,
             ramp_bytes: usize::MAX,
@@ -121,9 +123,14 @@ impl Walk {
         Self { ramp_bytes: FIRST_RAMP_BYTES, ..self }
     }
 
-    /// For a walk that hands out no marker, and no record of a transaction that is open or aborted.
+    /// For a walk that hands out no marker, no record of a transaction that is open or aborted, and no kept reading.
     pub fn only_committed(self, stream: &Stream) -> Self {
-        Self { topic: stream.hash.slots().map(|_| stream.clone().into()), ..self }
+        Self { topic: stream.hash.slots().map(|_| stream.clone().into()), hides_kept: true, ..self }
+    }
+
+    /// Has it hand out kept readings after all.
+    pub fn show_kept(&mut self) {
+        self.hides_kept = false;
     }
 
     /// Lets nodes leave out the records that do not pass the sieve.
@@ -309,7 +316,10 @@ impl Walk {
             if was_full || self.feeds[&leg].credit_due(self.window_bytes(true)).is_some() {
                 self.sweep_at = AT_ONCE;
             }
-            let records = self.position.deliver(leg, page);
+            let mut records = self.position.deliver(leg, page);
+            if records.has_kept && self.hides_kept {
+                records = records.only(|saved| !saved.record.numbering.is_kept);
+            }
             if !records.is_empty() {
                 return Some(records.with_repeats(self.key_seqs_may_repeat));
             }

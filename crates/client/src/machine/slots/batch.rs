@@ -11,7 +11,7 @@ use tidelog_protocol::{KeyHash, PartitionId, Record, Records, Slots};
 const MAX_BATCH_BYTES: usize = MAX_REQUEST_BYTES - (512 << 10);
 
 /// Records for one slot of a topic. They are stored together or not at all, and take consecutive slot offsets.
-/// One whose `key_seq` is stored already takes its offset too, and leaves a hole there.
+/// One whose key has had its `key_seq` takes its offset too, and consumers find a hole there.
 #[derive(Clone, Debug)]
 pub struct SlotBatch {
     slots: Slots,
@@ -55,9 +55,16 @@ pub trait BatchSender: std::fmt::Debug + Send + Sync {
 )]
 pub struct TooLarge;
 
-/// A record whose `key_seq` is neither its key's next, nor known to be stored.
+/// A record whose predecessor has yet to come, or whose key has gone past its `key_seq`.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("key `{}` has key_seq {key_seq} where {expected} is expected, so none of its batch is stored", key.escape_ascii())]
+#[error(
+    "key `{}` has key_seq {key_seq} where {expected} is expected, so none of its batch is stored. {}",
+    key.escape_ascii(),
+    match key_seq < expected {
+        true => "Its key has gone past it, so it is kept as a stray: leave it out",
+        false => "Send the missing records first, or if they are gone give this one the header key_seq_after=none",
+    }
+)]
 pub struct Misnumbered {
     /// Its place in the batch.
     pub record: u32,
@@ -65,7 +72,7 @@ pub struct Misnumbered {
     pub key: Vec<u8>,
     /// Its number.
     pub key_seq: u64,
-    /// The key's next. If the key has had no record, this is the lowest number that has lately failed through this writer.
+    /// The key's next. If the key has had no record, this is the record's predecessor.
     pub expected: u64,
 }
 
@@ -149,9 +156,9 @@ impl SlotBatch {
     }
 
     /// Adds a record's key, value, headers, time and null flags. It goes to this slot wherever its key belongs.
-    /// Its `key_seq` is kept too, and one that has that must [belong here](Self::is_home_of).
+    /// Its `key_seq` and any predecessor are kept too, and one that has those must [belong here](Self::is_home_of).
     pub fn push(&mut self, record: Record<'_>) -> Result<(), TooLarge> {
-        let Record { key, value, key_seq, null_key, null_value, created_at, headers, .. } = record;
+        let Record { key, value, key_seq, numbering, null_key, null_value, created_at, headers, .. } = record;
         let bytes = key.len() + value.len() + headers.encoded().len();
         if !record.is_within_limits() || self.encoded.len() + bytes > MAX_BATCH_BYTES {
             return Err(TooLarge);
@@ -161,7 +168,7 @@ impl SlotBatch {
         let plain = Record::new(self.slots.place(self.slot, key), key, value);
         // Or else a batch of one small record would grow several times.
         self.encoded.reserve(bytes + 32);
-        Record { key_seq, explicit_hash, null_key, null_value, created_at, headers, ..plain }
+        Record { key_seq, numbering, explicit_hash, null_key, null_value, created_at, headers, ..plain }
             .encode_into(&mut self.encoded);
         self.count += 1;
         self.strays.extend(home.filter(|_| explicit_hash).map(|home| self.slots.place(home, key)));

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use tidelog_protocol::wire::Sequence;
 use tidelog_protocol::{FastMap, Fingerprint, Instant};
 
-use super::failed_readings::FailedReadings;
+use crate::machine::unsaved::Unsaved;
 
 /// At least this long, and at most twice. Clients hear of a failure, or give its request up, within a minute.
 const LIFE: Duration = Duration::from_mins(5);
@@ -45,7 +45,7 @@ pub(super) struct Holes {
     age: u64,
     /// The last age in which there were too many to remember.
     overflowed_in: Option<u64>,
-    pub readings: FailedReadings,
+    pub readings: Unsaved,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -56,6 +56,11 @@ struct Hole {
 }
 
 impl Holes {
+    /// For a writer that has a buffer of this size.
+    pub fn beside(buffer_bytes: usize) -> Self {
+        Self { readings: Unsaved::beside(buffer_bytes), ..Self::default() }
+    }
+
     pub fn set_time(&mut self, now: Instant) {
         self.readings.set_time(now);
         let age = (now - Instant(0)).as_secs() / LIFE.as_secs();

@@ -14,17 +14,18 @@ pub(super) struct Isolation {
     aborted: Vec<(TransactionId, u64)>,
 }
 
-/// Tells which records are not handed out: markers, and those of these transactions, which ascend.
+/// Tells which records are not handed out: kept readings, markers, and those of these transactions, which ascend.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Hidden(Vec<TransactionId>);
 
 impl Hidden {
     #[inline]
     pub fn has(&self, saved: &SavedRecord<'_>) -> bool {
-        saved
-            .record
-            .transaction
-            .is_some_and(|it| it.outcome().is_some() || self.0.binary_search(&it.id()).is_ok())
+        saved.record.numbering.is_kept
+            || saved
+                .record
+                .transaction
+                .is_some_and(|it| it.outcome().is_some() || self.0.binary_search(&it.id()).is_ok())
     }
 }
 

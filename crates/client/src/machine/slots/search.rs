@@ -250,7 +250,9 @@ impl Search {
         let timestamp = saved.record.created_at.unwrap_or(saved.saved_at);
         let is_before = match self.mark {
             Mark::Earliest | Mark::Latest | Mark::Stable => false,
-            Mark::Time(time) => timestamp < time || saved.record.is_placeholder(),
+            Mark::Time(time) => {
+                timestamp < time || saved.record.is_placeholder() || saved.record.numbering.is_kept
+            }
             Mark::Offset(wanted) => slot_offset < wanted,
         };
         if saved.offset >= self.offsets.end {

@@ -127,7 +127,11 @@ impl<T> SlotWriter<T> {
             listed: VecDeque::new(),
             crowd: Crowd::default(),
             has_send_scheduled: false,
-            outcomes: Outcomes { answers: VecDeque::new(), held_bytes: 0, holes: Holes::default() },
+            outcomes: Outcomes {
+                answers: VecDeque::new(),
+                held_bytes: 0,
+                holes: Holes::beside(buffer_bytes),
+            },
             buffer_bytes,
             probe_at: Instant::NEVER,
             expire_at: Instant::NEVER,
@@ -250,7 +254,11 @@ impl<T> SlotWriter<T> {
     /// The caller has refused these encoded records itself, and must say so before it submits later `key_seq`s of their keys.
     pub fn on_readings_refused(&mut self, now: Instant, (topic, slot): (&str, u32), records: &[u8]) {
         self.outcomes.holes.set_time(now);
-        self.outcomes.holes.readings.on_failed(Place::new(topic, slot), records);
+        self.outcomes.holes.readings.on_batch_settled(
+            Place::new(topic, slot),
+            records,
+            Some(&AppendError::Gap),
+        );
     }
 
     /// The producer will never send again what has failed in this slot.
@@ -533,7 +541,7 @@ impl<T> SlotWriter<T> {
                 let (producer, first_seq) =
                     (ProducerId(pending.sequence.producer.into()), pending.sequence.first.into());
                 let tag = Subject { queue: id, round, serial: Some(serial) }.tag();
-                let records = &self.outcomes.holes.readings.marked(place, &pending.records);
+                let records = &self.outcomes.holes.readings.numbered(place, &pending.records);
                 let unsettled = (follows || self.outcomes.holes.may_be_below(place, pending.sequence)).into();
                 let slot = Some(match pending.call {
                     Some(call) => SlotHeader::of_call(place.slot, call),

@@ -202,6 +202,7 @@ impl Cluster {
             producers: 0,
             key_table_fullness: 0.0,
             has_refused_keys: false,
+            has_ignored_key_seqs: false,
             crowds_a_node: false,
             is_beyond_repair: false,
         })

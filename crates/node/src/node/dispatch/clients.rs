@@ -67,6 +67,16 @@ impl Node {
                 let waits = self.waits();
                 self.cx.reply(Call { caller, id }, Ok(Response::Waits(waits)))
             }
+            Ok(ClientFrame::Call(id, Request::Busiest(stream))) => {
+                let strays =
+                    self.partitions.verdicts.get(&stream).map_or(Vec::new(), |it| it.strays().to_vec());
+                let busiest = self
+                    .clients
+                    .census
+                    .ask(now, stream)
+                    .map(|it| tidelog_protocol::wire::Busiest { strays, ..it });
+                self.cx.reply(Call { caller, id }, Ok(Response::Busiest(busiest)))
+            }
             Ok(ClientFrame::Call(id, Request::GiveUp(what))) => {
                 let reply = self.give_up(what, net);
                 self.cx.reply(Call { caller, id }, reply)

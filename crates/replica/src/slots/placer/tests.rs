@@ -78,6 +78,7 @@ impl Partition {
             number: 0,
             refuses_new_rows: false,
             numbers_of: &|_| None,
+            terms: Default::default(),
             may_forget_keys: false,
             forgotten_writers: Default::default(),
             is_unread: false,

@@ -119,7 +119,7 @@ impl Lines {
 
 /// Bytes that are not UTF-8 are shown as well as can be, and given exactly in base64.
 #[derive(Serialize)]
-struct RecordLine<'a> {
+pub struct RecordLine<'a> {
     key: Cow<'a, str>,
     value: Cow<'a, str>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -129,9 +129,12 @@ struct RecordLine<'a> {
     saved_at_ms: Timestamp,
     #[serde(skip_serializing_if = "Option::is_none")]
     key_seq: Option<u64>,
-    /// The key may have been forgotten and begun again, so the number does not tell its records apart.
+    /// The key table cannot tell whether it has had this record.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     key_seq_may_repeat: bool,
+    /// That is since the key may have been forgotten and begun again. Otherwise the line is to be compared with the log.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    keys_expire: bool,
     /// The numbers just below it were lost, or may have been compacted.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     key_seq_jumps: bool,
@@ -158,6 +161,11 @@ struct HeaderFields<'a> {
 }
 
 impl<'a> RecordLine<'a> {
+    /// One that `produce` stores only if the log lacks it.
+    pub fn to_replay(partition: PartitionId, saved: SavedRecord<'a>) -> Self {
+        Self { keys_expire: false, ..Self::new(partition, saved, true) }
+    }
+
     fn new(
         partition: PartitionId,
         SavedRecord { offset, saved_at, record }: SavedRecord<'a>,
@@ -173,6 +181,7 @@ impl<'a> RecordLine<'a> {
             saved_at_ms: saved_at,
             key_seq: record.key_seq,
             key_seq_may_repeat: may_repeat && record.key_seq.is_some(),
+            keys_expire: may_repeat && record.key_seq.is_some(),
             key_seq_jumps: record.jumps,
             slot_offset: record.slot_offset,
             created_at_ms: record.created_at.map(|time| time.0),

@@ -18,6 +18,7 @@ use crate::output;
 use crate::place::{Place, moment};
 use crate::session::Session;
 use lines::Lines;
+pub(super) use lines::RecordLine;
 
 /// How often it says what it is waiting for, when that is more than new records.
 const WAIT_NOTE_INTERVAL: Duration = Duration::from_secs(5);

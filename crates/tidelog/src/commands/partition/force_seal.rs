@@ -19,7 +19,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 const CONSEQUENCES: &str = "\
 Records that only the lost replicas hold will be gone for good, even if they were acknowledged or read.
-Producers will be told \"unknown\" for their records in doubt, and each key's key_seq may jump forward once.
+Producers will be told \"unknown\" for their records in doubt, and each key's key_seq may go past what is lost.
 Make sure that the lost nodes are switched off. If they can be started again instead, nothing is lost.";
 
 const WITHOUT_KEYS: &str = "\

@@ -3,6 +3,7 @@
 //! Feeding and answering run side by side, so neither waits for the other until a buffer is full.
 
 mod answers;
+mod replay;
 
 use std::io::{self, IsTerminal};
 use std::pin::pin;
@@ -10,8 +11,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures_util::FutureExt;
-use tidelog_client::{ProducerHandle, ProducerPool};
-use tidelog_ingest::{Answer, Form, Run};
+use tidelog_client::{Client, ProducerHandle, ProducerPool};
+use tidelog_ingest::{Answer, Form, Record, Run};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -30,7 +31,7 @@ const NO_LINE: u64 = u64::MAX;
 
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = r#"Each line is {"key": "van-7", "value": "text"}, and may add "key_seq": N and "headers": [{"name": "unit", "value": "km"}]. For bytes that are not text, give "key_base64" or "value_base64". Without --json, a line may also be just a key, a space and a value, and the input may be a JSON array or indented JSON. For CSV, say --csv --key-column NAME."#
+    after_help = r#"Each line is {"key": "van-7", "value": "text"}, and may add "key_seq": N, "key_seq_after": N or "none", and "headers": [{"name": "unit", "value": "km"}]. For bytes that are not text, give "key_base64" or "value_base64". Without --json, a line may also be just a key, a space and a value, and the input may be a JSON array or indented JSON. For CSV, say --csv --key-column NAME."#
 )]
 pub struct Args {
     /// The stream's name
@@ -45,6 +46,8 @@ pub struct Args {
 }
 
 struct Producer {
+    client: Client,
+    stream: String,
     pool: ProducerPool<u64>,
     handle: ProducerHandle,
     deadline: Option<Duration>,
@@ -52,8 +55,16 @@ struct Producer {
 }
 
 pub async fn run(Args { stream, deadline, form, session }: Args) -> Result<()> {
-    let pool = session.client()?.pool();
-    let producer = Producer { handle: pool.open(&stream), pool, deadline, interrupt: Interrupt::listen()? };
+    let client = session.client()?;
+    let pool = client.pool();
+    let producer = Producer {
+        handle: pool.open(&stream),
+        pool,
+        client,
+        stream,
+        deadline,
+        interrupt: Interrupt::listen()?,
+    };
     let runs = tidelog_ingest::read_stdin(form, session.json);
     let mut answers = Answers::new(session.json, io::stdin().is_terminal())?;
     let (bad_lines, refusals) = mpsc::channel(QUEUED_BAD_LINES);
@@ -65,7 +76,14 @@ pub async fn run(Args { stream, deadline, form, session }: Args) -> Result<()> {
     let patience = if answers.given == 0 { session.timeout() } else { Duration::ZERO };
     timeout(patience, producer.pool.ready(producer.handle)).await.unwrap_or(Ok(()))?;
     if !session.json {
-        let Answers { given, saved, .. } = answers;
+        let Answers { given, saved, strays, .. } = answers;
+        if strays > 0 {
+            output::note(format_args!(
+                "{} had a key_seq that its key has passed. `tidelog stream strays {}` prints any that readers have never got",
+                output::count(strays, "line"),
+                producer.stream
+            ));
+        }
         ensure!(saved == given, "{} of {given} lines are not known to be saved", given - saved);
         output::line(format_args!("Saved {}.", output::count(saved, "record")))?;
     }
@@ -77,7 +95,7 @@ impl Producer {
     async fn feed_and_settle(
         &self,
         runs: mpsc::Receiver<Result<Run>>,
-        bad_lines: mpsc::Sender<(u64, String)>,
+        bad_lines: mpsc::Sender<(u64, Answer)>,
     ) -> Result<()> {
         let fed = tokio::select! {
             fed = self.feed(runs, &bad_lines) => fed,
@@ -103,30 +121,39 @@ impl Producer {
     async fn feed(
         &self,
         mut runs: mpsc::Receiver<Result<Run>>,
-        bad_lines: &mpsc::Sender<(u64, String)>,
+        bad_lines: &mpsc::Sender<(u64, Answer)>,
     ) -> Result<()> {
         while let Some(run) = runs.recv().await {
             let run = run?;
-            let numbered = || run.iter().map(|(n, line)| (*n, line));
-            let records = numbered().filter_map(|(n, line)| {
-                let record = line.as_ref().ok()?;
-                Some((
-                    self.handle,
-                    if record.flaw().is_some() { NO_LINE } else { n },
-                    record.write(self.deadline),
-                ))
-            });
-            self.pool.submit(records).await;
-            for (n, reason) in
-                numbered().filter_map(|(n, line)| Some((n, line.as_ref().map_or_else(Some, |it| it.flaw())?)))
-            {
-                bad_lines.send((n, reason.clone())).await?;
+            if run.iter().flat_map(|(_, line)| line).any(Record::is_replayed) {
+                self.replay(run, &mut runs, bad_lines).await?;
+            } else {
+                self.submit(&run, bad_lines).await?;
             }
         }
         Ok(())
     }
 
-    async fn answer(&self, mut refusals: mpsc::Receiver<(u64, String)>, answers: &mut Answers) -> Result<()> {
+    async fn submit(&self, run: &Run, bad_lines: &mpsc::Sender<(u64, Answer)>) -> Result<()> {
+        let numbered = || run.iter().map(|(n, line)| (*n, line));
+        let records = numbered().filter_map(|(n, line)| {
+            let record = line.as_ref().ok()?;
+            Some((
+                self.handle,
+                if record.flaw().is_some() { NO_LINE } else { n },
+                record.write(self.deadline),
+            ))
+        });
+        self.pool.submit(records).await;
+        for (n, reason) in
+            numbered().filter_map(|(n, line)| Some((n, line.as_ref().map_or_else(Some, |it| it.flaw())?)))
+        {
+            bad_lines.send((n, Answer::refused(reason.clone()))).await?;
+        }
+        Ok(())
+    }
+
+    async fn answer(&self, mut refusals: mpsc::Receiver<(u64, Answer)>, answers: &mut Answers) -> Result<()> {
         let (mut outcomes, mut refused) = (Vec::new(), Vec::new());
         let mut stall = pin!(self.explain_stall());
         let mut is_fed = false;
@@ -140,7 +167,7 @@ impl Producer {
             let _ = self.pool.outcomes(&mut outcomes).now_or_never();
             outcomes.retain(|(line, _)| *line != NO_LINE);
             outcomes.drain(..).for_each(|(line, outcome)| answers.give(line, outcome.into()));
-            refused.drain(..).for_each(|(line, reason)| answers.give(line, Answer::Refused { reason }));
+            refused.drain(..).for_each(|(line, answer)| answers.give(line, answer));
             answers.flush().await?;
         }
         Ok(())

@@ -1,7 +1,8 @@
-//! `tidelog stream create | list | describe | last-key-seq | configure | delete`
+//! `tidelog stream create | list | describe | last-key-seq | strays | configure | delete`
 
 mod describe;
 mod settings;
+mod strays;
 
 use anyhow::Result;
 use serde_json::json;
@@ -59,6 +60,8 @@ enum Action {
         /// The key
         key: String,
     },
+    /// Print the numbered records that were kept and never delivered, as lines for `tidelog produce`
+    Strays(strays::Args),
     /// Change some of a stream's settings, and keep the rest
     #[command(mut_group("Settings", |settings| settings.required(true)))]
     #[command(override_usage = "tidelog stream configure <STREAM> <OPTIONS>")]
@@ -148,6 +151,7 @@ pub async fn run(Args { action, session }: Args) -> Result<()> {
                 last.map_or("None is saved.".into(), |it| it.to_string()),
             )
         }
+        Action::Strays(args) => strays::run(args, &session.client()?).await,
         Action::Configure { stream, settings } => {
             admin.amend_stream(&stream, |present| anyhow::Ok(settings.applied_to(present)?)).await?;
             done("Configured", stream)

@@ -57,6 +57,10 @@ pub struct Settings {
     #[arg(long, value_name = "on|off", num_args = 0..=1, require_equals = true, default_missing_value = "on")]
     #[arg(value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true)]
     key_seq_header: Option<bool>,
+    /// Let a key go past missing numbers once a record that names no key_seq_after has been sent again for this long,
+    /// or `off`. With 0s none waits, as a mirror needs. A missing record that comes later is only kept [default: off]
+    #[arg(long, value_name = "TIME", value_parser = or_off(units::age_or_zero))]
+    key_seq_wait: Option<OrOff<Duration>>,
     /// Keep only each key's latest record in a topic, as Kafka's cleanup.policy=compact does. What is dropped cannot be
     /// brought back [default: off]
     #[arg(long, value_name = "on|off", value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true)]
@@ -75,6 +79,7 @@ impl Settings {
         settings.local_retention = self.local_retention.unwrap_or(settings.local_retention);
         settings.key_expiry = self.key_expiry.unwrap_or(settings.key_expiry);
         self.key_seq_header.into_iter().for_each(|is_on| settings.set_key_seq_header(is_on));
+        settings.key_seq_wait = self.key_seq_wait.unwrap_or(settings.key_seq_wait);
         settings.added.compaction.is_on = self.compaction.unwrap_or(settings.added.compaction.is_on);
         Ok(settings)
     }
@@ -123,6 +128,7 @@ pub fn for_scripts(stream: &Stream) -> Value {
         tags,
         added,
         retains_stored_bytes,
+        key_seq_wait,
     } = &stream.settings;
     json!({
         "name": stream.name,
@@ -151,6 +157,7 @@ pub fn for_scripts(stream: &Stream) -> Value {
         "local_retention_seconds": local_retention.as_secs_f64(),
         "key_expiry_seconds": key_expiry.map(|age| age.as_secs_f64()),
         "key_seq_header": stream.settings.has_key_seq_header(),
+        "key_seq_wait_seconds": key_seq_wait.map(|wait| wait.as_secs_f64()),
         "compaction": added.compaction.is_on,
         "tags": tags,
     })

@@ -23,8 +23,6 @@ impl<T> Queue<T> {
         let Some((key, key_seq)) = found.and_then(|(it, _)| Some((it.key.to_vec(), it.key_seq?))) else {
             return self.pause_and_probe(now);
         };
-        let expected =
-            expected.or_else(|| outcomes.holes.readings.lowest(self.place, &key).filter(|it| *it < key_seq));
         let error = |record, key_seq| match expected {
             Some(expected) => AppendError::Misnumbered(Box::new(Misnumbered {
                 record,
@@ -61,7 +59,9 @@ impl<T> Queue<T> {
             let first_new = numbers_of(&key, part).find(|(_, key_seq)| *key_seq >= expected);
             match first_new {
                 None => index += 1,
-                Some((_, key_seq)) if key_seq == expected => break,
+                Some((record, key_seq)) if key_seq == expected || names_its_predecessor(part, record) => {
+                    break;
+                }
                 Some((record, key_seq)) => {
                     marks::reached("a later batch with the same gap failed on the same verdict");
                     outcomes.give(self.place, parts.remove(index), Err(error(record, key_seq)));
@@ -84,4 +84,8 @@ impl<T> Queue<T> {
 fn numbers_of<T>(key: &[u8], batch: &Pending<T>) -> impl Iterator<Item = (u32, u64)> {
     let records = (0..batch.count).zip(Records(&batch.records).flatten());
     records.filter_map(move |(index, (it, _))| Some((index, it.key_seq.filter(|_| it.key == key)?)))
+}
+
+fn names_its_predecessor<T>(batch: &Pending<T>, record: u32) -> bool {
+    Records(&batch.records).flatten().nth(record as usize).is_some_and(|(it, _)| it.numbering.is_named())
 }

@@ -164,10 +164,7 @@ impl<T> Outcomes<T> {
             Err(AppendError::Behind | AppendError::StaleEpoch) => {}
             Err(_) => self.holes.on_failed(place, batch.sequence),
         }
-        match answer {
-            Ok(_) | Err(AppendError::AlreadyStored) => self.holes.readings.on_stored(place, &batch.records),
-            Err(_) => self.holes.readings.on_failed(place, &batch.records),
-        }
+        self.holes.readings.on_batch_settled(place, &batch.records, answer.as_ref().err());
         self.held_bytes -= batch.bytes();
         self.answers.push_back((batch.token, answer.clone()));
         let answer_for =

@@ -1,0 +1,204 @@
+//! Which of some numbered readings a stream has delivered.
+//!
+//! The key table knows only each key's numbers, so this reads the log. A reading is there if a record has its key, its number
+//! and its value.
+
+use std::collections::BTreeMap;
+
+use tidelog_client::{Client, Error, ReaderOptions};
+use tidelog_protocol::{
+    Fingerprint, HashRange, Offset, PartitionId, RangeMap, Record, SavedRecord, Stream, Timestamp,
+};
+
+/// Has the number of a reading that was put back after its key had gone past that.
+pub(crate) const KEY_SEQ_WAS_HEADER: &[u8] = b"key_seq_was";
+/// So many keys are read one by one. More are read as one range of hashes.
+const MOST_KEYS_READ_ALONE: usize = 32;
+
+/// What tells a reading from all others.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Reading {
+    key: Vec<u8>,
+    key_seq: u64,
+    value: Fingerprint,
+}
+
+impl Reading {
+    /// The one with these parts.
+    pub fn new(key: &[u8], key_seq: u64, value: &[u8]) -> Self {
+        Self { key: key.into(), key_seq, value: Fingerprint::of(value) }
+    }
+}
+
+/// What the log says of a reading.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Finding {
+    /// It is here.
+    Delivered(PartitionId, Offset),
+    /// It has never been delivered, or else only in history that is lost.
+    Missing,
+    /// It is not there, but may have been until retention or compaction deleted it.
+    CannotTell,
+}
+
+/// The readings that are looked for, by their keys.
+#[derive(Debug, Default)]
+pub struct Comparison(BTreeMap<Vec<u8>, Key>);
+
+#[derive(Debug, Default)]
+struct Key {
+    readings: BTreeMap<u64, Number>,
+    /// The log would still have any delivered reading with this number or a higher one.
+    whole_from: Option<u64>,
+}
+
+#[derive(Debug, Default)]
+struct Number {
+    /// The log has a reading with this number, so it has never had another.
+    is_taken: bool,
+    values: BTreeMap<Fingerprint, Wanted>,
+}
+
+#[derive(Debug)]
+struct Wanted {
+    saved_at: Timestamp,
+    found_at: Option<(PartitionId, Offset)>,
+}
+
+impl Comparison {
+    /// Adds a reading that was first saved or kept at about this time.
+    pub fn look_for(&mut self, Reading { key, key_seq, value }: Reading, saved_at: Timestamp) {
+        let number = self.0.entry(key).or_default().readings.entry(key_seq).or_default();
+        number.values.entry(value).or_insert(Wanted { saved_at, found_at: None });
+    }
+
+    /// Reads all that the stream has of their keys.
+    pub async fn read(&mut self, client: &Client, name: &str) -> Result<(), Error> {
+        let stream = client.admin().stream(name).await?;
+        let keys = Vec::from_iter(self.0.keys().map(|key| (stream.hash.hash(key), key)));
+        let reads = match keys.iter().min().zip(keys.iter().max()) {
+            Some((first, last)) if keys.len() > MOST_KEYS_READ_ALONE => {
+                vec![HashRange::new(first.0, last.0).expect("they are in order")]
+            }
+            // A numbered record is always at its key's own hash.
+            _ => keys.iter().map(|(hash, _)| HashRange::only(*hash)).collect(),
+        };
+        for range in reads {
+            let options =
+                ReaderOptions { range, until_end: true, skips_expired: true, ..ReaderOptions::default() };
+            let mut reader = client.reader(name, options).await?;
+            while let Some(records) = reader.next().await? {
+                records.iter().for_each(|saved| self.take(&stream, records.partition(), &saved));
+            }
+        }
+        // It is asked last, since retention may have overtaken the read.
+        let floor = client.admin().earliest(&stream, HashRange::ALL).await?;
+        self.mind_deletions(&stream, &floor);
+        Ok(())
+    }
+
+    fn take(&mut self, stream: &Stream, partition: PartitionId, saved: &SavedRecord<'_>) {
+        let SavedRecord { offset, saved_at, record } = saved;
+        let Some(key) = self.0.get_mut(record.key) else { return };
+        key.whole_from = key.whole_from.or(record.key_seq);
+        let Some(number) = number_of(record).and_then(|it| key.readings.get_mut(&it)) else { return };
+        number.is_taken |= record.key_seq.is_some();
+        // Once a key has expired, an equal reading is another one.
+        let life_ms = stream.settings.key_expiry.map_or(u64::MAX, |it| it.as_millis() as u64);
+        if let Some(wanted) = number.values.get_mut(&Fingerprint::of(record.value))
+            && wanted.saved_at.0.saturating_sub(saved_at.0) <= life_ms
+        {
+            wanted.found_at.get_or_insert((partition, *offset));
+        }
+    }
+
+    /// Retention deletes a key's lowest numbers, and compaction any.
+    fn mind_deletions(&mut self, stream: &Stream, floor: &RangeMap<Offset>) {
+        for (name, key) in &mut self.0 {
+            if stream.settings.added.compaction.is_on {
+                key.whole_from = None;
+            } else if *floor.get(stream.hash.hash(name)) <= stream.first_offset() {
+                key.whole_from = Some(0);
+            }
+        }
+    }
+
+    /// What has been [read](Self::read) of one that was looked for.
+    pub fn finding(&self, reading: &Reading) -> Finding {
+        let key = &self.0[&reading.key];
+        let number = &key.readings[&reading.key_seq];
+        match number.values[&reading.value].found_at {
+            Some((partition, offset)) => Finding::Delivered(partition, offset),
+            None if number.is_taken || key.whole_from.is_some_and(|it| it <= reading.key_seq) => {
+                Finding::Missing
+            }
+            None => Finding::CannotTell,
+        }
+    }
+}
+
+/// Its `key_seq`, or the one that it had before it was put back.
+fn number_of(record: &Record<'_>) -> Option<u64> {
+    let header = || record.headers.iter().filter(|it| it.name == KEY_SEQ_WAS_HEADER).last()?.value;
+    record.key_seq.or_else(|| str::from_utf8(header()?).ok()?.parse().ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tidelog_protocol::{HashFunction, KeyHash, StreamId, StreamSettings};
+
+    use super::Finding::*;
+    use super::*;
+
+    const HOUR_MS: u64 = 3_600_000;
+
+    /// What is found of "a" under the numbers 4 to 7 in the tenth hour, where 5 has "a" and 6 has "b" since the first.
+    fn findings(settings: StreamSettings, floor: Offset) -> [Finding; 4] {
+        let (name, created_at, had_key_expiry, kinesis) = Default::default();
+        let stream = Stream {
+            id: StreamId(1),
+            name,
+            hash: HashFunction::Xxh3,
+            created_at,
+            settings,
+            had_key_expiry,
+            kinesis,
+        };
+        let (mut comparison, readings) =
+            (Comparison::default(), [4, 5, 6, 7].map(|it| Reading::new(b"van", it, b"a")));
+        readings.iter().for_each(|it| comparison.look_for(it.clone(), Timestamp(10 * HOUR_MS)));
+        for (offset, value) in [(5, b"a"), (6, b"b")] {
+            let record = Record { key_seq: Some(offset), ..Record::new(KeyHash(0), b"van", value) };
+            comparison.take(
+                &stream,
+                PartitionId(1),
+                &SavedRecord { offset, saved_at: Timestamp(HOUR_MS), record },
+            );
+        }
+        comparison.mind_deletions(&stream, &RangeMap::filled(floor));
+        readings.map(|it| comparison.finding(&it))
+    }
+
+    #[test]
+    fn a_reading_is_called_missing_only_where_the_log_would_still_have_it() {
+        let (delivered, mut settings) = (Delivered(PartitionId(1), 5), StreamSettings::default());
+        assert_eq!(findings(settings.clone(), 0), [Missing, delivered, Missing, Missing]);
+        assert_eq!(findings(settings.clone(), 5), [CannotTell, delivered, Missing, Missing]);
+        settings.added.compaction.is_on = true;
+        assert_eq!(findings(settings, 0), [CannotTell, delivered, Missing, CannotTell]);
+    }
+
+    #[test]
+    fn an_equal_reading_from_before_its_key_could_expire_is_another_one() {
+        let expiring = |hours| StreamSettings {
+            key_expiry: Some(Duration::from_hours(hours)),
+            ..StreamSettings::default()
+        };
+        assert_eq!(
+            [8, 9].map(|hours| findings(expiring(hours), 0)[1]),
+            [Missing, Delivered(PartitionId(1), 5)]
+        );
+    }
+}

@@ -1,0 +1,82 @@
+//! Putting back numbered lines that were set aside: only what the log lacks is stored, so a second replay changes nothing.
+
+use std::collections::BTreeSet;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tidelog_client::{Client, Error};
+
+use super::{Record, Run};
+use crate::Answer;
+use crate::comparison::{Comparison, Finding, KEY_SEQ_WAS_HEADER, Reading};
+
+const QUESTIONS_AT_ONCE: usize = 64;
+const CANNOT_TELL: &str = "retention or compaction may have deleted this record from the log. If it was never delivered, take \
+                           its `key_seq` and `key_seq_may_repeat` out, and send it again";
+
+impl Record {
+    fn replayed_reading(&self) -> Option<(Reading, tidelog_protocol::Timestamp)> {
+        Some((Reading::new(&self.key, self.key_seq?, &self.value), self.set_aside?))
+    }
+
+    /// About the memory that it holds.
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>() + self.key.len() + self.value.len() + self.headers.as_headers().encoded().len()
+    }
+}
+
+/// The lines that a comparison has taken out of a run.
+#[derive(Debug)]
+pub struct Compared {
+    /// Those that must not be sent, each with its answer.
+    pub answers: Vec<(u64, Answer)>,
+    /// Those that repeat a line which is to be sent. They must be compared again once that is settled.
+    pub repeats: Run,
+}
+
+/// Compares the [replayed](Record::is_replayed) lines of `run` with the stream, in which all earlier lines must be settled.
+///
+/// One that the log lacks keeps its `key_seq` if its key has
+/// yet to reach that. Otherwise the number goes into a header, by which the next comparison finds it.
+pub async fn compare_replayed(client: &Client, stream: &str, run: &mut Run) -> Result<Compared, Error> {
+    let (mut comparison, mut keys) = (Comparison::default(), BTreeSet::new());
+    for record in run.iter().flat_map(|(_, line)| line) {
+        let Some((reading, saved_at)) = record.replayed_reading() else { continue };
+        comparison.look_for(reading, saved_at);
+        keys.insert(record.key.clone());
+    }
+    // A key that goes on after this is asked makes a stray of its line. Asked after the read, it could make a double.
+    let admin = client.admin();
+    let last_of = async |key: Vec<u8>| admin.last_key_seq(stream, &key).await.map(|last| (key, last));
+    let lasts: std::collections::BTreeMap<_, _> =
+        stream::iter(keys).map(last_of).buffer_unordered(QUESTIONS_AT_ONCE).try_collect().await?;
+    comparison.read(client, stream).await?;
+
+    let (mut answers, mut repeats, mut taken) = (Vec::new(), Run::new(), BTreeSet::new());
+    run.retain_mut(|(number, line)| {
+        let Ok(record) = line else { return true };
+        let Some((reading, _)) = record.replayed_reading() else { return true };
+        let is_ahead = lasts[&record.key] < record.key_seq;
+        let answer = match comparison.finding(&reading) {
+            Finding::Delivered(partition, offset) => {
+                Answer::Saved { partition, offset: Some(offset), stray: false }
+            }
+            Finding::CannotTell if !is_ahead => Answer::refused(CANNOT_TELL.into()),
+            // The key table stores its repeats once.
+            _ if is_ahead => return true,
+            // Two nodes' files may both have it.
+            _ if !taken.insert(reading) => {
+                repeats.push((*number, Ok(std::mem::take(record))));
+                return false;
+            }
+            _ => {
+                let key_seq = record.key_seq.expect("it is a reading");
+                record.leave_out_key_seq();
+                record.headers.push(KEY_SEQ_WAS_HEADER, Some(key_seq.to_string().as_bytes()));
+                return true;
+            }
+        };
+        answers.push((*number, answer));
+        false
+    });
+    Ok(Compared { answers, repeats })
+}

@@ -1,0 +1,113 @@
+//! Numbered readings through the command line: strays, and replays.
+
+use serde_json::{Value, json};
+
+use crate::support::{TestCluster, http_get};
+
+const NEW_RUN: u64 = 1_800_000_000_000_000;
+
+fn lines(lines: impl IntoIterator<Item = Value>) -> String {
+    lines.into_iter().map(|line| format!("{line}\n")).collect()
+}
+
+fn reading(key_seq: u64, value: &str) -> Value {
+    json!({"key": "van-7", "key_seq": key_seq, "value": value})
+}
+
+/// Sends lines, and gives their answers in order.
+fn send(cluster: &TestCluster, input: String) -> Vec<Value> {
+    let mut answers = cluster.tidelog("produce vans --json").input(input).lines();
+    answers.sort_by_key(|it| it["line"].as_u64());
+    answers
+}
+
+/// Each delivered record's value and number.
+fn log(cluster: &TestCluster) -> Vec<(String, Option<u64>)> {
+    let lines = cluster.tidelog("consume vans --json --until-end").lines();
+    lines.iter().filter_map(|it| Some((it["value"].as_str()?.into(), it["key_seq"].as_u64()))).collect()
+}
+
+#[test]
+fn a_replaced_units_readings_are_kept_counted_and_named_and_go_on_under_a_new_run() {
+    for kind in ["--partitions 2", "--slots 8 --key-seq-header"] {
+        let cluster = TestCluster::running(1);
+        cluster.tidelog(&format!("stream create vans --replicas 1 {kind}")).succeeds();
+        let unit = |name: &str, count| lines((1..=count).map(|n| reading(n, &format!("{name} {n}"))));
+        send(&cluster, unit("old", 1000));
+        let answers = send(&cluster, unit("new", 500));
+        assert!(answers.iter().all(|it| it["outcome"] == "saved" && it["stray"] == true), "{answers:?}");
+        assert_eq!(log(&cluster).len(), 1000);
+
+        let metrics = http_get(&cluster.nodes()[0].http, "/metrics");
+        for (verdict, count) in [("first", 1), ("next", 999), ("stray", 500), ("copy", 0)] {
+            let series =
+                format!(r#"tidelog_numbered_readings_total{{stream="vans",verdict="{verdict}"}} {count}"#);
+            assert!(metrics.lines().any(|it| it == series), "no {series} in {metrics}");
+        }
+        assert_eq!(
+            cluster.tidelog("top vans --json").json()["strays"],
+            json!([{"key": "van-7", "strays": 500}])
+        );
+
+        // Resends are kept too, and are not missing.
+        send(&cluster, unit("old", 1000) + &unit("new", 500));
+        cluster.tidelog("partition roll vans 1").succeeds();
+        let strays = cluster.tidelog("stream strays vans").lines();
+        assert!(
+            strays.iter().map(|it| it["value"].as_str().unwrap()).eq((1..=500).map(|n| format!("new {n}")))
+        );
+        assert_eq!(cluster.tidelog("stream strays vans --key van-8").succeeds(), "");
+
+        let mut first = reading(NEW_RUN + 1, "a");
+        let refusal = &send(&cluster, lines([first.clone()]))[0];
+        assert_eq!((&refusal["outcome"], &refusal["expected"]), (&json!("refused"), &json!(1001)));
+        first["key_seq_after"] = json!("none");
+        let answers = send(&cluster, lines([first, reading(NEW_RUN + 2, "b"), reading(1001, "late")]));
+        assert_eq!(log(&cluster)[1000..], [("a".into(), Some(NEW_RUN + 1)), ("b".into(), Some(NEW_RUN + 2))]);
+        assert_eq!((&answers[2]["outcome"], &answers[2]["stray"]), (&json!("unknown"), &json!(true)));
+
+        let strays = cluster.tidelog("stream strays vans --from 1h").succeeds();
+        for _ in 0..2 {
+            cluster.tidelog("produce vans").input(strays.clone()).succeeds();
+            assert_eq!(log(&cluster).len(), 1002 + 501);
+            assert_eq!(cluster.tidelog("stream strays vans").succeeds(), "");
+        }
+    }
+}
+
+#[test]
+fn a_replay_stores_only_what_is_missing_however_often_it_is_run() {
+    let cluster = TestCluster::running(1);
+    cluster.tidelog("stream create vans --replicas 1").succeeds();
+    let mut after_a_gap = reading(4, "d");
+    after_a_gap["key_seq_after"] = json!(2);
+    send(&cluster, lines([reading(1, "a"), reading(2, "b"), after_a_gap]));
+    let set_aside = [(2, "b"), (2, "changed"), (3, "c"), (5, "e")].map(|(key_seq, value)| {
+        json!({"partition": 9, "offset": key_seq, "saved_at_ms": 1, "key": "van-7", "value": value, "key_seq": key_seq,
+               "key_seq_may_repeat": true})
+    });
+    let whole =
+        [("a", Some(1)), ("b", Some(2)), ("d", Some(4)), ("changed", None), ("c", None), ("e", Some(5))];
+    for _ in 0..2 {
+        // Two nodes had the same file.
+        cluster.tidelog("produce vans").input(lines(set_aside.clone()).repeat(2)).succeeds();
+        assert_eq!(log(&cluster), whole.map(|(value, key_seq)| (value.into(), key_seq)));
+    }
+    send(&cluster, lines([reading(5, "e")]));
+    assert_eq!(log(&cluster).len(), whole.len(), "the van's own resend is delivered");
+}
+
+#[test]
+fn a_bad_predecessor_is_refused_and_holds_its_key_back() {
+    let cluster = TestCluster::running(1);
+    cluster.tidelog("stream create vans --replicas 1").succeeds();
+    let bad = [json!(1), json!("soon"), json!(-1), json!(0.5)]
+        .map(|after| json!({"key": "van-7", "value": "", "key_seq": 1, "key_seq_after": after}));
+    let answers = send(&cluster, lines(bad.into_iter().chain([reading(2, "b")])));
+    assert!(
+        answers
+            .iter()
+            .all(|it| it["outcome"] == "refused" && it["reason"].to_string().contains("key_seq_after"))
+    );
+    assert_eq!((answers.len(), log(&cluster)), (5, Vec::new()));
+}

@@ -1,0 +1,72 @@
+# One rule for numbered readings
+
+## The problem
+
+A key's numbers had to rise by exactly one. Three trials on real processes showed what that does to real vans:
+
+| trial | result |
+|---|---|
+| A new unit counted from 1 again | 500 readings were answered `saved`, and none was stored. Nothing counted them |
+| One van of 100 skipped a number, through Kafka | All 999 readings sent with it were refused, and the van stayed refused |
+| A backup was declared with a reading in doubt | Reading 2 was `unknown`, 3 jumped over it, and 2 was then `unknown` for good |
+
+Each earlier fix had added a case: a flag that let a row jump once, another that said that it had, a leader's memory of the numbers before jumps, a producer's list of holes and of barred jumps, a second such list for Kafka, a flag in every batch, and a leader's memory of refusals.
+They all guessed at one thing that only the van knows: whether it still has the missing reading.
+
+## The rule
+
+So the van says it. [A reading](../docs/numbered-readings.md) is delivered if its number is above its key's last and its predecessor is not. One that is early is refused, and any other is kept. Nothing that is acknowledged is dropped, except an exact repeat of the last value.
+
+| not chosen | why |
+|---|---|
+| Checking the log before answering a resend | Four million resends would each wait for a read, perhaps of the object store |
+| Remembering each key's gaps | A late reading would still be out of order |
+| A side stream for strays | Two writes are not atomic, and a Kafka retry would skip the second |
+| Refusing a changed value | It fails its Kafka batch for good, with other vans' readings |
+| Guessing a new unit from a changed first reading | A late reading of the old unit is then doubled, and hides the new one's |
+| A wait at every gap by default | It hides the backlog of a van that sends live readings first, and one corrupt number silences a van |
+
+## Where a kept reading goes
+
+| option | |
+|---|---|
+| A frame of its own that no reader is sent, with no offset in a plain stream | The first design. But pages, objects' runs, compaction, rescues and `set-aside` files all name a record by its offset, and a partition is empty if it has used none. Each would need a second kind of record |
+| **A flagged record with an offset** | Chosen. No code in `storage` or `tiering` changed, so archiving, salvage and erasure carry it for nothing. The client's walk and the slot reader drop it, as they do markers |
+
+The price is that readers are sent kept readings, and that a plain stream's offsets can skip. No promise said that they could not. A reader that rests just before kept readings is told that its place has expired once retention deletes those, though it has missed nothing.
+
+Both encodings of a record had used all eight flags. But no leader has ever stored a record with both a `key_seq` and an explicit hash, so in batches, pages and objects that pair announces one more byte.
+The first build did the same in blocks, and could not read the codec's own sample, which has every field. A block needs only one bit, which is a needless zero after the key's length. Old data needs no conversion.
+
+## Who keeps the time
+
+The first design had the client send `none` once the wait was over. It would then need each stream's wait, and whether each key's last reading precedes a loss, which only the leader knows. And a Kafka refusal names one record, so a batch with 1,000 gaps would have waited 1,000 times.
+
+So the client only reports: the highest lower number that it has unsaved, how long ago that failed, and how long this reading has been refused. It starts the clock of every silent reading in a refused batch. The leader compares those with its own settings.
+A row keeps one of its old flags, with a new meaning: its last reading precedes a loss.
+
+**A wrong guess:** that ten minutes' memory of failures could replace the producer's questions about key expiry. A scenario has a van save its failed reading elsewhere, rest until its key has expired, and come back. It would have been refused. Sending the failure's age keeps that case, and the questions still went.
+
+## A reading below its key's first
+
+Nothing says whether it was delivered. Calling it `saved` would tell an old program that a skipped reading is in the log. Calling it `unknown` fails a Kafka batch for good, even for a van that does all that it should and has only lost an ack across a new run.
+So it is acknowledged if its sender names predecessors, or its stream has a wait, since both have agreed to gaps. A producer's own retry behind its own jump is acknowledged too, which replaces the leader's memory of earlier numbers, and unlike that survives a split.
+
+## Old rows
+
+Replicas must write equal sealed files, and one may have an older release's snapshot where another replays that release's entries. So only a new kind of entry gives a row a digest. Until its key's next reading, a resend of the last is a copy.
+
+## A replay
+
+A replay of lines that were set aside used to drop their numbers, and so doubled any that the van had resent. It now reads their keys' history. A line that can no longer have its number gets it as a header, by which a second replay finds it.
+Retention deletes a key's lowest numbers, so a line is missing only if the log still has a lower one, or all its history. Otherwise it is refused, and not guessed at.
+
+`consume` had marked the lines of a stream whose keys expire with the same field as those files. Telling them apart by the order of their fields would have broken under `jq -S`. Old files cannot change, so `consume` got a second field.
+
+## Cost
+
+The first build added 4 bytes to every row. Two scenarios of merges on slow disks then failed, since the table took a seventh longer to copy: a write waited 5.09 s, and a merge took 15 s.
+So in pieces, files and wide rows the digest shares the first number's eight bytes, with that number as a 32-bit distance below the last. Only a narrow row in memory grows.
+By the rows' sizes a default node holds 5.3 million keys of 12 bytes, where it held 6, and 4.5 million with wide numbers, as before.
+
+Numbers that count from a unit's start are wide, so the update in place now covers that form too.
