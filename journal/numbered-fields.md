@@ -32,6 +32,8 @@ None is slow enough to matter, so the choice went by what else had to be written
 
 That the old forms still decode was shown by the golden files: traced without the lists, every line of versions 1 to 5 stayed as it was.
 
+The map's four sections are now plain fields, and only their readers are left, in modules named `legacy`. A crate of that name was not made: the old sections hold today's types, so it would have had to copy them all, or be imported in a circle.
+
 ## Telling old data from new
 
 A nested struct cannot look ahead through serde, so it cannot mark itself. The whole entry or snapshot is marked instead, by a varint that no encoder writes, and a thread-local carries that to the structs within.

@@ -19,14 +19,12 @@ pub use change::{
     Applied, Archival, Change, Cut, Edit, Expiry, ForcedSeal, NewStream, Plan, Registration, Replacement,
 };
 pub use controller::{Controller, Order, answer_from_map};
-pub use map::{Additions, Fifth, Generation, Later, Transacted};
-pub use map::{
-    Ancestors, COORDINATOR_SHARDS, Map, NodeInfo, Safeguards, Standing, StoredSize, Superseded, Testator,
-};
+pub use map::{Ancestors, COORDINATOR_SHARDS, Map, NodeInfo, Standing, StoredSize, Superseded, Testator};
 pub use map::{
     Attempt, Folder, Inheritance, JUMP, MapPage, Object, Paged, Pages, Salvaged, Unloaded, Upload,
 };
 pub use map::{Branch, Cause, History, Kinship, Point, leads_to};
+pub use map::{Generation, Transacted, legacy};
 pub use policy::Policy;
 pub use report::{
     AT_ODDS_ON_THE_STORE, Capacity, Holding, Lack, MAX_LACKING, MAX_SAMPLE, NOTICEABLE_DELAY,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidelog_consensus::Misgivings;
-use tidelog_control::{Change, Map, Safeguards};
+use tidelog_control::{Change, Map, legacy};
 use tidelog_golden::Formats;
 use tidelog_groups::{Command, CoordinatorShard, DeletedGroups};
 use tidelog_protocol::codec::stored::{self, Unmarked};
@@ -36,13 +36,13 @@ fn golden_formats_of_metadata() {
         .bytes("the mark", &stored::encode(&()))
         .layout::<Unmarked<Change>>("an entry of the metadata group")
         .layout::<Unmarked<Map>>("its snapshot")
-        .layout::<Unmarked<Safeguards>>("what follows a map, from version 3 on")
-        .layout::<Unmarked<tidelog_control::Additions>>("what follows that, from version 4 on")
-        .layout::<Unmarked<tidelog_control::Later>>("what follows those, if they have given up partition 0")
+        .layout::<Unmarked<legacy::Safeguards>>("what follows a map, from version 3 on")
+        .layout::<Unmarked<legacy::Additions>>("what follows that, from version 4 on")
+        .layout::<Unmarked<legacy::Later>>("what follows those, if they have given up partition 0")
         .layout::<Unmarked<tidelog_control::Transacted>>(
             "what follows that, if they have given up the last partition",
         )
-        .layout::<Unmarked<tidelog_control::Fifth>>("what follows all that, from version 5 on")
+        .layout::<Unmarked<legacy::Fifth>>("what follows all that, from version 5 on")
         .layout::<tidelog_protocol::AddedSettings>("the settings that may follow a count of 254 replicas")
         .layout::<Unmarked<tidelog_control::History>>("what may follow a map's stamps")
         .layout::<Vec<tidelog_control::Cause>>("the note of causes for a branch")

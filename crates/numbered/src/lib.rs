@@ -13,7 +13,7 @@ use syn::{Data, DeriveInput, Error, Field, Ident, LitInt, Path, Result};
 /// | none | a field | It is positional: always written, in this order. These never change |
 /// | `#[number(N)]` | a field | It is written under that number unless it is its type's `Default`. Never use a number twice |
 /// | `#[not_stored]` | a field | It is never written, and is read as its type's `Default` |
-/// | `#[legacy(module)]` | the struct | Unmarked data has more than the positional fields, and goes through that module's `serialize` and `deserialize` |
+/// | `#[legacy(module)]` | the struct | Unmarked data has more than the positional fields, and is read by that module's `deserialize` |
 #[proc_macro_derive(Numbered, attributes(number, not_stored, legacy))]
 pub fn derive_numbered(input: proc_macro::TokenStream) -> proc_macro::TokenStream {
     let input = syn::parse_macro_input!(input as DeriveInput);
@@ -120,9 +120,6 @@ fn impl_serde(DeriveInput { ident: name, attrs, .. }: &DeriveInput) -> Result<To
         #[automatically_derived]
         impl ::serde::Serialize for #name {
             fn serialize<S: ::serde::Serializer>(&self, serializer: S) -> ::core::result::Result<S::Ok, S::Error> {
-                #(if #module::is_unmarked() {
-                    return #legacy::serialize(self, serializer);
-                })*
                 #module::serialize(self, serializer)
             }
         }

@@ -27,12 +27,12 @@ impl Ages {
 impl Map {
     /// The last reading of the steady time. There is none below [`SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS).
     pub fn steady_time(&self) -> Option<Timestamp> {
-        self.safeguards.ages.now
+        self.ages.now
     }
 
     /// When a partition, or the page that ends with it, was sealed at the latest, by the steady time.
     pub(crate) fn steady_date(&self, id: PartitionId) -> Option<Timestamp> {
-        self.safeguards.ages.seals.get(&id).copied()
+        self.ages.seals.get(&id).copied()
     }
 
     pub(super) fn elapse(&mut self, now: Timestamp) {
@@ -45,15 +45,14 @@ impl Map {
             .lineages()
             .flat_map(|it| self.seals(it).rev().take_while(|(id, _)| self.steady_date(*id).is_none()));
         let dates: Vec<_> = undated.map(|(id, at)| (id, if is_first { at.min(now) } else { now })).collect();
-        self.safeguards.ages.seals.extend(dates);
-        self.safeguards.ages.now = Some(now);
+        self.ages.seals.extend(dates);
+        self.ages.now = Some(now);
         self.age_last_copies();
 
         let needed: usize = self.lineages().map(|it| it.pages.len() + it.sealed().len()).sum();
-        if self.safeguards.ages.seals.len() > needed + needed / 4 {
+        if self.ages.seals.len() > needed + needed / 4 {
             let seals = self.lineages().flat_map(|it| self.seals(it));
-            self.safeguards.ages.seals =
-                seals.filter_map(|(id, _)| Some((id, self.steady_date(id)?))).collect();
+            self.ages.seals = seals.filter_map(|(id, _)| Some((id, self.steady_date(id)?))).collect();
         }
     }
 

@@ -79,12 +79,13 @@ impl Map {
             Change::Transacting(topic) => self.note_transactions(*topic),
             Change::SettingsHeard { stream, index, at } => self.note_settings_heard(*stream, *index, *at),
             Change::Measured(sizes) => self.note_sizes(sizes),
-            Change::DeletionHeard(stream) => _ = self.safeguards.deletions.remove(stream),
+            Change::DeletionHeard(stream) => _ = self.deletions.remove(stream),
         }
         self.forget_kept_terms();
         if self.version < tidelog_protocol::Version::FOURTH {
-            // No snapshot would keep them, and a replay must come to the same map as a snapshot.
-            self.additions = Default::default();
+            // No snapshot of such a version has these, and a replay must come to the same map as a snapshot.
+            (self.used_names, self.given_up_objects, self.compactions, self.vacancies, self.transacted) =
+                Default::default();
         }
         applied
     }
@@ -137,7 +138,7 @@ impl Map {
                 self.configure_stream(*id, settings)
             }
             Ok(Edit::AmendRevision(it, revision) | Edit::AmendAt(it, Some(revision), _))
-                if let Some(now) = self.fifth.revisions.get(&it.stream).filter(|now| *now != revision) =>
+                if let Some(now) = self.revisions.get(&it.stream).filter(|now| *now != revision) =>
             {
                 response = AdminResponse::Revision(*now);
                 Ok(())
@@ -264,7 +265,7 @@ impl Map {
         stream.settings.added.first_offset = kept.first_offset;
         stream.settings.added.slot_starts = kept.slot_starts;
         if self.version >= tidelog_protocol::Version::FIFTH {
-            *self.fifth.revisions.entry(id).or_default() += 1;
+            *self.revisions.entry(id).or_default() += 1;
         }
         Ok(())
     }
@@ -300,17 +301,17 @@ impl Map {
             self.end(intent, Err(Refusal::UnknownStream(lineage.stream.name.clone())), applied);
         }
         lineage.pages.iter().for_each(|page| self.forcing.forget_page(page));
-        self.safeguards.kept_endings.retain(|_, (stream, _)| *stream != id);
-        self.fifth.last_copies.retain(|_, it| it.stream != id);
-        self.fifth.revisions.remove(&id);
+        self.kept_endings.retain(|_, (stream, _)| *stream != id);
+        self.last_copies.retain(|_, it| it.stream != id);
+        self.revisions.remove(&id);
         self.admitting.remove(&id);
         self.replaced_objects.forget_stream(id);
-        self.safeguards.heirs.lossy.remove(&id);
-        self.safeguards.heirs.last_loss.remove(&id);
-        self.safeguards.heirs.gaps.remove(&id);
-        self.safeguards.old_topics.remove(&id);
-        self.additions.later.compactions.forget_stream(id);
-        self.additions.later.vacancies.remove(&id);
+        self.heirs.lossy.remove(&id);
+        self.heirs.last_loss.remove(&id);
+        self.heirs.gaps.remove(&id);
+        self.old_topics.remove(&id);
+        self.compactions.forget_stream(id);
+        self.vacancies.remove(&id);
         self.forget_transactions(id);
         self.forget_traces(id);
         for id in lineage.all() {
@@ -354,7 +355,7 @@ impl Map {
         let partition = entry.partition;
         self.roster.unplace(id, &partition.replicas);
         self.moving.remove(&id);
-        self.additions.later.compactions.forget(id);
+        self.compactions.forget(id);
         self.replaced_objects.forget(id);
         self.forget_forcing(id, applied);
         applied.touched.push(id);

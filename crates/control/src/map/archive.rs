@@ -237,7 +237,7 @@ impl Map {
             Archival::EndPage { attempt, is_written } => self.end_page(*attempt, *is_written),
             Archival::Replaced(cluster) => {
                 self.archive.replaced_by = Some(*cluster);
-                self.safeguards.takeover.asked_at = None;
+                self.takeover.asked_at = None;
                 self.archive.uploads.clear();
                 self.archive.paging = None;
             }
@@ -246,7 +246,7 @@ impl Map {
             Archival::Missing(objects) => objects.iter().for_each(|it| self.forget_object(*it)),
             Archival::TakeOver(theirs) => self.take_over(*theirs),
             Archival::Keep => self.keep_objects(),
-            Archival::StopKeeping => self.safeguards.takeover.stop_keeping(),
+            Archival::StopKeeping => self.takeover.stop_keeping(),
             Archival::ExpireReplaced(through) => self.replaced_objects.expire(*through),
         }
     }

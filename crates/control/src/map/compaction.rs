@@ -54,17 +54,17 @@ impl Compactions {
 
 impl Map {
     fn compactions(&mut self) -> &mut Compactions {
-        &mut self.additions.later.compactions
+        &mut self.compactions
     }
 
     /// The rounds of compaction that are under way.
     pub fn rounds(&self) -> &BTreeMap<RoundId, Round> {
-        &self.additions.later.compactions.rounds
+        &self.compactions.rounds
     }
 
     /// Present if a partition's file is no longer the one that its log made.
     pub fn generation(&self, id: PartitionId) -> Option<Generation> {
-        self.additions.later.compactions.generations.get(&id).copied()
+        self.compactions.generations.get(&id).copied()
     }
 
     /// Whether a round has [fetched](Round::only_fetches) this object's records, and none has dropped any of them since.
@@ -75,14 +75,14 @@ impl Map {
 
     /// All such objects of a partition, the oldest first.
     pub(crate) fn fetched_from(&self, id: PartitionId) -> &[Attempt] {
-        let kept = self.fifth.fetched_from.get(&id).filter(|it| Some(it.1) == self.generation(id));
+        let kept = self.fetched_from.get(&id).filter(|it| Some(it.1) == self.generation(id));
         kept.map_or(&[], |it| &it.0)
     }
 
     /// The partitions that may have absorbed one that is gone. Only its stream and its hashes, which the map has forgotten,
     /// could say which has.
     pub fn may_have_absorbed(&self, gone: PartitionId) -> impl Iterator<Item = &Partition> {
-        let earlier = self.additions.later.compactions.generations.range(..gone);
+        let earlier = self.compactions.generations.range(..gone);
         let earlier = earlier.filter_map(|(id, _)| Some(&self.entry(*id)?.partition));
         earlier.filter(move |it| it.children.iter().any(|child| *child > gone))
     }
@@ -90,7 +90,7 @@ impl Map {
     /// A partition as its file's footer describes it, whenever a holder makes that. A topic's parents change if they are absorbed.
     pub fn as_in_its_file(&self, it: &Partition) -> Partition {
         let is_of_a_topic = self.stream(it.stream).is_some_and(|stream| stream.hash.slots().is_some());
-        let is_recent = self.version >= Version::FIFTH && it.id > self.fifth.last_older_partition;
+        let is_recent = self.version >= Version::FIFTH && it.id > self.last_older_partition;
         if is_of_a_topic && is_recent { Partition { parents: Vec::new(), ..it.clone() } } else { it.clone() }
     }
 
@@ -102,7 +102,7 @@ impl Map {
     /// For each hash of a topic that has been compacted, the native offset below which no key has two records, and no
     /// record is of an aborted transaction.
     pub fn clean_below(&self, stream: StreamId) -> Option<&RangeMap<Offset>> {
-        self.additions.later.compactions.clean_below.get(&stream)
+        self.compactions.clean_below.get(&stream)
     }
 
     /// Whether a later map may name the objects of this attempt, which is a round's.
@@ -122,12 +122,12 @@ impl Map {
             let below = self.clean_below(it.stream)?.lowest(it.range);
             (below > it.start && self.tombstones(*id).is_none()).then_some((*id, Tombstones { below, since }))
         };
-        let notes = Vec::from_iter(self.additions.later.compactions.generations.keys().filter_map(note));
+        let notes = Vec::from_iter(self.compactions.generations.keys().filter_map(note));
         self.compactions().tombstones.extend(notes);
     }
 
     pub(crate) fn tombstones(&self, id: PartitionId) -> Option<Tombstones> {
-        self.additions.later.compactions.tombstones.get(&id).copied()
+        self.compactions.tombstones.get(&id).copied()
     }
 
     /// The index at which a topic got compaction or a shorter life for its tombstones, until every node is known to have heard.
@@ -266,13 +266,13 @@ impl Map {
             }
             draft.into_iter().for_each(|draft| self.adopt_draft(target, draft, applied));
             if round.only_fetches() && self.version >= Version::FIFTH {
-                self.fifth.fetched_from.extend(self.generation(id).map(|it| (id, (kept, it))));
+                self.fetched_from.extend(self.generation(id).map(|it| (id, (kept, it))));
             }
             self.compactions().tombstones.remove(&target.id());
             self.compactions().tombstones.extend(note.map(|note| (target.id(), note)));
         }
-        let generations = &self.additions.later.compactions.generations;
-        self.fifth.fetched_from.retain(|id, (_, generation)| generations.get(id) == Some(generation));
+        let generations = &self.compactions.generations;
+        self.fetched_from.retain(|id, (_, generation)| generations.get(id) == Some(generation));
     }
 
     fn adopt_draft(&mut self, target: &Target, draft: Draft, applied: &mut Applied) {

@@ -20,7 +20,7 @@ pub(crate) struct Deletion {
 
 impl Map {
     pub(crate) fn deletions(&self) -> impl Iterator<Item = (StreamId, &Deletion)> {
-        self.safeguards.deletions.iter().map(|(stream, deletion)| (*stream, deletion))
+        self.deletions.iter().map(|(stream, deletion)| (*stream, deletion))
     }
 
     /// The stream is about to be deleted.
@@ -31,6 +31,6 @@ impl Map {
             self.intents().filter(|intent| intent.stream == id).flat_map(|intent| &intent.children);
         let groups = open.chain(children.map(|child| &child.replicas)).cloned().collect();
         let deletion = Deletion { name: stream.name.clone(), index: self.index, groups };
-        self.safeguards.deletions.insert(id, deletion);
+        self.deletions.insert(id, deletion);
     }
 }

@@ -36,7 +36,7 @@ impl Map {
         for page in (0..pages).filter_map(|_| lineage.expire_page(of_page)) {
             self.forcing.forget_page(&page);
             if self.version < Version::FIFTH {
-                self.safeguards.kept_endings.retain(|id, _| !page.has(*id));
+                self.kept_endings.retain(|id, _| !page.has(*id));
             }
         }
         if expired.is_empty() {

@@ -35,7 +35,7 @@ enum Outlasting {
 impl Map {
     /// Whether this object may have saved records which nobody has deleted.
     pub fn may_be_a_last_copy(&self, id: PartitionId, attempt: Attempt) -> bool {
-        self.fifth.last_copies.get(&id).is_some_and(|it| match it.objects {
+        self.last_copies.get(&id).is_some_and(|it| match it.objects {
             Outlasting::AllBut(own) => own != Some(attempt),
             Outlasting::AllButGenerations(own, first) => {
                 self.entry(id).is_none() && attempt != own && attempt < first
@@ -52,7 +52,7 @@ impl Map {
         if let Some(own) = entry.object.filter(|_| self.version >= Version::FIFTH) {
             let (stream, sealed_at) = (entry.partition.stream, self.last_seal(entry).steady);
             let objects = Outlasting::AllButGenerations(own.attempt, round);
-            self.fifth.last_copies.entry(id).or_insert(LastCopy { stream, objects, sealed_at });
+            self.last_copies.entry(id).or_insert(LastCopy { stream, objects, sealed_at });
         }
     }
 
@@ -60,10 +60,9 @@ impl Map {
     pub(super) fn keep_bad_object(&mut self, id: PartitionId, attempt: Attempt) {
         let Some(entry) = self.entry(id) else { return };
         let (stream, sealed_at) = (entry.partition.stream, self.last_seal(entry).steady);
-        let is_alone =
-            !self.fifth.last_copies.contains_key(&id) && !self.may_have_lost_records(&entry.partition);
+        let is_alone = !self.last_copies.contains_key(&id) && !self.may_have_lost_records(&entry.partition);
         let objects = if is_alone { Outlasting::Only(attempt) } else { Outlasting::AllBut(None) };
-        self.fifth.last_copies.insert(id, LastCopy { stream, objects, sealed_at });
+        self.last_copies.insert(id, LastCopy { stream, objects, sealed_at });
     }
 
     /// Whether a forced seal or a restore has ended a partition, and is not known to have kept all of it.
@@ -96,17 +95,17 @@ impl Map {
         let noted = Vec::from_iter(paged.chain(cut));
         for id in partitions {
             if self.entry(*id).is_some_and(|it| !self.is_vacant(&it.partition)) {
-                self.fifth.last_copies.remove(id);
+                self.last_copies.remove(id);
             }
         }
-        noted.into_iter().for_each(|(id, copy)| _ = self.fifth.last_copies.entry(id).or_insert(copy));
+        noted.into_iter().for_each(|(id, copy)| _ = self.last_copies.entry(id).or_insert(copy));
         self.age_last_copies();
     }
 
     /// Forgets those that their streams' retention has passed.
     pub(super) fn age_last_copies(&mut self) {
         let Some(now) = self.steady_time() else { return };
-        self.fifth.last_copies.retain(|_, it| {
+        self.last_copies.retain(|_, it| {
             let life = self.streams.get(&it.stream).and_then(|it| it.stream.settings.retention.age);
             life.zip(it.sealed_at).is_none_or(|(life, sealed_at)| now - sealed_at < life)
         });

@@ -7,19 +7,18 @@
 //! - every node that a partition or a group names is in the map;
 //! - the cluster version never falls, and no node registers a build that does not speak it.
 
-mod additions;
 mod ages;
 mod answers;
 mod apply;
 mod archive;
 mod compaction;
 mod deletions;
-mod fifth;
 mod files;
 mod for_clients;
 mod keyring;
 mod kinesis;
 mod last_copies;
+pub mod legacy;
 mod lineage;
 mod listing;
 mod pages;
@@ -29,7 +28,6 @@ mod recovery;
 mod replaced_objects;
 mod reshard;
 mod roster;
-mod safeguards;
 mod seals;
 mod silence;
 mod sizes;
@@ -48,19 +46,20 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Bootstrap, Nonce};
 use tidelog_protocol::{
     Address, Child, Intent, IntentId, KeyHash, LogId, Member, NodeId, Numbered, Partition, PartitionId,
-    Stream, StreamId, Timestamp, Version,
+    Stream, StreamId, Timestamp, TransactionId, Version,
 };
 
-pub use additions::{Additions, Later};
+use ages::Ages;
 pub(crate) use answers::Answer;
 use answers::Answers;
 pub use apply::COORDINATOR_SHARDS;
 use archive::Archive;
 pub use archive::{Attempt, Object, Upload};
+use compaction::Compactions;
 pub use compaction::Generation;
 pub(crate) use deletions::Deletion;
-pub use fifth::Fifth;
 use keyring::Keyring;
+use last_copies::LastCopies;
 pub(crate) use lineage::Lineage;
 pub use pages::{MapPage, Paged, Pages, Unloaded};
 use recovery::Forcing;
@@ -69,16 +68,21 @@ pub use recovery::{
     Ancestors, Branch, Cause, Folder, History, Inheritance, JUMP, Kinship, Point, Salvaged, Superseded,
     Testator, leads_to,
 };
+use recovery::{Heirs, KeptEndings, KeptTerms, RestoredFrom, Takeover};
 pub use roster::NodeInfo;
 use roster::Roster;
-pub use safeguards::Safeguards;
 pub use sizes::StoredSize;
+use slot_starts::Vacancies;
+use stamps::Stamps;
 pub use transactions::Transacted;
+use used_names::{ForgottenNames, UsedNames};
 use version::OldKeys;
 
 /// Nodes, streams, lineage and intents, as of one index of the metadata group's log.
+///
+/// A restore keeps every field that `forget_the_old_cluster` does not name.
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
-#[legacy(safeguards)]
+#[legacy(legacy)]
 pub struct Map {
     version: Version,
     index: u64,
@@ -110,11 +114,66 @@ pub struct Map {
     /// Those up to here may have written to a topic that is gone, and will carry on in the next of its name.
     last_producer_at_deletion: u64,
     #[number(1)]
-    safeguards: Safeguards,
+    stamps: Stamps,
+    /// Each map that has been restored on the way to this one.
     #[number(2)]
-    additions: Additions,
+    restored_from: Vec<RestoredFrom>,
+    /// The latest date of any seal or record in each page. The oldest pages may have none.
     #[number(3)]
-    fifth: Fifth,
+    page_dates: BTreeMap<Attempt, Timestamp>,
+    #[number(5)]
+    takeover: Takeover,
+    #[number(6)]
+    ages: Ages,
+    #[number(7)]
+    deletions: BTreeMap<StreamId, Deletion>,
+    #[number(8)]
+    heirs: Heirs,
+    #[number(9)]
+    kept_endings: KeptEndings,
+    #[number(10)]
+    kept_terms: KeptTerms,
+    #[number(11)]
+    old_topics: BTreeMap<StreamId, OldKeys>,
+    #[number(12)]
+    used_names: UsedNames,
+    #[number(13)]
+    forgotten_names: ForgottenNames,
+    /// The partitions in pages whose objects an operator has given up. A page never changes, so it still names those.
+    #[number(14)]
+    given_up_objects: BTreeSet<PartitionId>,
+    #[number(15)]
+    compactions: Compactions,
+    #[number(16)]
+    vacancies: Vacancies,
+    #[number(17)]
+    transacted: Option<Transacted>,
+    #[number(18)]
+    last_copies: LastCopies,
+    /// How many times each stream has been configured, if it has. It tells settings that were set back from those that never changed.
+    #[number(19)]
+    revisions: BTreeMap<StreamId, u64>,
+    /// A coordinator whose first fence is below this has yet to act on the latest loss that has torn a topic.
+    #[number(20)]
+    fence_after_tears: u64,
+    /// When the cluster last went on after a loss, if its folders have been moved since.
+    #[number(21)]
+    loss_before_moves: Option<Timestamp>,
+    /// The index at which each node last ceased to be silent or slow.
+    #[number(22)]
+    returns: BTreeMap<NodeId, u64>,
+    /// The last partition that was planned before [`Version::FIFTH`].
+    #[number(23)]
+    last_older_partition: PartitionId,
+    /// Where the clients of each forebear that it has not replaced dial their nodes. Only builds of [`Version::FIFTH`] noted any.
+    #[number(24)]
+    forebears_addresses: BTreeSet<Address>,
+    /// See [`Map::was_fetched_from`].
+    #[number(25)]
+    fetched_from: BTreeMap<PartitionId, (Vec<Attempt>, Generation)>,
+    /// See [`Map::late_commits`].
+    #[number(26)]
+    late_commits: Vec<TransactionId>,
     /// Present if the cluster was restored for practice.
     #[number(30)]
     drill: Option<recovery::Drill>,

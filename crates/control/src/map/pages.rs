@@ -203,7 +203,7 @@ impl Map {
     /// Where to begin a search for `time`, so as to need none of the pages that have nothing as late. A page that has no
     /// date is passed only on the way to a later one.
     pub fn past_pages(&self, stream: StreamId, range: HashRange, time: Timestamp) -> Checkpoint {
-        let date = |page: &PageSummary| self.safeguards.page_dates.get(&page.attempt).copied();
+        let date = |page: &PageSummary| self.page_dates.get(&page.attempt).copied();
         let pages = self.lineage_of(stream).into_iter().flat_map(|it| &it.pages);
         let mut passed = Vec::from_iter(pages.take_while(|it| date(it).unwrap_or(it.last_sealed_at) < time));
         while passed.pop_if(|page| date(page).is_none()).is_some() {}
@@ -288,7 +288,7 @@ impl Map {
             lineage.add_page(summary, paging.count);
             for Partition { id, stream, ending, .. } in paged.into_iter().map(|entry| entry.partition) {
                 let ending = self.generation(id).map(|it| it.sealed_as).or(ending);
-                self.additions.later.compactions.forget(id);
+                self.compactions.forget(id);
                 if let Some(ending) = ending.filter(|_| self.is_condemned(id)) {
                     self.note_kept_ending(id, stream, ending);
                 }
@@ -301,8 +301,8 @@ impl Map {
         let latest =
             |it: &Entry| it.sealed_at.max(it.partition.ending.map_or(it.sealed_at, |it| it.last_saved_at));
         let date = self.oldest_sealed(paging).into_iter().map(latest).max();
-        let kept = self.pages().filter_map(|it| Some((it, *self.safeguards.page_dates.get(&it)?)));
-        self.safeguards.page_dates = kept.chain(date.map(|date| (paging.attempt, date))).collect();
+        let kept = self.pages().filter_map(|it| Some((it, *self.page_dates.get(&it)?)));
+        self.page_dates = kept.chain(date.map(|date| (paging.attempt, date))).collect();
     }
 
     fn oldest_sealed(&self, Paging { stream, count, .. }: Paging) -> Vec<&Entry> {

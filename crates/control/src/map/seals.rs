@@ -33,7 +33,7 @@ impl Map {
 
     /// The same for a page. One of its partitions may have absorbed records that are later than its last seal.
     pub(crate) fn last_seal_in(&self, stream: StreamId, page: &PageSummary) -> Seal {
-        let latest = self.clean_below(stream).and(self.safeguards.page_dates.get(&page.attempt));
+        let latest = self.clean_below(stream).and(self.page_dates.get(&page.attempt));
         let at = page.last_sealed_at.max(latest.copied().unwrap_or_default());
         Seal { at, steady: self.steady_date(page.last) }
     }
@@ -79,7 +79,7 @@ impl Map {
     fn reseal(&mut self, id: PartitionId, seal: Seal, next: &[PartitionId]) {
         let Some(entry) = self.partitions.get_mut(&id) else { return };
         self.archive.redate(entry, seal.at);
-        self.safeguards.ages.set(id, seal.steady);
+        self.ages.set(id, seal.steady);
         self.streams.entry(entry.partition.stream).and_modify(|lineage| lineage.put_before(id, next));
     }
 }

@@ -9,7 +9,7 @@ use super::{Map, NodeInfo};
 impl Map {
     /// The index since which a node has neither restarted nor been silent or slow. Below version 5, only restarts count.
     pub fn present_since(&self, node: &NodeInfo) -> u64 {
-        self.fifth.returns.get(&node.member.id).map_or(node.boot_since, |index| node.boot_since.max(*index))
+        self.returns.get(&node.member.id).map_or(node.boot_since, |index| node.boot_since.max(*index))
     }
 
     pub(super) fn set_silent(&mut self, nodes: &BTreeSet<NodeId>) {
@@ -24,8 +24,8 @@ impl Map {
 
     fn note_returns(&mut self, nodes: BTreeSet<NodeId>) {
         if self.version >= Version::FIFTH {
-            self.fifth.returns.extend(nodes.into_iter().map(|id| (id, self.index)));
-            self.fifth.returns.retain(|id, _| self.roster.get(*id).is_some());
+            self.returns.extend(nodes.into_iter().map(|id| (id, self.index)));
+            self.returns.retain(|id, _| self.roster.get(*id).is_some());
         }
     }
 }

@@ -20,7 +20,7 @@ impl Map {
         let stream = &mut self.streams.get_mut(&id).ok_or_else(just_deleted)?.stream;
         let slots = stream.hash.slots().filter(|slots| cuts.iter().all(|cut| cut.slot < slots.count()));
         let slots = slots.ok_or_else(|| Refusal::Invalid("the stream has no such slot".into()))?;
-        let vacant = self.additions.later.vacancies.entry(id).or_default();
+        let vacant = self.vacancies.entry(id).or_default();
         for cut in cuts {
             if cut.deletes && cut.slot_offset > stream.slot_start(cut.slot).max(stream.first_offset()) {
                 stream.settings.added.slot_starts.insert(cut.slot, cut.slot_offset);
@@ -34,7 +34,7 @@ impl Map {
 
     /// Moves the `start` of a new reader of `place`'s hashes past the records that have been deleted on request.
     pub(super) fn pass_deleted_records(&self, place: &Checkpoint, start: &mut RangeMap<Offset>) {
-        let vacant = self.additions.later.vacancies.get(&place.stream);
+        let vacant = self.vacancies.get(&place.stream);
         vacant.iter().flat_map(|it| it.within(place.range)).for_each(|(run, end)| start.raise(run, *end));
     }
 
@@ -49,11 +49,11 @@ impl Map {
     }
 
     fn is_vacant_below(&self, stream: StreamId, range: HashRange, end: Offset) -> bool {
-        self.additions.later.vacancies.get(&stream).is_some_and(|vacant| vacant.lowest(range) >= end)
+        self.vacancies.get(&stream).is_some_and(|vacant| vacant.lowest(range) >= end)
     }
 
     /// Whether anything but retention may have taken some of a stream's partitions out of the lineage.
     pub fn may_have_dropped_partitions(&self, stream: StreamId) -> bool {
-        self.additions.later.vacancies.contains_key(&stream) || self.clean_below(stream).is_some()
+        self.vacancies.contains_key(&stream) || self.clean_below(stream).is_some()
     }
 }

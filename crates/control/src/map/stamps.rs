@@ -3,23 +3,16 @@
 //! A copy has the cluster's id, and in time its map's index too. So before each catalogue the leader commits a random
 //! stamp, which the catalogue's map then ends with. A copy that was made before that never has it.
 
-use std::fmt;
+mod legacy;
 
-use serde::de::{Error, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tidelog_protocol::Numbered;
 use tidelog_protocol::wire::Forebear;
 
 use super::traces::Traces;
 use super::{History, Kinship, Map};
 
-/// Set in the first number if the history follows. Earlier builds kept none.
-const HAS_HISTORY: u64 = 1 << 63;
-/// The same for the traces, which follow that. They are kept here since nothing else in a map has a bit to spare.
-const HAS_TRACES: u64 = 1 << 62;
-/// The same for the forebears, which follow those.
-const HAS_FOREBEARS: u64 = 1 << 61;
-
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
+#[legacy(legacy)]
 pub(super) struct Stamps {
     /// The index of the latest stamp that is known to have reached the store.
     stored: u64,
@@ -42,72 +35,10 @@ impl Stamps {
     }
 }
 
-impl Serialize for Stamps {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if !self.forebears.is_empty() {
-            let first = self.stored | HAS_HISTORY | HAS_TRACES | HAS_FOREBEARS;
-            return (first, &self.recent, &self.history, &self.traces, &self.forebears).serialize(serializer);
-        }
-        if self.traces != Traces::default() {
-            let first = self.stored | HAS_HISTORY | HAS_TRACES;
-            return (first, &self.recent, &self.history, &self.traces).serialize(serializer);
-        }
-        match self.history == History::default() {
-            true => (self.stored, &self.recent).serialize(serializer),
-            false => (self.stored | HAS_HISTORY, &self.recent, &self.history).serialize(serializer),
-        }
-    }
-}
-
-impl<'de> Deserialize<'de> for Stamps {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_struct(
-            "Stamps",
-            &["stored", "recent", "history", "traces", "forebears"],
-            Fields,
-        )
-    }
-}
-
-struct Fields;
-
-impl<'de> Visitor<'de> for Fields {
-    type Value = Stamps;
-
-    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("a map's stamps")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Stamps, A::Error> {
-        let missing = |place| Error::invalid_length(place, &self);
-        let stored: u64 = fields.next_element()?.ok_or_else(|| missing(0))?;
-        let recent = fields.next_element()?.ok_or_else(|| missing(1))?;
-        let history = match stored & HAS_HISTORY {
-            0 => History::default(),
-            _ => fields.next_element()?.ok_or_else(|| missing(2))?,
-        };
-        let traces = match stored & HAS_TRACES {
-            0 => Traces::default(),
-            _ => fields.next_element()?.ok_or_else(|| missing(3))?,
-        };
-        let forebears = match stored & HAS_FOREBEARS {
-            0 => Vec::new(),
-            _ => fields.next_element()?.ok_or_else(|| missing(4))?,
-        };
-        Ok(Stamps {
-            stored: stored & !(HAS_HISTORY | HAS_TRACES | HAS_FOREBEARS),
-            recent,
-            history,
-            traces,
-            forebears,
-        })
-    }
-}
-
 impl Map {
     /// The latest stamp, after the index that committed it.
     pub fn last_stamp(&self) -> Option<(u64, u64)> {
-        self.safeguards.stamps.recent.last().copied()
+        self.stamps.recent.last().copied()
     }
 
     /// Whether each catalogue is to have a stamp, though there may have been none yet.
@@ -118,7 +49,7 @@ impl Map {
     /// Whether this map has come from `catalogued`, which is of the same cluster id. If it has not, and its owner still
     /// leads, the two have parted for good.
     pub fn follows(&self, catalogued: &Self) -> bool {
-        let Stamps { stored, recent, .. } = &self.safeguards.stamps;
+        let Stamps { stored, recent, .. } = &self.stamps;
         // One from before a catalogue of its own is in a store that has been put back.
         let is_ours = |stamp: (u64, u64)| stamp.0 < *stored || recent.contains(&stamp);
         // Whoever founds a cluster chooses its id.
@@ -130,8 +61,8 @@ impl Map {
     }
 
     pub(super) fn stamp(&mut self, stamp: u64, stored: u64) {
-        self.safeguards.takeover.asked_at.take_if(|asked_at| *asked_at < stored);
-        let stamps = &mut self.safeguards.stamps;
+        self.takeover.asked_at.take_if(|asked_at| *asked_at < stored);
+        let stamps = &mut self.stamps;
         if stamps.recent.iter().all(|(_, other)| *other != stamp) {
             stamps.stored = stamps.stored.max(stored);
             stamps.recent.retain(|(index, _)| *index >= stamps.stored);

@@ -27,7 +27,7 @@ impl Map {
             return self.forget_traces(stream);
         }
         let leaving = lineage.sealed().take(count).filter_map(|id| self.partitions.get(&id));
-        let Traces(all) = &mut self.safeguards.stamps.traces;
+        let Traces(all) = &mut self.stamps.traces;
         all.entry(stream).or_default().extend(leaving.map(|it| (it.partition.id, it.partition.range)));
         while let excess @ 1.. = all.values().map(VecDeque::len).sum::<usize>().saturating_sub(MAX_TRACES)
             && let Some(longest) = all.values_mut().max_by_key(|it| it.len())
@@ -38,7 +38,7 @@ impl Map {
     }
 
     pub(super) fn forget_traces(&mut self, stream: StreamId) {
-        self.safeguards.stamps.traces.0.remove(&stream);
+        self.stamps.traces.0.remove(&stream);
     }
 
     /// What there is to say of an id that a stream may not have as a partition.
@@ -54,7 +54,7 @@ impl Map {
     /// Its children, but for rolls that have gone too. The last of those is not passed over, unless it rolled again: a merge's
     /// other parent names it.
     fn after_gone(&self, stream: StreamId, gone: PartitionId) -> Option<Vec<Relative>> {
-        let (lineage, traces) = (self.streams.get(&stream)?, self.safeguards.stamps.traces.0.get(&stream)?);
+        let (lineage, traces) = (self.streams.get(&stream)?, self.stamps.traces.0.get(&stream)?);
         let &(_, range) = traces.iter().find(|(id, _)| *id == gone)?;
         let overlapping = |range: HashRange| {
             let all = traces.iter().copied().chain(lineage.ranges());
@@ -82,7 +82,7 @@ impl Map {
         let reserved = self.intents().filter(|it| it.stream == stream).flat_map(|it| &it.children);
         let settled = reserved.map(|it| PartitionId(it.id.0 - 1)).min().unwrap_or(self.last_partition);
         // Pages from before there were dates are passed only on the way to one that has its own.
-        let date = |attempt| self.safeguards.page_dates.get(attempt).copied();
+        let date = |attempt| self.page_dates.get(attempt).copied();
         let dates = pages.iter().map(|it| date(&it.attempt).unwrap_or(it.last_sealed_at));
         let pages_end = pages.back().and_then(|it| date(&it.attempt)).and(dates.max());
         Some(Outline { stream, epoch: *epoch, settled, pages_end })

@@ -31,17 +31,17 @@ pub struct Transacted {
 impl Map {
     /// Whether it knows that transactions write to this topic, or without one, that there are any.
     pub fn knows_of_transactions(&self, topic: Option<StreamId>) -> bool {
-        self.additions.transacted.as_ref().is_some_and(|it| topic.is_none_or(|id| it.topics.contains(&id)))
+        self.transacted.as_ref().is_some_and(|it| topic.is_none_or(|id| it.topics.contains(&id)))
     }
 
     /// The topics that may have only a part of some transaction, unless an operator has accepted that since.
     pub fn torn_topics(&self) -> impl Iterator<Item = StreamId> {
-        self.additions.transacted.iter().flat_map(|it| &it.torn).copied()
+        self.transacted.iter().flat_map(|it| &it.torn).copied()
     }
 
     /// Whether a partition is of one of those.
     pub fn is_torn(&self, id: PartitionId) -> bool {
-        let torn = self.additions.transacted.as_ref().map(|it| &it.torn).filter(|it| !it.is_empty());
+        let torn = self.transacted.as_ref().map(|it| &it.torn).filter(|it| !it.is_empty());
         torn.is_some_and(|torn| self.stream_of(id).is_some_and(|stream| torn.contains(&stream)))
     }
 
@@ -49,28 +49,28 @@ impl Map {
     /// since a coordinator got its `first_fence`. A topic may have stayed torn since long before that.
     pub fn has_moved_with_its_decisions(&self, first_fence: u64) -> bool {
         self.branched_at().checked_sub(1).is_some_and(|before| !self.has_chosen_since(before))
-            && (self.torn_topics().next().is_none() || first_fence >= self.fifth.fence_after_tears)
+            && (self.torn_topics().next().is_none() || first_fence >= self.fence_after_tears)
     }
 
     /// It rises whenever a slot may have lost the end of a transaction. It is `None` until the cluster has had one.
     pub fn last_heir_of_transactions(&self) -> Option<PartitionId> {
-        self.additions.transacted.as_ref().map(|it| it.last_heir)
+        self.transacted.as_ref().map(|it| it.last_heir)
     }
 
     /// Some transactions that committed at cluster version 5, whose slots reported them to the map.
     pub fn late_commits(&self) -> &[TransactionId] {
-        &self.fifth.late_commits
+        &self.late_commits
     }
 
     /// A restore hands those on to the coordinators.
     pub fn take_late_commits(&mut self) -> Vec<TransactionId> {
-        std::mem::take(&mut self.fifth.late_commits)
+        std::mem::take(&mut self.late_commits)
     }
 
     /// Only old entries add to them.
     pub(super) fn note_late_commits(&mut self, transactions: &BTreeSet<TransactionId>) {
         if self.version >= Version::FIFTH {
-            let known = &mut self.fifth.late_commits;
+            let known = &mut self.late_commits;
             known.retain(|it| !transactions.contains(it));
             known.extend(transactions);
             known.drain(..known.len().saturating_sub(MOST_LATE_COMMITS));
@@ -79,7 +79,7 @@ impl Map {
 
     /// A topic has lost its records of these hashes from this offset on, and the markers among them.
     pub(super) fn note_lost_markers(&mut self, topic: StreamId, range: HashRange, from: Offset) {
-        if let Some(it) = self.additions.transacted.as_mut().filter(|it| it.topics.contains(&topic)) {
+        if let Some(it) = self.transacted.as_mut().filter(|it| it.topics.contains(&topic)) {
             it.gaps.entry(topic).or_default().update(range, |gaps| {
                 gaps.push(from);
                 gaps.drain(..gaps.len().saturating_sub(SlotLedger::MAX_GAPS));
@@ -89,7 +89,7 @@ impl Map {
 
     /// The hashes in `range` whose slots would forget the outcomes at their oldest gap if they had one more, and where that gap begins.
     pub(crate) fn gaps_pushed_out(&self, topic: StreamId, range: HashRange) -> Vec<(HashRange, Offset)> {
-        let gaps = self.additions.transacted.iter().filter_map(|it| it.gaps.get(&topic));
+        let gaps = self.transacted.iter().filter_map(|it| it.gaps.get(&topic));
         let full =
             gaps.flat_map(|it| it.within(range)).filter(|(_, gaps)| gaps.len() >= SlotLedger::MAX_GAPS);
         full.map(|(hashes, gaps)| (hashes, gaps[0])).collect()
@@ -97,18 +97,18 @@ impl Map {
 
     pub(super) fn note_transactions(&mut self, topic: Option<StreamId>) {
         let topic = topic.filter(|id| self.streams.contains_key(id));
-        self.additions.transacted.get_or_insert_default().topics.extend(topic);
+        self.transacted.get_or_insert_default().topics.extend(topic);
     }
 
     pub(super) fn note_heir_of_transactions(&mut self, topic: StreamId, heir: PartitionId) {
-        if let Some(it) = self.additions.transacted.as_mut().filter(|it| it.topics.contains(&topic)) {
+        if let Some(it) = self.transacted.as_mut().filter(|it| it.topics.contains(&topic)) {
             it.last_heir = heir;
         }
     }
 
     /// A stream may have lost records.
     pub(super) fn tear(&mut self, stream: StreamId) {
-        if let Some(it) = self.additions.transacted.as_mut().filter(|it| it.topics.contains(&stream)) {
+        if let Some(it) = self.transacted.as_mut().filter(|it| it.topics.contains(&stream)) {
             it.torn.insert(stream);
             self.date_tear(self.inheritance.first_fence);
         }
@@ -116,23 +116,23 @@ impl Map {
 
     /// Any coordinator may have lost its decisions. The fences are about to jump.
     pub(super) fn tear_all(&mut self) {
-        self.additions.transacted.iter_mut().for_each(|it| it.torn.clone_from(&it.topics));
+        self.transacted.iter_mut().for_each(|it| it.torn.clone_from(&it.topics));
         self.date_tear(self.inheritance.first_fence.saturating_add(1));
     }
 
     fn date_tear(&mut self, fence: u64) {
         if self.version >= Version::FIFTH {
-            self.fifth.fence_after_tears = self.fifth.fence_after_tears.max(fence);
+            self.fence_after_tears = self.fence_after_tears.max(fence);
         }
     }
 
     pub(super) fn accept_tears(&mut self, topic: StreamId) {
-        self.additions.transacted.iter_mut().for_each(|it| _ = it.torn.remove(&topic));
+        self.transacted.iter_mut().for_each(|it| _ = it.torn.remove(&topic));
     }
 
     pub(super) fn forget_transactions(&mut self, stream: StreamId) {
         self.accept_tears(stream);
-        self.additions.transacted.iter_mut().for_each(|it| _ = it.topics.remove(&stream));
-        self.additions.transacted.iter_mut().for_each(|it| _ = it.gaps.remove(&stream));
+        self.transacted.iter_mut().for_each(|it| _ = it.topics.remove(&stream));
+        self.transacted.iter_mut().for_each(|it| _ = it.gaps.remove(&stream));
     }
 }

@@ -34,12 +34,12 @@ impl Map {
         let Some(topic) = topic else { return };
         let start = self.open_partitions(id).map(|partition| partition.start).max().unwrap_or(0);
         let used = (topic.name.clone(), start.saturating_add(ROOM));
-        let UsedNames(names) = &mut self.additions.used_names;
+        let UsedNames(names) = &mut self.used_names;
         if names.len() == KEPT_NAMES
             && let Some((name, unused)) = names.pop_front()
             && self.version >= Version::FIFTH
         {
-            let highest = self.fifth.forgotten_names.entry(short_hash(&name)).or_default();
+            let highest = self.forgotten_names.entry(short_hash(&name)).or_default();
             *highest = unused.max(*highest);
         }
         names.push_back(used);
@@ -47,10 +47,9 @@ impl Map {
 
     /// Where a new topic of this name begins. A history that was lost may have used any name, below the floor.
     pub(super) fn take_first_offset(&mut self, name: &str, now: Timestamp) -> Offset {
-        let UsedNames(names) = &mut self.additions.used_names;
+        let UsedNames(names) = &mut self.used_names;
         let used = names.iter().position(|(it, _)| it == name).and_then(|place| names.remove(place));
-        let used =
-            used.map(|(_, unused)| unused).or(self.fifth.forgotten_names.get(&short_hash(name)).copied());
+        let used = used.map(|(_, unused)| unused).or(self.forgotten_names.get(&short_hash(name)).copied());
         let may_be_lost = self.version >= Version::FIFTH && self.recent_loss(now).is_some();
         used.or(may_be_lost.then_some(0)).map_or(0, |unused| unused.max(self.floor(now).unwrap_or(0)))
     }

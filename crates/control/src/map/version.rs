@@ -31,6 +31,11 @@ pub(crate) struct Migration {
 }
 
 impl Map {
+    /// Whether the map is at [`Version::SAFEGUARDS`] or later. Older entries replay without those.
+    pub fn has_safeguards(&self) -> bool {
+        self.version >= Version::SAFEGUARDS
+    }
+
     /// Which formats and features the nodes may use.
     pub fn version(&self) -> Version {
         self.version
@@ -95,7 +100,7 @@ impl Map {
 
     fn switch_to(&mut self, version: Version) {
         if !self.has_safeguards() && version >= Version::SAFEGUARDS {
-            self.safeguards.heirs.first.0 = self.last_partition.0 + 1;
+            self.heirs.first.0 = self.last_partition.0 + 1;
         }
         self.raise_version(version);
     }
@@ -119,15 +124,15 @@ impl Map {
     /// A restore does so too, if its nodes speak a later one than the catalogue has.
     pub(super) fn raise_version(&mut self, version: Version) {
         if !self.has_safeguards() && version >= Version::SAFEGUARDS {
-            self.safeguards.heirs.first_with_tables.0 = self.last_partition.0 + 1;
+            self.heirs.first_with_tables.0 = self.last_partition.0 + 1;
             // A sole slot has every key, but after a restore only a read tells where it had ended.
             let is_restored = self.bootstrap().is_some_and(|it| it.restore_from.is_some());
             let is_wanted = |slots: Slots| slots.count() > 1 || is_restored;
             let topics = self.streams().filter(|it| it.hash.slots().is_some_and(is_wanted));
-            self.safeguards.old_topics = topics.map(|it| (it.id, OldKeys::default())).collect();
+            self.old_topics = topics.map(|it| (it.id, OldKeys::default())).collect();
         }
         if self.version < Version::FIFTH && version >= Version::FIFTH {
-            self.fifth.last_older_partition = self.last_partition;
+            self.last_older_partition = self.last_partition;
             self.date_absorbers();
             self.forget_indexes_of_older_logs();
         }
@@ -142,14 +147,13 @@ impl Map {
 
     /// The topics from before [`Version::SAFEGUARDS`] whose slots have yet to be told which keys they had by then.
     pub(crate) fn unread_topics(&self) -> impl Iterator<Item = &Stream> {
-        let unread = self.safeguards.old_topics.iter().filter(|(_, keys)| keys.read.is_none());
+        let unread = self.old_topics.iter().filter(|(_, keys)| keys.read.is_none());
         unread.filter_map(|(id, _)| self.stream(*id))
     }
 
     /// Whether a topic is one of those, or this map is too old to say.
     pub fn may_be_unread(&self, topic: StreamId) -> bool {
-        !self.has_safeguards()
-            || self.safeguards.old_topics.get(&topic).is_some_and(|keys| keys.read.is_none())
+        !self.has_safeguards() || self.old_topics.get(&topic).is_some_and(|keys| keys.read.is_none())
     }
 
     /// Whether retention must wait for a topic's read. After a restore from an older store, only its records say where
@@ -161,20 +165,20 @@ impl Map {
 
     /// Those that have been told, and may have forgotten.
     pub(crate) fn topics_to_read_again(&self) -> impl Iterator<Item = &Stream> {
-        let forgotten = self.safeguards.old_topics.iter().filter(|(_, keys)| keys.forgotten().is_some());
+        let forgotten = self.old_topics.iter().filter(|(_, keys)| keys.forgotten().is_some());
         forgotten.filter_map(|(id, _)| self.stream(*id))
     }
 
     /// The kinds of producer that may have old keys in `range` which its slots no longer know of.
     pub fn forgotten_writers(&self, topic: StreamId, range: HashRange) -> Writers {
         let is_lossy = || self.lossy_hashes(topic).is_some_and(|it| it.ranges_within(range).next().is_some());
-        let forgotten = self.safeguards.old_topics.get(&topic).and_then(|keys| keys.forgotten());
+        let forgotten = self.old_topics.get(&topic).and_then(|keys| keys.forgotten());
         forgotten.filter(|_| is_lossy()).unwrap_or_default()
     }
 
     /// It does nothing for a later topic.
     pub(super) fn note_read(&mut self, topic: StreamId, epoch: u64, writers: Writers) {
-        if let Some(keys) = self.safeguards.old_topics.get_mut(&topic)
+        if let Some(keys) = self.old_topics.get_mut(&topic)
             && keys.read.is_none_or(|(last, _)| last <= epoch)
         {
             keys.read = Some((epoch, writers));
@@ -183,7 +187,7 @@ impl Map {
 
     /// A partition that may follow a loss has opened in this epoch.
     pub(super) fn note_loss_of_old_keys(&mut self, topic: StreamId, epoch: u64) {
-        self.safeguards.old_topics.entry(topic).and_modify(|it| it.lost_in = it.lost_in.max(epoch));
+        self.old_topics.entry(topic).and_modify(|it| it.lost_in = it.lost_in.max(epoch));
     }
 
     /// The nodes that may run again.

@@ -34,6 +34,8 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
 }
 
 /// A value as it was encoded before there were numbered fields.
+///
+/// To write one gives only positional fields, which is the whole old form unless a struct has a `legacy` module. Nothing is stored so.
 #[derive(Debug, Default)]
 pub struct Unmarked<T>(pub T);
 

@@ -19,13 +19,6 @@ const MARK: u8 = u8::MAX - 1;
 /// The first builds of cluster version 4 wrote this mark, and no added setting but the first offset.
 const FIRST_OFFSET_MARK: u8 = u8::MAX;
 
-pub(super) fn serialize<S: Serializer>(
-    settings: &super::StreamSettings,
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
-    StreamSettings::from(settings.clone()).serialize(serializer)
-}
-
 pub(super) fn deserialize<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<super::StreamSettings, D::Error> {
@@ -34,7 +27,8 @@ pub(super) fn deserialize<'de, D: Deserializer<'de>>(
 
 /// Old entries hold digests of the old form, so settings keep those bytes for as long as that form has all of them.
 pub(super) fn bytes_for_a_digest(settings: &super::StreamSettings) -> Vec<u8> {
-    let (old, new) = (codec::encode(&Unmarked(settings)), stored::encode(settings));
+    let (old, new) =
+        (codec::encode(&Unmarked(StreamSettings::from(settings.clone()))), stored::encode(settings));
     let Unmarked::<super::StreamSettings>(kept) = codec::decode(&old).expect("they have just been encoded");
     if stored::encode(&kept) == new { old } else { new }
 }
@@ -146,10 +140,9 @@ mod tests {
     fn settings_are_marked_only_if_the_old_form_cannot_hold_them() {
         for (replicas, head) in [(3, [3, 0]), (MARK, [MARK, MARK])] {
             let settings = StreamSettings { replicas, ..StreamSettings::default() };
-            let bytes = codec::encode(&Unmarked(&settings));
+            let bytes = super::bytes_for_a_digest(&settings);
             assert_eq!(bytes[..2], head);
             assert_eq!(codec::decode::<Unmarked<StreamSettings>>(&bytes).unwrap().0, settings);
-            assert_eq!(super::bytes_for_a_digest(&settings), bytes);
         }
     }
 }
@@ -157,7 +150,7 @@ mod tests {
 #[test]
 fn settings_with_only_a_first_offset_still_open() {
     let mut settings = super::StreamSettings::default();
-    let stored = [&[FIRST_OFFSET_MARK, 3, 7], &codec::encode(&Unmarked(&settings))[1..]].concat();
+    let stored = [&[FIRST_OFFSET_MARK, 3, 7], &bytes_for_a_digest(&settings)[1..]].concat();
     settings.added.first_offset = 7;
     assert_eq!(codec::decode::<Unmarked<super::StreamSettings>>(&stored).unwrap().0, settings);
     assert_eq!(codec::decode(&codec::encode(&settings)), Ok(settings));

@@ -93,7 +93,7 @@ impl Lineage {
         }
         // An older build's snapshot lacks the numbered fields that a replay fills. Those agree only from the migration on.
         let digest = codec::checksum(&match map.version() < Version::SIXTH {
-            true => codec::encode(&codec::stored::Unmarked(map)),
+            true => codec::encode(&map.as_older_builds_kept_it()),
             false => codec::encode(map),
         });
         let agrees = *self.digests.entry(map.index()).or_insert(digest) == digest;

@@ -19,7 +19,6 @@ use tidelog_protocol::{
 use crate::map::apply::just_deleted;
 use crate::map::pages::PageSummary;
 use crate::map::reshard::{already_resharding, participants};
-use crate::map::safeguards::Safeguards;
 use crate::map::{Map, Standing};
 use crate::{Applied, Cut, ForcedSeal, Remains};
 
@@ -74,7 +73,7 @@ impl Map {
 
     /// Whether a node of this cluster may have more of a sealed partition than the map has kept.
     pub(crate) fn may_be_cut_short(&self, id: PartitionId) -> bool {
-        self.is_condemned(id) && self.safeguards.restored_from.last().is_none_or(|(last, ..)| id > *last)
+        self.is_condemned(id) && self.restored_from.last().is_none_or(|(last, ..)| id > *last)
     }
 
     pub(crate) fn condemned_in(&self, page: &PageSummary) -> impl Iterator<Item = PartitionId> {
@@ -83,31 +82,31 @@ impl Map {
 
     /// How much a forced seal kept of a partition that is now paged or gone. A node that has been away may have more.
     pub fn kept_ending(&self, id: PartitionId) -> Option<Ending> {
-        self.safeguards.kept_endings.get(&id).map(|(_, ending)| *ending)
+        self.kept_endings.get(&id).map(|(_, ending)| *ending)
     }
 
     /// How much was kept of each partition whose seal has been forced, as far as the map remembers.
     pub fn forced_endings(&self) -> impl Iterator<Item = (PartitionId, Ending)> {
         let shown =
             self.forcing.condemned.iter().filter_map(|id| Some((*id, self.entry(*id)?.partition.ending?)));
-        shown.chain(self.safeguards.kept_endings.iter().map(|(id, (_, ending))| (*id, *ending)))
+        shown.chain(self.kept_endings.iter().map(|(id, (_, ending))| (*id, *ending)))
     }
 
     /// The first entry of each term in what a forced seal kept, or none if that is not known. They show where any other log
     /// parts from it, which its ending alone does not.
     pub fn kept_terms(&self, id: PartitionId) -> &[LogPosition] {
-        self.safeguards.kept_terms.get(&id).map_or(&[], Vec::as_slice)
+        self.kept_terms.get(&id).map_or(&[], Vec::as_slice)
     }
 
     /// Terms stay for as long as their ending does.
     pub(in crate::map) fn forget_kept_terms(&mut self) {
-        let Safeguards { kept_terms, kept_endings, .. } = &mut self.safeguards;
+        let Self { kept_terms, kept_endings, .. } = self;
         kept_terms.retain(|id, _| self.forcing.condemned.contains(id) || kept_endings.contains_key(id));
     }
 
     pub(in crate::map) fn note_kept_ending(&mut self, id: PartitionId, stream: StreamId, ending: Ending) {
         if self.has_safeguards() {
-            self.safeguards.kept_endings.insert(id, (stream, ending));
+            self.kept_endings.insert(id, (stream, ending));
         }
     }
 
@@ -168,7 +167,7 @@ impl Map {
         }
         self.shorten(id, cut.to, applied)?;
         marks::reached("a sealed partition kept its start");
-        self.safeguards.kept_terms.insert(id, cut.terms.clone());
+        self.kept_terms.insert(id, cut.terms.clone());
         if cut.to.offset < cut.from.offset {
             self.note_gap(id);
         }
@@ -190,7 +189,7 @@ impl Map {
         self.streams.entry(*stream).and_modify(|lineage| lineage.shorten(id, was, *ending));
         // Nobody's word that it has the old file counts for the new one.
         entry.holders_since = self.index;
-        self.additions.later.compactions.forget(id);
+        self.compactions.forget(id);
         self.archive.uploads.remove(&id);
         self.forcing.condemn(id);
         applied.touched.push(id);
@@ -211,7 +210,7 @@ impl Map {
         }
         let Some(nonce) = self.forcing.pending.remove(partition) else { return };
         marks::reached("partition sealed by force");
-        self.safeguards.kept_terms.extend(terms.iter().cloned());
+        self.kept_terms.extend(terms.iter().cloned());
         gaps.into_iter().flatten().for_each(|id| self.note_gap(*id));
         let last = match self.intent_of(*partition).cloned() {
             Some(intent) => {

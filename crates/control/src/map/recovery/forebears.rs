@@ -19,7 +19,7 @@ pub(in crate::map) enum Drill {
 impl Map {
     /// The oldest first. Restores by earlier builds, and below version 3, noted none.
     pub fn forebears(&self) -> &[Forebear] {
-        &self.safeguards.stamps.forebears
+        &self.stamps.forebears
     }
 
     /// Whether it was restored for practice. That never changes.
@@ -36,14 +36,14 @@ impl Map {
     pub(super) fn note_parent(&mut self, parent: Option<ClusterId>, purpose: RestoreAs) {
         let is_replaced = purpose == RestoreAs::Real;
         self.drill = (!is_replaced).then_some(Drill::ReadOnly);
-        let forebears = &mut self.safeguards.stamps.forebears;
+        let forebears = &mut self.stamps.forebears;
         forebears.extend(parent.map(|cluster| Forebear { cluster, is_replaced }));
         forebears.iter_mut().for_each(|it| it.is_replaced = is_replaced);
     }
 
     /// An earlier build took a restore from a copy for a drill, and had it refuse records if it began at a forebear's address.
     pub(in crate::map) fn keep_an_old_drill_read_only(&mut self) {
-        let borrowed = std::mem::take(&mut self.fifth.forebears_addresses);
+        let borrowed = std::mem::take(&mut self.forebears_addresses);
         if self.bootstrap().is_some_and(|it| it.voters.iter().any(|it| borrowed.contains(&it.address))) {
             self.drill = Some(Drill::ReadOnly);
         }
@@ -58,8 +58,8 @@ impl Map {
     /// An operator has said that this is the real cluster. That matters only after a restore by an earlier build, which asked nobody.
     pub(super) fn replace_forebears(&mut self) {
         if !self.is_a_drill() {
-            self.safeguards.stamps.forebears.iter_mut().for_each(|it| it.is_replaced = true);
-            self.fifth.forebears_addresses.clear();
+            self.stamps.forebears.iter_mut().for_each(|it| it.is_replaced = true);
+            self.forebears_addresses.clear();
         }
     }
 }
@@ -106,7 +106,7 @@ mod tests {
         for (address, is_borrowed) in [("127.0.0.1:1", true), ("127.0.0.1:2", false)] {
             let mut map = after(&[]);
             map.version = Version::FIFTH;
-            map.fifth.forebears_addresses.insert(address.into());
+            map.forebears_addresses.insert(address.into());
             map.raise_version(Version::SIXTH);
             assert_eq!(map.refuses_records(), is_borrowed);
         }

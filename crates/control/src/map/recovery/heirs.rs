@@ -38,7 +38,7 @@ impl Map {
 
     /// Whether saved records may be missing between an heir and its ancestors.
     pub fn may_follow_a_loss(&self, heir: PartitionId) -> bool {
-        !self.safeguards.heirs.lossless.contains(&heir)
+        !self.heirs.lossless.contains(&heir)
     }
 
     /// Whether a partition that this cluster has sealed by force still has every record that it saved, as after a move.
@@ -69,21 +69,21 @@ impl Map {
 
     /// The hashes of a stream at which readers may have had records that its log lacks.
     pub fn lossy_hashes(&self, stream: StreamId) -> Option<&RangeMap<bool>> {
-        self.safeguards.heirs.lossy.get(&stream)
+        self.heirs.lossy.get(&stream)
     }
 
     /// For each of these hashes, how things stood when writes last went on after a loss.
     pub fn last_loss(&self, stream: StreamId, range: HashRange) -> RangeMap<LastLoss> {
         let mut losses = RangeMap::default();
-        self.safeguards.heirs.last_loss.get(&stream).into_iter().for_each(|all| losses.copy(range, all));
+        self.heirs.last_loss.get(&stream).into_iter().for_each(|all| losses.copy(range, all));
         losses
     }
 
     /// The seal that has just opened `heir` has lost nothing, though an earlier one may have.
     pub(super) fn note_lossless(&mut self, heir: PartitionId) {
         if self.entry(heir).is_some_and(|it| !self.inherits_a_loss(&it.partition)) {
-            self.safeguards.heirs.lossless.retain(|id| self.partitions.contains_key(id));
-            self.safeguards.heirs.lossless.insert(heir);
+            self.heirs.lossless.retain(|id| self.partitions.contains_key(id));
+            self.heirs.lossless.insert(heir);
         }
     }
 
@@ -100,8 +100,8 @@ impl Map {
         {
             let Entry { partition: Partition { stream, range, start, .. }, opened_at, epoch, .. } = *entry;
             let loss = LastLoss { before: opened_at.0, last_producer: self.last_producer, start };
-            self.safeguards.heirs.last_loss.entry(stream).or_default().update(range, |it| it.raise(loss));
-            self.safeguards.heirs.lossy.entry(stream).or_default().set(range, true);
+            self.heirs.last_loss.entry(stream).or_default().update(range, |it| it.raise(loss));
+            self.heirs.lossy.entry(stream).or_default().set(range, true);
             self.note_loss_of_old_keys(stream, epoch);
             if may_have_lost || self.version < Version::FIFTH {
                 self.tear(stream);
@@ -126,13 +126,13 @@ impl Map {
         from: tidelog_protocol::Offset,
     ) {
         self.note_lost_markers(stream, range, from);
-        self.safeguards.heirs.gaps.entry(stream).or_default().raise(range, self.last_partition.0);
+        self.heirs.gaps.entry(stream).or_default().raise(range, self.last_partition.0);
         self.tear(stream);
     }
 
     /// Where a stream has had a sealed partition given up, the highest id that there was by then.
     pub fn gaps(&self, stream: StreamId) -> Option<&RangeMap<u64>> {
-        self.safeguards.heirs.gaps.get(&stream)
+        self.heirs.gaps.get(&stream)
     }
 
     /// The hashes for which a partition's tables may count records that the log lacks.
@@ -149,27 +149,27 @@ impl Map {
 
     /// What an operator has let an heir go on without, and at which ancestor.
     pub fn waivers(&self, heir: PartitionId) -> impl Iterator<Item = (Lack, PartitionId)> {
-        self.safeguards.heirs.waivers.get(&heir).into_iter().flatten().copied()
+        self.heirs.waivers.get(&heir).into_iter().flatten().copied()
     }
 
     /// Whether an operator has let an heir in this stream go on without an object or a page.
     pub(in crate::map) fn has_waived_history(&self, stream: StreamId) -> bool {
-        let mut own = self.safeguards.heirs.waivers.iter().filter(|it| self.stream_of(*it.0) == Some(stream));
+        let mut own = self.heirs.waivers.iter().filter(|it| self.stream_of(*it.0) == Some(stream));
         own.any(|(_, waivers)| waivers.iter().any(|(lack, _)| *lack != Lack::Table))
     }
 
     /// To its keys and its Kafka producers, it is then as if records had been lost.
     pub(in crate::map) fn waive(&mut self, waits: &[Wait], applied: &mut Applied) {
-        let mut waivers = std::mem::take(&mut self.safeguards.heirs.waivers);
+        let mut waivers = std::mem::take(&mut self.heirs.waivers);
         for &Wait { heir, ancestor, lack } in waits {
             waivers.entry(heir).or_default().extend(lack.map(|lack| (lack, ancestor)));
-            if self.safeguards.heirs.lossless.remove(&heir) {
+            if self.heirs.lossless.remove(&heir) {
                 self.note_any_loss(heir);
             }
             applied.touched.push(heir);
         }
         waivers.retain(|heir, _| matches!(self.standing(*heir), Standing::Open(_)));
-        self.safeguards.heirs.waivers = waivers;
+        self.heirs.waivers = waivers;
     }
 
     /// A key that has had no record since then had expired when this heir opened. A restore dates that by one clock, which
@@ -199,7 +199,7 @@ impl Map {
 
     /// Whether a partition is from before objects had tables, and before heirs took them over.
     pub fn may_lack_tables(&self, id: PartitionId) -> bool {
-        id < self.safeguards.heirs.first_with_tables
+        id < self.heirs.first_with_tables
     }
 
     /// Whether a partition may have been rescued from a compacted file whose key table was damaged. Its own is then empty.
@@ -222,6 +222,6 @@ impl Map {
     }
 
     fn is_new(&self, id: PartitionId) -> bool {
-        self.has_safeguards() && id >= self.safeguards.heirs.first
+        self.has_safeguards() && id >= self.heirs.first
     }
 }

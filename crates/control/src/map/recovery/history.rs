@@ -136,7 +136,7 @@ impl History {
 
 impl Map {
     fn past(&self) -> &History {
-        &self.safeguards.stamps.history
+        &self.stamps.history
     }
 
     /// Which map it is.
@@ -254,7 +254,7 @@ impl Map {
     /// When it last went on after such a loss.
     fn time_of_last_loss(&self) -> Option<Timestamp> {
         let has_lost = !self.restored_from().is_empty() || self.has_chosen_since(0);
-        self.fifth.loss_before_moves.or(self.past().floor.filter(|_| has_lost).map(|(then, _)| then))
+        self.loss_before_moves.or(self.past().floor.filter(|_| has_lost).map(|(then, _)| then))
     }
 
     /// The same, if that was lately.
@@ -308,7 +308,7 @@ impl Map {
 
     /// `parent` is the index of the change before.
     pub(in crate::map) fn note_leader(&mut self, parent: u64, stamp: u32) {
-        let stamps = &mut self.safeguards.stamps.history.stamps;
+        let stamps = &mut self.stamps.history.stamps;
         if stamps.len() == KEPT_STAMPS {
             stamps.pop_front();
         }
@@ -318,9 +318,9 @@ impl Map {
     pub(in crate::map) fn branch(&mut self, parent: u64, Branch { causes, stamp, at }: &Branch) {
         marks::reached("the map began a new history");
         let is_a_move = causes.iter().all(|cause| matches!(cause, Cause::Copied(_)));
-        self.fifth.loss_before_moves =
+        self.loss_before_moves =
             self.time_of_last_loss().filter(|_| is_a_move && self.version >= Version::FIFTH);
-        let history = &mut self.safeguards.stamps.history;
+        let history = &mut self.stamps.history;
         causes.iter().for_each(|cause| _ = history.settled.entry(*cause).or_insert(self.last_partition));
         if causes.iter().any(|cause| matches!(cause, Cause::WentBack(_) | Cause::ShownUp(_))) {
             history.stale_through = self.last_partition;
@@ -341,14 +341,14 @@ impl Map {
 
     /// A restore has made each counter jump by [`JUMP`], which a branch that the store never heard of may have outdone.
     pub(super) fn jump_for_a_restore(&mut self, now: Timestamp) {
-        let floor = self.safeguards.stamps.history.raise_floor(now, JUMP);
+        let floor = self.stamps.history.raise_floor(now, JUMP);
         let last_partition = self.last_partition.0 - JUMP;
-        self.fifth.loss_before_moves = None;
+        self.loss_before_moves = None;
         self.jump(last_partition, |counter, scale| counter.max(floor.saturating_mul(scale)));
     }
 
     fn jump(&mut self, last_partition: u64, to: impl Fn(u64, u64) -> u64) {
-        let history = &mut self.safeguards.stamps.history;
+        let history = &mut self.stamps.history;
         let (partition, intent) = (to(self.last_partition.0, 1), to(self.last_intent.0, 1));
         history.skipped_partitions.push(last_partition + 1..=partition);
         history.skipped_intents += intent - self.last_intent.0;

@@ -21,9 +21,9 @@ impl Map {
             // A page that is being written may have it as it was.
             self.archive.paging.take_if(|paging| paging.stream == stream);
         } else if self.page_of(id).is_some() {
-            let earlier = std::mem::take(&mut self.additions.given_up_objects);
+            let earlier = std::mem::take(&mut self.given_up_objects);
             let unexpired = earlier.into_iter().filter(|it| self.page_of(*it).is_some());
-            self.additions.given_up_objects = unexpired.chain([id]).collect();
+            self.given_up_objects = unexpired.chain([id]).collect();
             self.note_kept_ending(id, stream, Ending::empty_at(start));
             applied.touched.push(id);
         } else {
@@ -67,7 +67,7 @@ impl Map {
 
     /// Whether a page names an object for the partition, which an operator has since given up.
     pub fn has_given_up_object(&self, id: PartitionId) -> bool {
-        self.additions.given_up_objects.contains(&id)
+        self.given_up_objects.contains(&id)
     }
 
     /// What a page has of a partition, as it is now.

@@ -94,17 +94,16 @@ impl Map {
         };
         let open = self.all_open().map(|it| &it.partition);
         let after_older_losses: Vec<_> = open.filter(|it| self.inherits_a_loss(it)).map(|it| it.id).collect();
-        self.safeguards.heirs.lossless =
-            self.all_open().filter(is_lossless).map(|it| it.partition.id).collect();
+        self.heirs.lossless = self.all_open().filter(is_lossless).map(|it| it.partition.id).collect();
         let heirs: Vec<_> = self.all_open().map(|it| it.partition.id).collect();
         heirs.into_iter().for_each(|heir| self.note_any_loss(heir));
         // Those losses have been noted.
-        self.safeguards.heirs.lossless.retain(|heir| !after_older_losses.contains(heir));
+        self.heirs.lossless.retain(|heir| !after_older_losses.contains(heir));
         self.archive.unarchived.clear();
         self.partitions.values_mut().for_each(|it| it.is_archived = it.partition.ending.is_some());
         let planned = intents.iter().flat_map(|it| &it.children).map(|child| child.id);
         let dropped = planned.filter(|id| self.standing(*id) == Standing::Gone).collect();
-        if let Some((.., rolled_back)) = self.safeguards.restored_from.last_mut() {
+        if let Some((.., rolled_back)) = self.restored_from.last_mut() {
             *rolled_back = dropped;
         }
         (self, losses)
@@ -132,7 +131,7 @@ impl Map {
 
     /// Each map that has been restored on the way to this one, from version 3 on.
     pub fn restored_from(&self) -> &[RestoredFrom] {
-        &self.safeguards.restored_from
+        &self.restored_from
     }
 
     /// Takes a [restored](Self::restored) map for its own, if it has none yet.
@@ -225,33 +224,49 @@ impl Map {
 
     fn forget_the_old_cluster(&mut self, bootstrap: &Bootstrap, purpose: RestoreAs) {
         let old = std::mem::take(self);
-        let Self { streams, names, mut partitions, mut forcing, keyring, archive, inheritance, .. } = old;
-        partitions.values_mut().for_each(|entry| entry.partition.replicas.clear());
-        forcing.give_up();
-        *self = Self { streams, names, partitions, forcing, keyring, inheritance, ..Self::default() };
+        let (parent, last_partition, last_attempt) =
+            (old.bootstrap.as_ref().map(|it| it.cluster), old.last_partition, old.archive.last_attempt);
+        let blank = Self::default();
+        // What names nodes or is under way begins afresh. All else lasts, even the version, whose formats the objects may have.
+        *self = Self {
+            index: blank.index,
+            bootstrap: blank.bootstrap,
+            roster: blank.roster,
+            slow: blank.slow,
+            silent: blank.silent,
+            returns: blank.returns,
+            wanted_nodes: blank.wanted_nodes,
+            voters: blank.voters,
+            coordinator_shards: blank.coordinator_shards,
+            intents: blank.intents,
+            engaged: blank.engaged,
+            moving: blank.moving,
+            answers: blank.answers,
+            archive: blank.archive,
+            last_migration: blank.last_migration,
+            drill: blank.drill,
+            admitting: blank.admitting,
+            ..old
+        };
+        self.partitions.values_mut().for_each(|entry| entry.partition.replicas.clear());
+        self.forcing.give_up();
         (self.archive.url, self.archive.last_attempt.0) =
-            (bootstrap.restore_from.clone(), archive.last_attempt.0 + JUMP);
-        (self.last_stream.0, self.last_partition.0) = (old.last_stream.0 + JUMP, old.last_partition.0 + JUMP);
-        self.last_intent = old.last_intent;
-        // Its objects may be in the formats of that version.
-        (self.version, self.safeguards) = (old.version, old.safeguards);
-        (self.additions, self.fifth) = (old.additions, old.fifth);
-        self.fifth.returns.clear();
-        self.replaced_objects = old.replaced_objects;
-        self.additions.later.compactions.rounds.clear();
+            (bootstrap.restore_from.clone(), last_attempt.0 + JUMP);
+        (self.last_stream.0, self.last_partition.0) = (self.last_stream.0 + JUMP, last_partition.0 + JUMP);
+        self.compactions.rounds.clear();
         self.tear_all();
-        self.safeguards.stamps = std::mem::take(&mut self.safeguards.stamps).for_a_restore();
-        (self.safeguards.takeover.asked_at, self.safeguards.takeover.superseded) = (None, None);
-        self.safeguards.takeover.stop_keeping();
-        self.last_producer = old.last_producer + JUMP;
+        self.stamps = std::mem::take(&mut self.stamps).for_a_restore();
+        (self.takeover.asked_at, self.takeover.superseded) = (None, None);
+        self.takeover.stop_keeping();
+        self.last_producer += JUMP;
         self.last_producer_at_deletion = self.last_producer;
         // A producer that knows the old routes takes only those of a later epoch.
         self.streams.values_mut().for_each(|lineage| lineage.epoch += JUMP);
         self.apply_bootstrap(bootstrap);
         // That may have raised the version.
         if self.has_safeguards() {
-            self.safeguards.restored_from.push((old.last_partition, archive.last_attempt, Vec::new()));
-            self.note_parent(old.bootstrap.map(|it| it.cluster), purpose);
+            self.restored_from.push((last_partition, last_attempt, Vec::new()));
+            self.note_parent(parent, purpose);
         }
     }
 }

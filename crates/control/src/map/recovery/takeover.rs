@@ -57,23 +57,23 @@ impl From<&Map> for Superseded {
 impl Map {
     /// Whether an operator has asked for a takeover that has yet to be done.
     pub fn is_taking_over(&self) -> bool {
-        self.safeguards.takeover.asked_at.is_some()
+        self.takeover.asked_at.is_some()
     }
 
     /// Whether it has taken the store over from the catalogue that has `catalogued`.
     pub fn supersedes(&self, catalogued: &Self) -> bool {
-        self.safeguards.takeover.superseded == Some(catalogued.into())
+        self.takeover.superseded == Some(catalogued.into())
     }
 
     /// Whether a takeover or a branch has jumped over this attempt, so that any object of it is of the history that was superseded.
     pub fn has_skipped(&self, attempt: Attempt) -> bool {
-        let mut skipped = self.safeguards.takeover.skipped.iter().filter(|(first, _)| *first != KEPT);
+        let mut skipped = self.takeover.skipped.iter().filter(|(first, _)| *first != KEPT);
         skipped.any(|(first, last)| (*first..=*last).contains(&attempt))
     }
 
     /// The last attempt whose object is kept, while the cluster may be a clone.
     pub fn keeps_through(&self) -> Option<Attempt> {
-        self.safeguards.takeover.skipped.iter().find(|(first, _)| *first == KEPT).map(|(_, last)| *last)
+        self.takeover.skipped.iter().find(|(first, _)| *first == KEPT).map(|(_, last)| *last)
     }
 
     /// Whether that holds for this one's object. It does for a salvage's too, whose attempts are yet to come.
@@ -83,8 +83,8 @@ impl Map {
 
     pub(in crate::map) fn keep_objects(&mut self) {
         if self.last_attempt() != KEPT && !self.is_taking_over() {
-            self.safeguards.takeover.stop_keeping();
-            self.safeguards.takeover.skipped.push((KEPT, self.last_attempt()));
+            self.takeover.stop_keeping();
+            self.takeover.skipped.push((KEPT, self.last_attempt()));
         }
     }
 
@@ -95,9 +95,9 @@ impl Map {
             _ if self.store_url().is_none() => "the cluster has no object store".into(),
             Some(other) => format!("cluster {other} has been restored from the store, and keeps it"),
             None => {
-                (self.archive.replaced_by, self.safeguards.takeover.asked_at) = (None, Some(self.index));
+                (self.archive.replaced_by, self.takeover.asked_at) = (None, Some(self.index));
                 self.replace_forebears();
-                self.safeguards.takeover.stop_keeping();
+                self.takeover.stop_keeping();
                 return Ok(());
             }
         };
@@ -105,9 +105,9 @@ impl Map {
     }
 
     pub(in crate::map) fn take_over(&mut self, theirs: Superseded) {
-        if self.safeguards.takeover.asked_at.take().is_some() {
+        if self.takeover.asked_at.take().is_some() {
             self.skip_attempts_through(self.last_attempt().max(theirs.last_attempt).0 + JUMP);
-            self.safeguards.takeover.superseded = Some(theirs);
+            self.takeover.superseded = Some(theirs);
             // The other may have made these already.
             self.archive.uploads.clear();
             self.archive.paging = None;
@@ -116,6 +116,6 @@ impl Map {
 
     pub(super) fn skip_attempts_through(&mut self, last: u64) {
         let before = std::mem::replace(&mut self.archive.last_attempt, Attempt(last));
-        self.safeguards.takeover.skipped.push((Attempt(before.0 + 1), Attempt(last)));
+        self.takeover.skipped.push((Attempt(before.0 + 1), Attempt(last)));
     }
 }

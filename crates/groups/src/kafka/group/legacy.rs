@@ -2,8 +2,8 @@
 
 use std::fmt;
 
+use serde::Deserializer;
 use serde::de::{SeqAccess, Visitor};
-use serde::{Deserializer, Serialize, Serializer};
 use tidelog_protocol::codec::numbered::next;
 
 use super::{Consumers, Group, Tenant};
@@ -13,18 +13,6 @@ use super::{Consumers, Group, Tenant};
 const HAS_STREAMS: Tenant = Some(u32::MAX);
 /// After that, these say that the true maker and streams follow, and then the consumers. No other group is written with them.
 const HAS_CONSUMERS: (Tenant, Option<Vec<String>>) = (None, None);
-
-pub(super) fn serialize<S: Serializer>(group: &Group, serializer: S) -> Result<S::Ok, S::Error> {
-    let Group { maker, members, consumers, offsets, makers_streams, .. } = group;
-    match makers_streams {
-        _ if *consumers != Consumers::default() => {
-            (HAS_STREAMS, members, offsets, HAS_CONSUMERS, (maker, makers_streams, consumers))
-                .serialize(serializer)
-        }
-        None if *maker != HAS_STREAMS => (maker, members, offsets).serialize(serializer),
-        _ => (HAS_STREAMS, members, offsets, (maker, makers_streams)).serialize(serializer),
-    }
-}
 
 pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Group, D::Error> {
     deserializer.deserialize_struct("Group", &["maker", "members", "offsets", "rights", "consumers"], Fields)
