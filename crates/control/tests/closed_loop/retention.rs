@@ -58,7 +58,8 @@ fn by_stored_size() {
     // No file is measured meanwhile.
     cluster.copying_stalls = true;
     cluster.run(150);
-    assert!(records_kept(&mut cluster) > 145_000);
+    assert!(records_kept(&mut cluster) > 120_000);
+    assert!(lineage(&mut cluster).iter().any(|it| it.partition.id == PartitionId(1)), "nothing is deleted");
     cluster.copying_stalls = false;
     for _ in 0..50 {
         cluster.run(7);

@@ -272,14 +272,20 @@ fn no_interval_is_cut_much_short_while_they_lengthen() {
 
 #[test]
 fn new_routes_follow_the_acks_of_a_batch_whose_epoch_is_old() {
-    for (missed, frames) in [(0, 2), (1, 3), (1000, 2)] {
+    // One that has missed very many is sent only those after the stream's own epoch, which are none.
+    for (missed, skipped) in [(0, None), (1, Some(0)), (1000, Some(1000))] {
         let (mut batcher, mut net) = (busy(1), Recorder::default());
         let (conn, epoch) = (net.accept(), batch(1).epoch + missed);
         batcher.hold_writes(conn, &Batches::from_iter([batch(1)]).0, |_| true, |_| Some(epoch)).unwrap();
         batcher.hold_acks(ack(conn, saved()));
         set_time(&mut batcher, 119);
         send_answers(&mut batcher, &mut net);
-        assert_eq!(net.take_frames(conn).len(), frames);
+        let frames = net.take_frames(conn);
+        let pushed = |it: &Vec<u8>| match codec::decode(it) {
+            Ok(NodeFrame::NewRoutes(new)) => Some(new.since_epoch - batch(1).epoch),
+            _ => None,
+        };
+        assert_eq!((frames.len(), frames.last().and_then(pushed)), (2 + skipped.iter().count(), skipped));
     }
 }
 

@@ -2,8 +2,10 @@
 
 use tidelog_protocol::wire::{AdminChange, Request, Response, SlotCut};
 use tidelog_protocol::{LogId, PartitionId};
+use tidelog_sim::Sending;
 
 use crate::script::*;
+use crate::topics::LOSSY;
 
 fn starts(s: &mut Stage, partition: PartitionId) -> Vec<(u32, u64)> {
     let call = s.call(Request::SlotEnds(partition));
@@ -17,8 +19,8 @@ fn starts(s: &mut Stage, partition: PartitionId) -> Vec<(u32, u64)> {
 #[test]
 fn a_leader_whose_map_is_old_gives_a_slots_start() {
     Scenario::of(7, 1).with_slots(2).play(|s| {
-        s.add_native_producer(ms(20));
-        s.until("each slot has some records", |world| world.slot_ends().iter().all(|end| *end > 3));
+        s.add_idempotent_producer(Sending { loss: 0.0, pause: ms(20), ..LOSSY });
+        (0..4).for_each(|_| s.save_in_every_slot());
         let [leader, followers @ ..]: [usize; 3] = s.members(P1);
         s.assume(followers.iter().all(|node| !s.map().voters().contains(&s.id_of(*node).unwrap())));
         let delays = followers.map(|node| s.hold(map_news().to(node)));
