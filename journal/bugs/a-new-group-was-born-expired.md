@@ -22,6 +22,13 @@ The member follows the floor for its first gain alone, and not for hashes for wh
 
 A reset to the earliest record is a birth too. It is the remedy for an expiry, and with 256 partitions that roll every ten minutes the floor moves every two seconds, so the remedy failed as the creation did.
 
+Side by side on real processes, with 16 partitions that rolled ten times a second and a retention of 3 s, these failed before their first record:
+
+| | before | after |
+|---|---|---|
+| new groups | 44 of 235 | 0 of 205 |
+| groups that had just been reset | 113 of 225 | 0 of 186 |
+
 **Left.** If the first member dies before its first commit, its successor is told of an expiry, as it must be: the group cannot know that the first had printed nothing.
 
 **Tests.** `new_groups.rs` has the first member, the reset, the bound and the successor. `only_the_first_grant_of_a_new_group_follows_the_floor` has each way in which a birth ends.

@@ -19,4 +19,6 @@ With 16 partitions that rolled ten times a second, 40 of 133 reads from 11 s ago
 The error was true, in that records from after that time had gone. But the same command would have succeeded a moment later, with just the records that were left.
 So a start from a time now follows the floor as the earliest does, and so does a group that a member makes there. A token never does, nor a group that has been reset to a time: its operator has seen those records counted.
 
+On a busier machine, 5 of 21 such reads then failed without the change, and none of 31 with it.
+
 **Test.** `a_start_from_a_time_begins_at_what_retention_has_left`.
