@@ -69,11 +69,7 @@ fn a_replaced_cluster_sends_its_clients_to_the_restored_one_until_it_is_reopened
     std::fs::remove_dir_all(store.join("replaced")).unwrap();
     (0..3).for_each(|node| old.start(node).unwrap());
     until_closed(&old);
-    let reader = old.tidelog("consume s --until-end --timeout 1").spawn();
-    eventually("a reader says why it waits", || {
-        reader.stderr().contains("this cluster is closed").then_some(())
-    });
-    drop(reader);
+    old.tidelog("stream describe s --timeout 3").fails(1, "this cluster is closed");
     eventually("its status says why", || {
         old.tidelog("status").succeeds().contains("init --reopen").then_some(())
     });

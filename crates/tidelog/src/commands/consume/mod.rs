@@ -85,15 +85,11 @@ pub async fn open<T>(
     client: &Client,
     interrupt: &Interrupt,
 ) -> Result<Option<T>> {
-    let last_seen = std::cell::RefCell::new(String::new());
     let opening = async {
         loop {
-            let opened = attempt().await;
-            match opened.as_ref().err().and_then(|error| error.downcast_ref()) {
-                Some(Error::TimedOut { trouble, .. }) => {
-                    _ = last_seen.replace(format!(". Last seen: {trouble}"))
-                }
-                _ => return opened,
+            match attempt().await {
+                Err(error) if matches!(error.downcast_ref(), Some(Error::TimedOut { .. })) => {}
+                opened => return opened,
             }
         }
     };
@@ -103,7 +99,7 @@ pub async fn open<T>(
             opened = &mut opening => return Ok(Some(opened?)),
             () = interrupt.raised() => return Ok(None),
             _ = wait_notes.tick() => {
-                output::note(format_args!("waiting for the cluster at {}{}", output::list(client.seeds()), last_seen.borrow()));
+                output::note(format_args!("waiting for the cluster at {}: `tidelog status` may say why", output::list(client.seeds())));
             }
         }
     }
