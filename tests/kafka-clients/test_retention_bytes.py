@@ -49,7 +49,9 @@ def test_a_topic_keeps_its_limit_in_compressed_bytes(tmp_path: Path, history: st
         witness = site.create("witness", 1, "--retention-bytes", LIMIT)
         for _ in range(2):
             write_and_roll(site, witness)
-        wait_for(lambda: kept(site, witness) <= RECORDS, lambda: "the native flag counts compressed bytes", 90)
+        wait_for(
+            lambda: kept(site, witness) <= RECORDS, lambda: "the native flag counts compressed bytes", 90
+        )
         assert kept(site, topic) >= 3 * RECORDS
 
         site.nodes.tidelog("stream", "configure", topic, "--retention-bytes", LIMIT)

@@ -7,7 +7,7 @@ from job import ROOT, Cost, Kind, Result
 
 SAVED = ROOT / "tests/times.tsv"
 #: What a test without a line is taken to cost. One that only computes, and briefly, gets no line.
-UNLISTED = {Kind.COMPUTING: Cost(1, 1), Kind.PROCESSES: Cost(30, 1)}
+UNLISTED = {Kind.COMPUTING: Cost(1, 1), Kind.PROCESSES: Cost(30, 0.6)}
 
 
 def read(file: Path) -> dict[str, Cost]:
