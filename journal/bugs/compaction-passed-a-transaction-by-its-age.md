@@ -31,4 +31,4 @@ The leftover's own partition will not do, since the transaction was open at its 
 A leftover before a loss or a gap stays as it is.
 
 A topic that nobody writes would never have had such a round, so the migration plans one for each compacted partition of a topic with transactions.
-**Test:** `a_record_whose_marker_release_0_3_has_dropped_is_made_plain`.
+**Tests:** `a_record_whose_marker_release_0_3_has_dropped_is_made_plain`, `a_migration_has_a_round_drop_tombstones_in_a_compacted_topic_with_transactions`.

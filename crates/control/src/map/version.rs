@@ -138,8 +138,6 @@ impl Map {
         }
         if self.version < Version::SIXTH && version >= Version::SIXTH {
             self.keep_an_old_drill_read_only();
-        }
-        if self.version < Version::SIXTH && version >= Version::SIXTH {
             self.plan_rounds_for_leftovers();
         }
         self.version = self.version.max(version);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidelog_protocol::wire::{AfterGaps, RestoreAs, RestoreOptions};
 
 use tidelog_control::{
-    Ancestors, Archival, Change, Edit, Expiry, Object, Order, Round, RoundId, RoundStep, Standing,
+    Ancestors, Archival, Branch, Change, Edit, Expiry, Object, Order, Round, RoundId, RoundStep, Standing,
 };
 use tidelog_protocol::wire::{AdminChange, Nonce, Reshard, SlotCut};
 use tidelog_protocol::*;
@@ -457,5 +457,23 @@ fn tombstones_wait_until_every_node_has_heard_that_they_may_go() {
         cluster.nodes[away].up = true;
         let waited = cluster.run_until(60, |it| size(it) < before);
         assert!(waited >= 20.0, "they have gone {waited} s after it heard");
+    }
+}
+
+/// Only such a round decides a record whose commit marker release 0.3 has dropped, and an idle topic would have no other.
+#[test]
+fn a_migration_has_a_round_drop_tombstones_in_a_compacted_topic_with_transactions() {
+    for has_transactions in [false, true] {
+        let mut cluster = topic_in(Version::FIFTH, 3, 1);
+        cluster.configure(|it| it.added.compaction.tombstone_life = Duration::from_secs(20));
+        cluster.apply(Change::Transacting(has_transactions.then(|| cluster.topic().id)));
+        cluster.write_and_roll(0);
+        cluster.compact();
+        cluster.run(60);
+        let before = cluster.map.generation(FIRST);
+        let opening = Branch { causes: [].into(), stamp: 1, at: Timestamp(0) };
+        cluster.apply(Change::MigrateWhole(NOW, opening, cluster.map.clone().into()));
+        cluster.run(30);
+        assert_eq!(cluster.map.generation(FIRST) != before, has_transactions);
     }
 }

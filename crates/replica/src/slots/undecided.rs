@@ -89,7 +89,9 @@ mod tests {
         }
         let table =
             SlotRows { slots: vec![(0, slot)], rows: rows.into_values().map(|it| it.0.pack()).collect() };
-        let spans = undecided_spans(Tables::of_slots(HashRange::ALL, &table).bytes).unwrap();
+        let tables = Tables::of_slots(HashRange::ALL, &table).bytes;
+        assert_eq!(undecided_transactions(tables.clone()), [(0, [TransactionId(1)].into())].into());
+        let spans = undecided_spans(tables).unwrap();
         let sign = |at| match spans.iter().find(|it| it.1.contains(&at)).map(|it| it.2) {
             Some(Author::Transaction(_)) => 'T',
             Some(Author::Probably(_)) => '?',
