@@ -214,10 +214,12 @@ impl Appender {
         saved.record.slot_offset = spec.hash.slots().map(|slots| {
             let slot = slots.of_hash(record.hash);
             let slot_offset = self.stamper.stamp(slot, &state.slots);
-            // To a consumer a kept reading is a hole.
+            // To a consumer a kept reading is a placeholder: it may begin a void, and ends none.
+            let part =
+                if record.numbering.is_kept { Record::placeholder(slots, slot).transaction } else { part };
+            self.tails.on_stored((slots, slot), (slot_offset, part), &state.slots);
+            self.tail.on_stored(spec.id, (offset, part), &state.slots);
             if !record.numbering.is_kept {
-                self.tails.on_stored((slots, slot), (slot_offset, part), &state.slots);
-                self.tail.on_stored(spec.id, (offset, part), &state.slots);
                 self.postdates.on_stored(slot, &saved);
             }
             slot_offset

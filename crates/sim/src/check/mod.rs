@@ -75,6 +75,8 @@ pub(crate) struct Checker {
     pub worst_sending_handicap: std::time::Duration,
     /// Saved writes that are on no disk any more, since all have gone back in time.
     pub written_off: std::collections::BTreeSet<WriteId>,
+    /// The writes before this one went to an older build, which acknowledged a resend without keeping it.
+    pub first_write_to_this_build: Option<WriteId>,
     /// Its nodes began with a history that the checks have not seen, and only what they do to the store matters.
     pub is_rival: bool,
     seals: sealed::Seals,

@@ -51,7 +51,10 @@ impl Checker {
             _ if lineage.stream_of(partition) != Some(stream) => true,
             write if write.reading.key_seq.is_none() => lineage.has_expired(partition),
             _ if lineage.has_lost_history(stream) => true,
-            write if !write.is_kept => lineage.may_be_forced(stream) && self.has_copy_of(stream, write),
+            write if !write.is_kept => {
+                (lineage.may_be_forced(stream) || Some(id) < self.first_write_to_this_build)
+                    && self.has_copy_of(stream, write)
+            }
             write => self.has_copy_of(stream, write) || self.may_be_passed(stream, write),
         })?;
         if lineage.has_lost_history(stream) || lineage.may_be_forced(stream) {

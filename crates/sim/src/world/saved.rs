@@ -103,6 +103,7 @@ impl World {
             }
         }
         world.take_in_writes(&saved.writes)?;
+        world.checker.first_write_to_this_build = Some(world.checker.history.next_id());
         world.connect_operator(None);
         Ok(world)
     }

@@ -21,6 +21,8 @@ pub(crate) const FAR_AHEAD: u64 = 1 << 40;
 #[derive(Clone, Default)]
 pub(crate) struct Readings {
     pub of_batches: BTreeMap<BatchId, Vec<Reading>>,
+    /// A native producer has sent some. After a lost ack it sends them again, and the copies are kept.
+    pub has_native: bool,
     /// The slots and offsets that consumers have been carried past. Their acks may come later, so they are checked at the end.
     pub(super) passed: BTreeSet<(u32, u64, u64)>,
 }
@@ -28,7 +30,7 @@ pub(crate) struct Readings {
 impl Readings {
     /// Whether the topic may have holes.
     pub fn are_sent(&self) -> bool {
-        !self.of_batches.is_empty()
+        self.has_native || !self.of_batches.is_empty()
     }
 }
 
@@ -41,7 +43,7 @@ impl Checker {
 
     /// Call this once the topic has been read.
     pub(super) fn check_readings(&self) -> Checked {
-        let (records, Readings { of_batches, passed }) = (&self.topic.records, &self.topic.readings);
+        let (records, Readings { of_batches, passed, .. }) = (&self.topic.records, &self.topic.readings);
         let whole =
             BTreeSet::from_iter((0..self.topic.slots().count()).filter(|it| !self.was_cut_short(*it)));
         for &(slot, from, to) in passed {

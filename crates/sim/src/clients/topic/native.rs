@@ -59,6 +59,7 @@ impl NativeProducer {
             (checker.topic.new_batch(moment.real, self.host, slot as u32, 1), &mut self.keys[slot]);
         // The van checks have what becomes of numbers when keys expire.
         let key_seq = Some(*next).filter(|_| !checker.clocks.do_keys_expire());
+        checker.topic.readings.has_native |= key_seq.is_some();
         let value = value_of(id, 0, 0);
         let write = Write { key_seq, ..Write::new(key, &value) };
         self.pool
