@@ -60,6 +60,7 @@ pub use log::{Absent, Log};
 pub use object::{Export, Layout, OldForm, Selection};
 pub use options::Options;
 pub use segment::{DraftFile, DraftWriter, Part, Progress, Repair, TableKind};
+pub use store::disguise::disguise_copy;
 pub use store::rescues::{Rescue, Rescued};
 pub use store::undecided::{Author, Undecided};
 pub use store::{
@@ -67,7 +68,6 @@ pub use store::{
     History, IntactStart, Job, Kept, Matches, Pending, Preview, Proof, Replayer, Scrubbed, Step, Store,
     Upkeep, Verdict,
 };
-pub use wal::disguise_copy;
 
 /// The version of everything that this crate writes. No build reads another, so formats now change by cluster version.
 const FORMAT_VERSION: u32 = 3;

@@ -2,6 +2,7 @@
 
 mod commands;
 mod comparison;
+pub(crate) mod disguise;
 mod drafts;
 mod dropped_tails;
 mod endings;

@@ -45,17 +45,6 @@ impl WalFile {
     }
 }
 
-/// Has a copied folder pass for its original, which tests need of the samples that they unpack. Nothing else may do this: a copy can
-/// be older than what its node has acknowledged.
-#[doc(hidden)]
-pub fn disguise_copy(disk: &dyn Disk) -> Result<(), OpenError> {
-    let Some((mut manifest, _)) = Manifest::load(disk, Versions::OF_THIS_BUILD)? else { return Ok(()) };
-    for file in &mut manifest.files {
-        file.fingerprint = disk.fingerprint(file.name())?;
-    }
-    Ok(manifest.save(disk)?)
-}
-
 impl Manifest {
     /// The number that the next file of the other kind will have.
     pub fn next_recycled(&self) -> u64 {

@@ -21,7 +21,7 @@ mod writer;
 
 pub use directory::Directory;
 pub use growth::Growth;
-pub use manifest::{Manifest, WalFile, disguise_copy};
+pub use manifest::{Manifest, WalFile};
 pub use op::{Batch, Entries, Op};
 pub use owners::OwnEntries;
 pub use queue::{Hold, Pin, Queue, Subject};

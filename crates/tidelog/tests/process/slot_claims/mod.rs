@@ -251,10 +251,12 @@ impl Sample {
         let node = &mut cluster.nodes_mut()[0];
         node.dir = top.join("folder");
         if node.dir.exists() {
-            tidelog_storage::disguise_copy(&tidelog_storage::RealDisk::open(&node.dir).unwrap()).unwrap();
+            let mut disk = tidelog_storage::RealDisk::open(&node.dir).unwrap();
+            disk.count_writes_in(&top.join("run")).unwrap();
+            tidelog_storage::disguise_copy(std::sync::Arc::new(disk)).unwrap();
         }
         // The machine would remember this node's writes from another test, and rightly take the folder for old.
-        node.flags.extend(["--run-dir".into(), top.join("run").display().to_string(), "--trust-disk".into()]);
+        node.flags.extend(["--run-dir".into(), top.join("run").display().to_string()]);
         let number = std::fs::read_to_string(top.join("number")).unwrap().parse().unwrap();
         Self { cluster, url: format!("file://{}", top.join("store").display()), number }
     }
