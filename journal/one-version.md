@@ -24,3 +24,9 @@ Clients cannot be saved, and need not be: no native client outlives the upgrade.
 The random search does the same in a tenth of its seeds. Its migrations used to begin below version 4, and so never met a transaction or a compacted topic.
 
 **What that gives up.** A sample has one to four runs, where a posing node had any number of seeds before the stop. The random search no longer makes old data at all.
+
+## Wrong guesses
+
+**That a check of the version guards only against old nodes.** A new cluster's map has no version until its first entry. One check had also kept the first leader from proposing anything ahead of that entry, and without it new clusters did not start. It now asks whether the map has begun.
+
+**That replays of an old log give equal maps.** The simulator found replicas that differed at old indexes, in fields that this release added. That is the case for which the migration's entry carries the whole map. The checker now compares old maps by the fields that they had.

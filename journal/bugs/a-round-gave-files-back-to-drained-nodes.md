@@ -9,16 +9,15 @@ A change from one replica to three was undone in the same way.
 
 A round stands only while each target has the holders that it was planned with, none of those is draining or replaced, and no member would be left with fewer copies than it has and should have. From version 5 the map checks that as it applies the commit.
 
-At version 4 the controller checks it. A commit that it has proposed is ahead in the log of any move that could follow. One gap was left: a released partition's next holders may hold nothing else, so such a node was drained at once, with the commit still on its way.
-So no node is called drained while a round names it.
+At version 4 only the controller checked it. A commit that it has proposed is ahead in the log of any move that could follow. One gap was left: a released partition's next holders may hold nothing else, so such a node was drained at once, with the commit still on its way.
+So no node was called drained while a round named it. That went when [clusters stopped serving at version 4](../one-version.md).
 
 | option | why not |
 |---|---|
 | have a drain wait for the round | A round can take minutes, and its commit would still undo the moves |
 | commit to the present holders | They do not have the draft |
 
-**Tests:** `a_round_gives_nothing_back_to_a_node_that_is_drained_meanwhile`, `a_round_takes_no_copies_that_were_added_meanwhile`, `a_commit_does_nothing_if_its_holders_have_changed_on_its_way`,
-`a_node_is_not_drained_while_a_commit_that_names_it_may_be_on_its_way`.
+**Tests:** `a_round_gives_nothing_back_to_a_node_that_is_drained_meanwhile`, `a_round_takes_no_copies_that_were_added_meanwhile`, `a_commit_does_nothing_if_its_holders_have_changed_on_its_way`.
 
 An independent test of this fix found that it could stop compaction. An archived partition gets no more copies when the replicas are raised, and the plan still had it absorb later ones that had more, so no round stood.
 The plan now begins a new file there. **Test:** `a_partition_absorbs_none_that_has_more_copies_and_compaction_goes_on`.

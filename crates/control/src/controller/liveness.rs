@@ -292,9 +292,7 @@ impl Liveness {
         let is_out = |group| self.voters(now, map, group).is_some_and(|voters| !voters.contains(&id));
         // Since an earlier report, the group may have given the node a vote that the map has taken away again.
         let is_current = |group| self.voters_known_at.get(&group).copied() >= self.voters_set_at;
-        !map.needs(id)
-            && !map.is_in_a_round(id)
-            && map.groups().all(|(group, _)| is_out(group) && is_current(group))
+        !map.needs(id) && map.groups().all(|(group, _)| is_out(group) && is_current(group))
     }
 
     /// The nodes that can leave the map.

@@ -190,11 +190,6 @@ impl Map {
         if self.version >= Version::FIFTH { self.stands(round) } else { self.has_its_partitions(round) }
     }
 
-    /// Whether a commit may give this node files.
-    pub(crate) fn is_in_a_round(&self, node: NodeId) -> bool {
-        self.rounds().values().flat_map(|round| &round.targets).any(|it| it.holders.contains(&node))
-    }
-
     /// Whether the new file would undo no move, be on nodes that stay, and leave no record short of copies that it has now.
     fn has_its_holders(&self, target: &Target) -> bool {
         let stays = |id: &NodeId| self.node(*id).is_some_and(|it| !it.draining && !it.superseded);

@@ -292,25 +292,6 @@ fn a_commit_that_follows_a_drain_of_its_holder_into_the_log_does_nothing() {
 }
 
 #[test]
-fn a_node_is_not_drained_while_a_commit_that_names_it_may_be_on_its_way() {
-    let mut cluster = topic(7, 1);
-    cluster.write_and_roll(0);
-    let (_, mut round) = cluster.reach_a_commit();
-    cluster.run(10);
-    // As for a released partition, whose next holders need have nothing else.
-    let is_free = |id: &NodeId| id.0 > 3 && cluster.map.placed_on(*id).next().is_none();
-    let leaver = (1..=7).map(NodeId).find(is_free).unwrap();
-    let ending = cluster.sealed()[0].ending.unwrap();
-    (round.targets[0].holders, round.targets[0].members[0].ending, round.sources) =
-        (vec![leaver], ending, vec![]);
-    cluster.apply(Change::Compact(RoundStep::Begin(Box::new(round))));
-    let drain = AdminChange::Drain(cluster.map.member(leaver).unwrap().address.clone());
-    cluster.send(wire::AdminRequest::Change(Nonce(0), drain, None));
-    assert!(cluster.status_after_one_commit().nodes.iter().all(|node| !node.drained));
-    cluster.run_until(10, |it| it.status().nodes.iter().any(|node| node.drained));
-}
-
-#[test]
 fn no_clock_shortens_the_least_lag_or_a_tombstones_life() {
     let minutes = |count: u64| Duration::from_secs(60 * count);
     let mut cluster = topic(3, 1);
