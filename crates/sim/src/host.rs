@@ -20,8 +20,6 @@ pub enum Host {
     Consumer(usize),
     /// Runs a member of a consumer group.
     Worker(usize),
-    /// Runs a member of a Kafka group.
-    KafkaMember(usize),
     /// Runs a producer or a consumer of the topic, and the gateway that serves it.
     TopicClient(usize),
     /// Runs the real Kafka gateway of the node that has this number.
@@ -92,7 +90,6 @@ impl fmt::Display for Host {
             Self::Gateway(index) => write!(f, "gateway{index}"),
             Self::Consumer(index) => write!(f, "consumer{index}"),
             Self::Worker(index) => write!(f, "worker{index}"),
-            Self::KafkaMember(index) => write!(f, "kafka{index}"),
             Self::TopicClient(index) => write!(f, "topic{index}"),
             Self::Kafka(index) => write!(f, "n{index}/kafka"),
             Self::Http(index) => write!(f, "n{index}/http"),
@@ -128,15 +125,14 @@ impl<T: Default> PerHost<T> {
     fn slot(host: Host) -> usize {
         match host {
             Host::Operator => 0,
-            Host::Node(index) => 9 * index + 1,
-            Host::Gateway(index) => 9 * index + 2,
-            Host::Consumer(index) => 9 * index + 3,
-            Host::Worker(index) => 9 * index + 4,
-            Host::KafkaMember(index) => 9 * index + 5,
-            Host::TopicClient(index) => 9 * index + 6,
-            Host::Kafka(index) => 9 * index + 7,
-            Host::Http(index) => 9 * index + 8,
-            Host::App(index) => 9 * index + 9,
+            Host::Node(index) => 8 * index + 1,
+            Host::Gateway(index) => 8 * index + 2,
+            Host::Consumer(index) => 8 * index + 3,
+            Host::Worker(index) => 8 * index + 4,
+            Host::TopicClient(index) => 8 * index + 6,
+            Host::Kafka(index) => 8 * index + 7,
+            Host::Http(index) => 8 * index + 8,
+            Host::App(index) => 8 * index + 5,
         }
     }
 }

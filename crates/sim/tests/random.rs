@@ -21,9 +21,17 @@ fn the_first_seeds_keep_every_promise() {
     play_all(0..40, USUAL);
 }
 
+/// The mutants of the gateways ask for more seeds.
 #[test]
 fn the_real_gateways_keep_every_promise() {
-    play_all(0..60, GATEWAYS);
+    let count: u64 = std::env::var("GATEWAY_SEEDS").ok().and_then(|it| it.parse().ok()).unwrap_or(60);
+    for first in (0..count).step_by(20) {
+        std::thread::scope(|scope| {
+            for first in (first..first + 20).step_by(5) {
+                scope.spawn(move || play_all(first..first + 5, GATEWAYS));
+            }
+        });
+    }
 }
 
 #[test]

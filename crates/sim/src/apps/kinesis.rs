@@ -123,6 +123,7 @@ pub(super) async fn consume(app: &App) -> Checked {
     }
     loop {
         let (is_last_round, mut has_caught_up) = (app.is_finishing(), true);
+        let saved = app.observed().shards.count_saved();
         let is_ready = |it: &Cursor| it.parents.iter().all(|parent| finished.contains(parent));
         let ready = Vec::from_iter(open.iter().filter(|(_, it)| is_ready(it)).map(|(id, _)| id.clone()));
         for shard in ready {
@@ -144,7 +145,7 @@ pub(super) async fn consume(app: &App) -> Checked {
             }
         }
         if has_caught_up && is_last_round {
-            return app.observed().shards.check_whole(&progress);
+            return app.observed().shards.check_whole(&progress, saved);
         } else if has_caught_up {
             app.pause().await;
         }

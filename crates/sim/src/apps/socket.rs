@@ -73,7 +73,9 @@ impl Socket {
             Mishap::Break => self.random.span(ms(1), ms(100)),
             Mishap::Cut | Mishap::Proxy => self.random.span(ms(10), ms(500)),
         };
-        let hold = patience + self.random.span(ms(10), LONGEST_HOLD);
+        // Some of the gateway's rules change after 3 s.
+        let shortest = if self.random.chance(0.25) { LONGEST_HOLD * 3 / 4 } else { ms(10) };
+        let hold = patience + self.random.span(shortest, LONGEST_HOLD);
         tracing::debug!("{mishap:?}: gives up after {patience:?}, and any hold lasts {hold:?}");
         self.gives_up_at = Some(Instant::now() + patience);
         match mishap {

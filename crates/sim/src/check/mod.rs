@@ -8,7 +8,7 @@
 //! | P2 Order | [`History::check_order`] | answers and deliveries |
 //! | P3 Sealed, S1 | [`sealed`], [`lineage`] | deliveries, listings, every node's replicas and map |
 //! | P4 Majority | [`majority`], and the end of each run | answers, and which nodes were up |
-//! | P5 Checkpoints | [`checkpoints`], [`groups`], [`kafka_groups`], [`output`] | deliveries, checkpoints, and what applications wrote |
+//! | P5 Checkpoints | [`checkpoints`], [`groups`], [`output`] | deliveries, checkpoints, and what applications wrote |
 //! | P6 Faults | [`agreement`], and all of the above | every node's replicas |
 //! | P7 Resent readings | [`resent`], [`ages`] | the same as P1 |
 //! | all of them, in a topic | [`topic`] | answers, fetches and searches |
@@ -21,7 +21,6 @@ mod checkpoints;
 pub(crate) mod compaction;
 mod groups;
 mod jumps;
-mod kafka_groups;
 mod lineage;
 mod majority;
 mod objects;
@@ -37,7 +36,6 @@ use tidelog_protocol::wire::Restored;
 use tidelog_protocol::{FastMap, Instant, LogId, NodeId, StreamId};
 
 pub(crate) use self::checkpoints::Sink;
-pub(crate) use self::kafka_groups::SlotOffsets;
 pub(crate) use self::lineage::{Fate, Lineage};
 pub(crate) use self::topic::{BatchId, FAR_AHEAD, Reading, value_of};
 use crate::objects::Objects;
@@ -54,7 +52,6 @@ pub(crate) struct Checker {
     pub stored: objects::Stored,
     /// In a restored cluster: the first write that is its own, and what the restore said.
     pub inherited: Option<(WriteId, Restored)>,
-    pub kafka: kafka_groups::KafkaCommits,
     /// The programs on the real gateways write to it themselves.
     pub apps: std::sync::Arc<std::sync::Mutex<apps::Observed>>,
     pub topic: topic::Topic,

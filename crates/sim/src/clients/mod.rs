@@ -2,7 +2,6 @@
 
 mod consumer;
 mod gateway;
-mod kafka_member;
 mod operator;
 mod topic;
 mod worker;
@@ -13,7 +12,6 @@ use tidelog_protocol::{Instant, Now};
 pub(crate) use self::consumer::Consumer;
 pub use self::consumer::Progress;
 pub(crate) use self::gateway::Gateway;
-pub(crate) use self::kafka_member::KafkaMember;
 pub(crate) use self::operator::Operator;
 pub(crate) use self::topic::{ChangeWriter, Scanner};
 pub(crate) use self::topic::{

@@ -40,7 +40,7 @@ pub(super) fn test(
             return Ok(());
         }
         require!(Majority, late.is_empty(), "{late:?} are not answered in 5 s by {core:?}, in round {round}");
-        let lag = world.consumer_lag().unwrap_or_default();
+        let lag = world.consumer_lag().or(world.kafka_group_lag()).unwrap_or_default();
         require!(Recovery, is_read, "though {core:?} are well, in round {round} {lag}");
     }
     marks::reached("sim: writers and readers got on while faults lasted");
@@ -50,8 +50,9 @@ pub(super) fn test(
 /// Groups get the same time as readers. They are let off only if a coordinator has no majority at the end of it.
 fn have_readers_caught_up(world: &mut World, core: &BTreeSet<usize>) -> Checked<bool> {
     let deadline = world.now() + RECOVERY_TIME;
-    while world.consumer_lag().is_some() {
-        if world.now() >= deadline {
+    while world.consumer_lag().or(world.kafka_group_lag()).is_some() {
+        let delay = if world.consumer_lag().is_some() { secs(0) } else { world.kafka_group_delay() };
+        if world.now() >= deadline + delay {
             let is_excused = world.reader_lag().is_none() && !holds_coordinators(core, world);
             if is_excused {
                 marks::reached("sim: a group's coordinator had no majority while faults lasted");

@@ -91,6 +91,7 @@ fn run(seed: u64, search: Search) -> Checked<Summary> {
         setup.draw_machines(&mut machine_dice);
     }
     search.draw_thresholds(seed, &mut setup);
+    let mut kafka_group = KafkaGroup::draw(&mut setup, Random::seed_from_u64(seed ^ 1 << 62));
     let nodes = random.one_of([1, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 4, 5, 5, 5, 5, 6, 7]);
     let bootstrap_nodes = if nodes >= 5 && random.chance(0.4) { 5 } else { nodes.min(3) };
     tracing::info!("{nodes} nodes, {bootstrap_nodes} bootstrap nodes, {setup:?}");
@@ -99,6 +100,7 @@ fn run(seed: u64, search: Search) -> Checked<Summary> {
     let upgrade = Upgrade::draw(Random::seed_from_u64(seed ^ 1 << 60));
     world.bootstrap(nodes, bootstrap_nodes)?;
     let mut workload = Workload::begin(&mut world, random.fork())?;
+    kafka_group.begin(&mut world, workload.replicas)?;
     let topic = Topic::draw(&mut world, || workload.settings(), Random::seed_from_u64(seed ^ 1 << 61))?;
     let mut exactly_once = ExactlyOnce::idle(Random::seed_from_u64(seed ^ 1 << 49));
     if search.exactly_once {
@@ -112,7 +114,7 @@ fn run(seed: u64, search: Search) -> Checked<Summary> {
     let bad_disks = BadDisks::new(&world, &setup, workload.replicas, &mut random);
     let mut storm = Storm {
         nemesis: Nemesis::new(&mut world, bad_disks, random.fork()),
-        kafka_group: KafkaGroup::draw(world.now(), Random::seed_from_u64(seed ^ 1 << 62)),
+        kafka_group,
         tuners: Tuners::draw(world.now(), workload.streams[0], Random::seed_from_u64(seed ^ 1 << 53)),
         stray: Stray::draw(&world, Random::seed_from_u64(seed ^ 1 << 51)),
         workload,

@@ -92,6 +92,10 @@ impl World {
         self.apps[index].app.is_finishing.store(true, Relaxed);
     }
 
+    pub(super) fn programs(&self) -> impl Iterator<Item = Program> {
+        self.apps.iter().map(|it| it.program)
+    }
+
     fn launch(&mut self, host: Host, program: Program, habits: Habits) -> AppProcess {
         tracing::info!("{host} starts: {program:?}, {habits:?}");
         let tasks = Tasks::new(self.random.fork());
@@ -104,7 +108,7 @@ impl World {
             observed: self.checker.apps.clone(),
             is_finishing: Default::default(),
         };
-        lock(&self.checker.apps).on_started(host);
+        lock(&self.checker.apps).on_started(host, matches!(program, Program::Member { .. }));
         tasks.enter(|| drop(tokio::spawn(apps::run(app.clone(), program))));
         self.begin_process(host);
         AppProcess { tasks: Some(tasks), app, program }

@@ -203,9 +203,7 @@ impl World {
 
     /// What some consumer is still waiting for.
     pub fn consumer_lag(&self) -> Option<String> {
-        self.reader_lag()
-            .or_else(|| self.workers.iter().find_map(|worker| worker.lag(&self.checker)))
-            .or_else(|| self.kafka_group_lag())
+        self.reader_lag().or_else(|| self.workers.iter().find_map(|worker| worker.lag(&self.checker)))
     }
 
     /// The same, of those that are in no group.
@@ -242,7 +240,6 @@ impl World {
         gateways
             .chain((0..self.consumers.len()).map(Host::Consumer))
             .chain((0..self.workers.len()).map(Host::Worker))
-            .chain((0..self.kafka_members.len()).map(Host::KafkaMember))
             .chain((0..self.topic_clients.len()).map(Host::TopicClient))
             .chain((0..self.apps.len()).map(Host::App))
             .chain([Host::Operator])

@@ -247,6 +247,9 @@ impl World {
         self.wait_out(deadline, |world| Ok(world.recovering_replica()))?;
         self.audit(deadline + RECOVERY_TIME)?;
         self.wait_out(deadline + RECOVERY_TIME, |world| Ok(world.consumer_lag()))?;
+        self.wait_out(deadline + RECOVERY_TIME + self.kafka_group_delay(), |world| {
+            Ok(world.kafka_group_lag())
+        })?;
         let sealed = self.sealed_partitions();
         self.wait_out(deadline + RECOVERY_TIME, |world| {
             Ok(sealed.iter().find_map(|id| world.file_trouble(*id)))

@@ -27,6 +27,7 @@ impl World {
         let outcome = self.begin_giving_up(node)?;
         if let Ok(stakes) = &outcome {
             self.seal_what_waited(stakes.clone())?;
+            self.admit_kafka_group();
         }
         Ok(outcome)
     }

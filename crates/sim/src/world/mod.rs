@@ -43,7 +43,7 @@ use self::server::Server;
 pub use self::setup::{DiskSpeed, Setup};
 use crate::agenda::Agenda;
 use crate::check::Checker;
-use crate::clients::{Client, Consumer, Gateway, KafkaMember, Operator, TopicClient, Worker};
+use crate::clients::{Client, Consumer, Gateway, Operator, TopicClient, Worker};
 use crate::dice::Dice;
 use crate::host::PerHost;
 use crate::net::{Arrival, Closing, Net, Packets, Sockets};
@@ -78,8 +78,6 @@ pub struct World {
     gateways: Vec<Gateway>,
     consumers: Vec<Consumer>,
     workers: Vec<Worker>,
-    kafka_members: Vec<KafkaMember>,
-    kafka_protocol: crate::KafkaProtocol,
     topic_clients: Vec<Box<dyn TopicClient>>,
     apps: Vec<apps::AppProcess>,
     operator: Option<Operator>,
@@ -114,8 +112,6 @@ impl World {
             gateways,
             consumers,
             workers,
-            kafka_members: Vec::new(),
-            kafka_protocol: Default::default(),
             topic_clients: Vec::new(),
             apps: Vec::new(),
             operator,
@@ -252,7 +248,6 @@ impl World {
             Host::Gateway(index) => &mut self.gateways[index],
             Host::Consumer(index) => &mut self.consumers[index],
             Host::Worker(index) => &mut self.workers[index],
-            Host::KafkaMember(index) => &mut self.kafka_members[index],
             Host::TopicClient(index) => &mut *self.topic_clients[index],
             Host::Operator => self.operator.as_mut().expect("it was woken"),
         };

@@ -4,7 +4,9 @@ use tidelog_control::COORDINATOR_SHARDS;
 use tidelog_protocol::LogId;
 use tidelog_protocol::wire::kafka_group::{Action, Answer, Committed, Error, Hold, Rights, TopicOffsets};
 use tidelog_protocol::wire::{AdminChange, GroupRequest, GroupResponse, Request, Response};
-use tidelog_sim::{Host, KAFKA_GROUP, KafkaProtocol, Promise, Restoration, Service, World, ms, secs};
+use tidelog_sim::{
+    Host, KAFKA_GROUP, KafkaProtocol, Promise, READINGS, Restoration, Service, World, ms, secs,
+};
 
 use crate::histories::{back_up, put_back};
 use crate::script::{STREAM, Scenario, Stage, group_calls};
@@ -32,7 +34,14 @@ fn settle(s: &mut Stage) {
 }
 
 fn start(s: &mut Stage, members: usize, is_static: bool) {
-    (0..members).for_each(|_| _ = s.add_kafka_member(is_static));
+    start_in(s, KafkaProtocol::Classic, members, is_static);
+}
+
+fn start_in(s: &mut Stage, protocol: KafkaProtocol, members: usize, is_static: bool) {
+    if s.map().stream_named(READINGS).is_none() {
+        s.create_members_topic(3).unwrap();
+    }
+    (0..members).for_each(|_| _ = s.add_kafka_member(protocol, is_static));
     settle(s);
 }
 
@@ -40,10 +49,10 @@ fn start(s: &mut Stage, members: usize, is_static: bool) {
 #[test]
 fn a_coordinator_is_killed_while_twenty_kafka_members_rebalance() {
     for delay in [0, 10, 30, 60, 100, 150, 200, 250, 300, 400] {
-        Scenario::of(3, 1).variant(format!("after {delay} ms")).play(|s| {
+        Scenario::of(3, 1).with_gateways().variant(format!("after {delay} ms")).play(|s| {
             start(s, 19, false);
             let coordinator = s.leader(shard());
-            s.add_kafka_member(false);
+            s.add_kafka_member(KafkaProtocol::Classic, false);
             s.wait(ms(delay));
             s.cut_power(coordinator);
             let is_stable = s.comes_true(secs(5), |world| world.kafka_group_lag().is_none());
@@ -55,21 +64,25 @@ fn a_coordinator_is_killed_while_twenty_kafka_members_rebalance() {
 
 #[test]
 fn a_stable_kafka_group_keeps_its_generation_when_every_node_restarts() {
-    Scenario::of(3, 1).play(|s| {
+    Scenario::of(3, 1).with_gateways().play(|s| {
         start(s, 3, false);
-        let generation = s.kafka_generation(0);
+        let generation = s.kafka_generation(Host::App(0));
         s.nodes().for_each(|node| s.cut_power(node));
         s.wait(secs(10));
         s.nodes().for_each(|node| s.start(node));
         s.wait(secs(10));
-        s.expect(Promise::Recovery, s.kafka_generation(0) == generation, "the group has rebalanced");
+        s.expect(
+            Promise::Recovery,
+            s.kafka_generation(Host::App(0)) == generation,
+            "the group has rebalanced",
+        );
     });
 }
 
 /// A gateway cannot go to another node, as a native client does.
 #[test]
 fn a_gateways_node_is_a_voter_that_cannot_reach_the_coordinator() {
-    Scenario::of(3, 1).on_seeds(4).play(|s| {
+    Scenario::of(3, 1).with_gateways().on_seeds(4).play(|s| {
         start(s, 2, false);
         let [coordinator, entry_node, _] = s.members(shard());
         s.connect_operator(Some(entry_node));
@@ -82,42 +95,46 @@ fn a_gateways_node_is_a_voter_that_cannot_reach_the_coordinator() {
 /// It wakes with a commit in hand, for slots in which its successor has got much further.
 #[test]
 fn a_kafka_member_commits_after_it_has_been_expelled() {
-    Scenario::of(3, 1).on_seeds(8).reaches("a Kafka member's session timed out").play(|s| {
+    Scenario::of(3, 1).with_gateways().on_seeds(8).reaches("a Kafka member's session timed out").play(|s| {
         start(s, 2, false);
-        s.pause(Host::KafkaMember(0));
+        s.pause(Host::App(0));
         s.wait(secs(8));
-        s.resume(Host::KafkaMember(0));
+        s.resume(Host::App(0));
         s.wait(secs(1));
     });
 }
 
 #[test]
 fn a_kafka_rebalance_goes_on_without_a_member_that_does_not_join() {
-    Scenario::of(3, 1).reaches("a Kafka rebalance timed out").play(|s| {
+    Scenario::of(3, 1).with_gateways().reaches("a Kafka rebalance timed out").play(|s| {
         start(s, 2, false);
-        s.pause(Host::KafkaMember(0));
-        let newcomer = s.add_kafka_member(false);
+        s.pause(Host::App(0));
+        let newcomer = s.add_kafka_member(KafkaProtocol::Classic, false);
         s.until("the newcomer has slots", |world| world.kafka_generation(newcomer).is_some());
     });
 }
 
 #[test]
 fn a_static_kafka_member_restarts_without_a_rebalance() {
-    Scenario::of(3, 1).play(|s| {
+    Scenario::of(3, 1).with_gateways().play(|s| {
         start(s, 3, true);
-        let generation = s.kafka_generation(0);
+        let generation = s.kafka_generation(Host::App(0));
         for member in 0..3 {
-            s.restart_kafka_member(member);
+            s.restart_app(Host::App(member));
             settle(s);
         }
-        s.expect(Promise::Recovery, s.kafka_generation(0) == generation, "the group has rebalanced");
+        s.expect(
+            Promise::Recovery,
+            s.kafka_generation(Host::App(0)) == generation,
+            "the group has rebalanced",
+        );
     });
 }
 
 /// Each commit is followed by higher ones, and each join by that of its instance's next run.
 #[test]
 fn kafka_commits_and_joins_come_again_much_later() {
-    let scenario = Scenario::of(5, 1).reaches("a Kafka member's join came twice, or late");
+    let scenario = Scenario::of(5, 1).with_gateways().reaches("a Kafka member's join came twice, or late");
     scenario.play(|s| {
         let joins = s.copy(group_calls());
         start(s, 6, true);
@@ -126,7 +143,7 @@ fn kafka_commits_and_joins_come_again_much_later() {
         s.wait(secs(1));
         s.release(commits);
         s.wait(secs(1));
-        (0..6).for_each(|member| s.restart_kafka_member(member));
+        (0..6).for_each(|member| s.restart_app(Host::App(member)));
         settle(s);
         s.deliver(joins);
         s.wait(secs(1));
@@ -135,10 +152,10 @@ fn kafka_commits_and_joins_come_again_much_later() {
 
 #[test]
 fn a_salvage_keeps_a_group_that_no_catalogue_has() {
-    Scenario::of(3, 1).with_store().losing_records().play(|s| {
+    Scenario::of(3, 1).with_gateways().with_store().losing_records().play(|s| {
         s.hold_store_requests("catalogue/", secs(600));
         start(s, 1, false);
-        s.dismiss_kafka_member(0);
+        s.dismiss_app(Host::App(0));
         s.wait(secs(2));
         let offsets = ask(s, Action::Fetch(None));
         s.expect(Promise::Scenario, offsets != Ok(Answer::Offsets([].into())), "nothing was committed");
@@ -152,9 +169,9 @@ fn a_salvage_keeps_a_group_that_no_catalogue_has() {
 
 #[test]
 fn a_restored_clusters_map_lets_go_of_the_offsets_once_the_groups_have_them() {
-    Scenario::of(3, 1).with_store().losing_records().play(|s| {
+    Scenario::of(3, 1).with_gateways().with_store().losing_records().play(|s| {
         start(s, 1, false);
-        s.dismiss_kafka_member(0);
+        s.dismiss_app(Host::App(0));
         s.wait(secs(15));
         let offsets = ask(s, Action::Fetch(None));
         s.restore_beside(3);
@@ -173,9 +190,9 @@ fn a_restored_clusters_map_lets_go_of_the_offsets_once_the_groups_have_them() {
 
 #[test]
 fn a_restored_cluster_has_its_kafka_groups_offsets() {
-    Scenario::of(3, 1).with_store().losing_records().play(|s| {
+    Scenario::of(3, 1).with_gateways().with_store().losing_records().play(|s| {
         start(s, 1, false);
-        s.dismiss_kafka_member(0);
+        s.dismiss_app(Host::App(0));
         s.wait(secs(15));
         let offsets = ask(s, Action::Fetch(None));
         s.expect(Promise::Scenario, offsets != Ok(Answer::Offsets([].into())), "nothing was committed");
@@ -260,17 +277,16 @@ fn new_groups_wait_after_each_backup_and_not_after_a_move() {
 }
 
 fn start_consumers(s: &mut Stage, members: usize, is_static: bool) {
-    s.set_kafka_protocol(KafkaProtocol::Consumer);
-    start(s, members, is_static);
+    start_in(s, KafkaProtocol::Consumer, members, is_static);
 }
 
 #[test]
 fn a_coordinator_is_killed_while_twenty_kafka_consumers_hand_slots_over() {
     for delay in [0, 30, 100, 200, 300, 500] {
-        Scenario::of(3, 1).variant(format!("after {delay} ms")).play(|s| {
+        Scenario::of(3, 1).with_gateways().variant(format!("after {delay} ms")).play(|s| {
             start_consumers(s, 12, false);
             let coordinator = s.leader(shard());
-            (0..8).for_each(|_| _ = s.add_kafka_member(false));
+            (0..8).for_each(|_| _ = s.add_kafka_member(KafkaProtocol::Consumer, false));
             s.wait(ms(delay));
             s.cut_power(coordinator);
             let is_stable = s.comes_true(secs(5), |world| world.kafka_group_lag().is_none());
@@ -282,39 +298,41 @@ fn a_coordinator_is_killed_while_twenty_kafka_consumers_hand_slots_over() {
 
 #[test]
 fn a_kafka_consumer_commits_after_it_has_been_expelled_and_then_joins_again() {
-    Scenario::of(3, 1).on_seeds(8).reaches("a Kafka member's session timed out").play(|s| {
+    Scenario::of(3, 1).with_gateways().on_seeds(8).reaches("a Kafka member's session timed out").play(|s| {
         start_consumers(s, 2, false);
-        s.pause(Host::KafkaMember(0));
-        s.wait(secs(8));
-        s.resume(Host::KafkaMember(0));
+        s.pause(Host::App(0));
+        // A gateway gives every such member a session of 45 s.
+        s.wait(secs(47));
+        s.resume(Host::App(0));
         settle(s);
     });
 }
 
 #[test]
 fn a_kafka_consumer_that_releases_nothing_is_expelled() {
-    Scenario::of(3, 1).reaches("a Kafka consumer took too long to release its slots").play(|s| {
-        s.set_kafka_protocol(KafkaProtocol::StuckConsumer);
-        start(s, 1, false);
-        start_consumers(s, 1, false);
-    });
+    Scenario::of(3, 1).with_gateways().reaches("a Kafka consumer took too long to release its slots").play(
+        |s| {
+            start_in(s, KafkaProtocol::StuckConsumer, 1, false);
+            start_consumers(s, 1, false);
+        },
+    );
 }
 
 #[test]
 fn kafka_consumers_beats_and_commits_come_again_after_their_slots_have_moved() {
-    Scenario::of(5, 1).reaches("a Kafka consumer's beat came twice, or late").play(|s| {
+    Scenario::of(5, 1).with_gateways().reaches("a Kafka consumer's beat came twice, or late").play(|s| {
         let calls = s.copy(group_calls());
         start_consumers(s, 2, false);
         s.lift(calls);
         start_consumers(s, 3, true);
         s.deliver(calls);
         s.wait(secs(1));
-        let epoch = s.kafka_generation(0);
+        let epoch = s.kafka_generation(Host::App(0));
         s.nodes().for_each(|node| s.cut_power(node));
         s.nodes().for_each(|node| s.start(node));
         s.wait(secs(10));
-        s.expect(Promise::Recovery, s.kafka_generation(0) == epoch, "slots have moved");
-        s.restart_kafka_member(4);
+        s.expect(Promise::Recovery, s.kafka_generation(Host::App(0)) == epoch, "slots have moved");
+        s.restart_app(Host::App(4));
         settle(s);
     });
 }
@@ -322,13 +340,13 @@ fn kafka_consumers_beats_and_commits_come_again_after_their_slots_have_moved() {
 /// Only one peer hears it, and that one needs it. See `journal/bugs/a-simulated-member-gave-up-every-commit.md`.
 #[test]
 fn a_kafka_group_rebalances_at_a_coordinator_whose_frames_are_late() {
-    Scenario::of(3, 1).play(|s| {
+    Scenario::of(3, 1).with_gateways().play(|s| {
         start(s, 2, false);
         let [coordinator, _, deaf] = s.members(shard());
         s.cut_one_way(&[Host::Node(coordinator)], &[Host::Node(deaf)]);
         s.slow_sending(coordinator, ms(400));
         s.wait(secs(3));
-        s.add_kafka_member(false);
+        s.add_kafka_member(KafkaProtocol::Classic, false);
         let is_stable = s.comes_true(secs(30), |world| world.kafka_group_lag().is_none());
         s.expect(Promise::Recovery, is_stable, "the rebalance has not ended");
     });

@@ -24,8 +24,8 @@ use tokio::time::sleep;
 use super::route::Route;
 use super::{Answer, answer, fetch_offsets, first_error, name, topic_name};
 use crate::apps::{App, KAFKA_GROUP, Mishap, READINGS};
-use crate::check::SlotOffsets;
 use crate::check::apps::Share;
+use crate::check::apps::commits::SlotOffsets;
 use crate::dice::secs;
 use crate::{Checked, broken};
 
@@ -77,6 +77,10 @@ pub(crate) async fn take_part(app: &App, protocol: KafkaProtocol, is_static: boo
             Err(UnknownMemberId) if protocol == KafkaProtocol::Classic => member.id = StrBytes::new(),
             Err(UnknownMemberId | FencedMemberEpoch | FencedInstanceId)
                 if protocol != KafkaProtocol::Classic => {}
+            // docs/limits.md: as in Kafka, a static member's first join that comes late takes the place of its retry.
+            Err(FencedInstanceId) if app.observed().unanswered_first_joins.get(&app.host) > Some(&0) => {
+                member.id = StrBytes::new()
+            }
             // Its last life's session has yet to end.
             Err(UnreleasedInstanceId) => sleep(app.habits.pause).await,
             Err(error) => broken!(Sanity, "{} is told {error:?} without cause", app.host),
@@ -97,7 +101,11 @@ impl Member<'_> {
         let mut standing = if is_classic { self.join().await? } else { self.beat().await? };
         while standing.is_ok() && !self.app.is_finishing() {
             self.fetch().await?;
-            match self.commit().await? {
+            let answer = match self.commit().await? {
+                None => self.commit().await?,
+                answer => answer,
+            };
+            match answer.unwrap_or(Ok(())) {
                 Ok(()) | Err(StaleMemberEpoch) => {}
                 // One library is told so of a commit that cannot be made again.
                 Err(RebalanceInProgress) if !is_classic => {}
@@ -129,9 +137,10 @@ impl Member<'_> {
         Ok(())
     }
 
-    async fn commit(&mut self) -> Checked<Answer> {
+    /// `None` if it has no answer, or one that clients retry.
+    async fn commit(&mut self) -> Checked<Option<Answer>> {
         if self.positions.is_empty() {
-            return Ok(Ok(()));
+            return Ok(Some(Ok(())));
         }
         self.positions.values_mut().for_each(|offset| *offset += 1);
         let slot = |(&slot, &offset)| {
@@ -148,7 +157,7 @@ impl Member<'_> {
             .with_topics(vec![
                 OffsetCommitRequestTopic::default().with_name(topic_name(READINGS)).with_partitions(slots),
             ]);
-        // docs/known-issues.md: if a proxy holds a connection's first commit, or one that follows a refusal, it can undo later ones.
+        // docs/limits.md: if a proxy holds a connection's first commit, or one that follows a refusal, it can undo later ones.
         if !std::mem::take(&mut self.route.link().await?.has_committed) {
             self.route.mishaps = Mishap::WITHOUT_A_PROXY;
         }
@@ -161,7 +170,7 @@ impl Member<'_> {
             self.route.open().has_committed = true;
             self.app.observed().commits.on_committed(self.app.host, &self.positions)?;
         }
-        Ok(answer.map_or(Ok(()), |it| it.map(drop)))
+        Ok(answer.map(|it| it.map(drop)))
     }
 
     async fn join(&mut self) -> Checked<Answer> {
@@ -175,11 +184,17 @@ impl Member<'_> {
             .with_protocol_type(name("consumer"))
             .with_protocols(vec![protocol.with_metadata(in_first_version(&subscription))]);
         let needs_id = ResponseError::MemberIdRequired.code();
-        self.route.longer = SESSION_TIMEOUT;
+        self.route.longer = self.app.timeout();
         let joined = loop {
             request.member_id = self.id.clone();
             let code = |it: &JoinGroupResponse| if it.error_code == needs_id { 0 } else { it.error_code };
-            match self.route.insist(&request, code).await? {
+            let is_first = i32::from(self.instance.is_some() && self.id.is_empty());
+            let count =
+                |more| *self.app.observed().unanswered_first_joins.entry(self.app.host).or_default() += more;
+            count(is_first);
+            let Some(answer) = self.route.try_once(&request, code).await? else { continue };
+            count(-is_first);
+            match answer {
                 Ok(response) if response.error_code == needs_id => self.id = response.member_id,
                 other => break other,
             }

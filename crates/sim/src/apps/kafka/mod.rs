@@ -24,7 +24,7 @@ pub(super) use self::producer::produce;
 use self::route::Route;
 pub(super) use self::transactor::transact;
 use super::{App, KAFKA_GROUP, READINGS};
-use crate::check::SlotOffsets;
+use crate::check::apps::commits::SlotOffsets;
 use crate::{Checked, broken};
 
 type Answer<T = ()> = Result<T, ResponseError>;
@@ -77,7 +77,7 @@ pub(super) async fn audit_offsets(app: &App) -> Checked {
     };
     for job in jobs {
         let offsets = fetch_offsets(&mut Route::to_group(app, job), job).await?;
-        app.observed().transactions.on_final_offset(job, offsets.get(&0).copied());
+        app.observed().transactions.on_final_offset(job, offsets);
     }
     if floor.is_empty() {
         return Ok(());

@@ -201,7 +201,7 @@ impl Producer<'_> {
             lane.window[at].is_in_flight = false;
             match shared.map_or(outcome, Err) {
                 Ok(base) => self.on_saved(slot, at, base)?,
-                Err(error) => self.on_error(slot, at, error).await?,
+                Err(error) => self.on_error(slot, at, error, outcome == Err(error)).await?,
             }
         }
         Ok(())
@@ -216,7 +216,8 @@ impl Producer<'_> {
         Ok(())
     }
 
-    async fn on_error(&mut self, slot: i32, at: usize, error: ResponseError) -> Checked {
+    /// Unless the error `is_own`, it is that of another batch in the request.
+    async fn on_error(&mut self, slot: i32, at: usize, error: ResponseError, is_own: bool) -> Checked {
         let (may_retry, retries) = (self.route.may_retry(error).await?, self.library.retries);
         let lane = &mut self.lanes[slot as usize];
         let Open { ref batch, tries, is_renumbered, .. } = lane.window[at];
@@ -236,7 +237,7 @@ impl Producer<'_> {
             OutOfOrderSequenceNumber if self.identity.is_some() && retries == Retries::Unchanged => {
                 lane.needs_epoch |= at == 0
             }
-            UnknownServerError if may_be_in_doubt => {
+            UnknownServerError if may_be_in_doubt || !is_own => {
                 marks::reached("sim: a Kafka batch failed as probably stored");
                 lane.window.remove(at);
                 lane.needs_epoch = self.identity.is_some() && retries != Retries::Renumbered;

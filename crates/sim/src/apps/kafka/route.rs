@@ -35,6 +35,8 @@ pub(super) struct Route<'a> {
     link: Option<Link<'a>>,
     /// The broker has said that it may be the wrong one.
     is_doubted: bool,
+    /// The broker that it last asked the way, or that has left a request unanswered since. It asks another next.
+    silent: Option<Address>,
     random: Random,
 }
 
@@ -53,7 +55,7 @@ impl<'a> Route<'a> {
 
     fn to(app: &'a App, target: Target) -> Self {
         let (longer, mishaps, random) = (Duration::ZERO, Mishap::ANY, ambient::generator());
-        Self { app, longer, mishaps, target, link: None, is_doubted: false, random }
+        Self { app, longer, mishaps, target, link: None, is_doubted: false, silent: None, random }
     }
 
     /// A connection to the right broker, however long that takes. Nothing may be under way on the last one.
@@ -91,7 +93,9 @@ impl<'a> Route<'a> {
         ));
         let asked = link.send(request, mishaps, longer);
         let response = link.receive::<R>(asked).await;
-        self.link.take_if(|_| response.is_none());
+        if response.is_none() {
+            self.silent = self.link.take().map(|it| it.address);
+        }
         Ok(response)
     }
 
@@ -144,7 +148,12 @@ impl<'a> Route<'a> {
         let (app, was_open) = (self.app, self.link.is_some());
         let asked = match self.link.take() {
             Some(link) => Some(link),
-            None => Link::open(app, seed(app)).await?,
+            None => {
+                let others = app.nodes.iter().map(broker_of).filter(|it| Some(it) != self.silent.as_ref());
+                let address = self.random.any_of(others).unwrap_or_else(|| seed(app));
+                self.silent = Some(address.clone());
+                Link::open(app, address).await?
+            }
         };
         let Some(mut asked) = asked else { return Ok(None) };
         app.note(format_args!("asks {} for {:?}", asked.address, self.target));
@@ -160,7 +169,11 @@ impl<'a> Route<'a> {
 }
 
 pub(super) fn seed(app: &App) -> Address {
-    let Some(Host::Node(node)) = Host::at(&app.any_node()) else { unreachable!("it is given only nodes") };
+    broker_of(&app.any_node())
+}
+
+fn broker_of(node: &Address) -> Address {
+    let Some(Host::Node(node)) = Host::at(node) else { unreachable!("a program is given only nodes") };
     Host::Kafka(node).address()
 }
 

@@ -1,4 +1,4 @@
-//! A transactional producer. Each transaction writes to a few slots, and most commit their own number as their job's offset.
+//! A transactional producer. Each transaction writes to a few slots, and most commit their own number as their job's offset in some slot.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -25,7 +25,7 @@ use crate::check::apps::records::{Owed, Sender};
 use crate::dice::{Dice, ms, secs};
 use crate::{Checked, Violation, broken, require};
 
-/// docs/known-issues.md: a batch that is given up sooner can commit with the next transaction, if its producer keeps its epoch.
+/// docs/limits.md: a batch that is given up sooner can commit with the next transaction, if its producer keeps its epoch.
 const LEAST_WAIT_FOR_A_BATCH: Duration = ms(3100);
 /// It stalls past no longer timeout.
 const LONGEST_STALL: Duration = secs(3);
@@ -44,6 +44,8 @@ struct Transactor<'a> {
     redo: Vec<Batch>,
     /// It has taken numbers back under this epoch.
     has_reused_numbers: bool,
+    /// It has left a request of its last transaction unanswered.
+    has_given_up: bool,
     /// A transaction of this epoch has lasted long enough to time out.
     has_overstayed: bool,
     /// The share of its unanswered writes and offsets at which it aborts.
@@ -91,8 +93,9 @@ pub(crate) async fn transact(app: &App, id: &'static str, timeout: Duration) -> 
             sequences: BTreeMap::new(),
             redo: Vec::new(),
             has_reused_numbers: false,
+            has_given_up: false,
             has_overstayed: false,
-            gives_up: random.one_of([0.0, 0.3, 0.9]),
+            gives_up: random.one_of([0.1, 0.5, 1.0]),
             random,
         };
         if let Err(error) = transactor.run(&mut last).await? {
@@ -161,16 +164,22 @@ impl Transactor<'_> {
         }))
     }
 
-    /// Reads its job's offset. Its transactions up to the `last` have ended, one way or the other.
+    /// Reads its job's offsets. Its transactions up to the `last` have ended, one way or the other.
     async fn audit(&mut self, last: Option<usize>) -> Checked {
         let offsets = fetch_offsets(&mut self.group, self.id).await?;
-        self.app.observed().transactions.on_offset(self.id, last, offsets.get(&0).copied())
+        self.app.observed().transactions.on_offset(self.id, last, offsets)
     }
 
     async fn fill(&mut self, number: usize) -> Result<(), Setback> {
         let (count, redo) = (self.app.observed().slots[INVOICES], std::mem::take(&mut self.redo));
         let slots = (0..self.random.random_range(1..=3)).map(|_| self.random.random_range(0..count));
         let slots = BTreeSet::from_iter(slots.chain(redo.iter().map(|it| it.slot)));
+        if std::mem::take(&mut self.has_given_up) && self.random.chance(0.7) {
+            // That request may then find this transaction open, with nothing in it yet.
+            self.add_slots(&(0..count).collect()).await?;
+            self.add_group().await?;
+            sleep(self.random.up_to(secs(2))).await;
+        }
         self.add_slots(&slots).await?;
         if !redo.is_empty() {
             marks::reached("sim: an aborted transaction's batches were sent again in the next");
@@ -253,7 +262,8 @@ impl Transactor<'_> {
     }
 
     fn gives_up(&mut self) -> bool {
-        !self.app.is_calm() && self.random.chance(self.gives_up)
+        self.has_given_up = !self.app.is_calm() && self.random.chance(self.gives_up);
+        self.has_given_up
     }
 
     async fn give_up(&mut self, unanswered: Vec<Batch>, sent_at: Instant) -> Setback {
@@ -268,7 +278,7 @@ impl Transactor<'_> {
         Setback::Abort
     }
 
-    async fn stage_offset(&mut self, number: usize) -> Result<(), Setback> {
+    async fn add_group(&mut self) -> Result<(), Setback> {
         let Identity { id, epoch } = self.identity;
         let request = AddOffsetsToTxnRequest::default()
             .with_transactional_id(name(self.id).into())
@@ -276,7 +286,18 @@ impl Transactor<'_> {
             .with_producer_epoch(epoch)
             .with_group_id(name(self.id).into());
         self.coordinator.insist(&request, |it| it.error_code).await??;
-        let slots = vec![TxnOffsetCommitRequestPartition::default().with_committed_offset(number as i64)];
+        Ok(())
+    }
+
+    async fn stage_offset(&mut self, number: usize) -> Result<(), Setback> {
+        self.add_group().await?;
+        let Identity { id, epoch } = self.identity;
+        let slot = self.random.random_range(0..self.app.observed().slots[READINGS]);
+        let slots = vec![
+            TxnOffsetCommitRequestPartition::default()
+                .with_partition_index(slot)
+                .with_committed_offset(number as i64),
+        ];
         let topic =
             TxnOffsetCommitRequestTopic::default().with_name(topic_name(READINGS)).with_partitions(slots);
         let request = TxnOffsetCommitRequest::default()
@@ -288,7 +309,7 @@ impl Transactor<'_> {
         let code = |it: &TxnOffsetCommitResponse| {
             first_error(it.topics[0].partitions.iter().map(|it| it.error_code))
         };
-        self.app.observed().transactions.on_staging(number);
+        self.app.observed().transactions.on_staging(number, slot as u32);
         loop {
             match self.group.try_once(&request, code).await? {
                 Some(answer) => return Ok(answer.map(drop)?),

@@ -4,11 +4,12 @@
 //! |---|---|
 //! | a saved record is where its ack says, once and in order; an offset names one record; a consumer skips none | [`records`] |
 //! | a transaction's records and offset all count, or none does | [`transactions`] |
-//! | no acknowledged commit is undone, and no two members commit one offset | [`kafka_groups`](super::kafka_groups) |
+//! | no acknowledged commit is undone, and no two members commit one offset | [`commits`] |
 //! | a Kinesis call stores each record once, in its key's order, and a throttled one never | [`shards`] |
 //!
 //! Each program also fails on an error that it has no cause to get.
 
+pub(crate) mod commits;
 pub(crate) mod records;
 pub(crate) mod shards;
 mod transactions;
@@ -18,10 +19,10 @@ use std::ops::Range;
 
 use tidelog_protocol::CredentialId;
 
+use self::commits::KafkaCommits;
 use self::records::{RecordId, Records, Slot};
 use self::shards::Shards;
 use self::transactions::Transactions;
-use super::kafka_groups::KafkaCommits;
 use crate::apps::{INVOICES, READINGS};
 use crate::{Checked, Host, Violation, broken, require};
 
@@ -35,6 +36,8 @@ pub(crate) struct Observed {
     pub commits: KafkaCommits,
     /// What each member of the group is consuming, if anything.
     pub shares: BTreeMap<Host, Option<Share>>,
+    /// How often each static member has joined without an id, in any of its lives, and has had no final answer.
+    pub unanswered_first_joins: BTreeMap<Host, i32>,
     pub shards: Shards,
     /// The credentials that the operator has asked to have revoked.
     pub revoked: BTreeSet<CredentialId>,
@@ -55,7 +58,8 @@ pub(crate) struct Share {
 }
 
 impl Observed {
-    pub fn on_started(&mut self, host: Host) {
+    pub fn on_started(&mut self, host: Host, is_member: bool) {
+        self.shares.extend(is_member.then_some((host, None)));
         self.doings.insert(host, "starts".into());
     }
 

@@ -16,6 +16,8 @@ pub(crate) struct Place {
 #[derive(Default)]
 pub(crate) struct Shards {
     sent: Vec<Sent>,
+    /// In the order of their acks.
+    saved: Vec<usize>,
     /// The record that each shard has last acknowledged.
     last_saved: BTreeMap<String, usize>,
 }
@@ -66,6 +68,7 @@ impl Shards {
 
     pub fn on_saved(&mut self, id: usize, place: Place) -> Checked {
         self.sent[id].fate = Fate::Saved;
+        self.saved.push(id);
         if place.number == UNKNOWN_NUMBER {
             return Ok(());
         }
@@ -97,10 +100,15 @@ impl Shards {
         Ok(())
     }
 
-    /// A consumer has caught up in every shard, since the last call was answered.
-    pub fn check_whole(&self, progress: &Progress) -> Checked {
+    /// How many records have been acknowledged.
+    pub fn count_saved(&self) -> usize {
+        self.saved.len()
+    }
+
+    /// A consumer has caught up in every shard since so many records had been `saved`.
+    pub fn check_whole(&self, progress: &Progress, saved: usize) -> Checked {
         let is_saved = |id: &usize| self.sent[*id].fate == Fate::Saved;
-        if let Some(id) = (0..self.sent.len()).filter(is_saved).find(|id| !progress.has(*id)) {
+        if let Some(&id) = self.saved[..saved].iter().find(|id| !progress.has(**id)) {
             broken!(Saved, "record {id} was saved at {:?}, and a consumer lacks it", self.sent[id].place);
         }
         let mut latest = BTreeMap::new();

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::commits::SlotOffsets;
 use super::records::RecordId;
 use crate::{Checked, Host, require};
 
@@ -21,19 +22,20 @@ pub(crate) struct Transactions {
 
 struct Transaction {
     job: &'static str,
-    has_offset: bool,
+    /// Where it has an offset.
+    offset_slot: Option<u32>,
     /// A producer asks that only once all its records and its offset have been acknowledged.
     was_asked_to_commit: bool,
     /// Its producer has been told so, or somebody has seen a part of it.
     is_committed: bool,
 }
 
-/// What somebody was told of a job's offset.
+/// What somebody was told of a job's offsets.
 struct Sighting {
     job: &'static str,
     /// The job's transactions below this number had ended when it asked.
     ended_below: usize,
-    offset: Option<usize>,
+    offsets: SlotOffsets,
 }
 
 impl Transactions {
@@ -53,7 +55,7 @@ impl Transactions {
     pub fn begin(&mut self, job: &'static str) -> usize {
         self.all.push(Transaction {
             job,
-            has_offset: false,
+            offset_slot: None,
             was_asked_to_commit: false,
             is_committed: false,
         });
@@ -64,8 +66,8 @@ impl Transactions {
         self.of_records.insert(record, number);
     }
 
-    pub fn on_staging(&mut self, number: usize) {
-        self.all[number].has_offset = true;
+    pub fn on_staging(&mut self, number: usize, slot: u32) {
+        self.all[number].offset_slot = Some(slot);
     }
 
     pub fn on_committing(&mut self, number: usize) {
@@ -88,22 +90,18 @@ impl Transactions {
         self.of_records.get(&record).copied().map_or(Ok(()), |number| self.on_committed(number))
     }
 
-    /// A producer has read its job's stable offset, after its transaction `last` had ended.
-    pub fn on_offset(&mut self, job: &'static str, last: Option<usize>, offset: Option<i64>) -> Checked {
+    /// A producer has read its job's stable offsets, after its transaction `last` had ended.
+    pub fn on_offset(&mut self, job: &'static str, last: Option<usize>, offsets: SlotOffsets) -> Checked {
         // A rival's earlier transaction may have been open still.
         let ended_below = last.filter(|_| !self.has_rivals(job)).map_or(0, |it| it + 1);
-        let offset = offset.map(|it| it as usize);
-        self.sightings.push(Sighting { job, ended_below, offset });
-        offset.map_or(Ok(()), |number| self.on_committed(number))
+        offsets.values().try_for_each(|number| self.on_committed(*number as usize))?;
+        self.sightings.push(Sighting { job, ended_below, offsets });
+        Ok(())
     }
 
     /// The same, once all have ended.
-    pub fn on_final_offset(&mut self, job: &'static str, offset: Option<i64>) {
-        self.sightings.push(Sighting {
-            job,
-            ended_below: self.all.len(),
-            offset: offset.map(|it| it as usize),
-        });
+    pub fn on_final_offset(&mut self, job: &'static str, offsets: SlotOffsets) {
+        self.sightings.push(Sighting { job, ended_below: self.all.len(), offsets });
     }
 
     /// Whether a record is in no transaction, or in one that has committed.
@@ -112,20 +110,25 @@ impl Transactions {
     }
 
     pub(super) fn review(&self) -> Checked {
-        for &Sighting { job, ended_below, offset } in &self.sightings {
-            let counts = |it: &Transaction| it.job == job && it.has_offset && it.is_committed;
-            let least = self.all[..ended_below].iter().rposition(counts);
-            require!(
-                Saved,
-                offset >= least,
-                "{job} had the offset {offset:?}, after transaction {least:?} had committed"
-            );
-            let is_committed = offset.is_none_or(|number| self.all.get(number).is_some_and(counts));
-            require!(
-                Saved,
-                is_committed,
-                "{job} had the offset of transaction {offset:?}, without its records"
-            );
+        for Sighting { job, ended_below, offsets } in &self.sightings {
+            let counts = |it: &Transaction| it.job == *job && it.is_committed;
+            for (number, it) in (0..).zip(&self.all[..*ended_below]).filter(|(_, it)| counts(it)) {
+                let is_there = it.offset_slot.is_none_or(|slot| offsets.get(&slot) >= Some(&number));
+                require!(
+                    Saved,
+                    is_there,
+                    "{job} had the offsets {offsets:?}, after transaction {number} had committed"
+                );
+            }
+            for (slot, number) in offsets {
+                let is_own = |it: &Transaction| counts(it) && it.offset_slot == Some(*slot);
+                let is_committed = self.all.get(*number as usize).is_some_and(is_own);
+                require!(
+                    Saved,
+                    is_committed,
+                    "{job} had the offset of transaction {number}, without its records"
+                );
+            }
         }
         Ok(())
     }
