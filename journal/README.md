@@ -318,6 +318,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 ## Testing
 
 - [The simulator](simulator.md)
+- [The real gateways run in it, on a paused clock](gateways-in-the-simulator.md)
 - [Long searches](searches.md): what failed, and how often each rare branch ran
 - [Checking every record](checking-every-record.md)
 - [One history checker](one-history-checker.md)

@@ -83,7 +83,7 @@ impl World {
         self.net.zones.insert(Host::Node(node), zone);
         let config = Config {
             advertise: self.address_of(node),
-            kafka: self.setup.has_ports.then(|| Host::Kafka(node).address()),
+            kafka: self.kafka_address_of(node),
             seeds: (0..seeds).map(|seed| self.address_of(seed)).collect(),
             zone: format!("zone-{zone}"),
             ..self.setup.config.clone()
@@ -100,6 +100,11 @@ impl World {
     /// Where a node can be dialled, whatever it advertises.
     pub fn address_of(&self, node: usize) -> Address {
         Host::address_beside(node, self.machine_of(node))
+    }
+
+    /// What a node advertises to Kafka's clients. A scenario may give nodes an address though they have no gateways.
+    pub(super) fn kafka_address_of(&self, node: usize) -> Option<Address> {
+        if self.setup.has_ports { Some(Host::Kafka(node).address()) } else { self.setup.config.kafka.clone() }
     }
 
     /// Changes what one node is next started with.

@@ -12,7 +12,7 @@ use tidelog_client::{BeginWrite, Client};
 use tidelog_kafka::{Service, Socket, Standing};
 use tidelog_ports::kafka::{Counters, KafkaNode, LINGER, Listener, Look, Port, Shell, listen};
 use tidelog_ports::{Gate, Stop, Writes};
-use tidelog_protocol::{Instant, Version};
+use tidelog_protocol::{ClusterId, Instant};
 use tidelog_security::{Authority, NodeIdentity};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -212,12 +212,11 @@ impl World {
         let (server, now) = (&mut self.servers[index], moment.local.instant);
         let Some(ports) = &mut server.ports else { return Ok(Instant::NEVER) };
         let node = server.process.as_ref().map(|it| &it.gate.node).filter(|it| it.has_joined());
+        let cluster = node.and_then(|it| Some(it.map().bootstrap()?.cluster));
         let mut sockets = self.net.sockets(Host::Http(index));
         for (_, stream) in ports.http.receive(now, &mut sockets) {
             let (router, writes) = (ports.router.clone(), ports.http_writes.clone());
-            ports.http.enter(|| {
-                drop(tokio::spawn(serve_http(stream, router, writes, node.map(|it| it.version()))))
-            });
+            ports.http.enter(|| drop(tokio::spawn(serve_http(stream, router, writes, cluster))));
         }
         if ports.http.has_no_tasks() {
             return Ok(Instant::NEVER);
@@ -228,13 +227,13 @@ impl World {
 }
 
 /// Serves a connection's one request. As a real server does, it drops that when the client hangs up.
-async fn serve_http(stream: Stream, mut router: Router, writes: Writes, version: Option<Version>) {
+async fn serve_http(stream: Stream, mut router: Router, writes: Writes, cluster: Option<ClusterId>) {
     let Some(message) = stream.receive().await else { return };
     let mut request = http::Request::decode(&message).into_http().map(Body::from);
     let begin_write: BeginWrite =
         Arc::new(move || writes.begin(tokio::time::Instant::now()).map(|it| Box::new(it) as _));
     request.extensions_mut().insert(begin_write);
-    version.into_iter().for_each(|it| _ = request.extensions_mut().insert(it));
+    cluster.into_iter().for_each(|it| _ = request.extensions_mut().insert(it));
     tokio::select! {
         biased;
         Ok(response) = router.call(request) => {

@@ -178,7 +178,7 @@ impl World {
     pub fn clone_machine(&mut self, node: usize, backup: &MemoryDisk, how: Restoration) -> usize {
         let clone = self.servers.len();
         tracing::info!("n{clone} is a clone of n{node}");
-        let kafka = self.setup.has_ports.then(|| Host::Kafka(clone).address());
+        let kafka = self.kafka_address_of(clone);
         let config = Config { advertise: self.address_of(clone), kafka, ..self.servers[node].config.clone() };
         self.servers.push(Server::new(config));
         self.put_disk_in(clone, backup, how);
