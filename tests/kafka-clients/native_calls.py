@@ -90,6 +90,7 @@ def encode(call: str, text: str, numbers: dict[str, int]) -> bytes:
             "string": varint(len(text)) + text.encode(),
             "bool": b"\0",
             "bytes": b"\0",
+            "f64": struct.pack("<d", 0.5),
             "u64": varint(10),
         }.get(name, b"\1")
 

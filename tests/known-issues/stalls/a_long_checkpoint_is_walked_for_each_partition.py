@@ -12,7 +12,8 @@ from pathlib import Path
 from local_cluster import Cluster, crc32c, need, run
 
 RUNS, ROLLS, QUESTIONS = 100_000, 400, 40
-GREETING = b"TIDE\3\0"
+#: The protocol's version, the draft, and the role of a client.
+GREETING = b"TIDE\4\1\0"
 CALL, REPLY, OK = b"\1\1", b"\2\1", b"\0"
 RESOLVE, LINEAGE = b"\1", b"\3"
 
