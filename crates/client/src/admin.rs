@@ -122,6 +122,7 @@ impl Admin {
             }
         };
         let answer = tokio::select! {
+            biased;
             answer = self.ask(AdminRequest::Status) => answer,
             answer = of_a_closed_cluster => answer,
         };
