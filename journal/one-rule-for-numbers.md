@@ -70,3 +70,9 @@ So in pieces, files and wide rows the digest shares the first number's eight byt
 By the rows' sizes a default node holds 5.3 million keys of 12 bytes, where it held 6, and 4.5 million with wide numbers, as before.
 
 Numbers that count from a unit's start are wide, so the update in place now covers that form too.
+
+## What is left
+
+- A comparison asks whether compaction is on now. The map does not remember that it has ever been, as it does for a key expiry.
+- Only a topic's slots keep lulls, so a plain stream cannot say that the deleted offsets after a reader's place held only kept readings.
+- A replayed line that is ahead of its key is sent as a silent reading, so it is refused at a gap until it is given `key_seq_after`.

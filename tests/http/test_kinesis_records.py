@@ -263,3 +263,16 @@ def test_cbor_carries_raw_bytes_and_milliseconds(nodes, kinesis, stream):
     answer = call("GetRecords", **cbor2.loads(place))
     assert cbor2.dumps("Data") + cbor2.dumps(value) in answer
     assert cbor2.dumps("ApproximateArrivalTimestamp") + cbor2.dumps(saved_at) in answer
+
+
+def test_a_consumer_gets_no_resend_and_no_stray(nodes, kinesis, stream):
+    def send(unit, numbers):
+        lines = (json.dumps({"key": "van", "value": f"{unit}{n}", "key_seq": n}) + "\n" for n in numbers)
+        nodes.tidelog("produce", stream, input="".join(lines))
+
+    for unit, numbers in [("old", [1, 2, 3]), ("old", [1, 2, 3]), ("new", [3, 4])]:
+        send(unit, numbers)
+    consumer = Consumer(kinesis, stream)
+    while consumer.poll():
+        pass
+    assert [record["Data"] for record in consumer.records] == [b"old1", b"old2", b"old3", b"new4"]

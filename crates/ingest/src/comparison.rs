@@ -50,6 +50,8 @@ struct Key {
     readings: BTreeMap<u64, Number>,
     /// The log would still have any delivered reading with this number or a higher one.
     whole_from: Option<u64>,
+    /// The times at which it has been silent for its stream's key expiry, in order. The last may be yet to come.
+    expiries: Vec<Timestamp>,
 }
 
 #[derive(Debug, Default)]
@@ -62,7 +64,8 @@ struct Number {
 #[derive(Debug)]
 struct Wanted {
     saved_at: Timestamp,
-    found_at: Option<(PartitionId, Offset)>,
+    /// The latest record that equals it.
+    found_at: Option<(PartitionId, Offset, Timestamp)>,
 }
 
 impl Comparison {
@@ -101,14 +104,14 @@ impl Comparison {
         let SavedRecord { offset, saved_at, record } = saved;
         let Some(key) = self.0.get_mut(record.key) else { return };
         key.whole_from = key.whole_from.or(record.key_seq);
+        if let Some(life) = stream.settings.key_expiry.filter(|_| record.key_seq.is_some()) {
+            key.expiries.pop_if(|it| *it >= *saved_at);
+            key.expiries.push(Timestamp(saved_at.0.saturating_add(life.as_millis() as u64)));
+        }
         let Some(number) = number_of(record).and_then(|it| key.readings.get_mut(&it)) else { return };
         number.is_taken |= record.key_seq.is_some();
-        // Once a key has expired, an equal reading is another one.
-        let life_ms = stream.settings.key_expiry.map_or(u64::MAX, |it| it.as_millis() as u64);
-        if let Some(wanted) = number.values.get_mut(&Fingerprint::of(record.value))
-            && wanted.saved_at.0.saturating_sub(saved_at.0) <= life_ms
-        {
-            wanted.found_at.get_or_insert((partition, *offset));
+        if let Some(wanted) = number.values.get_mut(&Fingerprint::of(record.value)) {
+            wanted.found_at = Some((partition, *offset, *saved_at));
         }
     }
 
@@ -127,8 +130,11 @@ impl Comparison {
     pub fn finding(&self, reading: &Reading) -> Finding {
         let key = &self.0[&reading.key];
         let number = &key.readings[&reading.key_seq];
-        match number.values[&reading.value].found_at {
-            Some((partition, offset)) => Finding::Delivered(partition, offset),
+        let Wanted { saved_at, found_at } = number.values[&reading.value];
+        // Once a key has expired, an equal reading is another one.
+        let has_expired_since = |at| key.expiries.iter().any(|it| (at..saved_at).contains(it));
+        match found_at.filter(|(.., at)| !has_expired_since(*at)) {
+            Some((partition, offset, _)) => Finding::Delivered(partition, offset),
             None if number.is_taken || key.whole_from.is_some_and(|it| it <= reading.key_seq) => {
                 Finding::Missing
             }
@@ -156,6 +162,10 @@ mod tests {
 
     /// What is found of "a" under the numbers 4 to 7 in the tenth hour, where 5 has "a" and 6 has "b" since the first.
     fn findings(settings: StreamSettings, floor: Offset) -> [Finding; 4] {
+        findings_with_6_in(1, settings, floor)
+    }
+
+    fn findings_with_6_in(hour_of_6: u64, settings: StreamSettings, floor: Offset) -> [Finding; 4] {
         let (name, created_at, had_key_expiry, kinesis) = Default::default();
         let stream = Stream {
             id: StreamId(1),
@@ -169,12 +179,12 @@ mod tests {
         let (mut comparison, readings) =
             (Comparison::default(), [4, 5, 6, 7].map(|it| Reading::new(b"van", it, b"a")));
         readings.iter().for_each(|it| comparison.look_for(it.clone(), Timestamp(10 * HOUR_MS)));
-        for (offset, value) in [(5, b"a"), (6, b"b")] {
+        for (offset, value, hour) in [(5, b"a", 1), (6, b"b", hour_of_6)] {
             let record = Record { key_seq: Some(offset), ..Record::new(KeyHash(0), b"van", value) };
             comparison.take(
                 &stream,
                 PartitionId(1),
-                &SavedRecord { offset, saved_at: Timestamp(HOUR_MS), record },
+                &SavedRecord { offset, saved_at: Timestamp(hour * HOUR_MS), record },
             );
         }
         comparison.mind_deletions(&stream, &RangeMap::filled(floor));
@@ -199,6 +209,16 @@ mod tests {
         assert_eq!(
             [8, 9].map(|hours| findings(expiring(hours), 0)[1]),
             [Missing, Delivered(PartitionId(1), 5)]
+        );
+    }
+
+    #[test]
+    fn an_old_reading_is_found_if_its_key_has_never_been_silent_for_long_enough() {
+        let settings =
+            StreamSettings { key_expiry: Some(Duration::from_hours(5)), ..StreamSettings::default() };
+        assert_eq!(
+            [4, 5, 6, 7].map(|hour| findings_with_6_in(hour, settings.clone(), 0)[1]),
+            [Missing, Delivered(PartitionId(1), 5), Delivered(PartitionId(1), 5), Missing]
         );
     }
 }

@@ -31,13 +31,13 @@ impl<'a> Reading<'a> {
         Ok(Self { dated: records.last().map(|saved| saved.saved_at), records, next, is_held: false })
     }
 
-    /// Keeps the records that count, and stops at the first of which `counts` does not say.
+    /// Leaves the records that count, which no kept reading does, and stops at the first of which `counts` does not say.
     pub fn screen(&mut self, counts: Vec<bool>) {
         if let Some(undecided) = self.records.get(counts.len()) {
             (self.next, self.is_held, self.dated) = (undecided.offset, true, Some(undecided.saved_at));
         }
         let mut counts = counts.into_iter();
-        self.records.retain(|_| counts.next() == Some(true));
+        self.records.retain(|saved| counts.next() == Some(true) && !saved.record.numbering.is_kept);
     }
 
     /// It is zero only at the shard's `end`.

@@ -1,6 +1,6 @@
 //! Putting back numbered lines that were set aside: only what the log lacks is stored, so a second replay changes nothing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidelog_client::{Client, Error};
@@ -29,7 +29,7 @@ impl Record {
 pub struct Compared {
     /// Those that must not be sent, each with its answer.
     pub answers: Vec<(u64, Answer)>,
-    /// Those that repeat a line which is to be sent. They must be compared again once that is settled.
+    /// Those that repeat a line which is to be sent, or whose number that passes. They must be compared again once that is settled.
     pub repeats: Run,
 }
 
@@ -47,11 +47,12 @@ pub async fn compare_replayed(client: &Client, stream: &str, run: &mut Run) -> R
     // A key that goes on after this is asked makes a stray of its line. Asked after the read, it could make a double.
     let admin = client.admin();
     let last_of = async |key: Vec<u8>| admin.last_key_seq(stream, &key).await.map(|last| (key, last));
-    let lasts: std::collections::BTreeMap<_, _> =
+    let lasts: BTreeMap<_, _> =
         stream::iter(keys).map(last_of).buffer_unordered(QUESTIONS_AT_ONCE).try_collect().await?;
     comparison.read(client, stream).await?;
 
     let (mut answers, mut repeats, mut taken) = (Vec::new(), Run::new(), BTreeSet::new());
+    let mut highest_sent = BTreeMap::new();
     run.retain_mut(|(number, line)| {
         let Ok(record) = line else { return true };
         let Some((reading, _)) = record.replayed_reading() else { return true };
@@ -61,10 +62,12 @@ pub async fn compare_replayed(client: &Client, stream: &str, run: &mut Run) -> R
                 Answer::Saved { partition, offset: Some(offset), stray: false }
             }
             Finding::CannotTell if !is_ahead => Answer::refused(CANNOT_TELL.into()),
-            // The key table stores its repeats once.
-            _ if is_ahead => return true,
-            // Two nodes' files may both have it.
-            _ if !taken.insert(reading) => {
+            _ if is_ahead && highest_sent.get(&record.key).copied() < record.key_seq => {
+                highest_sent.insert(record.key.clone(), record.key_seq.expect("it is a reading"));
+                return true;
+            }
+            // An earlier line may take its number, or two nodes' files may both have it.
+            _ if is_ahead || !taken.insert(reading) => {
                 repeats.push((*number, Ok(std::mem::take(record))));
                 return false;
             }

@@ -128,7 +128,7 @@ impl Partition {
     }
 
     fn refuses_native(&mut self, key: &str) -> bool {
-        matches!(self.write_native(key), Err(AckStatus::Invalid(_)))
+        matches!(self.write_native(key), Err(AckStatus::KeysRefused(..)))
     }
 
     fn gather(&mut self) {
