@@ -30,3 +30,17 @@ The random search does the same in a tenth of its seeds. Its migrations used to 
 **That a check of the version guards only against old nodes.** A new cluster's map has no version until its first entry. One check had also kept the first leader from proposing anything ahead of that entry, and without it new clusters did not start. It now asks whether the map has begun.
 
 **That replays of an old log give equal maps.** The simulator found replicas that differed at old indexes, in fields that this release added. That is the case for which the migration's entry carries the whole map. The checker now compares old maps by the fields that they had.
+
+**That only a read's calls need pass while a topic waits for its read.** After any trouble a slot's queue sends a probe first, and an heir that is still reading its ancestors is such trouble. The probe was refused as a write, so the read timed out. Probes now pass too.
+
+## The outage
+
+`scripts/upgrade-outage` was run twice, from version 5, with 256 partitions and 4 million keys. The machine had 32 cores and a load average of about 105.
+
+| the three nodes ran on | outage |
+|---|---|
+| four cores, with little else on them | 9.1 s, of which the stop took 2.1 |
+| any core, so that each loop waited for one over half of the time | given up after 3 minutes, with 16 partitions rolled |
+
+In the second run all 256 rolls sent their key tables at once. Nodes took each other for down, and 1,739 rolls were rolled back in 80 s, each losing what it had sent.
+`Survey::room_to_migrate` allows four times the usual number of intents, and a migration's rolls do not rest after a failure. It should allow fewer once rolls have been rolled back. That is still to be done.

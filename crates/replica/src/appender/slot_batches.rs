@@ -8,11 +8,12 @@ use super::{Appender, Draft, FITS, check};
 use crate::state::State;
 use crate::{Spec, Verdict};
 
-/// Whether it tells a slot what a read of its topic has found.
+/// Whether it tells a slot what a read of its topic has found, or is a probe, which such calls wait behind after any trouble.
 pub(super) fn is_of_a_read(batch: &Batch<'_>) -> bool {
     use tidelog_protocol::wire::ClaimStep::{Leave, Recall, Reclaim};
     use tidelog_protocol::wire::{SlotCall, SlotTask};
-    let Some(SlotTask::Call(_, call)) = batch.slot.map(|it| it.task) else { return false };
+    let Some(slot) = batch.slot else { return false };
+    let SlotTask::Call(_, call) = slot.task else { return batch.is_probe() };
     matches!(call, SlotCall::Claim(Leave | Recall | Reclaim) | SlotCall::NoteEnd(_) | SlotCall::Revoke(_))
 }
 
