@@ -113,7 +113,7 @@ fn writes_get_round_a_cut_that_follows_no_zone() {
 /// `journal/bugs/relays-were-tried-in-turn.md`
 #[test]
 fn a_wide_cut_that_follows_no_zone_holds_no_write_for_five_seconds() {
-    Scenario::of(120, 32).on_seeds(30).play(|s| {
+    Scenario::of(120, 32).on_seeds(30).play_on_threads(|s| {
         let writes = write_across_a_cut(s);
         expect_no_long_wait(s, &writes);
     });
@@ -222,7 +222,7 @@ fn nodes_that_are_cut_off_from_the_controllers_zone_alone_are_not_called_down() 
 /// `journal/bugs/a-lost-zone-was-found-node-by-node.md`
 #[test]
 fn a_cut_between_two_large_zones_holds_no_write_for_five_seconds() {
-    Scenario::of(120, 128).in_zones(ZONES).on_seeds(60).play(|s| {
+    Scenario::of(120, 128).in_zones(ZONES).on_seeds(60).play_on_threads(|s| {
         let (one, other) = (zone(s, 0), zone(s, 1));
         let producers = pinned_to(s, &one);
         write_for(s, &producers, 2, 1);

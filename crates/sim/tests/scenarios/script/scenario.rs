@@ -1,5 +1,6 @@
 //! Running a script on several seeds.
 
+use std::ops::Range;
 use std::panic::{self, AssertUnwindSafe, Location};
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ const TAKES_TO_FAIL: usize = 30;
 const TAKES_FOR_EACH_CHANCE: usize = 3;
 /// A script that finds no cluster to suit it among this many seeds asks too much.
 const SEEDS: u64 = 300;
+/// How many seeds `play_on_threads` plays side by side.
+const SEEDS_AT_ONCE: usize = 6;
 
 /// Why a script ended early. It unwinds, so that scripts need no `?` on each line.
 pub(super) enum Exit {
@@ -170,10 +173,29 @@ impl Scenario {
     /// Plays the script, heals everything, and reads the stream back.
     #[track_caller]
     pub fn play(self, script: impl Fn(&mut Stage)) {
+        self.judge(self.runs(&script));
+    }
+
+    /// Plays the same seeds as [`Self::play`], several at a time. It is for a script whose seeds take minutes in all.
+    #[track_caller]
+    #[allow(clippy::disallowed_methods, reason = "each run is still on one thread")]
+    pub fn play_on_threads(self, script: impl Fn(&mut Stage) + Sync) {
+        let (scenario, script, seeds) = (&self, &script, Vec::from_iter(self.seeds()));
+        let side_by_side = |seeds: &[u64]| {
+            std::thread::scope(|scope| {
+                let runs = seeds.iter().map(|&seed| scope.spawn(move || scenario.run(seed, script)));
+                Vec::from_iter(Vec::from_iter(runs).into_iter().filter_map(|run| run.join().unwrap()))
+            })
+        };
+        self.judge(seeds.chunks(SEEDS_AT_ONCE).flat_map(side_by_side));
+    }
+
+    #[track_caller]
+    fn judge(&self, runs: impl Iterator<Item = (u64, Run<bool>)>) {
         let takes = std::env::var("TAKES").ok().and_then(|takes| takes.parse().ok()).unwrap_or(self.takes);
         let (name, mut passed, mut misses) = (&self.name, 0, Vec::new());
         let most = if self.chance_mark.is_some() { takes * TAKES_FOR_EACH_CHANCE } else { takes };
-        for (seed, run) in self.runs(&script).take(most) {
+        for (seed, run) in runs.take(most) {
             let at = run.ended_at.0;
             match run.verdict {
                 Err(violation) if violation.promise != Promise::Scenario => {
@@ -216,9 +238,19 @@ impl Scenario {
 
     /// A run for each seed that suits the script.
     fn runs(&self, script: &impl Fn(&mut Stage)) -> impl Iterator<Item = (u64, Run<bool>)> {
+        self.seeds().filter_map(move |seed| self.run(seed, script))
+    }
+
+    fn seeds(&self) -> Range<u64> {
+        let first = u64::from(tidelog_protocol::codec::checksum(self.name.as_bytes()));
+        let skipped = std::env::var("SKIP").ok().and_then(|it| it.parse().ok()).unwrap_or(self.skipped_seeds);
+        first + skipped..first + skipped + SEEDS
+    }
+
+    /// There is none if the seed does not suit the script.
+    fn run(&self, seed: u64, script: &impl Fn(&mut Stage)) -> Option<(u64, Run<bool>)> {
         std::env::var("TRACE").iter().for_each(|filter| trace::print(filter));
-        let first_seed = u64::from(tidelog_protocol::codec::checksum(self.name.as_bytes()));
-        let run = move |seed| {
+        let run = watched(|| {
             tracing::info!("======== {}seed {seed}", self.name);
             let whole = || Stage::perform(self, seed, script);
             match panic::catch_unwind(AssertUnwindSafe(whole)).map_err(|payload| payload.downcast()) {
@@ -229,11 +261,8 @@ impl Scenario {
                 },
                 Err(Err(panic)) => panic::resume_unwind(panic),
             }
-        };
-        let skipped = std::env::var("SKIP").ok().and_then(|it| it.parse().ok()).unwrap_or(self.skipped_seeds);
-        (first_seed + skipped..first_seed + skipped + SEEDS)
-            .map(move |seed| (seed, watched(|| run(seed))))
-            .filter(|(_, run)| run.verdict != Ok(false))
+        });
+        (run.verdict != Ok(false)).then_some((seed, run))
     }
 }
 
