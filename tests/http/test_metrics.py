@@ -43,6 +43,8 @@ def eventually(holds):
 def test_every_metric_that_is_named_exists(nodes, secured, tmp_path):
     nodes.tidelog("stream", "create", "named", "--partitions", 1)
     nodes.tidelog("group", "reset", "named", "g", "--from", "earliest")
+    nodes.tidelog("produce", "named", input='{"key": "van", "value": "", "key_seq": 1}\n')
+    eventually(lambda: any(it.startswith("tidelog_numbered_readings_total") for it in scrape(nodes)))
     eventually(lambda: 'tidelog_group_members{stream="named",group="g"}' in scrape(nodes))
     served = {name.split("{")[0].removesuffix("_count") for name in scrape(nodes)}
     served |= set(re.findall(r"^tidelog_\w+", scrape_secured(secured), re.MULTILINE))

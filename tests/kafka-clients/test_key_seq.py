@@ -275,6 +275,12 @@ def test_a_first_reading_that_failed_at_one_node_and_is_passed_at_another_is_kep
     assert [n for _, _, n in stored(site, topic)] == [2] and strays(site, topic) == [("van", 1)]
 
 
+def test_a_reading_that_its_own_batch_passes_is_kept(site: Site) -> None:
+    topic = site.create("passed-in-its-batch", 1, "--key-seq-header")
+    assert produce(site, topic, readings("van", [5, 4])) == [0, 1]
+    assert [n for _, _, n in stored(site, topic)] == [5] and strays(site, topic) == [("van", 4)]
+
+
 def test_compaction_keeps_a_stray_beside_its_keys_last_reading(site: Site) -> None:
     eager = {"cleanup.policy": "compact", "segment.ms": "500", "min.cleanable.dirty.ratio": "0"}
     topic = NewTopic("compacted-strays", 1, config=eager | {"tidelog.key.seq.header": "true"})

@@ -18,8 +18,15 @@ pub(super) fn judge(records: &[u8], first: u32, drafting: Drafting<'_>) -> Resul
     for index in 0.. {
         let Some(Ok((record, _))) = records.next() else { break };
         let Some(key_seq) = record.key_seq.filter(|_| index >= first) else { continue };
-        let known = in_batch.get(record.key).copied().or_else(|| (drafting.numbers_of)(record.key));
+        let mut known = in_batch.get(record.key).copied().or_else(|| (drafting.numbers_of)(record.key));
         let verdict = Verdict::of(&record, key_seq, known, drafting.terms);
+        // A refusal would undo what the batch's own readings have passed, so only the table can have one refused for that.
+        if verdict == Verdict::Passed {
+            known = (drafting.numbers_of)(record.key);
+            if Verdict::of(&record, key_seq, known, drafting.terms) != Verdict::Passed {
+                continue;
+            }
+        }
         if verdict == Verdict::First && drafting.refuses_new_rows {
             marks::reached("new key of a slot refused for want of memory");
             return Err(AckStatus::Misnumbered { record: index, expected: None });
