@@ -277,7 +277,7 @@ def test_a_first_reading_that_failed_at_one_node_and_is_passed_at_another_is_kep
 
 def test_a_reading_that_its_own_batch_passes_is_kept(site: Site) -> None:
     topic = site.create("passed-in-its-batch", 1, "--key-seq-header")
-    assert produce(site, topic, readings("van", [5, 4])) == [0, 1]
+    assert produce(site, topic, readings("van", [5, 4]), {"linger.ms": 1000}) == [0, 1]
     assert [n for _, _, n in stored(site, topic)] == [5] and strays(site, topic) == [("van", 4)]
 
 
