@@ -7,7 +7,7 @@ use tidelog_storage::MemoryDisk;
 
 use crate::consent::is_refused;
 use crate::forced_seals::{die_with_a_tail, expect_end, expect_set_aside, force, members};
-use crate::heirs::{expect_jumps, numbered};
+use crate::heirs::{expect_jumps, expect_outcome, numbered};
 use crate::histories::{back_up, expect_readable, next_place, put_back};
 use crate::late_nodes::roll_until;
 use crate::script::*;
@@ -87,7 +87,11 @@ fn a_backup_that_is_taken_node_by_node_keeps_the_start_of_a_partition_that_was_s
             expect_readable(s, kept);
             s.nodes().for_each(|node| expect_set_aside(s, node, id, 0));
             s.write_through(0);
-            expect_jumps(s, [numbered(1, 3)]);
+            // A quiet van has never sent number 2.
+            match how.0 {
+                true => expect_jumps(s, [numbered(1, 3)]),
+                false => expect_outcome(s, numbered(1, 3), "stored"),
+            }
             s.until_healthy();
         });
     }
