@@ -8,11 +8,13 @@ from job import Job, Kind, Result, Running
 
 #: Tests of real processes may expect to keep this share of their cores busy. The rest is for their bursts.
 BUSY_SHARE = 0.6
+#: Most of those only wait, so more of them run than there are cores.
+JOBS_FOR_A_CORE = {Kind.COMPUTING: 1, Kind.PROCESSES: 1.5}
 POLL_S = 0.005
 
 
 class Queue:
-    """Jobs of one kind, which start with the longest. At most one runs for each core."""
+    """Jobs of one kind, which start with the longest."""
 
     def __init__(self, jobs: list[Job], cores: list[int]) -> None:
         self.cores = cores
@@ -32,7 +34,7 @@ class Queue:
             self.running.append(Running(self._waiting.pop(), self.cores))
 
     def _has_room_for(self, job: Job) -> bool:
-        if len(self.running) >= len(self.cores):
+        if len(self.running) >= JOBS_FOR_A_CORE[job.kind] * len(self.cores):
             return False
         if job.kind is Kind.COMPUTING or not self.running:
             return True
