@@ -29,6 +29,8 @@ Log = dict[tuple[int, int], tuple[bytes, bytes | None]]
 def site_with_store(tmp_path: Path) -> Iterator[Site]:
     nodes = Nodes(tmp_path / "nodes")
     nodes.up_flags = ["--object-store", f"file://{tmp_path}/store"]
+    # No backups are made here, so no object that a round has replaced is kept for them.
+    nodes.node_flags = ["--backup-window", "0s"]
     with nodes, Site(nodes, tmp_path) as site:
         yield site
 
