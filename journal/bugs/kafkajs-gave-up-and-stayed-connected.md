@@ -26,3 +26,17 @@ So it does if `requestTimeout` is under 2.5 s and the stall ends before that, or
 **An attempt to take its choice of slot away failed.** Only the next number in the same slot tells that retry from a heartbeat. KafkaJS puts records without keys only in slots whose leader's id is not negative.
 So all slots but one were given the leader -2, at the same address. Keyless records then kept their slot, but a send with several keys went to two brokers that it took for one: 4,368 acknowledged records were lost in 6,855 sends, and none without the change.
 At two addresses it would [drop or repeat the part whose broker has moved](kafkajs-doubled-a-record-at-a-kill.md). To fail every like request instead would fail heartbeats with no fault. With keys, an error that was heard and one that was not leave it with the same numbers, so the same holds one try later.
+
+### Answers that all come late
+
+It takes neither a proxy nor a frozen client. At a load average of 292 on 32 cores, the audit found a send with keys stored twice, 12 s apart, which then failed as probably stored. Its `requestTimeout` was 1.5 s.
+The real client does the same against one node that is paused across each try's timeout, with 2.5 s between tries. 9d3d730a and e15993a2 gave the same results, in one run each:
+
+| tries that time out | the send | copies |
+|---|---|---|
+| 1 or 2 | fails as probably stored | 1 |
+| 3 | succeeds | 2 |
+| 4 | fails as probably stored | 2 |
+
+The first try is stored. The second takes back its numbers, so its error is not taken for heard. The third's is, since no request follows within a second, and so the fourth passes for an equal reading.
+A longer wait for the next request would only move the edge, since KafkaJS's backoff doubles up to 30 s. No fix has been tried.

@@ -34,6 +34,16 @@ def test_a_kafkajs_retry_without_a_key_is_stored_once_if_a_proxy_has_held_only_t
     expect(site, topic, ["once"])
 
 
+@known_issue("the node sees the same when each error was heard, and an equal reading follows")
+def test_a_kafkajs_retry_is_stored_once_though_each_answer_has_come_too_late(site: Site) -> None:
+    topic, connection = site.create("late", 1), Connection(site.nodes)
+    producer = connection.producer_id()
+    for _ in range(6):
+        connection.produce(topic, batch("once", producer, 0, key="van"))
+        time.sleep(1)
+    expect(site, topic, ["once"])
+
+
 @known_issue("the node sees the same when each answer is lost, and the first record is retried")
 def test_a_kafkajs_heartbeat_without_a_key_is_stored_though_it_connects_for_each(site):
     topic = site.create("each", 4)
