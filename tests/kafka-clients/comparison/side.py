@@ -175,9 +175,10 @@ class Side:
 
     def transcript(self) -> dict[str, Message]:
         """The answers, with names in place of what each system chooses for itself."""
-        cluster = self.call("Metadata", 12, Topics=[])
+        # Metadata leaves out a node that is slow, unless it names a topic.
+        cluster = self.call("DescribeCluster", 2, IncludeFencedBrokers=True)
         self.aliases[cluster["ClusterId"]] = "the cluster's"
-        self.aliases |= {("broker", it["NodeId"]): "a broker" for it in cluster["Brokers"]}
+        self.aliases |= {("broker", it["BrokerId"]): "a broker" for it in cluster["Brokers"]}
         # A client that may be KafkaJS is told that its one broker is number 0.
         self.aliases["broker", 0] = "a broker"
         self.aliases |= {
