@@ -142,17 +142,18 @@ impl User {
         let reserving = credentials.reserving(group.name());
         let has_reservation =
             reserving.iter().any(|it| credential.succeeds(&it.name) || credential.origin() == it.origin());
+        let named = || offsets_in(request).into_iter().flat_map(Offsets::keys).map(String::as_str);
         let topics = match group {
             GroupName::Native(key) => Vec::from_iter(credentials.name_of(key.stream)),
             GroupName::Kafka(name) if shard.has(group) => shard.kafka().topics_of(name),
             // Any tenant administers some topic, and could take a reserved name with an offset of that.
             GroupName::Kafka(_) if !reserving.is_empty() => Vec::new(),
-            GroupName::Kafka(_) => {
-                offsets_in(request).into_iter().flat_map(Offsets::keys).map(String::as_str).collect()
-            }
+            GroupName::Kafka(_) => named().collect(),
         };
+        // Those that the request would add count too, or a right on one topic would set another's offsets.
+        let administers = |topic| credential.allows(Right::Admin, Some(topic));
         let is_admin = credential.allows(Right::Admin, None)
-            || !topics.is_empty() && topics.iter().all(|topic| credential.allows(Right::Admin, Some(topic)));
+            || !topics.is_empty() && topics.into_iter().chain(named()).all(administers);
         if let Some(other) = reserving.first().filter(|_| !has_reservation && !is_admin) {
             return Err(format!("is reserved for credential `{}`", other.name));
         }
@@ -290,6 +291,9 @@ impl Users {
 fn offsets_in(request: &GroupRequest) -> Option<&Offsets> {
     match request {
         GroupRequest::Kafka(_, _, action) if let Action::Commit(.., offsets) = &**action => Some(offsets),
+        GroupRequest::Transaction(it) if let transaction::Action::Stage(.., offsets) = &it.action => {
+            Some(offsets)
+        }
         _ => None,
     }
 }

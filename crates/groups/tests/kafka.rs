@@ -615,6 +615,11 @@ fn an_offset_that_is_in_doubt_holds_its_consumer_through_restores_until_a_commit
     };
     let mut commits = Commits { kafka: vec![("billing".into(), offsets(&[0, 1]))], ..Commits::default() };
     assert_eq!(holds(&mut restored(commits.clone())), [None, None]);
+    let mut partial = Commits { kafka: vec![("billing".into(), offsets(&[0]))], ..Commits::default() };
+    assert_eq!(holds(&mut restored(partial.clone())), [None, None]);
+    partial.doubt(|group, _| group == "billing");
+    assert_eq!(holds(&mut restored(partial)), [Some(Hold::InDoubt); 2], "a first commit may be lost too");
+
     commits.doubt(|group, _| group == "billing");
     let mut shard = restored(commits);
     assert_eq!(holds(&mut shard), [Some(Hold::InDoubt); 2]);

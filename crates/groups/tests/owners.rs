@@ -288,6 +288,19 @@ fn a_reservation_beats_first_use() {
 }
 
 #[test]
+fn an_administrator_of_a_groups_topics_sets_no_offsets_of_other_topics_in_it() {
+    let mut s = Shard::new();
+    let tenant = s.issue("tenant", (Right::Admin, "scratch"), |_| {});
+    let own = || {
+        kafka("bills", Action::Commit(None, Ticket { index: 1 << 30, step: 0 }.into(), offsets("scratch")))
+    };
+    assert_eq!(s.ask(tenant, own()), Done);
+    s.issue("billing", (Right::Consume, "*"), |it| it.groups = vec!["bills".into()]);
+    assert_eq!([s.stage(tenant, "bills", 1), s.ask(tenant, commit("bills"))], [Denied; 2]);
+    assert_eq!(s.ask(tenant, own()), Done);
+}
+
+#[test]
 fn an_older_group_stays_with_the_credentials_of_its_time() {
     let mut s = Shard::new();
     assert_eq!([create("bills"), commit("bills")].map(|it| s.ask(None, it)), [Done; 2]);

@@ -110,7 +110,9 @@ impl GroupOffsets {
     /// Why a consumer of these slots may have to wait after a loss.
     pub fn hold(&self, topic: &str, slots: &BTreeSet<u32>) -> Option<Hold> {
         let Some(topic) = self.topics.get(topic) else { return Some(Hold::NoCommits) };
-        (!topic.doubted.is_disjoint(slots)).then_some(Hold::InDoubt)
+        // Where later commits may be lost, so may a slot's first.
+        let may_be_lost = |slot| !topic.doubted.is_empty() && !topic.slots.contains_key(slot);
+        slots.iter().any(|slot| topic.doubted.contains(slot) || may_be_lost(slot)).then_some(Hold::InDoubt)
     }
 
     pub fn delete(&mut self, slots: &Slots) {
