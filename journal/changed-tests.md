@@ -944,3 +944,60 @@ These verdicts are model-labelled. Two models that wrote none of the changes rea
 | `test_no_place_expires…` | Its native check cannot change the outcome while its Kafka half fails |
 | `Lineage::observe`, `await_dates`, both salvages of commits, `fetch_back`, the overtaken search, the headers, a drill's advice | Stricter |
 | The audit's first members, the golden files, and the scenarios that now share helpers | As strict |
+
+## A second reading of the changes since 9d3d730a
+
+A fault test may not be changed to make it pass, and a replacement must be as strict. So the tests, checkers and mutants that lost or changed lines between `9d3d730a` and `309ac398` were read again.
+Nothing was run. The verdicts are model-labelled. No workload file changed, and no seed was found changed.
+Tests that served only old cluster versions were meant to go, and the rule for numbered readings was meant to change.
+
+| test | change | verdict |
+|---|---|---|
+| `tests/kafka-clients/test_migration.py` | It needs real older programs, named by `TIDELOG_OLDER_PROGRAMS`. Nothing in the repository sets that | **Weaker.** It is skipped by default, so no usual run has a real Kafka client or SDK live through a migration. Have a script build an older program and set it |
+| `test_forgotten_names.py` | Deleted, with its six stories | **Weaker.** A topic that an earlier release deleted is still made again at offset 0, and the guards remain (`Positions::refuses`, `outdated::rewind`). No other test was found for them, so a consumer that skips such a topic's start would pass. Run the stories on a sample with such names |
+| The simulator's check of topics, `Readings::are_sent` | A native numbered producer now allows holes too | **Weaker.** In such a run a consumer may be carried over any offset that has no known record, and a search may land after one. Match each hole to a kept reading, or bound them by the resends |
+| The random runs' upgrade | It goes from this build to itself under a higher version | **Weaker.** Only scripted scenarios now migrate old data. Begin some storms from a sample |
+| `no_object_gives_a_producer_in_doubt_a_wrong_count` | Its variant with release 0.2's objects is gone | **Weaker,** since those are still read. Spoil the object of the sample `archived-on-one-holder-2` too |
+| `test_a_salvage_keeps_no_commit_that_only_a_deposed_leader_has`, in place of two tests | It sleeps a second, and never checks that the leader logged a commit | **Weaker,** since it can pass with nothing to judge. Unit tests with mutants cover the rule. Assert that the leader's salvage has one |
+| `test_the_earliest_offset_of_a_whole_topic_takes_no_search` | The store is taken away, where a node was paused | **Weaker.** It no longer shows an answer while a leader is frozen. Keep that case, or state the wait |
+| The takings back of a key in `slot_claims/upgrades.rs` | Three tests became one on samples. `Ok(0)` became `is_ok()`, and the check that the partition has rolled is gone | **Slightly weaker.** Put both checks back |
+| Sarama under a new credential, two tests | Expected failures now pass, with `--replaces` added | Right for that flag. The case without it is a limit, and has lost these tests |
+| A migration without most voters, in the simulator and as a script | It used to serve. The simulator now asserts that it does not, and the script is gone | A feature was withdrawn with `--migrate-now`. A salvage and a restore are still checked |
+| The recovery time of a Kafka group | 39 s more with members of the consumer protocol, and a pause of 47 s for 8 | Looser, and justified: the real gateway gives sessions of 45 s. Other consumers keep their limit |
+| The audit's `too_many_keys` | 310,000 keys for 360,000 | Looser, by the digest's cost, and `docs/sizing.md` agrees. `audit/PROMISES.md` still said 360,000, and is mended |
+| `check/resent.rs`, `check/saved.rs` | Numbers may skip where a predecessor or a wait allows. A saved resend must be found kept | Follows the new rule, and is stricter for resends. `may_be_passed` accepts a higher number in any stream, and `on_kept` does not check that its offset has no other record. Each is a line to mend |
+| `check/lineage.rs` | Below version 6, maps are compared as older builds kept them | As strict as those snapshots allow |
+| Jumps after a loss, first readings, the mirror, `misuse.py` | A refusal and a wait, or a kept reading | Follows the new rule |
+| `test_no_place_expires_when_an_emptied_partition_goes_with_another_slots_records` | Its large record is twice as long | As strict. The limit now counts stored bytes, and it asserts more |
+| `test_aio.py` | One test reads without `wait_for`. An expected failure now expects a refusal | Follows the fix |
+| Drills, revocations, late commits, groups after a restore | Rewritten for the new behaviour | As strict |
+| Other scenarios that posed as an older build | They start from samples, with the same assertions | As strict, though a sample fixes its history. The samples were not opened |
+| Tests and mutants of versions 4 and 5 at run time, and rolling upgrades | Deleted | Meant to go |
+| Other mutants | Removed with their code, or pointed at renamed tests | Not run. "A producer never goes back to a deleted stream" now names a test that makes no namesake, and should be run |
+
+### The promises
+
+`docs/promises.md` changed in two places, both for the new rule. A refused batch now "delivers" nothing, where it "stored" nothing.
+P7 says that a reading is kept if its key "has had its number". But one that its key has only passed is also acknowledged and never delivered, if it names a predecessor or its stream has a wait. P7 now says so.
+
+### The new limits
+
+Most rows give Kafka's or Kinesis's behaviour, or two cases with the same bytes. The rows were read, and their experiments were not repeated. These give neither, and belong among the known issues unless they get more:
+
+| row | what it lacks |
+|---|---|
+| A Kafka group whose commits cover only some slots | Its argument fits a group with no commits too, which does wait. Where a shard was silent the restore knows of the doubt, and the advice, `earliest`, doubles a job's output |
+| A native or Kinesis reader that starts at the end halves a transaction | It is a choice. Kafka's `read_committed` begins before the open transaction |
+| A restore hides a commit after 16,384 aborts; a slot's ninth gap; two partitioners after 65,000 keys; an old key in a second slot | Each rests on a bound that was chosen here. No likeness to Kafka is shown |
+| A rescue cannot tell whose records are | It rests on this format, whose records name no producer. Kafka's do |
+| A held first `EndTxn` from an older Sarama or franz-go | The row's evidence is for commits and `DeleteRecords` only |
+| An administrator with an old list of brokers | It gives a cost of the fix, and no run in which Kafka says that there are no groups |
+
+All of these are now known issues. Two had an argument that was weighed and not accepted: a list of fixed size cannot know every key, but its size is a choice, and no single place serves a start at the end, but a place that lists open transactions would.
+
+### Two bugs that the reading found
+
+Both were confirmed by tests that failed first.
+
+- A group in doubt waited only in slots that had a commit, though a slot's first commit can be lost like any other. Slots without one now wait while any slot of their topic is in doubt, which needs no new stored state. A group with no commit in the topic has nowhere to keep the mark, so `group admit` frees it, and the manual says so.
+- Whether a credential administers a group was judged by the topics that the group already had, so it could add offsets of any topic that it may read. The request's topics now count too. They never make it an administrator by themselves, or one offset of a tenant's own topic would open any group that has only members.

@@ -1,6 +1,6 @@
 # A start at the end halves an open transaction
 
-**Found by** an independent test of clients. Release 0.3.0 has it too. It is a limit.
+**Found by** an independent test of clients. Release 0.3.0 has it too. It is open.
 
 **How it showed.** A transaction wrote a debit, readers started at `latest`, and it wrote a credit and committed. Native and Kinesis readers got only the credit. Kafka's got both.
 

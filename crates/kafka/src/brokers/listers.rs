@@ -101,7 +101,7 @@ mod tests {
         cluster
     }
 
-    /// It shows a limit: docs/limits.md#a-kafka-client-could-be
+    /// See docs/known-issues.md#a-kafka-client-could-be
     #[test]
     #[should_panic(expected = "no broker lists")]
     fn known_issue_a_client_that_knows_only_the_others_asks_no_lister_once_the_oldest_node_is_sound_again() {

@@ -219,7 +219,7 @@ fn a_stray_takes_no_room_from_the_keys_whose_home_it_lands_in() {
     );
 }
 
-/// It shows a limit: docs/limits.md#two-partitioners-in-one-topic
+/// See docs/known-issues.md#two-partitioners-in-one-topic
 #[test]
 #[should_panic(expected = "a key that nobody has is refused")]
 fn known_issue_kafkas_producers_may_place_new_keys_beside_any_number_of_native_ones() {

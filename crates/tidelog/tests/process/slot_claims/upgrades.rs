@@ -107,7 +107,7 @@ async fn an_old_stray_keeps_its_slot_if_native_producers_fill_a_list_before_the_
     assert!(topic.takes_native(&ours[22]).await);
 }
 
-/// It shows a limit: docs/limits.md#an-old-key-can-get
+/// See docs/known-issues.md#an-old-key-can-get
 #[tokio::test]
 #[should_panic(expected = "a key is in two slots")]
 async fn known_issue_old_strays_keep_their_slots_if_both_kinds_had_too_many_keys_to_list() {
