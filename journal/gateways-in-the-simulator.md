@@ -45,16 +45,18 @@ All were found by reading, before the first run.
 
 Each of these was put back as a mutant, and the search was run from seed 0.
 
-| without | first failing seed | how it failed |
-|---|---|---|
-| [a first request's early stamp](bugs/an-old-commit-ended-the-next-transaction.md) | 16, and 73 after the programs had changed | A live producer was told `INVALID_TXN_STATE`, or was fenced |
-| the socket's proof before a connection's first commit | 146 | A group's offset went back |
-| the voiding of unanswered offsets at an abort | none in 200 | |
-| the test of whether a batch is prompt after an abort | none in 200 | |
-| the rule that a request is older than a ticket taken after it was read | none in 200 | |
+| without | first failing seed | and with the change below | how it failed |
+|---|---|---|---|
+| [a first request's early stamp](bugs/an-old-commit-ended-the-next-transaction.md) | 16, and 73 with other draws | 94 | A live producer was told `INVALID_TXN_STATE`, or was fenced |
+| the socket's proof before a connection's first commit | 146 | 13 | A group's offset went back |
+| the voiding of unanswered offsets at an abort | none in 200 | 124 | An aborted transaction's offset counted |
+| the test of whether a batch is prompt after an abort | none in 200 | none in 280 s on two threads | |
+| the rule that a request is older than a ticket taken after it was read | none in 200 | none in 280 s on two threads | |
 
 My wrong guess was that random holds would meet those three. A late offset or batch must arrive after the next transaction has added its group or slot, and before that has written there, and the programs left a few milliseconds for it.
 So a transactor that has given a request up now adds everything first, and then waits. Each transaction's offset also goes to a slot of its own, where the next would have hidden it.
+
+The first three are kept as mutants, with 600 seeds each, since any change of timing moves the seed. The last two are not: the search does not yet show that those rules are needed.
 
 ## The stand-ins
 
