@@ -11,4 +11,7 @@ Both tries came before either had its ticket, so both were heeded. Each second s
 **Fix.** The second step names the producer that the first was given. It still raises the stamp if nothing has come between, and otherwise changes nothing. Its client, if it is still there, is told to ask again.
 To refuse an equal stamp in the coordinator would have been shorter, but that changes how old entries replay.
 
+**A first version fenced producers that raise their epochs,** as one of 1,600 fresh seeds showed. It replaced the producer that such a request names. A late copy is answered as a retry of the raise that was made,
+so its second step then named the present producer, and raised the epoch again. Only a start that names none is now given one. No scenario holds this case yet.
+
 **Test.** `a_late_first_start_of_a_new_id_does_not_fence_its_retry`.

@@ -65,7 +65,8 @@ async fn change(cx: &Context, subject: Subject<'_>, action: impl Fn(Stamp) -> Ac
         let mut action = action(stamp);
         if let Action::Init(_, init) = &mut action {
             // Under its ticket a start only confirms the producer that it was given, and fences none that has started since.
-            init.former = started.or(init.former);
+            // One that raises an epoch names a producer already, by which its copies are known.
+            init.former = init.former.or(started);
         }
         let answer = ask(cx, name, action).await;
         let is_overtaken = started.is_some() && answer == Err(ResponseError::ProducerFenced);
