@@ -104,7 +104,7 @@ pub enum Change {
     ExpireAsJudged(Expiry),
     /// Adds to the [late commits](Map::late_commits). Only cluster version 5 wrote it.
     LateCommits(std::collections::BTreeSet<tidelog_protocol::TransactionId>),
-    /// Every node has reported a map that has a topic's [unheard settings](Map::unheard_settings).
+    /// Every node has reported a map that has a topic's unheard settings.
     SettingsHeard {
         /// The topic.
         stream: StreamId,

@@ -30,7 +30,7 @@ pub struct Catalogue {
     pub(crate) shards: Shards,
     /// What the restore found, if the cluster began with one.
     pub(crate) restored: Option<Restored>,
-    /// The shards that its [cut](crate::cut) had to do without. It has their commits of some other time, if any.
+    /// The shards that its cut had to do without. It has their commits of some other time, if any.
     #[number(1)]
     pub silent_shards: BTreeSet<u32>,
 }
