@@ -5,6 +5,7 @@
 //! offsets and ids, before any of them is used. Its horizons and [fences](crate::fence) follow it, so that it has few requests to race the old cluster with.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 
 use futures_util::future::join_all;
 use tidelog_control::{COORDINATOR_SHARDS, Folder, Map};
@@ -141,10 +142,10 @@ async fn restore(
     // This one clock dates the seals, and a slow one would make them look old.
     let now = now.max(old.written_at);
     let mut map = salvage::newest_map(catalogued, &lists);
-    // Its claim would take the store from a cluster that may be running.
+    // Its claim would take the store from a cluster that may be running. As paths, URLs are equal whatever slashes they repeat.
     if purpose == RestoreAs::Drill
         && !map.is_a_drill()
-        && map.store_url() == bootstrap.restore_from.as_deref()
+        && map.store_url().map(Path::new) == bootstrap.restore_from.as_deref().map(Path::new)
     {
         return Err(Error::Failed(
             "it is the real cluster's own store, which a drill must not take: copy it to another URL, and restore that".into(),

@@ -62,7 +62,9 @@ fn a_restore_changes_nothing_until_it_is_told_what_it_is_for() {
         tidelog(&format!("init --cluster {} --timeout 60 --restore {url}{flags}", new.addresses()))
     };
     init("").fails(1, "--restore-as real");
-    init(" --restore-as drill").fails(1, "the real cluster's own store");
+    for spelling in ["", "/", "//."] {
+        init(&format!("{spelling} --restore-as drill")).fails(1, "the real cluster's own store");
+    }
     init(" --restore-as real --allow-writes").fails(1, "only for a drill");
     let dir = new.folder().join("other");
     tidelog(&format!("cluster up --dir {} --restore {url}", dir.display())).fails(1, "--restore-as real");
