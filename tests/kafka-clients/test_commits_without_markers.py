@@ -164,6 +164,8 @@ def test_a_salvage_keeps_no_commit_that_only_a_deposed_leader_has(tmp_path: Path
         jobs = [Job(Connection(nodes, leader), topic, f"job-{it}") for it in range(16)]
         for job in jobs:
             job.add(0)
+            # A salvage names a transaction's groups only beside its commit.
+            assert job.coordinator.ask(25, 0, job.speaker + text("tell-tale"))[-2:] == b"\0\0"
             assert job.send(job.coordinator, "unconfirmed", 0, timestamp=None) == 0
         for node in {0, 1, 2} - {leader}:
             os.kill(nodes.nodes[node]["pid"], signal.SIGSTOP)
@@ -176,9 +178,13 @@ def test_a_salvage_keeps_no_commit_that_only_a_deposed_leader_has(tmp_path: Path
         for dying in nodes.dying:
             select.select([dying], [], [], 60)
         for place, node in enumerate(nodes.nodes):
+            earlier = set(tmp_path.glob("store/salvage/*"))
             nodes.tidelog(
                 "salvage", node["dir"], *["--restored"] * (place != leader and witnesses == "backups")
             )
+            lists = set(tmp_path.glob("store/salvage/*")) - earlier
+            has_a_commit = any(b"tell-tale" in it.read_bytes() for it in lists)
+            assert has_a_commit == (place == leader), "only the leader must have logged a commit"
             if place != leader and witnesses == "withdrawn":
                 withdraw_salvage(node)
     with cluster(tmp_path / "new", "--restore", store) as site:

@@ -206,6 +206,14 @@ def test_the_earliest_offset_of_a_whole_topic_takes_no_search(tmp_path):
         assert all(error for error, _ in Connection(site.nodes).offsets(topic, range(6), 1))
 
 
+def test_the_earliest_offset_is_given_while_a_leader_is_frozen(site):
+    """It needs a leader, so it waits for the next one."""
+    topic = site.create("frozen", 6, partitions=6)
+    leaders = {it["leader"] for it in site.nodes.led_partitions(topic)}
+    with paused(next(it for it in site.nodes.nodes[1:] if it["listen"] in leaders)):
+        assert Connection(site.nodes).offsets(topic, range(6), -2) == [(0, 0)] * 6
+
+
 def test_a_write_that_has_waited_through_a_long_pause_is_refused(site):
     """Its client has given it up, and sent the records to another node."""
     topic, connection = site.create("stale", 1), Connection(site.nodes)
