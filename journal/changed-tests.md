@@ -958,8 +958,8 @@ Tests that served only old cluster versions were meant to go, and the rule for n
 | The simulator's check of topics, `Readings::are_sent` | A native numbered producer now allows holes too | **Weaker.** In such a run a consumer may be carried over any offset that has no known record, and a search may land after one. Match each hole to a kept reading, or bound them by the resends |
 | The random runs' upgrade | It goes from this build to itself under a higher version | **Weaker.** Only scripted scenarios now migrate old data. Begin some storms from a sample |
 | `no_object_gives_a_producer_in_doubt_a_wrong_count` | Its variant with release 0.2's objects is gone | **Weaker,** since those are still read. Spoil the object of the sample `archived-on-one-holder-2` too |
-| `test_a_salvage_keeps_no_commit_that_only_a_deposed_leader_has`, in place of two tests | It sleeps a second, and never checks that the leader logged a commit | **Weaker,** since it can pass with nothing to judge. Unit tests with mutants cover the rule. Assert that the leader's salvage has one |
-| `test_the_earliest_offset_of_a_whole_topic_takes_no_search` | The store is taken away, where a node was paused | **Weaker.** It no longer shows an answer while a leader is frozen. Keep that case, or state the wait |
+| `test_a_salvage_keeps_no_commit_that_only_a_deposed_leader_has`, in place of two tests | It sleeps a second, and never checks that the leader logged a commit | **Weaker,** since it can pass with nothing to judge. Unit tests with mutants cover the rule. **Mended:** the transactions now name a group, which a salvage lists only beside a commit. The leader's must have it and the others' not. With the commits left out, it fails |
+| `test_the_earliest_offset_of_a_whole_topic_takes_no_search` | The store is taken away, where a node was paused | **Weaker.** It no longer shows an answer while a leader is frozen. **Partly mended:** `test_the_earliest_offset_is_given_while_a_leader_is_frozen` has three replicas. With one, the answer now waits for the leader, as the changelog says |
 | The takings back of a key in `slot_claims/upgrades.rs` | Three tests became one on samples. `Ok(0)` became `is_ok()`, and the check that the partition has rolled is gone | **Slightly weaker.** Put both checks back |
 | Sarama under a new credential, two tests | Expected failures now pass, with `--replaces` added | Right for that flag. The case without it is a limit, and has lost these tests |
 | A migration without most voters, in the simulator and as a script | It used to serve. The simulator now asserts that it does not, and the script is gone | A feature was withdrawn with `--migrate-now`. A salvage and a restore are still checked |
@@ -993,7 +993,7 @@ Most rows give Kafka's or Kinesis's behaviour, or two cases with the same bytes.
 | A held first `EndTxn` from an older Sarama or franz-go | The row's evidence is for commits and `DeleteRecords` only |
 | An administrator with an old list of brokers | It gives a cost of the fix, and no run in which Kafka says that there are no groups |
 
-All of these are now known issues. Two had an argument that was weighed and not accepted: a list of fixed size cannot know every key, but its size is a choice, and no single place serves a start at the end, but a place that lists open transactions would.
+All of these are now known issues. Two had an argument that was weighed and not accepted: a list of fixed size cannot know every key, but its size is a choice, and no single place serves a start at the end, but a place that lists open transactions would, for native readers.
 
 ### Two bugs that the reading found
 
