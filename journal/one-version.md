@@ -43,4 +43,14 @@ The random search does the same in a tenth of its seeds. Its migrations used to 
 | any core, so that each loop waited for one over half of the time | given up after 3 minutes, with 16 partitions rolled |
 
 In the second run all 256 rolls sent their key tables at once. Nodes took each other for down, and 1,739 rolls were rolled back in 80 s, each losing what it had sent.
-`Survey::room_to_migrate` allows four times the usual number of intents, and a migration's rolls do not rest after a failure. It should allow fewer once rolls have been rolled back. That is still to be done.
+A migration could have four times the usual number of intents, and its rolls do not rest after a failure.
+
+Now that is only where it starts. Each rollback halves the number, down to one, and each success adds one, so a single crash costs only a few rounds. A rest after each failure would not have helped, since rolls that fail together also wake together.
+With room for only one, a partition that always fails could keep it. So the rolls take turns, and other reshards take none of their room.
+This was tested in the controller's closed loop, whose nodes finish nothing while there are too many intents. The starved run above was not repeated.
+
+## A third form of receipt
+
+From commit bfbccf96, `test_no_retry_of_an_sdk_is_stored_twice` found 9 of 184 records stored twice. The builds of version 3 before commit 1485dfaf hashed a record's place into its receipt, and later ones combine the two by exclusive or.
+So such a build's shards have the receipts, and a retry asks for others. `receipts::adopt_known` could ask for this form too. But a gateway does not know which build came before it, so every retry in the half hour after any start would pay another round trip, for builds that were never released.
+A fix should have the map say that the last migration was from version 3, and ask only then.

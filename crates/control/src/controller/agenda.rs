@@ -16,6 +16,8 @@ const MAX_DOUBLINGS: u32 = 3;
 /// After each leadership transfer in a row that fails, the wait for the next is this many times as long.
 const LEADER_TRANSFER_BACKOFF: u32 = 4;
 const MAX_LEADER_TRANSFER_BACKOFFS: u32 = 3;
+/// A migration may have this many times the usual number of intents. Its writes wait already, so it has none to disturb.
+const MIGRATION_HASTE: usize = 4;
 
 #[derive(Debug)]
 pub(super) struct Agenda {
@@ -24,6 +26,9 @@ pub(super) struct Agenda {
     proposals: VecDeque<(Instant, Change)>,
     watches: BTreeMap<IntentId, Watch>,
     rests: BTreeMap<PartitionId, Rest>,
+    /// How many of a migration's rolls may be under way. Too many starve each other, and are all rolled back.
+    /// So each rollback halves it, down to one, and each success adds one.
+    migration_window: usize,
 }
 
 #[derive(Debug)]
@@ -46,7 +51,8 @@ struct Rest {
 
 impl Agenda {
     pub fn new(policy: Policy) -> Self {
-        Self { policy, proposals: VecDeque::new(), watches: BTreeMap::new(), rests: BTreeMap::new() }
+        let (proposals, watches, rests) = Default::default();
+        Self { migration_window: MIGRATION_HASTE * policy.max_intents, policy, proposals, watches, rests }
     }
 
     /// Proposes `change`, unless one to the same effect is on its way.
@@ -98,6 +104,15 @@ impl Agenda {
         self.rests.get(&partition).is_some_and(|rest| now < rest.until)
     }
 
+    /// When its last rest ends, or ended.
+    pub fn end_of_rest(&self, partition: PartitionId) -> Option<Instant> {
+        self.rests.get(&partition).map(|rest| rest.until)
+    }
+
+    pub fn migration_window(&self) -> usize {
+        self.migration_window
+    }
+
     /// A partition's leadership is being handed over.
     pub fn transfer_leadership(&mut self, now: Instant, partition: PartitionId, to: NodeId) {
         self.rest(now, partition);
@@ -139,7 +154,13 @@ impl Agenda {
         }
         for intent in &applied.ended {
             let is_manual = self.watches.remove(&intent.id).is_some_and(|watch| watch.is_manual);
-            if let Standing::Open(_) = map.standing(intent.coordinator) {
+            let is_rolled_back = matches!(map.standing(intent.coordinator), Standing::Open(_));
+            if map.must_roll(intent.coordinator) {
+                let window =
+                    if is_rolled_back { self.migration_window / 2 } else { self.migration_window + 1 };
+                self.migration_window = window.min(MIGRATION_HASTE * self.policy.max_intents).max(1);
+            }
+            if is_rolled_back {
                 tracing::info!(intent = %intent.id, partition = %intent.coordinator, "a reshard was rolled back");
                 for parent in intent.parents() {
                     let rest = self.rests.entry(parent).or_default();

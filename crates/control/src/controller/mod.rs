@@ -357,6 +357,11 @@ impl Controller {
             wishes.extend(self.backlog.wish(&survey, &wishes));
         }
 
+        // A migration's rolls come first, and take turns, so that one which always fails cannot hold up the rest.
+        wishes.sort_by_key(|wish| match wish.reshard {
+            Reshard::Roll(id) if map.must_roll(id) => (false, agenda.end_of_rest(id)),
+            _ => (true, None),
+        });
         let to_migrate = wishes.iter().filter(|it| survey.migrates(it.reshard)).count();
         if to_migrate > survey.room_to_migrate() {
             // Writes wait for the rest.

@@ -177,12 +177,12 @@ impl<'a> Survey<'a> {
 
     /// How many more intents the controller may begin by itself.
     pub fn room(&self) -> usize {
-        self.room_within(self.policy.max_intents)
+        self.room_within(self.policy.max_intents, |_| true)
     }
 
-    /// The same for the rolls of a migration. Their writes wait already, so they have none to disturb.
+    /// The same for the rolls of a migration. Other reshards take none of their room.
     pub fn room_to_migrate(&self) -> usize {
-        self.room_within(4 * self.policy.max_intents)
+        self.room_within(self.agenda.migration_window(), |id| self.map.must_roll(id))
     }
 
     /// Whether this is such a roll.
@@ -190,11 +190,13 @@ impl<'a> Survey<'a> {
         matches!(reshard, Reshard::Roll(id) if self.map.must_roll(id))
     }
 
-    fn room_within(&self, limit: usize) -> usize {
+    /// Only the reshards of a partition that `counts` take room.
+    fn room_within(&self, limit: usize, counts: impl Fn(PartitionId) -> bool) -> usize {
         // One that has lost its majority may wait for ever, and must not hold up the rest.
         let is_moving = |id| self.fresh_load(id).is_some();
-        let pending = self.map.intents().filter(|intent| is_moving(intent.coordinator)).count();
-        limit.saturating_sub(pending + self.agenda.plans().count())
+        let pending = self.map.intents().filter(|it| is_moving(it.coordinator) && counts(it.coordinator));
+        let planned = self.agenda.plans().filter(|plan| parents(plan.reshard).any(&counts));
+        limit.saturating_sub(pending.count() + planned.count())
     }
 }
 

@@ -8,6 +8,7 @@ mod autoscaling;
 mod cluster;
 mod compaction;
 mod memory;
+mod migration;
 mod repair;
 mod requests;
 mod retention;

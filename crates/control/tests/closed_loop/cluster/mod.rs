@@ -27,6 +27,10 @@ pub struct Cluster {
     pub copying_stalls: bool,
     /// While this is set, no node gets on with a round of compaction.
     pub rounds_stall: bool,
+    /// While there are more intents than this, none gets anywhere.
+    pub most_intents: usize,
+    /// No reshard of this partition gets anywhere.
+    pub stuck: Option<PartitionId>,
     pub now: Now,
     controller: Controller,
     random: Random,
@@ -107,6 +111,8 @@ impl Cluster {
             tally,
             copying_stalls,
             rounds_stall: false,
+            most_intents: usize::MAX,
+            stuck: None,
             now,
             controller,
             random,

@@ -23,6 +23,9 @@ impl Cluster {
     }
 
     pub(super) fn decide_intents(&mut self) {
+        if self.map.intents().count() > self.most_intents {
+            return;
+        }
         let ending = |id| {
             let (start, records) = (self.parent(id)?.start, self.groups[&id].records);
             let (position, digest, last_saved_at) = Default::default();
@@ -31,6 +34,7 @@ impl Cluster {
         };
         let ready =
             self.map.intents().filter(|it| it.children.iter().all(|it| self.has_majority(&it.replicas)));
+        let ready = ready.filter(|it| Some(it.coordinator) != self.stuck);
         let sealed: Vec<_> =
             ready.filter_map(|it| Some((it.id, it.parents().map(ending).collect::<Option<_>>()?))).collect();
         for (intent, endings) in sealed {
