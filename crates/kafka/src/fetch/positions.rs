@@ -96,3 +96,46 @@ impl Positions {
         slots.insert(slot, Position { stream, offsets, was_refused: false });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OLD: StreamId = StreamId(1);
+    const NAMESAKE: StreamId = StreamId(2);
+
+    /// It asked the old topic's slots 0 and 1 for offset 0, and was given two records by each.
+    fn after_two_records() -> Positions {
+        let (mut positions, room) = (Positions::default(), Room::of(1 << 20));
+        (0..2).for_each(|slot| positions.note("vans", OLD, slot, 0..=2, &room));
+        positions
+    }
+
+    fn at(slot: u32, offset: u64) -> Fetch {
+        Fetch { slot, offset, max_bytes: 1 }
+    }
+
+    #[test]
+    fn only_a_fetch_that_goes_on_from_a_deleted_namesake_is_refused() {
+        let mut positions = after_two_records();
+        assert!(!positions.refuses("vans", OLD, &at(0, 2)));
+        assert!(positions.refuses("vans", NAMESAKE, &at(0, 2)), "it skips the namesake's start");
+        for (name, fetch) in [("vans", at(0, 0)), ("vans", at(0, 3)), ("vans", at(2, 2)), ("other", at(0, 2))]
+        {
+            assert!(!positions.refuses(name, NAMESAKE, &fetch), "{name}: {fetch:?}");
+        }
+    }
+
+    #[test]
+    fn each_slot_is_refused_until_the_consumer_has_heard_or_has_reset() {
+        let mut positions = after_two_records();
+        let refused = |it: &mut Positions| [0, 1].map(|slot| it.refuses("vans", NAMESAKE, &at(slot, 2)));
+        // A search before any refusal is no reset.
+        positions.on_search("vans", 1);
+        assert_eq!(refused(&mut positions), [true, true]);
+        positions.on_told("vans", 0);
+        assert_eq!(refused(&mut positions), [false, true]);
+        positions.on_search("vans", 1);
+        assert_eq!(refused(&mut positions), [false, false]);
+    }
+}

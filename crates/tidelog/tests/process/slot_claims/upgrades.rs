@@ -82,7 +82,9 @@ async fn a_claim_to_a_key_that_the_read_has_taken_back_is_not_honoured() {
         batch.date_claims(claimed_in);
         assert_eq!(put(batch).await, Err(AppendError::Unclaimed), "a key is in two slots: {step}");
         assert_eq!(topic.claim(0, Some(&ours), ClaimStep::Take).await, SlotClaim::Refused);
-        assert!(put(topic.claimed_batch(&theirs).await).await.is_ok());
+        // The claim was granted by the topic's first partition.
+        assert_ne!(cluster.open()[0]["id"].as_u64().unwrap(), 1, "the gateway would not claim it again");
+        assert_eq!(put(topic.claimed_batch(&theirs).await).await, Ok(0), "{step}");
         assert!(topic.takes_native(&ours).await);
     }
 }
