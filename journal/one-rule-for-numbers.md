@@ -71,8 +71,24 @@ By the rows' sizes a default node holds 5.3 million keys of 12 bytes, where it h
 
 Numbers that count from a unit's start are wide, so the update in place now covers that form too.
 
+## Replays
+
+Testers found three faults in the replay.
+
+**After `--compaction off` it delivered compacted readings again,** since it asked whether compaction is on now. The map does not remember that it has ever been, as it does for a key expiry, and a client sees no generations.
+
+| option | verdict |
+|---|---|
+| A flag in the map | Exact, but it changes a stored format, and says nothing of topics that were compacted before it |
+| Look for holes in the offsets | It reads the whole topic, and must tell compaction's holes from markers and jumps. Not built |
+| Call nothing missing in a topic | It refuses nearly every replay after a loss |
+| Trust a topic only from the key's first number in the log | Chosen. A finished round drops a key's earliest records, as retention does. It wrongly refuses a line below that number in a topic that was never compacted |
+
+**A line after a lost reading was refused for good,** since it went as a silent reading, and each `produce` is a new producer whose 30 s begin again. It now may jump.
+Storing it without its number would have let the van's own resend double it. Each key's lines that are ahead are sorted first, or the highest would take the numbers from the rest.
+
+**Replays at the same time each stored every line.** A comparison reads and then writes, and a line without its number has nothing in the log to make it once.
+
 ## What is left
 
-- A comparison asks whether compaction is on now. The map does not remember that it has ever been, as it does for a key expiry.
 - Only a topic's slots keep lulls, so a plain stream cannot say that the deleted offsets after a reader's place held only kept readings.
-- A replayed line that is ahead of its key is sent as a silent reading, so it is refused at a gap until it is given `key_seq_after`.

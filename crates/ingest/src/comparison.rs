@@ -115,12 +115,15 @@ impl Comparison {
         }
     }
 
-    /// Retention deletes a key's lowest numbers, and compaction any.
+    /// Retention deletes a key's lowest numbers, and compaction any while it runs. What it has finished also lacks only
+    /// the lowest, and nothing says whether a topic has ever been compacted.
     fn mind_deletions(&mut self, stream: &Stream, floor: &RangeMap<Offset>) {
         for (name, key) in &mut self.0 {
             if stream.settings.added.compaction.is_on {
                 key.whole_from = None;
-            } else if *floor.get(stream.hash.hash(name)) <= stream.first_offset() {
+            } else if stream.hash.slots().is_none()
+                && *floor.get(stream.hash.hash(name)) <= stream.first_offset()
+            {
                 key.whole_from = Some(0);
             }
         }

@@ -51,6 +51,7 @@ pub async fn compare_replayed(client: &Client, stream: &str, run: &mut Run) -> R
         stream::iter(keys).map(last_of).buffer_unordered(QUESTIONS_AT_ONCE).try_collect().await?;
     comparison.read(client, stream).await?;
 
+    sort_lines_ahead(run, &lasts);
     let (mut answers, mut repeats, mut taken) = (Vec::new(), Run::new(), BTreeSet::new());
     let mut highest_sent = BTreeMap::new();
     run.retain_mut(|(number, line)| {
@@ -64,6 +65,8 @@ pub async fn compare_replayed(client: &Client, stream: &str, run: &mut Run) -> R
             Finding::CannotTell if !is_ahead => Answer::refused(CANNOT_TELL.into()),
             _ if is_ahead && highest_sent.get(&record.key).copied() < record.key_seq => {
                 highest_sent.insert(record.key.clone(), record.key_seq.expect("it is a reading"));
+                // The readings before it may be lost for good.
+                record.may_jump |= record.key_seq_after.is_none();
                 return true;
             }
             // An earlier line may take its number, or two nodes' files may both have it.
@@ -82,4 +85,23 @@ pub async fn compare_replayed(client: &Client, stream: &str, run: &mut Run) -> R
         false
     });
     Ok(Compared { answers, repeats })
+}
+
+/// Puts each key's replayed lines that it has yet to reach in the order of their numbers, so that none passes another.
+fn sort_lines_ahead(run: &mut Run, lasts: &BTreeMap<Vec<u8>, Option<u64>>) {
+    let mut ahead = BTreeMap::<_, Vec<_>>::new();
+    for (place, (_, line)) in run.iter().enumerate() {
+        if let Some(record) = line.as_ref().ok().filter(|it| it.is_replayed())
+            && let Some((key, _)) =
+                lasts.get_key_value(&record.key).filter(|(_, last)| **last < record.key_seq)
+        {
+            ahead.entry(key).or_default().push(place);
+        }
+    }
+    for places in ahead.into_values() {
+        let take = |place: &usize| std::mem::replace(&mut run[*place], (0, Ok(Record::default())));
+        let mut lines = Vec::from_iter(places.iter().map(take));
+        lines.sort_by_key(|(_, line)| line.as_ref().ok().map(|it| it.key_seq));
+        places.into_iter().zip(lines).for_each(|(place, line)| run[place] = line);
+    }
 }

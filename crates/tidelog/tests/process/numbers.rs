@@ -1,8 +1,10 @@
 //! Numbered readings through the command line: strays, and replays.
 
+use std::io::Write;
+
 use serde_json::{Value, json};
 
-use crate::support::{TestCluster, http_get};
+use crate::support::{TestCluster, eventually, http_get};
 
 const NEW_RUN: u64 = 1_800_000_000_000_000;
 
@@ -12,6 +14,14 @@ fn lines(lines: impl IntoIterator<Item = Value>) -> String {
 
 fn reading(key_seq: u64, value: &str) -> Value {
     json!({"key": "van-7", "key_seq": key_seq, "value": value})
+}
+
+/// Such readings as a node sets them aside.
+fn to_replay(readings: &[(u64, &str)]) -> String {
+    lines(readings.iter().map(|(key_seq, value)| {
+        json!({"partition": 9, "offset": key_seq, "saved_at_ms": 1, "key": "van-7", "value": value, "key_seq": key_seq,
+               "key_seq_may_repeat": true})
+    }))
 }
 
 /// Sends lines, and gives their answers in order.
@@ -95,6 +105,63 @@ fn a_replay_stores_only_what_is_missing_however_often_it_is_run() {
     }
     send(&cluster, lines([reading(5, "e")]));
     assert_eq!(log(&cluster).len(), whole.len(), "the van's own resend is delivered");
+}
+
+#[test]
+fn a_replay_goes_past_lost_readings_in_the_order_of_its_numbers() {
+    for kind in ["--partitions 1", "--slots 8 --key-seq-header"] {
+        let cluster = TestCluster::running(1);
+        cluster.tidelog(&format!("stream create vans --replicas 1 {kind}")).succeeds();
+        send(&cluster, lines([reading(1, "a")]));
+        let whole = [("a", Some(1)), ("d", Some(4)), ("e", Some(5)), ("g", Some(7)), ("changed", None)];
+        for _ in 0..2 {
+            let input = to_replay(&[(5, "e"), (7, "g"), (4, "d"), (4, "changed")]);
+            cluster.tidelog("produce vans").input(input).succeeds();
+            assert_eq!(log(&cluster), whole.map(|(value, key_seq)| (value.into(), key_seq)));
+        }
+    }
+}
+
+#[test]
+fn a_replay_refuses_what_compaction_deleted_before_it_was_switched_off() {
+    let cluster = TestCluster::running(1);
+    cluster
+        .tidelog("stream create vans --replicas 1 --partitions 1 --slots 1 --key-seq-header --compaction on")
+        .succeeds();
+    send(&cluster, lines([reading(1, "a"), reading(2, "b"), reading(3, "c")]));
+    cluster.tidelog("partition roll vans 1").succeeds();
+    eventually("it is compacted", || (log(&cluster).len() == 1).then_some(()));
+    cluster.tidelog("stream configure vans --compaction off").succeeds();
+    cluster.tidelog("produce vans").input(to_replay(&[(1, "a"), (2, "b")])).fails(1, "may have deleted");
+    assert_eq!(log(&cluster), [("c".into(), Some(3))]);
+}
+
+/// It shows a known issue: docs/known-issues.md#a-replay-into-a-topic
+#[test]
+#[should_panic(expected = "may have deleted")]
+fn known_issue_a_topic_that_was_never_compacted_takes_a_replay_below_a_keys_first_number() {
+    let cluster = TestCluster::running(1);
+    cluster.tidelog("stream create vans --replicas 1 --slots 1 --key-seq-header").succeeds();
+    send(&cluster, lines([reading(2, "b")]));
+    cluster.tidelog("produce vans").input(to_replay(&[(1, "a")])).succeeds();
+}
+
+/// It shows a known issue: docs/known-issues.md#replays-at-the-same-time
+#[test]
+#[should_panic(expected = "a line is stored twice")]
+fn known_issue_replays_at_the_same_time_store_each_line_once() {
+    let cluster = TestCluster::running(1);
+    cluster.tidelog("stream create vans --replicas 1").succeeds();
+    send(&cluster, lines([reading(100, "last")]));
+    for key_seq in 1..=5 {
+        let (input, replay) = (to_replay(&[(key_seq, "lost")]), || cluster.tidelog("produce vans").spawn());
+        let mut replays = [(); 6].map(|()| replay());
+        let mut inputs = replays.each_mut().map(|it| it.stdin());
+        inputs.iter_mut().for_each(|it| it.write_all(input.as_bytes()).unwrap());
+        drop(inputs);
+        replays.into_iter().for_each(|it| drop(it.finish().succeeded()));
+        assert_eq!(log(&cluster).len() as u64, 1 + key_seq, "a line is stored twice");
+    }
 }
 
 #[test]
