@@ -88,6 +88,10 @@ Testers found three faults in the replay.
 Storing it without its number would have let the van's own resend double it. Each key's lines that are ahead are sorted first, or the highest would take the numbers from the rest.
 
 **Replays at the same time each stored every line.** A comparison reads and then writes, and a line without its number has nothing in the log to make it once.
+A producer's own numbers cannot do that, since each process is another producer. So replays join one consumer group, and only the owner of its lowest hash compares and writes.
+Owning every hash would not do: two that join together each get half, and would wait for each other. The owner has a heartbeat answered between its comparison and its writes.
+The group first began at the latest record, which a restored cluster refuses, so no replay worked where it is most needed. It begins at the earliest, and those that wait read in vain.
+The turn is a lease and no fence, so writes that it has begun can still land after it has been replaced.
 
 ## What is left
 

@@ -146,10 +146,8 @@ fn known_issue_a_topic_that_was_never_compacted_takes_a_replay_below_a_keys_firs
     cluster.tidelog("produce vans").input(to_replay(&[(1, "a")])).succeeds();
 }
 
-/// It shows a known issue: docs/known-issues.md#replays-at-the-same-time
 #[test]
-#[should_panic(expected = "a line is stored twice")]
-fn known_issue_replays_at_the_same_time_store_each_line_once() {
+fn replays_at_the_same_time_store_each_line_once() {
     let cluster = TestCluster::running(1);
     cluster.tidelog("stream create vans --replicas 1").succeeds();
     send(&cluster, lines([reading(100, "last")]));
@@ -162,6 +160,8 @@ fn known_issue_replays_at_the_same_time_store_each_line_once() {
         replays.into_iter().for_each(|it| drop(it.finish().succeeded()));
         assert_eq!(log(&cluster).len() as u64, 1 + key_seq, "a line is stored twice");
     }
+    cluster.tidelog("produce vans").input(to_replay(&[(6, "lost")])).succeeds();
+    assert!(!cluster.tidelog("group list").succeeds().contains("tidelog-replay"));
 }
 
 #[test]

@@ -4,6 +4,7 @@
 
 mod answers;
 mod replay;
+mod turn;
 
 use std::io::{self, IsTerminal};
 use std::pin::pin;

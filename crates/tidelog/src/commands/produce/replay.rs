@@ -8,6 +8,7 @@ use tokio::sync::mpsc::{Receiver, Sender};
 use tokio::time::timeout;
 
 use super::Producer;
+use super::turn::Turn;
 
 const MOST_GATHERED_BYTES: usize = 256 << 20;
 /// A script may wait for its answers before it writes more.
@@ -32,6 +33,21 @@ impl Producer {
                 run.extend(more);
             });
         }
+        let mut turn = Turn::take(&self.client, &self.stream).await?;
+        let sent = self.send_missing(run, &mut turn, unsent).await;
+        self.pool.flush().await;
+        if self.pool.settle(self.handle).await {
+            turn.end(&self.client, &self.stream).await;
+        }
+        sent.and(input)
+    }
+
+    async fn send_missing(
+        &self,
+        mut run: Run,
+        turn: &mut Turn,
+        unsent: &Sender<(u64, Answer)>,
+    ) -> Result<()> {
         while !run.is_empty() {
             self.pool.flush().await;
             anyhow::ensure!(
@@ -41,11 +57,12 @@ impl Producer {
             let compared = compare_replayed(&self.client, &self.stream, &mut run).await;
             let Compared { answers, repeats } =
                 compared.context("cannot compare the lines that were set aside with the stream")?;
+            turn.confirm().await?;
             self.submit(&std::mem::replace(&mut run, repeats), unsent).await?;
             for answer in answers {
                 unsent.send(answer).await?;
             }
         }
-        input
+        Ok(())
     }
 }
