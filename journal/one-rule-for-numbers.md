@@ -93,6 +93,27 @@ Owning every hash would not do: two that join together each get half, and would 
 The group first began at the latest record, which a restored cluster refuses, so no replay worked where it is most needed. It begins at the earliest, and those that wait read in vain.
 The turn is a lease and no fence, so writes that it has begun can still land after it has been replaced.
 
+## A place just before kept readings
+
+A group that has read a plain stream to its end, and then stops, is told that it has expired if resends follow and retention deletes them. Before kept readings took offsets, it went on. No mend was found that stores nothing new, since the blocks have gone by the time that the reader asks.
+
+| option | |
+|---|---|
+| Lulls, as topics have | A slot keeps those, and a plain stream has no slots |
+| Calling the partition emptied, as compaction does | That is all or nothing, so a reader before its delivered records would skip them in silence |
+| Retention sparing such a partition | Any resend would keep data past its time |
+| **A partition's ending says where its last delivered record was** | The likely mend. The map's `missed_below` would rise only to there, and readers already pass from that to the floor. It changes the seal's entry, the map and its pages, and a replica must know that offset after a restart |
+
+## A loss that is partly refilled
+
+A key's next reading clears its row's flag of a loss, even if that is only the first of ten that were lost. The van is then refused for good, as it was before this rule.
+Keeping the flag until the key has jumped would mend that. But most keys lose nothing and never jump, so each would keep its pass for ever. Months later, a van that sent live readings first for 30 s would have its backlog made strays, which are not billed. A refusal loses nothing, so it stays.
+A pass that ends some time after the loss needs that time in the row or the partition.
+
+## A reading that may not be first
+
+`may_be_first=false` at first sent no time waited, so no wait took it past a gap. Always sending the time would let it be its key's first, which is the one thing that it forbids. So the client sends it only if the last refusal named the number that was expected, which shows that the key had one.
+
 ## What is left
 
 - Only a topic's slots keep lulls, so a plain stream cannot say that the deleted offsets after a reader's place held only kept readings.

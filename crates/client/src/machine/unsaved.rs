@@ -112,6 +112,11 @@ impl Unsaved {
         }
     }
 
+    /// Whether this reading was last refused at a key that had a number, and so not as its key's first.
+    pub fn is_at_a_gap(&self, key: KeyId, key_seq: u64) -> bool {
+        self.failures.get(&(key, key_seq)).is_some_and(|it| it.missing_from > 0)
+    }
+
     /// Whether this reading or a lower one of its key has failed.
     pub fn has_failures_up_to(&self, key: KeyId, key_seq: u64) -> bool {
         self.failures.range((key, 0)..=(key, key_seq)).next().is_some()

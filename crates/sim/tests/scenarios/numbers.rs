@@ -3,12 +3,14 @@
 //! Each write has a value of its own, so one that has an earlier write's number is a changed reading.
 
 use tidelog_client::{Outcome, ReaderOptions, Reason};
+use tidelog_control::Standing;
 use tidelog_protocol::{HashRange, KEY_SEQ_WAIT_AFTER_A_LOSS, Predecessor};
 use tidelog_sim::{Answer, Progress, WriteId};
 
 use crate::crashes::Kind;
-use crate::heirs::{expect_outcome, numbered, restore};
+use crate::heirs::{expect_jumps, expect_outcome, numbered, restore};
 use crate::object_store::{archiving, until_released};
+use crate::readers::{from, origin};
 use crate::script::*;
 
 /// Where a unit that starts now begins to count.
@@ -280,4 +282,70 @@ fn with_no_wait_a_reading_passes_any_gap_but_one_that_its_own_producer_has_left(
         expect_outcome(s, numbered(7, 8), "refused");
         [6, 8].into_iter().for_each(|key_seq| expect_outcome(s, numbered(7, key_seq), "stored"));
     });
+}
+
+#[test]
+fn a_wait_takes_a_reading_that_may_not_be_first_past_a_gap_and_never_makes_it_the_first() {
+    for wait in [secs(0), secs(2)] {
+        Scenario::of(3, 1).with_stream(|it| it.key_seq_wait = Some(wait)).play(|s| {
+            let gateway = s.write_through(0);
+            s.begin_vans_at(gateway, 1);
+            expect_outcome(s, numbered(7, 1), "stored");
+            [7, 8].into_iter().for_each(|van| expect_outcome(s, numbered(van, 3), "refused"));
+            s.wait(secs(3));
+            expect_outcome(s, numbered(7, 3), "stored");
+            expect_outcome(s, numbered(8, 3), "refused");
+        });
+    }
+}
+
+#[test]
+fn a_wait_frees_a_silent_van_that_has_had_only_some_of_its_lost_readings_back() {
+    archiving(3, 1).losing_records().with_stream(|it| it.key_seq_wait = Some(secs(2))).play(|s| {
+        lose_the_latest_readings(s, 2);
+        expect_outcome(s, numbered(1, 3), "stored");
+        expect_jumps(s, [numbered(1, 6)]);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the van is still refused")]
+fn known_issue_a_silent_van_goes_on_after_only_some_of_its_lost_readings_have_come_back() {
+    archiving(3, 1).losing_records().play(|s| {
+        lose_the_latest_readings(s, 2);
+        expect_outcome(s, numbered(1, 3), "stored");
+        expect_outcome(s, numbered(1, 6), "refused");
+        s.wait(KEY_SEQ_WAIT_AFTER_A_LOSS + secs(1));
+        let write = s.send(numbered(1, 6));
+        let is_saved = matches!(s.answer_to(write), Answer::Saved(..));
+        s.expect(Promise::Recovery, is_saved, "the van is still refused");
+    });
+}
+
+/// A reader has had both readings, and stops. Retention deletes them, and these resends, before it goes on.
+fn resume_after_retention(resends: &[u64]) {
+    Scenario::of(3, 1).with_stream(|it| it.retention.age = Some(secs(8))).play(|s| {
+        send_all(s, [1, 2].map(|it| numbered(7, it)));
+        let mut checkpoint = origin(s);
+        checkpoint.next.raise(HashRange::ALL, 2);
+        send_all(s, resends.iter().map(|it| numbered(7, *it)));
+        s.rolled(P1);
+        s.until("it is deleted", |it| it.map().standing(P1) == Standing::Gone);
+        s.wait(secs(1));
+        s.save(numbered(7, 3));
+        let consumer = s.read(ReaderOptions { until_end: true, ..from(checkpoint) });
+        let end = s.stopped(consumer);
+        s.expect(Promise::Checkpoints, end == Progress::Finished, format_args!("it ended with {end:?}"));
+    });
+}
+
+#[test]
+fn a_reader_that_has_had_every_reading_outlasts_retention() {
+    resume_after_retention(&[]);
+}
+
+#[test]
+#[should_panic(expected = "it ended with Failed(Expired")]
+fn known_issue_a_reader_that_has_missed_only_resends_outlasts_retention() {
+    resume_after_retention(&[1]);
 }

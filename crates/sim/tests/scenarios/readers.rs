@@ -8,14 +8,14 @@ use tidelog_sim::Progress;
 
 use crate::script::*;
 
-fn origin(s: &Stage) -> Checkpoint {
+pub fn origin(s: &Stage) -> Checkpoint {
     Checkpoint::origin(
         s.map().stream_named(STREAM).map(|stream| stream.id).unwrap_or_default(),
         HashRange::ALL,
     )
 }
 
-fn from(checkpoint: Checkpoint) -> ReaderOptions {
+pub fn from(checkpoint: Checkpoint) -> ReaderOptions {
     ReaderOptions { start: Start::Checkpoint(checkpoint), ..ReaderOptions::default() }
 }
 

@@ -191,7 +191,9 @@ impl<T> Buffer<T> {
         }
         let key = KeyId::new(owner.scope(), write.key);
         let numbering = self.unsaved.on_submitted(key, key_seq, write.may_jump);
-        let less_one = Numbering::silent(key_seq, key_seq.checked_sub(1), None);
+        // A wait takes it past a gap, but does not make it its key's first.
+        let waited = numbering.waited().filter(|_| self.unsaved.is_at_a_gap(key, key_seq));
+        let less_one = Numbering::silent(key_seq, key_seq.checked_sub(1), waited);
         (if write.may_be_first { numbering } else { less_one }, Some(key))
     }
 
