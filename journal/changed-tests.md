@@ -1001,3 +1001,13 @@ Both were confirmed by tests that failed first.
 
 - A group in doubt waited only in slots that had a commit, though a slot's first commit can be lost like any other. Slots without one now wait while any slot of their topic is in doubt, which needs no new stored state. A group with no commit in the topic has nowhere to keep the mark, so `group admit` frees it, and the manual says so.
 - Whether a credential administers a group was judged by the topics that the group already had, so it could add offsets of any topic that it may read. The request's topics now count too. They never make it an administrator by themselves, or one offset of a tenant's own topic would open any group that has only members.
+
+### Changed after that reading
+
+These verdicts are model-labelled too, by a reader who did not make the changes.
+
+| test | change | verdict |
+|---|---|---|
+| `test_compaction.py`, with a store | Its cluster has `--backup-window 0s` | As strict. It looks for old values in the store, which the window now keeps on purpose |
+| `test_comparison.py` | It takes the nodes' ids from `DescribeCluster`, with fenced ones | As strict. Ids were always left out of the comparison |
+| `a_backup_that_is_taken_node_by_node_keeps_…` | Only the van that skips a number is expected to wait | As strict. The other must now be stored at once |

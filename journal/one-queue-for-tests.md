@@ -1,0 +1,36 @@
+# Running the tests from two queues
+
+## The problem
+
+CI took 35 minutes on 32 cores. `scripts/test` ran seven phases in turn, and the longest of them mostly waited: Kafka's clients ran five files at a time, on under two cores.
+There was also nothing between one crate's tests and all of them.
+
+Timing each test as a process of its own gave these sums. The machine was starved, so the times on the clock are high, and the processor time of children that a test does not wait for is missing.
+
+| | jobs | on the clock | processor time |
+|---|---|---|---|
+| unit tests, scenarios and 230 seeds | 2,841 | | 91 minutes |
+| real processes, by Rust test or Python file | 455 | 227 minutes | 43 minutes |
+| building the libraries' tests, from nothing | | | 49 minutes |
+| Clippy, from nothing | | | 14 minutes |
+
+So one kind needs cores, and the other needs many at once.
+
+## Options
+
+| | why it won or lost |
+|---|---|
+| More threads in each phase | Not tried. Each phase would still end with its longest test, alone |
+| `cargo nextest` | Not tried. It runs only Rust's tests, and two thirds of the waiting is Python's. It would be one more tool to install |
+| **A runner of our own, with a queue for each kind** | About 300 lines. It starts the longest first, and packs tests of real processes by the cores that they have kept busy |
+| Starting real processes while the rest still builds | Not tried. The builds fill every core anyway, and their writes would slow the clusters' syncs |
+
+`quick` was to run the changed crates' tests. It runs every test that took under 2 s instead, which needs no rule for what has changed, and uses the same build as the whole run.
+
+## What failed, and wrong guesses
+
+- **Each job first had a session of its own.** Linux shares the processor between sessions before it looks at `nice`, so a run at low priority took most of a shared machine. A process group is enough to interrupt a job.
+- **We meant to queue the audit of five clients too.** It failed in three runs of three on a machine with a load of 290 to 410, each time by [a double of KafkaJS's](bugs/kafkajs-gave-up-and-stayed-connected.md#answers-that-all-come-late) that the last release has too. It runs by itself again, as it always had, and its check is unchanged.
+- **We expected the longest scenario to fit,** once it started first. It took about six minutes of processor time, and over 19 on the clock of a starved machine. It and one other now play six of their seeds at a time.
+- The tests of a procedural macro link to Rust's own libraries, which only Cargo had put on the path.
+- The open scripts in `tests/known-issues` could pass or fail as they liked, so they checked nothing. They now run only with `LONG=1`.
