@@ -1011,3 +1011,4 @@ These verdicts are model-labelled too, by a reader who did not make the changes.
 | `test_compaction.py`, with a store | Its cluster has `--backup-window 0s` | As strict. It looks for old values in the store, which the window now keeps on purpose |
 | `test_comparison.py` | It takes the nodes' ids from `DescribeCluster`, with fenced ones | As strict. Ids were always left out of the comparison |
 | `a_backup_that_is_taken_node_by_node_keeps_…` | Only the van that skips a number is expected to wait | As strict. The other must now be stored at once |
+| `a_cut_off_node_serves_deleted_values` | It judges its readers whether or not the tombstone has gone | Its set-up waited for the tombstone to go, which the fix now prevents, so it gave no verdict. No second reader has checked this row |

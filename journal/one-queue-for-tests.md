@@ -27,6 +27,20 @@ So one kind needs cores, and the other needs many at once.
 
 `quick` was to run the changed crates' tests. It runs every test that took under 2 s instead, which needs no rule for what has changed, and uses the same build as the whole run.
 
+## The result
+
+One run of `.ci/run` on a fresh clone took 942 s, against 2,119 before. A few light tests ran beside it.
+
+| | s |
+|---|---|
+| building and linting | 488 |
+| 3,378 jobs from the two queues | 379 |
+| the audit of five clients | 75 |
+
+**That misses the aim of 15 minutes by 42 s.** Building is now the longest part. For over a minute of it only the scenarios' crate compiles, on three cores, and the program waits behind that for Cargo's lock. Building the program in a folder of its own is the next thing to try.
+
+`quick` took 203 s on four cores, with a warm build and one file touched: 29 s to check and build, and 174 s for 2,480 tests. A change to `protocol` rebuilds far more, and was not timed.
+
 ## What failed, and wrong guesses
 
 - **Each job first had a session of its own.** Linux shares the processor between sessions before it looks at `nice`, so a run at low priority took most of a shared machine. A process group is enough to interrupt a job.

@@ -2,7 +2,7 @@
 
 With the argument `control`, the topic is compacted from the start.
 """
-import itertools, os, subprocess, sys, time
+import contextlib, itertools, os, subprocess, sys, time
 
 from confluent_kafka import Producer
 from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource
@@ -53,7 +53,9 @@ def run() -> tuple[bool, str]:
     assert producer.flush(60) == 0
     roll()
     scan = " ".join(cluster.argv("consume", "s", "--until-end", "--json", "--key", "van-7", seeds=seeds))
-    wait_for("the tombstone's end", lambda: "van-7" not in sh(scan, sound[0].machine), 240, 1)
+    # The tombstone should outlast this wait, since a node has yet to hear of compaction. The readers are judged either way.
+    with contextlib.suppress(TimeoutError):
+        wait_for("the tombstone's end", lambda: "van-7" not in sh(scan, sound[0].machine), 240, 1)
     misled = 0
     for reader in readers:
         lines = itertools.takewhile(lambda it: '"van-9"' not in it, reader.stdout)
