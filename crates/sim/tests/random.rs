@@ -126,13 +126,11 @@ fn a_panic_is_reported_like_any_other_failure() {
 
 /// `journal/bugs/an-aborted-batch-was-stored-again.md`. A change of timing can hide these without fixing them.
 #[test]
-#[should_panic(expected = "is at both")]
-fn known_issue_an_acknowledged_batch_of_an_aborted_transaction_is_not_stored_in_the_next() {
+fn an_acknowledged_batch_of_an_aborted_transaction_is_not_stored_in_the_next() {
     play_all(81_012_480..81_012_481, GATEWAYS);
 }
 
 #[test]
-#[should_panic(expected = "OutOfOrderSequenceNumber without cause")]
-fn known_issue_a_producer_that_goes_on_after_an_abort_is_not_out_of_order() {
+fn a_producer_that_goes_on_after_an_abort_is_not_out_of_order() {
     play_all(81_007_471..81_007_472, GATEWAYS);
 }

@@ -19,7 +19,8 @@ use super::row::{Claim, Row};
 /// Whether a transactional batch is new though its numbers are used, since its producer took them back at its latest `abort`.
 pub(super) fn is_redone(claim: &Claim<'_>, known: Option<&Row>, abort: u64) -> Result<bool, AckStatus> {
     let reuses_numbers = known.is_some_and(|row| row.is_taken_back_by(claim.sequence, abort));
-    let is_untroubled = claim.is_untroubled(known, abort, reuses_numbers);
+    // Only a producer that gives batches up takes numbers back. From any other, this is a copy that its gateway has sent again.
+    let is_untroubled = claim.caution.may_be_given_up && claim.is_untroubled(known, abort, reuses_numbers);
     match claim.caution.was_sent_after(abort).map(|is_shown| is_shown || is_untroubled) {
         Some(true) if reuses_numbers => {
             marks::reached("a batch took an aborted one's numbers");
