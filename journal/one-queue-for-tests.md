@@ -39,6 +39,8 @@ One run of `.ci/run` on a fresh clone took 942 s, against 2,119 before. A few li
 
 **That misses the aim of 15 minutes by 42 s.** Building is now the longest part. For over a minute of it only the scenarios' crate compiles, on three cores, and the program waits behind that for Cargo's lock. Building the program in a folder of its own is the next thing to try.
 
+**Thirty tests of real processes at once were too many.** In a second run, one test saw only two of its three nodes lead for 30 s, probably since the third was called slow. Twelve now run at once, where nine did before the queues. That has not been timed, and should add about five minutes.
+
 `quick` took 203 s on four cores, with a warm build and one file touched: 29 s to check and build, and 174 s for 2,480 tests. A change to `protocol` rebuilds far more, and was not timed.
 
 ## What failed, and wrong guesses

@@ -8,8 +8,8 @@ from job import Job, Kind, Result, Running
 
 #: Tests of real processes may expect to keep this share of their cores busy. The rest is for their bursts.
 BUSY_SHARE = 0.6
-#: Most of those only wait, so more of them run than there are cores.
-JOBS_FOR_A_CORE = {Kind.COMPUTING: 1, Kind.PROCESSES: 1.5}
+#: Those mostly wait, but their bursts add up, and a node that is held up for long is called slow.
+JOBS_FOR_A_CORE = {Kind.COMPUTING: 1, Kind.PROCESSES: 0.6}
 POLL_S = 0.005
 
 
