@@ -39,4 +39,23 @@ The real client does the same against one node that is paused across each try's 
 | 4 | fails as probably stored | 2 |
 
 The first try is stored. The second takes back its numbers, so its error is not taken for heard. The third's is, since no request follows within a second, and so the fourth passes for an equal reading.
-A longer wait for the next request would only move the edge, since KafkaJS's backoff doubles up to 30 s. No fix has been tried.
+A longer wait for the next request would only move the edge, since KafkaJS's backoff doubles up to 30 s.
+
+**No rule can be right here.** Take two histories of one producer with one key, after a first try that was stored and timed out.
+
+| | its application | each later request | each answer |
+|---|---|---|---|
+| A | sends one reading, which the library retries *n* times | has the same numbers, key and value, and a new time | is read after the timeout, and dropped |
+| B | gives the first up, and sends *n* equal readings, at the times of A's retries | the same, since each failure takes the numbers back | is read in time |
+
+The kernel acknowledges each answer in both, and KafkaJS sends nothing of its own after a timeout or after an error that it does not retry. So the node gets the same bytes at the same times, for any *n*.
+It has three answers to the last request:
+
+| answer | in A | in B |
+|---|---|---|
+| "stored already", as Apache Kafka says by the numbers alone | right | loses an acknowledged reading |
+| store it | doubles the reading | right |
+| "probably stored" | right | fails the send, and takes the numbers back, so that the next is the same again. A van that reports "parked" is refused for ever |
+
+Only the third is never wrong, and it must end somewhere. Wherever it ends, an A with that many retries is doubled, and an idempotent KafkaJS retries without limit by default.
+A later end would have healthy producers refused for longer after every lost answer, to help only those that time out again and again. So the end stays where it is, and this is a limit.
