@@ -116,6 +116,21 @@ def test_a_group_is_its_first_users_until_another_reserves_it(site: Site, way: s
     assert allowed(claimant, heir) == [True, False]
 
 
+@pytest.mark.parametrize("protocol", ["classic", "consumer"])
+def test_an_administrator_of_a_groups_topic_takes_no_slot_of_another(site: Site, protocol: str) -> None:
+    scratch, readings = (topic_with_readings(site, f"{it}-{protocol}") for it in ["scratch", "readings"])
+    tenant, billing, group = f"tenant-{protocol}", f"billing-of-{protocol}", f"bills-{protocol}"
+    site.nodes.issue(tenant, "--admin", scratch, "--consume", readings)
+    site.nodes.issue(billing, "--consume", "*", "--groups", group)
+    for holder in billing, tenant:
+        with consumer(site, holder, group) as client:
+            client.commit(offsets=[TopicPartition(scratch, 0, 1)], asynchronous=False)
+    with consumer(site, tenant, group, **{"group.protocol": protocol}) as client:
+        client.subscribe([readings])
+        message = client.poll(60)
+        assert message and "Group authorization failed" in str(message.error()), "it took billing's slot"
+
+
 def test_a_reader_sees_the_offsets_that_it_cannot_move(site: Site) -> None:
     topic = topic_with_readings(site, "watched")
     for name in "watched-billing", "watcher":

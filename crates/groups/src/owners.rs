@@ -7,7 +7,8 @@
 //! | is from before there were owners | the credentials of that time, and their successors |
 //! | is none of those | anybody, who thereby becomes its owner |
 //!
-//! An administrator of its streams may use any group. Questions are not judged here, nor changes that only administrators may make.
+//! An administrator of its streams may use any group, but be a member of another's Kafka group only with `admin` on all streams:
+//! a member can take or withhold the slots of whatever any member subscribes to. Questions are not judged here, nor changes that only administrators may make.
 //!
 //! The coordinator judges, since that takes the map. It judges each request again as it goes into an entry, and the entry ends
 //! with the [`Claim`]s. Only one entry is under way at a time, so no verdict is stale when it is applied.
@@ -145,6 +146,7 @@ impl User {
         let named = || offsets_in(request).into_iter().flat_map(Offsets::keys).map(String::as_str);
         let topics = match group {
             GroupName::Native(key) => Vec::from_iter(credentials.name_of(key.stream)),
+            GroupName::Kafka(_) if is_about_members(request) => Vec::new(),
             GroupName::Kafka(name) if shard.has(group) => shard.kafka().topics_of(name),
             // Any tenant administers some topic, and could take a reserved name with an offset of that.
             GroupName::Kafka(_) if !reserving.is_empty() => Vec::new(),
@@ -286,6 +288,11 @@ impl Users {
             self.prune_above = 2 * self.by_caller.len();
         }
     }
+}
+
+/// Whether it acts for a member of a Kafka group, or removes one.
+fn is_about_members(request: &GroupRequest) -> bool {
+    matches!(request, GroupRequest::Kafka(_, _, action) if !matches!(**action, Action::Commit(None, ..)))
 }
 
 fn offsets_in(request: &GroupRequest) -> Option<&Offsets> {

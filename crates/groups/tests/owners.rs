@@ -5,7 +5,9 @@ use std::time::Duration;
 use tidelog_groups::{Coordinator, CoordinatorShard, Credentials, Order};
 use tidelog_protocol::codec::stored;
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::wire::kafka_group::{Action, Committed, Error, Offsets, Rights, Ticket, TopicOffsets};
+use tidelog_protocol::wire::kafka_group::{
+    Action, Committed, Error, Join, MemberName, Offsets, Profile, Rights, Ticket, TopicOffsets,
+};
 use tidelog_protocol::wire::kafka_transaction::{self as transaction, News, Notice, NoticeDate, Producer};
 use tidelog_protocol::wire::{
     Call, CallId, Caller, GroupChange, GroupKey, GroupRequest, GroupResponse, Lifeline, Nonce, Probe,
@@ -298,6 +300,27 @@ fn an_administrator_of_a_groups_topics_sets_no_offsets_of_other_topics_in_it() {
     s.issue("billing", (Right::Consume, "*"), |it| it.groups = vec!["bills".into()]);
     assert_eq!([s.stage(tenant, "bills", 1), s.ask(tenant, commit("bills"))], [Denied; 2]);
     assert_eq!(s.ask(tenant, own()), Done);
+}
+
+#[test]
+fn only_an_administrator_of_every_stream_is_a_member_of_anothers_kafka_group() {
+    let mut s = Shard::new();
+    let billing = s.reader("billing");
+    let [tenant, operator] = ["vans", "*"].map(|stream| s.issue(stream, (Right::Admin, stream), |_| {}));
+    assert_eq!(s.ask(billing, commit("bills")), Done);
+    let name = MemberName { id: "member".into(), instance: None };
+    let profile = Profile {
+        client_id: String::new(),
+        host: String::new(),
+        session_timeout: Duration::from_secs(10),
+        rebalance_timeout: Duration::from_secs(10),
+        protocols: vec![("range".into(), Default::default())],
+    };
+    let ticket = Ticket { index: 1 << 30, step: 0 };
+    let join = Join { name: name.clone(), is_new: true, ticket, protocol_type: "consumer".into(), profile };
+    for action in [Action::JoinComparingTopics(join), Action::Leave(Nonce(1), name)] {
+        assert_eq!([tenant, operator].map(|by| s.ask(by, kafka("bills", action.clone()))), [Denied, Done]);
+    }
 }
 
 #[test]
