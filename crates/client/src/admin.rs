@@ -5,8 +5,8 @@ use std::time::Duration;
 use rand::Rng;
 use tidelog_protocol::wire::{
     AdminChange, AdminRequest, AdminResponse, CallId, ClusterStatus, Consent, Description, End, HistoryPage,
-    Identity, Kin, Nonce, Outline, PartitionStatus, Refusal, Request, Reshard, ReshardOutcome, Response,
-    Risk, Routes,
+    Identity, Kin, Nonce, OldCommits, Outline, PartitionStatus, Refusal, Request, Reshard, ReshardOutcome,
+    Response, Risk, Routes,
 };
 use tidelog_protocol::{
     Address, Credential, CredentialId, Grant, HashFunction, Hidden, KinesisChange, Located, PartitionId,
@@ -104,6 +104,12 @@ impl Admin {
             return Err(Error::Protocol);
         };
         Ok(zone)
+    }
+
+    /// Whether the cluster was restored as a drill, or descends from one, so that the original's clients do not come to it.
+    pub async fn may_be_a_drill(&self) -> Result<bool, Error> {
+        self.identify().await?;
+        Ok(self.driver.peek(Endpoints::may_be_a_drill))
     }
 
     pub(crate) fn mark(&self) -> Option<tidelog_protocol::RestoreMark> {
@@ -403,7 +409,18 @@ impl Admin {
         id: PartitionId,
         consent: Consent,
     ) -> Result<Vec<PartitionId>, Error> {
-        let change = AdminChange::ForceSealAsAgreed(stream.into(), id, Box::new(consent));
+        self.force_seal_with(stream, id, consent, OldCommits::Keep).await
+    }
+
+    /// The same, with a choice for a slot that has too many gaps already.
+    pub async fn force_seal_with(
+        &self,
+        stream: &str,
+        id: PartitionId,
+        consent: Consent,
+        old_commits: OldCommits,
+    ) -> Result<Vec<PartitionId>, Error> {
+        let change = AdminChange::ForceSealAsAgreed(stream.into(), id, Box::new(consent), old_commits);
         match self.change(change).await? {
             AdminResponse::Resharded(ReshardOutcome::Done(children)) => Ok(children),
             _ => Err(Error::Protocol),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use proc_macro2::TokenStream;
 use quote::quote;
-use syn::{Data, DeriveInput, Error, Field, Ident, LitInt, Path, Result};
+use syn::{Data, DeriveInput, Error, Field, Fields, Ident, LitInt, Path, Result};
 
 /// Implements `Serialize` and `Deserialize` for a struct that can gain fields.
 ///
@@ -14,7 +14,8 @@ use syn::{Data, DeriveInput, Error, Field, Ident, LitInt, Path, Result};
 /// | `#[number(N)]` | a field | It is written under that number unless it is its type's `Default`. Never use a number twice |
 /// | `#[not_stored]` | a field | It is never written, and is read as its type's `Default` |
 /// | `#[legacy(module)]` | the struct | Unmarked data has more than the positional fields, and is read by that module's `deserialize` |
-#[proc_macro_derive(Numbered, attributes(number, not_stored, legacy))]
+/// | `#[named_in_text]` | the struct | In JSON and the like it is an object, as with serde's own derive. This is for those that the libraries' users get |
+#[proc_macro_derive(Numbered, attributes(number, not_stored, legacy, named_in_text))]
 pub fn derive_numbered(input: proc_macro::TokenStream) -> proc_macro::TokenStream {
     let input = syn::parse_macro_input!(input as DeriveInput);
     expand(&input).unwrap_or_else(Error::into_compile_error).into()
@@ -52,7 +53,7 @@ fn expand(input: &DeriveInput) -> Result<TokenStream> {
     };
     let mut layout = Layout::default();
     data.fields.iter().try_for_each(|field| layout.add(field))?;
-    let (fields, serde) = (impl_fields(&input.ident, &layout), impl_serde(input)?);
+    let (fields, serde) = (impl_fields(&input.ident, &layout), impl_serde(input, &data.fields)?);
     Ok(quote!(#fields #serde))
 }
 
@@ -112,14 +113,28 @@ fn impl_fields(name: &Ident, Layout { positional, numbered: by_number, not_store
     }
 }
 
-fn impl_serde(DeriveInput { ident: name, attrs, .. }: &DeriveInput) -> Result<TokenStream> {
+fn impl_serde(DeriveInput { ident: name, attrs, .. }: &DeriveInput, fields: &Fields) -> Result<TokenStream> {
     let module = quote!(::tidelog_protocol::codec::numbered);
     let legacy = attrs.iter().find(|it| it.path().is_ident("legacy"));
     let legacy = Vec::from_iter(legacy.map(|it| it.parse_args::<Path>()).transpose()?);
-    Ok(quote! {
+    let text = attrs.iter().any(|it| it.path().is_ident("named_in_text")).then(|| text_form(name, fields));
+    let write_text = text.is_some().then(|| {
+        quote!(if serializer.is_human_readable() {
+            return Text::serialize(self, serializer);
+        })
+    });
+    let read_text = text.is_some().then(|| {
+        quote!(if deserializer.is_human_readable() {
+            return Text::deserialize(deserializer);
+        })
+    });
+    Ok(quote! { const _: () = {
+        #text
+
         #[automatically_derived]
         impl ::serde::Serialize for #name {
             fn serialize<S: ::serde::Serializer>(&self, serializer: S) -> ::core::result::Result<S::Ok, S::Error> {
+                #write_text
                 #module::serialize(self, serializer)
             }
         }
@@ -127,11 +142,28 @@ fn impl_serde(DeriveInput { ident: name, attrs, .. }: &DeriveInput) -> Result<To
         #[automatically_derived]
         impl<'de> ::serde::Deserialize<'de> for #name {
             fn deserialize<D: ::serde::Deserializer<'de>>(deserializer: D) -> ::core::result::Result<Self, D::Error> {
+                #read_text
                 #(if #module::is_unmarked() {
                     return #legacy::deserialize(deserializer);
                 })*
                 #module::deserialize(deserializer)
             }
         }
-    })
+    };})
+}
+
+/// A twin of the struct, named `Text`, through which serde's own derive reads and writes it.
+fn text_form(name: &Ident, fields: &Fields) -> TokenStream {
+    let fields = fields.iter().map(|Field { attrs, ident, ty, .. }| {
+        let has = |wanted| attrs.iter().any(|it| it.path().is_ident(wanted));
+        let default = has("number").then(|| quote!(#[serde(default)]));
+        let skip = has("not_stored").then(|| quote!(#[serde(skip)]));
+        quote!(#default #skip #ident: #ty)
+    });
+    let name = name.to_string();
+    quote! {
+        #[derive(::serde::Serialize, ::serde::Deserialize)]
+        #[serde(remote = #name, rename = #name)]
+        struct Text { #(#fields),* }
+    }
 }

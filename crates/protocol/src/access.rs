@@ -23,6 +23,7 @@ impl CredentialId {
 /// What the holder of a secret may do. Its grants never change: issue another, and revoke this one.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 #[legacy(legacy)]
+#[named_in_text]
 pub struct Credential {
     /// What clients present.
     pub id: CredentialId,
@@ -47,6 +48,7 @@ pub struct Credential {
 
 /// What a credential has from the one that it replaces, and from earlier ones of its name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
+#[named_in_text]
 pub struct Succession {
     /// The first of the chain that it replaces.
     pub origin: Option<CredentialId>,

@@ -8,6 +8,7 @@ use crate::{KeyHash, Numbered, PartitionId, Timestamp};
 
 /// The part of a [`Stream`](crate::Stream) that only the Kinesis API reads.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
+#[named_in_text]
 pub struct KinesisState {
     /// Shards are numbered from this one.
     pub first_partition: PartitionId,

@@ -13,6 +13,7 @@ use crate::{HashFunction, KinesisState, Numbered, StreamId, Timestamp};
 
 /// A named log, whose open partitions tile the hash space.
 #[derive(Clone, Debug, PartialEq, Numbered)]
+#[named_in_text]
 pub struct Stream {
     /// Its identity.
     pub id: StreamId,
@@ -58,6 +59,7 @@ impl Stream {
 /// How a stream is kept.
 #[derive(Clone, Debug, PartialEq, Numbered)]
 #[legacy(legacy)]
+#[named_in_text]
 pub struct StreamSettings {
     /// How many nodes hold each partition.
     pub replicas: u8,

@@ -25,12 +25,7 @@ pub struct Stakes {
 impl Stakes {
     /// The most that each seal may do.
     pub fn consent(&self) -> Consent {
-        Consent {
-            act: Act::Seal,
-            lost: self.lost.iter().cloned().collect(),
-            partitions: None,
-            hides_old_commits: false,
-        }
+        Consent { act: Act::Seal, lost: self.lost.iter().cloned().collect(), partitions: None }
     }
 
     /// Whether one of `nodes` still says that a seal of `partition` is needed. A reshard may be rolled back instead.

@@ -81,8 +81,8 @@ pub(super) fn edit(
         AdminChange::Drain(address) => set_draining(survey, &address, true),
         AdminChange::Undrain(address) => set_draining(survey, &address, false),
         AdminChange::ForceSeal(name, id) => recovery.edit(survey, placer, (&name, id, None)),
-        AdminChange::ForceSealAsAgreed(name, id, consent) => {
-            recovery.edit(survey, placer, (&name, id, Some(&consent)))
+        AdminChange::ForceSealAsAgreed(name, id, consent, old_commits) => {
+            recovery.edit(survey, placer, (&name, id, Some((&consent, old_commits))))
         }
         AdminChange::RemoveNode(address) => remove_node(survey, &address),
         AdminChange::Issue(credential) => Ok(Edit::Issue(credential)),

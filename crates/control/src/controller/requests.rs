@@ -245,7 +245,7 @@ fn forced_by(request: &AdminRequest, map: &Map) -> Option<PartitionId> {
         AdminRequest::AssessForceSeal(_, id) => Some(*id),
         AdminRequest::Change(
             nonce,
-            AdminChange::ForceSeal(_, id) | AdminChange::ForceSealAsAgreed(_, id, _),
+            AdminChange::ForceSeal(_, id) | AdminChange::ForceSealAsAgreed(_, id, ..),
             _,
         ) => map.answer(*nonce).is_none().then_some(*id),
         _ => None,

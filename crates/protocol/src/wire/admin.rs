@@ -100,7 +100,7 @@ pub enum AdminChange {
     /// open in this [epoch](super::Routes::epoch), and whose they are.
     OldKeysClaimed(crate::StreamId, u64, super::Writers),
     /// A [`ForceSeal`](Self::ForceSeal) that does no more than this.
-    ForceSealAsAgreed(String, PartitionId, Box<super::Consent>),
+    ForceSealAsAgreed(String, PartitionId, Box<super::Consent>, super::OldCommits),
     /// Deletes the stream with this name, if it is still this one.
     DeleteThisStream(String, crate::StreamId),
     /// The same for [`Kinesis`](Self::Kinesis).
@@ -200,6 +200,7 @@ pub enum ReshardOutcome {
 
 /// How the cluster is.
 #[derive(Clone, Debug, PartialEq, Numbered)]
+#[named_in_text]
 pub struct ClusterStatus {
     /// Its name.
     pub cluster: ClusterId,
@@ -223,6 +224,7 @@ pub struct ClusterStatus {
 
 /// How one node is.
 #[derive(Clone, Debug, PartialEq, Numbered)]
+#[named_in_text]
 pub struct NodeStatus {
     /// Who and where it is.
     pub member: Member,
@@ -252,6 +254,7 @@ pub struct NodeStatus {
 
 /// A stream at one moment. Its open partitions tile the hash space.
 #[derive(Clone, Debug, PartialEq, Numbered)]
+#[named_in_text]
 pub struct Description {
     /// The stream.
     pub stream: Stream,
@@ -268,6 +271,7 @@ pub struct Description {
 
 /// A partition, and what its leader last reported.
 #[derive(Clone, Debug, PartialEq, Numbered)]
+#[named_in_text]
 pub struct PartitionStatus {
     /// The partition.
     pub partition: Partition,

@@ -14,8 +14,15 @@ pub struct Consent {
     pub lost: Vec<Address>,
     /// The partitions that it may end. With `None`, also any that are in a reshard with the one that is named.
     pub partitions: Option<Vec<PartitionId>>,
-    /// It may leave a slot with more gaps than that keeps outcomes for, and so hide committed records before the oldest.
-    pub hides_old_commits: bool,
+}
+
+/// What a forced seal does if it would leave a slot with more gaps than that keeps outcomes for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OldCommits {
+    /// It is refused.
+    Keep,
+    /// It goes ahead, and so may hide committed records before the oldest gap.
+    Hide,
 }
 
 /// What forcing a partition comes to.
@@ -46,12 +53,7 @@ impl Consent {
     /// To just these risks.
     pub fn to(act: Act, risks: &[Risk]) -> Self {
         let lost = risks.iter().flat_map(|risk| &risk.lost).cloned().collect();
-        Self {
-            act,
-            lost,
-            partitions: Some(risks.iter().map(|risk| risk.partition).collect()),
-            hides_old_commits: false,
-        }
+        Self { act, lost, partitions: Some(risks.iter().map(|risk| risk.partition).collect()) }
     }
 
     /// Refuses whatever goes beyond it, in forcing `id`.

@@ -406,6 +406,7 @@ pub struct Shards(pub u32);
 
 /// What a member should read.
 #[derive(Clone, Debug, PartialEq, Eq, crate::Numbered)]
+#[named_in_text]
 pub struct Assignment {
     /// Names this spell of membership.
     pub since: u64,

@@ -40,7 +40,7 @@ pub use acks::*;
 pub use admin::*;
 pub use busiest::Busiest;
 pub use call::*;
-pub use consent::{Act, Consent};
+pub use consent::{Act, Consent, OldCommits};
 pub use credit::Credit;
 pub use doubt::*;
 pub use greeting::*;

@@ -44,6 +44,7 @@ impl From<RestoreAs> for RestoreOptions {
 
 /// What a restore found in the store.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
+#[named_in_text]
 pub struct Restored {
     /// The cluster that had it.
     pub cluster: ClusterId,
@@ -57,6 +58,7 @@ pub struct Restored {
 
 /// A cluster that a restored one descends from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Numbered)]
+#[named_in_text]
 pub struct Forebear {
     /// Its name.
     pub cluster: ClusterId,
@@ -102,6 +104,7 @@ pub struct ObjectCheck {
 
 /// How archiving is going.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
+#[named_in_text]
 pub struct StoreStatus {
     /// The store.
     pub url: String,

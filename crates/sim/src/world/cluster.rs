@@ -11,7 +11,7 @@ use tidelog_control::Map;
 use tidelog_control::Standing;
 use tidelog_node::{Config, Node};
 use tidelog_protocol::wire::{
-    Act, AdminChange, AdminRequest, AdminResponse, CallId, Consent, Nonce, Request, Response,
+    Act, AdminChange, AdminRequest, AdminResponse, CallId, Consent, Nonce, OldCommits, Request, Response,
 };
 use tidelog_protocol::{Address, HashFunction, Instant, LogId, NodeId, Stream, StreamSettings, Versions};
 
@@ -126,13 +126,8 @@ impl World {
             && self.map().object(*id).is_none()
         {
             let lost = sealed.replicas.iter().filter_map(|it| Some(self.map().member(*it)?.address.clone()));
-            let consent = Consent {
-                act: Act::GiveUpHistory,
-                lost: lost.collect(),
-                partitions: None,
-                hides_old_commits: true,
-            };
-            change = AdminChange::ForceSealAsAgreed(stream.clone(), *id, Box::new(consent));
+            let consent = Consent { act: Act::GiveUpHistory, lost: lost.collect(), partitions: None };
+            change = AdminChange::ForceSealAsAgreed(stream.clone(), *id, Box::new(consent), OldCommits::Hide);
         }
         let nonce = Nonce(self.random.random());
         self.call(Request::Admin(AdminRequest::Change(nonce, change, None)))

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tidelog_client::machine::Stakes;
 use tidelog_control::Standing;
-use tidelog_protocol::wire::{AdminChange, GiveUp, Request, Response, Waits};
+use tidelog_protocol::wire::{AdminChange, GiveUp, OldCommits, Request, Response, Waits};
 use tidelog_protocol::{Address, NodeId};
 
 use super::World;
@@ -78,7 +78,12 @@ impl World {
                 broken!(Recovery, "{open:?} cannot be sealed, though what they wait for was given up");
             }
             let force = |(stream, id): &(String, _)| {
-                AdminChange::ForceSealAsAgreed(stream.clone(), *id, Box::new(stakes.consent()))
+                AdminChange::ForceSealAsAgreed(
+                    stream.clone(),
+                    *id,
+                    Box::new(stakes.consent()),
+                    OldCommits::Keep,
+                )
             };
             let calls: Vec<_> = open.iter().map(|it| self.change(force(it))).collect();
             self.run_until(deadline - self.now, |world| {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_control::{Round, Standing};
-use tidelog_protocol::wire::{self, Act, AdminChange, Consent, SlotCut};
+use tidelog_protocol::wire::{self, Act, AdminChange, Consent, OldCommits, SlotCut};
 use tidelog_protocol::{
     Compaction, HashFunction, LogId, PartitionId, Partitioner, Retention, Slots, Stream, StreamId,
     StreamSettings,
@@ -603,13 +603,13 @@ fn a_forced_seal_keeps_the_generations_that_holders_have_if_the_map_is_of_anothe
             topic.run(s, secs(15));
             for _ in 0..8 {
                 for id in topic.sealed(s) {
-                    let consent = Consent {
-                        act: Act::KeepTo(0),
-                        lost: Default::default(),
-                        partitions: None,
-                        hides_old_commits: false,
-                    };
-                    s.change(AdminChange::ForceSealAsAgreed(TOPIC.into(), id, Box::new(consent)));
+                    let consent = Consent { act: Act::KeepTo(0), lost: Default::default(), partitions: None };
+                    s.change(AdminChange::ForceSealAsAgreed(
+                        TOPIC.into(),
+                        id,
+                        Box::new(consent),
+                        OldCommits::Keep,
+                    ));
                 }
                 topic.run(s, secs(2));
             }

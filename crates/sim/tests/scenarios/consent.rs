@@ -1,6 +1,6 @@
 //! A command that can lose records does no more than its operator has agreed to.
 
-use tidelog_protocol::wire::{Act, AdminChange, AdminRequest, Consent, Nonce, Request};
+use tidelog_protocol::wire::{Act, AdminChange, AdminRequest, Consent, Nonce, OldCommits, Request};
 
 use crate::forced_seals::{die_with_a_tail, expect_end, force, members};
 use crate::giving_up::waits_for;
@@ -11,7 +11,8 @@ fn without(act: Act, lost: &[usize]) -> AdminChange {
     AdminChange::ForceSealAsAgreed(
         STREAM.into(),
         P1,
-        Box::new(Consent { act, lost, partitions: None, hides_old_commits: false }),
+        Box::new(Consent { act, lost, partitions: None }),
+        OldCommits::Keep,
     )
 }
 

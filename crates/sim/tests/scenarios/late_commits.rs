@@ -1,7 +1,7 @@
 //! A transaction's records are kept, and the partition that has its marker is lost.
 
 use tidelog_control::COORDINATOR_SHARDS;
-use tidelog_protocol::wire::{Act, AdminChange, AdminRequest, Consent, Nonce, Request, Reshard};
+use tidelog_protocol::wire::{Act, AdminChange, AdminRequest, Consent, Nonce, OldCommits, Request, Reshard};
 use tidelog_protocol::{LogId, PartitionId, StreamSettings};
 use tidelog_sim::Transacting;
 
@@ -99,13 +99,9 @@ fn every_catalogue_has_the_offsets_of_just_the_transactions_that_it_calls_commit
 
 /// Says why it is refused, if it is.
 fn give_up(s: &mut Stage, (id, holder): (PartitionId, usize), hides_old_commits: bool) -> Option<String> {
-    let consent = Consent {
-        act: Act::GiveUpHistory,
-        lost: vec![s.address_of(holder)],
-        partitions: None,
-        hides_old_commits,
-    };
-    let change = AdminChange::ForceSealAsAgreed(World::TRANSACTIONS.into(), id, consent.into());
+    let consent = Consent { act: Act::GiveUpHistory, lost: vec![s.address_of(holder)], partitions: None };
+    let old_commits = if hides_old_commits { OldCommits::Hide } else { OldCommits::Keep };
+    let change = AdminChange::ForceSealAsAgreed(World::TRANSACTIONS.into(), id, consent.into(), old_commits);
     s.allow_force();
     let nonce = Nonce(2 * id.0 + u64::from(hides_old_commits));
     s.ask(Request::Admin(AdminRequest::Change(nonce, change, None))).unwrap().err().map(|it| it.to_string())

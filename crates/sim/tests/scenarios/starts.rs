@@ -1,6 +1,8 @@
 //! No holder has the whole of a sealed partition, as after a backup that was taken node by node.
 
-use tidelog_protocol::wire::{Act, AdminChange, AdminRequest, AdminResponse, Consent, Request, Response};
+use tidelog_protocol::wire::{
+    Act, AdminChange, AdminRequest, AdminResponse, Consent, OldCommits, Request, Response,
+};
 use tidelog_protocol::{Instant, Offset, PartitionId};
 use tidelog_sim::WriteId;
 use tidelog_storage::MemoryDisk;
@@ -19,7 +21,8 @@ pub fn agreed(id: PartitionId, act: Act, lost: &[usize]) -> AdminChange {
     AdminChange::ForceSealAsAgreed(
         STREAM.into(),
         id,
-        Box::new(Consent { act, lost, partitions: None, hides_old_commits: false }),
+        Box::new(Consent { act, lost, partitions: None }),
+        OldCommits::Keep,
     )
 }
 

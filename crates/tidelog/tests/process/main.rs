@@ -14,6 +14,7 @@ mod disks;
 mod drills;
 mod dump;
 mod earlier_build;
+mod earlier_programs;
 mod failing_calls;
 mod faults;
 mod files;

@@ -329,6 +329,10 @@ impl Endpoints {
         self.home.rejection.as_deref()
     }
 
+    pub(crate) fn may_be_a_drill(&self) -> bool {
+        self.home.may_be_a_drill()
+    }
+
     /// Whether it began in a drill that has gone, and another restore is in its place.
     pub(crate) fn is_stranded(&self) -> bool {
         self.home.is_stranded

@@ -28,13 +28,15 @@ impl Consents {
     ) -> Option<Nonce> {
         let asked @ (_, id, consent) = match change {
             AdminChange::ForceSeal(stream, id) => (&**stream, *id, None),
-            AdminChange::ForceSealAsAgreed(stream, id, consent) => (&**stream, *id, Some(&**consent)),
+            AdminChange::ForceSealAsAgreed(stream, id, consent, old_commits) => {
+                (&**stream, *id, Some((&**consent, *old_commits)))
+            }
             _ => return None,
         };
         let lost = match (survey.map.answer(nonce), consent) {
             (Some(Answer::Given(_)), _) => return None,
             (Some(Answer::Awaited), _) if self.0.contains_key(&nonce) => return None,
-            (Some(Answer::Awaited), Some(consent)) => consent.lost.clone(),
+            (Some(Answer::Awaited), Some((consent, _))) => consent.lost.clone(),
             _ => force_seal::agree(survey, holdings, asked).ok()?.lost,
         };
         let first = survey.map.nonce_of_forcing(id);

@@ -1,6 +1,6 @@
 //! An operator's request for a forced seal: what it would put at risk, and whether they have agreed to that.
 
-use tidelog_protocol::wire::{Act, Consent, Refusal, Risk};
+use tidelog_protocol::wire::{Act, Consent, OldCommits, Refusal, Risk};
 use tidelog_protocol::{LogId, NodeId, PartitionId};
 
 use super::heirs::{self, to_waive};
@@ -13,7 +13,7 @@ use crate::controller::transactions::check_another_gap;
 use crate::{Edit, Map, Standing};
 
 /// The stream and the partition that an operator has named, and what they have agreed to, if the request says.
-pub(super) type Asked<'a> = (&'a str, PartitionId, Option<&'a Consent>);
+pub(super) type Asked<'a> = (&'a str, PartitionId, Option<(&'a Consent, OldCommits)>);
 
 /// What an operator's request to force a seal comes to.
 pub(super) fn edit(
@@ -54,7 +54,8 @@ pub(super) fn agree(
         _ => Act::Seal,
     };
     let implied = || Consent::to(if act == Act::WaiveKeys { act } else { Act::Seal }, &risks);
-    let consent = consent.cloned().unwrap_or_else(implied);
+    let (consent, old_commits) =
+        consent.map_or_else(|| (implied(), OldCommits::Keep), |(it, old)| (it.clone(), old));
     for risk in &mut risks {
         let replicas = group_of(survey.map, risk.partition).into_iter().flat_map(|it| it.1);
         let replaced =
@@ -67,7 +68,7 @@ pub(super) fn agree(
         Act::KeepTo(_) => risk.reported.as_ref().is_some_and(|lost| !lost.is_empty()),
         Act::Seal | Act::WaiveKeys => false,
     };
-    if !consent.hides_old_commits {
+    if old_commits == OldCommits::Keep {
         risks.iter().filter(leaves_a_gap).try_for_each(|risk| check_another_gap(survey.map, stream, risk))?;
     }
     Ok(consent)

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidelog_protocol::wire::{Act, AdminChange, Consent};
+use tidelog_protocol::wire::{Act, AdminChange, Consent, OldCommits};
 use tidelog_protocol::{Compaction, PartitionId};
 use tidelog_storage::{Disk, FileName, Layout};
 
@@ -126,13 +126,13 @@ fn an_heir_does_not_take_a_lost_key_table_for_an_empty_one() {
                 problems.iter().any(|it| it.contains(words)),
                 format_args!("{problems:?}"),
             );
-            let consent = Consent {
-                act: Act::WaiveKeys,
-                lost: Default::default(),
-                partitions: None,
-                hides_old_commits: false,
-            };
-            s.administer(AdminChange::ForceSealAsAgreed(TOPIC.into(), ancestor, Box::new(consent)));
+            let consent = Consent { act: Act::WaiveKeys, lost: Default::default(), partitions: None };
+            s.administer(AdminChange::ForceSealAsAgreed(
+                TOPIC.into(),
+                ancestor,
+                Box::new(consent),
+                OldCommits::Keep,
+            ));
         }
         s.wait(secs(8));
         let waits = s.problems().unwrap().iter().any(|it| it.contains("takes no writes"));

@@ -7,7 +7,7 @@ mod old_disks;
 mod restores;
 
 use tidelog_control::Standing;
-use tidelog_protocol::wire::{Act, AdminChange, Consent, Reshard};
+use tidelog_protocol::wire::{Act, AdminChange, Consent, OldCommits, Reshard};
 use tidelog_protocol::{Compaction, Partition, PartitionId};
 
 use crate::compaction::{EAGER, TOPIC, Topic};
@@ -54,15 +54,10 @@ fn compact(s: &mut Stage, topic: &Topic) {
 fn keep_what_is_left(s: &mut Stage, ids: &[PartitionId]) {
     for _ in 0..8 {
         for id in ids {
-            let consent = Consent {
-                act: Act::KeepTo(0),
-                lost: Default::default(),
-                partitions: None,
-                hides_old_commits: false,
-            };
+            let consent = Consent { act: Act::KeepTo(0), lost: Default::default(), partitions: None };
             let topic =
                 s.map().stream_of(*id).and_then(|it| s.map().stream(it)).map_or(TOPIC, |it| &it.name).into();
-            s.change(AdminChange::ForceSealAsAgreed(topic, *id, Box::new(consent)));
+            s.change(AdminChange::ForceSealAsAgreed(topic, *id, Box::new(consent), OldCommits::Keep));
         }
         s.wait(secs(2));
     }

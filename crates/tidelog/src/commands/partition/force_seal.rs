@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use serde_json::{Value, json};
 use tidelog_client::{Admin, Error};
-use tidelog_protocol::wire::{Act, Consent, Risk};
+use tidelog_protocol::wire::{Act, Consent, OldCommits, Risk};
 use tidelog_protocol::{Address, PartitionId};
 
 use crate::output;
@@ -95,7 +95,7 @@ pub async fn run(
         None if loses_records => Act::Seal,
         None => Act::WaiveKeys,
     };
-    let mut consent = Consent { hides_old_commits: hide_old_commits, ..Consent::to(act, &risks) };
+    let mut consent = Consent::to(act, &risks);
     if !accept_loss {
         if session.json {
             output::line(json!({"outcome": "unconfirmed", "at_risk": at_risk}))?;
@@ -116,7 +116,8 @@ pub async fn run(
     if !lost.is_empty() {
         consent.lost = lost;
     }
-    let children = admin.force_seal(stream, id, consent).await?;
+    let old_commits = if hide_old_commits { OldCommits::Hide } else { OldCommits::Keep };
+    let children = admin.force_seal_with(stream, id, consent, old_commits).await?;
     let opened =
         if children.is_empty() { String::new() } else { format!(" Now open: {}.", output::list(&children)) };
     let for_people =
