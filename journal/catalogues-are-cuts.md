@@ -34,6 +34,13 @@ The first design was three steps with a hold of 100 ms. Working through its fail
 The plan was that a silent shard's groups wait "in topics with transactions". That is the wrong test. An exactly-once job's offsets are in its *input*, which may be a plain topic, and a group may have had its first transaction since the shard last answered.
 So all that shard's Kafka groups wait. And a group in a shard that did answer can be wrong too: if its offsets are staged for a transaction of the silent shard, an archived marker may say that it committed. Those wait as well.
 
+The doubt was first kept on offsets alone. So a group with none in a topic looked new, and `group admit` freed it to write its output twice. So did a group whose one doubted slot had been reset.
+Now the group itself has a mark, if the catalogue knows its name by offsets, staged offsets or an owner. The mark lasts until the group is deleted, and holds only in topics from before the loss.
+A mark for the whole shard would also cover a group that began while the shard was silent. But it could never be lifted, and a quarter of all new listeners would wait for good. Nothing tells such a group from a new one.
+
+Any group now waits in a slot that has no commit, and not only in a topic that has none. The argument against was that librdkafka commits nothing for a slot without records, so groups that have lost nothing wait too.
+But the catalogue is the same whether or not a slot's first commit came after it, and one `group admit` frees them all.
+
 ## A list that never merged
 
 A coordinator keeps its commits as runs, so that only aborts use up its room. But it joined an id to `id + 1`, and one shard's ids are 16 apart. So it knew its last 4,096 commits, and not those since its last 4,096 aborts as the manual said.
@@ -51,3 +58,14 @@ Two tests had asserted that backups and withdrawn salvages vouch for no commit, 
 
 A commit after the last catalogue is not in the store, which has the same bytes if the transaction aborts. An idle cluster learns of a lone commit from a shard's next report, so its catalogue can take two periods where a slot's report took one.
 Offsets can still be ahead of the records that a restore keeps, since those of open partitions are lost. The restore lists them.
+
+A shard forgets a finished commit after 16,384 later aborts. If the partition with its marker is still unarchived, a restore hides its records. The list cannot mend that by itself:
+
+| option | why not |
+|---|---|
+| Keep each commit until its markers are archived | The shard would have to remember every slot of every finished transaction, for up to a partition's life. That has no bound |
+| Have the map keep them | That was the design that this one replaced |
+| Take a forgotten transaction for committed | Forgotten aborts look the same, and their records would be billed |
+| A longer list | It only moves the bound |
+
+A commit enters the list once all its markers are saved. So a restore that has every log as of the catalogue's instant has those markers, and needs no list. That takes cuts that ship the logs too.

@@ -509,10 +509,7 @@ impl CoordinatorShard {
                 (self.first_fence, self.index) = (*first_fence, first_fence + self.index);
                 self.transactions.begin_history();
                 self.transactions.inherit(&commits.transactions);
-                commits
-                    .kafka
-                    .iter()
-                    .for_each(|(name, offsets)| self.kafka.inherit(name, offsets, commits.doubted.get(name)));
+                self.kafka.inherit(commits);
                 self.owners.extend(commits.owners.iter().cloned());
                 for (key, next) in &commits.native {
                     let create = GroupRequest::Change(key.clone(), GroupChange::Create(next.clone()));

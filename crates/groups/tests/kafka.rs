@@ -616,9 +616,19 @@ fn an_offset_that_is_in_doubt_holds_its_consumer_through_restores_until_a_commit
     let mut commits = Commits { kafka: vec![("billing".into(), offsets(&[0, 1]))], ..Commits::default() };
     assert_eq!(holds(&mut restored(commits.clone())), [None, None]);
     let mut partial = Commits { kafka: vec![("billing".into(), offsets(&[0]))], ..Commits::default() };
-    assert_eq!(holds(&mut restored(partial.clone())), [None, None]);
+    assert_eq!(holds(&mut restored(partial.clone())), [None, Some(Hold::NoCommits)]);
     partial.doubt(|group, _| group == "billing");
-    assert_eq!(holds(&mut restored(partial)), [Some(Hold::InDoubt); 2], "a first commit may be lost too");
+    let mut shard = restored(partial);
+    assert_eq!(holds(&mut shard), [Some(Hold::InDoubt); 2], "a first commit may be lost too");
+    let stamp = shard.ticket().into();
+    shard.ask(Action::Commit(None, stamp, offsets(&[0]))).unwrap();
+    assert_eq!(holds(&mut shard), [None, Some(Hold::FirstCommitInDoubt)], "the other slot was not reset");
+    shard.ask(Action::Delete(Nonce(1))).unwrap();
+    assert_eq!(holds(&mut shard), [Some(Hold::NoCommits); 2], "it is a new group now");
+
+    let without_offsets = Commits { doubted: [("billing".into(), [].into())].into(), ..Commits::default() };
+    let restored_twice = &mut restored(restored(without_offsets).shard.commits().1);
+    assert_eq!(holds(restored_twice), [Some(Hold::FirstCommitInDoubt); 2]);
 
     commits.doubt(|group, _| group == "billing");
     let mut shard = restored(commits);

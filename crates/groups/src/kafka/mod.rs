@@ -15,14 +15,14 @@ mod subscription;
 mod takers;
 mod timers;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidelog_protocol::wire::MAX_NAME_BYTES;
 use tidelog_protocol::wire::kafka_group::{
-    Action, Answer, Error, Held, Offsets, Rights, Slots, Stamp, Ticket,
+    Action, Answer, Error, Held, Hold, Offsets, Rights, Slots, Stamp, Ticket,
 };
+use tidelog_protocol::wire::{Commits, MAX_NAME_BYTES};
 use tidelog_protocol::{Numbered, StreamId, codec};
 
 use crate::shard::{BYTES_PER_RUN, Rules};
@@ -51,6 +51,9 @@ pub(crate) struct KafkaGroups {
     bytes: BTreeMap<Tenant, usize>,
     /// When a group or its offsets were last deleted. An older commit must not bring them back.
     deleted_at: Ticket,
+    /// The groups that a restore has put in doubt, until they are deleted. They need not have offsets, or exist.
+    #[number(1)]
+    doubted: BTreeSet<String>,
 }
 
 /// Refuses what no state would accept, before it takes up room in the log.
@@ -128,6 +131,7 @@ impl KafkaGroups {
             Action::Delete(_) if group.is_some_and(Group::has_members) => Err(Error::NonEmptyGroup),
             Action::Delete(_) => {
                 self.deleted_at = now;
+                self.doubted.remove(name);
                 self.change(name, maker, |group| group.offsets = GroupOffsets::default());
                 Ok(())
             }
@@ -172,13 +176,16 @@ impl KafkaGroups {
         }
     }
 
-    /// Takes over a group of the cluster that this one was restored from.
-    pub fn inherit(&mut self, name: &str, offsets: &Offsets, doubted: Option<&Slots>) {
+    /// Takes over the groups of the cluster that this one was restored from.
+    pub fn inherit(&mut self, commits: &Commits) {
         let first = Stamp::default();
-        self.change(name, None, |group| {
-            _ = group.offsets.commit(first, first, offsets, usize::MAX);
-            doubted.into_iter().for_each(|slots| group.offsets.doubt(slots));
-        });
+        for (name, offsets) in &commits.kafka {
+            self.change(name, None, |group| {
+                _ = group.offsets.commit(first, first, offsets, usize::MAX);
+                commits.doubted.get(name).into_iter().for_each(|slots| group.offsets.doubt(slots));
+            });
+        }
+        self.doubted.extend(commits.doubted.keys().cloned());
     }
 
     /// Makes the group if need be, and drops it if it ends up with nothing.
@@ -313,18 +320,20 @@ impl KafkaGroups {
         with_offsets.map(|(name, group)| (name.clone(), group.offsets.fetch(None))).collect()
     }
 
-    /// Each group's offsets that are in doubt.
+    /// The groups that are in doubt, each with those of its offsets that still are.
     pub fn doubted(&self) -> BTreeMap<String, Slots> {
-        let all = self.groups.iter().map(|(name, group)| (name, group.offsets.doubted()));
-        all.filter(|(_, slots)| !slots.is_empty()).map(|(name, slots)| (name.clone(), slots)).collect()
+        let slots_of = |name| self.groups.get(name).map(|group| group.offsets.doubted()).unwrap_or_default();
+        self.doubted.iter().map(|name| (name.clone(), slots_of(name))).collect()
     }
 
     /// Where a consumer that wants these slots' offsets may have to wait after a loss.
     pub fn held(&self, name: &str, wanted: &Slots) -> Held {
         let none = GroupOffsets::default();
         let offsets = self.groups.get(name).map_or(&none, |group| &group.offsets);
-        let topics =
-            wanted.iter().filter_map(|(topic, slots)| Some((topic.clone(), offsets.hold(topic, slots)?)));
+        let topics = wanted.iter().filter_map(|(topic, slots)| match offsets.hold(topic, slots)? {
+            Hold::NoCommits if self.doubted.contains(name) => Some((topic.clone(), Hold::FirstCommitInDoubt)),
+            hold => Some((topic.clone(), hold)),
+        });
         Held { group: name.into(), topics: topics.collect() }
     }
 

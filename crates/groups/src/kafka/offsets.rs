@@ -110,9 +110,12 @@ impl GroupOffsets {
     /// Why a consumer of these slots may have to wait after a loss.
     pub fn hold(&self, topic: &str, slots: &BTreeSet<u32>) -> Option<Hold> {
         let Some(topic) = self.topics.get(topic) else { return Some(Hold::NoCommits) };
+        let lacks_a_commit = slots.iter().any(|slot| !topic.slots.contains_key(slot));
         // Where later commits may be lost, so may a slot's first.
-        let may_be_lost = |slot| !topic.doubted.is_empty() && !topic.slots.contains_key(slot);
-        slots.iter().any(|slot| topic.doubted.contains(slot) || may_be_lost(slot)).then_some(Hold::InDoubt)
+        if !slots.is_disjoint(&topic.doubted) || lacks_a_commit && !topic.doubted.is_empty() {
+            return Some(Hold::InDoubt);
+        }
+        lacks_a_commit.then_some(Hold::NoCommits)
     }
 
     pub fn delete(&mut self, slots: &Slots) {

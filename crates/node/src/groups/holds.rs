@@ -1,7 +1,7 @@
 //! The Kafka groups that wait for an operator after a loss.
 //!
 //! A consumer that is told of no commit chooses where to begin by itself, and by default that is the end. The shard says which topics
-//! a group has no commits in. Only the map knows whether those are from before the loss, and whether new groups have been admitted.
+//! a group lacks commits in. Only the map knows whether those are from before the loss, and whether new groups have been admitted.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -47,10 +47,10 @@ impl Holds {
             .filter(move |((_, topic), (hold, at))| now - *at < NAMED_FOR && upholds(map, topic, *hold));
         current.map(|((group, topic), (hold, _))| match hold {
             Hold::NoCommits => format!(
-                "the Kafka group {group:?} waits, since it has no commits in `{topic}` and a loss may have taken them. Stop its \
-                 members and reset its offsets, or let all such groups begin where they choose with `tidelog group admit {topic}`"
+                "the Kafka group {group:?} waits, since it has no commits in `{topic}`, or in some of its slots, and a loss may have \
+                 taken them. Stop its members and reset its offsets, or let all such groups begin where they choose with `tidelog group admit {topic}`"
             ),
-            Hold::InDoubt => format!(
+            Hold::InDoubt | Hold::FirstCommitInDoubt => format!(
                 "the Kafka group {group:?} waits, since its commits in `{topic}` may be older than what its transactions wrote. \
                  Stop its members, compare them with its output, and reset its offsets"
             ),
@@ -59,5 +59,9 @@ impl Holds {
 }
 
 fn upholds(map: &Map, topic: &str, hold: Hold) -> bool {
-    map.stream_named(topic).is_some_and(|it| hold == Hold::InDoubt || map.may_have_lost_groups(it.id))
+    map.stream_named(topic).is_some_and(|it| match hold {
+        Hold::NoCommits => map.may_have_lost_groups(it.id),
+        Hold::InDoubt => true,
+        Hold::FirstCommitInDoubt => map.is_from_before_a_loss(it.id),
+    })
 }

@@ -130,7 +130,7 @@ pub struct Commits {
     pub native: Vec<(GroupKey, RangeMap<Offset>)>,
     /// The Kafka groups, by name.
     pub kafka: Vec<(String, Offsets)>,
-    /// Those of each Kafka group's offsets that are [in doubt](Self::doubt).
+    /// The Kafka groups that are [in doubt](Self::doubt), each with those of its offsets that no commit has replaced since.
     #[number(1)]
     pub doubted: BTreeMap<String, Slots>,
     /// The transactions that are known to have committed. Their markers may never reach the store.
@@ -169,6 +169,15 @@ impl Commits {
                     .insert(name.clone(), topic.slots.keys().copied().collect());
             }
         }
+    }
+
+    /// The name of every Kafka group that it knows of, whether or not that has offsets. Some come twice.
+    pub fn kafka_groups(&self) -> impl Iterator<Item = &String> {
+        let owned = self.owners.iter().filter_map(|(group, _)| match group {
+            GroupName::Kafka(name) => Some(name),
+            GroupName::Native(_) => None,
+        });
+        self.kafka.iter().map(|(name, _)| name).chain(self.staged.iter().map(|it| &it.group)).chain(owned)
     }
 
     /// Takes in the staged offsets of the transactions that have committed, and gives the others.

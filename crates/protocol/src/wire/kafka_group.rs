@@ -195,10 +195,13 @@ pub struct Held {
 /// Why a group waits in a topic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Hold {
-    /// It has no commits there. Nothing tells a group that is new from one that is lost, so it waits to be reset or admitted.
+    /// A slot that it asks for has no commit. Nothing tells one that never had any from one whose first is lost, so it waits to be
+    /// reset or admitted.
     NoCommits,
     /// Its commits there are [in doubt](super::Commits::doubt), so it waits to be reset.
     InDoubt,
+    /// A slot that it asks for has no commit, and the group is in doubt. Its job may have written that slot's output, so it waits to be reset.
+    FirstCommitInDoubt,
 }
 
 /// A generation, as one of its members is told of it.

@@ -202,9 +202,9 @@ fn a_restored_cluster_has_its_kafka_groups_offsets() {
     });
 }
 
-/// Why a consumer of this group is not told where to resume in the stream's first slot.
-fn hold_of(world: &mut World, group: &str, topic: &str) -> Option<Hold> {
-    let fetch = Action::FetchStable(Some([(topic.into(), [0].into())].into()));
+/// Why a consumer of this group is not told where to resume in a slot.
+pub fn hold_of(world: &mut World, group: &str, (topic, slot): (&str, u32)) -> Option<Hold> {
+    let fetch = Action::FetchStable(Some([(topic.into(), [slot].into())].into()));
     match world.ask(Request::Group(GroupRequest::Kafka(group.into(), Rights::All, fetch.into()))) {
         Ok(Ok(Response::Group(GroupResponse::Kafka(Ok(Answer::HeldOffsets(.., held)))))) => {
             held.topics.into_values().next()
@@ -216,19 +216,48 @@ fn hold_of(world: &mut World, group: &str, topic: &str) -> Option<Hold> {
 
 #[track_caller]
 fn expect_hold(s: &mut Stage, (group, topic): (&str, &str), expected: Option<Hold>) {
-    let hold = hold_of(s, group, topic);
+    let hold = hold_of(s, group, (topic, 0));
     s.expect(Promise::Checkpoints, hold == expected, format_args!("{group} in {topic} is held for {hold:?}"));
+}
+
+fn commit_in(s: &mut Stage, slot: u32) {
+    let Ok(Answer::Ticket(ticket)) = ask(s, Action::TakeTicket) else { panic!("it has no ticket") };
+    let (stream, committed) =
+        (s.map().stream_named(STREAM).unwrap().id, Committed { offset: 1, metadata: String::new() });
+    let offsets = [(STREAM.into(), TopicOffsets { stream, slots: [(slot, committed)].into() })];
+    ask(s, Action::Commit(None, ticket.into(), offsets.into())).unwrap();
+}
+
+#[test]
+fn a_group_waits_in_a_slot_whose_first_commit_a_restore_has_lost() {
+    Scenario::of(3, 1).with_store().losing_records().play(|s| {
+        commit_in(s, 0);
+        s.until("a catalogue has it", |it| {
+            it.newest_catalogue().is_some_and(|it| !it.commits().kafka.is_empty())
+        });
+        s.set_store(Service { failure_share: 1.0, ..Service::GOOD });
+        commit_in(s, 1);
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.wait(secs(2));
+        s.set_store(Service::GOOD);
+        s.restore_beside(3);
+        let holds = [0, 1].map(|slot| hold_of(s, KAFKA_GROUP, (STREAM, slot)));
+        s.expect(
+            Promise::Checkpoints,
+            holds == [None, Some(Hold::NoCommits)],
+            format_args!("it has {holds:?}"),
+        );
+
+        s.administer(AdminChange::AdmitGroups(STREAM.into()));
+        s.wait(secs(1));
+        let hold = hold_of(s, KAFKA_GROUP, (STREAM, 1));
+        s.expect(Promise::Recovery, hold.is_none(), "it has been admitted, and still waits");
+    });
 }
 
 #[test]
 fn a_group_that_no_catalogue_has_waits_until_it_is_reset_or_admitted() {
-    let commit = |s: &mut Stage| {
-        let Ok(Answer::Ticket(ticket)) = ask(s, Action::TakeTicket) else { panic!("it has no ticket") };
-        let (stream, committed) =
-            (s.map().stream_named(STREAM).unwrap().id, Committed { offset: 1, metadata: String::new() });
-        let offsets = [(STREAM.into(), TopicOffsets { stream, slots: [(0, committed)].into() })];
-        ask(s, Action::Commit(None, ticket.into(), offsets.into())).unwrap();
-    };
+    let commit = |s: &mut Stage| commit_in(s, 0);
     Scenario::of(3, 1).with_store().losing_records().play(|s| {
         s.wait(secs(6));
         expect_hold(s, ("listener", STREAM), None);

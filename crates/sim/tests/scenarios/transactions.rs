@@ -535,5 +535,14 @@ fn after_a_restore_a_group_whose_coordinator_was_down_waits_to_be_reset() {
             hold == Some(kafka_group::Hold::InDoubt),
             format_args!("it is held for {hold:?}"),
         );
+
+        // Its job may have begun on another topic while the shard was silent.
+        s.create("newer");
+        s.administer(AdminChange::AdmitGroups(crate::script::STREAM.into()));
+        s.wait(secs(1));
+        let holds = [crate::script::STREAM, "newer"]
+            .map(|topic| crate::kafka_groups::hold_of(s, "transactions", (topic, 0)));
+        let is_right = holds == [Some(kafka_group::Hold::FirstCommitInDoubt), None];
+        s.expect(Promise::Checkpoints, is_right, format_args!("once groups are admitted it has {holds:?}"));
     });
 }

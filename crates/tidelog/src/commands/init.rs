@@ -220,7 +220,7 @@ fn print_for_people(
         "Groups go on from the last commits that those have, and key_seq from the records that are restored.",
     )?;
     output::line(
-        "A Kafka group that has no commits in a topic waits until you reset it, or run `tidelog group admit`. `tidelog status` names \
+        "A Kafka group that has no commit in a slot waits until you reset it, or run `tidelog group admit`. `tidelog status` names \
          those that wait.",
     )?;
     output::line(

@@ -35,15 +35,21 @@ pub(crate) fn inherited_commits(catalogue: &Catalogue, map: &mut Map, lists: &[L
     // A marker may say that one of these committed, though no coordinator does.
     let may_have_committed =
         |id: TransactionId| unsure_shards.contains(&id.shard()) || unproven.contains(&id);
+    let known_groups = Vec::from_iter(commits.kafka_groups().cloned());
     let unsettled = commits.settle().into_iter().filter(|it| may_have_committed(it.transaction));
     let unsure_groups = BTreeSet::from_iter(unsettled.map(|it| it.group));
     if map.knows_of_transactions(None) && !(unsure_shards.is_empty() && unsure_groups.is_empty()) {
         marks::reached("a restore may lack some transactions' offsets");
         // A job's input need not be a topic that has transactions, and a group may have had its first one since.
-        commits.doubt(|group, _| {
+        let is_unsure = |group: &str| {
             unsure_groups.contains(group)
                 || unsure_shards.contains(&Commits::shard_of_kafka_group(group, COORDINATOR_SHARDS))
-        });
+        };
+        commits.doubt(|group, _| is_unsure(group));
+        // One that has no offsets may have lost its first.
+        for group in known_groups.into_iter().filter(|group| is_unsure(group)) {
+            commits.doubted.entry(group).or_default();
+        }
     }
     commits
 }

@@ -237,9 +237,13 @@ impl Map {
     /// Whether it has gone on after a restore or a loss that an operator agreed to, and `stream` is from before. A group's members
     /// may stay away for any time, so only an operator ends this.
     pub fn may_have_lost_groups(&self, stream: tidelog_protocol::StreamId) -> bool {
+        self.is_from_before_a_loss(stream) && !self.admitting.contains(&stream)
+    }
+
+    /// The same, whatever an operator has said.
+    pub fn is_from_before_a_loss(&self, stream: tidelog_protocol::StreamId) -> bool {
         self.time_of_last_loss()
             .is_some_and(|then| self.stream(stream).is_none_or(|it| it.created_at <= then))
-            && !self.admitting.contains(&stream)
     }
 
     pub(in crate::map) fn admit_groups(

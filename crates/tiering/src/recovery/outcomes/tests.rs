@@ -153,3 +153,12 @@ fn an_old_maps_late_commits_go_to_the_coordinators() {
     let commits = restore(&jobs(), &[], &[], old);
     assert_eq!((fate(&commits), commits.transactions), ((2, vec![]), vec![id(1).into()]));
 }
+
+#[test]
+fn a_group_whose_first_offsets_a_silent_shard_may_have_committed_is_in_doubt() {
+    let first_commit = Commits { kafka: Vec::new(), ..jobs() };
+    let doubted = |silent| Vec::from_iter(restore(&first_commit, silent, &[], map()).doubted.into_keys());
+    assert_eq!(doubted(&[0]), [group_in(1)], "its transaction's shard is silent");
+    assert_eq!(doubted(&[1]), [group_in(1)], "its own is");
+    assert!(doubted(&[2]).is_empty());
+}
