@@ -93,6 +93,30 @@ Owning every hash would not do: two that join together each get half, and would 
 The group first began at the latest record, which a restored cluster refuses, so no replay worked where it is most needed. It begins at the earliest, and those that wait read in vain.
 The turn is a lease and no fence, so writes that it has begun can still land after it has been replaced.
 
+### A fence in place of turns
+
+A replay that was paused with the turn stored its lines beside the next one's. Only the leader can stop that.
+
+| option | verdict |
+|---|---|
+| A receipt made from the line | The leader forgets a receipt after 15 to 30 minutes, or 32,768 rows. It is one more timing |
+| A producer id made from the line | Exact within a partition, but it takes a row of the producers' table for each line, and a pool would reroute it to a child that has no such row |
+| The turn's epoch in each write, and the highest in each partition | A stored format, inherited at every reshard. The new owner must also fence every partition before it compares |
+| Each line says how far the log was compared, and the leader refuses it if another producer has put any back since | Chosen |
+
+The leader keeps two offsets and a producer's id, in memory only. It takes everything from before its own term for a put-back, so a failover or a reshard needs no code: the replay is refused, reads on from its checkpoint, and sends again.
+Reading on matters. A comparison of a long history can outlast every partition, and one that began again each time would never be current.
+A replay is refused only when another has stored a line, so they cannot starve each other. The consumer group went, with the right that it needed and the group that it left behind.
+
+Turns had also kept one replay's higher number from passing another's lower one, which then was only kept as a stray. So a line that comes back as a stray, a copy or without an offset is compared again too, and is put back if it is missing. That mends the same race with a live van.
+The price is that replays which run together can leave kept readings, and raise the alert for strays.
+
+### The map did know of compaction
+
+I had planned a flag in the map, with "perhaps" for older topics. But each committed round has always left its stream an entry in `clean_below`, which only the stream's deletion removes, and catalogues have it too.
+So the answer is exact for old data, and no stored format changed. The replay asks the metadata group after its read, since a node's own map may be behind a holder's file.
+Slots that were trimmed by `DeleteRecords` had been hidden by the same rule, since the floor does not move for them at once. They are now looked at by themselves.
+
 ## A place just before kept readings
 
 A group that has read a plain stream to its end, and then stops, is told that it has expired if resends follow and retention deletes them. Before kept readings took offsets, it went on. No mend was found that stores nothing new, since the blocks have gone by the time that the reader asks.

@@ -310,6 +310,14 @@ impl Admin {
         Ok(last)
     }
 
+    /// Whether compaction has ever rewritten any of a topic, even if it is off now. It is from the metadata group.
+    pub async fn has_been_compacted(&self, topic: &Stream) -> Result<bool, Error> {
+        let Response::HasBeenCompacted(has) = self.call(Request::HasBeenCompacted(topic.id)).await? else {
+            return Err(Error::Protocol);
+        };
+        Ok(has)
+    }
+
     /// Makes a stream of so many equal partitions.
     pub async fn create_stream(
         &self,

@@ -68,6 +68,10 @@ pub enum Receipt {
     Retry(u64),
     /// Store nothing, and only ask where the record is. No outcome says anything unless it has an offset.
     Find(u64),
+    /// In place of a receipt, for a reading that is put back with a [`KEY_SEQ_WAS_HEADER`](tidelog_protocol::KEY_SEQ_WAS_HEADER):
+    /// the log lacks it below this offset. It is [`Overtaken`](Reason::Overtaken) if another producer may have put any back
+    /// since. No outcome says that it is saved unless it has an offset.
+    MissingBelow(Offset),
 }
 
 impl<'a> Write<'a> {
@@ -208,6 +212,9 @@ pub enum Reason {
         /// The partition that keeps it.
         partition: PartitionId,
     },
+    /// It was [missing below an offset](Receipt::MissingBelow), and the log must be compared from there on.
+    #[error("another replay may have stored it since it was compared with the log")]
+    Overtaken,
     /// Its `key_seq_after` is not below a `key_seq`.
     #[error("{}", tidelog_protocol::BadPredecessor)]
     BadPredecessor,

@@ -5,13 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use tidelog_client::{Client, Error, ReaderOptions};
+use tidelog_client::{Client, Error, ReaderOptions, Start};
 use tidelog_protocol::{
-    Fingerprint, HashRange, Offset, PartitionId, RangeMap, Record, SavedRecord, Stream, Timestamp,
+    Checkpoint, Fingerprint, HashRange, KEY_SEQ_WAS_HEADER, Offset, PartitionId, RangeMap, Record,
+    SavedRecord, Stream, Timestamp,
 };
 
-/// Has the number of a reading that was put back after its key had gone past that.
-pub(crate) const KEY_SEQ_WAS_HEADER: &[u8] = b"key_seq_was";
 /// So many keys are read one by one. More are read as one range of hashes.
 const MOST_KEYS_READ_ALONE: usize = 32;
 
@@ -41,13 +40,21 @@ pub enum Finding {
     CannotTell,
 }
 
-/// The readings that are looked for, by their keys.
+/// The readings that are looked for, and what the log has of them so far.
 #[derive(Debug, Default)]
-pub struct Comparison(BTreeMap<Vec<u8>, Key>);
+pub struct Comparison {
+    keys: BTreeMap<Vec<u8>, Key>,
+    /// Where each read has ended.
+    places: Vec<Checkpoint>,
+}
 
 #[derive(Debug, Default)]
 struct Key {
     readings: BTreeMap<u64, Number>,
+    /// The number of its first reading in the log.
+    first: Option<u64>,
+    /// It has been compared with all of its records below this.
+    read_below: Offset,
     /// The log would still have any delivered reading with this number or a higher one.
     whole_from: Option<u64>,
     /// The times at which it has been silent for its stream's key expiry, in order. The last may be yet to come.
@@ -71,39 +78,67 @@ struct Wanted {
 impl Comparison {
     /// Adds a reading that was first saved or kept at about this time.
     pub fn look_for(&mut self, Reading { key, key_seq, value }: Reading, saved_at: Timestamp) {
-        let number = self.0.entry(key).or_default().readings.entry(key_seq).or_default();
+        let number = self.keys.entry(key).or_default().readings.entry(key_seq).or_default();
         number.values.entry(value).or_insert(Wanted { saved_at, found_at: None });
     }
 
-    /// Reads all that the stream has of their keys.
+    /// Reads all that the stream has of their keys. A later call reads only what has come since, so nothing more may be looked for.
     pub async fn read(&mut self, client: &Client, name: &str) -> Result<(), Error> {
-        let stream = client.admin().stream(name).await?;
-        let keys = Vec::from_iter(self.0.keys().map(|key| (stream.hash.hash(key), key)));
-        let reads = match keys.iter().min().zip(keys.iter().max()) {
-            Some((first, last)) if keys.len() > MOST_KEYS_READ_ALONE => {
-                vec![HashRange::new(first.0, last.0).expect("they are in order")]
-            }
-            // A numbered record is always at its key's own hash.
-            _ => keys.iter().map(|(hash, _)| HashRange::only(*hash)).collect(),
-        };
-        for range in reads {
-            let options =
-                ReaderOptions { range, until_end: true, skips_expired: true, ..ReaderOptions::default() };
+        let admin = client.admin();
+        let stream = admin.stream(name).await?;
+        for mut options in self.reads(&stream) {
+            options.until_end = true;
             let mut reader = client.reader(name, options).await?;
             while let Some(records) = reader.next().await? {
                 records.iter().for_each(|saved| self.take(&stream, records.partition(), &saved));
             }
+            self.places.push(reader.checkpoint());
         }
-        // It is asked last, since retention may have overtaken the read.
-        let floor = client.admin().earliest(&stream, HashRange::ALL).await?;
-        self.mind_deletions(&stream, &floor);
+        for (name, key) in &mut self.keys {
+            let hash = stream.hash.hash(name);
+            key.read_below =
+                self.places.iter().find(|it| it.range.contains(hash)).map_or(0, |it| *it.next.get(hash));
+        }
+        // These are asked last, since a deletion may have overtaken the read.
+        let floor = admin.earliest(&stream, HashRange::ALL).await?;
+        match stream.hash.slots() {
+            None => self.mind_deletions(&stream, &floor, false),
+            Some(_) => {
+                let has_been_compacted = admin.has_been_compacted(&stream).await?;
+                self.mind_deletions(&admin.stream_afresh(name).await?, &floor, has_been_compacted);
+            }
+        }
         Ok(())
+    }
+
+    /// A read that goes on fails if records have expired unread, since those are not their keys' first.
+    fn reads(&mut self, stream: &Stream) -> Vec<ReaderOptions> {
+        let from = |it: Checkpoint| ReaderOptions {
+            range: it.range,
+            start: Start::Checkpoint(it),
+            ..ReaderOptions::default()
+        };
+        if !self.places.is_empty() {
+            return self.places.drain(..).map(from).collect();
+        }
+        let hashes = Vec::from_iter(self.keys.keys().map(|key| stream.hash.hash(key)));
+        let ranges = match hashes.iter().min().zip(hashes.iter().max()) {
+            Some((first, last)) if hashes.len() > MOST_KEYS_READ_ALONE => {
+                vec![HashRange::new(*first, *last).expect("they are in order")]
+            }
+            // A numbered record is always at its key's own hash.
+            _ => hashes.into_iter().map(HashRange::only).collect(),
+        };
+        ranges
+            .into_iter()
+            .map(|range| ReaderOptions { range, skips_expired: true, ..ReaderOptions::default() })
+            .collect()
     }
 
     fn take(&mut self, stream: &Stream, partition: PartitionId, saved: &SavedRecord<'_>) {
         let SavedRecord { offset, saved_at, record } = saved;
-        let Some(key) = self.0.get_mut(record.key) else { return };
-        key.whole_from = key.whole_from.or(record.key_seq);
+        let Some(key) = self.keys.get_mut(record.key) else { return };
+        key.first = key.first.or(record.key_seq);
         if let Some(life) = stream.settings.key_expiry.filter(|_| record.key_seq.is_some()) {
             key.expiries.pop_if(|it| *it >= *saved_at);
             key.expiries.push(Timestamp(saved_at.0.saturating_add(life.as_millis() as u64)));
@@ -116,22 +151,28 @@ impl Comparison {
     }
 
     /// Retention deletes a key's lowest numbers, and compaction any while it runs. What it has finished also lacks only
-    /// the lowest, and nothing says whether a topic has ever been compacted.
-    fn mind_deletions(&mut self, stream: &Stream, floor: &RangeMap<Offset>) {
-        for (name, key) in &mut self.0 {
-            if stream.settings.added.compaction.is_on {
-                key.whole_from = None;
-            } else if stream.hash.slots().is_none()
-                && *floor.get(stream.hash.hash(name)) <= stream.first_offset()
-            {
-                key.whole_from = Some(0);
-            }
+    /// the lowest.
+    fn mind_deletions(&mut self, stream: &Stream, floor: &RangeMap<Offset>, has_been_compacted: bool) {
+        for (name, key) in &mut self.keys {
+            let hash = stream.hash.hash(name);
+            let is_trimmed = *floor.get(hash) > stream.first_offset()
+                || stream.hash.slots().is_some_and(|slots| stream.slot_start(slots.of_hash(hash)) > 0);
+            key.whole_from = match () {
+                () if stream.settings.added.compaction.is_on => None,
+                () if is_trimmed || has_been_compacted => key.first,
+                () => Some(0),
+            };
         }
+    }
+
+    /// The offset below which a reading that was looked for has been compared with every record.
+    pub(crate) fn read_below(&self, reading: &Reading) -> Offset {
+        self.keys[&reading.key].read_below
     }
 
     /// What has been [read](Self::read) of one that was looked for.
     pub fn finding(&self, reading: &Reading) -> Finding {
-        let key = &self.0[&reading.key];
+        let key = &self.keys[&reading.key];
         let number = &key.readings[&reading.key_seq];
         let Wanted { saved_at, found_at } = number.values[&reading.value];
         // Once a key has expired, an equal reading is another one.
@@ -190,7 +231,7 @@ mod tests {
                 &SavedRecord { offset, saved_at: Timestamp(hour * HOUR_MS), record },
             );
         }
-        comparison.mind_deletions(&stream, &RangeMap::filled(floor));
+        comparison.mind_deletions(&stream, &RangeMap::filled(floor), false);
         readings.map(|it| comparison.finding(&it))
     }
 

@@ -9,6 +9,6 @@ mod post;
 
 pub use answer::{Answer, Numbered};
 pub use comparison::{Comparison, Finding, Reading};
-pub use input::replay::{Compared, compare_replayed};
+pub use input::replay::{Compared, Replay};
 pub use input::{Form, Line, Record, Run, read_stdin};
 pub use post::routes;

@@ -40,6 +40,10 @@ pub(crate) fn look_up(map: &Map, request: &Request, pages: &mut dyn Pages) -> Re
         Request::PastPages(stream, range, time) => {
             Lookup::Found(Response::PastPages(map.past_pages(*stream, *range, *time)))
         }
+        Request::HasBeenCompacted(id) => or_missing(
+            map.stream(*id).map(|_| Response::HasBeenCompacted(map.clean_below(*id).is_some())),
+            Refusal::UnknownStream(format!("#{id}")),
+        ),
         Request::Outline(name) => {
             Lookup::Found(Response::Outline(map.stream_named(name).and_then(|it| map.outline(it.id))))
         }

@@ -13,6 +13,8 @@ use crate::{BadPredecessor, Predecessor};
 pub const KEY_SEQ_HEADER: &[u8] = b"key_seq";
 /// The header in which a Kafka producer names the [predecessor](Predecessor) of such a record. It is not stored.
 pub const KEY_SEQ_AFTER_HEADER: &[u8] = b"key_seq_after";
+/// The header that has the number of a reading which a replay has put back, after its key had gone past that.
+pub const KEY_SEQ_WAS_HEADER: &[u8] = b"key_seq_was";
 /// Why a leader refuses the keys of records whose headers do not [agree](Headers::agree_with).
 pub const UNTRUE_KEY_SEQ_HEADER: &str = "this topic has --key-seq-header, so a record with a `key_seq` header needs that number in its `key_seq` field";
 

@@ -57,7 +57,10 @@ pub use draft::{Draft, OtherDraft};
 pub use fast_map::{FastMap, FastSet, KeyedHasher};
 pub use fingerprint::{Fingerprint, Fingerprints};
 pub use hash::{BadHash, HashFunction, HashRange, KeyHash};
-pub use headers::{Header, HeaderBuf, Headers, KEY_SEQ_AFTER_HEADER, KEY_SEQ_HEADER, UNTRUE_KEY_SEQ_HEADER};
+pub use headers::{
+    Header, HeaderBuf, Headers, KEY_SEQ_AFTER_HEADER, KEY_SEQ_HEADER, KEY_SEQ_WAS_HEADER,
+    UNTRUE_KEY_SEQ_HEADER,
+};
 pub use headroom::Headroom;
 pub use ids::{
     Address, BootId, ClusterId, IntentId, LogId, Member, MemberId, NodeId, Offset, PartitionId, ProducerId,

@@ -74,7 +74,8 @@ pub struct Record<'a> {
     pub headers: Headers<'a>,
     /// In a topic, its place among the records of its [slot](crate::Slots). Only the leader sets it.
     /// On a record's way to the leader it may hold a *receipt* instead, which is not stored: a number that every attempt at
-    /// that record has, whoever sends it.
+    /// that record has, whoever sends it. Beside a [`KEY_SEQ_WAS_HEADER`](crate::KEY_SEQ_WAS_HEADER), that is the offset below
+    /// which its replay has compared it with the log.
     pub slot_offset: Option<u64>,
     /// Its part in a Kafka transaction. Only the leader sets it. Readers hand out no marker, and no record that is not committed.
     pub transaction: Option<TransactionPart>,

@@ -10,6 +10,7 @@ mod in_flight;
 mod notices;
 mod once;
 mod producers;
+mod put_backs;
 mod readings;
 mod slot_batches;
 
@@ -24,6 +25,7 @@ use tidelog_protocol::{FastMap, Offset, Record, Records, SavedRecord, Timestamp,
 use self::draft::Draft;
 use self::in_flight::{Finished, InFlight};
 use self::producers::Ahead;
+use self::put_backs::PutBacks;
 use self::slot_batches::is_of_a_read;
 use crate::keys::KeysAhead;
 use crate::places::LOOKUPS_AT_ONCE;
@@ -55,6 +57,8 @@ pub(crate) struct Appender {
     receipts_ahead: FastMap<u64, receipts::Row>,
     /// The calls that a retry in flight is the first to store, and the offset of its first record.
     retried_ahead: BTreeMap<receipts::Call, Offset>,
+    /// From its first draft on.
+    put_backs: Option<PutBacks>,
     pub stamper: Stamper,
     tails: Tails,
     tail: PartitionTail,
@@ -168,7 +172,13 @@ impl Appender {
             }
             next_seq = next_seq.max(seq + 1);
             if let Some(receipt) = record.slot_offset {
-                let stored = self.push_once(draft, (&record, encoded.len(), receipt), (spec, state), around);
+                let stored = self.push_once(
+                    draft,
+                    (&record, encoded.len()),
+                    (producer, receipt),
+                    (spec, state),
+                    around,
+                );
                 skipped.extend(stored.err().map(|skip| (seq, skip)));
             } else if record.filler {
                 marks::reached("filler took a number");

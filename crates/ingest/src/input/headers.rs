@@ -50,14 +50,18 @@ impl<'de> Visitor<'de> for Headers {
 }
 
 impl super::Record {
-    /// A topic would refuse the header of a number that is left out, so any such header goes too.
     pub(super) fn leave_out_key_seq(&mut self) {
-        let (key_seq, all) = (self.key_seq.take(), self.headers.as_headers());
-        self.key_seq_after = None;
-        if all.key_seq() == Ok(key_seq) {
-            let mut others = HeaderBuf::default();
-            all.iter().filter(|it| it.name != KEY_SEQ_HEADER).for_each(|it| others.push(it.name, it.value));
-            self.headers = others;
-        }
+        self.headers = self.headers_without_key_seq();
+        (self.key_seq, self.key_seq_after) = (None, None);
+    }
+
+    /// A topic would refuse the header of a number that is left out, so any such header goes too.
+    pub(super) fn headers_without_key_seq(&self) -> HeaderBuf {
+        let (all, mut kept) = (self.headers.as_headers(), HeaderBuf::default());
+        let is_its_number = all.key_seq() == Ok(self.key_seq);
+        all.iter()
+            .filter(|it| !is_its_number || it.name != KEY_SEQ_HEADER)
+            .for_each(|it| kept.push(it.name, it.value));
+        kept
     }
 }

@@ -133,6 +133,7 @@ pub fn parse(line: &[u8]) -> Line {
     let key_seq_after = key_seq_after.map_err(|why| why.to_string())?;
     let is_set_aside = fields.key_seq_may_repeat && !fields.keys_expire && fields.key_seq.is_some();
     let mut record = Record {
+        put_back: None,
         key,
         value,
         null_value: fields.null_value,

@@ -24,10 +24,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::builder::NonEmptyStringValueParser;
-use tidelog_client::Write;
+use tidelog_client::{Receipt, Write};
 use tidelog_protocol::{HeaderBuf, KeyHash, Predecessor, Timestamp, TransactionPart};
 use tokio::sync::mpsc::{self, Receiver};
 
+use self::replay::PutBack;
 use self::shapes::Shapes;
 pub(crate) use self::text::MAX_LINE_BYTES;
 use self::text::{Decoded, Lines, READ_BYTES};
@@ -46,6 +47,7 @@ pub struct Record {
     key_seq_after: Option<Predecessor>,
     /// If it has a `key_seq` and was set aside, when it had been saved.
     set_aside: Option<Timestamp>,
+    put_back: Option<Box<PutBack>>,
     may_be_first: Option<bool>,
     may_jump: bool,
     hash: Option<KeyHash>,
@@ -69,7 +71,7 @@ impl Record {
     /// What to give a producer.
     pub fn write(&self, deadline: Option<Duration>) -> Write<'_> {
         let Self { key, value, headers, key_seq, may_be_first, may_jump, hash, null_value, .. } = self;
-        Write {
+        let write = Write {
             key_seq: *key_seq,
             may_be_first: may_be_first.unwrap_or(true),
             key_seq_after: self.key_seq_after,
@@ -80,7 +82,10 @@ impl Record {
             may_split_key: true,
             deadline,
             ..Write::new(key, value).headers(headers.as_headers())
-        }
+        };
+        let Some(PutBack { headers, missing_below }) = self.put_back.as_deref() else { return write };
+        let receipt = Some(Receipt::MissingBelow(*missing_below));
+        Write { key_seq: None, key_seq_after: None, receipt, ..write.headers(headers.as_headers()) }
     }
 }
 

@@ -103,9 +103,10 @@ impl Clients {
             _ if may_have_missed_a_trim(&request, map, cx) => {
                 cx.ask_controller(ControllerRequest::Call(call, request))
             }
-            Request::Admin(_) | Request::ResolveAfresh(_) | Request::ByteCounts => {
-                cx.ask_controller(ControllerRequest::Call(call, request))
-            }
+            Request::Admin(_)
+            | Request::ResolveAfresh(_)
+            | Request::ByteCounts
+            | Request::HasBeenCompacted(_) => cx.ask_controller(ControllerRequest::Call(call, request)),
             Request::Resolve(_) | Request::Partition(..) => {
                 self.answer_from_own_map(Listing::new(call, request), map, cx)
             }

@@ -180,9 +180,9 @@ impl<'a> Bearer<'a> {
             Request::Lineage { from, .. } | Request::EarlierLineage(from, _) => {
                 self.on_stream(Right::Consume, from.stream)
             }
-            Request::PastPages(stream, ..) | Request::HasLatelyLostGroups(stream) => {
-                self.on_stream(Right::Consume, *stream)
-            }
+            Request::PastPages(stream, ..)
+            | Request::HasLatelyLostGroups(stream)
+            | Request::HasBeenCompacted(stream) => self.on_stream(Right::Consume, *stream),
             Request::Partition(stream, _) | Request::Kin(stream, _) => {
                 self.on_name(Right::Consume, Some(stream))
             }

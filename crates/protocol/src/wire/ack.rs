@@ -203,6 +203,8 @@ pub enum Skip {
     Stray,
     /// It is kept as a stray, and its key has gone past its `key_seq`, perhaps without it.
     Passed,
+    /// A replay has put it back, and another may have done so since that one's comparison.
+    Overtaken,
 }
 
 impl Skip {

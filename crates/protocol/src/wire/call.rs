@@ -156,6 +156,8 @@ pub enum Request {
     },
     /// Has a node that a restore has closed serve clients again, and tell its peers. It is answered with [`AdminResponse::Done`].
     Reopen,
+    /// Whether compaction has ever rewritten any of this topic, from the metadata group.
+    HasBeenCompacted(crate::StreamId),
 }
 
 /// What [`Request::FindReceipts`] looks for, and where.
@@ -268,6 +270,8 @@ pub enum Response {
     },
     /// What it has found so far.
     CheckObjects(super::ObjectCheck),
+    /// Whether it has.
+    HasBeenCompacted(bool),
 }
 
 /// Who a node is.

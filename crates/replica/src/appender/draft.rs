@@ -94,6 +94,7 @@ impl Appender {
             assert_eq!(self.next_offset, state.next_offset, "offsets are taken only by entries in flight");
             assert!(self.ahead.is_empty() && self.keys_ahead.is_empty(), "only entries in flight are ahead");
         }
+        self.put_backs.get_or_insert_with(|| super::PutBacks::new(self.next_offset));
         let saved_at = self.date(state, wall);
         let mut block = tidelog_block::Draft::new(self.next_offset, saved_at, spec.hash.slots());
         let likely_records = (bytes / USUAL_RECORD_BYTES).min(MAX_LIKELY_RECORDS);

@@ -2,7 +2,7 @@
 
 use tidelog_consensus::Surroundings;
 use tidelog_protocol::wire::{AckStatus, Batch, Skip};
-use tidelog_protocol::{Record, Records, UNTRUE_KEY_SEQ_HEADER, marks};
+use tidelog_protocol::{KEY_SEQ_WAS_HEADER, ProducerId, Record, Records, UNTRUE_KEY_SEQ_HEADER, marks};
 
 use super::{Appender, Draft};
 use crate::slots::refuse_keys;
@@ -25,10 +25,19 @@ impl Appender {
     pub(super) fn push_once<'a>(
         &mut self,
         draft: &mut Draft<'a>,
-        (record, sent_bytes, receipt): (&Record<'a>, usize, u64),
+        (record, sent_bytes): (&Record<'a>, usize),
+        (producer, receipt): (ProducerId, u64),
         (spec, state): (&Spec, &State),
         around: &mut Surroundings<'_>,
     ) -> Result<(), Skip> {
+        if !record.filler && record.headers.iter().any(|it| it.name == KEY_SEQ_WAS_HEADER) {
+            let put_backs = self.put_backs.as_mut().expect("a draft has begun");
+            if !put_backs.admit(producer, receipt, draft.block.next_offset()) {
+                return Err(Skip::Overtaken);
+            }
+            self.push(draft, (record, sent_bytes), (spec, state), around);
+            return Ok(());
+        }
         let check = receipts::Row::check_of(record);
         let known = self.receipts_ahead.get(&receipt).copied().or_else(|| state.receipts.get(receipt));
         if let Some(row) = known.filter(|row| record.filler || row.check == check) {

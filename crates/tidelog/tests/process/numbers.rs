@@ -3,6 +3,8 @@
 use std::io::Write;
 
 use serde_json::{Value, json};
+use tidelog_client::{Client, Outcome, Reason, Receipt};
+use tidelog_protocol::{HashRange, HeaderBuf, KEY_SEQ_WAS_HEADER};
 
 use crate::support::{TestCluster, eventually, http_get};
 
@@ -136,14 +138,15 @@ fn a_replay_refuses_what_compaction_deleted_before_it_was_switched_off() {
     assert_eq!(log(&cluster), [("c".into(), Some(3))]);
 }
 
-/// It shows a known issue: docs/known-issues.md#a-replay-into-a-topic
 #[test]
-#[should_panic(expected = "may have deleted")]
-fn known_issue_a_topic_that_was_never_compacted_takes_a_replay_below_a_keys_first_number() {
+fn a_topic_that_was_never_compacted_takes_a_replay_below_a_keys_first_number() {
     let cluster = TestCluster::running(1);
     cluster.tidelog("stream create vans --replicas 1 --slots 1 --key-seq-header").succeeds();
     send(&cluster, lines([reading(2, "b")]));
-    cluster.tidelog("produce vans").input(to_replay(&[(1, "a")])).succeeds();
+    for _ in 0..2 {
+        cluster.tidelog("produce vans").input(to_replay(&[(1, "a")])).succeeds();
+        assert_eq!(log(&cluster), [("b".into(), Some(2)), ("a".into(), None)]);
+    }
 }
 
 #[test]
@@ -151,17 +154,37 @@ fn replays_at_the_same_time_store_each_line_once() {
     let cluster = TestCluster::running(1);
     cluster.tidelog("stream create vans --replicas 1").succeeds();
     send(&cluster, lines([reading(100, "last")]));
-    for key_seq in 1..=5 {
-        let (input, replay) = (to_replay(&[(key_seq, "lost")]), || cluster.tidelog("produce vans").spawn());
-        let mut replays = [(); 6].map(|()| replay());
+    for round in 1..=5 {
+        let mut replays = [(); 6].map(|()| cluster.tidelog("produce vans").spawn());
         let mut inputs = replays.each_mut().map(|it| it.stdin());
-        inputs.iter_mut().for_each(|it| it.write_all(input.as_bytes()).unwrap());
+        for (own, input) in (0..).zip(&mut inputs) {
+            let lost = [(round, "lost"), (round, &format!("lost {own}")), (100 + 10 * round + own, "ahead")];
+            input.write_all(to_replay(&lost).as_bytes()).unwrap();
+        }
         drop(inputs);
         replays.into_iter().for_each(|it| drop(it.finish().succeeded()));
-        assert_eq!(log(&cluster).len() as u64, 1 + key_seq, "a line is stored twice");
+        assert_eq!(log(&cluster).len() as u64, 1 + 13 * round, "a line is missing, or is stored twice");
     }
-    cluster.tidelog("produce vans").input(to_replay(&[(6, "lost")])).succeeds();
-    assert!(!cluster.tidelog("group list").succeeds().contains("tidelog-replay"));
+}
+
+/// The paused replay is this test, which has compared its line and has yet to send it.
+#[tokio::test]
+async fn a_replay_that_was_paused_does_not_store_what_another_has_stored_since() {
+    let cluster = TestCluster::running(1);
+    cluster.tidelog("stream create vans --replicas 1 --partitions 1").succeeds();
+    send(&cluster, lines([reading(100, "last")]));
+    let producer = Client::new(&cluster.addresses()).unwrap().producer("vans").await.unwrap();
+    for (key_seq, meanwhile) in [(1, None), (2, Some("partition roll vans 1"))] {
+        let mut headers = HeaderBuf::default();
+        headers.push(KEY_SEQ_WAS_HEADER, Some(key_seq.to_string().as_bytes()));
+        let receipt = Some(Receipt::MissingBelow(cluster.place_at_end("vans").next.lowest(HashRange::ALL)));
+        cluster.tidelog("produce vans").input(to_replay(&[(key_seq, "lost")])).succeeds();
+        meanwhile.map(|it| cluster.tidelog(it).succeeds());
+        let late = tidelog_client::Write::new("van-7", "lost").headers(headers.as_headers());
+        let outcome = producer.send(tidelog_client::Write { receipt, ..late }).await.await;
+        assert_eq!(outcome, Outcome::Refused(Reason::Overtaken));
+        assert_eq!(log(&cluster).len() as u64, 1 + key_seq);
+    }
 }
 
 #[test]

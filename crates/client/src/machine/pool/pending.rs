@@ -144,7 +144,7 @@ impl<T> Buffer<T> {
         let (explicit_hash, hash) = (hash.is_some(), hash.unwrap_or(KeyHash(0)));
         let bytes = key.len() + value.len() + headers.encoded().len();
         let (slot_offset, filler, may_be_stored) = match receipt.filter(|_| key_seq.is_none()) {
-            Some(Receipt::Keep(receipt)) => (Some(receipt), false, false),
+            Some(Receipt::Keep(receipt) | Receipt::MissingBelow(receipt)) => (Some(receipt), false, false),
             Some(Receipt::Retry(receipt)) => (Some(receipt), false, true),
             Some(Receipt::Find(receipt)) => (Some(receipt), true, false),
             None => (None, false, false),

@@ -484,6 +484,7 @@ impl<T> Queue<T> {
             Some(Err(Skip::OutOfSequence { expected })) => {
                 Outcome::Refused(Reason::OutOfSequence { expected })
             }
+            Some(Err(Skip::Overtaken)) => Outcome::Refused(Reason::Overtaken),
             Some(Err(Skip::NotFirst)) => Outcome::Refused(Reason::EarlierGivenUp),
             Some(Err(Skip::NoRoomForKey)) => Outcome::Refused(Reason::NoRoomForKey),
             Some(Err(Skip::MayBeForgotten)) if record.was_forgotten => Outcome::Unknown(Reason::Expired),

@@ -4,7 +4,6 @@
 
 mod answers;
 mod replay;
-mod turn;
 
 use std::io::{self, IsTerminal};
 use std::pin::pin;
@@ -13,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures_util::FutureExt;
 use tidelog_client::{Client, ProducerHandle, ProducerPool};
-use tidelog_ingest::{Answer, Form, Record, Run};
+use tidelog_ingest::{Answer, Form, Record, Replay, Run};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -27,8 +26,25 @@ const SETTLING_TIME: Duration = Duration::from_secs(3);
 /// After this long without an answer, it says what it is waiting for.
 const SILENCE: Duration = Duration::from_secs(5);
 const QUEUED_BAD_LINES: usize = 4096;
-/// The token of a record that only stands in for a bad line.
-const NO_LINE: u64 = u64::MAX;
+
+/// What a record's outcome is for.
+enum Token {
+    Line(u64),
+    /// A line that was set aside. Its replay hears of the outcome, and may send it again.
+    Replayed(u64),
+    /// The record only stands in for a bad line.
+    StandIn,
+}
+
+impl Token {
+    fn of(line: u64, record: &Record) -> Self {
+        match record.flaw() {
+            Some(_) => Self::StandIn,
+            None if record.is_replayed() => Self::Replayed(line),
+            None => Self::Line(line),
+        }
+    }
+}
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -49,10 +65,11 @@ pub struct Args {
 struct Producer {
     client: Client,
     stream: String,
-    pool: ProducerPool<u64>,
+    pool: ProducerPool<Token>,
     handle: ProducerHandle,
     deadline: Option<Duration>,
     interrupt: Interrupt,
+    replayed: replay::Outcomes,
 }
 
 pub async fn run(Args { stream, deadline, form, session }: Args) -> Result<()> {
@@ -65,6 +82,7 @@ pub async fn run(Args { stream, deadline, form, session }: Args) -> Result<()> {
         stream,
         deadline,
         interrupt: Interrupt::listen()?,
+        replayed: replay::Outcomes::default(),
     };
     let runs = tidelog_ingest::read_stdin(form, session.json);
     let mut answers = Answers::new(session.json, io::stdin().is_terminal())?;
@@ -139,11 +157,7 @@ impl Producer {
         let numbered = || run.iter().map(|(n, line)| (*n, line));
         let records = numbered().filter_map(|(n, line)| {
             let record = line.as_ref().ok()?;
-            Some((
-                self.handle,
-                if record.flaw().is_some() { NO_LINE } else { n },
-                record.write(self.deadline),
-            ))
+            Some((self.handle, Token::of(n, record), record.write(self.deadline)))
         });
         self.pool.submit(records).await;
         for (n, reason) in
@@ -166,8 +180,15 @@ impl Producer {
             }
             // A wait looks again only after the pool's next turn, and the feeder may finish before that.
             let _ = self.pool.outcomes(&mut outcomes).now_or_never();
-            outcomes.retain(|(line, _)| *line != NO_LINE);
-            outcomes.drain(..).for_each(|(line, outcome)| answers.give(line, outcome.into()));
+            for (token, outcome) in outcomes.drain(..) {
+                let is_unsettled = matches!(token, Token::Replayed(_)) && Replay::is_unsettled_by(&outcome);
+                if let Token::Replayed(line) = token {
+                    self.replayed.note(line, is_unsettled);
+                }
+                if let (Token::Line(line) | Token::Replayed(line), false) = (token, is_unsettled) {
+                    answers.give(line, outcome.into());
+                }
+            }
             refused.drain(..).for_each(|(line, answer)| answers.give(line, answer));
             answers.flush().await?;
         }

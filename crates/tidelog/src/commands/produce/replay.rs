@@ -1,18 +1,47 @@
 //! Lines that were set aside. They are gathered, since each comparison reads their keys' whole history.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tidelog_ingest::{Answer, Compared, Record, Run, compare_replayed};
+use tidelog_client::{Outcome, Reason};
+use tidelog_ingest::{Answer, Compared, Record, Replay, Run};
 use tokio::sync::mpsc::{Receiver, Sender};
-use tokio::time::timeout;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
 
-use super::Producer;
-use super::turn::Turn;
+use super::{Producer, Token};
 
 const MOST_GATHERED_BYTES: usize = 256 << 20;
 /// A script may wait for its answers before it writes more.
 const PATIENCE_FOR_INPUT: Duration = Duration::from_millis(500);
+/// An open transaction can keep the comparison from getting any further.
+const PAUSE_WHEN_ALL_ARE_OVERTAKEN: Duration = Duration::from_millis(50);
+
+/// What has become of the replayed lines that were last sent.
+#[derive(Default)]
+pub(super) struct Outcomes(watch::Sender<Tally>);
+
+#[derive(Default)]
+struct Tally {
+    count: usize,
+    unsettled: BTreeSet<u64>,
+}
+
+impl Outcomes {
+    pub fn note(&self, line: u64, is_unsettled: bool) {
+        self.0.send_modify(|tally| {
+            tally.count += 1;
+            tally.unsettled.extend(is_unsettled.then_some(line));
+        });
+    }
+
+    /// Waits for so many outcomes, and gives the lines that must be compared again.
+    async fn take(&self, count: usize) -> BTreeSet<u64> {
+        drop(self.0.subscribe().wait_for(|it| it.count == count).await);
+        self.0.send_replace(Tally::default()).unsettled
+    }
+}
 
 impl Producer {
     /// Sends what the stream lacks of `run`, and of the lines that soon follow it. `unsent` gets the others' answers.
@@ -33,35 +62,38 @@ impl Producer {
                 run.extend(more);
             });
         }
-        let mut turn = Turn::take(&self.client, &self.stream).await?;
-        let sent = self.send_missing(run, &mut turn, unsent).await;
-        self.pool.flush().await;
-        if self.pool.settle(self.handle).await {
-            turn.end(&self.client, &self.stream).await;
-        }
-        sent.and(input)
+        self.send_missing(run, unsent).await.and(input)
     }
 
-    async fn send_missing(
-        &self,
-        mut run: Run,
-        turn: &mut Turn,
-        unsent: &Sender<(u64, Answer)>,
-    ) -> Result<()> {
+    async fn send_missing(&self, mut run: Run, unsent: &Sender<(u64, Answer)>) -> Result<()> {
+        let (mut replay, mut first_sent_at) = (Replay::of(&run), None);
         while !run.is_empty() {
             self.pool.flush().await;
             anyhow::ensure!(
                 self.pool.settle(self.handle).await,
                 "an earlier line is in doubt, so the rest are not replayed"
             );
-            let compared = compare_replayed(&self.client, &self.stream, &mut run).await;
+            let compared = replay.compare(&self.client, &self.stream, &mut run).await;
             let Compared { answers, repeats } =
                 compared.context("cannot compare the lines that were set aside with the stream")?;
-            turn.confirm().await?;
-            self.submit(&std::mem::replace(&mut run, repeats), unsent).await?;
+            let first_sent_at = *first_sent_at.get_or_insert_with(Instant::now);
+            self.submit(&run, unsent).await?;
             for answer in answers {
                 unsent.send(answer).await?;
             }
+            run.retain(|(number, line)| {
+                line.as_ref().is_ok_and(|it| matches!(Token::of(*number, it), Token::Replayed(_)))
+            });
+            let (sent, unsettled) = (run.len(), self.replayed.take(run.len()).await);
+            run.retain(|(number, _)| unsettled.contains(number));
+            if self.deadline.is_some_and(|it| first_sent_at.elapsed() >= it) {
+                for (number, _) in run.drain(..) {
+                    unsent.send((number, Outcome::Unknown(Reason::Deadline).into())).await?;
+                }
+            } else if sent > 0 && run.len() == sent {
+                sleep(PAUSE_WHEN_ALL_ARE_OVERTAKEN).await;
+            }
+            run.extend(repeats);
         }
         Ok(())
     }
