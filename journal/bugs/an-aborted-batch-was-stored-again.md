@@ -33,6 +33,28 @@ Java and franz-go never take numbers back within an epoch, and librdkafka now le
 | Never take such a batch for one that is done again | The six seeds pass, but a unit test fails: a client that the gateway has mistaken for one of those could no longer redo a batch |
 | **Contest it, where it was stored for showing no trouble** | The six pass, and no test changes. A gateway's copy is dropped, and a producer that really redoes a batch sends it again |
 
-## What is left
+## Clients that take numbers back
 
-For clients that do take numbers back, a prompt batch is still stored on that guess, and so may a gateway's copy be. No seed has shown it. The gateway's writer should clear `is_prompt` when it sends a batch again, though its first copy may be the late one.
+That fix left them as they were: a prompt batch was stored on a guess, and the guess travelled with every copy of it. A second reader found three ways in which a copy that is held inside the cluster then commits with the next transaction.
+
+| the copy | why it was stored |
+|---|---|
+| is of an acknowledged batch | It reuses numbers and is prompt, as a batch that is done again is |
+| is a first try that its producer has given up | It has the next number and was prompt when it left its gateway, however long ago that was |
+| has the next number once its producer has done an earlier batch again | "A connection keeps its batches in order", which is not true of copies. It did not even have to be prompt |
+
+The slot cannot tell these from a sound batch, but the gateway can: it no longer has the first or the third, and has had the second for seconds.
+
+| option | result |
+|---|---|
+| The writer clears `is_prompt` when it sends a batch again | It mends none of the three, since the first copy may be the late one |
+| The row stores the gateway's serial of its latest batch | It mends the first only, and changes a stored format |
+| The gateway asks for the latest abort before each request, as it does for KafkaJS | It mends all, but every request waits for one more commit, and old librdkafka sends a request for each slot |
+| **The slot answers `Unconfirmed`, with its latest abort. The writer sends the batch again under that name if it still has it, and has had it for under half a second** | It mends all. It costs a probe and a second sending for each slot's first batch after an abort, and the client sees nothing |
+
+So no batch of such a client is stored unless it names the latest abort, and the rule about a connection's order has left the slot. The writer applies it instead, where it is true.
+KafkaJS's requests had the same hole, since the gateway's question could be the one that was held. Its answer now counts only within half a second.
+
+The scenarios are `a_copy_of_an_aborted_batch_that_the_cluster_has_held_is_not_stored_again` and `a_batch_that_the_cluster_has_held_until_its_abort_stays_out_of_the_next_transaction`.
+
+What remains is the [limit](../batches-of-aborted-transactions.md) that Kafka has too: a batch that its producer gives up at once, and that is held only briefly. The cluster can add half a second to that hold, or for KafkaJS a second.

@@ -105,7 +105,7 @@ impl SlotWriter {
     pub fn append(
         &self,
         topic: &Stream,
-        batch: SlotBatch,
+        mut batch: SlotBatch,
         sequence: Option<Sequence>,
         timeout: Duration,
     ) -> Appending {
@@ -113,6 +113,7 @@ impl SlotWriter {
         self.driver.with_turn_if(|Dispatcher(it), now| {
             let target = (topic.id, it.partition_of(topic.id, batch.slot));
             let share = self.shares.take(target, BATCH_BYTES + batch.encoded.len());
+            batch.queued_at = now.instant;
             it.submit((sender, Some(share)), topic, (batch, sequence), now.instant + timeout);
             !it.is_gathering()
         });

@@ -2,6 +2,7 @@
 
 use tidelog_consensus::Purpose;
 use tidelog_protocol::codec::{self, Malformed};
+use tidelog_protocol::net::ConnId;
 use tidelog_protocol::{LogId, PartitionId};
 use tidelog_replica::Signal;
 
@@ -15,6 +16,8 @@ pub enum Gist {
     Raft(LogId, Purpose),
     /// A client's write or question, on its way to this partition.
     PartitionRequest(PartitionId),
+    /// A coordinator's notice of a transaction, on its way to this partition.
+    Notice(PartitionId),
     /// A call on its way to a coordinator of consumer groups.
     GroupCall,
     /// An answer on its way back to a client.
@@ -61,6 +64,9 @@ impl<'a> PeerFrame<'a> {
 fn gist(message: PeerMessage) -> Gist {
     match message {
         PeerMessage::Raft(log, message) => Gist::Raft(log, message.purpose()),
+        PeerMessage::PartitionRequest(request) if request.caller.conn == ConnId::COORDINATOR => {
+            Gist::Notice(request.partition())
+        }
         PeerMessage::PartitionRequest(request) => Gist::PartitionRequest(request.partition()),
         PeerMessage::DirectWrites(writes) => Gist::PartitionRequest(writes.partition),
         PeerMessage::GroupCall(..) => Gist::GroupCall,

@@ -158,6 +158,12 @@ pub enum AckStatus {
         /// The leader's time.
         time: super::LeaderTime,
     },
+    /// The batch is transactional and [prompt](super::Caution::prompt), but does not name its producer's latest abort. It is not stored,
+    /// since this copy may have been held inside the cluster. A gateway that still has it may send it again as [after](super::Caution::sent_after) that abort.
+    Unconfirmed {
+        /// The latest abort.
+        abort: u64,
+    },
 }
 
 impl AckStatus {

@@ -203,6 +203,7 @@ impl<T> Pool<T> {
             | AckStatus::Behind
             | AckStatus::Unclaimed
             | AckStatus::Contested
+            | AckStatus::Unconfirmed { .. }
             | AckStatus::NotInTransaction
             | AckStatus::Misnumbered { .. }
             | AckStatus::Lapsed(_)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidelog_protocol::frame::MAX_REQUEST_BYTES;
 use tidelog_protocol::wire::{Caution, SlotCall};
-use tidelog_protocol::{KeyHash, PartitionId, Record, Records, Slots};
+use tidelog_protocol::{Instant, KeyHash, PartitionId, Record, Records, Slots};
 
 /// With whatever else is in its frame, a batch must stay under a node's limit.
 const MAX_BATCH_BYTES: usize = MAX_REQUEST_BYTES - (512 << 10);
@@ -34,6 +34,8 @@ pub struct SlotBatch {
     pub keeper: Option<(u64, u64)>,
     /// The client that a batch without a sequence came from. Soon after that client has gone, the batch can no longer be stored.
     pub sender: Option<Arc<dyn BatchSender>>,
+    /// When it was given to its writer.
+    pub(crate) queued_at: Instant,
     pub(crate) encoded: Vec<u8>,
 }
 
@@ -146,6 +148,7 @@ impl SlotBatch {
             call: None,
             home: PartitionId(0),
             caution: Caution::default(),
+            queued_at: Instant(0),
             encoded: Vec::new(),
         })
     }

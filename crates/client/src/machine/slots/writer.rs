@@ -398,6 +398,9 @@ impl<T> SlotWriter<T> {
             }
             (AckStatus::Unclaimed, Some(serial)) => settle(queue, serial, Err(AppendError::Unclaimed)),
             (AckStatus::Contested, Some(serial)) => settle(queue, serial, Err(AppendError::Contested)),
+            (AckStatus::Unconfirmed { abort }, Some(serial)) => {
+                queue.on_unconfirmed(now, serial, abort, &mut self.outcomes)
+            }
             (AckStatus::MayBeStored, Some(serial)) => settle(queue, serial, Err(AppendError::MayBeStored)),
             (AckStatus::Misnumbered { record, expected }, Some(serial)) => {
                 queue.on_misnumbered(now, (serial, record, expected), &mut self.outcomes)
@@ -436,6 +439,7 @@ impl<T> SlotWriter<T> {
                 | AckStatus::NoRoomForProducer
                 | AckStatus::Unclaimed
                 | AckStatus::Contested
+                | AckStatus::Unconfirmed { .. }
                 | AckStatus::NotInTransaction
                 | AckStatus::Misnumbered { .. }
                 | AckStatus::Lapsed(_)

@@ -11,6 +11,7 @@ use kafka_protocol::messages::produce_request::TopicProduceData;
 use tidelog_client::AppendError;
 use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::wire::Look;
+use tokio::time::Instant;
 
 use super::respread;
 use crate::clients::software::is_pythons_id;
@@ -18,6 +19,7 @@ use crate::context::Context;
 use crate::error::{Error, Result};
 use crate::lock;
 use crate::produce::idempotent::aborts;
+use crate::produce::idempotent::numbered::YOUNG;
 use crate::records::Batch;
 
 /// What has been made of a transactional request. It is empty if that is not KafkaJS's.
@@ -66,9 +68,10 @@ impl Transactional {
             tokio::task::yield_now().await;
         }
         let Some(producer) = writer else { return Ok(()) };
-        let is_prompt = aborts::is_prompt(cx, made_at);
+        let (is_prompt, asked_at) = (aborts::is_prompt(cx, made_at), Instant::now());
         let follows_an_abort = aborts::ask(cx, &topic, (&slots, producer)).await?;
-        if follows_an_abort && is_prompt {
+        // A question that was held inside the cluster may have met the abort that gave this very request up.
+        if follows_an_abort && is_prompt && asked_at.elapsed() < YOUNG {
             lock(&cx.connection.idempotent.aborts).pass_latest(producer);
         } else if follows_an_abort {
             // Its retry may be for any of them.

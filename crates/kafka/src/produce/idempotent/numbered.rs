@@ -24,7 +24,7 @@ use crate::{PATIENCE, lock};
 
 /// With `socket.max.fails=0`, librdkafka gives a request up when its records time out, and stays connected. None that is
 /// younger than this has been through that.
-const YOUNG: Duration = Duration::from_millis(500);
+pub(crate) const YOUNG: Duration = Duration::from_millis(500);
 
 /// One that is on its way to its slot.
 pub(crate) struct Numbered {

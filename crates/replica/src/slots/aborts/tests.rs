@@ -152,16 +152,34 @@ fn a_producer_whose_row_is_shed_goes_on_and_no_late_copy_is_stored() {
 fn a_prompt_batch_is_contested_only_if_another_connection_has_had_its_place() {
     let of = |connection| Caution { is_transactional: true, may_be_given_up: true, connection, ..plain() };
     let mut slot = Slot::new(of(1).prompt(true));
-    for offset in [1, 3] {
+    for abort in [1, 3] {
         slot.end(Outcome::Aborted);
-        assert_eq!(slot.send(0, Some(0)), Ok(offset));
+        assert_eq!(slot.send(0, Some(0)), Err(AckStatus::Unconfirmed { abort }));
+        assert_eq!(slot.send(0, Some(abort)), Ok(abort));
     }
     slot.caution = of(2).prompt(true);
     assert_eq!(slot.send(1, Some(0)), CONTESTED, "no batch of the producer's would meet its numbers");
     slot.caution = of(1);
-    assert_eq!(slot.send(1, Some(0)), Ok(4));
+    assert_eq!(slot.send(1, Some(3)), Ok(4));
     slot.end(Outcome::Aborted);
     assert_eq!(slot.send(2, Some(0)), CONTESTED);
     slot.caution = of(2).prompt(true);
-    assert_eq!([1, 2].map(|first| slot.send(first, Some(0))), [CONTESTED, Ok(6)]);
+    assert_eq!(
+        [1, 2].map(|first| slot.send(first, Some(0))),
+        [CONTESTED, Err(AckStatus::Unconfirmed { abort: 6 })]
+    );
+}
+
+#[test]
+fn no_copy_of_a_stored_batch_is_stored_after_an_abort() {
+    for (may_be_given_up, refusal) in [(true, Err(AckStatus::Unconfirmed { abort: 3 })), (false, CONTESTED)] {
+        let mut slot = Slot::new(Caution { may_be_given_up, connection: 1, ..plain() }.prompt(true));
+        assert_eq!([0, 1].map(|first| slot.send(first, Some(0))), [0, 1].map(Ok));
+        slot.end(Outcome::Aborted);
+        assert_eq!([0, 1].map(|first| slot.send(first, Some(0))), [refusal.clone(), refusal.clone()]);
+        if may_be_given_up {
+            assert_eq!(slot.send(0, Some(3)), Ok(3), "its producer has taken both numbers back");
+            assert_eq!(slot.send(1, Some(0)), refusal, "the copy of the second has the next number");
+        }
+    }
 }

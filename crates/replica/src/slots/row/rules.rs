@@ -130,16 +130,13 @@ impl Claim<'_> {
             })
     }
 
-    /// Whether nothing suggests that a transactional batch is from before its producer's latest `abort`.
-    pub fn is_untroubled(&self, known: Option<&Row>, abort: u64, reuses_numbers: bool) -> bool {
-        match known.map(Row::latest) {
-            // A connection keeps its batches in order.
-            Some(latest) if self.shares_connection(latest) => {
-                self.caution.is_prompt() || latest.slot_offset >= abort
-            }
-            Some(latest) if reuses_numbers || latest.slot_offset >= self.copies_from => false,
-            _ => self.caution.is_prompt(),
-        }
+    /// Whether nothing suggests that a transactional batch is from before its producer's latest abort: it is prompt, and no other
+    /// connection has used its numbers or written in this transaction.
+    pub fn is_untroubled(&self, known: Option<&Row>, reuses_numbers: bool) -> bool {
+        let has_a_rival = |latest: &Stored| {
+            !self.shares_connection(latest) && (reuses_numbers || latest.slot_offset >= self.copies_from)
+        };
+        self.caution.is_prompt() && !known.map(Row::latest).is_some_and(has_a_rival)
     }
 
     /// Within the row's epoch. There is no verdict if it skips numbers.

@@ -69,8 +69,14 @@ pub fn acks(group: impl Into<LogId>) -> Mail {
     raft_to(Purpose::Follow, group)
 }
 
-/// Clients' writes and questions that are being relayed to a partition.
+/// Clients' writes and questions, and coordinators' notices, that are being relayed to a partition.
 pub fn requests(partition: PartitionId) -> Mail {
+    clients_requests(partition)
+        .or(Mail::about(move |gist| matches!(gist, Gist::Notice(it) if *it == partition)))
+}
+
+/// Those without the notices.
+pub fn clients_requests(partition: PartitionId) -> Mail {
     Mail::about(move |gist| matches!(gist, Gist::PartitionRequest(it) if *it == partition))
 }
 

@@ -7,6 +7,7 @@
 //! A producer's batches are settled in order, and only by acks of the present round. So whichever partition a round
 //! goes to, it gets the whole of what is unsettled, with no holes.
 
+mod aborts;
 mod leases;
 mod misnumbered;
 
@@ -18,6 +19,7 @@ use tidelog_protocol::timing::{ACK_TIMEOUT, RECENT};
 use tidelog_protocol::wire::{Caution, LeaderTime, REMEMBERED_BATCHES, Sequence, SlotCall};
 use tidelog_protocol::{FastMap, Instant, KeyHash, PartitionId, Random, StreamId, marks};
 
+use self::aborts::PassedAborts;
 use self::leases::Leases;
 use super::holes::{Holes, Place};
 use super::{AppendError, BatchSender, SlotBatch};
@@ -56,6 +58,7 @@ pub(super) struct Pending<T> {
     pub caution: Caution,
     /// The serial of its producer's previous batch, if that was unsettled when this came.
     previous: Option<u32>,
+    queued_at: Instant,
     deadline: Instant,
     /// Its own [keeper](SlotBatch::keeper), and those of the batches that were joined to it.
     keepers: Vec<(u64, u64)>,
@@ -102,6 +105,7 @@ pub(super) struct Queue<T> {
     backoff: Backoff,
     overtime: Overtime,
     leases: Leases,
+    passed_aborts: PassedAborts,
     /// Until when each keeper wants its batches.
     kept: FastMap<u64, Instant>,
     /// Those of them whose batches are given no sequence for now, and so are not sent.
@@ -195,6 +199,7 @@ impl<T> Queue<T> {
             backoff,
             overtime: Overtime::default(),
             leases: Leases::default(),
+            passed_aborts: PassedAborts::default(),
             kept: FastMap::default(),
             held: Vec::new(),
             is_listed,
@@ -214,7 +219,8 @@ impl<T> Queue<T> {
             self.overtime.longest = shared.max(batch.overtime);
         }
         let (sequence, count, records) = (given.unwrap_or(self.own.0), batch.count, batch.encoded);
-        let (has_unclaimed_keys, caution) = (batch.has_unclaimed_keys, batch.caution);
+        let has_unclaimed_keys = batch.has_unclaimed_keys;
+        let caution = self.passed_aborts.applied_to(sequence.producer, batch.caution);
         let (joined, previous, sent_at) = Default::default();
         let batch = Pending {
             token,
@@ -231,6 +237,7 @@ impl<T> Queue<T> {
             home: batch.home,
             caution,
             previous,
+            queued_at: batch.queued_at,
             deadline,
             keepers: batch.keeper.into_iter().filter(|_| given.is_none()).collect(),
             was_sent: false,
