@@ -143,7 +143,8 @@ def test_no_place_expires_when_an_emptied_partition_goes_with_another_slots_reco
     wait_for(lambda: "old" not in site.nodes.tidelog("consume", topic, "--until-end"), lambda: "it is kept")
     resume = [*read_slot_1, "--checkpoint", last["checkpoint"]]
     assert "new" in site.nodes.tidelog(*resume)
-    configure(site, topic, {"cleanup.policy": "compact,delete", "retention.bytes": "5000"})
+    configure(site, topic, {"cleanup.policy": "compact,delete"})
+    site.nodes.tidelog("stream", "configure", topic, "--retention-bytes", 10_000)
     wait_for(lambda: first not in lineage(site, topic), lambda: "nothing is deleted", 60)
     assert not is_out_of_range(site, topic, 1, 5)
     assert not is_out_of_range(site, topic, 1, 4)

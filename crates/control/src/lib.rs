@@ -19,7 +19,9 @@ pub use change::{
     Applied, Archival, Change, Cut, Edit, Expiry, ForcedSeal, NewStream, Plan, Registration, Replacement,
 };
 pub use controller::{Controller, Order, answer_from_map};
-pub use map::{Ancestors, COORDINATOR_SHARDS, Map, NodeInfo, Standing, StoredSize, Superseded, Testator};
+pub use map::{
+    Ancestors, COORDINATOR_SHARDS, Map, NodeInfo, SlotSizes, Standing, StoredSize, Superseded, Testator,
+};
 pub use map::{
     Attempt, Folder, Inheritance, JUMP, MapPage, Object, Paged, Pages, Salvaged, Unloaded, Upload,
 };

@@ -81,7 +81,8 @@ pub struct StreamSettings {
     pub tags: BTreeMap<String, String>,
     /// The settings that came with cluster version 4.
     pub added: Box<AddedSettings>,
-    /// The [retention's limit](Retention::bytes) counts the bytes that records are stored in, as Kafka's `retention.bytes` does.
+    /// The [retention's limit](Retention::bytes) counts the bytes that records are stored in, as Kafka's `retention.bytes` does,
+    /// and each of a topic's slots keeps an equal share of it.
     /// Otherwise it counts them before compression.
     #[number(1)]
     pub retains_stored_bytes: bool,

@@ -292,7 +292,9 @@ fn releases(survey: &Survey) -> Option<Archival> {
     let has_every_voter = awaited_voter(survey).is_none();
     for stream in map.streams().filter(|_| has_every_voter) {
         let Some(kept_for) = local_retention(survey, &stream.settings) else { continue };
+        // Only a holder can tell how much each slot has in a file.
         let old = map.held(stream.id).take_while(|entry| is_older(entry, kept_for));
+        let old = old.filter(|entry| !entry.awaits_measuring(&stream.settings));
         ids.extend(old.take(PARTITIONS_PER_TICK).map(|entry| entry.partition.id));
     }
     // Objects that cannot be read free nothing, and may be the first.

@@ -11,7 +11,7 @@ use tidelog_protocol::{Instant, Partition, PartitionId, Retention, StreamId};
 
 use super::last_tables::Needed;
 use super::survey::Survey;
-use crate::map::Lineage;
+use crate::map::{Lineage, SlotTotals};
 use crate::{Change, Expiry, Map};
 
 /// The most partitions of one stream that go in one tick.
@@ -81,8 +81,8 @@ fn is_read_in_vain(survey: &Survey, lineage: &Lineage) -> bool {
 /// The sizes that holders have reported, and the map lacks.
 pub(super) fn measurements(&Survey { now, map, liveness, .. }: &Survey) -> Option<Change> {
     let reports = map.nodes().filter_map(|it| liveness.latest(now, map, it.member.id));
-    let sizes = reports.flat_map(|it| it.report.sizes.iter().copied());
-    let news = BTreeMap::from_iter(sizes.filter(|(id, size)| map.lacks_size(*id, *size)));
+    let sizes = reports.flat_map(|it| &it.report.sizes);
+    let news = BTreeMap::from_iter(sizes.filter(|(id, size)| map.lacks_size(*id, size)).cloned());
     (!news.is_empty()).then(|| Change::Measured(news.into_iter().collect()))
 }
 
@@ -155,13 +155,17 @@ fn due(survey: &Survey, lineage: &Lineage) -> Vec<Due> {
     let partitions = entries.map(|entry| {
         (entry.partition.id, map.last_seal(entry), entry.bytes(), entry.retained_bytes(settings))
     });
+    let mut by_slot = max_bytes.filter(|max| bytes >= *max).and_then(|_| SlotTotals::of(map, lineage));
     for (id, seal, size, counted) in pages.chain(partitions).take(EXPIRIES_PER_TICK) {
         let age = survey.time.earliest - seal.at;
         // One that a fast clock has dated goes with the next, which was sealed after it, if it is due but for that date.
         let is_misdated = seal.at > survey.time.latest;
         let is_too_old =
             max_age.is_some_and(|max| map.steady_age(seal) >= max && (age >= max || is_misdated));
-        let is_too_big = max_bytes.is_some_and(|max| bytes >= max.saturating_add(counted));
+        let is_too_big = max_bytes.is_some_and(|max| {
+            by_slot.as_mut().is_none_or(|totals| totals.remove(id, max))
+                && bytes >= max.saturating_add(counted)
+        });
         let is_surplus = is_too_old || is_too_big || is_vacant(map, lineage, id);
         if !is_surplus || age < survey.policy.linger && !is_misdated {
             break;

@@ -12,11 +12,12 @@ use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::Loss;
 use tidelog_protocol::{
-    Checkpoint, HashRange, Numbered, Offset, Partition, PartitionId, RangeMap, StreamId, Timestamp, marks,
+    Checkpoint, HashRange, Numbered, Offset, Partition, PartitionId, RangeMap, Slots, StreamId, Timestamp,
+    marks,
 };
 
 use super::progress::Progress;
-use super::{Attempt, Entry, Map, Object};
+use super::{Attempt, Entry, Map, Object, SlotSizes};
 
 /// Some released partitions of one stream, as the store has them.
 #[derive(Debug, PartialEq, Numbered)]
@@ -67,6 +68,9 @@ pub(crate) struct PageSummary {
     /// As [`Entry::stored_bytes`]. A page from before those were kept has zero.
     #[number(1)]
     pub(super) stored_bytes: u64,
+    /// Present if its topic had a limit on each slot's bytes when it was written.
+    #[number(2)]
+    pub(super) slot_sizes: Option<SlotSizes>,
 }
 
 /// An attempt to write a page of a stream's `count` oldest partitions. It ends if any of those expires.
@@ -114,7 +118,7 @@ impl From<&Entry> for Paged {
 }
 
 impl PageSummary {
-    fn of(attempt: Attempt, entries: &[&Entry]) -> Option<Self> {
+    fn of(attempt: Attempt, entries: &[&Entry], limited_slots: Option<Slots>) -> Option<Self> {
         let (mut ids, mut ends, mut bytes) = (RoaringTreemap::new(), RangeMap::default(), 0);
         for Entry { partition, .. } in entries {
             let ending = partition.ending?;
@@ -129,7 +133,8 @@ impl PageSummary {
         let highest_end = ends.iter().map(|(_, end)| *end).max()?;
         let (last, last_sealed_at) = (last.partition.id, last.sealed_at);
         let stored_bytes = entries.iter().map(|it| it.stored_bytes()).sum();
-        Some(Self { attempt, ids, last, last_sealed_at, bytes, ends, highest_end, stored_bytes })
+        let slot_sizes = limited_slots.map(|slots| SlotSizes::sum(entries, slots));
+        Some(Self { attempt, ids, last, last_sealed_at, bytes, ends, highest_end, stored_bytes, slot_sizes })
     }
 
     /// How many it has.
@@ -274,7 +279,9 @@ impl Map {
     pub(super) fn end_page(&mut self, attempt: Attempt, is_written: bool) {
         let paging = self.archive.paging.take_if(|paging| paging.attempt == attempt);
         let Some(paging) = paging.filter(|_| is_written) else { return };
-        let summary = PageSummary::of(attempt, &self.oldest_sealed(paging));
+        let limited = self.stream(paging.stream).filter(|it| it.settings.retains_stored_bytes);
+        let summary =
+            PageSummary::of(attempt, &self.oldest_sealed(paging), limited.and_then(|it| it.hash.slots()));
         if self.has_safeguards() {
             self.date_page(paging);
         }

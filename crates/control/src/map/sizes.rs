@@ -5,32 +5,39 @@
 //! limit, so to count too little only keeps more. What has not been measured therefore counts for nothing.
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{Digest, Ending, NodeId, PartitionId, StreamSettings};
+use tidelog_protocol::{Digest, Ending, NodeId, PartitionId, Slots, StreamSettings};
 
 use super::pages::PageSummary;
-use super::{Entry, Map};
+use super::{Entry, Map, SlotSizes};
 
 /// The size of a sealed file's records, as they are stored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StoredSize {
     /// That of the ending whose file was measured. Compaction gives a partition another.
     pub digest: Digest,
     /// The size.
     pub bytes: u64,
+    /// How much of that each slot has, if the partition has several.
+    pub slots: SlotSizes,
 }
 
 impl Entry {
-    fn measured_bytes(&self) -> Option<u64> {
-        let size =
-            self.stored_size.zip(self.partition.ending).filter(|(it, ending)| it.digest == ending.digest);
-        size.map(|(it, _)| it.bytes)
+    pub(super) fn measured(&self) -> Option<&StoredSize> {
+        self.stored_size
+            .as_ref()
+            .filter(|it| self.partition.ending.is_some_and(|end| it.digest == end.digest))
+    }
+
+    /// Whether retention needs the size of this sealed file, and the map lacks it.
+    pub fn awaits_measuring(&self, settings: &StreamSettings) -> bool {
+        settings.retains_stored_bytes && self.bytes() > 0 && self.measured().is_none()
     }
 
     /// One that was released before it was measured has only its object to go by. It never counts for more than before compression.
     pub(super) fn stored_bytes(&self) -> u64 {
         let object = self.object.filter(|_| self.is_released());
         let in_the_store = object.map(|it| it.bytes.saturating_sub(it.footer_bytes.into()));
-        self.measured_bytes().or(in_the_store).unwrap_or(0).min(self.bytes())
+        self.measured().map(|it| it.bytes).or(in_the_store).unwrap_or(0).min(self.bytes())
     }
 
     /// What it counts for under these settings.
@@ -57,27 +64,32 @@ impl Map {
         lineage.pages.iter().map(|page| page.stored_bytes).chain(entries).fold(0, u64::saturating_add)
     }
 
-    /// The files of `holder` that retention needs measured, with their endings.
-    pub fn unmeasured(&self, holder: NodeId) -> impl Iterator<Item = (PartitionId, Ending)> {
+    /// The files of `holder` that retention needs measured, with their endings. One that has several slots comes with its topic's.
+    pub fn unmeasured(&self, holder: NodeId) -> impl Iterator<Item = (PartitionId, Ending, Option<Slots>)> {
         let limited = self.lineages().filter(|it| it.stream.settings.retains_stored_bytes);
-        let entries = limited.flat_map(|it| it.sealed()).filter_map(|id| self.entry(id));
-        entries
-            .filter(move |it| {
-                it.bytes() > 0 && it.measured_bytes().is_none() && it.partition.replicas.contains(&holder)
-            })
-            .filter_map(|it| Some((it.partition.id, it.partition.ending?)))
+        limited.flat_map(move |lineage| {
+            let (stream, entries) = (&lineage.stream, lineage.sealed().filter_map(|id| self.entry(id)));
+            entries
+                .filter(move |it| {
+                    it.awaits_measuring(&stream.settings) && it.partition.replicas.contains(&holder)
+                })
+                .filter_map(|Entry { partition, .. }| {
+                    let slots = stream.hash.slots().filter(|it| it.within(partition.range).len() > 1);
+                    Some((partition.id, partition.ending?, slots))
+                })
+        })
     }
 
     /// Whether the map lacks this size, and it is of the partition's present file.
-    pub(crate) fn lacks_size(&self, id: PartitionId, size: StoredSize) -> bool {
-        let entry = self.entry(id).filter(|it| it.measured_bytes().is_none());
+    pub(crate) fn lacks_size(&self, id: PartitionId, size: &StoredSize) -> bool {
+        let entry = self.entry(id).filter(|it| it.measured().is_none());
         entry.and_then(|it| it.partition.ending).is_some_and(|ending| ending.digest == size.digest)
     }
 
     pub(super) fn note_sizes(&mut self, sizes: &[(PartitionId, StoredSize)]) {
-        for &(id, size) in sizes {
-            if self.lacks_size(id, size) {
-                self.partitions.entry(id).and_modify(|entry| entry.stored_size = Some(size));
+        for (id, size) in sizes {
+            if self.lacks_size(*id, size) {
+                self.partitions.entry(*id).and_modify(|entry| entry.stored_size = Some(size.clone()));
             }
         }
     }

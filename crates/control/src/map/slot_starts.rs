@@ -48,7 +48,7 @@ impl Map {
         page.ends.iter().all(|(run, end)| self.is_vacant_below(stream, run, *end))
     }
 
-    fn is_vacant_below(&self, stream: StreamId, range: HashRange, end: Offset) -> bool {
+    pub(super) fn is_vacant_below(&self, stream: StreamId, range: HashRange, end: Offset) -> bool {
         self.vacancies.get(&stream).is_some_and(|vacant| vacant.lowest(range) >= end)
     }
 

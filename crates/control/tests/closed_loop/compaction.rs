@@ -458,3 +458,32 @@ fn a_migration_has_a_round_drop_tombstones_in_a_compacted_topic_with_transaction
         assert_eq!(cluster.map.generation(FIRST) != before, has_transactions);
     }
 }
+
+#[test]
+fn a_limit_on_bytes_deletes_a_file_only_once_each_of_its_slots_has_its_share() {
+    let (mut cluster, mut settings) = (Cluster::bootstrap_in(NOW, 3, 1), StreamSettings::default());
+    cluster.run(5);
+    (settings.retention.bytes, settings.retains_stored_bytes) = (Some(3 * 1000), true);
+    let hash = HashFunction::Slots(Slots::new(3, Partitioner::Murmur2).unwrap());
+    let create = |settings| AdminChange::CreateStream { name: STREAM.into(), partitions: 1, hash, settings };
+    assert!(cluster.change(create(settings.clone())).is_err(), "nothing would bound it");
+    settings.retention.age = Some(Duration::from_secs(86_400));
+    cluster.change(create(settings)).unwrap();
+    // No node measures a file.
+    cluster.copying_stalls = true;
+    let mut seal_and_see_if_it_stays = |sizes: &[(u32, u64)]| {
+        let id = cluster.open()[0].id;
+        cluster.write_and_roll(0);
+        let Standing::Sealed(sealed) = cluster.map.standing(id) else { panic!("it has rolled") };
+        let digest = sealed.ending.unwrap().digest;
+        let slots = BTreeMap::from_iter(sizes.iter().copied()).into();
+        let size = tidelog_control::StoredSize { digest, bytes: sizes.iter().map(|it| it.1).sum(), slots };
+        cluster.apply(Change::Measured(vec![(id, size)]));
+        cluster.run(30);
+        cluster.map.standing(FIRST) != Standing::Gone
+    };
+    assert!(seal_and_see_if_it_stays(&[(0, 5000), (1, 10)]));
+    assert!(seal_and_see_if_it_stays(&[(0, 5000)]));
+    assert!(seal_and_see_if_it_stays(&[(0, 5000), (1, 999)]));
+    assert!(!seal_and_see_if_it_stays(&[(1, 1)]));
+}

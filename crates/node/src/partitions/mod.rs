@@ -191,6 +191,7 @@ impl Partitions {
         if std::mem::replace(&mut self.synced, cx.store.durable()) != self.synced {
             self.replicas.on_synced(self.synced);
         }
+        self.sizes.follow_store(&mut cx.store);
         while let Some(event) = cx.store.next_event() {
             match event {
                 Event::Read { ticket, result } => {

@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidelog_protocol::{Ending, HashRange, Offset, Page, PartitionId, marks};
+use tidelog_protocol::compression::{self, Sampling};
+use tidelog_protocol::{Ending, HashRange, Offset, Page, PartitionId, Slots, marks};
 
 use super::{Event, Pending, Store};
 use crate::error::{ReadError, if_intact};
@@ -217,6 +218,23 @@ impl Store {
         })
     }
 
+    /// What each slot's records take in the next page, if they are compressed by themselves. It also gives the next page's offset.
+    pub fn weigh_slots(
+        &mut self,
+        (partition, ending): (PartitionId, Ending),
+        slots: Slots,
+        from: Offset,
+    ) -> Pending<(BTreeMap<u32, u64>, Offset)> {
+        let query = Query { range: HashRange::ALL, from, max_bytes: self.window_bytes() };
+        let reading = Reading::new(partition, query, self.shelf.runs());
+        self.read_by_footer((partition, ending), move |file, footer| {
+            match segment::read_page(file, &footer.chunks, ending.offset, reading)?.page {
+                Found::Page(page) => Ok((weigh_slots(&page, slots), page.next)),
+                Found::Parcel(_) => unreachable!("the reading has no credit for one"),
+            }
+        })
+    }
+
     fn read_by_footer<T: Send + 'static>(
         &mut self,
         (partition, ending): (PartitionId, Ending),
@@ -239,6 +257,24 @@ impl Store {
         });
         pending
     }
+}
+
+/// It counts only what Kafka must store too: the records' contents, and a byte for each.
+fn weigh_slots(page: &Page, slots: Slots) -> BTreeMap<u32, u64> {
+    let mut contents = BTreeMap::<u32, (u64, Vec<u8>)>::new();
+    for saved in page.iter() {
+        let record = saved.expect("the page is made of bytes that have been checked").record;
+        let (count, plain) = contents.entry(slots.of_hash(record.hash)).or_default();
+        *count += 1;
+        let headers = record.headers.iter().flat_map(|it| [it.name, it.value.unwrap_or_default()]);
+        [record.key, record.value].into_iter().chain(headers).for_each(|it| plain.extend_from_slice(it));
+    }
+    let weigh = |(slot, (count, plain)): (u32, (u64, Vec<u8>))| {
+        let (mut sampling, mut packed) = (Sampling::ZSTD_ONLY, Vec::new());
+        let has_shrunk = compression::compress(&plain, &mut sampling, &mut packed);
+        (slot, count + if has_shrunk { packed.len() } else { plain.len() } as u64)
+    };
+    contents.into_iter().map(weigh).collect()
 }
 
 /// The rename is the one step that replaces a generation.

@@ -121,7 +121,12 @@ impl Cluster {
     /// Its files are stored in a quarter of their size.
     fn sizes(&self, me: NodeId) -> Vec<(PartitionId, StoredSize)> {
         let unmeasured = self.map.unmeasured(me).filter(|_| !self.copying_stalls);
-        unmeasured.map(|(id, it)| (id, StoredSize { digest: it.digest, bytes: it.bytes / 4 })).collect()
+        let size = |it: tidelog_protocol::Ending| StoredSize {
+            digest: it.digest,
+            bytes: it.bytes / 4,
+            slots: Default::default(),
+        };
+        unmeasured.map(|(id, ending, _)| (id, size(ending))).collect()
     }
 
     pub fn report(&mut self, n: usize) -> Report {
