@@ -16,7 +16,7 @@ TASKS = 2
 class Worker:
     """One process of a distributed Connect cluster."""
 
-    def __init__(self, site):
+    def __init__(self, site, java=JAVA, discovery="service_load"):
         self.url = f"http://127.0.0.1:{free_ports(1)[0]}"
         self.client_id = f"connect-{self.url.removeprefix('http://')}"
         settings = site.settings("java") | {"group.id": "connect", "listeners": self.url}
@@ -25,10 +25,10 @@ class Worker:
         settings["producer.enable.idempotence"] = "true"
         text = "org.apache.kafka.connect.storage.StringConverter"
         # Scanning every jar for connectors takes many seconds.
-        settings |= {"key.converter": text, "value.converter": text, "plugin.discovery": "service_load"}
+        settings |= {"key.converter": text, "value.converter": text, "plugin.discovery": discovery}
         path = site.folder / f"worker-{len(site.programs)}.properties"
         path.write_text("".join(f"{name}={value}\n" for name, value in settings.items()))
-        self.program = site.start("connect", *JAVA, "ConnectWorker", path)
+        self.program = site.start("connect", *java, "ConnectWorker", path)
 
     def put(self, name, connector, **settings):
         body = json.dumps({"connector.class": connector, "tasks.max": TASKS} | settings).encode()
