@@ -33,7 +33,7 @@ So the van says it. [A reading](../docs/numbered-readings.md) is delivered if it
 | A frame of its own that no reader is sent, with no offset in a plain stream | The first design. But pages, objects' runs, compaction, rescues and `set-aside` files all name a record by its offset, and a partition is empty if it has used none. Each would need a second kind of record |
 | **A flagged record with an offset** | Chosen. No code in `storage` or `tiering` changed, so archiving, salvage and erasure carry it for nothing. The client's walk and the slot reader drop it, as they do markers |
 
-The price is that readers are sent kept readings, and that a plain stream's offsets can skip. No promise said that they could not. A reader that rests just before kept readings is told that its place has expired once retention deletes those, though it has missed nothing.
+The price is that readers are sent kept readings, and that a plain stream's offsets can skip. No promise said that they could not.
 
 Both encodings of a record had used all eight flags. But no leader has ever stored a record with both a `key_seq` and an explicit hash, so in batches, pages and objects that pair announces one more byte.
 The first build did the same in blocks, and could not read the codec's own sample, which has every field. A block needs only one bit, which is a needless zero after the key's length. Old data needs no conversion.
@@ -119,14 +119,19 @@ Slots that were trimmed by `DeleteRecords` had been hidden by the same rule, sin
 
 ## A place just before kept readings
 
-A group that has read a plain stream to its end, and then stops, is told that it has expired if resends follow and retention deletes them. Before kept readings took offsets, it went on. No mend was found that stores nothing new, since the blocks have gone by the time that the reader asks.
+A group that has read a plain stream to its end, and then stops, was told that it had expired if resends followed and retention deleted them. Before kept readings took offsets, it went on. Any mend must store something new, since the blocks have gone by the time that the reader asks.
 
 | option | |
 |---|---|
 | Lulls, as topics have | A slot keeps those, and a plain stream has no slots |
 | Calling the partition emptied, as compaction does | That is all or nothing, so a reader before its delivered records would skip them in silence |
 | Retention sparing such a partition | Any resend would keep data past its time |
-| **A partition's ending says where its last delivered record was** | The likely mend. The map's `missed_below` would rise only to there, and readers already pass from that to the floor. It changes the seal's entry, the map and its pages, and a replica must know that offset after a restart |
+| A holder measures the sealed file, as for `retention.bytes` | Retention would have to wait for that, or race it. A file that is released first is never measured |
+| A field beside the ending, in the seal and the outcome | A merge's participant tells only its coordinator, so it needs new forms of three entries and a signal. Forced seals and salvages would each need it too |
+| **A partition's ending counts the kept readings that come last** | Chosen. The map's `missed_below` rises only to the first of those, and readers already pass from that to the floor. Whatever makes, copies or compares an ending carries it unchanged |
+
+Footers and log entries hold endings with no mark of their format, so the top bit of the size announces the count. Without kept readings the bytes are as before.
+A partition that has nothing else raises `missed_below` by nothing, and not to its start: a merged child starts beyond its quieter parent's end, where that parent's readers rest.
 
 ## A loss that is partly refilled
 
@@ -137,7 +142,3 @@ A pass that ends some time after the loss needs that time in the row or the part
 ## A reading that may not be first
 
 `may_be_first=false` at first sent no time waited, so no wait took it past a gap. Always sending the time would let it be its key's first, which is the one thing that it forbids. So the client sends it only if the last refusal named the number that was expected, which shows that the key had one.
-
-## What is left
-
-- Only a topic's slots keep lulls, so a plain stream cannot say that the deleted offsets after a reader's place held only kept readings.

@@ -20,7 +20,7 @@ struct Story {
 impl Story {
     fn new() -> Self {
         let (position, digest, last_saved_at, stream, replicas) = Default::default();
-        let ending = Some(Ending { offset: 1, position, digest, bytes: 0, last_saved_at });
+        let ending = Some(Ending { offset: 1, position, digest, bytes: 0, last_saved_at, kept_tail: 0 });
         let (range, parents, children) = (HashRange::ALL, vec![], vec![CHILD]);
         let parent = Partition { id: PARENT, stream, range, parents, children, replicas, start: 0, ending };
         let (parents, children) = (vec![PARENT], vec![]);

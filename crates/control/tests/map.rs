@@ -67,7 +67,14 @@ fn change(map: &Map, kind: u8, [a, b, c]: [Index; 3]) -> Change {
     let ending = |id| {
         let Standing::Open(parent) = map.standing(id) else { panic!("parent {id} is not open") };
         let (position, digest, bytes, last_saved_at) = Default::default();
-        Ending { offset: parent.start + b.index(3) as u64, position, digest, bytes, last_saved_at }
+        Ending {
+            offset: parent.start + b.index(3) as u64,
+            position,
+            digest,
+            bytes,
+            last_saved_at,
+            kept_tail: 0,
+        }
     };
     match kind {
         0 => asked(Edit::DeleteStream(stream)),

@@ -1,5 +1,7 @@
 //! Partitions, and the seals that lead from one to the next.
 
+mod stored;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, HashRange, IntentId, NodeId, Offset, PartitionId, StreamId, Timestamp};
@@ -68,7 +70,7 @@ impl Digest {
 }
 
 /// All that a partition will ever hold.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ending {
     /// One past its last record.
     pub offset: Offset,
@@ -80,13 +82,16 @@ pub struct Ending {
     pub bytes: u64,
     /// When its last block was saved, or zero if it has none.
     pub last_saved_at: Timestamp,
+    /// How many of its last offsets hold only [kept readings](crate::Numbering::is_kept), which no reader is owed. It is zero in a
+    /// topic, whose slots keep [lulls](crate::wire::Lull) instead.
+    pub kept_tail: u64,
 }
 
 impl Ending {
     /// The ending of a partition that starts at `start`, and has no log.
     pub fn empty_at(start: Offset) -> Self {
-        let (position, digest, bytes, last_saved_at) = Default::default();
-        Self { offset: start, position, digest, bytes, last_saved_at }
+        let (position, digest, bytes, last_saved_at, kept_tail) = Default::default();
+        Self { offset: start, position, digest, bytes, last_saved_at, kept_tail }
     }
 
     /// Where the children of parents with these endings start, so that every key's offsets go on rising.

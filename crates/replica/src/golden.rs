@@ -2,7 +2,7 @@
 
 use tidelog_block::Block;
 use tidelog_golden::Formats;
-use tidelog_protocol::{BlockWriter, KeyHash, PartitionId, Record, Timestamp, Versions, codec};
+use tidelog_protocol::{BlockWriter, Ending, KeyHash, PartitionId, Record, Timestamp, Versions, codec};
 
 use crate::keys::{KeyTable, Span};
 use crate::piece::Piece;
@@ -42,6 +42,10 @@ fn golden_formats() {
     Formats::default()
         .layout::<Command>("an entry")
         .layout::<State>("a snapshot")
+        .bytes(
+            "an ending with kept readings",
+            &codec::encode(&Ending { kept_tail: 2, ..Ending::empty_at(9) }),
+        )
         .layout::<receipts::Calls>("what follows a note of calls among receipts")
         .layout::<crate::slots::Checks>("the end of a row that has its slot's top bit set")
         .layout::<crate::slots::Proofs>("the end of a row that has its slot's second bit set")

@@ -156,6 +156,9 @@ pub(crate) struct State {
     /// Its last block was packed. Only then does a snapshot say so, after the receipts.
     #[serde(skip)]
     is_packed: bool,
+    /// See [`Ending::kept_tail`]. In a snapshot it comes last, unless it is zero.
+    #[serde(skip)]
+    kept_tail: u64,
     /// Where `producers` go while a job writes them to the sealed file.
     #[serde(skip)]
     final_producers: Option<Arc<ProducerTable>>,
@@ -168,6 +171,9 @@ impl Serialize for Snapshot<'_> {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self(state) = self;
         match (bytes::Bytes::from(state.receipts.all_encoded()), state.is_packed) {
+            (receipts, true) if state.kept_tail > 0 => {
+                (state, receipts, true, state.kept_tail).serialize(serializer)
+            }
             (receipts, true) => (state, receipts, true).serialize(serializer),
             (receipts, false) if receipts.is_empty() => state.serialize(serializer),
             (receipts, false) => (state, receipts).serialize(serializer),
@@ -214,7 +220,10 @@ impl State {
             // It does not say whose they are, so a parent's later rows must not push them out.
             state.receipts.inherit(PartitionId(0), receipts);
         }
-        state.is_packed = !bytes.is_empty() && codec::decode(bytes).expect(UNREADABLE);
+        state.is_packed = !bytes.is_empty() && codec::take(&mut bytes).expect(UNREADABLE);
+        if !bytes.is_empty() {
+            state.kept_tail = codec::decode(bytes).expect(UNREADABLE);
+        }
         state
     }
 
@@ -254,7 +263,10 @@ impl State {
             Command::AppendRecords { advances, slots, receipts }
             | Command::AppendBlock { advances, slots, receipts } => {
                 self.append(advances, false, block);
-                block.into_iter().for_each(|block| self.keys.add(block, is_digested));
+                if let Some(block) = block {
+                    let kept = self.keys.add(block, is_digested);
+                    self.note_kept(block, kept);
+                }
                 if let Some((slots, checks)) = slots {
                     self.slots.apply(slots, checks);
                 }
@@ -362,6 +374,17 @@ impl State {
         }
     }
 
+    /// The latest block has kept readings at these offsets.
+    fn note_kept(&mut self, block: &Block, mut kept: Vec<Offset>) {
+        kept.sort_unstable();
+        let from_the_end = kept.into_iter().rev().zip(block.offsets().rev());
+        let tail = from_the_end.take_while(|(kept, offset)| kept == offset).count() as u64;
+        let is_all_kept = tail == block.end_offset() - block.first_offset();
+        if self.slots.numbers().is_empty() {
+            self.kept_tail = if is_all_kept { self.kept_tail + tail } else { tail };
+        }
+    }
+
     pub fn inherited(&self, source: Source) -> Reach {
         self.inherited.get(&source).copied().unwrap_or_default()
     }
@@ -424,14 +447,14 @@ impl State {
     }
 
     pub fn ending(&self, position: LogPosition) -> Ending {
-        let Self { next_offset: offset, digest, bytes, last_saved_at, .. } = *self;
-        Ending { offset, position, digest, bytes, last_saved_at }
+        let Self { next_offset: offset, digest, bytes, last_saved_at, kept_tail, .. } = *self;
+        Ending { offset, position, digest, bytes, last_saved_at, kept_tail }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidelog_protocol::{Instant, StreamId};
+    use tidelog_protocol::{Instant, KeyHash, Numbering, Record, StreamId};
 
     use super::Command::*;
     use super::*;
@@ -446,6 +469,32 @@ mod tests {
         let mut state = State { phase: Phase::Open, ..State::default() };
         commands.into_iter().for_each(|command| state.apply(LogPosition::default(), command, None));
         state
+    }
+
+    /// Each list is a block, and says which of its readings are kept.
+    #[test]
+    fn an_ending_counts_the_kept_readings_that_come_last_whatever_snapshots_lie_between() {
+        let blocks: [(&[bool], u64); 5] = [
+            (&[true, false], 0),
+            (&[false, true, true], 2),
+            (&[true], 3),
+            (&[true, false, true], 1),
+            (&[false], 0),
+        ];
+        let mut state = after([]);
+        for (are_kept, tail) in blocks {
+            let records = (state.next_offset..).zip(are_kept).map(|(offset, &is_kept)| {
+                let numbering = if is_kept { Numbering::KEPT } else { Numbering::PLAIN };
+                Record { key_seq: Some(offset), numbering, ..Record::new(KeyHash(!offset), b"van", b"") }
+            });
+            let block =
+                Block::parse(tidelog_block::pack_records(state.next_offset, Timestamp(1), None, records))
+                    .unwrap();
+            let (advances, slots, receipts) = Default::default();
+            state.apply(LogPosition::default(), AppendRecords { advances, slots, receipts }, Some(&block));
+            state = State::from_snapshot(&codec::encode(&Snapshot(&state)));
+            assert_eq!(state.ending(LogPosition::default()).kept_tail, tail);
+        }
     }
 
     fn receipts_from(parent: u64, receipts: std::ops::Range<u64>) -> Piece {

@@ -60,7 +60,7 @@ fn entries() -> impl Strategy<Value = Vec<Entry>> {
 
 fn footer(chunks: Vec<Chunk>) -> Footer {
     let (position, digest, last_saved_at) = Default::default();
-    let ending = Ending { offset: 50, position, digest, bytes: 0, last_saved_at };
+    let ending = Ending { offset: 50, position, digest, bytes: 0, last_saved_at, kept_tail: 0 };
     let (id, stream, (parents, producers, keys)) = (PartitionId(1), StreamId(1), Default::default());
     Footer { id, stream, range: HashRange::ALL, parents, start: 0, ending, chunks, producers, keys }
 }

@@ -32,7 +32,7 @@ fn entry(index: u64) -> Entry {
 
 fn seal(disk: &Arc<dyn Disk>) -> Footer {
     let (position, last_saved_at) = (LogPosition { term: 2, index: 4 }, Timestamp(1004));
-    let ending = Ending { offset: 12, position, digest: Digest(5), bytes: 6, last_saved_at };
+    let ending = Ending { offset: 12, position, digest: Digest(5), bytes: 6, last_saved_at, kept_tail: 0 };
     let (parents, (children, replicas)) = (vec![PartitionId(1)], Default::default());
     let (stream, range) = (StreamId(7), HashRange::ALL);
     let partition =

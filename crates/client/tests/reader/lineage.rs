@@ -93,8 +93,14 @@ impl Lineage {
         for id in parents {
             let part = self.parts.get_mut(&id).unwrap();
             let ((position, digest, bytes), last_saved_at) = (Default::default(), part.last_saved_at());
-            part.partition.ending =
-                Some(Ending { offset: part.next_offset(), position, digest, bytes, last_saved_at });
+            part.partition.ending = Some(Ending {
+                offset: part.next_offset(),
+                position,
+                digest,
+                bytes,
+                last_saved_at,
+                kept_tail: 0,
+            });
             (part.partition.children, part.sealed_in) = (children.clone(), self.epoch);
         }
         self.open.splice(index..index, children);

@@ -1,10 +1,9 @@
 //! What becomes of sealed partitions: their files move from node to node, and in the end they expire.
 
-use tidelog_protocol::{NodeId, Partition, PartitionId, StreamId, Version};
+use tidelog_protocol::{NodeId, Offset, Partition, PartitionId, StreamId, Version};
 
-use super::lineage::Contents;
+use super::Map;
 use super::pages::PageSummary;
-use super::{Entry, Map};
 use crate::{Applied, Expiry};
 
 impl Map {
@@ -27,13 +26,11 @@ impl Map {
         let expired = Vec::from_iter(lineage.sealed().take(last.map_or(0, |last| last + 1)));
         self.note_last_copies(stream, pages, &expired);
         let may_be_emptied = self.clean_below(stream).is_some();
-        let contents =
-            |bytes| if bytes == 0 && may_be_emptied { Contents::Emptied } else { Contents::Records };
         // A page does not say which of its partitions follow a gap.
         let has_no_gap = self.lossy_hashes(stream).is_none();
-        let of_page = |page: &PageSummary| if has_no_gap { contents(page.bytes) } else { Contents::Records };
+        let is_emptied = |page: &PageSummary| has_no_gap && may_be_emptied && page.bytes == 0;
         let Some(lineage) = self.streams.get_mut(&stream) else { return };
-        for page in (0..pages).filter_map(|_| lineage.expire_page(of_page)) {
+        for page in (0..pages).filter_map(|_| lineage.expire_page(is_emptied)) {
             self.forcing.forget_page(&page);
             if self.version < Version::FIFTH {
                 self.kept_endings.retain(|id, _| !page.has(*id));
@@ -50,16 +47,23 @@ impl Map {
             {
                 self.note_kept_ending(id, stream, ending);
             }
-            let follows_a_gap =
-                |it: &&Entry| !it.partition.parents.is_empty() && self.was_born_open(&it.partition);
-            let plain = self.entry(id).filter(|it| !follows_a_gap(it));
-            let contents = plain.map_or(Contents::Records, |it| contents(it.bytes()));
+            let owed_end = self.entry(id).map_or(0, |it| self.owed_end(&it.partition, may_be_emptied));
             if let (Some(partition), Some(lineage)) =
                 (self.remove(id, applied), self.streams.get_mut(&stream))
             {
-                lineage.expire(&partition, contents);
+                lineage.expire(&partition, owed_end);
             }
         }
+    }
+
+    /// The offset below which a reader misses something if this sealed partition expires: a record, or the warning of a gap.
+    /// It is zero if the partition has neither, because it holds only kept readings or compaction has emptied it.
+    pub(super) fn owed_end(&self, partition: &Partition, may_be_emptied: bool) -> Offset {
+        let Some(ending) = partition.ending else { return 0 };
+        let end = ending.offset.saturating_sub(ending.kept_tail);
+        let has_records = end > partition.start && !(may_be_emptied && ending.bytes == 0);
+        let follows_a_gap = !partition.parents.is_empty() && self.was_born_open(partition);
+        if has_records || follows_a_gap { end } else { 0 }
     }
 
     pub(super) fn add_holder(&mut self, id: PartitionId, node: NodeId, applied: &mut Applied) {

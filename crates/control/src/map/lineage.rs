@@ -28,7 +28,7 @@ pub(crate) struct Lineage {
     sealed: VecDeque<PartitionId>,
     /// Retention has deleted records below these offsets, and none at or above them.
     floor: RangeMap<Offset>,
-    /// The same, but for the partitions that compaction had emptied, if any such has gone. See [`LineagePage::missed_below`](tidelog_protocol::wire::LineagePage::missed_below).
+    /// The same, but for the last offsets that had nothing for a reader, if any such have gone. See [`LineagePage::missed_below`](tidelog_protocol::wire::LineagePage::missed_below).
     #[number(1)]
     missed_below: Option<RangeMap<Offset>>,
     /// The partitions that were sealed before all of those, oldest first.
@@ -45,15 +45,6 @@ struct Span {
     id: PartitionId,
     range: HashRange,
     end: Offset,
-}
-
-/// What a reader has missed if a partition or a page expires before it has got through.
-#[derive(Clone, Copy)]
-pub(super) enum Contents {
-    /// Records, or the warning of a gap.
-    Records,
-    /// Nothing: compaction has dropped every record.
-    Emptied,
 }
 
 /// The end of a span that is open.
@@ -152,8 +143,8 @@ impl Lineage {
         self.sealed_bytes = self.sealed_bytes.saturating_add(ending.bytes);
     }
 
-    /// Drops `partition`, which must be the oldest sealed one.
-    pub(super) fn expire(&mut self, partition: &Partition, contents: Contents) {
+    /// Drops `partition`, which must be the oldest sealed one. It had something for a reader only below `owed_end`.
+    pub(super) fn expire(&mut self, partition: &Partition, owed_end: Offset) {
         let oldest = self.sealed.pop_front();
         assert_eq!(oldest, Some(partition.id), "parents expire before their children");
         self.spans.remove(self.place_of(partition.id));
@@ -161,15 +152,15 @@ impl Lineage {
         self.sealed_bytes = self.sealed_bytes.saturating_sub(ending.bytes);
         // An empty partition takes no record with it, so it must not expire anyone's checkpoint.
         if ending.offset > partition.start {
-            self.raise_floor(partition.range, ending.offset, contents);
+            self.raise_floor(partition.range, ending.offset, owed_end);
         }
     }
 
-    fn raise_floor(&mut self, range: HashRange, end: Offset, contents: Contents) {
-        match contents {
-            Contents::Records => self.missed_below.iter_mut().for_each(|it| it.raise(range, end)),
-            Contents::Emptied => _ = self.missed_below.get_or_insert_with(|| self.floor.clone()),
+    fn raise_floor(&mut self, range: HashRange, end: Offset, owed_end: Offset) {
+        if owed_end < end {
+            self.missed_below.get_or_insert_with(|| self.floor.clone());
         }
+        self.missed_below.iter_mut().for_each(|it| it.raise(range, owed_end));
         self.floor.raise(range, end);
         self.missed_below.take_if(|it| *it == self.floor);
     }
@@ -203,14 +194,15 @@ impl Lineage {
     }
 
     /// Drops the oldest page.
-    pub(super) fn expire_page(
-        &mut self,
-        contents_of: impl Fn(&PageSummary) -> Contents,
-    ) -> Option<PageSummary> {
+    pub(super) fn expire_page(&mut self, is_emptied: impl Fn(&PageSummary) -> bool) -> Option<PageSummary> {
         let page = self.pages.pop_front()?;
         marks::reached("a page expired");
         self.sealed_bytes = self.sealed_bytes.saturating_sub(page.bytes);
-        page.ends.iter().for_each(|(run, end)| self.raise_floor(run, *end, contents_of(&page)));
+        for (whole, end) in page.ends.iter() {
+            for (run, owed_end) in page.owed_ends.as_ref().unwrap_or(&page.ends).within(whole) {
+                self.raise_floor(run, *end, if is_emptied(&page) { 0 } else { *owed_end });
+            }
+        }
         Some(page)
     }
 

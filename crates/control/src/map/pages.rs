@@ -71,6 +71,9 @@ pub(crate) struct PageSummary {
     /// Present if its topic had a limit on each slot's bytes when it was written.
     #[number(2)]
     pub(super) slot_sizes: Option<SlotSizes>,
+    /// As `ends`, without the kept readings that come last. It is absent if there are none.
+    #[number(3)]
+    pub(super) owed_ends: Option<RangeMap<Offset>>,
 }
 
 /// An attempt to write a page of a stream's `count` oldest partitions. It ends if any of those expires.
@@ -118,7 +121,8 @@ impl From<&Entry> for Paged {
 }
 
 impl PageSummary {
-    fn of(attempt: Attempt, entries: &[&Entry], limited_slots: Option<Slots>) -> Option<Self> {
+    fn of(attempt: Attempt, entries: &[&Entry], limited_slots: Option<Slots>, map: &Map) -> Option<Self> {
+        let mut owed_ends = RangeMap::default();
         let (mut ids, mut ends, mut bytes) = (RoaringTreemap::new(), RangeMap::default(), 0);
         for Entry { partition, .. } in entries {
             let ending = partition.ending?;
@@ -126,6 +130,7 @@ impl PageSummary {
             bytes += ending.bytes;
             if ending.offset > partition.start {
                 ends.raise(partition.range, ending.offset);
+                owed_ends.raise(partition.range, map.owed_end(partition, false));
             }
         }
         ids.optimize();
@@ -134,7 +139,19 @@ impl PageSummary {
         let (last, last_sealed_at) = (last.partition.id, last.sealed_at);
         let stored_bytes = entries.iter().map(|it| it.stored_bytes()).sum();
         let slot_sizes = limited_slots.map(|slots| SlotSizes::sum(entries, slots));
-        Some(Self { attempt, ids, last, last_sealed_at, bytes, ends, highest_end, stored_bytes, slot_sizes })
+        let owed_ends = Some(owed_ends).filter(|it| *it != ends);
+        Some(Self {
+            attempt,
+            ids,
+            last,
+            last_sealed_at,
+            bytes,
+            ends,
+            highest_end,
+            stored_bytes,
+            slot_sizes,
+            owed_ends,
+        })
     }
 
     /// How many it has.
@@ -280,8 +297,12 @@ impl Map {
         let paging = self.archive.paging.take_if(|paging| paging.attempt == attempt);
         let Some(paging) = paging.filter(|_| is_written) else { return };
         let limited = self.stream(paging.stream).filter(|it| it.settings.retains_stored_bytes);
-        let summary =
-            PageSummary::of(attempt, &self.oldest_sealed(paging), limited.and_then(|it| it.hash.slots()));
+        let summary = PageSummary::of(
+            attempt,
+            &self.oldest_sealed(paging),
+            limited.and_then(|it| it.hash.slots()),
+            self,
+        );
         if self.has_safeguards() {
             self.date_page(paging);
         }

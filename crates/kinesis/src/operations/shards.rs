@@ -402,8 +402,14 @@ mod tests {
     #[test]
     fn a_list_by_time_has_a_shard_whose_last_record_is_dated_after_its_seal() {
         let (mut first, (position, digest)) = (rolled(1), Default::default());
-        first.partition.ending =
-            Some(Ending { offset: 1, position, digest, bytes: 1, last_saved_at: Timestamp(22) });
+        first.partition.ending = Some(Ending {
+            offset: 1,
+            position,
+            digest,
+            bytes: 1,
+            last_saved_at: Timestamp(22),
+            kept_tail: 0,
+        });
         for wanted in [Wanted::OpenAt, Wanted::OpenAtOrAfter] {
             assert_eq!([22, 23].map(|time| wanted(Timestamp(time)).includes(&first)), [true, false]);
         }

@@ -190,8 +190,8 @@ pub struct LineagePage {
 }
 
 impl LineagePage {
-    /// A place below these offsets has expired. From there to the floor, retention has deleted only partitions that compaction had
-    /// emptied, so a reader goes on from the floor.
+    /// A place below these offsets has expired. From there to the floor, retention has deleted only kept readings, and partitions that
+    /// compaction had emptied, so a reader goes on from the floor.
     pub fn missed_below(&self) -> &RangeMap<Offset> {
         self.missed_below.as_ref().unwrap_or(&self.floor)
     }

@@ -18,7 +18,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tidelog_block::Block;
-use tidelog_protocol::{Records, SavedRecord, Timestamp};
+use tidelog_protocol::{Offset, Records, SavedRecord, Timestamp};
 
 pub(crate) use self::ahead::KeysAhead;
 use self::index::{Hash, Index};
@@ -81,14 +81,17 @@ impl KeyTable {
     }
 
     /// Takes in a committed block's delivered readings, which its leader has judged. Only their frames are unpacked.
+    /// It gives the offsets of the kept ones, in any order.
     ///
     /// An older release's entry is not `digested`. Replicas' tables must be equal, whichever release has applied it.
-    pub fn add(&mut self, block: &Block, is_digested: bool) {
-        let mut numbered = Vec::new();
+    pub fn add(&mut self, block: &Block, is_digested: bool) -> Vec<Offset> {
+        let (mut numbered, mut kept) = (Vec::new(), Vec::new());
         let walked = block.walk(
             |frame| frame.has_key_seqs,
-            |SavedRecord { record, .. }| {
-                if let Some(key_seq) = record.key_seq.filter(|_| !record.numbering.is_kept) {
+            |SavedRecord { offset, record, .. }| {
+                if record.numbering.is_kept {
+                    kept.push(offset);
+                } else if let Some(key_seq) = record.key_seq {
                     if numbered.is_empty() {
                         numbered.reserve(block.count());
                     }
@@ -101,6 +104,7 @@ impl KeyTable {
             let hashes = self.warm_batch(numbered.iter().map(|(key, ..)| *key));
             numbered.iter().zip(&hashes).for_each(|(reading, hash)| self.save(*hash, *reading));
         }
+        kept
     }
 
     #[inline]

@@ -120,7 +120,7 @@ impl SlotTable {
         Self { first_slot: slots.start, slots: vec![slot; slots.len()], ..Self::default() }
     }
 
-    pub(super) fn numbers(&self) -> Range<u32> {
+    pub fn numbers(&self) -> Range<u32> {
         self.first_slot..self.first_slot + self.slots.len() as u32
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Each write has a value of its own, so one that has an earlier write's number is a changed reading.
 
-use tidelog_client::{Outcome, ReaderOptions, Reason};
+use tidelog_client::{Error, Outcome, ReaderOptions, Reason};
 use tidelog_control::Standing;
 use tidelog_protocol::{HashRange, KEY_SEQ_WAIT_AFTER_A_LOSS, Predecessor};
 use tidelog_sim::{Answer, Progress, WriteId};
@@ -322,30 +322,72 @@ fn known_issue_a_silent_van_goes_on_after_only_some_of_its_lost_readings_have_co
     });
 }
 
-/// A reader has had both readings, and stops. Retention deletes them, and these resends, before it goes on.
-fn resume_after_retention(resends: &[u64]) {
-    Scenario::of(3, 1).with_stream(|it| it.retention.age = Some(secs(8))).play(|s| {
+/// A reader has had so many of two readings, and stops. Retention deletes them, and what follows, before it goes on.
+/// Each list of `later` numbers goes to a partition of its own, beginning with the readings'.
+fn resume_after_retention(scenario: Scenario, had: u64, later: &[&[u64]], has_missed_any: bool) {
+    scenario.with_stream(|it| it.retention.age = Some(secs(8))).play(|s| {
         send_all(s, [1, 2].map(|it| numbered(7, it)));
         let mut checkpoint = origin(s);
-        checkpoint.next.raise(HashRange::ALL, 2);
-        send_all(s, resends.iter().map(|it| numbered(7, *it)));
-        s.rolled(P1);
-        s.until("it is deleted", |it| it.map().standing(P1) == Standing::Gone);
+        checkpoint.next.raise(HashRange::ALL, had);
+        let (mut last, mut open) = (P1, P1);
+        for numbers in later {
+            numbers.iter().for_each(|it| _ = s.save(numbered(7, *it)));
+            (last, open) = (open, s.rolled(open));
+        }
+        s.until("it is deleted", |it| it.map().standing(last) == Standing::Gone);
         s.wait(secs(1));
         s.save(numbered(7, 3));
         let consumer = s.read(ReaderOptions { until_end: true, ..from(checkpoint) });
         let end = s.stopped(consumer);
-        s.expect(Promise::Checkpoints, end == Progress::Finished, format_args!("it ended with {end:?}"));
+        let is_right = if has_missed_any {
+            matches!(end, Progress::Failed(Error::Expired { .. }))
+        } else {
+            end == Progress::Finished
+        };
+        s.expect(Promise::Checkpoints, is_right, format_args!("it ended with {end:?}"));
     });
 }
 
 #[test]
 fn a_reader_that_has_had_every_reading_outlasts_retention() {
-    resume_after_retention(&[]);
+    resume_after_retention(Scenario::of(3, 1), 2, &[&[]], false);
 }
 
 #[test]
-#[should_panic(expected = "it ended with Failed(Expired")]
-fn known_issue_a_reader_that_has_missed_only_resends_outlasts_retention() {
-    resume_after_retention(&[1]);
+fn a_reader_that_has_missed_only_resends_outlasts_retention() {
+    resume_after_retention(Scenario::of(3, 1), 2, &[&[1]], false);
+    resume_after_retention(Scenario::of(3, 1), 2, &[&[1, 1], &[], &[1]], false);
+    resume_after_retention(archiving(3, 1).reaches("a page expired"), 2, &[&[1], &[1], &[], &[1]], false);
+}
+
+#[test]
+fn a_reader_that_has_missed_a_reading_among_resends_is_told() {
+    for scenario in [|| Scenario::of(3, 1), || archiving(3, 1)] {
+        resume_after_retention(scenario(), 1, &[&[1], &[1], &[1]], true);
+        resume_after_retention(scenario(), 2, &[&[1, 3, 1], &[1]], true);
+        resume_after_retention(scenario(), 2, &[&[1], &[3], &[1], &[1]], true);
+    }
+}
+
+/// The merged child starts beyond the quiet parent's end, and has only a resend.
+#[test]
+fn a_reader_that_has_missed_only_resends_outlasts_retention_across_a_merge() {
+    Scenario::of(3, 2).with_stream(|it| it.retention.age = Some(secs(8))).play(|s| {
+        let (quiet, busy) = (s.van_in(P1).0, s.van_in(P2).0);
+        send_all(s, [1, 2].map(|it| numbered(quiet, it)));
+        send_all(s, (1..=5).map(|it| numbered(busy, it)));
+        let mut checkpoint = origin(s);
+        checkpoint.next.raise(s.range_of(P1), 2);
+        checkpoint.next.raise(s.range_of(P2), 5);
+        send_all(s, [numbered(quiet, 1), numbered(busy, 1)]);
+        let merge = s.merge(P1, P2);
+        s.succeeds(&merge);
+        s.save(numbered(quiet, 1));
+        s.rolled(merge.child());
+        s.until("it is deleted", |it| it.map().standing(merge.child()) == Standing::Gone);
+        s.wait(secs(1));
+        let write = send_all(s, [numbered(quiet, 3)])[0];
+        let consumer = s.read(ReaderOptions { until_end: true, ..from(checkpoint) });
+        s.delivered(consumer, write);
+    });
 }

@@ -161,7 +161,7 @@ impl Rescue {
         let sources = self.best_sources(disk, real)?;
         let Some((first, last)) = sources.first().zip(sources.last()) else { return Ok(None) };
         let Ending { last_saved_at, .. } = if last.end < real.offset { last.footer.ending } else { real };
-        let ending = Ending { offset: last.end, last_saved_at, ..real };
+        let ending = Ending { offset: last.end, last_saved_at, kept_tail: 0, ..real };
         let mut writer = self.writer(draft, ending, page_bytes);
         let (mut from, runs) = (self.partition.start, SharedRuns::new(page_bytes));
         let mut undecided = self.undecided.clone();

@@ -138,6 +138,7 @@ pub fn ended(id: PartitionId, entries: &[Entry]) -> Partition {
     let last = entries.last().unwrap();
     let with_blocks = || entries.iter().map(|entry| &entry.block).filter(|block| !block.is_empty());
     let ending = Ending {
+        kept_tail: 0,
         offset: end_offset(entries),
         position: LogPosition { term: last.term, index: last.index },
         digest: with_blocks().fold(Digest::default(), |digest, block| digest.then(block)),

@@ -67,7 +67,8 @@ fn object_in_chunks(
         settle(&mut store);
     }
     let position = LogPosition { term: 1, index: entries };
-    let ending = Some(Ending { offset: RECORDS, position, digest, bytes, last_saved_at: Timestamp(1) });
+    let ending =
+        Some(Ending { offset: RECORDS, position, digest, bytes, last_saved_at: Timestamp(1), kept_tail: 0 });
     let (stream, range, (parents, children, replicas)) = (StreamId(1), HashRange::ALL, Default::default());
     let partition = Partition { id: ID, stream, range, parents, children, replicas, start: 0, ending };
     store.seal(&partition, Vec::new(), Bytes::new());

@@ -30,7 +30,7 @@ impl Cluster {
             let (start, records) = (self.parent(id)?.start, self.groups[&id].records);
             let (position, digest, last_saved_at) = Default::default();
             let bytes = records * self.traffic.record_bytes;
-            Some(Ending { offset: start + records, position, digest, bytes, last_saved_at })
+            Some(Ending { offset: start + records, position, digest, bytes, last_saved_at, kept_tail: 0 })
         };
         let ready =
             self.map.intents().filter(|it| it.children.iter().all(|it| self.has_majority(&it.replicas)));

@@ -115,7 +115,7 @@ fn partition(json: &Value) -> Partition {
         children: ids("children"),
         replicas,
         start: json["start_offset"].as_u64().unwrap(),
-        ending: end.map(|offset| Ending { offset, position, digest, bytes: 0, last_saved_at }),
+        ending: end.map(|offset| Ending { offset, position, digest, bytes: 0, last_saved_at, kept_tail: 0 }),
     }
 }
 

@@ -18,7 +18,14 @@ fn partition(id: u64, parent: Option<u64>, start: Offset, sealed: Option<(Offset
         children: Vec::from_iter(sealed.map(|(_, child)| PartitionId(child))),
         replicas: Vec::new(),
         start,
-        ending: sealed.map(|(offset, _)| Ending { offset, position, digest, bytes, last_saved_at }),
+        ending: sealed.map(|(offset, _)| Ending {
+            offset,
+            position,
+            digest,
+            bytes,
+            last_saved_at,
+            kept_tail: 0,
+        }),
     };
     Located { partition, holders: Vec::new() }
 }
