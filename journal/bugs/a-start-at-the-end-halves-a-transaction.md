@@ -1,6 +1,6 @@
 # A start at the end halves an open transaction
 
-**Found by** an independent test of clients. Release 0.3.0 has it too. It is open.
+**Found by** an independent test of clients. Release 0.3.0 has it too. It is a limit: no place avoids it, and Apache Kafka halves transactions too.
 
 **How it showed.** A transaction wrote a debit, readers started at `latest`, and it wrote a credit and committed. Native and Kinesis readers got only the credit. Kafka's got both.
 
@@ -25,4 +25,12 @@ Let one key have the transaction's `debit`, another producer's `earlier`, the st
 A reader could leave `earlier` out while it runs, but would get it on resuming from the place after `debit`. So only the third option is left for native readers. It is a redesign, and release 0.3's members would ignore its list.
 It cannot work for the KCL, which stores only the sequence number that `debit` has for every reader.
 
-**Test.** `test_a_native_reader_from_the_end_gets_all_of_an_open_transaction` is expected to fail.
+**What Kafka does.** Its `read_committed` consumer starts at the last stable offset, which is the first record of the oldest open transaction. That looks like a fix, and only moves the cut.
+One slot was given a payer's `debit`, the record `slow` of another transaction, the payer's `credit`, and a plain `earlier`. The payer committed, a consumer started at the end, and `slow` committed.
+On Apache Kafka 4.4.0 librdkafka got `slow, credit, earlier`: half of the payer's transaction, and a record that was acknowledged before the start. tidelog's Kafka port gives the same.
+
+**Nor does going further back help.** A place halves no transaction only if none spans it. With two producers whose transactions always overlap, the only such place is the start of the log.
+
+So native readers keep the rule that they have promised: all that is saved after the start, and nothing before. Kafka's rule would weaken that, and leave transactions halved.
+
+**Tests.** `test_a_native_reader_from_the_end_gets_all_of_an_open_transaction` is expected to fail. `test_a_committed_reader_from_the_end_can_begin_inside_a_transaction` runs against both systems.

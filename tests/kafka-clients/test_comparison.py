@@ -11,7 +11,10 @@ from comparison import apache, cluster, groups, reads, rights, topics, transacti
 from comparison.codec import Message, is_among, schema
 from comparison.differences import Difference, compare, listed
 from comparison.side import CASES, Case, Side, System
+from confluent_kafka import Consumer, Producer, TopicPartition
+from confluent_kafka.admin import AdminClient, NewTopic
 from nodes import Nodes, SecuredNodes
+from programs import wait_for
 
 APIS = sorted({case.api for case in CASES})
 CASES_AT_ONCE = 4
@@ -112,3 +115,35 @@ def test_answers_differ_only_as_listed(api: str, kafka: System, tidelog: System,
     ]
     if complaints:
         pytest.fail("\n".join(["request | case | field | Kafka | tidelog", *complaints]), pytrace=False)
+
+
+@pytest.mark.parametrize("name", ["kafka", "tidelog"])
+def test_a_committed_reader_from_the_end_can_begin_inside_a_transaction(
+    name: str, request: pytest.FixtureRequest
+) -> None:
+    """It begins at the first record of the open transaction, whatever lies around that."""
+    system: System = request.getfixturevalue(name)
+    settings = {"bootstrap.servers": f"127.0.0.1:{system.ports[0]}"}
+    admin, topic = AdminClient(settings), "halves"
+    admin.create_topics([NewTopic(topic, 1)])[topic].result(60)
+    payer, slow = (Producer(settings | {"transactional.id": f"halves-{it}"}) for it in ("payer", "slow"))
+    for producer in (payer, slow):
+        producer.init_transactions(60)
+        producer.begin_transaction()
+    for producer, value in [
+        (payer, "debit"),
+        (slow, "slow"),
+        (payer, "credit"),
+        (Producer(settings), "earlier"),
+    ]:
+        producer.produce(topic, value, "van")
+        assert producer.flush(60) == 0
+    payer.commit_transaction(60)
+
+    consumer, slot = Consumer(settings | {"group.id": topic}), TopicPartition(topic, 0)
+    # Markers are written after a commit is answered.
+    wait_for(lambda: consumer.get_watermark_offsets(slot, 60)[1] > 0, lambda: "the commit has no marker")
+    consumer.assign([TopicPartition(topic, 0, consumer.get_watermark_offsets(slot, 60)[1])])
+    slow.commit_transaction(60)
+    assert [it.value() for it in consumer.consume(3, 60)] == [b"slow", b"credit", b"earlier"]
+    consumer.close()
