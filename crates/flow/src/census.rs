@@ -61,13 +61,13 @@ impl Census {
         let mut counts = self.counts_at(now);
         for batch in batches {
             let Some(count) = counts.get_mut(&batch.stream).filter(|it| !it.has_ended) else { continue };
-            if batch.slot.is_some_and(|it| matches!(it.task, SlotTask::Call(..))) {
+            if batch.slot().is_some_and(|it| matches!(it.task, SlotTask::Call(..))) {
                 continue;
             }
             for (record, _) in Records(batch.records).flatten().filter(|(record, _)| !record.filler) {
                 count.records += 1;
                 count.keys.add(record.key, u64::from(!record.null_key));
-                count.clients.add(client.as_bytes(), u64::from(batch.slot.is_none()));
+                count.clients.add(client.as_bytes(), u64::from(batch.slot().is_none()));
             }
         }
     }

@@ -33,10 +33,7 @@ pub fn batch(partition: u64) -> Batch<'static> {
         epoch: 0,
         first_seq: 0,
         unsettled: 0,
-        fresh: true,
-        follows_holes: false,
-        lease: tidelog_protocol::wire::Lease::Endless,
-        slot: None,
+        numbering: tidelog_protocol::wire::BatchNumbering::FRESH,
         records: b"records",
     }
 }

@@ -39,11 +39,12 @@ fn golden_formats_of_clients() {
         epoch: 6,
         first_seq: 300,
         unsettled: 7,
-        fresh: true,
-        follows_holes: false,
-        lease: Lease::Endless,
-        slot: None,
+        numbering: tidelog_protocol::wire::BatchNumbering::FRESH,
         records: &record,
+    };
+    let leased = |lease| Batch {
+        numbering: tidelog_protocol::wire::BatchNumbering::Native { fresh: true, lease },
+        ..batch
     };
     let writes = |batch| Writes::one(ConnId(9), &batch);
     let acks = |status| codec::encode(&WriteAcks::all(&writes(batch), &status));
@@ -56,15 +57,11 @@ fn golden_formats_of_clients() {
         .bytes("a greeting, framed", &framed(&Greeting::from(Role::Client)))
         .bytes("a page", &page.finish(700).bytes)
         .bytes("a batch, after its connection", &writes(batch).encoded)
-        .bytes("a batch that follows gaps", &writes(Batch { follows_holes: true, ..batch }).encoded)
-        .bytes("a batch that wants a lease", &writes(Batch { lease: Lease::Wanted, ..batch }).encoded)
-        .bytes(
-            "a batch with a lease",
-            &writes(Batch { lease: Lease::Until { term: 2, micros: 900 }, ..batch }).encoded,
-        )
+        .bytes("a batch that wants a lease", &writes(leased(Lease::Wanted)).encoded)
+        .bytes("a batch with a lease", &writes(leased(Lease::Until { term: 2, micros: 900 })).encoded)
         .bytes(
             "a batch for a slot",
-            &writes(Batch { fresh: false, slot: Some(SlotAppend::default().into()), ..batch }).encoded,
+            &writes(Batch { numbering: SlotAppend::default().into(), ..batch }).encoded,
         )
         .bytes("an ack that saves", &acks(saved))
         .bytes("any other ack", &acks(AckStatus::Busy))

@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, VecDeque};
 use smallvec::SmallVec;
 use tidelog_block::Sampling;
 use tidelog_consensus::Surroundings;
-use tidelog_protocol::wire::{AckStatus, Batch, Caller, LeaderTime, Skip, WriteAcks, Writes};
+use tidelog_protocol::wire::{AckStatus, Batch, BatchNumbering, Caller, LeaderTime, Skip, WriteAcks, Writes};
 use tidelog_protocol::{FastMap, Offset, Record, Records, SavedRecord, Timestamp, TransactionPart, marks};
 
 use self::draft::Draft;
@@ -129,15 +129,15 @@ impl Appender {
         if draft.sent_bytes + batch.records.len() > MAX_SENT_BYTES {
             return Err(AckStatus::Busy);
         }
-        if batch.slot.is_some() {
+        let BatchNumbering::Native { lease, .. } = batch.numbering else {
             return self.add_slot_batch(draft, batch, (spec, state), around);
-        }
+        };
         let (producer, row) = (batch.producer, state.producers.get(batch.producer));
         let known = self.ahead.get(producer).or(row.map(|row| row.next_seq));
         let expected_seq = batch.expected_seq(known.unwrap_or(0));
         // A repeat or a probe needs no lease. But a fresh probe has been sent just to learn the time.
-        if let Some(time) = draft.time_beyond(batch.lease, around)
-            && (batch.fresh
+        if let Some(time) = draft.time_beyond(lease, around)
+            && (batch.is_fresh()
                 || batch.first_seq.saturating_add(Records(batch.records).count() as u64) > expected_seq)
         {
             marks::reached("native batch had no lease");
@@ -251,7 +251,7 @@ fn check(batch: &Batch<'_>, spec: &Spec) -> Result<(), &'static str> {
             return Err("a record's hash is not the hash of its key");
         }
         // Anywhere else, that field has a receipt.
-        if record.slot_offset.is_some() && (batch.slot.is_some() || record.key_seq.is_some()) {
+        if record.slot_offset.is_some() && (batch.slot().is_some() || record.key_seq.is_some()) {
             return Err("only the leader gives a record its slot offset");
         }
         if record.transaction.is_some() {

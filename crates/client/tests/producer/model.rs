@@ -122,7 +122,7 @@ impl Model {
     /// What an entry node with an up-to-date map may say instead of relaying.
     pub fn bounce(&self, batch: &Batch<'_>) -> Option<AckStatus> {
         let partition = self.partitions.get(&batch.partition)?;
-        (batch.fresh && !partition.children.is_empty()).then(|| {
+        (batch.is_fresh() && !partition.children.is_empty()).then(|| {
             let mut routes = self.routes();
             if self.names_only_heirs {
                 routes.partitions.retain(|(range, _)| range.overlaps(partition.range));

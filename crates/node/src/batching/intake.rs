@@ -59,7 +59,7 @@ impl Intake {
         may_wait: impl FnOnce() -> bool,
     ) {
         // A slot writer's questions keep their place among its batches.
-        if batch.is_probe() && batch.slot.is_some() {
+        if batch.is_probe() && batch.slot().is_some() {
             self.close(batch.partition);
             return self.closed.push(Writes::one(conn, &batch));
         }

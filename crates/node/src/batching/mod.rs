@@ -246,7 +246,7 @@ impl Batcher {
                     self.owed.on_sent(self.now, &Writes::one(conn, &batch));
                     return Ok(count);
                 };
-                if batch.epoch < epoch && !batch.is_probe() && batch.slot.is_none() {
+                if batch.epoch < epoch && !batch.is_probe() && batch.slot().is_none() {
                     self.answers.on_old_epoch(conn, batch.stream, batch.epoch..epoch);
                 }
                 checked = Some((batch.stream, batch.epoch));

@@ -64,7 +64,7 @@ impl Owed {
     pub fn on_sent(&mut self, now: Instant, writes: &Writes) {
         writes.warm_heads();
         let batches = &mut self.accounts.entry(writes.partition).or_default().batches;
-        for (conn, batch) in writes.iter().filter(|(_, batch)| !batch.is_probe() && batch.slot.is_none()) {
+        for (conn, batch) in writes.iter().filter(|(_, batch)| !batch.is_probe() && batch.slot().is_none()) {
             batches.push_back(Unanswered { conn, tag: batch.tag, first_seq: batch.first_seq, sent_at: now });
             self.count += 1;
         }

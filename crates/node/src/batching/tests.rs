@@ -365,7 +365,7 @@ fn probes_wait_for_the_interval_and_follow_their_partitions_batches_as_one_reque
 fn a_slots_probe_goes_alone_and_at_once_behind_its_partitions_earlier_batches() {
     let (mut batcher, probe) = (
         busy(1),
-        ClientBatch { slot: Some(SlotHeader::of_call(0, SlotCall::Revoke(0))), ..batch(1).probe() },
+        ClientBatch { numbering: SlotHeader::of_call(0, SlotCall::Revoke(0)).into(), ..batch(1).probe() },
     );
     set_time(&mut batcher, 115);
     hold(&mut batcher, 1, [batch(1), batch(2), probe]);

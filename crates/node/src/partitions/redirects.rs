@@ -109,14 +109,14 @@ impl Partitions {
         let id = batch.partition;
         Some(match map.standing(id) {
             Standing::Gone if map.stream(batch.stream).is_none() => AckStatus::StreamDeleted,
-            _ if batch.slot.is_some() => {
+            _ if batch.slot().is_some() => {
                 AckStatus::Bounced { first_seq: batch.first_seq, routes: self.routes_for(batch, map) }
             }
             _ if let Some(next_seq) = self.replicas.get(id).and_then(|it| it.final_count(batch.producer)) => {
                 AckStatus::Sealed { next_seq, routes: self.routes_for(batch, map) }
             }
             // Nobody else has seen this batch, so nobody need be asked whether they stored it.
-            _ if batch.fresh && is_at_entry_node => {
+            _ if batch.is_fresh() && is_at_entry_node => {
                 AckStatus::Bounced { first_seq: batch.first_seq, routes: self.routes_for(batch, map) }
             }
             // A forced seal may have lost records that readers saw, so its file cannot say "not stored".
@@ -216,7 +216,7 @@ impl Partitions {
 
 /// Whether a native batch is for a partition that a forced seal has kept whole.
 fn is_told_of_a_move(batch: &Batch<'_>, map: &Map) -> bool {
-    batch.slot.is_none()
+    batch.slot().is_none()
         && matches!(map.standing(batch.partition), Standing::Sealed(it) if map.was_kept_whole(it))
 }
 

@@ -31,7 +31,7 @@ impl PassedOn {
         if !writes.is_probe() {
             self.batches.insert((to, request.caller.node, writes.partition), now);
         // A slot writer's probe is not repeated, since it must keep its place among its batches.
-        } else if writes.iter().all(|(_, batch)| batch.slot.is_none()) {
+        } else if writes.iter().all(|(_, batch)| batch.slot().is_none()) {
             let mut probe = request.clone();
             probe.unshare();
             self.probe_bytes += probe.bytes();

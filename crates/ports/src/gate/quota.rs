@@ -24,11 +24,11 @@ impl WriteQuota {
     /// Counts the batch, unless it must be refused. Probes and calls are free.
     pub fn admits(&self, batch: &Batch<'_>) -> bool {
         let Self { meters, now } = self;
-        if batch.is_probe() || matches!(batch.slot.map(|it| it.task), Some(SlotTask::Call(..))) {
+        if batch.is_probe() || matches!(batch.slot().map(|it| it.task), Some(SlotTask::Call(..))) {
             return true;
         }
-        let admits =
-            meters.written.debt(*now) <= LONGEST_DEBT || batch.slot.is_some() && meters.is_vouched_for(*now);
+        let admits = meters.written.debt(*now) <= LONGEST_DEBT
+            || batch.slot().is_some() && meters.is_vouched_for(*now);
         if admits {
             meters.written.spend(*now, batch.records.len());
         }

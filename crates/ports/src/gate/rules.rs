@@ -75,11 +75,14 @@ impl<'a> Bearer<'a> {
         let origin = self.map.credential(self.id).map_or(self.id, Credential::origin);
         for (batch, _) in batches.iter().flatten() {
             match self.admit_batch(&batch) {
-                Ok(()) => allowed.push(Batch { slot: batch.slot.map(|it| it.owned_by(origin)), ..batch }),
+                Ok(()) => allowed.push(Batch {
+                    numbering: batch.slot().map_or(batch.numbering, |it| it.owned_by(origin).into()),
+                    ..batch
+                }),
                 Err(status) => acks.push(Ack { tag: batch.tag, status }),
             }
         }
-        self.has_changed_batches = !acks.is_empty() || allowed.iter().any(|batch| batch.slot.is_some());
+        self.has_changed_batches = !acks.is_empty() || allowed.iter().any(|batch| batch.slot().is_some());
         if self.has_changed_batches {
             *batches = allowed.into_iter().collect();
         }
@@ -147,7 +150,7 @@ impl<'a> Bearer<'a> {
         }
         self.on_partition(Right::Produce, batch.partition)?;
         // Only the gateway makes sure that the transaction is this credential's.
-        if matches!(batch.slot.map(|it| it.task), Some(SlotTask::Append(it)) if it.caution.is_transactional)
+        if matches!(batch.slot().map(|it| it.task), Some(SlotTask::Append(it)) if it.caution.is_transactional)
             && !self.is_gateway
         {
             return self.on_name(Right::Produce, None);
@@ -317,7 +320,7 @@ impl<'a> Bearer<'a> {
 /// Whether it is a claim that only the read of a topic's old keys makes. A slot takes those on trust.
 /// A look is any producer's, since it sees and changes only its own credential's rows.
 fn tells_of_a_read(batch: &Batch<'_>) -> bool {
-    let Some(SlotTask::Call(_, call)) = batch.slot.map(|it| it.task) else { return false };
+    let Some(SlotTask::Call(_, call)) = batch.slot().map(|it| it.task) else { return false };
     !matches!(
         call,
         SlotCall::Claim(ClaimStep::Ask | ClaimStep::Take | ClaimStep::Confirm) | SlotCall::Look(..)

@@ -23,7 +23,7 @@ pub struct Tag(pub u32, pub u32);
 /// and costs far less than sending them again.
 ///
 /// ```text
-/// producer: 16 bytes | the other numbers, the flags and any `lease`: varints | any `slot`: postcard | records: length, bytes
+/// producer: 16 bytes | the other numbers: varints | flags: 1 byte | any lease or slot's header | records: length, bytes
 /// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Batch<'a> {
@@ -42,17 +42,78 @@ pub struct Batch<'a> {
     /// How many of the numbers just below it have yet to be settled. All below those are decided, or were never used
     /// in this partition.
     pub unsettled: u32,
-    /// Every lower number is known to be decided, and these records have never been sent before.
-    pub fresh: bool,
-    /// Each of its records that has a `key_seq` follows one that may not be stored, and so must not be its key's first.
-    /// It gets [`NoRoomForKey`](super::Skip::NoRoomForKey) instead.
-    pub follows_holes: bool,
-    /// Until when its new records may be appended. A batch for a slot has that in its header.
-    pub lease: Lease,
-    /// Present if the batch is for one slot of a topic, and so goes by Kafka's rules.
-    pub slot: Option<SlotHeader>,
+    /// Whose rules its numbers go by.
+    pub numbering: BatchNumbering,
     /// The encoded records, end to end.
     pub records: &'a [u8],
+}
+
+/// The rules by which a leader judges a batch's numbers, and what those need to know of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BatchNumbering {
+    /// A native producer numbers its records for each partition.
+    Native {
+        /// Every lower number is known to be decided, and these records have never been sent before.
+        fresh: bool,
+        /// Until when its new records may be appended.
+        lease: Lease,
+    },
+    /// The batch is for one slot of a topic, and goes by Kafka's rules.
+    Slot(SlotHeader),
+}
+
+impl BatchNumbering {
+    /// That of a native batch which may have been sent before, and has no deadline.
+    pub const NATIVE: Self = Self::Native { fresh: false, lease: Lease::Endless };
+    /// The same for one that has not.
+    pub const FRESH: Self = Self::Native { fresh: true, lease: Lease::Endless };
+}
+
+const FRESH: u8 = 1;
+const FOR_A_SLOT: u8 = 2;
+const WANTS_A_LEASE: u8 = 4;
+const HAS_A_LEASE: u8 = 8;
+
+impl BatchNumbering {
+    /// Appends a byte of flags, and then any lease or header. The byte's high half has the caller's `own_flags`.
+    #[inline]
+    pub fn put(&self, own_flags: u8, out: &mut Vec<u8>) {
+        debug_assert_eq!(own_flags & 0xf, 0);
+        match *self {
+            Self::Native { fresh, lease } => {
+                let flags = own_flags | if fresh { FRESH } else { 0 };
+                match lease {
+                    Lease::Endless => out.push(flags),
+                    Lease::Wanted => out.push(flags | WANTS_A_LEASE),
+                    Lease::Until { term, micros } => {
+                        out.push(flags | HAS_A_LEASE);
+                        [term, micros].into_iter().for_each(|it| put_varint(it, out));
+                    }
+                }
+            }
+            Self::Slot(header) => codec::encode_into(&(own_flags | FOR_A_SLOT, header), out),
+        }
+    }
+
+    /// Decodes what [`put`](Self::put) has written, with its byte of flags, and steps past it.
+    #[inline(always)]
+    pub fn take(bytes: &mut &[u8]) -> Result<(Self, u8), Malformed> {
+        let flags = *bytes.split_off_first().ok_or(Malformed)?;
+        let lease = match flags & (FOR_A_SLOT | WANTS_A_LEASE | HAS_A_LEASE) {
+            0 => Lease::Endless,
+            WANTS_A_LEASE => Lease::Wanted,
+            HAS_A_LEASE => Lease::Until { term: take_varint(bytes)?, micros: take_varint(bytes)? },
+            FOR_A_SLOT => return Ok((Self::Slot(codec::take(bytes)?), flags)),
+            _ => return Err(Malformed),
+        };
+        Ok((Self::Native { fresh: flags & FRESH != 0, lease }, flags))
+    }
+}
+
+impl<T: Into<SlotHeader>> From<T> for BatchNumbering {
+    fn from(header: T) -> Self {
+        Self::Slot(header.into())
+    }
 }
 
 impl<'a> Batch<'a> {
@@ -66,20 +127,8 @@ impl<'a> Batch<'a> {
     /// Appends all that comes before its records, for a caller that has so many bytes of them to append itself.
     #[inline]
     pub fn encode_head_into(&self, record_bytes: usize, out: &mut Vec<u8>) {
-        let Self {
-            tag,
-            producer,
-            stream,
-            partition,
-            epoch,
-            first_seq,
-            unsettled,
-            fresh,
-            follows_holes,
-            lease,
-            slot,
-            records: _,
-        } = *self;
+        let Self { tag, producer, stream, partition, epoch, first_seq, unsettled, numbering, records: _ } =
+            *self;
         out.extend_from_slice(&producer.0.to_le_bytes());
         put_varint(tag.0.into(), out);
         put_varint(tag.1.into(), out);
@@ -88,17 +137,7 @@ impl<'a> Batch<'a> {
         put_varint(epoch, out);
         put_varint(first_seq, out);
         put_varint(unsettled.into(), out);
-        let flags = u8::from(fresh) | u8::from(slot.is_some()) << 1 | u8::from(follows_holes) << 2;
-        match lease {
-            Lease::Endless => out.push(flags),
-            Lease::Wanted => out.push(flags | 64),
-            Lease::Until { term, micros } => {
-                [u64::from(flags) | 128, term, micros].into_iter().for_each(|it| put_varint(it, out))
-            }
-        }
-        if let Some(header) = &slot {
-            codec::encode_into(header, out);
-        }
+        numbering.put(0, out);
         put_varint(record_bytes as u64, out);
     }
 
@@ -107,7 +146,6 @@ impl<'a> Batch<'a> {
     fn take(bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
         let (producer, mut rest) = bytes.split_first_chunk().ok_or(Malformed)?;
         let narrow = |number| u32::try_from(number).map_err(|_| Malformed);
-        let flags;
         let batch = Self {
             producer: ProducerId(u128::from_le_bytes(*producer)),
             tag: Tag(narrow(take_scattered_varint(&mut rest)?)?, narrow(take_scattered_varint(&mut rest)?)?),
@@ -116,17 +154,7 @@ impl<'a> Batch<'a> {
             epoch: take_varint(&mut rest)?,
             first_seq: take_scattered_varint(&mut rest)?,
             unsettled: narrow(take_varint(&mut rest)?)?,
-            fresh: {
-                flags = take_varint(&mut rest)?;
-                flags & 1 != 0
-            },
-            follows_holes: flags & 4 != 0,
-            lease: match flags & (64 | 128) {
-                0 => Lease::Endless,
-                64 => Lease::Wanted,
-                _ => Lease::Until { term: take_varint(&mut rest)?, micros: take_varint(&mut rest)? },
-            },
-            slot: if flags & 2 != 0 { Some(codec::take(&mut rest)?) } else { None },
+            numbering: BatchNumbering::take(&mut rest)?.0,
             records: take_field(&mut rest)?,
         };
         *bytes = rest;
@@ -145,7 +173,22 @@ impl<'a> Batch<'a> {
 
     /// The probe that asks what became of the batches before this one.
     pub fn probe(&self) -> Batch<'static> {
-        Batch { records: &[], fresh: false, ..*self }
+        let numbering = match self.numbering {
+            BatchNumbering::Native { lease, .. } => BatchNumbering::Native { fresh: false, lease },
+            of_a_slot => of_a_slot,
+        };
+        Batch { records: &[], numbering, ..*self }
+    }
+
+    /// Its header, if it is for a slot.
+    #[inline]
+    pub fn slot(&self) -> Option<SlotHeader> {
+        if let BatchNumbering::Slot(header) = self.numbering { Some(header) } else { None }
+    }
+
+    /// Whether it is native and [fresh](BatchNumbering::Native::fresh).
+    pub fn is_fresh(&self) -> bool {
+        matches!(self.numbering, BatchNumbering::Native { fresh: true, .. })
     }
 }
 

@@ -12,7 +12,7 @@ use crate::{Spec, Verdict};
 pub(super) fn is_of_a_read(batch: &Batch<'_>) -> bool {
     use tidelog_protocol::wire::ClaimStep::{Leave, Recall, Reclaim};
     use tidelog_protocol::wire::{SlotCall, SlotTask};
-    let Some(slot) = batch.slot else { return false };
+    let Some(slot) = batch.slot() else { return false };
     let SlotTask::Call(_, call) = slot.task else { return batch.is_probe() };
     matches!(call, SlotCall::Claim(Leave | Recall | Reclaim) | SlotCall::NoteEnd(_) | SlotCall::Revoke(_))
 }

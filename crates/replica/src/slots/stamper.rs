@@ -128,7 +128,7 @@ impl Stamper {
         (spec, table): (&Spec, &SlotTable),
         drafting: Drafting<'_>,
     ) -> Result<Placement, AckStatus> {
-        let SlotHeader { owner, task } = batch.slot.expect("the batch is for a slot");
+        let SlotHeader { owner, task } = batch.slot().expect("the batch is for a slot");
         let (slot, call) = match task {
             SlotTask::Append(append) => {
                 return self.place_records((batch, owner, append), (spec, table), drafting);

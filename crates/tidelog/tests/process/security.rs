@@ -100,10 +100,7 @@ fn a_client_cannot_reach_another_stream_by_naming_its_partition() {
         epoch: 0,
         first_seq: 0,
         unsettled: 0,
-        fresh: true,
-        follows_holes: false,
-        lease: tidelog_protocol::wire::Lease::Endless,
-        slot: None,
+        numbering: tidelog_protocol::wire::BatchNumbering::FRESH,
         records: &records,
     };
     let subscription = Subscription {
@@ -150,14 +147,14 @@ fn only_the_clusters_administrator_may_tell_a_slot_what_a_read_has_found() {
         epoch: 0,
         first_seq: 0,
         unsettled: 0,
-        fresh: true,
-        follows_holes: false,
-        lease: tidelog_protocol::wire::Lease::Endless,
-        slot: None,
+        numbering: tidelog_protocol::wire::BatchNumbering::FRESH,
         records: &[],
     };
     let is_denied = |credentials, call: Option<SlotCall>| {
-        let batch = Batch { slot: call.map(|it| SlotHeader::of_call(0, it)), ..native };
+        let batch = Batch {
+            numbering: call.map_or(native.numbering, |it| SlotHeader::of_call(0, it).into()),
+            ..native
+        };
         let mut connection = Connection::open(&cluster.nodes()[0].listen, credentials).unwrap();
         connection.send(&ClientFrame::Produce([batch].into_iter().collect())).unwrap();
         let Ok(NodeFrame::Acks(acks)) = connection.receive() else { panic!("no acks came") };

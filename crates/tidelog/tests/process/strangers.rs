@@ -78,10 +78,7 @@ fn expect_only_ours_stored(ours: &TestCluster, others: &[(&str, StreamId)]) {
             epoch: 0,
             first_seq: 0,
             unsettled: 0,
-            fresh: true,
-            follows_holes: false,
-            lease: tidelog_protocol::wire::Lease::Endless,
-            slot: None,
+            numbering: tidelog_protocol::wire::BatchNumbering::FRESH,
             records: &records,
         };
         frame::write(&ClientFrame::Produce([batch].into_iter().collect()), &mut bytes);

@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 use tidelog_protocol::Instant;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{POLL, RETRY};
-use tidelog_protocol::wire::{Batch, ClientFrame, Lease};
+use tidelog_protocol::wire::{Batch, BatchNumbering, ClientFrame, Lease};
 
 use super::Pool;
 use super::pushed::KEPT_FOR;
@@ -135,10 +135,7 @@ impl<T> Pool<T> {
             epoch,
             first_seq,
             unsettled,
-            fresh,
-            follows_holes: false,
-            lease,
-            slot: None,
+            numbering: BatchNumbering::Native { fresh, lease },
             records,
         }
     }

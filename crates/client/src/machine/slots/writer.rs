@@ -8,8 +8,8 @@ use rand::Rng;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::{ACK_TIMEOUT, POLL, RECENT};
 use tidelog_protocol::wire::{
-    Ack, AckStatus, Acks, Batch, BatchesFrame, ClaimStep, NodeFrame, Refusal, Sequence, SlotAppend, SlotCall,
-    SlotHeader, Tag,
+    Ack, AckStatus, Acks, Batch, BatchNumbering, BatchesFrame, ClaimStep, NodeFrame, Refusal, Sequence,
+    SlotAppend, SlotCall, SlotHeader, Tag,
 };
 use tidelog_protocol::{FastMap, Instant, KeyHash, Now, PartitionId, ProducerId, Slots, Stream, StreamId};
 
@@ -547,7 +547,7 @@ impl<T> SlotWriter<T> {
                 let tag = Subject { queue: id, round, serial: Some(serial) }.tag();
                 let records = &self.outcomes.holes.readings.numbered(place, &pending.records);
                 let unsettled = (follows || self.outcomes.holes.may_be_below(place, pending.sequence)).into();
-                let slot = Some(match pending.call {
+                let numbering = BatchNumbering::Slot(match pending.call {
                     Some(call) => SlotHeader::of_call(place.slot, call),
                     None => SlotHeader::from(SlotAppend {
                         producer_epoch: pending.sequence.epoch,
@@ -557,7 +557,7 @@ impl<T> SlotWriter<T> {
                         lease: pending.lease,
                     }),
                 });
-                let batch = Batch { tag, producer, first_seq, unsettled, slot, records, ..empty };
+                let batch = Batch { tag, producer, first_seq, unsettled, numbering, records, ..empty };
                 frames.add(conn, &batch, net);
                 bytes += records.len();
             }
@@ -583,10 +583,7 @@ fn probe<T>(id: QueueId, queue: &Queue<T>, routing: &Routing) -> Batch<'static> 
         epoch: routing.epoch,
         first_seq: 0,
         unsettled: 0,
-        fresh: false,
-        follows_holes: false,
-        lease: tidelog_protocol::wire::Lease::Endless,
-        slot: Some(SlotAppend::default().into()),
+        numbering: SlotAppend::default().into(),
         records: &[],
     }
 }

@@ -9,8 +9,7 @@
 //! heads:  for each partition's writes: their sender | partition | batch | batch | ... | 0
 //! sender: 0 if it is the last one's, or 1 and the `Sender`
 //! batch:  its source's number, from 1 | the source, if that is new | its producer XOR the source's first
-//!         | tag | first_seq | flags | if flagged: unsettled, the slot's header | its count of records, or else of bytes
-//!         a `Lease` that is not endless goes before `unsettled`, after a 0
+//!         | tag | first_seq | flags and numbering | if flagged: unsettled | its count of records, or else of bytes
 //! source: connection | producer: 16 bytes | 0 if stream and epoch are the last source's, or 1 and those
 //! ```
 //!
@@ -32,10 +31,8 @@ pub(super) use self::bundler::Bundler;
 pub(crate) use self::reader::{Item, open};
 use crate::message::PeerMessage;
 
-const FRESH: u8 = 1;
-const FOLLOWS_HOLES: u8 = 2;
-const HAS_UNSETTLED: u8 = 8;
-const HAS_SLOT: u8 = 16;
+// Flags, beside those of a batch's numbering.
+const HAS_UNSETTLED: u8 = 16;
 /// Each record's hash is left out, and is the XXH3 of its key.
 const LACKS_HASHES: u8 = 32;
 /// The count of such records is one, and is left out too.

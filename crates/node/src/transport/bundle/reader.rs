@@ -7,14 +7,11 @@ use smallvec::SmallVec;
 use tidelog_protocol::codec::{self, Malformed, put_varint, take_scattered_varint, take_varint};
 use tidelog_protocol::compression::padded;
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::wire::{Batch, Lease, Tag, Writes};
+use tidelog_protocol::wire::{Batch, BatchNumbering, Tag, Writes};
 use tidelog_protocol::{HashFunction, KeyHash, ProducerId, Record, frame};
 
 use super::bundler::FULL_BYTES;
-use super::{
-    Bundle, FOLLOWS_HOLES, FRESH, HAS_ONE_RECORD, HAS_SLOT, HAS_UNSETTLED, LACKS_HASHES, Sender, Source,
-    message_of,
-};
+use super::{Bundle, HAS_ONE_RECORD, HAS_UNSETTLED, LACKS_HASHES, Sender, Source, message_of};
 use crate::message::PeerMessage;
 
 /// A nearly full bundle, and then writes that end with a client's largest frame, fit with room to spare.
@@ -129,7 +126,7 @@ impl Columns<'_> {
     ) -> Result<(), Malformed> {
         let heads = &mut self.heads;
         let narrow = |number| u32::try_from(number).map_err(|_| Malformed);
-        let flags;
+        let (numbering, flags);
         let batch = Batch {
             producer,
             stream,
@@ -137,18 +134,11 @@ impl Columns<'_> {
             epoch,
             tag: Tag(narrow(take_scattered_varint(heads)?)?, narrow(take_scattered_varint(heads)?)?),
             first_seq: take_scattered_varint(heads)?,
-            fresh: {
-                flags = *heads.split_off_first().ok_or(Malformed)?;
-                flags & FRESH != 0
-            },
-            follows_holes: flags & FOLLOWS_HOLES != 0,
-            lease: if flags & HAS_UNSETTLED != 0 && heads.first() == Some(&0) {
-                codec::take::<(u8, Lease)>(heads)?.1
-            } else {
-                Lease::Endless
+            numbering: {
+                (numbering, flags) = BatchNumbering::take(heads)?;
+                numbering
             },
             unsettled: if flags & HAS_UNSETTLED != 0 { narrow(take_varint(heads)?)? } else { 0 },
-            slot: if flags & HAS_SLOT != 0 { Some(codec::take(heads)?) } else { None },
             records: &[],
         };
         let count = if flags & HAS_ONE_RECORD != 0 { 1 } else { narrow(take_varint(heads)?)? as usize };

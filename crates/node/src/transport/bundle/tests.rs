@@ -1,7 +1,7 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use rand::Rng;
-use tidelog_protocol::wire::{Batch, Lease, Tag};
+use tidelog_protocol::wire::{Batch, BatchNumbering, Lease, SlotAppend, Tag};
 use tidelog_protocol::{HashFunction, NodeId, PartitionId, Record, codec};
 
 use super::*;
@@ -48,10 +48,17 @@ fn message() -> impl Strategy<Value = PeerMessage> {
                 epoch,
                 first_seq,
                 unsettled: unsettled.unwrap_or(0),
-                fresh: flags[0],
-                follows_holes: flags[1],
-                lease: [Lease::Endless, Lease::Wanted, Lease::Until { term: epoch, micros: first_seq }]
-                    [slot as usize % 3],
+                numbering: match flags[1] && flags[2] {
+                    true => SlotAppend::default().into(),
+                    false => BatchNumbering::Native {
+                        fresh: flags[0],
+                        lease: [
+                            Lease::Endless,
+                            Lease::Wanted,
+                            Lease::Until { term: epoch, micros: first_seq },
+                        ][slot as usize % 3],
+                    },
+                },
                 records: &records,
                 ..batch(partition)
             };

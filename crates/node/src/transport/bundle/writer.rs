@@ -6,13 +6,11 @@ use bytes::Bytes;
 use tidelog_protocol::codec::{self, put_varint};
 use tidelog_protocol::compression::{Sampling, padded};
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::wire::{Batch, Lease, Writes};
+use tidelog_protocol::wire::{Batch, Writes};
 use tidelog_protocol::{FastMap, HashFunction, KeyHash, ProducerId, Records, StreamId};
 
 use super::bundler::FULL_BYTES;
-use super::{
-    Bundle, FOLLOWS_HOLES, FRESH, HAS_ONE_RECORD, HAS_SLOT, HAS_UNSETTLED, LACKS_HASHES, Sender, Source,
-};
+use super::{Bundle, HAS_ONE_RECORD, HAS_UNSETTLED, LACKS_HASHES, Sender, Source};
 
 /// The encoded bundle of these writes. It is compressed only if there is a `sampling`, which has said to try.
 pub(super) fn write(writes: &[(Sender, Writes)], sampling: Option<&mut Sampling>) -> Bytes {
@@ -74,33 +72,20 @@ impl Columns {
             epoch,
             first_seq,
             unsettled,
-            fresh,
-            follows_holes,
-            lease,
-            ref slot,
+            ref numbering,
             records,
         } = batch;
         self.put_source(Source { conn, producer, stream, epoch });
         let count = put_records(records, &mut self.bodies);
-        let has_lease = lease != Lease::Endless;
         let flag = |bit, is_set| if is_set { bit } else { 0 };
-        let flags = flag(FRESH, fresh)
-            | flag(FOLLOWS_HOLES, follows_holes)
-            | flag(HAS_UNSETTLED, unsettled > 0 || has_lease)
-            | flag(HAS_SLOT, slot.is_some())
+        let flags = flag(HAS_UNSETTLED, unsettled > 0)
             | flag(LACKS_HASHES, count.is_some())
             | flag(HAS_ONE_RECORD, count == Some(1));
         let heads = &mut self.heads;
         [tag.0.into(), tag.1.into(), first_seq].into_iter().for_each(|number| put_varint(number, heads));
-        heads.push(flags);
-        if has_lease {
-            codec::encode_into(&(0u8, lease), heads);
-        }
+        numbering.put(flags, heads);
         if flags & HAS_UNSETTLED != 0 {
             put_varint(unsettled.into(), heads);
-        }
-        if let Some(header) = slot {
-            codec::encode_into(header, heads);
         }
         if count != Some(1) {
             put_varint(count.unwrap_or(records.len()) as u64, heads);

@@ -76,7 +76,7 @@ pub enum SlotCall {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::{Batch, Batches, Tag};
+    use crate::wire::{Batch, BatchNumbering, Batches, Tag};
     use crate::{PartitionId, ProducerId, StreamId};
 
     #[test]
@@ -90,7 +90,7 @@ mod tests {
             lease: Some(Default::default()),
         };
         let call = SlotHeader::of_call(7, SlotCall::Look(u64::MAX, Look::Begin(1))).owned_by(CredentialId(1));
-        let sent = [None, Some(append.into()), Some(call)].map(|slot| Batch {
+        let sent = [BatchNumbering::NATIVE, append.into(), call.into()].map(|numbering| Batch {
             tag: Tag::default(),
             producer: ProducerId(u128::MAX),
             stream: StreamId(1),
@@ -98,10 +98,7 @@ mod tests {
             epoch: 0,
             first_seq: u64::MAX,
             unsettled: 0,
-            fresh: false,
-            follows_holes: false,
-            lease: crate::wire::Lease::Endless,
-            slot,
+            numbering,
             records: b"records",
         });
         assert!(Batches::from_iter(sent).iter().map(|it| it.unwrap().0).eq(sent));

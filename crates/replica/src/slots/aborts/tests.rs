@@ -63,7 +63,8 @@ impl Slot {
     }
 
     fn answer(&mut self, batch: Batch<'_>) -> Answer {
-        let batch = Batch { slot: batch.slot.map(|it| SlotHeader { owner: self.owner, ..it }), ..batch };
+        let batch =
+            Batch { numbering: SlotHeader { owner: self.owner, ..batch.slot().unwrap() }.into(), ..batch };
         self.partition.entry(|stamper, table, drafting| {
             let placement = stamper.place(&batch, (&spec(), table), drafting)?;
             placement.is_new.then(|| stamper.stamp(0, table));

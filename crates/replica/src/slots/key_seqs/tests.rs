@@ -11,9 +11,9 @@ fn retry_before(second_key_seq: Option<u64>) -> AckStatus {
         let (mut records, key) = (Vec::new(), vans[first_seq as usize].as_bytes());
         Record { key_seq, ..Record::new(slots.place(0, key), key, b"") }.encode_into(&mut records);
         let caution = Caution { habits: RECUTTING, may_repeat_old_epoch: true, ..Caution::default() };
-        let slot = Some(SlotAppend { producer_epoch, caution, ..SlotAppend::default() }.into());
+        let numbering = SlotAppend { producer_epoch, caution, ..SlotAppend::default() }.into();
         partition.entry(|stamper, table, drafting| {
-            let batch = Batch { first_seq, slot, ..batch(&records) };
+            let batch = Batch { first_seq, numbering, ..batch(&records) };
             let placement = stamper.place(&batch, (&spec(), table), drafting).unwrap();
             placement.is_new.then(|| stamper.stamp(0, table));
             placement.status

@@ -42,21 +42,18 @@ pub(crate) fn batch(records: &[u8]) -> Batch<'_> {
         epoch: 0,
         first_seq: 0,
         unsettled: 0,
-        fresh: false,
-        follows_holes: false,
-        lease: tidelog_protocol::wire::Lease::Endless,
-        slot: Some(SlotAppend::default().into()),
+        numbering: SlotAppend::default().into(),
         records,
     }
 }
 
 pub(crate) fn cautious(records: &[u8], caution: Caution) -> Batch<'_> {
-    Batch { slot: Some(SlotAppend { caution, ..SlotAppend::default() }.into()), ..batch(records) }
+    Batch { numbering: SlotAppend { caution, ..SlotAppend::default() }.into(), ..batch(records) }
 }
 
 /// To slot 0.
 pub(crate) fn call(call: SlotCall, keys: &[u8]) -> Batch<'_> {
-    Batch { slot: Some(SlotHeader::of_call(0, call)), ..batch(keys) }
+    Batch { numbering: SlotHeader::of_call(0, call).into(), ..batch(keys) }
 }
 
 /// Keys whose home is slot 0.
@@ -113,13 +110,13 @@ impl Partition {
 
     /// In slot 1, as a gateway that has taken the whole topic does.
     fn put_unclaimed(&mut self, key: &str, number: usize) -> Result<Option<u64>, AckStatus> {
-        let slot = Some(SlotAppend { has_unclaimed_keys: true, ..SlotAppend::default() }.into());
-        self.place(Batch { first_seq: number as u64, slot, ..batch(&record_in(1, key)) })
+        let numbering = SlotAppend { has_unclaimed_keys: true, ..SlotAppend::default() }.into();
+        self.place(Batch { first_seq: number as u64, numbering, ..batch(&record_in(1, key)) })
     }
 
     fn put_claimed(&mut self, key: &str, epoch: u64) -> Result<Option<u64>, AckStatus> {
-        let slot = Some(SlotAppend { claimed_in: Some(epoch), ..SlotAppend::default() }.into());
-        self.place(Batch { slot, ..batch(&record_in(1, key)) })
+        let numbering = SlotAppend { claimed_in: Some(epoch), ..SlotAppend::default() }.into();
+        self.place(Batch { numbering, ..batch(&record_in(1, key)) })
     }
 
     fn write_native(&mut self, key: &str) -> Result<(), AckStatus> {

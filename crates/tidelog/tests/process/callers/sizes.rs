@@ -99,9 +99,6 @@ const EMPTY_BATCH: Batch<'static> = Batch {
     epoch: 0,
     first_seq: 0,
     unsettled: 0,
-    fresh: false,
-    follows_holes: false,
-    lease: tidelog_protocol::wire::Lease::Endless,
-    slot: None,
+    numbering: tidelog_protocol::wire::BatchNumbering::NATIVE,
     records: &[],
 };

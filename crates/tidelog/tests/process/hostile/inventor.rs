@@ -127,10 +127,10 @@ impl<'a> Inventor<'a> {
                 epoch,
                 first_seq,
                 unsettled,
-                fresh,
-                follows_holes: false,
-                lease: tidelog_protocol::wire::Lease::Endless,
-                slot: None,
+                numbering: tidelog_protocol::wire::BatchNumbering::Native {
+                    fresh,
+                    lease: tidelog_protocol::wire::Lease::Endless,
+                },
                 records,
             }
             .encode_into(&mut batches);

@@ -91,10 +91,11 @@ fn any_batch(stream: StreamId, function: HashFunction, random: &mut Random) -> C
         epoch: edge(random),
         first_seq: edge(random),
         unsettled: edge(random) as u32,
-        fresh: random.random(),
-        follows_holes: false,
-        lease: tidelog_protocol::wire::Lease::Endless,
-        slot: random.random_bool(0.2).then(|| slot_header(random, edge)),
+        numbering: match (random.random(), random.random_bool(0.2)) {
+            (_, true) => slot_header(random, edge).into(),
+            (true, _) => tidelog_protocol::wire::BatchNumbering::FRESH,
+            (false, _) => tidelog_protocol::wire::BatchNumbering::NATIVE,
+        },
         records: &records,
     };
     ClientFrame::Produce([batch].into_iter().collect())
