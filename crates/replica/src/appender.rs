@@ -7,6 +7,7 @@
 mod dates;
 mod draft;
 mod in_flight;
+mod judging;
 mod notices;
 mod once;
 mod producers;
@@ -19,23 +20,20 @@ use std::collections::{BTreeMap, VecDeque};
 use smallvec::SmallVec;
 use tidelog_block::Sampling;
 use tidelog_consensus::Surroundings;
-use tidelog_protocol::wire::{AckStatus, Batch, BatchNumbering, Caller, LeaderTime, Skip, WriteAcks, Writes};
+use tidelog_protocol::wire::{AckStatus, Batch, Caller, LeaderTime, Skip, WriteAcks, Writes};
 use tidelog_protocol::{FastMap, Offset, Record, Records, SavedRecord, Timestamp, TransactionPart, marks};
 
 use self::draft::Draft;
 use self::in_flight::{Finished, InFlight};
+use self::judging::{Judgement, Session};
 use self::producers::Ahead;
 use self::put_backs::PutBacks;
-use self::slot_batches::is_of_a_read;
 use crate::keys::KeysAhead;
 use crate::places::LOOKUPS_AT_ONCE;
 use crate::receipts;
 use crate::slots::{DraftPostdates, PartitionTail, Stamper, Tails};
 use crate::state::State;
 use crate::{Load, Spec};
-
-/// A producer chooses where its numbers start, and they must not wrap.
-const MAX_SEQ: u64 = u64::MAX / 2;
 
 /// The most that an entry takes of records as they are sent. That form is at least 11 bytes, and more than half as long as a
 /// block's, so these always fit a block, even in one batch.
@@ -118,52 +116,23 @@ impl Appender {
         (spec, state): (&Spec, &State),
         around: &mut Surroundings<'_>,
     ) -> Result<AckStatus, AckStatus> {
-        // Its sender knows this id from a history that the cluster has lost.
-        if batch.stream != spec.stream {
-            return Err(AckStatus::Invalid("the partition is of another stream".into()));
-        }
-        if draft.awaits_migration && !is_of_a_read(batch) {
-            marks::reached("a write waited for its topic's old keys");
-            return Err(AckStatus::Busy);
-        }
-        if draft.sent_bytes + batch.records.len() > MAX_SENT_BYTES {
-            return Err(AckStatus::Busy);
-        }
-        let BatchNumbering::Native { lease, .. } = batch.numbering else {
-            return self.add_slot_batch(draft, batch, (spec, state), around);
-        };
-        let (producer, row) = (batch.producer, state.producers.get(batch.producer));
-        let known = self.ahead.get(producer).or(row.map(|row| row.next_seq));
-        let expected_seq = batch.expected_seq(known.unwrap_or(0));
-        // A repeat or a probe needs no lease. But a fresh probe has been sent just to learn the time.
-        if let Some(time) = draft.time_beyond(lease, around)
-            && (batch.is_fresh()
-                || batch.first_seq.saturating_add(Records(batch.records).count() as u64) > expected_seq)
-        {
-            marks::reached("native batch had no lease");
-            return Err(AckStatus::Unleased { expected_seq, time });
-        }
-        if batch.first_seq > expected_seq {
-            marks::reached("batch came out of order");
-            return Err(AckStatus::OutOfOrder { expected_seq });
-        }
-        if batch.first_seq > MAX_SEQ {
-            return Err(AckStatus::Invalid("a batch's numbers are too high".into()));
-        }
-        check(batch, spec).map_err(|why| AckStatus::Invalid(why.into()))?;
-        if known.is_none() && state.producers.would_outgrow(self.ahead.len(), draft.room_for_producers) {
-            marks::reached("new producer waited for a roll");
-            return Err(AckStatus::NoRoomForProducer);
-        }
-        if let Some(slots) = spec.hash.slots() {
-            if draft.has_key_seq_header {
-                once::check_headers(batch, expected_seq)?;
-            }
-            let numbers_of = |key: &[u8]| self.keys_ahead.get(key, &state.keys);
-            let drafting = draft.drafting(self.drafts, &numbers_of, around);
-            self.stamper.claims.admit_native(batch, (slots, &state.slots), drafting)?;
-        }
+        Ok(match self.judge_batch(draft, batch, (spec, state), around)? {
+            Judgement::Native(session) => self.append_native(draft, batch, session, (spec, state), around),
+            Judgement::Slot(placement) => self.append_to_slot(draft, batch, placement, (spec, state), around),
+        })
+    }
 
+    /// Appends the records of a native batch from its session's next number on, and gives its ack.
+    #[inline(always)]
+    fn append_native<'a>(
+        &mut self,
+        draft: &mut Draft<'a>,
+        batch: &Batch<'a>,
+        Session { expected_seq, row }: Session,
+        (spec, state): (&Spec, &State),
+        around: &mut Surroundings<'_>,
+    ) -> AckStatus {
+        let producer = batch.producer;
         let (first_offset, mut next_seq, mut skipped) = (draft.block.next_offset(), expected_seq, Vec::new());
         for (seq, (record, encoded)) in (batch.first_seq..).zip(Records(batch.records).sound()) {
             if seq < expected_seq {
@@ -195,7 +164,7 @@ impl Appender {
             self.ahead.set(self.drafts, producer, next_seq);
             draft.advances.push(producer, row, next_seq);
         }
-        Ok(AckStatus::Committed { first_seq: expected_seq, next_seq, first_offset, skipped })
+        AckStatus::Committed { first_seq: expected_seq, next_seq, first_offset, skipped }
     }
 
     /// Appends a record that says itself what it has to do with any transaction.
@@ -238,34 +207,4 @@ impl Appender {
         draft.sent_bytes += sent_bytes;
         self.load.add(record.hash, sent_bytes, around.random);
     }
-}
-
-/// Producers hash their own keys, and a wrong hash would put one key's records in two partitions.
-fn check(batch: &Batch<'_>, spec: &Spec) -> Result<(), &'static str> {
-    for record in Records(batch.records) {
-        let (record, _) = record.map_err(|_| "a record is malformed or too large")?;
-        if record.filler {
-            continue;
-        }
-        if !record.explicit_hash && record.hash != spec.hash.hash(record.key) {
-            return Err("a record's hash is not the hash of its key");
-        }
-        // Anywhere else, that field has a receipt.
-        if record.slot_offset.is_some() && (batch.slot().is_some() || record.key_seq.is_some()) {
-            return Err("only the leader gives a record its slot offset");
-        }
-        if record.transaction.is_some() {
-            return Err("only the leader gives a record its transaction");
-        }
-        if record.numbering.is_kept {
-            return Err("only the leader keeps a reading");
-        }
-        if record.explicit_hash && record.key_seq.is_some() {
-            return Err("a record with an explicit hash cannot have a key_seq");
-        }
-        if !spec.range.contains(record.hash) {
-            return Err("a record's hash is outside the partition's range");
-        }
-    }
-    Ok(())
 }

@@ -4,33 +4,22 @@ use tidelog_consensus::Surroundings;
 use tidelog_protocol::wire::{AckStatus, Batch};
 use tidelog_protocol::{Record, Records, marks};
 
-use super::{Appender, Draft, FITS, check};
+use super::{Appender, Draft, FITS};
+use crate::slots::Placement;
 use crate::state::State;
 use crate::{Spec, Verdict};
 
-/// Whether it tells a slot what a read of its topic has found, or is a probe, which such calls wait behind after any trouble.
-pub(super) fn is_of_a_read(batch: &Batch<'_>) -> bool {
-    use tidelog_protocol::wire::ClaimStep::{Leave, Recall, Reclaim};
-    use tidelog_protocol::wire::{SlotCall, SlotTask};
-    let Some(slot) = batch.slot() else { return false };
-    let SlotTask::Call(_, call) = slot.task else { return batch.is_probe() };
-    matches!(call, SlotCall::Claim(Leave | Recall | Reclaim) | SlotCall::NoteEnd(_) | SlotCall::Revoke(_))
-}
-
 impl Appender {
-    /// As [`add_batch`](Self::add_batch), for a batch that goes by Kafka's rules.
+    /// Appends whatever the `placement` of a batch for a slot calls new, and gives its ack.
     #[inline(never)]
-    pub(super) fn add_slot_batch<'a>(
+    pub(super) fn append_to_slot<'a>(
         &mut self,
         draft: &mut Draft<'a>,
         batch: &Batch<'a>,
+        placement: Placement,
         (spec, state): (&Spec, &State),
         around: &mut Surroundings<'_>,
-    ) -> Result<AckStatus, AckStatus> {
-        check(batch, spec).map_err(|why| AckStatus::Invalid(why.into()))?;
-        let numbers_of = |key: &[u8]| self.keys_ahead.get(key, &state.keys);
-        let drafting = draft.drafting(self.drafts, &numbers_of, around);
-        let placement = self.stamper.place(batch, (spec, &state.slots), drafting)?;
+    ) -> AckStatus {
         if placement.is_new && placement.batch.span > 0 {
             let mut records = Records(batch.records).flatten().skip(placement.left_out as usize).peekable();
             let is_a_repeat = |(record, _): &(Record<'_>, _)| {
@@ -77,7 +66,7 @@ impl Appender {
                 false => self.keep_passed_readings(draft, batch, (spec, state), around),
             }
         }
-        Ok(placement.status)
+        placement.status
     }
 
     /// A refused batch's readings can be sent again, except those that their keys have passed. So those are kept now.

@@ -49,7 +49,7 @@ pub(crate) use lulls::PartitionTail;
 pub(crate) use postdated::DraftPostdates;
 #[cfg(test)]
 pub(crate) use slot::SlotSafeguards;
-pub(crate) use stamper::{Drafting, Stamper};
+pub(crate) use stamper::{Drafting, Placement, Stamper};
 pub(crate) use table::{SlotAdvances, SlotChecks, SlotRows, SlotTable};
 pub use undecided::{undecided_spans, undecided_transactions};
 pub(crate) use voids::Tails;

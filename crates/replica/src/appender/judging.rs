@@ -1,0 +1,154 @@
+//! Whether a batch is taken, and which of its numbers are new. That goes by its header and the tables, and adds nothing to the block.
+
+use tidelog_consensus::Surroundings;
+use tidelog_protocol::wire::ClaimStep::{Leave, Recall, Reclaim};
+use tidelog_protocol::wire::{AckStatus, Batch, BatchNumbering, Lease, SlotCall, SlotTask};
+use tidelog_protocol::{Records, marks};
+
+use super::{Appender, Draft, MAX_SENT_BYTES, once};
+use crate::Spec;
+use crate::slots::Placement;
+use crate::state::State;
+
+/// A producer chooses where its numbers start, and they must not wrap.
+const MAX_SEQ: u64 = u64::MAX / 2;
+
+/// What is to be done with a batch that is not refused.
+pub(super) enum Judgement {
+    Native(Session),
+    Slot(Placement),
+}
+
+/// Where a native producer has got to in this partition.
+pub(super) struct Session {
+    /// The batch's records below this number are repeats.
+    pub expected_seq: u64,
+    /// Its committed row, if it has one.
+    pub row: Option<crate::producers::Row>,
+}
+
+impl Appender {
+    /// A batch that is not refused must be the next to be appended.
+    #[inline(always)]
+    pub(super) fn judge_batch(
+        &mut self,
+        draft: &Draft<'_>,
+        batch: &Batch<'_>,
+        (spec, state): (&Spec, &State),
+        around: &Surroundings<'_>,
+    ) -> Result<Judgement, AckStatus> {
+        // Its sender knows this id from a history that the cluster has lost.
+        if batch.stream != spec.stream {
+            return Err(AckStatus::Invalid("the partition is of another stream".into()));
+        }
+        if draft.awaits_migration && !is_of_a_read(batch) {
+            marks::reached("a write waited for its topic's old keys");
+            return Err(AckStatus::Busy);
+        }
+        if draft.sent_bytes + batch.records.len() > MAX_SENT_BYTES {
+            return Err(AckStatus::Busy);
+        }
+        match batch.numbering {
+            BatchNumbering::Native { lease, .. } => {
+                self.judge_native(draft, batch, lease, (spec, state), around).map(Judgement::Native)
+            }
+            BatchNumbering::Slot(_) => {
+                self.judge_for_slot(draft, batch, (spec, state), around).map(Judgement::Slot)
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn judge_native(
+        &mut self,
+        draft: &Draft<'_>,
+        batch: &Batch<'_>,
+        lease: Lease,
+        (spec, state): (&Spec, &State),
+        around: &Surroundings<'_>,
+    ) -> Result<Session, AckStatus> {
+        let (producer, row) = (batch.producer, state.producers.get(batch.producer));
+        let known = self.ahead.get(producer).or(row.map(|row| row.next_seq));
+        let expected_seq = batch.expected_seq(known.unwrap_or(0));
+        // A repeat or a probe needs no lease. But a fresh probe has been sent just to learn the time.
+        if let Some(time) = draft.time_beyond(lease, around)
+            && (batch.is_fresh()
+                || batch.first_seq.saturating_add(Records(batch.records).count() as u64) > expected_seq)
+        {
+            marks::reached("native batch had no lease");
+            return Err(AckStatus::Unleased { expected_seq, time });
+        }
+        if batch.first_seq > expected_seq {
+            marks::reached("batch came out of order");
+            return Err(AckStatus::OutOfOrder { expected_seq });
+        }
+        if batch.first_seq > MAX_SEQ {
+            return Err(AckStatus::Invalid("a batch's numbers are too high".into()));
+        }
+        check(batch, spec).map_err(|why| AckStatus::Invalid(why.into()))?;
+        if known.is_none() && state.producers.would_outgrow(self.ahead.len(), draft.room_for_producers) {
+            marks::reached("new producer waited for a roll");
+            return Err(AckStatus::NoRoomForProducer);
+        }
+        if let Some(slots) = spec.hash.slots() {
+            if draft.has_key_seq_header {
+                once::check_headers(batch, expected_seq)?;
+            }
+            let numbers_of = |key: &[u8]| self.keys_ahead.get(key, &state.keys);
+            let drafting = draft.drafting(self.drafts, &numbers_of, around);
+            self.stamper.claims.admit_native(batch, (slots, &state.slots), drafting)?;
+        }
+        Ok(Session { expected_seq, row })
+    }
+
+    #[inline(never)]
+    fn judge_for_slot(
+        &mut self,
+        draft: &Draft<'_>,
+        batch: &Batch<'_>,
+        (spec, state): (&Spec, &State),
+        around: &Surroundings<'_>,
+    ) -> Result<Placement, AckStatus> {
+        check(batch, spec).map_err(|why| AckStatus::Invalid(why.into()))?;
+        let numbers_of = |key: &[u8]| self.keys_ahead.get(key, &state.keys);
+        let drafting = draft.drafting(self.drafts, &numbers_of, around);
+        self.stamper.place(batch, (spec, &state.slots), drafting)
+    }
+}
+
+/// Whether it tells a slot what a read of its topic has found, or is a probe, which such calls wait behind after any trouble.
+fn is_of_a_read(batch: &Batch<'_>) -> bool {
+    let Some(slot) = batch.slot() else { return false };
+    let SlotTask::Call(_, call) = slot.task else { return batch.is_probe() };
+    matches!(call, SlotCall::Claim(Leave | Recall | Reclaim) | SlotCall::NoteEnd(_) | SlotCall::Revoke(_))
+}
+
+/// Producers hash their own keys, and a wrong hash would put one key's records in two partitions.
+fn check(batch: &Batch<'_>, spec: &Spec) -> Result<(), &'static str> {
+    for record in Records(batch.records) {
+        let (record, _) = record.map_err(|_| "a record is malformed or too large")?;
+        if record.filler {
+            continue;
+        }
+        if !record.explicit_hash && record.hash != spec.hash.hash(record.key) {
+            return Err("a record's hash is not the hash of its key");
+        }
+        // Anywhere else, that field has a receipt.
+        if record.slot_offset.is_some() && (batch.slot().is_some() || record.key_seq.is_some()) {
+            return Err("only the leader gives a record its slot offset");
+        }
+        if record.transaction.is_some() {
+            return Err("only the leader gives a record its transaction");
+        }
+        if record.numbering.is_kept {
+            return Err("only the leader keeps a reading");
+        }
+        if record.explicit_hash && record.key_seq.is_some() {
+            return Err("a record with an explicit hash cannot have a key_seq");
+        }
+        if !spec.range.contains(record.hash) {
+            return Err("a record's hash is outside the partition's range");
+        }
+    }
+    Ok(())
+}
