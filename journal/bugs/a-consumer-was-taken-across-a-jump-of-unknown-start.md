@@ -22,3 +22,12 @@ A second reader agrees about zero. Where only an older end is known, the same ho
 For one beyond that end, a flag in each stored jump is left to try. It takes a restore from a store without tables, which only release 0.2 writes.
 
 To stop a consumer at zero was then built, and tried on a restore of a real store of release 0.2. A new kcat from the beginning got `POLICY_VIOLATION` and none of the 20 new records, so it was undone. The flag was not built.
+
+## Only an older end is known
+
+That needed no flag. An heir has an older end only if it has gone on without a later ancestor, and it knows that while it gathers. It now takes the jumps of those hashes to begin at zero, so the refusal above covers them.
+It is not only release 0.2's stores that lead here, as was thought: any missing object that an operator goes on without does.
+
+**Cost.** A consumer of such a slot that has missed nothing is stopped too, if it rests before the jump until retention has passed it.
+
+**Test.** `a_consumer_is_stopped_if_it_may_have_missed_records_of_an_object_that_the_heir_did_not_read`. The consumer at zero is now listed as a limit.

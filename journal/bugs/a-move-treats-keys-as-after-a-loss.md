@@ -1,6 +1,6 @@
 # A move treats keys as after a loss
 
-**Found by** an independent test of moves and backups. Release 0.3 has both bugs, and neither is fixed.
+**Found by** an independent test of moves and backups. Release 0.3 has both bugs.
 
 ## Keys jump again
 
@@ -20,6 +20,17 @@ From version 5 a move [settles this release's readings](a-move-dropped-readings-
 
 **How it shows.** A sealed partition is given up, and a van saves 4 and 5. After a move, their resends are `unknown`.
 
-**Cause.** The tables of a partition that was open at the give-up may count records that the log lacks. Its heir doubts every number in them, including those that were saved afterwards. A roll before the move avoids it. No fix has been tried.
+**Cause.** The tables of a partition that was open at the give-up may count records that the log lacks. Its heir doubts every number in them, including those that were saved afterwards.
 
-**Test:** `known_issue_a_move_forgets_no_number_that_was_saved_after_a_gap`.
+**Fix.** Such a partition notes the gap in its own log, and from then on its rows count only its own records. Its file now says so, in a section after the rows, and its heir doubts only the other hashes.
+Slots' tables had that flag already. One note covers every later give-up too, since all that can be given up is older than the partition.
+
+| other option | why not |
+|---|---|
+| roll each partition that has noted a gap | It only shortens the window, unless writes wait for the controller meanwhile |
+| report the note to the map | A move between the note and its report still doubts saved readings |
+| a bit in each row | The one free bit was used by an earlier release |
+
+**Cost.** A new command, since an old entry must still seal to the same bytes on every holder. A gap that an earlier release noted is doubted as before, until the migration's roll.
+
+**Test:** `a_move_forgets_no_number_that_was_saved_after_a_gap`, which was expected to fail.

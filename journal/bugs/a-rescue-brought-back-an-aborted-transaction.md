@@ -19,7 +19,6 @@
 ## What is left
 
 A record does not name its producer. If another Kafka producer wrote between the transaction's first record and its last, in the same slot, only its last five batches are known to be its own: `known_issue_a_busy_producers_batch_among_a_transactions_is_taken_for_its_own`. The orphan or the later object still has them, for `tidelog dump`.
-If no table from between the rescued partition and the loss can be read, the records stay plain.
 
 ## Records that may be another's
 
@@ -33,3 +32,21 @@ That guess is now marked as one. A transaction's first record is known exactly, 
 
 The file is written before the draft is offered, so it is there even if the operator then puts the earlier file back.
 **Test:** `a_rescue_sets_aside_the_records_that_may_be_another_producers_than_an_open_transactions`.
+
+## Three ways that still delivered an aborted record
+
+These were found by trying to prove that the guess was harmless.
+
+| when | fix | test |
+|---|---|---|
+| Two transactions were open, and a record may be of either. It named the first, which may commit while the second aborts | It is left out of the draft, and only set aside | `a_record_that_may_be_of_either_of_two_transactions_is_only_set_aside` |
+| A parent's table stood in for a lost one. The table of an ordinary seal has no producers' rows, so only the transaction's first record was found | All that follows the first is in doubt | `a_table_without_rows_leaves_all_after_a_transactions_first_record_in_doubt` |
+| No table between the partition and the loss was left, as after most restores | The later generation's own table stands in | `a_rescue_goes_by_the_later_generations_own_table_if_it_has_no_other` |
+
+The lines that are left out wait in memory until the draft is whole. They are at most the records of transactions that were open together.
+
+## What stays
+
+Write `T` for a batch of the open transaction, and `a` for another producer's. `TTaTTTTTaaaaa` and `TaTTTTTTaaaaa` leave the same tables, as `two_orders_of_the_same_batches_leave_the_same_tables` checks.
+Once the lost history has committed and compacted them, they can leave the same file too. So no rescue can say whose the second record is.
+An absorber has only its last member's table. If no other is left, a transaction that ended inside it leaves the same file as a plain producer would.

@@ -26,3 +26,16 @@ After a later loss, which may have taken such an abort, the list speaks only for
 The map now notes where each hash's last eight gaps begin, and `force-seal` refuses a ninth with the offset of the oldest, unless the operator insists. It counts from cluster version 6, since older maps have only the latest.
 It can count too many, since a slot that has had no record between two gaps keeps one list for both. That only makes it ask early.
 **Test:** `a_slots_ninth_gap_is_refused_with_what_it_would_hide_unless_the_operator_insists`.
+
+## What stays
+
+Take a record, a marker in the partition that is given up, and then 128 aborts. Whether that marker was a commit or an abort, the slot has the same records and the same list, and the coordinator has long forgotten the transaction.
+So this is now listed as a limit. Every gap stops the topic's readers until an operator has accepted torn transactions.
+
+| weighed for the ninth gap, and not built | why not |
+|---|---|
+| never drop a list | A topic's slots list 16,384 aborts between them, about 200 KB for each gap, in every piece of every state transfer. A store that has lost a thousand objects could then never reshard |
+| keep only the aborts whose markers lie in the gap | Mostly far fewer, but still up to 127 for each gap |
+| keep the oldest eight, and hide what the ninth takes from the start | Nothing readable would be hidden later, but every gap after the eighth would hide recent records to spare expired ones |
+
+A restore with `--accept-gaps`, and a forced seal of a reshard whose parent is cut short, also make a gap. Neither is refused at the ninth, since writes wait for them.

@@ -23,3 +23,6 @@ A second reader agrees, for a shard of which the KCL has read nothing. Its reque
 For a shard that it has read from, one way is left to try: a sequence number that carries its shard's hashes. That changes every number, and helps none that has been given out.
 
 The refusal was then built, for any unknown shard with more than one possible successor. After a restore of a stream of two shards, a request for a lost shard got `InvalidArgumentException` and no way on, so it was undone. The longer numbers were not built.
+
+Longer numbers would also harm every running consumer once. The KCL skips an aggregate's finished parts by comparing sequence numbers, and a record's longer number is above its own checkpoint, so it would get those again at the upgrade.
+They would help no consumer that is stuck before a shard's first record, which is the case that was found. So this is now listed as a limit.

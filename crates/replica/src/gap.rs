@@ -21,6 +21,10 @@ impl Gap {
         self.0.iter().any(|(run, _)| run.contains(hash))
     }
 
+    pub fn hashes(&self) -> impl Iterator<Item = HashRange> {
+        self.0.iter().map(|(run, _)| *run)
+    }
+
     /// What a state remembers it by. No parent has this id.
     pub fn source(&self) -> Source {
         Source(PartitionId(0), Digest::default().then(&codec::encode(self)).0 | 1)

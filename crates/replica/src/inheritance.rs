@@ -1,7 +1,9 @@
 //! The tables that a partition leaves in its file, and how an heir takes them in after a forced seal or a restore.
 //!
 //! ```text
-//! the rows of the key table | in a topic: 22 bytes of 0xff | the table of slots
+//! the rows of the key table
+//! if it has keys, and has noted a gap: 21 bytes of 0xff | 0xfe | the hashes of the gap
+//! in a topic: 22 bytes of 0xff | the table of slots
 //! ```
 //!
 //! The heir's leader puts them in its own log, a piece at a time, before any record. A new leader begins again. Of two
@@ -19,6 +21,12 @@ use crate::state::{Command, State};
 
 /// No row begins like this, since no key is that long.
 const SLOTS_FOLLOW: [u8; 22] = [0xff; 22];
+/// Nor like this.
+const NOTED_GAP_FOLLOWS: [u8; 22] = {
+    let mut mark = SLOTS_FOLLOW;
+    mark[21] = 0xfe;
+    mark
+};
 
 /// The tables in one ancestor's file.
 #[derive(Clone)]
@@ -29,20 +37,46 @@ pub struct Tables {
     pub overcounted: RangeMap<bool>,
     /// A log that is lost may have forgotten the keys that were silent since the first of these times. It began after the second.
     pub lost_sweeps: (Timestamp, Timestamp),
+    /// Those for which a later ancestor has been passed over, so that its slots may have gone further than these say.
+    pub may_end_later: RangeMap<bool>,
     /// As they are in the file.
     pub bytes: Bytes,
 }
 
 impl Tables {
+    /// Tables of which nothing is in doubt.
+    pub fn new(range: HashRange, bytes: Bytes) -> Self {
+        let (overcounted, lost_sweeps, may_end_later) = Default::default();
+        Self { range, overcounted, lost_sweeps, may_end_later, bytes }
+    }
+
     /// With no keys.
     pub(crate) fn of_slots(range: HashRange, slots: &SlotRows) -> Self {
-        let bytes = SLOTS_FOLLOW.into_iter().chain(codec::encode(slots)).collect();
-        Self { range, overcounted: RangeMap::default(), lost_sweeps: Default::default(), bytes }
+        Self::new(range, SLOTS_FOLLOW.into_iter().chain(codec::encode(slots)).collect())
+    }
+
+    /// The same, where sealed partitions of these hashes were given up before the ancestor ended. If it has noted that itself,
+    /// its rows count only its own records.
+    #[must_use]
+    pub fn after_gaps(self, mut overcounted: RangeMap<bool>) -> Self {
+        if overcounted.ranges().next().is_some() {
+            self.after_keys().0.ranges().for_each(|run| overcounted.set(run, false));
+        }
+        Self { overcounted, ..self }
     }
 
     /// Its table of slots, if it has one.
     pub(crate) fn slot_rows(&self) -> Option<SlotRows> {
-        codec::decode(self.bytes[self.key_bytes()..].strip_prefix(&SLOTS_FOLLOW)?).ok()
+        codec::decode(self.after_keys().1.strip_prefix(&SLOTS_FOLLOW)?).ok()
+    }
+
+    /// The hashes in which it has noted a gap, and all that follows those.
+    fn after_keys(&self) -> (RangeMap<bool>, &[u8]) {
+        let rest = &self.bytes[self.key_bytes()..];
+        match rest.strip_prefix(&NOTED_GAP_FOLLOWS) {
+            Some(mut rest) => (codec::take(&mut rest).unwrap_or_default(), rest),
+            None => (RangeMap::default(), rest),
+        }
     }
 
     fn key_bytes(&self) -> usize {
@@ -57,8 +91,7 @@ pub fn first_undecided(bytes: Bytes) -> std::collections::BTreeMap<u32, u64> {
 
 /// The table of slots among a file's tables, if it has one.
 pub(crate) fn slot_rows_in(bytes: Bytes) -> Option<SlotRows> {
-    let (overcounted, lost_sweeps) = Default::default();
-    Tables { range: HashRange::ALL, overcounted, lost_sweeps, bytes }.slot_rows()
+    Tables::new(HashRange::ALL, bytes).slot_rows()
 }
 
 /// What a leader has yet to put in its log.
@@ -72,7 +105,8 @@ pub(crate) struct Inheritance {
 /// The rows of the key table that `tables` begin with.
 pub(crate) fn key_rows(mut tables: &[u8]) -> impl Iterator<Item = Row<'_>> {
     std::iter::from_fn(move || {
-        let row = Row::parse(tables).filter(|_| !tables.starts_with(&SLOTS_FOLLOW))?;
+        let is_a_mark = tables.starts_with(&SLOTS_FOLLOW) || tables.starts_with(&NOTED_GAP_FOLLOWS);
+        let row = Row::parse(tables).filter(|_| !is_a_mark)?;
         tables = &tables[row.bytes()..];
         Some(row)
     })
@@ -97,13 +131,20 @@ impl State {
 
     fn take_keys_with(&mut self, slots: Option<SlotRows>) -> impl FnOnce() -> Bytes + use<> {
         let keys = std::mem::take(&mut self.keys);
+        let noted = Some(self.hashes_past_a_gap.clone()).filter(|it| it.ranges().next().is_some());
         move || {
-            let keys = keys.into_encoded();
-            let Some(slots) = slots else { return keys };
+            let mut rest = Vec::new();
+            if let Some(hashes) = noted.filter(|_| !keys.is_empty()) {
+                rest.extend(NOTED_GAP_FOLLOWS.into_iter().chain(codec::encode(&hashes)));
+            }
+            rest.extend(slots.iter().flat_map(|it| SLOTS_FOLLOW.into_iter().chain(codec::encode(it))));
+            if rest.is_empty() {
+                return keys.into_encoded();
+            }
             // The keys may be much of the node's memory, so they are not copied.
-            let (mut bytes, slots) = (Vec::from(keys), codec::encode(&slots));
-            bytes.reserve_exact(SLOTS_FOLLOW.len() + slots.len());
-            bytes.extend(SLOTS_FOLLOW.into_iter().chain(slots));
+            let mut bytes = Vec::from(keys.into_encoded());
+            bytes.reserve_exact(rest.len());
+            bytes.extend(rest);
             bytes.into()
         }
     }
@@ -134,6 +175,7 @@ impl Inheritance {
                 if let Some(slots) = spec.hash.slots() {
                     let has_a_gap = |slot| *tables.overcounted.get(slots.range(slot).first());
                     table.note_gap(|slot| has_a_gap(slot) && !rows.has_noted_a_gap(slot));
+                    table.forget_ends(|slot| *tables.may_end_later.get(slots.range(slot).first()));
                 }
                 pass_on(table);
             }

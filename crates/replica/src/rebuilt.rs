@@ -129,7 +129,7 @@ mod tests {
         newest_first.iter().for_each(|numbers| rebuilt.add_older(&of(numbers)));
         table.replace(b"van", Span::from(first..=last), 1000);
         let (overcounted, bytes) = (RangeMap::filled(is_overcounted), table.encoded().into());
-        let older = [Tables { range: HashRange::ALL, overcounted, lost_sweeps: Default::default(), bytes }];
+        let older = [Tables { overcounted, ..Tables::new(HashRange::ALL, bytes) }];
         table.inherit(&rebuilt.finish(&older, HashFunction::default()));
         let reading = Record::new(KeyHash(0), b"van", b"");
         let verdict = |key_seq| match Verdict::of(&reading, key_seq, table.get(b"van"), Default::default()) {

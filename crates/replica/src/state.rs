@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_block::{Block, is_packed};
 use tidelog_consensus::Committed;
 use tidelog_protocol::{Decision, Digest, Ending, Intent, IntentId, LogPosition, Offset, Timestamp};
-use tidelog_protocol::{HashFunction, Partition, PartitionId, codec, marks};
+use tidelog_protocol::{HashFunction, Partition, PartitionId, RangeMap, codec, marks};
 use tidelog_storage::Store;
 
 use crate::Spec;
@@ -66,7 +66,7 @@ pub(crate) enum Command {
         checks: SlotChecks,
         receipts: bytes::Bytes,
     },
-    /// An ancestor has been given up, so no number that these hashes' keys or producers have had so far is called saved any more.
+    /// As `NoteGapInTables`, where the sealed file does not say so. It is only replayed.
     NoteGap(Gap, HashFunction),
     /// As `AppendRecords`, where the key table takes no digests.
     AppendBlock { advances: Advances, slots: Option<(SlotAdvances, SlotChecks)>, receipts: bytes::Bytes },
@@ -87,6 +87,8 @@ pub(crate) enum Command {
         /// The [rows](crate::receipts) of the records that came with a receipt.
         receipts: bytes::Bytes,
     },
+    /// An ancestor has been given up, so no number that these hashes' keys or producers have had so far is called saved any more.
+    NoteGapInTables(Gap, HashFunction),
 }
 
 impl Command {
@@ -156,9 +158,12 @@ pub(crate) struct State {
     /// Its last block was packed. Only then does a snapshot say so, after the receipts.
     #[serde(skip)]
     is_packed: bool,
-    /// See [`Ending::kept_tail`]. In a snapshot it comes last, unless it is zero.
+    /// See [`Ending::kept_tail`]. In a snapshot it follows that, unless it and all the rest say nothing.
     #[serde(skip)]
     kept_tail: u64,
+    /// The hashes whose key rows count no record of any ancestor, since it has noted a gap there. In a snapshot they come last.
+    #[serde(skip)]
+    pub hashes_past_a_gap: RangeMap<bool>,
     /// Where `producers` go while a job writes them to the sealed file.
     #[serde(skip)]
     final_producers: Option<Arc<ProducerTable>>,
@@ -171,6 +176,9 @@ impl Serialize for Snapshot<'_> {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self(state) = self;
         match (bytes::Bytes::from(state.receipts.all_encoded()), state.is_packed) {
+            (receipts, is_packed) if state.hashes_past_a_gap.ranges().next().is_some() => {
+                (state, receipts, is_packed, state.kept_tail, &state.hashes_past_a_gap).serialize(serializer)
+            }
             (receipts, true) if state.kept_tail > 0 => {
                 (state, receipts, true, state.kept_tail).serialize(serializer)
             }
@@ -222,7 +230,10 @@ impl State {
         }
         state.is_packed = !bytes.is_empty() && codec::take(&mut bytes).expect(UNREADABLE);
         if !bytes.is_empty() {
-            state.kept_tail = codec::decode(bytes).expect(UNREADABLE);
+            state.kept_tail = codec::take(&mut bytes).expect(UNREADABLE);
+        }
+        if !bytes.is_empty() {
+            state.hashes_past_a_gap = codec::decode(bytes).expect(UNREADABLE);
         }
         state
     }
@@ -333,6 +344,12 @@ impl State {
                     self.slots.note_gap(|slot| gap.contains(slots.range(slot).first()));
                 }
                 self.inherited.insert(gap.source(), Reach::default());
+            }
+            Command::NoteGapInTables(gap, hash) => {
+                if self.has_yet_to_note(&gap) {
+                    gap.hashes().for_each(|run| self.hashes_past_a_gap.set(run, true));
+                }
+                self.apply(position, Command::NoteGap(gap, hash), block);
             }
             Command::Abort(id) => self.abort(id),
             Command::SweepKeys { now, silent_since } => {
@@ -536,6 +553,19 @@ mod tests {
         child = State::from_snapshot(&codec::encode(&Snapshot(&child)));
         child.apply(LogPosition::default(), Open(Vec::new(), vec![receipts_from(2, 200..33_000)]), None);
         assert!((0..10).chain(3_000..33_000).all(|it| child.receipts.get(it).is_some()));
+    }
+
+    #[test]
+    fn a_snapshot_says_where_a_gap_has_been_noted() {
+        let spec = crate::slots::spec_of_a_topic();
+        let gap = Gap::before(&spec, &RangeMap::filled(u64::MAX)).unwrap();
+        let noted = |command| {
+            let mut state = State::new(&Spec { opens_at: Some(0), ..spec.clone() });
+            state.apply(LogPosition::default(), command, None);
+            State::from_snapshot(&codec::encode(&Snapshot(&state))).hashes_past_a_gap
+        };
+        let commands = [NoteGapInTables(gap.clone(), spec.hash), NoteGap(gap, spec.hash)];
+        assert_eq!(commands.map(noted), [true, false].map(RangeMap::filled));
     }
 
     #[test]

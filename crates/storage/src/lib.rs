@@ -62,7 +62,7 @@ pub use options::Options;
 pub use segment::{DraftFile, DraftWriter, Part, Progress, Repair, TableKind};
 pub use store::disguise::disguise_copy;
 pub use store::rescues::{Rescue, Rescued};
-pub use store::undecided::{Author, Undecided};
+pub use store::undecided::{Author, Doubtful, Undecided};
 pub use store::{
     Accepted, AcceptedByShards, COPIED_NOTE, Compared, Comparison, Counters, Depth, Done, Event, Glance,
     History, IntactStart, Job, Kept, Matches, Pending, Preview, Proof, Replayer, Scrubbed, Step, Store,

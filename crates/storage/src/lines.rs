@@ -38,31 +38,42 @@ pub(crate) fn is_earlier_form(earlier: &[u8], later: &[u8]) -> bool {
 fn append(partition: PartitionId, block: &[u8], usage: Use, out: &mut Vec<u8>) -> u64 {
     let Ok(block) = Block::parse(block) else { return 0 };
     let records = block.records().unwrap_or_default();
-    for SavedRecord { offset, saved_at, record } in &records {
-        let origin = format!(r#""partition":{partition},"offset":{offset},"saved_at_ms":{}"#, saved_at.0);
-        let mut fields = vec![origin, field("key", record.key), field("value", record.value)];
-        fields.extend(record.key_seq.map(|number| format!(r#""key_seq":{number}"#)));
-        fields.extend(record.jumps.then(|| r#""key_seq_jumps":true"#.into()));
-        let headers = Vec::from_iter(record.headers.iter().map(header));
-        fields.extend((!headers.is_empty()).then(|| format!(r#""headers":[{}]"#, headers.join(","))));
-        let is_placed = record.explicit_hash || record.null_key || record.created_at.is_some();
-        if usage == Use::Replay && record.key_seq.is_some() {
-            fields.push(r#""key_seq_may_repeat":true"#.into());
-        } else if usage != Use::Copy && record.key_seq.is_none() && is_placed {
-            fields.push(format!(r#""hash":"{:016x}""#, record.hash.0));
-        }
-        if usage != Use::Copy {
-            fields.extend(record.null_value.then(|| r#""null_value":true"#.into()));
-            // A marker may lie in a later block, so `produce` is left to tell which records count.
-            fields.extend(record.transaction.map(|it| format!(r#""transaction":{}"#, it.id().0)));
-            fields.extend(record.transaction.and_then(|it| it.outcome()).map(|outcome| match outcome {
-                Outcome::Committed => r#""outcome":"committed""#.into(),
-                Outcome::Aborted => r#""outcome":"aborted""#.into(),
-            }));
-        }
-        out.extend_from_slice(format!("{{{}}}\n", fields.join(",")).as_bytes());
-    }
+    records.iter().for_each(|saved| out.extend_from_slice(line(partition, saved, usage).as_bytes()));
     records.len() as u64
+}
+
+/// One record's line, as [`append_lines_to_replay`] writes it.
+pub(crate) fn line_to_replay(partition: PartitionId, saved: &SavedRecord<'_>) -> String {
+    line(partition, saved, Use::Replay)
+}
+
+fn line(
+    partition: PartitionId,
+    SavedRecord { offset, saved_at, record }: &SavedRecord<'_>,
+    usage: Use,
+) -> String {
+    let origin = format!(r#""partition":{partition},"offset":{offset},"saved_at_ms":{}"#, saved_at.0);
+    let mut fields = vec![origin, field("key", record.key), field("value", record.value)];
+    fields.extend(record.key_seq.map(|number| format!(r#""key_seq":{number}"#)));
+    fields.extend(record.jumps.then(|| r#""key_seq_jumps":true"#.into()));
+    let headers = Vec::from_iter(record.headers.iter().map(header));
+    fields.extend((!headers.is_empty()).then(|| format!(r#""headers":[{}]"#, headers.join(","))));
+    let is_placed = record.explicit_hash || record.null_key || record.created_at.is_some();
+    if usage == Use::Replay && record.key_seq.is_some() {
+        fields.push(r#""key_seq_may_repeat":true"#.into());
+    } else if usage != Use::Copy && record.key_seq.is_none() && is_placed {
+        fields.push(format!(r#""hash":"{:016x}""#, record.hash.0));
+    }
+    if usage != Use::Copy {
+        fields.extend(record.null_value.then(|| r#""null_value":true"#.into()));
+        // A marker may lie in a later block, so `produce` is left to tell which records count.
+        fields.extend(record.transaction.map(|it| format!(r#""transaction":{}"#, it.id().0)));
+        fields.extend(record.transaction.and_then(|it| it.outcome()).map(|outcome| match outcome {
+            Outcome::Committed => r#""outcome":"committed""#.into(),
+            Outcome::Aborted => r#""outcome":"aborted""#.into(),
+        }));
+    }
+    format!("{{{}}}\n", fields.join(","))
 }
 
 /// The offset of the record that such a line is of, unless its start is damaged.

@@ -183,6 +183,8 @@ mod tests {
     }
 
     /// The first shard rolled to 3, 5 and 7, and the second to 4, 6 and 8. A consumer may have finished 8 and forgotten it.
+    /// Had the first rolled to 4, 6 and 8, the map and the request would be the same.
+    /// It shows a limit: docs/limits.md#the-kcl-can-get-other
     #[test]
     #[should_panic(expected = "it leads to other keys")]
     fn known_issue_a_shard_that_the_map_has_forgotten_leads_to_shards_of_other_keys() {

@@ -36,7 +36,7 @@ impl Replica {
     /// Nothing else is proposed meanwhile, so the log soon drains.
     pub(super) fn propose_gap(&mut self, gap: Gap) {
         if self.lead.is_some() && self.group.can_propose() && self.group.entries_in_flight() == 0 {
-            self.group.propose(&codec::encode(&Command::NoteGap(gap, self.spec.hash)), Bytes::new());
+            self.group.propose(&codec::encode(&Command::NoteGapInTables(gap, self.spec.hash)), Bytes::new());
         }
     }
 

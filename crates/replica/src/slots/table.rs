@@ -324,6 +324,14 @@ impl SlotTable {
         });
     }
 
+    /// The `affected` slots may have gone further, so an heir that adopts them takes their jumps to begin at zero. A consumer
+    /// in such a jump is stopped once retention has passed it, since it may have missed records.
+    pub fn forget_ends(&mut self, affected: impl Fn(u32) -> bool) {
+        for slot in self.numbers().filter(|slot| affected(*slot)) {
+            self.slot_mut(slot).next = 0;
+        }
+    }
+
     /// Has its slots take no stray unclaimed, and no native write until they have gathered their strays again.
     /// Nor do they honour a claim from before the epoch of the `loss`, since what they had heard of others is lost too.
     pub fn revoke_claims_before(&mut self, loss: u64) {

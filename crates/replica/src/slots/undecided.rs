@@ -50,8 +50,14 @@ pub fn undecided_spans(tables: Bytes) -> Option<Vec<Span>> {
         spans.extend(
             open.values().map(|(all, id)| (*number, all.start..all.start + 1, Author::Transaction(*id))),
         );
-        for (producer, (all, id)) in open {
-            let has_company = ledger.may_have_shed(0)
+        for (producer, (mut all, id)) in open {
+            // The table of an ordinary seal has no rows, so nothing says where the transaction's records end.
+            let has_no_row = all.is_empty();
+            if has_no_row {
+                all.end = slot.next;
+            }
+            let has_company = has_no_row
+                || ledger.may_have_shed(0)
                 || batches.iter().any(|(its, at)| *its != producer && all.start < at.end);
             spans.push((
                 *number,
@@ -78,18 +84,10 @@ mod tests {
     /// Each letter is a batch of one record by that producer. The capitals are `t`'s, in a transaction that is open. Gives a `T` for
     /// each record that is taken for that one's, a `?` for each that probably is, and a dot for the others.
     fn told_apart(batches: &str) -> String {
-        let (mut slot, mut rows) = (Slot::default(), BTreeMap::<u64, (Row, u32)>::new());
-        let (ledger, id) = (slot.ledger.get_or_insert_default(), u64::from(b't'));
-        ledger.apply(Event::Begin(TransactionId(1), Producer { id, epoch: 0 }));
-        ledger.apply(Event::Write(id, batches.find('T').unwrap() as u64));
-        for (slot_offset, producer) in (0..).zip(batches.to_lowercase().bytes().map(u64::from)) {
-            let (known, first) = rows.remove(&producer).map_or((None, 0), |(row, next)| (Some(row), next));
-            let batch = Placed { key: (0, producer), epoch: 0, first, next: first + 1, slot_offset };
-            rows.insert(producer, (Row::with(known.as_ref(), batch, None), first + 1));
-        }
-        let table =
-            SlotRows { slots: vec![(0, slot)], rows: rows.into_values().map(|it| it.0.pack()).collect() };
-        let tables = Tables::of_slots(HashRange::ALL, &table).bytes;
+        told_by(tables_after(batches, true), batches)
+    }
+
+    fn told_by(tables: Bytes, batches: &str) -> String {
         assert_eq!(undecided_transactions(tables.clone()), [(0, [TransactionId(1)].into())].into());
         let spans = undecided_spans(tables).unwrap();
         let sign = |at| match spans.iter().find(|it| it.1.contains(&at)).map(|it| it.2) {
@@ -98,6 +96,34 @@ mod tests {
             Some(Author::Another) | None => '.',
         };
         (0..batches.len() as u64).map(sign).collect()
+    }
+
+    fn tables_after(batches: &str, has_rows: bool) -> Bytes {
+        let (mut slot, mut rows) =
+            (Slot { next: batches.len() as u64, ..Slot::default() }, BTreeMap::<u64, (Row, u32)>::new());
+        let (ledger, id) = (slot.ledger.get_or_insert_default(), u64::from(b't'));
+        ledger.apply(Event::Begin(TransactionId(1), Producer { id, epoch: 0 }));
+        ledger.apply(Event::Write(id, batches.find('T').unwrap() as u64));
+        for (slot_offset, producer) in (0..).zip(batches.to_lowercase().bytes().map(u64::from)) {
+            let (known, first) = rows.remove(&producer).map_or((None, 0), |(row, next)| (Some(row), next));
+            let batch = Placed { key: (0, producer), epoch: 0, first, next: first + 1, slot_offset };
+            rows.insert(producer, (Row::with(known.as_ref(), batch, None), first + 1));
+        }
+        rows.retain(|_, _| has_rows);
+        let table =
+            SlotRows { slots: vec![(0, slot)], rows: rows.into_values().map(|it| it.0.pack()).collect() };
+        Tables::of_slots(HashRange::ALL, &table).bytes
+    }
+
+    /// The second record is the transaction's in one history, and another producer's in the other.
+    #[test]
+    fn two_orders_of_the_same_batches_leave_the_same_tables() {
+        assert_eq!(tables_after("TTaTTTTTaaaaa", true), tables_after("TaTTTTTTaaaaa", true));
+    }
+
+    #[test]
+    fn a_table_without_rows_leaves_all_after_a_transactions_first_record_in_doubt() {
+        assert_eq!(told_by(tables_after("aTTaT", false), "aTTaT"), ".T???");
     }
 
     #[test]

@@ -275,8 +275,7 @@ fn a_move_long_after_a_loss_lets_no_key_jump_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "is unknown, and not repeat")]
-fn known_issue_a_move_forgets_no_number_that_was_saved_after_a_gap() {
+fn a_move_forgets_no_number_that_was_saved_after_a_gap() {
     Scenario::of(3, 1).losing_records().play(|s| {
         s.save(numbered(1, 1));
         s.rolled(P1);
@@ -297,5 +296,6 @@ fn known_issue_a_move_forgets_no_number_that_was_saved_after_a_gap() {
         expect_outcome(s, numbered(1, 2), "repeat");
         move_folders(s);
         expect_outcome(s, numbered(1, 2), "repeat");
+        expect_outcome(s, numbered(1, 1), "unknown");
     });
 }

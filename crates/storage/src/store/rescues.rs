@@ -17,7 +17,9 @@ use crate::query::{Query, Reading};
 use crate::region::Region;
 use crate::segment::{self, DraftFile, Footer, SegmentFile, TableKind};
 use crate::shared_runs::SharedRuns;
-use crate::{Disk, DraftWriter, FileName, Lane, Layout, Orphaned, Unavailable, Undecided, WriteError};
+use crate::{
+    Disk, Doubtful, DraftWriter, FileName, Lane, Layout, Orphaned, Unavailable, Undecided, WriteError,
+};
 
 /// About what the blocks of the draft unpack to.
 const BLOCK_BYTES: usize = 256 << 10;
@@ -40,19 +42,19 @@ pub struct Rescued {
     pub ending: Ending,
     /// Its checksum.
     pub checksum: u64,
-    /// Its records that [may be another producer's](Undecided::into_guesses). They must be set aside before it is offered.
-    pub guesses: Vec<Offset>,
+    /// The records whose authors are not known. They must be set aside before it is offered.
+    pub doubtful: Doubtful,
 }
 
 impl Store {
-    /// Copies a whole draft's guesses to the partition's `set-aside` file. It fails if there is no room, or the draft is damaged.
-    pub fn set_guesses_aside(&mut self, partition: PartitionId, draft: Rescued) -> Pending<()> {
+    /// Copies a whole draft's doubtful records to the partition's `set-aside` file. It fails if there is no room, or the draft is damaged.
+    pub fn set_doubtful_aside(&mut self, partition: PartitionId, draft: Rescued) -> Pending<()> {
         let (pending, settle) = Pending::new();
         let name = FileName::Compacted(partition, draft.checksum);
         let file = SegmentFile { name, ..SegmentFile::sealed(&self.shared.disk, partition) };
         self.spawn(
             Lane::Write,
-            move || copy_aside(&file, &draft.guesses),
+            move || copy_aside(&file, draft.doubtful),
             move |store, result| {
                 store.watch.list_soon();
                 settle(store.unless_full(result)?.flatten().ok_or(Unavailable));
@@ -165,6 +167,9 @@ impl Rescue {
         let mut writer = self.writer(draft, ending, page_bytes);
         let (mut from, runs) = (self.partition.start, SharedRuns::new(page_bytes));
         let mut undecided = self.undecided.clone();
+        if undecided.needs_own_table() {
+            undecided.add_own_table(read_table(&last.file, &last.footer.keys)?.concat());
+        }
         for Source { file, footer, end } in &sources {
             while from < *end {
                 let query = Query { range: HashRange::ALL, from, max_bytes: page_bytes };
@@ -173,7 +178,10 @@ impl Rescue {
                     if_intact(segment::read_page(file, &footer.chunks, footer.ending.offset, reading))?;
                 let Some(Found::Page(page)) = read.map(|it| it.page) else { return Ok(None) };
                 for saved in page.iter().flatten().filter(|it| (from..*end).contains(&it.offset)) {
-                    writer.push(&if footer.ending == real { saved } else { undecided.restore(saved) })?;
+                    let id = self.partition.id;
+                    let restored =
+                        if footer.ending == real { Some(saved) } else { undecided.restore(id, saved) };
+                    restored.iter().try_for_each(|it| writer.push(it))?;
                 }
                 from = page.next.min(*end);
             }
@@ -188,15 +196,18 @@ impl Rescue {
         let (draft, ending) = writer.finish()?;
         let checksum = draft.checksum();
         draft.keep_as(FileName::Compacted(self.partition.id, checksum))?;
-        Ok(Some(Rescued { ending, checksum, guesses: undecided.into_guesses() }))
+        Ok(Some(Rescued { ending, checksum, doubtful: undecided.into_doubtful() }))
     }
 }
 
-/// Sets a file's records at these `offsets` aside, unless it is damaged.
-fn copy_aside(file: &SegmentFile, offsets: &[Offset]) -> Result<Option<()>, WriteError> {
+/// Sets a draft's doubtful records aside, in the order of their offsets, unless it is damaged.
+fn copy_aside(
+    file: &SegmentFile,
+    Doubtful { drafted, left_out }: Doubtful,
+) -> Result<Option<()>, WriteError> {
+    let mut left_out = left_out.into_iter().peekable();
     let Some(footer) = if_intact(Footer::read(file))? else { return Ok(None) };
     let mut aside = Merging::set_aside(file.disk.clone(), file.partition)?;
-    let is_wanted = |line: &&[u8]| offset_of(line).is_some_and(|it| offsets.binary_search(&it).is_ok());
     for chunk in &footer.chunks {
         let Some(entries) = if_intact(chunk.recover_entries(file))? else {
             return aside.abandon().map(|()| None);
@@ -204,11 +215,20 @@ fn copy_aside(file: &SegmentFile, offsets: &[Offset]) -> Result<Option<()>, Writ
         for entry in entries {
             let mut lines = Vec::new();
             append_lines_to_replay(file.partition, &entry.block, &mut lines);
-            aside.add(
-                &Vec::from_iter(lines.split_inclusive(|byte| *byte == b'\n').filter(is_wanted)).concat(),
-            )?;
+            let mut wanted = Vec::new();
+            for line in lines.split_inclusive(|byte| *byte == b'\n') {
+                let Some(offset) = offset_of(line) else { continue };
+                while let Some((_, earlier)) = left_out.next_if(|(at, _)| *at < offset) {
+                    wanted.extend(earlier.into_bytes());
+                }
+                if drafted.binary_search(&offset).is_ok() {
+                    wanted.extend_from_slice(line);
+                }
+            }
+            aside.add(&wanted)?;
         }
     }
+    aside.add(String::from_iter(left_out.map(|(_, line)| line)).as_bytes())?;
     finish_setting_aside(file.partition, aside).map(|_| Some(()))
 }
 
@@ -218,13 +238,19 @@ fn copy_table(
     (kind, pieces): (TableKind, &[Region]),
     writer: &mut DraftWriter,
 ) -> Result<bool, WriteError> {
-    let mut bodies = Vec::new();
-    for region in pieces {
-        let Some(body) = if_intact(file.read_piece(region.at, region.bytes))? else { return Ok(false) };
-        bodies.push(body);
-    }
+    let bodies = read_table(file, pieces)?;
     bodies.iter().try_for_each(|body| writer.add_piece(kind, body))?;
     Ok(!bodies.is_empty())
+}
+
+/// All of a table's pieces, or none if one is damaged.
+fn read_table(file: &SegmentFile, pieces: &[Region]) -> Result<Vec<Vec<u8>>, WriteError> {
+    let mut bodies = Vec::new();
+    for region in pieces {
+        let Some(body) = if_intact(file.read_piece(region.at, region.bytes))? else { return Ok(Vec::new()) };
+        bodies.push(body);
+    }
+    Ok(bodies)
 }
 
 fn intact_end(file: &SegmentFile, footer: &Footer) -> Result<Offset, WriteError> {

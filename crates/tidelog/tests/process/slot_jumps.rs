@@ -321,6 +321,35 @@ async fn a_consumer_is_told_of_missed_records_whose_object_had_a_damaged_table()
     expect_only_those_behind_to_be_told(&new).await;
 }
 
+/// The slot had ten records in the first object, and ten more in the second, which the heir goes on without.
+#[tokio::test]
+async fn a_consumer_is_stopped_if_it_may_have_missed_records_of_an_object_that_the_heir_did_not_read() {
+    let mut old = TestCluster::planned(1);
+    let store = old.folder().join("store");
+    let url = format!("file://{}", store.display());
+    old.up_with(&["--object-store".into(), url.clone()]).unwrap();
+    old.tidelog("stream create s --slots 2 --partitions 1 --replicas 1").succeeds();
+    let [_, (id, spared)] = [(); 2].map(|()| {
+        let before = (old.open()[0]["id"].clone(), files_in(&store));
+        save(&old, 10);
+        roll(&old);
+        old.until_archived();
+        before
+    });
+    old.kill_all().unwrap();
+    for path in files_in(&store.join("data")).into_iter().filter(|it| !spared.contains(it)) {
+        std::fs::write(&path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
+    }
+
+    let new = restore_onto(TestCluster::planned(1), &url).await;
+    give_up_table(&new, &id);
+    Client::new(&new.addresses()).unwrap().admin().last_key_seq("s", "van-0").await.unwrap();
+    expire_all(&new);
+    save(&new, 1);
+    assert_eq!(fetch(&new, 15).await, Err(FetchError::MayHaveMissed));
+    assert!(fetch(&new, 0).await.unwrap() > 20);
+}
+
 /// Only the damaged table had the first jump. The records before that expire, before the second restore or after it.
 #[tokio::test]
 async fn a_consumer_is_served_or_stopped_but_never_moved_at_a_jump_that_a_damaged_table_had() {
@@ -396,6 +425,7 @@ async fn known_issue_a_consumer_that_has_missed_nothing_is_stopped_after_a_resto
 }
 
 /// It cannot be told from one that begins at the earliest offset.
+/// It shows a limit: docs/limits.md#a-kafka-consumer-may-not
 #[tokio::test]
 #[should_panic(expected = "it is not told")]
 async fn known_issue_a_consumer_at_zero_is_not_told_of_records_that_expired_before_a_restore_from_version_2()

@@ -30,17 +30,20 @@ pub(crate) async fn rescue(
         return Ok(None);
     };
     let stored = source.stored;
-    let has_keys = match source.read_keys(bucket, |_| {}).await {
+    let (mut undecided, mut own_table) = (rescue.undecided.clone(), Vec::new());
+    let keep = |keys: &[u8]| own_table.extend(if undecided.needs_own_table() { keys } else { &[] });
+    let has_keys = match source.read_keys(bucket, keep).await {
         Err(error) if error.bad_object().is_some() => false,
         read => read.map(|()| true)?,
     };
     let unwritten = |error: WriteError| Error::Failed(format!("a draft cannot be written: {error:?}"));
     let (mut writer, mut from) = (rescue.writer(file, real, options.page_bytes), rescue.partition.start);
-    let mut undecided = rescue.undecided.clone();
+    undecided.add_own_table(own_table);
     while from < real.offset {
         for page in read_chunk(bucket, stored, from, options).await? {
             for saved in page.iter().flatten().filter(|it| (from..real.offset).contains(&it.offset)) {
-                writer.push(&undecided.restore(saved)).map_err(unwritten)?;
+                let restored = undecided.restore(rescue.partition.id, saved);
+                restored.iter().try_for_each(|it| writer.push(it)).map_err(unwritten)?;
             }
             from = page.next;
         }
@@ -53,7 +56,7 @@ pub(crate) async fn rescue(
         first += pieces.len();
     }
     let (file, ending) = writer.finish().map_err(unwritten)?;
-    let rescued = Rescued { ending, checksum: file.checksum(), guesses: undecided.into_guesses() };
+    let rescued = Rescued { ending, checksum: file.checksum(), doubtful: undecided.into_doubtful() };
     Ok(Some((file, rescued)))
 }
 

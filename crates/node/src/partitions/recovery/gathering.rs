@@ -29,6 +29,8 @@ pub(super) struct Gathering {
     rebuilding_since: Option<(PartitionId, Instant)>,
     /// Some ancestor has not given its own table.
     is_pieced_together: bool,
+    /// The hashes for which it has gone on without some ancestor.
+    passed_hashes: RangeMap<bool>,
     reading: Reading,
     pub ask_at: Instant,
     advanced_at: Instant,
@@ -155,7 +157,7 @@ impl Gathering {
                 (Ok(Some(testator)), _) if self.is_done_with(now, &testator, &mut ancestors, map) => {}
                 (Ok(Some(testator)), _) => break self.ask(&testator, last_ticket, map, cx),
                 (_, Some(page)) if self.reading.is_bad && self.may_pass_what_is_bad(map) => {
-                    self.note_going_on();
+                    self.note_going_on(&RangeMap::filled(true));
                     ancestors.pass_page(page);
                 }
                 _ => break,
@@ -180,7 +182,7 @@ impl Gathering {
         if self.reading.has_lost_its_table {
             let is_waived = map.waivers(self.heir).any(|it| it == (Lack::Table, partition.id));
             if is_waived {
-                self.note_going_on();
+                self.note_going_on(&it.hashes);
                 ancestors.pass(it);
             }
             return is_waived;
@@ -239,7 +241,7 @@ impl Gathering {
             ));
             ancestors.on_tables(it, map);
         } else if self.reading.records.is_some() && map.waivers(self.heir).any(|it| it.0 == Lack::Table) {
-            self.note_going_on();
+            self.note_going_on(&it.hashes);
             self.rebuilding_since = None;
             // The parent of one whose table is damaged has its own, which is soon read.
             match map.may_lack_tables(partition.id) {
@@ -247,7 +249,7 @@ impl Gathering {
                 false => ancestors.pass(it),
             }
         } else if has_no_source || self.reading.is_bad && may_pass {
-            self.note_going_on();
+            self.note_going_on(&it.hashes);
             ancestors.pass(it);
         } else {
             return false;
@@ -260,7 +262,8 @@ impl Gathering {
         map.waivers(self.heir).any(|(lack, _)| lack != Lack::Table)
     }
 
-    fn note_going_on(&mut self) {
+    fn note_going_on(&mut self, hashes: &RangeMap<bool>) {
+        hashes.ranges().for_each(|run| self.passed_hashes.set(run, true));
         marks::reached("an heir went on without an ancestor's tables");
         let (heir, ancestor) = (self.heir, self.reading.ancestor);
         tracing::error!(%heir, %ancestor, "going on without an ancestor's key_seq numbers, which have been given up");
@@ -302,17 +305,14 @@ impl Gathering {
         // A key that had expired may be back, and its van may have begun again with numbers that it has used before.
         let may_be_stale =
             self.is_pieced_together && (stream.had_key_expiry || stream.settings.key_expiry.is_some());
-        let overcounted =
-            |it: &Partition| if may_be_stale { RangeMap::filled(true) } else { map.overcounted_hashes(it) };
         let expired_before = map.keys_expired_in_a_loss(heir.id);
         let table = |(it, sealed_at, bytes): (Partition, Timestamp, _)| {
             // No sweep follows a row that is still undated until after the table's last record.
             let swept_from = it.ending.map_or(Timestamp(0), |it| it.last_saved_at.min(sealed_at));
-            Tables {
-                range: it.range,
-                overcounted: overcounted(&it),
-                lost_sweeps: (expired_before, swept_from),
-                bytes,
+            let tables = Tables { lost_sweeps: (expired_before, swept_from), ..Tables::new(it.range, bytes) };
+            match may_be_stale {
+                true => Tables { overcounted: RangeMap::filled(true), ..tables },
+                false => tables.after_gaps(map.overcounted_hashes(&it)),
             }
         };
         let mut tables = Vec::from_iter(self.tables.drain(..).map(table));
@@ -320,12 +320,11 @@ impl Gathering {
             let ends = self.rebuilt.ends(heir.range, &tables);
             let bytes = std::mem::take(&mut self.rebuilt).finish(&tables, stream.hash);
             tables.push(Tables {
-                range: heir.range,
                 overcounted: RangeMap::filled(may_be_stale),
-                lost_sweeps: Default::default(),
-                bytes,
+                ..Tables::new(heir.range, bytes)
             });
             tables.extend(ends);
+            tables.iter_mut().for_each(|it| it.may_end_later.clone_from(&self.passed_hashes));
         }
         // Only a table knows which keys have yet to jump over an earlier loss.
         let has_had_a_loss = map.lossy_hashes(heir.stream).is_some() || map.gaps(heir.stream).is_some();

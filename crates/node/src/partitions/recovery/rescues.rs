@@ -78,7 +78,12 @@ impl Ledgers {
                 Some(spans) => spans
                     .into_iter()
                     .for_each(|(slot, offsets, author)| self.rescue.undecided.add(slot, offsets, author)),
-                None => self.unread.extend(parents.iter().filter(|it| **it > self.rescue.partition.id)),
+                None => {
+                    if parents.contains(&self.rescue.partition.id) {
+                        self.rescue.undecided.fall_back_on_own_table(undecided_spans);
+                    }
+                    self.unread.extend(parents.iter().filter(|it| **it > self.rescue.partition.id));
+                }
             }
         }
         self.table = std::iter::from_fn(|| self.unread.pop_last()).find_map(|id| match map.standing(id) {
@@ -94,9 +99,9 @@ impl Ledgers {
 impl Stage {
     fn after_writing(id: PartitionId, draft: Rescued, cx: &mut Context) -> Self {
         let made = (draft.ending, draft.checksum);
-        match draft.guesses.is_empty() {
+        match draft.doubtful.is_empty() {
             true => Self::Done(Some(made)),
-            false => Self::SettingAside(cx.store.set_guesses_aside(id, draft), made),
+            false => Self::SettingAside(cx.store.set_doubtful_aside(id, draft), made),
         }
     }
 

@@ -246,12 +246,7 @@ fn an_heir_lists_its_strays_only_once_it_has_all_its_tables() {
     let tables = [newer, older].map(|it| {
         let mut state = State::new(&spec());
         state.slots = it.table;
-        Tables {
-            range: HashRange::ALL,
-            overcounted: RangeMap::default(),
-            lost_sweeps: Default::default(),
-            bytes: state.take_tables(),
-        }
+        Tables::new(HashRange::ALL, state.take_tables())
     });
     let spec = Spec {
         heir: Some(Heir { may_follow_a_loss: true, has_passed_an_ancestor: false, epoch: 2 }),

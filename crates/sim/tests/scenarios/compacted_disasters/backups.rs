@@ -302,6 +302,32 @@ fn rescue_from_later_objects(first: fn(&mut Stage, PartitionId)) {
 
 #[test]
 fn a_rescue_gives_readers_no_transaction_that_committed_only_in_the_lost_history() {
+    rescue_a_transaction_of_the_lost_history(|_, _| {});
+}
+
+#[test]
+fn a_rescue_goes_by_the_later_generations_own_table_if_it_has_no_other() {
+    rescue_a_transaction_of_the_lost_history(|s, child| {
+        s.nodes().for_each(|node| s.stop(node));
+        for node in s.nodes() {
+            let folder = s.back_up(node);
+            folder.remove(FileName::Sealed(child)).unwrap();
+            folder.sync_folder().unwrap();
+            s.restore(node, &folder, Restoration::Files);
+            s.start(node);
+        }
+        s.wait(secs(20));
+        // The holders look for other generations of it only while an operator asks.
+        while sealed(s, child).ending.is_some_and(|it| it.position.index > 0) {
+            s.change(AdminChange::ForceSeal(World::TRANSACTIONS.into(), child));
+            s.wait(secs(2));
+            s.expect(Promise::Scenario, s.now() < Instant(0) + secs(120), "it cannot be given up");
+        }
+    });
+}
+
+/// Before the rescue, `mishap` befalls the partition that was open in the backup.
+fn rescue_a_transaction_of_the_lost_history(mishap: impl Fn(&mut Stage, PartitionId)) {
     cluster(3).losing_records().reaches("a rescued record got its transaction back").play(|s| {
         let mut settings = StreamSettings::default();
         let id = s.create_transactions_topic((2, 1), settings.clone()).unwrap()[0];
@@ -331,6 +357,7 @@ fn a_rescue_gives_readers_no_transaction_that_committed_only_in_the_lost_history
         let later = back_up(s);
         later.iter().for_each(|disk| disk.remove(FileName::Sealed(open)).unwrap());
         mix(s, &backups, &later);
+        mishap(s, open);
 
         s.undo_all_commits();
         s.add_transactor(conduct);
