@@ -50,7 +50,7 @@ A row keeps one of its old flags, with a new meaning: its last reading precedes 
 ## A reading below its key's first
 
 Nothing says whether it was delivered. Calling it `saved` would tell an old program that a skipped reading is in the log. Calling it `unknown` fails a Kafka batch for good, even for a van that does all that it should and has only lost an ack across a new run.
-So it is acknowledged if its sender names predecessors, or its stream has a wait, since both have agreed to gaps. A producer's own retry behind its own jump is acknowledged too, which replaces the leader's memory of earlier numbers, and unlike that survives a split.
+So it is acknowledged if its sender names predecessors, or its stream has a wait, since both have agreed to gaps. 
 
 ## Old rows
 
@@ -135,9 +135,31 @@ A partition that has nothing else raises `missed_below` by nothing, and not to i
 
 ## A loss that is partly refilled
 
-A key's next reading clears its row's flag of a loss, even if that is only the first of ten that were lost. The van is then refused for good, as it was before this rule.
-Keeping the flag until the key has jumped would mend that. But most keys lose nothing and never jump, so each would keep its pass for ever. Months later, a van that sent live readings first for 30 s would have its backlog made strays, which are not billed. A refusal loses nothing, so it stays.
-A pass that ends some time after the loss needs that time in the row or the partition.
+A key's next reading used to clear its row's flag of a loss, even if that was only the first of ten that were lost. The van was then refused for good.
+No server can tell "11 came late, and 12 to 20 are lost" from "11 is live, and 12 to 20 are a backlog that will come", so the question is only for how long a key gets the benefit of the doubt.
+
+| option | |
+|---|---|
+| Keep the flag until the key has jumped | Most keys lose nothing and never jump. Months later, a van that sent live readings first would have its backlog made strays. And a late gateway's 15 can make the one jump, which leaves 21 refused |
+| Keep it for a day or a week after the loss | It needs clocks, and misses the van that comes back from a holiday with one unacknowledged reading |
+| **Keep it for 255 readings** | Chosen. The count takes a byte of the first number's distance, so no row grows. Jumps do not use it up |
+
+A replay can be longer than that, so readings that may jump are not counted. Followers cannot see that in a stored record, and the entry lists them.
+A key without a row had the same fault, since its first reading that came back began an ordinary row. On hashes that have had a loss, a new key now starts with the count.
+
+## A lost ack
+
+A tester's runs had up to 80 readings in 27,000 that were delivered, and answered as strays. A producer that misses an ack learns from the next only that its numbers are decided. It sent each reading again, so that the key table would answer.
+But by then the key may have passed a gap, or be over 256 further on. The first was seen, and the second came from reading the rule. Each such retry also stored a needless copy.
+
+| option | |
+|---|---|
+| Acknowledge any retry that is behind its key | Its first try may have been a real stray, or too early. The row is the same in all three cases |
+| Have the client remember its own jumps | It did, for silent senders. It knows nothing of other producers' |
+| Look the reading up in the log | A read for each retry, at a failover |
+| **The log notes the numbers that are not saved** | Chosen. They are few, and go once the producer's batches show that it has had its answers. Every other number is saved, so it is not sent again |
+
+The notes are more rows of the same producer in snapshots and sealed files, so neither has a new layout, and an object answers as a leader does. A producer has at most 1,024 stretches. Beyond that the earliest are joined, and the key table answers for those as before.
 
 ## A reading that may not be first
 

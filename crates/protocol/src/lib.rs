@@ -68,7 +68,9 @@ pub use ids::{
 };
 pub use kinesis::{KinesisChange, KinesisState};
 pub use lineage::{Child, Decision, Digest, Ending, Holder, Intent, Located, LogPosition, Partition};
-pub use numbering::{BadPredecessor, KEY_SEQ_WAIT_AFTER_A_LOSS, Numbering, Predecessor};
+pub use numbering::{
+    BadPredecessor, KEY_SEQ_WAIT_AFTER_A_LOSS, Numbering, Predecessor, READINGS_AFTER_A_LOSS,
+};
 pub use page::{Page, PageWriter, SavedRecord};
 pub use prefetch::{prefetch, prefetch_all, prefetch_room, warm};
 pub use range_map::RangeMap;

@@ -13,6 +13,9 @@ use crate::codec::{Malformed, put_varint, take_varint};
 
 /// How long a silent sender repeats a reading before its key goes past readings that a restore or a forced seal may have lost.
 pub const KEY_SEQ_WAIT_AFTER_A_LOSS: Duration = Duration::from_secs(30);
+/// A key has that wait until so many readings have been delivered since the loss. Until then they may be lost ones that have come
+/// back, with others still missing.
+pub const READINGS_AFTER_A_LOSS: u8 = u8::MAX;
 
 const EXPLICIT_HASH: u8 = 1;
 const IS_KEPT: u8 = 2;

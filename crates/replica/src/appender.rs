@@ -33,6 +33,7 @@ use crate::places::LOOKUPS_AT_ONCE;
 use crate::receipts;
 use crate::slots::{DraftPostdates, PartitionTail, Stamper, Tails};
 use crate::state::State;
+use crate::unsaved::Unsaved;
 use crate::{Load, Spec};
 
 /// The most that an entry takes of records as they are sent. That form is at least 11 bytes, and more than half as long as a
@@ -48,6 +49,8 @@ pub(crate) struct Appender {
     /// Names its partition and its term.
     term_start: LeaderTime,
     ahead: Ahead,
+    /// The committed table of unsaved numbers, and what this leader's entries have done to it. Its first batch makes it.
+    unsaved: Option<Unsaved>,
     /// How many drafts have been proposed.
     drafts: u64,
     keys_ahead: KeysAhead,
@@ -160,9 +163,18 @@ impl Appender {
                 self.push(draft, (&record, encoded.len()), (spec, state), around);
             }
         }
+        let unsaved = self.unsaved.get_or_insert_with(|| state.producers.unsaved.clone());
+        let answered_below = batch.expected_seq(0);
+        let earlier = unsaved.skips(producer, answered_below);
         if next_seq > expected_seq {
+            draft
+                .unsaved
+                .extend(unsaved.change(producer, answered_below, &skipped).inspect(|it| unsaved.apply(it)));
             self.ahead.set(self.drafts, producer, next_seq);
             draft.advances.push(producer, row, next_seq);
+        }
+        if !earlier.is_empty() {
+            skipped.splice(..0, earlier);
         }
         AckStatus::Committed { first_seq: expected_seq, next_seq, first_offset, skipped }
     }

@@ -33,8 +33,8 @@ fn golden_formats() {
         block.push(&record);
     }
     let (block, mut digested) = (Block::parse(block.finish(Timestamp(5000))).unwrap(), KeyTable::default());
-    keys.add(&block, false);
-    digested.add(&block, true);
+    keys.add(&block, None);
+    digested.add(&block, Some(&Default::default()));
     let old_table: KeyTable = codec::decode(OLD_TABLE).unwrap();
     assert_eq!(old_table.into_encoded(), with_every_form(&keys).into_encoded());
     let mut receipt = Vec::new();

@@ -30,6 +30,7 @@ mod slots;
 mod spec;
 mod state;
 mod surviving_log;
+mod unsaved;
 
 pub use effects::{Advancing, CommittedBlock, Effects};
 pub use feeds::{Feeds, Headway, Source, Supply};

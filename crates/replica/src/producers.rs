@@ -5,11 +5,14 @@
 //! ids, and lets the followers go straight there.
 
 use serde::de::{MapAccess, Visitor};
+use serde::ser::SerializeMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
+use tidelog_protocol::wire::Decided;
 use tidelog_protocol::{ProducerId, prefetch};
 
 use crate::places::{LOOKUPS_AT_ONCE, Places};
+use crate::unsaved::Unsaved;
 
 /// A table of this size may always grow, so a quiet partition and a new one never keep a producer waiting.
 const SMALL_BYTES: usize = 16 << 10;
@@ -20,6 +23,7 @@ pub(crate) struct ProducerTable {
     /// An id is kept as bytes, since its alignment would make a row a third larger.
     rows: Vec<([u8; 16], u64)>,
     index: Places,
+    pub unsaved: Unsaved,
 }
 
 /// What the table holds for one producer.
@@ -84,8 +88,17 @@ impl ProducerTable {
         self.rows.len()
     }
 
+    pub fn decided(&self, producer: ProducerId) -> Decided {
+        let next_seq = self.get(producer).map_or(0, |row| row.next_seq);
+        Decided { next_seq, unsaved: self.unsaved.of(producer).to_vec() }
+    }
+
+    /// Its [rows](Decided::to_rows) in a snapshot or a file.
     pub fn iter(&self) -> impl Iterator<Item = (ProducerId, u64)> {
-        self.rows.iter().map(|(id, next_seq)| (ProducerId(u128::from_le_bytes(*id)), *next_seq))
+        self.rows.iter().flat_map(|(id, next_seq)| {
+            let producer = ProducerId(u128::from_le_bytes(*id));
+            Decided::to_rows(self.unsaved.of(producer), *next_seq).map(move |number| (producer, number))
+        })
     }
 
     /// Whether a newcomer, after so many others, would make it grow by more than `room_bytes`. It grows by doubling.
@@ -94,14 +107,18 @@ impl ProducerTable {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.rows.capacity() * size_of::<([u8; 16], u64)>() + self.index.memory_bytes()
+        self.rows.capacity() * size_of::<([u8; 16], u64)>()
+            + self.index.memory_bytes()
+            + self.unsaved.memory_bytes()
     }
 }
 
-/// As a map from ids to next numbers, in the order of the rows.
+/// As a map from ids to numbers, in the order of the rows.
 impl Serialize for ProducerTable {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_map(self.iter())
+        let mut map = serializer.serialize_map(Some(self.len() + 2 * self.unsaved.stretches()))?;
+        self.iter().try_for_each(|(producer, number)| map.serialize_entry(&producer, &number))?;
+        map.end()
     }
 }
 
@@ -123,8 +140,14 @@ impl<'de> Visitor<'de> for ProducerTable {
     }
 
     fn visit_map<A: MapAccess<'de>>(mut self, mut rows: A) -> Result<Self, A::Error> {
-        while let Some((producer, next_seq)) = rows.next_entry()? {
-            self.insert(producer, next_seq);
+        let mut all = Vec::<(ProducerId, u64)>::new();
+        while let Some(row) = rows.next_entry()? {
+            all.push(row);
+        }
+        for rows in all.chunk_by(|a, b| a.0 == b.0) {
+            let Decided { next_seq, unsaved } = Decided::from_rows(rows.iter().map(|(_, number)| *number));
+            self.insert(rows[0].0, next_seq);
+            self.unsaved.insert(rows[0].0, unsaved);
         }
         Ok(self)
     }

@@ -9,7 +9,7 @@ use tidelog_protocol::wire::Jump;
 use tidelog_protocol::{HashFunction, HashRange, Page, RangeMap, Slots, Timestamp};
 
 use crate::inheritance::{Tables, key_rows};
-use crate::keys::{KeyTable, Span};
+use crate::keys::{Delivery, KeyTable, Span};
 use crate::slots::SlotRows;
 
 /// What the records of some partitions say.
@@ -47,7 +47,8 @@ impl Rebuilt {
             page.iter().flatten().filter(|it| is_recent(it.saved_at) && *hashes.get(it.record.hash));
         for record in records.map(|it| it.record).filter(|it| !it.numbering.is_kept) {
             let Some(key_seq) = record.key_seq else { continue };
-            let span = Span::after(self.keys.get(record.key), key_seq, Some(record.value_digest()));
+            let span =
+                Span::after(self.keys.get(record.key), Delivery::of(&record, key_seq, Default::default()));
             self.keys.replace(record.key, span, 0);
         }
     }

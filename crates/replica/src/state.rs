@@ -15,7 +15,7 @@ use tidelog_storage::Store;
 
 use crate::Spec;
 use crate::gap::Gap;
-use crate::keys::KeyTable;
+use crate::keys::{AfterALoss, KeyTable};
 use crate::piece::{Piece, Reach, Source};
 use crate::producers::{Advances, ProducerTable};
 use crate::receipts::ReceiptTable;
@@ -86,6 +86,10 @@ pub(crate) enum Command {
         slots: Option<(SlotAdvances, SlotChecks)>,
         /// The [rows](crate::receipts) of the records that came with a receipt.
         receipts: bytes::Bytes,
+        /// What becomes of native producers' numbers that are not saved.
+        unsaved: Vec<crate::unsaved::Change>,
+        /// What its readings do to the keys that may have had a loss.
+        after_a_loss: AfterALoss,
     },
     /// An ancestor has been given up, so no number that these hashes' keys or producers have had so far is called saved any more.
     NoteGapInTables(Gap, HashFunction),
@@ -269,21 +273,19 @@ impl State {
     }
 
     pub fn apply(&mut self, position: LogPosition, command: Command, block: Option<&Block>) {
-        let is_digested = matches!(command, Command::AppendRecords { .. });
         match command {
-            Command::AppendRecords { advances, slots, receipts }
-            | Command::AppendBlock { advances, slots, receipts } => {
+            Command::AppendRecords { advances, slots, receipts, unsaved, after_a_loss } => {
                 self.append(advances, false, block);
+                unsaved.iter().for_each(|change| self.producers.unsaved.apply(change));
                 if let Some(block) = block {
-                    let kept = self.keys.add(block, is_digested);
+                    let kept = self.keys.add(block, Some(&after_a_loss));
                     self.note_kept(block, kept);
                 }
-                if let Some((slots, checks)) = slots {
-                    self.slots.apply(slots, checks);
-                }
-                if !receipts.is_empty() {
-                    self.receipts.add(&receipts);
-                }
+                self.take_notes(slots, &receipts);
+            }
+            Command::AppendBlock { advances, slots, receipts } => {
+                self.append(advances, true, block);
+                self.take_notes(slots, &receipts);
             }
             Command::Append { advances, has_key_seqs } => self.append(advances, has_key_seqs, block),
             Command::AppendToSlots { advances, has_key_seqs, slots } => {
@@ -387,7 +389,16 @@ impl State {
             self.unreceipted.add(block);
         }
         if has_old_key_seqs {
-            self.keys.add(block, false);
+            self.keys.add(block, None);
+        }
+    }
+
+    fn take_notes(&mut self, slots: Option<(SlotAdvances, SlotChecks)>, receipts: &[u8]) {
+        if let Some((slots, checks)) = slots {
+            self.slots.apply(slots, checks);
+        }
+        if !receipts.is_empty() {
+            self.receipts.add(receipts);
         }
     }
 
@@ -508,7 +519,17 @@ mod tests {
                 Block::parse(tidelog_block::pack_records(state.next_offset, Timestamp(1), None, records))
                     .unwrap();
             let (advances, slots, receipts) = Default::default();
-            state.apply(LogPosition::default(), AppendRecords { advances, slots, receipts }, Some(&block));
+            state.apply(
+                LogPosition::default(),
+                AppendRecords {
+                    advances,
+                    slots,
+                    receipts,
+                    unsaved: Vec::new(),
+                    after_a_loss: Default::default(),
+                },
+                Some(&block),
+            );
             state = State::from_snapshot(&codec::encode(&Snapshot(&state)));
             assert_eq!(state.ending(LogPosition::default()).kept_tail, tail);
         }

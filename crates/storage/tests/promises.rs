@@ -363,7 +363,7 @@ fn a_count_is_exact_or_unknown() {
         (0..2100).for_each(|n| store.count_saved(n, ID, ProducerId(n.into())));
         let counts = events(store).into_iter().filter_map(|event| match event {
             Event::Counted { ticket: n, result } => {
-                Some(result.map(|count| count == if n % 2 == 0 && n < 2000 { n / 2 } else { 0 }))
+                Some(result.map(|count| count.next_seq == if n % 2 == 0 && n < 2000 { n / 2 } else { 0 }))
             }
             _ => None,
         });
@@ -387,7 +387,7 @@ fn tables_that_take_several_writes_are_sealed_whole() {
 
     let mut store = open(&disk, Options::TINY, &mut seeded(2));
     (0..300_000).step_by(9999).for_each(|n| store.count_saved(n, ID, ProducerId(n.into())));
-    let is_right = |it: &Event| matches!(it, Event::Counted { ticket, result } if *result == Ok(*ticket));
+    let is_right = |it: &Event| matches!(it, Event::Counted { ticket, result } if result.as_ref().is_ok_and(|it| it.next_seq == *ticket));
     assert_eq!(events(&mut store).into_iter().filter(is_right).count(), 31);
 }
 

@@ -64,7 +64,7 @@ pub enum Event {
     /// The answer to [`Ask::Records`], with its ticket.
     Read(u64, Result<Page, Error>),
     /// The answer to [`Ask::Count`], with its ticket.
-    Counted(u64, Result<u64, Error>),
+    Counted(u64, Result<tidelog_protocol::wire::Decided, Error>),
     /// The answer to [`Tiering::fetch_keys`], with its ticket.
     Keys(u64, Result<Keys, Error>),
     /// The answer to [`Tiering::fetch_part`].

@@ -53,8 +53,6 @@ pub(crate) struct Unsaved {
 struct Unanswered {
     count: usize,
     latest: u64,
-    /// The highest that may jump, since the key last had none.
-    jumps_to: u64,
 }
 
 #[derive(Debug)]
@@ -99,11 +97,10 @@ impl Unsaved {
 
     /// Takes in a reading that will get an answer of its own, and says what it must tell the leader.
     #[inline]
-    pub fn on_submitted(&mut self, key: KeyId, key_seq: u64, may_jump: bool) -> Numbering {
-        let own = self.unanswered.entry(key).or_insert(Unanswered { count: 0, latest: key_seq, jumps_to: 0 });
+    pub fn on_submitted(&mut self, key: KeyId, key_seq: u64) -> Numbering {
+        let own = self.unanswered.entry(key).or_insert(Unanswered { count: 0, latest: key_seq });
         let unanswered = Some(std::mem::replace(&mut own.latest, key_seq)).filter(|it| *it < key_seq);
         own.count += 1;
-        own.jumps_to = own.jumps_to.max(if may_jump { key_seq } else { 0 });
         // A sender that repeats a whole request repeats what is saved too, and that is not what this one waits for.
         let missing_from = self.failures.get(&(key, key_seq)).map_or(0, |it| it.missing_from);
         match unanswered.filter(|it| *it >= missing_from) {
@@ -139,11 +136,6 @@ impl Unsaved {
 
     fn failed_below(&self, key: KeyId, key_seq: u64) -> Option<u64> {
         self.failures.range((key, 0)..(key, key_seq)).next_back().map(|((_, key_seq), _)| *key_seq)
-    }
-
-    /// Whether a reading that was submitted behind this unanswered one may have made its key jump.
-    pub fn is_followed_by_a_jump(&self, key: KeyId, key_seq: u64) -> bool {
-        self.unanswered.get(&key).is_some_and(|it| it.jumps_to > key_seq)
     }
 
     /// One that was [submitted](Self::on_submitted) has its answer.
@@ -205,7 +197,7 @@ mod tests {
 
     /// The predecessor that a reading names, and how long it has waited.
     fn sent_alone(unsaved: &mut Unsaved, key_seq: u64) -> (Option<u64>, Option<Duration>) {
-        let numbering = unsaved.on_submitted(VAN, key_seq, false);
+        let numbering = unsaved.on_submitted(VAN, key_seq);
         unsaved.on_answered(VAN);
         (numbering.predecessor(key_seq), numbering.waited())
     }
@@ -217,7 +209,7 @@ mod tests {
         assert_eq!([2, 3, 5, 9].map(|it| sent_alone(&mut unsaved, it).0), [None, Some(2), Some(3), Some(7)]);
         unsaved.on_reached(VAN, 3);
         assert_eq!(
-            [5, 6, 9].map(|it| unsaved.on_submitted(VAN, it, false).predecessor(it)),
+            [5, 6, 9].map(|it| unsaved.on_submitted(VAN, it).predecessor(it)),
             [None, Some(5), Some(7)]
         );
         assert_eq!(unsaved.numbering(KeyId { scope: 2, ..VAN }, 9, 9), Numbering::PLAIN);
@@ -236,9 +228,9 @@ mod tests {
             [(Some(2), Some(2 * SECOND)), (Some(3), None)]
         );
         assert_eq!(unsaved.numbering(VAN, 5, 3).waited(), Some(2 * SECOND), "3 is in its batch");
-        unsaved.on_submitted(VAN, 1, false);
+        unsaved.on_submitted(VAN, 1);
         assert_eq!(sent_alone(&mut unsaved, 3), (Some(2), Some(2 * SECOND)), "1 is only a resend");
-        unsaved.on_submitted(VAN, 2, false);
+        unsaved.on_submitted(VAN, 2);
         assert_eq!(sent_alone(&mut unsaved, 3), (Some(2), None), "the missing one is on its way");
     }
 

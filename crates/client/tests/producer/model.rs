@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rand::Rng;
-use tidelog_protocol::wire::{AckStatus, Batch, Refusal, Response, Routes, Skip};
+use tidelog_protocol::wire::{AckStatus, Batch, Decided, Refusal, Response, Routes, Skip};
 use tidelog_protocol::{
     HashFunction, HashRange, KeyHash, Offset, PartitionId, ProducerId, Random, Record, Records, Stream,
     StreamId,
@@ -25,8 +25,15 @@ struct Partition {
     range: HashRange,
     next_offset: Offset,
     decided: BTreeMap<ProducerId, u64>,
+    unsaved: Vec<(ProducerId, u64)>,
     children: Vec<PartitionId>,
     expired: bool,
+}
+
+impl Partition {
+    fn unsaved_of(&self, producer: ProducerId) -> Vec<std::ops::Range<u64>> {
+        self.unsaved.iter().filter(|it| it.0 == producer).map(|(_, seq)| *seq..seq + 1).collect()
+    }
 }
 
 pub struct Model {
@@ -78,9 +85,9 @@ impl Model {
     pub fn reshard(&mut self, parents: &[PartitionId], ranges: Vec<HashRange>) {
         let next_offset = parents.iter().map(|id| self.partitions[id].next_offset).max().unwrap_or(0);
         for range in ranges {
-            let (id, (decided, children, expired)) = (PartitionId(self.next_id), Default::default());
+            let (id, (decided, unsaved, children, expired)) = (PartitionId(self.next_id), Default::default());
             self.next_id += 1;
-            self.partitions.insert(id, Partition { range, next_offset, decided, children, expired });
+            self.partitions.insert(id, Partition { range, next_offset, decided, unsaved, children, expired });
             parents.iter().for_each(|parent| self.partitions.get_mut(parent).unwrap().children.push(id));
         }
     }
@@ -144,7 +151,10 @@ impl Model {
             let partitions = partition.children.iter().map(|id| (self.partitions[id].range, *id)).collect();
             let routes =
                 if well_informed { self.routes() } else { Routes { epoch: batch.epoch, partitions } };
-            AckStatus::Sealed { next_seq, routes }
+            AckStatus::Sealed {
+                decided: Decided { next_seq, unsaved: partition.unsaved_of(batch.producer) },
+                routes,
+            }
         } else if batch.first_seq > batch.expected_seq(next_seq) {
             AckStatus::OutOfOrder { expected_seq: batch.expected_seq(next_seq) }
         } else {
@@ -154,10 +164,14 @@ impl Model {
 
     fn commit(&mut self, batch: &Batch<'_>, first_seq: u64) -> AckStatus {
         let id = batch.partition;
-        let (first_offset, mut next_seq, mut skipped) =
-            (self.partitions[&id].next_offset, first_seq, Vec::new());
+        let (first_offset, mut next_seq) = (self.partitions[&id].next_offset, first_seq);
+        let earlier = self.partitions[&id].unsaved_of(batch.producer);
+        let mut skipped = Vec::from_iter(earlier.iter().map(|it| (it.start, Skip::Unsaved { end: it.end })));
         for record in Records(batch.records).skip((first_seq - batch.first_seq) as usize) {
             skipped.extend(self.store(id, record.unwrap().0).err().map(|skip| (next_seq, skip)));
+            if skipped.last().is_some_and(|(seq, skip)| *seq == next_seq && !skip.is_saved()) {
+                self.partitions.get_mut(&id).unwrap().unsaved.push((batch.producer, next_seq));
+            }
             next_seq += 1;
         }
         if next_seq > first_seq {

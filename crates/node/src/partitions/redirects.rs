@@ -3,7 +3,7 @@
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{
-    AckStatus, Batch, Caller, End, NodeFrame, Refusal, Response, Routes, WriteAcks, Writes,
+    AckStatus, Batch, Caller, Decided, End, NodeFrame, Refusal, Response, Routes, WriteAcks, Writes,
 };
 use tidelog_protocol::{FastMap, Partition, PartitionId, marks};
 use tidelog_replica::{PartitionRequest, Question, Task};
@@ -112,8 +112,10 @@ impl Partitions {
             _ if batch.slot().is_some() => {
                 AckStatus::Bounced { first_seq: batch.first_seq, routes: self.routes_for(batch, map) }
             }
-            _ if let Some(next_seq) = self.replicas.get(id).and_then(|it| it.final_count(batch.producer)) => {
-                AckStatus::Sealed { next_seq, routes: self.routes_for(batch, map) }
+            _ if let Some(decided) =
+                self.replicas.get(id).and_then(|it| it.finally_decided(batch.producer)) =>
+            {
+                AckStatus::Sealed { decided, routes: self.routes_for(batch, map) }
             }
             // Nobody else has seen this batch, so nobody need be asked whether they stored it.
             _ if batch.is_fresh() && is_at_entry_node => {
@@ -124,18 +126,18 @@ impl Partitions {
             // One that has no records may have no file.
             Standing::Sealed(it) if is_told_of_a_move(batch, map) => match it.ending {
                 Some(ending) if ending.offset > it.start => return None,
-                _ => self.status_by_count(batch, 0, map),
+                _ => self.status_by_count(batch, Decided::default(), map),
             },
             _ => AckStatus::Forgotten { routes: self.routes_for(batch, map) },
         })
     }
 
-    /// What to say of a batch whose partition's file has its producer's numbers below `next_seq`.
-    fn status_by_count(&self, batch: &Batch<'_>, next_seq: u64, map: &Map) -> AckStatus {
+    /// What to say of a batch whose partition's file says this of its producer.
+    fn status_by_count(&self, batch: &Batch<'_>, decided: Decided, map: &Map) -> AckStatus {
         let routes = self.routes_for(batch, map);
         match map.is_condemned(batch.partition) {
-            false => AckStatus::Sealed { next_seq, routes },
-            true if is_told_of_a_move(batch, map) => AckStatus::Moved { next_seq, routes },
+            false => AckStatus::Sealed { decided, routes },
+            true if is_told_of_a_move(batch, map) => AckStatus::Moved { decided, routes },
             true => AckStatus::Forgotten { routes },
         }
     }
@@ -170,7 +172,13 @@ impl Partitions {
 
     /// An object that is missing or damaged will never say, and the producer's next records must not wait for it.
     /// But they do wait for a holder that is only down.
-    pub fn on_object_counted(&mut self, ticket: u64, count: Result<u64, Error>, map: &Map, cx: &mut Context) {
+    pub fn on_object_counted(
+        &mut self,
+        ticket: u64,
+        count: Result<Decided, Error>,
+        map: &Map,
+        cx: &mut Context,
+    ) {
         let asked = self.redirects.counting.get(&ticket).map(|(.., probe)| probe.partition);
         if count.as_ref().is_err_and(|error| error.bad_object().is_some())
             && asked.is_some_and(
@@ -186,12 +194,12 @@ impl Partitions {
     }
 
     /// The store has looked a producer up, or failed to.
-    pub(super) fn on_counted(&mut self, ticket: u64, count: Option<u64>, map: &Map, cx: &mut Context) {
+    pub(super) fn on_counted(&mut self, ticket: u64, count: Option<Decided>, map: &Map, cx: &mut Context) {
         let Some((caller, conn, probe)) = self.redirects.counting.remove(&ticket) else { return };
         let mut acks = WriteAcks::with_capacity(probe.partition, 1);
-        if let Some(next_seq) = count {
+        if let Some(decided) = count {
             marks::reached("sealed file settled a session");
-            acks.push(conn, probe.tag, self.status_by_count(&probe, next_seq, map));
+            acks.push(conn, probe.tag, self.status_by_count(&probe, decided, map));
             send_redirects(caller, acks, cx);
         } else {
             acks.push(conn, probe.tag, AckStatus::Unavailable);

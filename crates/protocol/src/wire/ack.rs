@@ -1,5 +1,7 @@
 //! The acks that settle batches. Between nodes they may be lost, repeated or reordered.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use super::Tag;
@@ -59,13 +61,13 @@ pub enum AckStatus {
     /// Every number below `next_seq` is committed.
     Committed {
         /// The numbers from here on were appended for this very batch, and are described below.
-        /// Lower ones were appended earlier, and this ack does not say where.
+        /// Lower ones were appended earlier, and this ack does not say where. They are saved, but for any [`Skip::Unsaved`].
         first_seq: u64,
         /// One past the last number decided.
         next_seq: u64,
         /// The offset of the first record stored. The others follow it in order.
         first_offset: Offset,
-        /// The numbers from `first_seq` on whose records are not delivered, ascending. Only the [kept](Skip::is_kept) took an offset.
+        /// The numbers whose records are not delivered, ascending. Only the [kept](Skip::is_kept) took an offset.
         skipped: Vec<(u64, Skip)>,
     },
     /// The leader lacks earlier numbers. Send again from this one. Those below it are in its log,
@@ -74,11 +76,11 @@ pub enum AckStatus {
         /// The next number that the leader would append.
         expected_seq: u64,
     },
-    /// The partition is sealed, and this answer is final: numbers below `next_seq` are in it, and the
+    /// The partition is sealed, and this answer is final: the numbers that it has decided are in it, and the
     /// rest never will be.
     Sealed {
-        /// One past the last of the producer's numbers that it decided.
-        next_seq: u64,
+        /// What it has made of the producer's numbers.
+        decided: Decided,
         /// Where to go instead.
         routes: Routes,
     },
@@ -145,8 +147,8 @@ pub enum AckStatus {
     /// The partition was sealed by force and has kept its whole log, as when its folders are moved. A backup that is not
     /// declared looks the same. Only a native batch gets this.
     Moved {
-        /// One past the last of the producer's numbers that it decided.
-        next_seq: u64,
+        /// What it has made of the producer's numbers.
+        decided: Decided,
         /// Where to go instead.
         routes: Routes,
     },
@@ -173,6 +175,33 @@ impl AckStatus {
             self,
             Self::Sealed { .. } | Self::Bounced { .. } | Self::Forgotten { .. } | Self::Moved { .. }
         )
+    }
+}
+
+/// What a partition has made of one producer's numbers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decided {
+    /// One past the last.
+    pub next_seq: u64,
+    /// Those whose records [may not be saved](Skip::is_saved), ascending. It may lack any that the producer has had an answer to.
+    pub unsaved: Vec<Range<u64>>,
+}
+
+impl Decided {
+    /// The numbers that a table of producers has for it: where each unsaved stretch begins and ends, and then `next_seq`.
+    pub fn to_rows(unsaved: &[Range<u64>], next_seq: u64) -> impl Iterator<Item = u64> {
+        unsaved.iter().flat_map(|it| [it.start, it.end]).chain([next_seq])
+    }
+
+    /// The reverse of [`to_rows`](Self::to_rows).
+    pub fn from_rows(rows: impl IntoIterator<Item = u64>) -> Self {
+        let (mut rows, mut unsaved) = (rows.into_iter(), Vec::new());
+        loop {
+            match (rows.next(), rows.next()) {
+                (Some(start), Some(end)) => unsaved.push(start..end),
+                (last, _) => return Self { next_seq: last.unwrap_or(0), unsaved },
+            }
+        }
     }
 }
 
@@ -211,9 +240,19 @@ pub enum Skip {
     Passed,
     /// A replay has put it back, and another may have done so since that one's comparison.
     Overtaken,
+    /// It is of an earlier batch, and it and some that follow it may not be [saved](Self::is_saved).
+    Unsaved {
+        /// One past the last of those.
+        end: u64,
+    },
 }
 
 impl Skip {
+    /// Whether its producer is told that it is saved, as it is of a record that is delivered.
+    pub fn is_saved(self) -> bool {
+        matches!(self, Self::AlreadySaved | Self::Copy | Self::SavedAt { .. })
+    }
+
     /// Whether the record is in the log as a [kept reading](crate::Numbering::is_kept).
     pub fn is_kept(self) -> bool {
         matches!(self, Self::Copy | Self::Stray | Self::Passed)

@@ -5,7 +5,7 @@ use tidelog_protocol::wire::{Caller, LeaderTime, Lease, WriteAcks, Writers};
 use tidelog_protocol::{RangeMap, Timestamp};
 
 use super::Appender;
-use crate::keys::{Span, Terms};
+use crate::keys::{AfterALoss, Span, Terms};
 use crate::producers::Advances;
 use crate::slots::Drafting;
 use crate::state::{Phase, State};
@@ -23,6 +23,8 @@ pub(crate) struct Draft<'a> {
     pub(super) sent_bytes: usize,
     pub(super) likely_records: usize,
     pub(super) advances: Advances,
+    pub(super) unsaved: Vec<crate::unsaved::Change>,
+    pub(super) after_a_loss: AfterALoss,
     pub(super) refuses_new_keys: bool,
     pub(super) room_for_producers: usize,
     pub(super) may_forget_keys: bool,
@@ -106,6 +108,8 @@ impl Appender {
             sent_bytes: 0,
             likely_records,
             advances: Advances::with_capacity(likely_records.min(state.producers.len())),
+            unsaved: Vec::new(),
+            after_a_loss: AfterALoss::default(),
             refuses_new_keys: outlook.refuses_new_keys,
             room_for_producers: outlook.room_for_producers.unwrap_or(usize::MAX),
             // The map may be older than the table.

@@ -53,11 +53,20 @@ impl Appender {
     ) {
         let mut rest = None;
         let draft = OwnedDraft::new(requests, |requests| {
-            let Draft { block, saved_at, sent_bytes, advances, receipts, acks, .. } = make(self, requests);
-            rest = Some((block.next_offset(), saved_at, sent_bytes, advances, receipts, acks));
+            let Draft {
+                block, saved_at, sent_bytes, advances, receipts, unsaved, after_a_loss, acks, ..
+            } = make(self, requests);
+            rest = Some((
+                block.next_offset(),
+                saved_at,
+                sent_bytes,
+                advances,
+                (receipts, unsaved, after_a_loss),
+                acks,
+            ));
             block
         });
-        let (next_offset, saved_at, sent_bytes, advances, receipts, acks) =
+        let (next_offset, saved_at, sent_bytes, advances, (receipts, unsaved, after_a_loss), acks) =
             rest.expect("it has just been made");
         let has_records = next_offset > std::mem::replace(&mut self.next_offset, next_offset);
         let saved_at = has_records.then_some(saved_at);
@@ -72,7 +81,7 @@ impl Appender {
             let slots = (!slots.is_empty() || !checks.is_empty()).then_some((slots, checks));
             let mut command = Vec::with_capacity(advances.usual_bytes() + receipts.len());
             codec::encode_into(
-                &Command::AppendRecords { advances, slots, receipts: receipts.into() },
+                &Command::AppendRecords { advances, slots, receipts: receipts.into(), unsaved, after_a_loss },
                 &mut command,
             );
             command

@@ -5,7 +5,7 @@ use tidelog_protocol::wire::Skip;
 use tidelog_protocol::{Numbering, Record, marks};
 
 use super::{Appender, Draft};
-use crate::keys::Span;
+use crate::keys::{Delivery, Span};
 use crate::state::State;
 use crate::{Spec, Verdict};
 
@@ -29,12 +29,16 @@ impl Appender {
         &mut self,
         (record, key_seq): (&Record<'a>, u64),
         (verdict, known): (Verdict, Option<Span>),
-        draft: &Draft<'_>,
+        draft: &mut Draft<'_>,
     ) -> Option<Record<'a>> {
         self.verdicts.add(record.key, verdict);
         match verdict {
             Verdict::First | Verdict::Next | Verdict::AfterAGap => {
-                let span = Span::after(known, key_seq, Some(record.value_digest()));
+                let reading = Delivery::of(record, key_seq, draft.terms);
+                let span = Span::after(known, reading);
+                if span.precedes_a_loss() {
+                    draft.after_a_loss.note(draft.block.next_record(), reading);
+                }
                 self.keys_ahead.set((self.drafts, draft.likely_records), record.key, span);
                 Some(Record { jumps: verdict == Verdict::AfterAGap, numbering: Numbering::PLAIN, ..*record })
             }

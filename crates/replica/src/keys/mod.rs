@@ -4,6 +4,7 @@
 //! [index] holds only their places. A key costs its own length and at most 24 bytes, or 30 if its numbers need over 32 bits.
 
 mod ahead;
+mod delivery;
 mod index;
 mod pages;
 mod row;
@@ -21,6 +22,7 @@ use tidelog_block::Block;
 use tidelog_protocol::{Offset, Records, SavedRecord, Timestamp};
 
 pub(crate) use self::ahead::KeysAhead;
+pub(crate) use self::delivery::{AfterALoss, Delivery};
 use self::index::{Hash, Index};
 use self::pages::Pages;
 use self::row::rows;
@@ -82,20 +84,18 @@ impl KeyTable {
 
     /// Takes in a committed block's delivered readings, which its leader has judged. Only their frames are unpacked.
     /// It gives the offsets of the kept ones, in any order.
-    ///
-    /// An older release's entry is not `digested`. Replicas' tables must be equal, whichever release has applied it.
-    pub fn add(&mut self, block: &Block, is_digested: bool) -> Vec<Offset> {
+    pub fn add(&mut self, block: &Block, after_a_loss: Option<&AfterALoss>) -> Vec<Offset> {
         let (mut numbered, mut kept) = (Vec::new(), Vec::new());
         let walked = block.walk(
             |frame| frame.has_key_seqs,
-            |SavedRecord { offset, record, .. }| {
+            |saved @ SavedRecord { offset, record, .. }| {
                 if record.numbering.is_kept {
                     kept.push(offset);
                 } else if let Some(key_seq) = record.key_seq {
                     if numbered.is_empty() {
                         numbered.reserve(block.count());
                     }
-                    numbered.push((record.key, key_seq, is_digested.then(|| record.value_digest())));
+                    numbered.push((record.key, Delivery::in_log(&saved, key_seq, after_a_loss)));
                 }
             },
         );
@@ -108,7 +108,7 @@ impl KeyTable {
     }
 
     #[inline]
-    fn save(&mut self, hash: Hash, reading @ (key, key_seq, digest): (&[u8], u64, Option<u32>)) {
+    fn save(&mut self, hash: Hash, reading @ (key, Delivery { key_seq, digest, .. }): (&[u8], Delivery)) {
         self.saved_count += 1;
         match self.index.find(hash, Some).zip(digest) {
             Some((place, digest)) if self.pages.advance(place, (key, key_seq, digest), self.clock) => {
@@ -118,13 +118,16 @@ impl KeyTable {
         }
     }
 
-    fn rewrite(&mut self, hash: Hash, (key, key_seq, digest): (&[u8], u64, Option<u32>)) {
+    fn rewrite(&mut self, hash: Hash, (key, reading): (&[u8], Delivery)) {
         // The block's date is from its leader's clock, which may be wrong. So the row waits for the cluster's.
         let (saved_in_second, is_undated) = (self.clock, true);
         self.update(hash, key, |old| {
             let known = old.map(|row| row.span);
-            debug_assert!(known.is_none_or(|known| known.last < key_seq), "a key's delivered numbers rise");
-            Row { key, span: Span::after(known, key_seq, digest), saved_in_second, is_undated }
+            debug_assert!(
+                known.is_none_or(|known| known.last < reading.key_seq),
+                "a key's delivered numbers rise"
+            );
+            Row { key, span: Span::after(known, reading), saved_in_second, is_undated }
                 .unless_outranked_by(old)
         });
     }

@@ -1,7 +1,7 @@
 //! A key table's rows, as memory and snapshots hold them: end to end in small pages, so that a table grows without being copied.
 //!
 //! ```text
-//! narrow:  head: 2 bytes | first: 4 bytes | last: 4 bytes | date: 2 bytes   | digest: 4 bytes | key
+//! narrow:  head: 2 bytes | half the front: 4 bytes | last: 4 bytes | date: 2 bytes | its other half: 4 bytes | key
 //! wide:    head: 2 bytes | front: 8 bytes | last: 8 bytes | second: 4 bytes | key
 //! head:    undated: 1 bit | precedes a loss: 1 bit | has a digest: 1 bit | wide: 1 bit | moved: 1 bit | length: 11 bits
 //! ```
@@ -177,11 +177,12 @@ impl Pages {
         let (head, mut fields) = (usize::from((&*row).get_u16_le()), &row[size_of::<u16>()..]);
         let usual = key.len() + usize::from(UNDATED | HAS_DIGEST);
         if head == usual {
-            let (_, last, date) = (fields.get_u32_le(), fields.get_u32_le(), fields.get_u16_le());
+            let (distance, last, date) = (fields.get_u32_le(), fields.get_u32_le(), fields.get_u16_le());
             let is_next = last.checked_add(1).map(u64::from) == Some(key_seq)
                 && self.dates.second(date) == second
                 && row[NARROW_BYTES..].starts_with(key);
             if is_next {
+                (&mut row[size_of::<u16>()..]).put_u32_le(distance + 1);
                 (&mut row[NARROW_LAST_AT..]).put_u32_le(key_seq as u32);
                 (&mut row[NARROW_BYTES - size_of_val(&digest)..]).put_u32_le(digest);
             }
@@ -190,7 +191,7 @@ impl Pages {
         if head != usual + usize::from(WIDE) {
             return false;
         }
-        let (first, last, _) = Span::of_front(fields.get_u64_le(), fields.get_u64_le(), true);
+        let Span { first, last, .. } = Span::of_front(fields.get_u64_le(), fields.get_u64_le(), true, 0);
         let is_next =
             last.checked_add(1) == Some(key_seq) && fields.get_u32_le() == second && fields.starts_with(key);
         if is_next {
@@ -258,11 +259,11 @@ fn read<'a, const HAS_DIGESTS: bool>(bytes: &'a [u8], dates: &Dates) -> (usize, 
     let head = rest.get_u16_le();
     let has_digest = HAS_DIGESTS && head & HAS_DIGEST != 0;
     let (numbers, second) = if head & WIDE == 0 {
-        let (first, last, date) = (rest.get_u32_le(), rest.get_u32_le(), rest.get_u16_le());
-        let digest = HAS_DIGESTS.then(|| rest.get_u32_le()).filter(|_| has_digest);
-        ((first.into(), last.into(), digest), dates.second(date))
+        let (low, last, date) = (rest.get_u32_le(), rest.get_u32_le(), rest.get_u16_le());
+        let front = u64::from(low) | u64::from(if HAS_DIGESTS { rest.get_u32_le() } else { 0 }) << u32::BITS;
+        (Span::of_front(front, last.into(), has_digest, head), dates.second(date))
     } else {
-        (Span::of_front(rest.get_u64_le(), rest.get_u64_le(), has_digest), rest.get_u32_le())
+        (Span::of_front(rest.get_u64_le(), rest.get_u64_le(), has_digest, head), rest.get_u32_le())
     };
     let (key, rest) = rest.split_at((head & LENGTH).into());
     (bytes.len() - rest.len(), (head & MOVED == 0).then(|| Row::new(key, numbers, second, head)))
@@ -279,10 +280,10 @@ fn write_numbers(row: Row<'_>, date: Option<u16>, mut out: impl BufMut) {
     let head = row.key.len() as u16 | row.flags() | row.span.digest.map_or(0, |_| HAS_DIGEST);
     if let Some(date) = date {
         out.put_u16_le(head);
-        out.put_u32_le(row.span.first as u32);
+        out.put_u32_le(row.span.front() as u32);
         out.put_u32_le(row.span.last as u32);
         out.put_u16_le(date);
-        out.put_u32_le(row.span.digest.unwrap_or(0));
+        out.put_u32_le((row.span.front() >> u32::BITS) as u32);
     } else {
         out.put_u16_le(head | WIDE);
         out.put_u64_le(row.span.front());

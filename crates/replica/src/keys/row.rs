@@ -3,6 +3,7 @@
 //! ```text
 //! first: 8 bytes | last: 8 bytes | second: 4 bytes | head: 2 bytes | key
 //! in place of first, if it has a digest: last less first: 4 bytes | digest: 4 bytes
+//! if it precedes a loss too:             last less first: 3 bytes | readings left: 1 byte | digest: 4 bytes
 //! head: undated: 1 bit | precedes a loss: 1 bit | ignored: 1 bit | has a digest: 1 bit | length: 12 bits
 //! ```
 //!
@@ -12,12 +13,15 @@
 use std::ops::RangeInclusive;
 
 use bytes::{Buf, BufMut};
-use tidelog_protocol::Timestamp;
+use tidelog_protocol::{READINGS_AFTER_A_LOSS, Timestamp};
+
+use super::Delivery;
 
 const HEADER_BYTES: usize = 22;
 pub(super) const UNDATED: u16 = 1 << 15;
 pub(super) const PRECEDES_A_LOSS: u16 = 1 << 14;
 const HAS_DIGEST: u16 = 1 << 12;
+const LEFT_AFTER_A_LOSS_AT: u32 = 24;
 const LENGTH: u16 = HAS_DIGEST - 1;
 
 /// The numbers that one key has had since its latest gap. Every number from the first to the last has been delivered.
@@ -27,38 +31,63 @@ pub(crate) struct Span {
     pub last: u64,
     /// [That](tidelog_protocol::Record::value_digest) of the last. It has none if an older release saved it, or it is given up.
     pub digest: Option<u32>,
-    /// Later ones may have been saved and lost, so a gap after the last is not waited at for ever.
-    pub precedes_a_loss: bool,
+    /// For so many more readings it [precedes a loss](Self::precedes_a_loss). Without a digest, that is all or none.
+    pub left_after_a_loss: u8,
 }
 
 impl Span {
-    /// The span once a reading with this number and `digest` has been delivered.
+    /// The span once a reading has been delivered.
     #[inline]
-    pub fn after(known: Option<Self>, key_seq: u64, digest: Option<u32>) -> Self {
+    pub fn after(
+        known: Option<Self>,
+        Delivery { key_seq, digest, follows_a_loss, is_replayed }: Delivery,
+    ) -> Self {
         let run = known.filter(|it| it.last.checked_add(1) == Some(key_seq));
-        Self { digest, ..Self::from(run.map_or(key_seq, |it| it.first)..=key_seq) }
+        let left_after_a_loss = match known {
+            _ if digest.is_none() => 0,
+            Some(it) => it.left_after_a_loss.saturating_sub(u8::from(!is_replayed)),
+            None => READINGS_AFTER_A_LOSS * u8::from(follows_a_loss),
+        };
+        Self { first: run.map_or(key_seq, |it| it.first), last: key_seq, digest, left_after_a_loss }
     }
 
-    /// Its first number and any digest, in eight bytes. With a digest, it forgets numbers that are 2^32 below the last.
+    /// Later numbers may have been saved and lost, so a gap after the last is not waited at for ever.
+    #[inline]
+    pub fn precedes_a_loss(self) -> bool {
+        self.left_after_a_loss > 0
+    }
+
+    /// All but its last number, in eight bytes. With a digest, it forgets numbers that are 2^32 below the last, or 2^24 if it
+    /// precedes a loss.
     #[inline]
     pub(super) fn front(self) -> u64 {
-        let distance = self.last.saturating_sub(self.first).min(u32::MAX.into());
-        self.digest.map_or(self.first, |digest| distance | u64::from(digest) << 32)
+        let Some(digest) = self.digest else { return self.first };
+        let bits = if self.precedes_a_loss() { LEFT_AFTER_A_LOSS_AT } else { u32::BITS };
+        let distance = self.last.saturating_sub(self.first).min((1 << bits) - 1);
+        distance | u64::from(self.left_after_a_loss) << LEFT_AFTER_A_LOSS_AT | u64::from(digest) << u32::BITS
     }
 
-    /// The first number, the last and the digest that have this [`front`](Self::front).
+    /// The one that has this [`front`](Self::front), in a row with these `flags`.
     #[inline]
-    pub(super) fn of_front(front: u64, last: u64, has_digest: bool) -> (u64, u64, Option<u32>) {
-        match has_digest {
-            true => (last.saturating_sub(u64::from(front as u32)), last, Some((front >> 32) as u32)),
-            false => (front, last, None),
-        }
+    pub(super) fn of_front(front: u64, last: u64, has_digest: bool, flags: u16) -> Self {
+        let (low, digest) = (front as u32, Some((front >> u32::BITS) as u32));
+        let (distance, left_after_a_loss) = match (has_digest, flags & PRECEDES_A_LOSS != 0) {
+            (true, false) => (low, 0),
+            (true, true) => (low % (1 << LEFT_AFTER_A_LOSS_AT), (low >> LEFT_AFTER_A_LOSS_AT) as u8),
+            (false, is_lossy) => {
+                return Self {
+                    left_after_a_loss: READINGS_AFTER_A_LOSS * u8::from(is_lossy),
+                    ..Self::from(front..=last)
+                };
+            }
+        };
+        Self { first: last.saturating_sub(distance.into()), last, digest, left_after_a_loss }
     }
 }
 
 impl From<RangeInclusive<u64>> for Span {
     fn from(numbers: RangeInclusive<u64>) -> Self {
-        Self { first: *numbers.start(), last: *numbers.end(), digest: None, precedes_a_loss: false }
+        Self { first: *numbers.start(), last: *numbers.end(), digest: None, left_after_a_loss: 0 }
     }
 }
 
@@ -77,24 +106,18 @@ impl<'a> Row<'a> {
         let (front, last) = (header.get_u64_le(), header.get_u64_le());
         let (saved_in_second, head) = (header.get_u32_le(), header.get_u16_le());
         let key = rest.get(..(head & LENGTH).into())?;
-        Some(Self::new(key, Span::of_front(front, last, head & HAS_DIGEST != 0), saved_in_second, head))
+        Some(Self::new(key, Span::of_front(front, last, head & HAS_DIGEST != 0, head), saved_in_second, head))
     }
 
-    /// Only the top two bits of `flags` count.
+    /// Only the top bit of `flags` counts.
     #[inline]
-    pub(super) fn new(
-        key: &'a [u8],
-        (first, last, digest): (u64, u64, Option<u32>),
-        saved_in_second: u32,
-        flags: u16,
-    ) -> Self {
-        let span = Span { first, last, digest, precedes_a_loss: flags & PRECEDES_A_LOSS != 0 };
+    pub(super) fn new(key: &'a [u8], span: Span, saved_in_second: u32, flags: u16) -> Self {
         Self { key, span, saved_in_second, is_undated: flags & UNDATED != 0 }
     }
 
     #[inline]
     pub(super) fn flags(&self) -> u16 {
-        (UNDATED * u16::from(self.is_undated)) | (PRECEDES_A_LOSS * u16::from(self.span.precedes_a_loss))
+        (UNDATED * u16::from(self.is_undated)) | (PRECEDES_A_LOSS * u16::from(self.span.precedes_a_loss()))
     }
 
     pub fn write(&self, mut out: impl BufMut) {
@@ -107,12 +130,13 @@ impl<'a> Row<'a> {
 
     /// The same, where later records of its key may have been lost.
     pub fn after_a_loss(self) -> Self {
-        Self { span: Span { precedes_a_loss: true, ..self.span }, ..self }
+        Self { span: Span { left_after_a_loss: READINGS_AFTER_A_LOSS, ..self.span }, ..self }
     }
 
     /// The same, where any of its numbers may be of a record that is lost. None is delivered again, or called delivered.
     pub fn after_a_gap(self) -> Self {
-        Self { span: Span { first: self.span.last.saturating_add(1), digest: None, ..self.span }, ..self }
+        let row = Self { span: Span::from(self.span.last.saturating_add(1)..=self.span.last), ..self };
+        if self.span.precedes_a_loss() { row.after_a_loss() } else { row }
     }
 
     /// Whether a sweep of the keys that are `silent_since` could forget it. None that dates it comes before `swept_from`.

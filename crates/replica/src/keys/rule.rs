@@ -107,7 +107,7 @@ impl Verdict {
 fn predecessor(record: &Record<'_>, key_seq: u64, known: Option<Span>, terms: Terms) -> Option<u64> {
     let given = record.numbering.predecessor(key_seq);
     let after_a_loss =
-        known.map_or(terms.follows_a_loss, |it| it.precedes_a_loss).then_some(KEY_SEQ_WAIT_AFTER_A_LOSS);
+        known.map_or(terms.follows_a_loss, Span::precedes_a_loss).then_some(KEY_SEQ_WAIT_AFTER_A_LOSS);
     match record.jumps.then_some(Duration::ZERO).or(terms.wait).or(after_a_loss) {
         _ if record.numbering.is_named() => given,
         Some(wait) if record.numbering.waited() >= Some(wait) => None,
@@ -170,7 +170,7 @@ mod tests {
         let passes = |known, wait| {
             waits.map(|it| judge(2000, Numbering::silent(2000, None, it), known, wait) == AfterAGap)
         };
-        let lossy = known().map(|it| Span { precedes_a_loss: true, ..it });
+        let lossy = known().map(|it| Span { left_after_a_loss: 1, ..it });
         assert_eq!(passes(known(), None), [false; 4]);
         assert_eq!(passes(lossy, None), [false, false, true, true]);
         assert_eq!(passes(known(), Some(MINUTE)), [false, false, false, true]);

@@ -9,7 +9,10 @@ const READING: Record<'static> = Record::new(KeyHash(0), b"van-7", b"");
 
 fn save(table: &mut KeyTable, second: u64, key: &str, key_seq: u64) {
     let record = Record { key_seq: Some(key_seq), ..Record::new(KeyHash(0), key.as_bytes(), b"") };
-    table.add(&Block::parse(pack_records(0, Timestamp(second * 1000), None, [record])).unwrap(), true);
+    table.add(
+        &Block::parse(pack_records(0, Timestamp(second * 1000), None, [record])).unwrap(),
+        Some(&Default::default()),
+    );
 }
 
 /// What a key has once `save` has been given these numbers.
@@ -22,15 +25,15 @@ fn verdicts<const N: usize>(table: &KeyTable, numbers: [u64; N]) -> [Verdict; N]
 }
 
 #[test]
-fn a_key_precedes_a_loss_until_its_next_reading_and_a_gap_is_not_called_saved() {
+fn a_key_precedes_a_loss_for_many_readings_and_a_gap_is_not_called_saved() {
     let mut table = KeyTable::default();
     save(&mut table, 0, "van-7", 5);
     let (mut heir, mut row) = (KeyTable::default(), Vec::new());
     table.row_at(0).unwrap().after_a_loss().write(&mut row);
     heir.inherit(&row);
-    assert_eq!(heir.get(b"van-7"), saved(5..=5).map(|it| Span { precedes_a_loss: true, ..it }));
+    assert_eq!(heir.get(b"van-7"), saved(5..=5).map(|it| Span { left_after_a_loss: u8::MAX, ..it }));
     save(&mut heir, 0, "van-7", 9);
-    assert_eq!(heir.get(b"van-7"), saved(9..=9));
+    assert_eq!(heir.get(b"van-7"), saved(9..=9).map(|it| Span { left_after_a_loss: u8::MAX - 1, ..it }));
     assert_eq!(
         verdicts(&heir, [7, 9, 10, 11]),
         [Verdict::Passed, Verdict::Repeat, Verdict::Next, Verdict::Early]
@@ -52,11 +55,11 @@ fn a_kept_reading_changes_no_row_and_an_older_releases_entry_leaves_no_digest() 
         let record = Record { key_seq: Some(key_seq), numbering, ..READING };
         Block::parse(pack_records(0, Timestamp(0), None, [record])).unwrap()
     };
-    table.add(&block(Numbering::PLAIN, 5), false);
-    table.add(&block(Numbering::KEPT, 2), true);
+    table.add(&block(Numbering::PLAIN, 5), None);
+    table.add(&block(Numbering::KEPT, 2), Some(&Default::default()));
     assert_eq!(table.get(b"van-7"), Some(Span::from(5..=5)));
     assert_eq!(verdicts(&table, [5]), [Verdict::Copy]);
-    table.add(&block(Numbering::PLAIN, 6), true);
+    table.add(&block(Numbering::PLAIN, 6), Some(&Default::default()));
     assert_eq!(table.get(b"van-7"), saved(5..=6));
 }
 
@@ -79,7 +82,7 @@ fn pages_without_digests_are_read_in_the_order_of_their_keys() {
         codec::decode(&codec::encode(&(5_u32, Bytes::from_static(&[1]), vec![5_u32], vec![page]))).unwrap();
     let encoded = table.into_encoded();
     let found = Vec::from_iter(rows(&encoded).map(|it| (it.key, it.span, it.saved_in_second)));
-    let bus = Span { precedes_a_loss: true, ..Span::from(1..=1 << 32) };
+    let bus = Span { left_after_a_loss: u8::MAX, ..Span::from(1..=1 << 32) };
     assert_eq!(found, [(&b"bus"[..], bus, 6), (b"van", Span::from(7..=9), 5)]);
 }
 
@@ -149,7 +152,13 @@ fn a_replica_that_restarts_stamps_rows_as_the_others_do() {
 
 fn row(key: &[u8], last: u64, second: u32) -> Vec<u8> {
     let mut bytes = Vec::new();
-    Row::new(key, (last / 2, last, (last % 3 == 1).then_some(last as u32)), second, 0).write(&mut bytes);
+    Row::new(
+        key,
+        Span { digest: (last % 3 == 1).then_some(last as u32), ..Span::from(last / 2..=last) },
+        second,
+        0,
+    )
+    .write(&mut bytes);
     bytes
 }
 

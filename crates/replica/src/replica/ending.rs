@@ -1,5 +1,6 @@
 //! A replica's last duties: settling unanswered records, naming its children, and becoming a file.
 
+use tidelog_protocol::wire::Decided;
 use tidelog_protocol::{Ending, Partition, ProducerId};
 use tidelog_storage::Store;
 
@@ -21,9 +22,9 @@ impl Replica {
             || self.published.is_some_and(|ending| self.group.applied().index >= ending.position.index)
     }
 
-    /// How many of a session's numbers are in the partition. Only a final replica may say.
-    pub fn final_count(&self, producer: ProducerId) -> Option<u64> {
-        self.is_final().then(|| self.state.known_producers().get(producer).map_or(0, |row| row.next_seq))
+    /// What the partition has made of a session's numbers. Only a final replica may say.
+    pub fn finally_decided(&self, producer: ProducerId) -> Option<Decided> {
+        self.is_final().then(|| self.state.known_producers().decided(producer))
     }
 
     /// The children, as this replica's own log tells of them, which is before the map does.

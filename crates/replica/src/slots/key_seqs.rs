@@ -10,7 +10,7 @@ use tidelog_protocol::{
 
 use super::Drafting;
 use crate::Verdict;
-use crate::keys::Span;
+use crate::keys::{Delivery, Span};
 
 /// Fails unless each of the `records` from `first` on can be acknowledged once those before it are stored. It changes nothing.
 pub(super) fn judge(records: &[u8], first: u32, drafting: Drafting<'_>) -> Result<(), AckStatus> {
@@ -42,9 +42,9 @@ pub(super) fn judge(records: &[u8], first: u32, drafting: Drafting<'_>) -> Resul
                 known.map(|it| it.last.saturating_add(1)).or(record.numbering.predecessor(key_seq));
             return Err(AckStatus::Misnumbered { record: index, expected });
         }
-        // Most of a fleet's batches have one record, and need no map. No digest decides whether a batch is refused.
+        // Most of a fleet's batches have one record, and need no map.
         if verdict.is_delivered() && !records.0.is_empty() {
-            in_batch.insert(record.key, Span::after(known, key_seq, None));
+            in_batch.insert(record.key, Span::after(known, Delivery::of(&record, key_seq, drafting.terms)));
         }
     }
     Ok(())

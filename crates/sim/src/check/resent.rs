@@ -1,7 +1,7 @@
 //! P7: a reading that carries its van's own number is delivered once, however often it is sent, and otherwise kept.
 
 use tidelog_client::Reason;
-use tidelog_protocol::{Instant, Predecessor, StreamId};
+use tidelog_protocol::{Instant, PartitionId, Predecessor, READINGS_AFTER_A_LOSS, StreamId};
 
 use super::{Checked, Checker};
 use crate::{Answer, Reading, Write, require};
@@ -13,16 +13,19 @@ impl Checker {
             let is_whole = stream.is_some_and(|stream| self.lineage.is_fully_read(stream));
             let writes = log.iter().map(|(place, id)| (place, &self.history[*id]));
             let numbered = writes.filter_map(|(place, write)| Some((place, write.reading.key_seq?, write)));
-            for [(earlier, first, old), (later, second, new)] in numbered.collect::<Vec<_>>().array_windows()
-            {
+            let numbered = Vec::from_iter(numbered);
+            for (at, [(earlier, first, old), (later, second, new)]) in numbered.array_windows().enumerate() {
                 let stored_by = new.saved_in().map_or(Instant::NEVER, |_| new.answered_at);
-                // A key may go on past a partition that may have lost some of its records.
-                let may_jump =
-                    match new.reading.key_seq_after {
-                        Some(Predecessor::Number(predecessor)) => predecessor <= *first,
-                        Some(Predecessor::None) => true,
-                        None => stream.is_some_and(|it| self.has_a_wait(it)),
-                    } || self.lineage.may_have_lost(van.hash(), earlier.partition..later.partition);
+                // A key may go on past a partition that may have lost some of its records, until it has had many readings since.
+                let long_ago =
+                    at.checked_sub(READINGS_AFTER_A_LOSS.into()).map(|at| numbered[at].0.partition);
+                let may_jump = match new.reading.key_seq_after {
+                    Some(Predecessor::Number(predecessor)) => predecessor <= *first,
+                    Some(Predecessor::None) => true,
+                    None => stream.is_some_and(|it| self.has_a_wait(it)),
+                } || self
+                    .lineage
+                    .may_have_lost(van.hash(), long_ago.unwrap_or(PartitionId(0))..later.partition);
                 let follows = if is_whole && !may_jump { *second == first + 1 } else { second > first };
                 require!(
                     Resent,

@@ -20,6 +20,8 @@ pub(crate) struct Gateway {
     pub unanswered: Vec<WriteId>,
     /// The only number that it lets a key begin with.
     pub first_key_seq: Option<u64>,
+    /// Whether its readings may jump, as a replay's do.
+    pub lets_vans_jump: bool,
     /// Whether its records carry receipts.
     pub gives_receipts: bool,
     /// Other gateways' writes that it has tried again, and what became of each.
@@ -49,6 +51,7 @@ impl Gateway {
             pool,
             options,
             first_key_seq: None,
+            lets_vans_jump: false,
             unanswered: Vec::new(),
             gives_receipts: false,
             second_attempts: Vec::new(),
@@ -86,6 +89,7 @@ impl Gateway {
             key_seq: reading.key_seq,
             key_seq_after: reading.key_seq_after,
             may_be_first,
+            may_jump: self.lets_vans_jump,
             deadline,
             receipt,
             ..Write::new(&key, &value)

@@ -109,6 +109,11 @@ impl World {
         self.gateways[by.gateway].first_key_seq = Some(key_seq);
     }
 
+    /// Has a producer's gateway say of every reading that it may jump.
+    pub fn let_vans_jump(&mut self, by: Producer) {
+        self.gateways[by.gateway].lets_vans_jump = true;
+    }
+
     /// Hands a reading to a producer. `None` if its buffer is full.
     pub fn write(
         &mut self,

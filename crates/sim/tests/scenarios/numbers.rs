@@ -4,7 +4,7 @@
 
 use tidelog_client::{Error, Outcome, ReaderOptions, Reason};
 use tidelog_control::Standing;
-use tidelog_protocol::{HashRange, KEY_SEQ_WAIT_AFTER_A_LOSS, Predecessor};
+use tidelog_protocol::{HashRange, KEY_SEQ_WAIT_AFTER_A_LOSS, Predecessor, READINGS_AFTER_A_LOSS};
 use tidelog_sim::{Answer, Progress, WriteId};
 
 use crate::crashes::Kind;
@@ -209,10 +209,10 @@ fn after_a_restore_a_silent_van_has_time_to_resend_and_one_that_names_predecesso
         (1..4).for_each(|van| expect_outcome(s, numbered(van, 6), "refused"));
         s.wait(KEY_SEQ_WAIT_AFTER_A_LOSS - secs(3));
         expect_outcome(s, numbered(2, 6), "refused");
-        // This van still has its readings. Once it has gone on, its key is like any other.
-        (3..5).for_each(|key_seq| expect_outcome(s, numbered(1, key_seq), "stored"));
+        // This van still has its readings.
+        (3..6).for_each(|key_seq| expect_outcome(s, numbered(1, key_seq), "stored"));
         s.wait(secs(6));
-        expect_outcome(s, numbered(1, 6), "refused");
+        expect_outcome(s, numbered(1, 6), "stored");
         expect_outcome(s, numbered(2, 7), "refused");
         expect_outcome(s, numbered(2, 6), "stored");
         expect_outcome(s, numbered(2, 7), "stored");
@@ -309,8 +309,7 @@ fn a_wait_frees_a_silent_van_that_has_had_only_some_of_its_lost_readings_back() 
 }
 
 #[test]
-#[should_panic(expected = "the van is still refused")]
-fn known_issue_a_silent_van_goes_on_after_only_some_of_its_lost_readings_have_come_back() {
+fn a_silent_van_goes_on_after_only_some_of_its_lost_readings_have_come_back() {
     archiving(3, 1).losing_records().play(|s| {
         lose_the_latest_readings(s, 2);
         expect_outcome(s, numbered(1, 3), "stored");
@@ -320,6 +319,88 @@ fn known_issue_a_silent_van_goes_on_after_only_some_of_its_lost_readings_have_co
         let is_saved = matches!(s.answer_to(write), Answer::Saved(..));
         s.expect(Promise::Recovery, is_saved, "the van is still refused");
     });
+}
+
+#[test]
+fn a_silent_van_goes_on_after_a_late_gateway_has_taken_its_key_past_some_lost_readings() {
+    archiving(3, 1).losing_records().play(|s| {
+        lose_the_latest_readings(s, 2);
+        // The archive has nothing of van 9.
+        expect_outcome(s, numbered(9, 0), "stored");
+        expect_jumps(s, [numbered(1, 4), numbered(9, 2)]);
+        let open = s.map().open_partitions(s.map().streams().next().unwrap().id).next().unwrap().id;
+        s.rolled(open);
+        expect_jumps(s, [numbered(1, 6), numbered(9, 6)]);
+    });
+}
+
+#[test]
+fn a_key_is_past_a_loss_once_it_has_had_many_readings_that_are_no_replay() {
+    archiving(3, 1).losing_records().on_seeds(2).play(|s| {
+        lose_the_latest_readings(s, 4);
+        let end = 3 + u64::from(READINGS_AFTER_A_LOSS);
+        send_all(s, (3..end).map(|it| numbered(1, it)));
+        send_all(s, (3..end - 1).map(|it| numbered(2, it)));
+        let replay = s.write_through(1);
+        s.let_vans_jump(replay);
+        send_all(s, (3..end).map(|it| numbered(3, it)));
+        s.write_through(0);
+        expect_outcome(s, numbered(1, end + 1), "refused");
+        expect_jumps(s, [2, 3].map(|van| numbered(van, end + 1)));
+        expect_outcome(s, numbered(1, end + 1), "refused");
+    });
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Meanwhile {
+    Nothing,
+    AnElection,
+    ASeal,
+    ARelease,
+}
+
+/// The answer is lost, and by the time that the producer asks, the key table no longer says which readings were delivered.
+#[test]
+fn each_reading_whose_ack_is_lost_is_told_the_truth_though_its_key_has_gone_on() {
+    use Meanwhile::*;
+    for meanwhile in [Nothing, AnElection, ASeal, ARelease] {
+        archiving(5, 1).variant(format!("{meanwhile:?}")).play(|s| {
+            let (leader, entry_node) = (s.leader(P1), s.outsider(P1));
+            s.write_through(entry_node);
+            let gateway = s.gateway();
+            send_all(s, [numbered(7, 1), numbered(8, 1)]);
+            let lost = s.hold(answers().from(leader));
+            let skipping = [after(7, 2, None), after(7, 9, Some(2)), after(7, 20, Some(9))];
+            let mut delivered = Vec::from_iter(skipping.map(|it| s.send(it)));
+            let [passed, early] = [numbered(7, 5), numbered(8, 3)].map(|it| s.send(it));
+            delivered.extend((1..=300).map(|it| s.send(numbered(9, it))));
+            s.wait(ms(100));
+            s.pause(gateway);
+            s.lift(lost);
+            match meanwhile {
+                Nothing => {}
+                AnElection => {
+                    s.kill(leader);
+                    s.successor(P1, leader);
+                }
+                ASeal | ARelease => {
+                    s.rolled(P1);
+                    s.wait(secs(3));
+                }
+            }
+            if meanwhile == ARelease {
+                until_released(s, P1);
+            }
+            s.resume(gateway);
+            delivered.iter().for_each(|write| _ = s.saved(*write));
+            let answers = [passed, early].map(|it| s.answer_to(it));
+            let is_right = matches!(answers, [Answer::Unknown(_), Answer::Refused(_)]);
+            s.expect(Promise::Resent, is_right, format_args!("the others are {answers:?}"));
+            let kept = Vec::from_iter(delivered.iter().filter(|it| s.is_kept(**it)));
+            s.expect(Promise::Resent, kept.is_empty(), format_args!("{kept:?} are delivered, and kept too"));
+            s.expect(Promise::Resent, count(s, "stray") == 0, "a delivered reading is called a stray");
+        });
+    }
 }
 
 /// A reader has had so many of two readings, and stops. Retention deletes them, and what follows, before it goes on.

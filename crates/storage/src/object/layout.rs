@@ -248,7 +248,11 @@ impl Layout {
     }
 
     /// How many of a producer's numbers the partition decided, from the bytes of its piece.
-    pub fn count_saved(&self, producer: ProducerId, piece: &[u8]) -> Result<u64, Malformed> {
+    pub fn count_saved(
+        &self,
+        producer: ProducerId,
+        piece: &[u8],
+    ) -> Result<tidelog_protocol::wire::Decided, Malformed> {
         let at = self.footer.producer_piece(producer).filter(|it| it.holds(piece)).ok_or(Malformed)?.at;
         Ok(count_in(&codec::decode(piece::open(piece, self.footer.id.seed(at))?)?, producer))
     }

@@ -24,7 +24,7 @@ const USUAL_MAX_BYTES: u64 = 256 << 10;
 /// A footer can be checked before it is known where it goes.
 const ANYWHERE: u64 = u64::MAX;
 
-/// Part of a producer table, in order: how many of each producer's numbers the partition decided.
+/// Part of a producer table, in order. Each producer has the [rows](tidelog_protocol::wire::Decided::to_rows) of what was decided.
 pub type ProducerCounts = Vec<(ProducerId, u64)>;
 
 /// A read of a table ends with the piece that takes it to this size.

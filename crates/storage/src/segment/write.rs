@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use tidelog_protocol::{Ending, Partition, Version, codec, marks};
+use tidelog_protocol::{Ending, Partition, ProducerId, Version, codec, marks};
 
 use super::chunk::lay_out;
 use super::{Footer, Pieces, ProducerCounts, SegmentFile, Stub};
@@ -128,6 +128,14 @@ fn write_chunks(appending: &Appending, written: &mut Appended) -> Result<(), Wri
     Ok(())
 }
 
+/// All of a producer's rows are in one piece.
+fn pieces_of(mut rows: &[(ProducerId, u64)]) -> impl Iterator<Item = &[(ProducerId, u64)]> {
+    std::iter::from_fn(move || {
+        let (last, _) = *rows.get(PRODUCERS_A_PIECE - 1).or(rows.last())?;
+        rows.split_off(..rows.partition_point(|(producer, _)| *producer <= last))
+    })
+}
+
 /// Finishes the file that has the chunks of `written` so far. The rename is the one step that turns a log into a sealed
 /// file, and until then nothing that the log relies on has changed.
 pub fn seal(appending: &Appending, written: &mut Appended, closing: Closing) -> Result<Footer, WriteError> {
@@ -149,8 +157,7 @@ pub fn seal(appending: &Appending, written: &mut Appended, closing: Closing) -> 
         piece::close(&mut bytes, start, file.seed(at + start as u64));
         Ok(Region::of(at + start as u64, &bytes[start..]))
     };
-    let producers = producers
-        .chunks(PRODUCERS_A_PIECE)
+    let producers = pieces_of(producers)
         .map(|counts| Ok((counts[0].0, add_piece(&codec::encode(counts))?)))
         .collect::<Result<_, WriteError>>()?;
     let keys = keys.chunks(KEY_BYTES_A_PIECE).map(add_piece).collect::<Result<_, _>>()?;

@@ -100,8 +100,8 @@ pub enum Event {
     Counted {
         /// As given.
         ticket: u64,
-        /// How many of the producer's numbers the partition decided.
-        result: Result<u64, Unavailable>,
+        /// What the partition made of the producer's numbers.
+        result: Result<tidelog_protocol::wire::Decided, Unavailable>,
     },
     /// The answer to [`Store::read_keys`].
     Keys {

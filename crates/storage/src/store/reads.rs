@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, btree_map};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidelog_protocol::wire::Decided;
 use tidelog_protocol::{HashRange, LogId, Offset, PartitionId, ProducerId, Sieve, codec};
 
 use super::{Event, Store};
@@ -258,7 +259,7 @@ impl Store {
         let footer = self.shelf.footers.get(partition).filter(|footer| self.is_ours(footer));
         let known = footer.and_then(|footer| match footer.producer_piece(producer) {
             Some(piece) => Some(count_in(&*self.shelf.counts.get((partition, piece.at))?, producer)),
-            None => Some(0),
+            None => Some(Decided::default()),
         });
         match known {
             Some(count) => self.events.push_back(Event::Counted { ticket, result: Ok(count) }),
@@ -290,7 +291,7 @@ impl Store {
     ) {
         for (ticket, producer) in asked.iter().copied() {
             let result = read.as_ref().map_err(|_| Unavailable).and_then(|(pieces, footer)| {
-                let Some(piece) = footer.producer_piece(producer) else { return Ok(0) };
+                let Some(piece) = footer.producer_piece(producer) else { return Ok(Decided::default()) };
                 Ok(count_in(pieces[&piece.at].as_deref().map_err(|_| Unavailable)?, producer))
             });
             self.events.push_back(Event::Counted { ticket, result });
@@ -326,8 +327,9 @@ fn read_pieces(file: &SegmentFile, footer: &Footer, asked: &[(u64, ProducerId)])
     Ok(pieces)
 }
 
-pub(crate) fn count_in(counts: &ProducerCounts, producer: ProducerId) -> u64 {
-    counts.binary_search_by_key(&producer, |(producer, _)| *producer).map_or(0, |at| counts[at].1)
+pub(crate) fn count_in(counts: &ProducerCounts, producer: ProducerId) -> Decided {
+    let rows = &counts[counts.partition_point(|(other, _)| *other < producer)..];
+    Decided::from_rows(rows.iter().take_while(|(other, _)| *other == producer).map(|(_, number)| *number))
 }
 
 #[cfg(test)]

@@ -440,5 +440,5 @@ fn a_footer_takes_no_count_from_another_objects_producer_table() {
     let layout = Layout::parse(ID, &ours).unwrap();
     let span = layout.producer_span(producer).unwrap();
     let count_in = |file: &[u8]| layout.count_saved(producer, &file[span.start as usize..span.end as usize]);
-    assert_eq!((count_in(&ours).ok(), count_in(&theirs).ok()), (Some(5), None));
+    assert_eq!((count_in(&ours).ok().map(|it| it.next_seq), count_in(&theirs).ok()), (Some(5), None));
 }

@@ -249,7 +249,7 @@ impl Reads {
             }
             Ask::Count(producer) => {
                 let Some(span) = source.layout.producer_span(producer) else {
-                    return Ok(Event::Counted(ticket, Ok(0)));
+                    return Ok(Event::Counted(ticket, Ok(Default::default())));
                 };
                 let key = Key::Producers(upload, span.start);
                 self.producers.get(key).map(|piece| question.count_in(&piece)).ok_or_else(|| {

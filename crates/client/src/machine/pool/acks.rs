@@ -127,12 +127,12 @@ impl<T> Pool<T> {
                 self.endpoints.on_leader_found(now, conn, partition);
                 self.hurry(now);
             }
-            AckStatus::Sealed { next_seq, routes } => {
-                if next_seq > queue.next_seq() {
+            AckStatus::Sealed { decided, routes } => {
+                if decided.next_seq > queue.next_seq() {
                     marks::reached("sealed parent had records that were in doubt");
                     self.producers[owner].is_bound = true;
                 }
-                queue.decide(now, next_seq, &Placement::UNTOLD, &mut self.buffer);
+                queue.decide_finally(now, decided, &mut self.buffer);
                 self.redirect(now, slot, &routes);
             }
             AckStatus::Bounced { first_seq, routes } if queue.is_cleared_by_bounce(first_seq) => {
@@ -148,10 +148,10 @@ impl<T> Pool<T> {
                 queue.give_up_unconfirmed(Reason::Expired, &mut self.buffer);
                 self.redirect(now, slot, &routes);
             }
-            AckStatus::Moved { next_seq, routes } => {
+            AckStatus::Moved { decided, routes } => {
                 marks::reached("a moved partition settled the readings in doubt");
                 queue.give_up_unnumbered(Reason::Expired, &mut self.buffer);
-                queue.decide(now, next_seq, &Placement::UNTOLD, &mut self.buffer);
+                queue.decide_finally(now, decided, &mut self.buffer);
                 self.redirect(now, slot, &routes);
             }
             AckStatus::Busy => {

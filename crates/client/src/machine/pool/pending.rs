@@ -190,7 +190,7 @@ impl<T> Buffer<T> {
             return (Numbering::named(write.key_seq, predecessor).expect("it has been checked"), None);
         }
         let key = KeyId::new(owner.scope(), write.key);
-        let numbering = self.unsaved.on_submitted(key, key_seq, write.may_jump);
+        let numbering = self.unsaved.on_submitted(key, key_seq);
         // A wait takes it past a gap, but does not make it its key's first.
         let waited = numbering.waited().filter(|_| self.unsaved.is_at_a_gap(key, key_seq));
         let less_one = Numbering::silent(key_seq, key_seq.checked_sub(1), waited);
@@ -229,15 +229,6 @@ impl<T> Buffer<T> {
             Outcome::Refused(Reason::EarlierGivenUp) => self.unsaved.on_refused(key, key_seq, 0),
             _ => self.unsaved.on_failed(key, key_seq),
         }
-    }
-
-    /// Whether the record's key has passed it only by a jump of this producer's own, between its first attempt and this one.
-    pub fn is_behind_its_own_jump(&self, record: &Pending<T>) -> bool {
-        let reading = record
-            .silent_key
-            .filter(|_| record.may_be_stored && !record.was_forgotten)
-            .zip(record.record().key_seq);
-        reading.is_some_and(|(key, key_seq)| self.unsaved.is_followed_by_a_jump(key, key_seq))
     }
 
     /// The record is settled, and its memory can take another.

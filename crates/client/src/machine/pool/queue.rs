@@ -16,7 +16,7 @@
 use std::time::Duration;
 
 use tidelog_protocol::timing::{ACK_TIMEOUT, BACKOFF, CONNECT_TIMEOUT};
-use tidelog_protocol::wire::Skip;
+use tidelog_protocol::wire::{Decided, Skip};
 use tidelog_protocol::{Instant, KeyHash, Offset, PartitionId, ProducerId, Random, Record, marks};
 
 use super::ProducerHandle;
@@ -112,23 +112,29 @@ pub(super) struct Placement<'a> {
 }
 
 impl Placement<'_> {
-    /// For a count, which says only that records were decided.
-    pub const UNTOLD: Placement<'static> = Placement { first_seq: u64::MAX, first_offset: 0, skipped: &[] };
-
-    /// What became of each number from `from` on.
-    fn each(&self, from: u64) -> impl Iterator<Item = Option<Result<Offset, Skip>>> {
-        let (mut skipped, mut offsetless) = (self.skipped, 0);
+    /// What became of each number from `from` on. One of an earlier batch has no offset.
+    fn each(&self, from: u64) -> impl Iterator<Item = Result<Offset, Skip>> {
+        let (mut earlier, mut skipped) =
+            self.skipped.split_at(self.skipped.partition_point(|it| it.0 < self.first_seq));
+        let mut offsetless = 0;
         (from..).map(move |seq| {
+            let Some(before) = seq.checked_sub(self.first_seq) else {
+                while let [(_, Skip::Unsaved { end }), rest @ ..] = earlier
+                    && *end <= seq
+                {
+                    earlier = rest;
+                }
+                return Err(earlier.first().filter(|it| it.0 <= seq).map_or(Skip::AlreadySaved, |it| it.1));
+            };
             while let [(earlier, skip), rest @ ..] = skipped
                 && *earlier < seq
             {
                 (skipped, offsetless) = (rest, offsetless + u64::from(!skip.is_kept()));
             }
-            let before = seq.checked_sub(self.first_seq)?;
-            Some(match skipped.first() {
+            match skipped.first() {
                 Some(&(own, skip)) if own == seq => Err(skip),
                 _ => Ok(self.first_offset.wrapping_add(before).wrapping_sub(offsetless)),
-            })
+            }
         })
     }
 }
@@ -430,6 +436,14 @@ impl<T> Queue<T> {
         self.numbered = self.numbered.max(self.cursor);
     }
 
+    /// Settles every number that a partition which has ended has decided.
+    pub fn decide_finally(&mut self, now: Instant, decided: Decided, buffer: &mut Buffer<T>) {
+        let skipped =
+            Vec::from_iter(decided.unsaved.iter().map(|it| (it.start, Skip::Unsaved { end: it.end })));
+        let placement = Placement { first_seq: u64::MAX, first_offset: 0, skipped: &skipped };
+        self.decide(now, decided.next_seq, &placement, buffer);
+    }
+
     /// Settles every number below `next_seq`.
     pub fn decide(&mut self, now: Instant, next_seq: u64, placement: &Placement<'_>, buffer: &mut Buffer<T>) {
         let count = next_seq.saturating_sub(self.next_seq).min(self.numbered as u64);
@@ -452,52 +466,45 @@ impl<T> Queue<T> {
         }
     }
 
-    fn settle(
-        &mut self,
-        mut record: Pending<T>,
-        place: Option<Result<Offset, Skip>>,
-        buffer: &mut Buffer<T>,
-    ) {
+    fn settle(&mut self, mut record: Pending<T>, place: Result<Offset, Skip>, buffer: &mut Buffer<T>) {
         let saved = |offset| Outcome::Saved { partition: self.partition, offset };
         if record.is_answered() {
             return;
         }
         // The record has been counted already.
         if let Some(reason) = self.withdrawn.as_ref().and_then(|it| it.reason_for(self.next_seq - 1, &record))
-            && matches!(place, None | Some(Err(Skip::Filler)))
+            && matches!(place, Err(Skip::Unsaved { .. } | Skip::Filler))
         {
-            buffer.give_up(&mut record, place.is_none(), reason.clone());
+            buffer.give_up(&mut record, place != Err(Skip::Filler), reason.clone());
             return buffer.recycle(record);
         }
         let outcome = match place {
-            Some(Ok(offset)) => saved(Some(offset)),
-            Some(Err(Skip::Passed)) if !buffer.is_behind_its_own_jump(&record) => {
-                Outcome::Unknown(Reason::Passed)
-            }
-            Some(Err(Skip::Stray | Skip::Passed)) if record.flags_stray => {
+            Ok(offset) => saved(Some(offset)),
+            Err(Skip::Passed) => Outcome::Unknown(Reason::Passed),
+            Err(Skip::Stray) if record.flags_stray => {
                 Outcome::Unknown(Reason::Stray { partition: self.partition })
             }
-            Some(Err(Skip::AlreadySaved | Skip::Copy | Skip::Stray | Skip::Passed)) => saved(None),
-            Some(Err(Skip::SavedAt { partition, offset })) => {
-                Outcome::Saved { partition, offset: Some(offset) }
+            Err(Skip::AlreadySaved | Skip::Copy | Skip::Stray) => saved(None),
+            Err(Skip::SavedAt { partition, offset }) => Outcome::Saved { partition, offset: Some(offset) },
+            Err(Skip::OutOfSequence { expected }) => Outcome::Refused(Reason::OutOfSequence { expected }),
+            Err(Skip::Overtaken) => Outcome::Refused(Reason::Overtaken),
+            Err(Skip::NotFirst) => Outcome::Refused(Reason::EarlierGivenUp),
+            Err(Skip::NoRoomForKey) => Outcome::Refused(Reason::NoRoomForKey),
+            Err(Skip::MayBeForgotten) if record.was_forgotten => Outcome::Unknown(Reason::Expired),
+            Err(Skip::MayBeForgotten) => Outcome::Unknown(Reason::KeyMayHaveExpired),
+            Err(Skip::Filler) => return self.ask_again(record),
+            Err(Skip::Unsaved { .. }) if record.has_key_seq => return self.ask_again(record),
+            Err(Skip::Unsaved { .. }) if record.record().slot_offset.is_some() => {
+                Outcome::Unknown(Reason::KeyMayHaveExpired)
             }
-            Some(Err(Skip::OutOfSequence { expected })) => {
-                Outcome::Refused(Reason::OutOfSequence { expected })
-            }
-            Some(Err(Skip::Overtaken)) => Outcome::Refused(Reason::Overtaken),
-            Some(Err(Skip::NotFirst)) => Outcome::Refused(Reason::EarlierGivenUp),
-            Some(Err(Skip::NoRoomForKey)) => Outcome::Refused(Reason::NoRoomForKey),
-            Some(Err(Skip::MayBeForgotten)) if record.was_forgotten => Outcome::Unknown(Reason::Expired),
-            Some(Err(Skip::MayBeForgotten)) => Outcome::Unknown(Reason::KeyMayHaveExpired),
-            Some(Err(Skip::Filler)) => return self.ask_again(record),
-            None if record.has_key_seq => return self.ask_again(record),
-            None => saved(None),
+            // Nothing turns such a record away. It is only in a stretch that has been joined.
+            Err(Skip::Unsaved { .. }) => saved(None),
         };
         buffer.answer(&mut record, outcome);
         buffer.recycle(record);
     }
 
-    /// The record's number is used up and its status lost. Under a new number, the key table answers.
+    /// The record's number is used up, and all that is known is that it may not be saved. Under a new number, the key table answers.
     fn ask_again(&mut self, mut record: Pending<T>) {
         marks::reached("producer asked again for a key_seq status");
         record.lose_status();
