@@ -154,6 +154,7 @@ async fn restore(
     let folders = salvage::folders_for(&map, &lists);
     let commits = outcomes::inherited_commits(&old, &mut map, &lists);
     drop(lists);
+    map.adopt_replacements(&folders);
     map.forget_uploads(&lost.missing_uploads(bucket, &map).await?);
     let counts = |it: &&Folder| (it.is_intact || !it.logs.is_empty()) && !it.is_outdated(&map, &folders);
     let salvaged_nodes = folders.iter().filter(counts).map(|it| it.node).collect::<BTreeSet<_>>().len();

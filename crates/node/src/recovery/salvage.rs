@@ -172,7 +172,7 @@ impl Salvage {
             folder.logs.insert(id, log);
         }
         self.upload_drafts(bucket, second_attempt, &mut without_tails).await?;
-        let unmended = self.put_back_bad_objects(bucket).await?;
+        let unmended = self.put_back_bad_objects(bucket, &mut folder).await?;
         salvage::add_commits(bucket, self.cluster, &surviving_commits(&mut self.store, &self.map)).await?;
         self.marker.boots.push(self.store.boot());
         self.marker.write(&*self.disk)?;
@@ -224,9 +224,14 @@ impl Salvage {
         Ok(Marker::remove(&*self.disk)?)
     }
 
-    /// The map takes these for archived, so each goes under the name that it has there. The files may be wiped after this,
-    /// so each object is read back first, as before any release. Gives those that are still bad.
-    async fn put_back_bad_objects(&mut self, bucket: &dyn Bucket) -> Result<Vec<PartitionId>, SalvageError> {
+    /// The map takes these for archived, so each goes under the name that it has there. If this build would make another object,
+    /// that gets a new name, which `folder` tells the restore. The files may be wiped after this, so each object is read back
+    /// first, as before any release. Gives those that are still bad.
+    async fn put_back_bad_objects(
+        &mut self,
+        bucket: &dyn Bucket,
+        folder: &mut Folder,
+    ) -> Result<Vec<PartitionId>, SalvageError> {
         let mut unmended = Vec::new();
         for id in self.map.placed_on(self.store.node()).collect::<Vec<_>>() {
             let (Standing::Sealed(&Partition { ending: Some(ending), .. }), Some(object)) =
@@ -256,6 +261,13 @@ impl Salvage {
                     break;
                 }
             }
+            if unmended.last() == Some(&id)
+                && let Some(export) = self.export(id, ending)
+                && let Some(replacement) = salvage::upload(bucket, (id, self.attempt), ending, export).await?
+            {
+                folder.replacements.insert(id, (object, replacement));
+                unmended.pop();
+            }
         }
         Ok(unmended)
     }
@@ -278,7 +290,7 @@ impl Salvage {
 
     fn empty_folder(&self) -> Folder {
         let (node, boots) = (self.store.node(), self.store.boots().collect());
-        Folder { node, boots, is_intact: false, logs: Default::default() }
+        Folder { node, boots, is_intact: false, logs: Default::default(), replacements: Default::default() }
     }
 
     async fn publish(&self, bucket: &dyn Bucket, folder: Folder) -> Result<Folder, SalvageError> {

@@ -542,6 +542,26 @@ fn an_object_from_before_the_upgrade_is_made_again_by_a_salvage() {
     });
 }
 
+/// Longer chunks make another object of the same file, as a later release's format does.
+#[test]
+fn an_object_that_cannot_be_made_again_is_salvaged_under_a_new_name() {
+    let scenario = disaster(3, 1).with_nodes(|it| it.tiering.chunk_bytes = 128);
+    scenario.with_stream(|it| it.local_retention = secs(3600)).play(|s| {
+        (0..3).for_each(|_| s.save_everywhere());
+        s.rolled(P1);
+        s.wait(secs(5));
+        cut_all_power(s);
+        let name = s.object_of(P1).unwrap();
+        s.replace_object(&name, None);
+        for node in s.nodes() {
+            s.reconfigure(node, |it| it.tiering.chunk_bytes = 1 << 20);
+            s.salvage(node).unwrap();
+        }
+        restore_everything(s);
+        s.expect(Promise::Saved, s.object_of(P1) != Some(name), "another object has taken its name");
+    });
+}
+
 #[test]
 fn a_revocation_just_before_every_node_dies_is_salvaged() {
     disaster(3, 1).on_seeds(4).play(|s| {

@@ -21,6 +21,9 @@ pub struct Folder {
     pub is_intact: bool,
     /// Its logs and files.
     pub logs: BTreeMap<PartitionId, Salvaged>,
+    /// The objects that were missing or damaged, each with one that has its records under another name.
+    #[number(1)]
+    pub replacements: BTreeMap<PartitionId, (Object, Object)>,
 }
 
 /// One log or file of a [`Folder`].
@@ -86,6 +89,17 @@ impl Folder {
         let registered = map.node(self.node).and_then(|node| node.boots().next());
         let follows = |other: &Self| other.boots.iter().rev().skip(1).any(|it| Some(it) == self.boots.last());
         registered.is_some_and(|boot| !self.boots.contains(&boot)) || all.iter().any(follows)
+    }
+}
+
+impl Map {
+    /// For a restore. It names the folders' [replacements](Folder::replacements) wherever it has the object that they replace.
+    pub fn adopt_replacements(&mut self, folders: &[Folder]) {
+        for (id, (bad, replacement)) in folders.iter().flat_map(|it| &it.replacements) {
+            if let Some(entry) = self.partitions.get_mut(id).filter(|it| it.object == Some(*bad)) {
+                entry.object = Some(*replacement);
+            }
+        }
     }
 }
 

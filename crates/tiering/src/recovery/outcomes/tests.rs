@@ -38,7 +38,13 @@ fn map() -> Map {
 fn restore(catalogued: &Commits, silent: &[u32], folders: &[(bool, Unfinished)], mut map: Map) -> Commits {
     let list = |(node, (is_intact, log)): (u64, (bool, Unfinished))| List {
         map: map.clone(),
-        folder: Folder { node: NodeId(node), boots: Vec::new(), is_intact, logs: BTreeMap::new() },
+        folder: Folder {
+            node: NodeId(node),
+            boots: Vec::new(),
+            is_intact,
+            logs: BTreeMap::new(),
+            replacements: BTreeMap::new(),
+        },
         proposed: None,
         untold: (0..COORDINATOR_SHARDS).map(|shard| (shard, log.clone())).collect(),
     };
