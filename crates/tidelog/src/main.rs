@@ -24,7 +24,7 @@ use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
 
 use commands::{
-    bench, certs, cluster, completions, consume, credential, demo, dump, export, group, init, node,
+    bench, certs, cluster, completions, consume, credential, demo, dump, estimate, export, group, init, node,
     partition, produce, salvage, status, stream, top, upgrade,
 };
 use usage::Usage;
@@ -41,6 +41,8 @@ enum Command {
     Consume(consume::Args),
     /// Write a stream as Parquet files, by date and hour
     Export(export::Args),
+    /// Say how many bytes the records on standard input would be stored in
+    Estimate(estimate::Args),
     /// Create, inspect, configure and delete streams
     #[command(alias = "topic")]
     Stream(stream::Args),
@@ -81,6 +83,7 @@ impl Command {
             Self::Produce(args) => session::block_on(produce::run(args)),
             Self::Consume(args) => session::block_on(consume::run(args)),
             Self::Export(args) => session::block_on(export::run(args)),
+            Self::Estimate(args) => estimate::run(args),
             Self::Stream(args) => session::block_on(stream::run(args)),
             Self::Partition(args) => session::block_on(partition::run(args)),
             Self::Group(args) => session::block_on(group::run(args)),

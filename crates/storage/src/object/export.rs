@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tidelog_block::Block;
-use tidelog_protocol::{Digest, Ending, Partition, ProducerId, Version};
+use tidelog_protocol::{Digest, Ending, HashRange, Partition, PartitionId, ProducerId, StreamId, Version};
 
 use super::frame::Packer;
 use super::old::OldForm;
@@ -42,7 +42,7 @@ pub struct Export {
 }
 
 impl Export {
-    pub(super) fn new(footer: Footer, entries: Source<Vec<Entry>>, chunk_bytes: usize) -> Self {
+    fn new(footer: Footer, entries: Source<Vec<Entry>>, chunk_bytes: usize) -> Self {
         let (producers, keys) = (Box::new(std::iter::empty()), Box::new(std::iter::empty()));
         let (old_form, blocks, digest, packer, summaries, footer_bytes) = Default::default();
         Self {
@@ -111,6 +111,18 @@ impl Export {
         let (chunks, producers, keys) = Default::default();
         let footer = Footer { id, stream, range, parents, start, ending, chunks, producers, keys };
         Self::new(footer, entries, chunk_bytes)
+    }
+
+    /// The object of a partition that has only these blocks. It is for measuring.
+    pub fn of_blocks(blocks: Vec<Bytes>, chunk_bytes: usize) -> Self {
+        let digest = blocks.iter().fold(Digest::default(), |digest, block| digest.then(block));
+        let end = blocks.last().and_then(|it| Block::parse(it).ok()).map_or(0, |it| it.end_offset());
+        let ((parents, chunks, producers, keys), ending) =
+            (Default::default(), Ending { digest, ..Ending::empty_at(end) });
+        let (id, stream, range) = (PartitionId(1), StreamId(1), HashRange::ALL);
+        let footer = Footer { id, stream, range, parents, start: 0, ending, chunks, producers, keys };
+        let entries = blocks.into_iter().map(|block| Ok(vec![Entry { block, ..Entry::default() }]));
+        Self::new(footer, Box::new(entries), chunk_bytes)
     }
 
     /// Gives the object this key table.

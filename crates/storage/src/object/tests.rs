@@ -7,13 +7,11 @@ use rand::{Rng, SeedableRng};
 use tidelog_block::{Block, pack_records};
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::{
-    BlockWriter, Digest, Ending, HashFunction, HashRange, KeyHash, Page, PartitionId, Partitioner, Random,
-    Record, Slots, StreamId, Timestamp,
+    BlockWriter, Digest, HashFunction, HashRange, KeyHash, Page, PartitionId, Partitioner, Random, Record,
+    Slots, Timestamp,
 };
 
 use super::*;
-use crate::Entry;
-use crate::segment::Footer;
 
 const ID: PartitionId = PartitionId(1);
 
@@ -21,18 +19,8 @@ fn digest_of(blocks: &[Bytes]) -> Digest {
     blocks.iter().fold(Digest::default(), |digest, block| digest.then(block))
 }
 
-fn export(blocks: &[Bytes], digest: Digest, chunk_bytes: usize) -> Export {
-    let end = Block::parse(blocks.last().unwrap()).unwrap().end_offset();
-    let (parents, chunks, producers, keys) = Default::default();
-    let (stream, range, ending) = (StreamId(1), HashRange::ALL, Ending { digest, ..Ending::empty_at(end) });
-    let footer = Footer { id: ID, stream, range, parents, start: 0, ending, chunks, producers, keys };
-    let entries =
-        Vec::from_iter(blocks.iter().map(|it| Ok(vec![Entry { block: it.clone(), ..Entry::default() }])));
-    Export::new(footer, Box::new(entries.into_iter()), chunk_bytes)
-}
-
 fn object(blocks: &[Bytes], chunk_bytes: usize) -> Vec<u8> {
-    export(blocks, digest_of(blocks), chunk_bytes).flat_map(Result::unwrap).collect()
+    Export::of_blocks(blocks.to_vec(), chunk_bytes).flat_map(Result::unwrap).collect()
 }
 
 fn flat<'a>(first: u64, saved_at: Timestamp, records: impl IntoIterator<Item = Record<'a>>) -> Bytes {
@@ -170,7 +158,7 @@ fn one_key_costs_a_few_kilobytes_in_a_topic_as_in_a_plain_stream() {
 fn chunks_of_tiny_records(form: Option<OldForm>) -> usize {
     let block = |n: u64| flat(n * 1000, Timestamp(0), [Record::new(KeyHash(0), b"", b"1"); 1000]);
     let blocks = Vec::from_iter((0..400).map(block));
-    form.into_iter().fold(export(&blocks, digest_of(&blocks), 16 << 20), Export::in_old_form).count() - 1
+    form.into_iter().fold(Export::of_blocks(blocks, 16 << 20), Export::in_old_form).count() - 1
 }
 
 #[test]

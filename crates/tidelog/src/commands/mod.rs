@@ -8,6 +8,7 @@ pub mod consume;
 pub mod credential;
 pub mod demo;
 pub mod dump;
+pub mod estimate;
 pub mod export;
 pub mod group;
 pub mod init;

@@ -15,6 +15,7 @@ mod drills;
 mod dump;
 mod earlier_build;
 mod earlier_programs;
+mod estimate;
 mod failing_calls;
 mod faults;
 mod files;
