@@ -122,6 +122,21 @@ tests:
         exp_samples:
           - { labels: '{alertname="TidelogGroupIsBehind", group="stopped"}', value: 1 }
 
+  - name: one stuck slot is reported by its age, and a burst that is being worked off is not
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_controller{instance="a"}', values: 1x20 }
+      - { series: 'tidelog_stream_records_per_second{instance="a", stream="s"}', values: 1000x20 }
+      - { series: 'tidelog_group_lag_records{instance="a", stream="s", group="stuck"}', values: 0+30x20 }
+      - { series: 'tidelog_group_lag_seconds{instance="a", stream="s", group="stuck"}', values: 0+60x20 }
+      - { series: 'tidelog_group_lag_records{instance="a", stream="s", group="busy"}', values: 900000x20 }
+      - { series: 'tidelog_group_lag_seconds{instance="a", stream="s", group="busy"}', values: 20x20 }
+    promql_expr_test:
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 17m
+        exp_samples:
+          - { labels: '{alertname="TidelogGroupIsBehind", group="stuck"}', value: 1 }
+
   - name: a certificate that is about to expire is reported, and so is a bad file unless it is soon whole
     interval: 1m
     input_series:

@@ -46,11 +46,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up since it started, and does not vote."
 
-      # Five minutes of the stream's records. `max by` keeps the alert going when the metadata group's leader changes.
+      # Where the age is not known, it goes by five minutes of the stream's records.
+      # `max by` keeps the alert going when the metadata group's leader changes.
       - alert: TidelogGroupIsBehind
         expr: >
-          max by (stream, group) (tidelog_group_lag_records)
-          > on (stream) group_left 1000 + 300 * max by (stream) (tidelog_stream_records_per_second)
+          max by (stream, group) (tidelog_group_lag_seconds) > 300
+          or (max by (stream, group) (tidelog_group_lag_records unless tidelog_group_lag_seconds)
+            > on (stream) group_left 1000 + 300 * max by (stream) (tidelog_stream_records_per_second))
         for: 10m
         labels: { severity: ticket }
         annotations:

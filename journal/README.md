@@ -314,6 +314,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [One table of Kafka's client libraries, and a typed header](one-table-of-clients.md)
 - [Comparing every answer with Apache Kafka's](comparing-with-kafka.md)
 - [The dashboard keeps the lineage in the browser](dashboard.md)
+- [A group's lag in seconds comes from its oldest record](lag-in-seconds.md)
 
 ## Testing
 

@@ -91,6 +91,28 @@ def test_it_follows_splits_and_merges_and_finds_a_key(browser, nodes, kinesis, s
     assert sum(len(history["sealed"]) for history in histories) == 6, "each seal is sent once"
 
 
+def test_it_opens_on_all_streams_with_the_worst_lag_of_each(browser, tmp_path):
+    with Nodes(tmp_path) as nodes, visit(browser, nodes.url()) as page:
+        for stream in "changelog", "readings":
+            nodes.tidelog("stream", "create", stream, "--partitions", 2)
+        nodes.tidelog("consume", "readings", "--group", "<b>stuck", "--until-end")
+        nodes.produce("readings", [("van", "x" * 1000)] * 100)
+        nodes.tidelog("consume", "readings", "--group", "live", "--until-end")
+        idle, busy = (page.locator("#streams tr").nth(place).locator("td") for place in (0, 1))
+        expect(idle).to_have_text(["changelog", "0", "0 B/s", "0 B", "2", "\N{EN DASH}", "", ""])
+        rate, size, age = map(re.compile, [r"^\d", r"^10\d kB$", r"^[\d.]+ s$"])
+        expect(busy).to_have_text(["readings", rate, rate, size, "2", age, "100", "<b>stuck"])
+        expect(page.locator("#chart")).to_be_hidden()
+
+        page.get_by_role("link", name="readings").click()
+        expect(page.locator("#totals")).to_contain_text("2 open")
+        expect(page.locator("#overview")).to_be_hidden()
+        assert page.evaluate("document.getElementById('chart').height") > 200
+        nodes.tidelog("consume", "readings", "--group", "<b>stuck", "--until-end")
+        page.go_back()
+        expect(busy.nth(5)).to_have_text("none")
+
+
 def test_it_shows_load_lag_and_a_lost_node(browser, tmp_path):
     with Nodes(tmp_path) as nodes, visit(browser, nodes.url()) as page:
         expect(page.locator("#empty")).to_be_visible()
@@ -100,6 +122,7 @@ def test_it_shows_load_lag_and_a_lost_node(browser, tmp_path):
         nodes.tidelog("stream", "create", "s", "--partitions", 1)
         nodes.tidelog("consume", "s", "--group", "<b>billing", "--until-end")
         nodes.produce("s", [("k", "v")] * 250)
+        page.get_by_role("link", name="s", exact=True).click()
         expect(page.locator("#groups td")).to_have_text(["<b>billing", "0", "250", re.compile(r"^\d")])
         expect(page.locator("#groups tr")).to_have_attribute("title", re.compile("key k, .* offset 0$"))
 
@@ -135,8 +158,10 @@ def test_it_needs_credentials_and_has_just_their_rights(browser, secured, name):
             assert stranger.request.get(f"{secured.url()}/{path}").status == 401
 
     with visit(browser, secured.url(), http_credentials={"username": user, "password": password}) as page:
+        expect(page.locator("#streams td")).to_have_text([name, "0", "0 B/s", "0 B", "3", "?", "", ""])
+        page.select_option("#stream", name)
         expect(page.locator("#totals")).to_contain_text("3 open")
-        expect(page.locator("#stream option")).to_have_text([name])
+        expect(page.locator("#stream option")).to_have_text(["All streams", name])
         for question in ["open", "history", "groups", "hash", "records"]:
             assert page.request.get(f"{secured.url()}/dashboard/{question}?stream={name}-other").status == 403
 

@@ -1,6 +1,7 @@
 """The metrics, and the alert rules and documents that name them."""
 
 import base64
+import os
 import re
 import shutil
 import ssl
@@ -45,7 +46,8 @@ def test_every_metric_that_is_named_exists(nodes, secured, tmp_path):
     nodes.tidelog("group", "reset", "named", "g", "--from", "earliest")
     nodes.tidelog("produce", "named", input='{"key": "van", "value": "", "key_seq": 1}\n')
     eventually(lambda: any(it.startswith("tidelog_numbered_readings_total") for it in scrape(nodes)))
-    eventually(lambda: 'tidelog_group_members{stream="named",group="g"}' in scrape(nodes))
+    eventually(lambda: 'tidelog_group_lag_seconds{stream="named",group="g"}' in scrape(nodes))
+    secured.tidelog("stream", "list")
     served = {name.split("{")[0].removesuffix("_count") for name in scrape(nodes)}
     served |= set(re.findall(r"^tidelog_\w+", scrape_secured(secured), re.MULTILINE))
     archiving = Nodes(tmp_path)
@@ -94,3 +96,43 @@ def test_a_monitor_sees_every_groups_lag_and_a_team_does_not(tmp_path: Path) -> 
         lag = 'tidelog_group_lag_records{stream="readings",group="billing"} 2'
         wait_until(lambda: lag in scrape_secured(nodes, monitor), "the monitor sees the lag", 30)
         assert "readings" not in scrape_secured(nodes, team)
+
+
+def test_a_groups_age_outlasts_a_split_and_a_death_and_ends_with_its_commit(tmp_path: Path) -> None:
+    age = 'tidelog_group_lag_seconds{stream="s",group="billing"}'
+    with Nodes(tmp_path) as nodes:
+        nodes.tidelog("stream", "create", "s", "--partitions", 1)
+        nodes.tidelog("group", "reset", "s", "billing", "--from", "earliest")
+        eventually(lambda: scrape(nodes).get(age) == [0])
+        before = time.time()
+        nodes.produce("s", [("van", "old")])
+        after = time.time()
+        nodes.tidelog("partition", "split", "s", 1)
+        leader = scrape(nodes)["tidelog_controller"].index(1)
+        nodes.kill(leader)
+        nodes.produce("s", [("van", "new")])
+        others = [node for node in range(3) if node != leader]
+        eventually(lambda: age in scrape(nodes, others))
+        least, [seconds] = time.time() - after, scrape(nodes, others)[age]
+        assert least - 0.01 <= seconds <= time.time() - before + 0.01
+        nodes.tidelog("consume", "s", "--group", "billing", "--until-end")
+        eventually(lambda: scrape(nodes, others).get(age) == [0])
+
+
+def test_bytes_are_counted_for_each_credential_and_a_team_sees_only_its_own(secured, name) -> None:
+    secured.tidelog("stream", "create", name, "--partitions", 2)
+    writer, reader = secured.issue("writer", "--produce", name), secured.issue("reader", "--consume", name)
+    monitor = secured.issue("counter", "--monitor")
+    lines = "".join(f"van-{n} {os.urandom(500).hex()}\n" for n in range(100))
+    secured.tidelog("produce", name, "--credentials", secured.secrets / "writer.toml", input=lines)
+    secured.kinesis(1, writer).put_record(StreamName=name, PartitionKey="van", Data=os.urandom(100_000))
+    secured.tidelog("consume", name, "--until-end", "--credentials", secured.secrets / "reader.toml")
+
+    def total(viewer, way, holder):
+        series = rf'^tidelog_credential_{way}_bytes_total{{credential="\w+",id="{holder[0]}"}} (\d+)$'
+        return sum(map(int, re.findall(series, scrape_secured(secured, viewer), re.MULTILINE)))
+
+    assert 200_000 <= total(monitor, "written", writer) == total(writer, "written", writer)
+    assert 200_000 <= total(monitor, "read", reader) < 250_000
+    assert total(monitor, "read", writer) == total(monitor, "written", reader) == 0
+    assert total(writer, "read", reader) == 0

@@ -1,11 +1,13 @@
-"""Clients that only ask where slots end."""
+"""Clients that only ask where slots end, and the metrics of Kafka's groups."""
 
 import contextlib
+import time
 
 from by_hand import Connection, array, text
-from confluent_kafka import Consumer, TopicPartition
-from programs import wait_for
+from confluent_kafka import Consumer, Producer, TopicPartition
+from programs import Site, wait_for
 from test_failover import paused, site  # noqa: F401
+from test_metrics import scrape
 
 # ruff: noqa: F811
 
@@ -45,3 +47,27 @@ def test_a_broker_that_is_down_is_listed_at_anothers_address_but_not_for_a_produ
     wait_for(lambda: count_brokers("sarama") == 2, lambda: "the dead node is listed")
     wait_for(lambda: count_brokers("librdkafka") == 3, lambda: "its id is not listed")
     assert count_brokers("librdkafka", [topic]) == 2
+
+
+def test_one_stuck_slot_shows_by_the_age_of_its_first_committed_record(site: Site) -> None:
+    topic = site.create("stuck", 64, "--compaction", "on")
+    age = 'tidelog_group_lag_seconds{stream="stuck",group="billing",protocol="kafka"}'
+    producer = Producer(site.settings() | {"transactional.id": "stuck", "log_level": 0})
+    producer.init_transactions(60)
+    for end in producer.abort_transaction, producer.commit_transaction:
+        before = time.time()
+        producer.begin_transaction()
+        for slot in range(64):
+            producer.produce(topic, "km 1", f"van-{slot}", partition=slot)
+        producer.flush(60)
+        end(60)
+    after = time.time()
+    site.nodes.tidelog("partition", "split", topic, site.nodes.led_partitions(topic)[0]["id"])
+    with contextlib.closing(Consumer(site.settings() | {"group.id": "billing", "log_level": 0})) as billing:
+        slots = [TopicPartition(topic, slot, 4 if slot else 0) for slot in range(64)]
+        billing.commit(offsets=slots, asynchronous=False)
+        wait_for(lambda: age in scrape(site.nodes), lambda: "the group has no age")
+        least, [seconds] = time.time() - after, scrape(site.nodes)[age]
+        assert least - 0.01 <= seconds <= time.time() - before + 0.01
+        billing.commit(offsets=[TopicPartition(topic, 0, 3)], asynchronous=False)
+        wait_for(lambda: scrape(site.nodes).get(age) == [0], lambda: "a marker counts as a record")

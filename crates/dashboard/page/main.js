@@ -3,10 +3,12 @@
 import { Chart } from "./chart.js";
 import { byId, element } from "./format.js";
 import { Lineage } from "./lineage.js";
+import { showStreams, showStreamsNote } from "./overview.js";
 import { forgetStream, showBusiest, showCluster, showGroups, showHealth, showNoGroups, showThroughput } from "./panels.js";
 import { addRecords, clearRecords, showRecordsNote } from "./records.js";
 
 const RETRY_MS = 1000;
+const OVERVIEW_MS = 2000;
 const TIMEOUT_MS = 15_000;
 // A key's records are asked for once its typing has paused, and then again and again.
 const TYPING_MS = 300;
@@ -14,8 +16,9 @@ const RECORDS_MS = { behind: 250, caughtUp: 2000 };
 
 const chart = new Chart();
 const troubles = new Map();
-// The stream that is shown, and the means to stop asking about it.
-let watched = { stream: null, stop: new AbortController() };
+let names = [];
+// The stream that is shown, which is null for the page of all, and the means to stop asking about it.
+let watched = { stream: undefined, stop: new AbortController() };
 // The means to stop asking about the key.
 let stopKey = new AbortController();
 
@@ -53,18 +56,18 @@ async function updateCluster() {
   setTrouble("cluster", null);
   chart.setClock(cluster.now);
   showCluster(cluster);
-  offerStreams(cluster.streams);
+  names = cluster.streams;
+  offerStreams();
   return cluster.again_in;
 }
 
-function offerStreams(names) {
-  const menu = byId("stream");
-  if (`${[...menu.options].map((option) => option.value)}` !== `${names}`) {
-    menu.replaceChildren(...names.map((value) => element("option", { value }, value)));
+function offerStreams() {
+  const [menu, values] = [byId("stream"), ["", ...names]];
+  if (!menu.length || `${[...menu.options].map((option) => option.value)}` !== `${values}`) {
+    menu.replaceChildren(...values.map((value) => element("option", { value }, value || "All streams")));
   }
-  const wanted = location.hash.slice(1);
-  const stream = [wanted, watched.stream].find((name) => names.includes(name)) ?? names[0] ?? null;
-  [menu.value, menu.hidden, byId("empty").hidden] = [stream, stream === null, stream !== null];
+  const stream = names.find((name) => name === location.hash.slice(1)) ?? null;
+  menu.value = stream ?? "";
   if (stream !== watched.stream) watch(stream);
 }
 
@@ -72,6 +75,7 @@ function watch(stream) {
   watched.stop.abort();
   watched = { stream, stop: new AbortController() };
   const { signal } = watched.stop;
+  document.body.classList.toggle("of-all", stream === null);
   let lineage = new Lineage(null);
   chart.show(lineage);
   chart.follow(null);
@@ -79,7 +83,12 @@ function watch(stream) {
   showBusiest(null, "");
   forgetStream();
   setTrouble("stream", null);
-  if (stream === null) return;
+  if (stream === null) return void repeat(updateOverview, showStreamsNote, signal);
+
+  async function updateOverview() {
+    showStreams(await ask("streams", {}, signal));
+    return OVERVIEW_MS;
+  }
 
   async function updateLineage() {
     const open = await ask("open", { stream }, signal);
@@ -155,10 +164,8 @@ byId("count-busiest").onclick = async () => {
   }
 };
 byId("spans").onclick = readKey;
-byId("stream").onchange = ({ target }) => {
-  location.hash = target.value;
-  watch(target.value);
-};
+byId("stream").onchange = ({ target }) => (location.hash = target.value);
+window.onhashchange = offerStreams;
 repeat(updateCluster, (words) => {
   setTrouble("cluster", words);
   showHealth("Unknown", "bad");

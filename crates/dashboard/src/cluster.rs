@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use tidelog_client::Error;
-use tidelog_protocol::wire::{NodeStatus, Refusal};
+use tidelog_protocol::wire::NodeStatus;
 
+use crate::survey::visible_streams;
 use crate::{Answer, Viewer};
 
 /// How much an open dashboard may have the metadata group look over in a second.
@@ -18,7 +19,9 @@ pub(crate) async fn serve(viewer: Viewer) -> Answer {
 }
 
 async fn survey(viewer: &Viewer) -> Result<(Value, f64), Error> {
-    let (status, streams) = (viewer.session.admin.status().await?, stream_names(viewer).await?);
+    let (status, streams) =
+        (viewer.session.admin.status().await?, visible_streams(&viewer.session.admin).await?);
+    let streams = BTreeSet::from_iter(streams.into_iter().map(|it| it.name));
     let node = |node: &NodeStatus| {
         json!({
             "address": node.member.address,
@@ -48,19 +51,6 @@ async fn survey(viewer: &Viewer) -> Result<(Value, f64), Error> {
         "streams": streams,
     });
     Ok((figures, (status.nodes.len() + streams.len()) as f64 / NODES_AND_STREAMS_PER_S))
-}
-
-/// A viewer who may not list streams sees those that it may write or read.
-async fn stream_names(viewer: &Viewer) -> Result<BTreeSet<String>, Error> {
-    match (viewer.session.admin.streams().await, &viewer.credential) {
-        (Err(Error::Refused(Refusal::Denied(_))), Some(credential)) if credential.grants.is_empty() => {
-            Ok(BTreeSet::new())
-        }
-        (Err(Error::Refused(Refusal::Denied(_))), Some(_)) => {
-            Ok(viewer.session.admin.usable_streams().await?.into_iter().map(|stream| stream.name).collect())
-        }
-        (streams, _) => Ok(streams?.into_iter().map(|stream| stream.name).collect()),
-    }
 }
 
 /// The median and the 99th percentile in milliseconds, if anything has waited.

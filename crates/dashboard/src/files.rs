@@ -8,7 +8,7 @@ const SCRIPT: &str = "text/javascript; charset=utf-8";
 /// The page loads nothing from anywhere else, and no other page may frame it.
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'";
 
-const FILES: [(&str, &str, &str); 12] = [
+const FILES: [(&str, &str, &str); 13] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/dashboard/icon.svg", "image/svg+xml", include_str!("../page/icon.svg")),
     ("/dashboard/style.css", "text/css; charset=utf-8", include_str!("../page/style.css")),
@@ -16,6 +16,7 @@ const FILES: [(&str, &str, &str); 12] = [
     ("/dashboard/format.js", SCRIPT, include_str!("../page/format.js")),
     ("/dashboard/lineage.js", SCRIPT, include_str!("../page/lineage.js")),
     ("/dashboard/main.js", SCRIPT, include_str!("../page/main.js")),
+    ("/dashboard/overview.js", SCRIPT, include_str!("../page/overview.js")),
     ("/dashboard/paint.js", SCRIPT, include_str!("../page/paint.js")),
     ("/dashboard/panels.js", SCRIPT, include_str!("../page/panels.js")),
     ("/dashboard/records.js", SCRIPT, include_str!("../page/records.js")),

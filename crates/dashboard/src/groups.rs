@@ -30,10 +30,7 @@ pub(crate) struct Question {
     stream: String,
 }
 
-pub(crate) async fn serve(
-    Viewer { session, .. }: Viewer,
-    Query(Question { stream }): Query<Question>,
-) -> Answer {
+pub(crate) async fn serve(Viewer { session }: Viewer, Query(Question { stream }): Query<Question>) -> Answer {
     let figures = session.groups.get(stream.clone(), lags(&session, &stream)).await?;
     Ok(figures.stamp(figures.value.clone()))
 }

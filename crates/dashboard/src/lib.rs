@@ -8,15 +8,19 @@
 
 #![allow(clippy::disallowed_methods, reason = "this is a shell, and figures are dated by the real clock")]
 
+mod ages;
 mod busiest;
 mod cluster;
+mod figures;
 mod files;
 mod groups;
 mod metrics;
+mod overview;
 mod recent;
 mod records;
 mod safe_to_stop;
 mod stream;
+mod survey;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,8 +40,9 @@ use tokio::sync::Mutex;
 
 pub use busiest::busiest_as_json;
 pub use groups::oldest_as_json;
-pub use metrics::StreamMetrics;
+pub use metrics::{StreamMetrics, label_value};
 use recent::Recent;
+use survey::Surveyor;
 
 /// Old figures are of little use, so it is better to say that there are none.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -48,6 +53,7 @@ pub fn routes(client: &Client, identity: Option<&NodeIdentity>) -> Router {
     let client = client.with(ClientOptions { call_timeout: PATIENCE, ..ClientOptions::default() });
     files::routes()
         .route("/dashboard/cluster", get(cluster::serve))
+        .route("/dashboard/streams", get(overview::serve))
         .route("/dashboard/open", get(stream::open))
         .route("/dashboard/history", get(stream::history))
         .route("/dashboard/groups", get(groups::serve))
@@ -64,6 +70,7 @@ type Sessions = Arc<Deputy<Session>>;
 struct Session {
     client: Client,
     admin: Admin,
+    surveyor: Arc<Surveyor>,
     cluster: Recent<(), Value>,
     /// By the stream's name, as are `groups`.
     open: Recent<String, Description>,
@@ -77,8 +84,10 @@ struct Session {
 impl From<Client> for Session {
     fn from(client: Client) -> Self {
         let (cluster, open, groups) = (Recent::new(), Recent::new(), Recent::new());
+        let admin = client.admin();
         Self {
-            admin: client.admin(),
+            surveyor: Surveyor::new(admin.clone()),
+            admin,
             client,
             cluster,
             open,
@@ -91,7 +100,6 @@ impl From<Client> for Session {
 
 struct Viewer {
     session: Arc<Session>,
-    credential: Option<Credential>,
 }
 
 impl FromRequestParts<Sessions> for Viewer {
@@ -99,7 +107,7 @@ impl FromRequestParts<Sessions> for Viewer {
 
     async fn from_request_parts(request: &mut Parts, sessions: &Sessions) -> Result<Self, Self::Rejection> {
         let credential = request.extensions.remove::<Credential>();
-        Ok(Self { session: sessions.session(credential.as_ref().map(|it| it.id)), credential })
+        Ok(Self { session: sessions.session(credential.map(|it| it.id)) })
     }
 }
 
@@ -124,3 +132,7 @@ impl IntoResponse for Trouble {
 }
 
 type Answer = Result<axum::Json<Value>, Trouble>;
+
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics under these locks")
+}

@@ -10,4 +10,4 @@ pub use background::Background;
 pub use census::Census;
 pub use fair::{ByStream, FairQueue};
 pub use line::Line;
-pub use quota::{Meter, Meters, Quotas};
+pub use quota::{Meter, Meters, Quotas, Total};

@@ -80,7 +80,29 @@ pub struct Meters {
     pub produced: Meter,
     /// The answers to Kafka's Fetch requests, whose records may come from other nodes.
     pub fetched: Meter,
+    /// All that has been counted as `written`, with or without a quota.
+    pub written_total: Total,
+    /// The same for `read`.
+    pub read_total: Total,
     vouched_until: AtomicU64,
+}
+
+/// A count of bytes, which only the node's loop adds to.
+#[derive(Debug, Default)]
+pub struct Total(AtomicU64);
+
+impl Total {
+    /// With one writer it needs no locked instruction.
+    #[inline]
+    pub fn add(&self, bytes: usize) {
+        self.0.store(self.get() + bytes as u64, Relaxed);
+    }
+
+    /// Since the node started.
+    #[inline]
+    pub fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
 }
 
 impl Meters {

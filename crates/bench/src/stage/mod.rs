@@ -101,7 +101,10 @@ impl Stage {
             nodes,
             workload,
         };
-        stage.nodes.dashboard().inspect(|address| stage.say(format_args!("dashboard at http://{address}/")));
+        stage
+            .nodes
+            .dashboard()
+            .inspect(|address| stage.say(format_args!("dashboard at http://{address}/#{}", stage.stream)));
         Ok((Arc::new(stage), inboxes))
     }
 

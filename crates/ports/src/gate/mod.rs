@@ -8,8 +8,10 @@ mod quota;
 mod rules;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
+use tidelog_flow::Meters;
 use tidelog_node::Node;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::{
@@ -37,7 +39,7 @@ pub struct Gate {
     /// Those of them that are the node's own Kafka gateway's.
     gateways: FastSet<ConnId>,
     /// Only credentials that the cluster's key has signed get this far.
-    allowances: FastMap<CredentialId, Allowance>,
+    accounts: FastMap<CredentialId, Account>,
     /// Whether the map has ever shown this node. A new node's first map has `admin.toml` as it was at the start.
     has_joined: bool,
     /// The node closes connections without telling us, so they are looked for when there are this many.
@@ -49,6 +51,12 @@ pub struct Gate {
     unknown: VecDeque<(Instant, ConnId)>,
 }
 
+/// What the gate keeps of a credential that has used it.
+struct Account {
+    allowance: Allowance,
+    meters: Arc<Meters>,
+}
+
 impl Gate {
     /// Only a secured cluster has a key.
     pub fn new(node: Node, cluster_key: Option<ClusterKey>) -> Self {
@@ -57,7 +65,7 @@ impl Gate {
             cluster_key,
             restricted: FastMap::default(),
             gateways: FastSet::default(),
-            allowances: FastMap::default(),
+            accounts: FastMap::default(),
             has_joined: false,
             prune_at: 0,
             revocations: 0,
@@ -75,6 +83,11 @@ impl Gate {
     /// A credential, valid or revoked, if the map can say which.
     pub fn credential(&self, id: CredentialId) -> Option<Credential> {
         self.honours(id).and(self.node.map().credential(id)).cloned()
+    }
+
+    /// The meters of each credential that has used this node.
+    pub fn meters(&self) -> impl Iterator<Item = (&Credential, &Meters)> {
+        self.accounts.iter().filter_map(|(id, it)| Some((self.node.map().credential(*id)?, &*it.meters)))
     }
 
     /// The client that is about to be restricted is this node's own Kafka gateway.
@@ -115,7 +128,9 @@ impl Gate {
             }
         };
         let (mut refusals, is_cut_off) = (Vec::new(), self.is_cut_off(now));
-        let (map, allowance) = (self.node.map(), self.allowances.entry(id).or_default());
+        let open_account = || Account { allowance: Allowance::default(), meters: self.node.meters_of(id) };
+        let (map, Account { allowance, meters }) =
+            (self.node.map(), self.accounts.entry(id).or_insert_with(open_account));
         let is_map_old = !self.has_joined || self.node.is_map_catching_up();
         let is_metered = matches!(frame, ClientFrame::Produce(_) | ClientFrame::ProducePacked(_))
             && self.node.quota_of(id).write_bytes_per_s.is_some();
@@ -128,6 +143,7 @@ impl Gate {
             is_gateway: self.gateways.contains(&conn),
             id,
             allowance,
+            written: &meters.written_total,
             now: now.instant,
             has_changed_batches: false,
         };

@@ -21,16 +21,17 @@ pub(super) struct WriteQuota {
 }
 
 impl WriteQuota {
-    /// Counts the batch, unless it must be refused. Probes and calls are free.
+    /// Counts the batch, unless it must be refused.
     pub fn admits(&self, batch: &Batch<'_>) -> bool {
         let Self { meters, now } = self;
-        if batch.is_probe() || matches!(batch.slot().map(|it| it.task), Some(SlotTask::Call(..))) {
+        let bytes = record_bytes(batch);
+        if bytes == 0 {
             return true;
         }
         let admits = meters.written.debt(*now) <= LONGEST_DEBT
             || batch.slot().is_some() && meters.is_vouched_for(*now);
         if admits {
-            meters.written.spend(*now, batch.records.len());
+            meters.written.spend(*now, bytes);
         }
         admits
     }
@@ -40,4 +41,10 @@ impl WriteQuota {
         let pause = self.meters.written.debt(self.now);
         (!pause.is_zero()).then(|| NodeFrame::Throttled(pause, Credit::after(pause, USUAL_PAUSE)))
     }
+}
+
+/// What a batch counts for. Probes and calls are free.
+pub(super) fn record_bytes(batch: &Batch<'_>) -> usize {
+    let is_free = batch.is_probe() || matches!(batch.slot().map(|it| it.task), Some(SlotTask::Call(..)));
+    if is_free { 0 } else { batch.records.len() }
 }

@@ -13,6 +13,7 @@ use tidelog_protocol::wire::{
 use tidelog_protocol::{Credential, CredentialId, Instant, KinesisChange, PartitionId, Right, StreamId};
 
 use super::allowance::{Allowance, answer_bytes, denial_bytes, redirect_bytes};
+use super::quota::record_bytes;
 
 pub(super) const CUT_OFF: &str =
     "this node reaches no other, so it cannot know which credentials are revoked";
@@ -29,6 +30,7 @@ pub(super) struct Bearer<'a> {
     pub id: CredentialId,
     pub allowance: &'a mut Allowance,
     pub quota: Option<&'a super::WriteQuota>,
+    pub written: &'a tidelog_flow::Total,
     pub now: Instant,
     /// The frame's batches cannot be passed on as they came.
     pub has_changed_batches: bool,
@@ -101,7 +103,11 @@ impl<'a> Bearer<'a> {
         if may_be_redirected && !self.allowance.spend(self.now, || redirect_bytes(self.map, batch)) {
             return Err(AckStatus::Busy);
         }
-        if self.quota.is_none_or(|quota| quota.admits(batch)) { Ok(()) } else { Err(AckStatus::Busy) }
+        if self.quota.is_some_and(|quota| !quota.admits(batch)) {
+            return Err(AckStatus::Busy);
+        }
+        self.written.add(record_bytes(batch));
+        Ok(())
     }
 
     fn admit_call(&mut self, request: &mut Request) -> Result<(), Refusal> {

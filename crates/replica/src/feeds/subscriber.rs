@@ -353,6 +353,7 @@ impl Subscriber {
         (self.next, self.told, self.told_at) = (next, next, Some(now));
         self.credit -= credit as i64;
         self.meter().inspect(|meter| meter.spend(now, credit));
+        self.payer.iter().for_each(|(_, meters)| meters.read_total.add(credit));
     }
 
     /// When it should be told how far it has got, if it does not know.

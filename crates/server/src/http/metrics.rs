@@ -1,6 +1,8 @@
 //! `/metrics`. The node keeps plain numbers, which are copied when someone asks. Their only labels are a
-//! histogram's buckets, and the stream and verdict of numbered readings. One node, the metadata group's leader, adds series for each stream and group.
+//! histogram's buckets, the stream and verdict of numbered readings, and credentials.
+//! One node, the metadata group's leader, adds series for each stream and group.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, UNIX_EPOCH};
@@ -16,8 +18,10 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
+use tidelog_dashboard::label_value;
 use tidelog_node::{Metrics, Verdicts};
-use tidelog_protocol::{Credential, Right};
+use tidelog_ports::Gate;
+use tidelog_protocol::{Credential, CredentialId, Right};
 
 use super::ClusterMetrics;
 use super::health::SILENT;
@@ -28,10 +32,22 @@ const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset
 const WAIT_BUCKETS_S: [f64; 13] =
     [0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 5.0, f64::MAX];
 
+/// Only the busiest have series.
+const MAX_CREDENTIALS: usize = 1000;
+
+/// One credential's bytes at this node.
+struct Usage {
+    id: CredentialId,
+    name: String,
+    written: u64,
+    read: u64,
+}
+
 struct Figures {
     commit_waits: Waits,
     metrics: Metrics,
     verdicts: Vec<(String, Verdicts)>,
+    usage: Vec<Usage>,
     traffic: Traffic,
     objects: Arc<tidelog_bucket::Counters>,
     connections: usize,
@@ -53,6 +69,7 @@ pub(super) async fn serve(
         commit_waits: Waits(node_loop.node().commit_waits()),
         metrics: node_loop.node().metrics(),
         verdicts: node_loop.node().verdicts(),
+        usage: usage_at(&node_loop.gate),
         traffic: node_loop.sockets.traffic(),
         objects: node_loop.object_store.counters.clone(),
         connections: node_loop.sockets.connections(),
@@ -68,12 +85,21 @@ pub(super) async fn serve(
             [Right::Produce, Right::Consume].iter().any(|right| caller.allows(*right, Some(stream)))
         };
         figures.verdicts.retain(|(stream, _)| may_see(stream));
+        figures.usage.retain(|it| it.id == caller.id || caller.allows(Right::Admin, None));
     }
     let mut text = String::new();
     if let Some(cluster_metrics) = cluster_metrics.filter(|_| figures.metrics.is_controller) {
         text = cluster_metrics(credential.map(|Extension(credential)| credential)).await;
     }
     ([(header::CONTENT_TYPE, CONTENT_TYPE)], text + &figures.to_text()).into_response()
+}
+
+fn usage_at(gate: &Gate) -> Vec<Usage> {
+    let all = gate.meters().map(|(credential, it)| (credential, it.written_total.get(), it.read_total.get()));
+    let mut all = Vec::from_iter(all);
+    all.sort_unstable_by_key(|(_, written, read)| Reverse(written + read));
+    let busiest = all.into_iter().take(MAX_CREDENTIALS);
+    busiest.map(|(it, written, read)| Usage { id: it.id, name: it.name.clone(), written, read }).collect()
 }
 
 impl Figures {
@@ -127,6 +153,18 @@ impl Figures {
             }
         }
         registry.register("numbered_readings", "Records with a key_seq that this node has judged", readings);
+        let [written, read] = [(); 2].map(|()| Family::<[(&str, String); 2], Counter>::default());
+        for usage in &self.usage {
+            let labels = [("credential", label_value(&usage.name)), ("id", usage.id.to_string())];
+            written.get_or_create(&labels).inc_by(usage.written);
+            read.get_or_create(&labels).inc_by(usage.read);
+        }
+        registry.register(
+            "credential_written_bytes",
+            "Records that it has sent to this node, on any port",
+            written,
+        );
+        registry.register("credential_read_bytes", "Records that this node's replicas have sent to it", read);
         let help = "Time from a write reaching its leader here to its ack, for each log entry";
         registry.register("commit_wait_seconds", help, self.commit_waits.clone());
         encode(&mut text, &registry).expect("a string takes any write");
