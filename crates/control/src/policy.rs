@@ -29,6 +29,8 @@ pub struct Policy {
     /// Retention spares a partition for this long after its seal, so that producers can still ask it
     /// about unacknowledged records.
     pub linger: Duration,
+    /// Partitions are led from these zones, while nodes there are fit and have time. With none, all zones lead.
+    pub leader_zones: Vec<String>,
     /// The most intents at once that the controller begins by itself.
     pub max_intents: usize,
     /// A partition rolls once its producer table holds this many sessions.
@@ -64,6 +66,7 @@ impl Default for Policy {
             demand_after: Duration::from_secs(3),
             rest: Duration::from_secs(3),
             linger: Duration::from_secs(10),
+            leader_zones: Vec::new(),
             max_intents: 128,
             max_producers: 250_000,
             max_copies: 512,

@@ -5,6 +5,7 @@
 //! moved for it while the cluster is overloaded. But a move that *relieves* a full loop is made even then, since that
 //! node's queues grow for as long as it keeps its leads.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -29,6 +30,9 @@ const QUICK_SYNC: Duration = Duration::from_millis(100);
 /// A loop that is this busy is relieved by a node whose own is idle for so much more of the time.
 const FULL_PERCENT: u8 = 85;
 const RELIEF_PERCENT: u8 = 10;
+/// A better place for a leader gets more than its share only while its loop is less busy than this. It is well short of full, so
+/// that leads do not come and go.
+const ROOMY_PERCENT: u8 = 60;
 
 #[derive(Debug, Default)]
 pub(super) struct Balancer {
@@ -103,8 +107,8 @@ fn move_replica(
     Some((Plan { stream: partition.stream, reshard: Reshard::Roll(partition.id), replicas }, reason))
 }
 
-/// Leaderships to hand over, as `(partition, from, to)`: those of unfit nodes, and of nodes that have
-/// clearly more than another replica. Unless the tick `is_quiet`, they are only those that relieve a full loop.
+/// Leaderships to hand over, as `(partition, from, to)`: those of unfit nodes, and of nodes that are a worse
+/// place than another replica or have clearly more. Unless the tick `is_quiet`, they are only those that relieve a full loop.
 pub(super) fn leaders(
     survey: &Survey,
     placer: &mut Placer,
@@ -134,6 +138,14 @@ fn move_leader(
             && from.leads > to.leads + 1
             && heard.is_some_and(|it| it.report.busy_percent <= report.busy_percent - RELIEF_PERCENT)
     };
+    let is_better = |to: &Host| match to.lead_rank.cmp(&from.lead_rank) {
+        Ordering::Less => {
+            let heard = survey.liveness.latest(survey.now, survey.map, to.id);
+            heard.is_some_and(|it| it.report.busy_percent < ROOMY_PERCENT)
+        }
+        Ordering::Equal => from.leads > to.leads + 1 + to.leads / 4,
+        Ordering::Greater => false,
+    };
     let is_ready = |id| {
         let heard = survey.liveness.latest(survey.now, survey.map, id);
         survey.is_steady(id)
@@ -143,11 +155,9 @@ fn move_leader(
     };
     let replicas = partition.replicas.iter().filter_map(|id| placer.host(*id));
     let to = replicas
-        .filter(|to| {
-            from.fitness != Fitness::Fit || from.leads > to.leads + 1 + to.leads / 4 || is_relief(to)
-        })
+        .filter(|to| from.fitness != Fitness::Fit || is_better(to) || is_relief(to))
         .filter(|to| is_ready(to.id))
-        .min_by_key(|to| to.leads)?;
+        .min_by_key(|to| (to.lead_rank, to.leads))?;
     let is_calm =
         is_quiet && !survey.liveness.quarantine.is_overloaded() && !may_be_slow_to_elect(survey, partition);
     let is_worthwhile = from.fitness != Fitness::Fit && is_quiet

@@ -52,10 +52,18 @@ pub(super) struct Host {
     /// The weight of its open replicas.
     pub load: f64,
     pub leads: usize,
+    pub lead_rank: LeadRank,
     zone: usize,
     machine: usize,
     /// The nodes that it shares an open partition with, and itself.
     copyset: FastSet<NodeId>,
+}
+
+/// How good a place a node is for a leader. The least is the best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct LeadRank {
+    fitness: Fitness,
+    is_outside_leader_zones: bool,
 }
 
 /// What lies around a partition that is being placed.
@@ -74,7 +82,8 @@ impl Placer {
             let id = node.member.id;
             let Site { machine, zone } = survey.sites().of(id);
             let (fitness, copyset) = (survey.fitness(id), FastSet::default());
-            hosts.push(Host { id, fitness, load: 0.0, leads: 0, zone, machine, copyset });
+            let lead_rank = LeadRank { fitness, is_outside_leader_zones: !survey.policy.leader_zones.contains(&node.zone) };
+            hosts.push(Host { id, fitness, load: 0.0, leads: 0, lead_rank, zone, machine, copyset });
         }
         hosts.shuffle(random);
         let places = hosts.iter().enumerate().map(|(place, host)| (host.id, place)).collect();
@@ -245,7 +254,7 @@ impl Placer {
             let excused = 2.0 * NEIGHBOURS_SHARE * (host.leads as f64 + beside.leads_to_come);
             host.leads as isize - if is_beside { excused as isize } else { 0 }
         };
-        replicas.sort_by_key(|id| self.host(*id).map(|host| (host.fitness, leads(host))));
+        replicas.sort_by_key(|id| self.host(*id).map(|host| (host.lead_rank, leads(host))));
         self.add_new(&replicas, weight);
         replicas
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidelog_control::Order;
+use tidelog_control::{Order, Policy};
 use tidelog_protocol::wire::{AdminChange, AdminRequest, NodeStatus, Nonce, Refusal};
 use tidelog_protocol::{HashFunction, LogId, NodeId, StreamSettings};
 
@@ -481,5 +481,25 @@ fn the_busiest_node_is_emptied_only_if_the_others_have_room_for_its_work() {
         (busiest.slow, busiest.overloaded, busiest.busy_percent) = (true, true, 99);
         cluster.run(10);
         assert_eq!(cluster.map.slow().len(), usize::from(has_room));
+    }
+}
+
+fn leads_by_zone(cluster: &mut Cluster) -> [usize; 3] {
+    let mut leads = [0; 3];
+    (0..cluster.nodes.len()).for_each(|n| leads[n % 3] += status_of(cluster, n).leads as usize);
+    leads
+}
+
+#[test]
+fn the_leader_zones_lead_while_they_have_time() {
+    let mut cluster = busy(6, 0);
+    cluster.fail_over_to(Policy { leader_zones: vec!["zone1".into()], ..Policy::default() });
+    cluster.run_until(10, |cluster| leads_by_zone(cluster) == [0, 24, 0]);
+    cluster.make_history(1);
+    assert_eq!(leads_by_zone(&mut cluster), [0, 24, 0]);
+    for (busy_percent, has_all) in [(90, false), (70, false), (50, true)] {
+        [1, 4].into_iter().for_each(|n| cluster.nodes[n].busy_percent = busy_percent);
+        cluster.run(10);
+        assert_eq!(leads_by_zone(&mut cluster)[1] == 24, has_all, "at {busy_percent}%");
     }
 }

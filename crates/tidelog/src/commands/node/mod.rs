@@ -61,6 +61,9 @@ pub struct Args {
     /// Names the nodes that may fail together. A partition's replicas go to different zones
     #[arg(long, env = "TIDELOG_ZONE")]
     zone: Option<String>,
+    /// Lead partitions from these zones, while their nodes are well and have time. Give every node the same [default: all]
+    #[arg(long, env = "TIDELOG_LEADER_ZONES", value_name = "ZONES", value_delimiter = ',')]
+    leader_zones: Vec<String>,
     /// The memory to stay under. At the limit, producers are slowed down [default: 512MiB]
     #[arg(long, env = "TIDELOG_MEMORY", value_name = "SIZE", value_parser = units::memory)]
     memory: Option<u64>,
@@ -237,6 +240,7 @@ impl Args {
             config.storage = config.storage.without_shared_files();
         }
         config.control.backup_window = self.backup_window.unwrap_or(config.control.backup_window);
+        config.control.leader_zones.clone_from(&self.leader_zones);
         config.strict_recovery = self.strict_recovery;
         config.trust_disk = self.trust_disk;
         config.suspect_disk = self.restored && !self.started_again;
