@@ -35,16 +35,16 @@ Partitions still roll by their size before compression, so they are no larger th
 Kafka's limit is for each partition, so a quiet one keeps its records however busy the others are. Here the slots share partitions, which go whole and in the order of their seals. With the limit on the topic as a whole, five rolls of one slot deleted all 1,000 records of the other.
 
 **Fix.** A file goes by size only if every slot that has records in it has its own limit in later files, or has had those records deleted on request. The old rule for the whole topic must hold too, so nothing goes that stayed before.
-That alone would let one quiet slot fill the disks. So on a topic of several slots `retention.bytes` is refused without a `retention.ms`, which then bounds it.
+One quiet slot can now keep a topic above its limit. `status` names the topic and the slot at twice the limit.
 
 | option | outcome |
 |---|---|
-| That rule, and no refusal | One slot that has gone quiet keeps everything for ever |
+| That rule, and refuse the limit on a topic of several slots unless it has a `retention.ms` | It bounds the disks, and was built (eb14dce0). But it broke programs that set only `retention.bytes`, as the manual had allowed and as Kafka's users do |
 | Imply Kafka's default of seven days | The topic shows `retention.ms=-1`, and a broker that is set so keeps those records |
 | Refuse the limit on every topic of several slots | Even slots, which are the usual case, would lose a limit that works |
 | A partition for each slot, and expiry along each lineage | Exact for a new topic. But a shared ancestor that a quiet slot keeps would hold back all its children, and so would any page of the map |
 | Raise the busy slots' starts, and rewrite the files by rounds of compaction | The whole cure, and [not built](#what-is-left). My first guess was that rounds already drop trimmed records. They do not: `DeleteRecords` only hides them until the file goes |
-| **That rule, with an age limit required** | Chosen |
+| **That rule, with a warning** | Chosen. Keeping too much is the lesser fault, and a disk that fills loses nothing |
 
 **A slot's size** comes from reading the file once, a page at a time, and compressing each slot's keys, values and headers by themselves. Counts of records would overstate a slot of small records, and a share of the file by plain bytes would overstate one that compresses well. Either would delete what Kafka keeps.
 A node reads one file at a time, and holders begin with different ones. A file of one slot is not read. A release by age waits for the sizes, since objects are not measured.
@@ -53,7 +53,7 @@ The map keeps which slots a file has, and at most 64 sizes for it: with more slo
 
 ## What is left
 
-A quiet slot keeps its file, and every later one, until `retention.ms`. Rewriting those without the busy slots' records needs three things:
+A quiet slot keeps its file, and every later one, until `retention.ms` or for ever. Rewriting those without the busy slots' records needs three things:
 
 - A native reader that is already inside a rewritten file must be told that it has missed records. Today it learns that only from the lineage, or when a whole partition has gone.
 - The emptied partitions behind the one that is kept must leave the map. Only a run of plain rolls can be absorbed, Kinesis's shards cannot, and pages take only the oldest.

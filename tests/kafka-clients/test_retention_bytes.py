@@ -4,7 +4,7 @@ import os
 from pathlib import Path
 
 import pytest
-from confluent_kafka import KafkaException, Producer
+from confluent_kafka import Producer
 from programs import Site, wait_for
 from test_earliest_offset import watermarks
 from test_known_issues import WrongLog, known_issue
@@ -15,7 +15,6 @@ LIMIT = 400_000
 #: Each value has so many random bytes, and is ten times as long.
 NOISE = 100
 RECORDS = 1000
-WEEK = "604800000"
 
 
 def write_and_roll(site: Site, topic: str, slot: int = 0) -> None:
@@ -62,7 +61,7 @@ def test_a_topic_keeps_its_limit_in_compressed_bytes(tmp_path: Path, history: st
 def await_judgement(site: Site) -> None:
     """Once a partition that was sealed later has gone, all earlier ones have been measured and judged."""
     witness = site.create("witness", 2)
-    configure(site, witness, {"retention.bytes": "1000", "retention.ms": WEEK})
+    configure(site, witness, {"retention.bytes": "1000"})
     for _ in range(2):
         write_and_roll(site, witness)
     wait_for(lambda: kept(site, witness) <= RECORDS, lambda: "nothing is deleted", 90)
@@ -73,7 +72,7 @@ def test_a_quiet_slot_keeps_its_records_beside_a_busy_one(tmp_path: Path, histor
     with cluster(tmp_path / "site", "--object-store", f"file://{tmp_path}/store") as site:
         # The third slot is never written.
         topic = site.create("uneven", 3, *["--local-retention", "0s"] * (history == "released"))
-        configure(site, topic, {"retention.bytes": str(LIMIT // 3), "retention.ms": WEEK})
+        configure(site, topic, {"retention.bytes": str(LIMIT // 3)})
         write_and_roll(site, topic, slot=1)
         for _ in range(5):
             write_and_roll(site, topic)
@@ -90,19 +89,10 @@ def test_a_quiet_slot_keeps_its_records_beside_a_busy_one(tmp_path: Path, histor
 @known_issue("slots share files, which go whole")
 def test_a_busy_slot_keeps_to_its_limit_beside_a_quiet_one(site: Site) -> None:
     topic = site.create("pinned", 2)
-    configure(site, topic, {"retention.bytes": str(LIMIT // 4), "retention.ms": WEEK})
+    configure(site, topic, {"retention.bytes": str(LIMIT // 4)})
     write_and_roll(site, topic, slot=1)
     for _ in range(3):
         write_and_roll(site, topic)
     await_judgement(site)
     if kept(site, topic) == 3 * RECORDS:
         raise WrongLog("the busy slot has three times its limit")
-
-
-def test_a_limit_that_a_quiet_slot_could_suspend_for_ever_is_refused(site: Site) -> None:
-    topic = site.create("unbounded", 2)
-    with pytest.raises(KafkaException, match="INVALID_CONFIG.*needs a `retention.ms`"):
-        configure(site, topic, {"retention.bytes": str(LIMIT)})
-    configure(site, topic, {"retention.bytes": str(LIMIT), "retention.ms": WEEK})
-    with pytest.raises(KafkaException, match="INVALID_CONFIG.*needs a `retention.ms`"):
-        configure(site, topic, {"retention.ms": "-1"})

@@ -36,12 +36,10 @@ def test_kafkas_tools_make_change_and_delete_a_topic(site):
     assert (settings()["replicas"], settings()["autoscale"]["max"]) == (3, 12)
 
     change = ["--alter", "--topic", "made", "--add-config", "retention.bytes=1000"]
-    site.tool("ConfigCommand", *change)
-    assert settings()["retention"] == {"seconds": 9, "bytes": 12_000}
+    site.tool("ConfigCommand", *change, "--delete-config", "retention.ms")
+    assert settings()["retention"] == {"seconds": None, "bytes": 12_000}
     summary = site.tool("TopicCommand", "--describe", "--topic", "made")[0]
-    assert "PartitionCount: 12" in summary and "retention.bytes=1000" in summary
-    site.tool("ConfigCommand", *change[:3], "--delete-config", "retention.ms,retention.bytes")
-    assert settings()["retention"] == {"seconds": None, "bytes": None}
+    assert "PartitionCount: 12" in summary and "Configs: retention.bytes=1000" in summary
 
     site.tool("TopicCommand", "--delete", "--topic", "made")
     assert "made" not in AdminClient(site.settings()).list_topics(timeout=60).topics

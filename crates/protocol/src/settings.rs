@@ -1,7 +1,7 @@
 //! What a stream's settings may be, in any cluster.
 
 use crate::wire::Refusal;
-use crate::{Autoscale, Slots, StreamSettings};
+use crate::{Autoscale, StreamSettings};
 
 /// The most open partitions that a stream may have.
 pub const MAX_PARTITIONS: u32 = 16_384;
@@ -23,18 +23,6 @@ impl StreamSettings {
         let are_short = tags.iter().all(|(key, value)| key.len() + value.len() <= MAX_TAG_BYTES);
         require(are_short && tags.len() <= MAX_TAGS, || {
             format!("a stream has at most {MAX_TAGS} tags, each of at most {MAX_TAG_BYTES} bytes")
-        })
-    }
-
-    /// Fails if they promise a bound on a topic's size that nothing would keep. A limit on each slot's bytes never deletes a quiet
-    /// slot's records, nor therefore the files that it shares with busy ones. Only their age does.
-    pub fn check_retention(&self, slots: Option<Slots>) -> Result<(), Refusal> {
-        let is_for_each_slot = self.retains_stored_bytes && self.retention.bytes.is_some();
-        let share_files = slots.is_some_and(|it| it.count() > 1);
-        require(!(is_for_each_slot && share_files) || self.retention.age.is_some(), || {
-            "in tidelog, `retention.bytes` needs a `retention.ms` too if the topic has several partitions: they share files, \
-             which a quiet one would keep for ever. Kafka's default is retention.ms=604800000"
-                .into()
         })
     }
 }

@@ -179,8 +179,8 @@ def alter_configs(side: Side) -> None:
     for config in CONFIGS:
         side.ask(config, Resources=[change(config)], ValidateOnly=True)
     side.check("after trials", "DescribeConfigs", 1, Resources=[resource(name, ["retention.bytes"])])
-    alter("setting", "segment.ms=5000000", SET)
-    alter("deleting", "segment.ms", DELETE)
+    alter("setting", "retention.bytes=5000000", SET)
+    alter("deleting", "retention.bytes", DELETE)
     alter("appending", "cleanup.policy=compact", APPEND)
     alter("subtracting", "cleanup.policy=delete", SUBTRACT)
     null = dict(Name="retention.ms", ConfigOperation=SET, Value=None)
@@ -201,7 +201,7 @@ def alter_configs(side: Side) -> None:
 
 @case("AlterConfigs")
 def replace_configs(side: Side) -> None:
-    name = side.topic(1, configs={"retention.bytes": "5000000", "segment.ms": "600000"}).name
+    name = side.topic(2, configs={"retention.bytes": "5000000", "segment.ms": "600000"}).name
 
     def change(*configs: str, topic: str = name) -> Message:
         return dict(ResourceType=TOPIC, ResourceName=topic, Configs=[entry(it) for it in configs])

@@ -33,7 +33,6 @@ pub(super) fn edit(
             })?;
             settings.check()?;
             check_compaction(hash, &settings)?;
-            settings.check_retention(hash.slots())?;
             check_replicas(map, settings.replicas)?;
             let replicas = placer.place_run(
                 survey,
@@ -47,14 +46,12 @@ pub(super) fn edit(
             let stream = named(name)?;
             settings.keep_history_of(&stream.settings);
             check_compaction(stream.hash, &settings)?;
-            settings.check_retention(stream.hash.slots())?;
             check_change(map, &stream.settings, &settings)?;
             Ok(Edit::ConfigureStreamAt(stream.id, settings, survey.time.latest))
         }
         AdminChange::AmendStream(name, mut amendment) => {
             amendment.to.keep_history_of(&amendment.from);
             check_compaction(named(name.clone())?.hash, &amendment.to)?;
-            amendment.to.check_retention(named(name.clone())?.hash.slots())?;
             require(named(name)?.id == amendment.stream, || "the stream has just been deleted".into())?;
             amendment.from.check()?;
             check_change(map, &amendment.from, &amendment.to)?;

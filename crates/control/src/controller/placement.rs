@@ -82,7 +82,10 @@ impl Placer {
             let id = node.member.id;
             let Site { machine, zone } = survey.sites().of(id);
             let (fitness, copyset) = (survey.fitness(id), FastSet::default());
-            let lead_rank = LeadRank { fitness, is_outside_leader_zones: !survey.policy.leader_zones.contains(&node.zone) };
+            let lead_rank = LeadRank {
+                fitness,
+                is_outside_leader_zones: !survey.policy.leader_zones.contains(&node.zone),
+            };
             hosts.push(Host { id, fitness, load: 0.0, leads: 0, lead_rank, zone, machine, copyset });
         }
         hosts.shuffle(random);

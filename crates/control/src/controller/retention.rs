@@ -110,6 +110,30 @@ pub(super) fn changes(survey: &Survey, awaited: &mut AwaitedTables) -> Vec<Chang
         .collect()
 }
 
+/// Names each topic that a quiet slot keeps at over twice its limit on bytes.
+pub(super) fn warnings(map: &Map) -> Vec<String> {
+    let warning = |lineage: &Lineage| {
+        let (name, limit) = (&lineage.stream.name, lineage.stream.settings.retention.bytes?);
+        let bytes = Some(map.retained_bytes(lineage)).filter(|it| it / 2 > limit)?;
+        let (mut totals, mut left_bytes) = (SlotTotals::of(map, lineage)?, bytes);
+        let pages = lineage.pages.iter().map(|it| (it.last, it.retained_bytes(&lineage.stream.settings)));
+        let entries = lineage.sealed().filter_map(|id| map.entry(id));
+        let entries = entries.map(|it| (it.partition.id, it.retained_bytes(&lineage.stream.settings)));
+        let mut surplus = pages.chain(entries).take_while(|(_, size)| {
+            left_bytes -= size;
+            left_bytes >= limit
+        });
+        let slot = surplus.find_map(|(id, _)| totals.remove(id, limit))?;
+        Some(format!(
+            "{name} keeps {} times its retention.bytes, since slot {slot} is quiet and shares files with the others: give it \
+             a retention.ms, delete that slot's old records, or limit the whole topic with `tidelog stream configure {name} \
+             --retention-bytes SIZE`",
+            bytes / limit
+        ))
+    };
+    map.lineages().filter_map(warning).collect()
+}
+
 /// The open partitions that must roll before some of a stream's history can go.
 pub(super) fn holding_back(survey: &Survey) -> BTreeSet<PartitionId> {
     let due = limited(survey).flat_map(|lineage| due_and_needed_by(survey, lineage));
@@ -163,7 +187,7 @@ fn due(survey: &Survey, lineage: &Lineage) -> Vec<Due> {
         let is_too_old =
             max_age.is_some_and(|max| map.steady_age(seal) >= max && (age >= max || is_misdated));
         let is_too_big = max_bytes.is_some_and(|max| {
-            by_slot.as_mut().is_none_or(|totals| totals.remove(id, max))
+            by_slot.as_mut().is_none_or(|totals| totals.remove(id, max).is_none())
                 && bytes >= max.saturating_add(counted)
         });
         let is_surplus = is_too_old || is_too_big || is_vacant(map, lineage, id);

@@ -49,6 +49,7 @@ pub(super) fn cluster(
     status.warnings.extend(super::access::warning_of_shared_groups(survey));
     status.warnings.extend(abridged(super::key_room::warnings(survey)));
     status.warnings.extend(abridged(survey.loads.ignored_key_seqs.warnings(now, map)));
+    status.warnings.extend(abridged(super::retention::warnings(map)));
     status.warnings.extend(abridged(super::transactions::warnings(map)));
     if let Some(voters) = liveness.voters(now, map, LogId::Metadata) {
         status.voters = voters.iter().filter_map(|id| address(map, *id)).collect();

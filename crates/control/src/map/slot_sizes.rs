@@ -1,7 +1,7 @@
 //! How much each of a topic's slots has in some sealed history.
 //!
 //! Kafka's `retention.bytes` is for each slot, and slots share files. So a file goes only if every slot that has records in it has
-//! its own limit in later ones. A quiet slot can thus keep its neighbours' records, until they reach the topic's age limit.
+//! its own limit in later ones. A quiet slot can thus keep its neighbours' records, for as long as the topic's age limit lets it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -98,9 +98,9 @@ impl<'a> SlotTotals<'a> {
         Some(Self { map, lineage, slots, bytes })
     }
 
-    /// Takes away the next partition, or the page that ends with it. Says whether each slot that would lose a record still has
+    /// Takes away the next partition, or the page that ends with it. Gives a slot that would lose a record, and be left without
     /// its share of the topic's `limit`.
-    pub fn remove(&mut self, id: PartitionId, limit: u64) -> bool {
+    pub fn remove(&mut self, id: PartitionId, limit: u64) -> Option<u32> {
         let (map, lineage, slots) = (self.map, self.lineage, self.slots);
         let page = || lineage.pages.iter().find(|it| it.last == id).expect("it is listed or ends a page");
         let entry = map.entry(id);
@@ -112,11 +112,12 @@ impl<'a> SlotTotals<'a> {
             }
         };
         sizes.iter().for_each(|(slot, size)| self.bytes[*slot as usize] -= size);
-        sizes.iter().all(|&(slot, _)| {
+        let can_spare_it = |slot: u32| {
             let hashes = slots.range(slot);
             self.bytes[slot as usize] >= limit / u64::from(slots.count())
                 || map.is_vacant_below(lineage.stream.id, hashes, end(hashes))
-        })
+        };
+        sizes.iter().map(|(slot, _)| *slot).find(|slot| !can_spare_it(*slot))
     }
 }
 

@@ -465,10 +465,7 @@ fn a_limit_on_bytes_deletes_a_file_only_once_each_of_its_slots_has_its_share() {
     cluster.run(5);
     (settings.retention.bytes, settings.retains_stored_bytes) = (Some(3 * 1000), true);
     let hash = HashFunction::Slots(Slots::new(3, Partitioner::Murmur2).unwrap());
-    let create = |settings| AdminChange::CreateStream { name: STREAM.into(), partitions: 1, hash, settings };
-    assert!(cluster.change(create(settings.clone())).is_err(), "nothing would bound it");
-    settings.retention.age = Some(Duration::from_secs(86_400));
-    cluster.change(create(settings)).unwrap();
+    cluster.change(AdminChange::CreateStream { name: STREAM.into(), partitions: 1, hash, settings }).unwrap();
     // No node measures a file.
     cluster.copying_stalls = true;
     let mut seal_and_see_if_it_stays = |sizes: &[(u32, u64)]| {
@@ -480,10 +477,11 @@ fn a_limit_on_bytes_deletes_a_file_only_once_each_of_its_slots_has_its_share() {
         let size = tidelog_control::StoredSize { digest, bytes: sizes.iter().map(|it| it.1).sum(), slots };
         cluster.apply(Change::Measured(vec![(id, size)]));
         cluster.run(30);
-        cluster.map.standing(FIRST) != Standing::Gone
+        let is_named = cluster.status().warnings.iter().any(|it| it.contains("since slot 1 is quiet"));
+        (cluster.map.standing(FIRST) != Standing::Gone, is_named)
     };
-    assert!(seal_and_see_if_it_stays(&[(0, 5000), (1, 10)]));
-    assert!(seal_and_see_if_it_stays(&[(0, 5000)]));
-    assert!(seal_and_see_if_it_stays(&[(0, 5000), (1, 999)]));
-    assert!(!seal_and_see_if_it_stays(&[(1, 1)]));
+    assert_eq!(seal_and_see_if_it_stays(&[(0, 5000), (1, 10)]), (true, false));
+    assert_eq!(seal_and_see_if_it_stays(&[(0, 5000)]), (true, true));
+    assert_eq!(seal_and_see_if_it_stays(&[(0, 5000), (1, 999)]), (true, true));
+    assert_eq!(seal_and_see_if_it_stays(&[(1, 1)]), (false, false));
 }

@@ -99,9 +99,7 @@ impl Settings {
             let bytes = bytes.filter(|_| kept.bytes.is_none()).map(|it| (BYTES_TAG.into(), it.to_string()));
             self.stream.tags.extend(age.into_iter().chain(bytes));
         }
-        self.stream
-            .check_retention(Some(self.slots))
-            .map_err(|why| Error::new(InvalidConfig, why.to_string()))
+        Ok(())
     }
 
     /// Every config that is not named goes back to its default, but for tidelog's own, which Kafka's tools do not know.
