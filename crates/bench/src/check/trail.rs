@@ -97,12 +97,10 @@ impl Trail {
         genuine: &mut Vec<Genuine>,
     ) {
         genuine.clear();
-        records.for_each(|SavedRecord { offset, record, .. }| {
-            match self.stamp.read(record.key, record.value) {
-                None => self.findings.errors.corrupt += 1,
-                Some(_) if !self.range.contains(record.hash) => self.findings.errors.phantom += 1,
-                Some(reading) => genuine.push(Genuine { reading, hash: record.hash, offset }),
-            }
+        records.for_each(|SavedRecord { offset, record, .. }| match self.stamp.read(&record) {
+            None => self.findings.errors.corrupt += 1,
+            Some(_) if !self.range.contains(record.hash) => self.findings.errors.phantom += 1,
+            Some(reading) => genuine.push(Genuine { reading, hash: record.hash, offset }),
         });
         // Nearly every series is on a page of memory that must be looked up. Only in so tight a loop do those waits overlap.
         genuine.iter().for_each(|record| self.runs.prefetch(record.reading.series));

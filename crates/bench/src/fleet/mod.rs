@@ -4,6 +4,7 @@ mod arrivals;
 mod keys;
 mod mix;
 mod reading;
+mod recording;
 mod telemetry;
 
 use rand::{Rng, SeedableRng};
@@ -14,7 +15,8 @@ use crate::workload::Workload;
 pub use arrivals::Arrivals;
 pub use keys::{Key, Keys, Shard};
 pub use mix::Mix;
-pub use reading::{KEY_BYTES, Reading, Stamp};
+pub use reading::{KeyName, Reading, Stamp};
+pub use recording::Recording;
 
 /// Names one producer's series of one key's records.
 ///

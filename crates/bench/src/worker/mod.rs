@@ -99,7 +99,8 @@ struct Worker {
 
 impl Worker {
     fn new(share: &Share) -> Result<Self> {
-        let workload: Workload = serde_json::from_str(&share.workload)?;
+        let mut workload: Workload = serde_json::from_str(&share.workload)?;
+        workload.fleet.read_values_file()?;
         let share_bytes = buffer_bytes(workload.fleet.clients, PoolOptions::default().buffer_bytes);
         let pool = PoolOptions {
             buffer_bytes: workload.fleet.buffer_bytes.unwrap_or(share_bytes),

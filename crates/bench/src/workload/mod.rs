@@ -3,7 +3,12 @@
 mod event;
 mod parse;
 
+use std::path::PathBuf;
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
+
+use crate::fleet::Recording;
 
 pub use event::{Action, Event, Target};
 
@@ -94,6 +99,11 @@ pub struct Fleet {
     pub values: Values,
     /// Random values have sizes, and only they.
     pub record_bytes: Option<Between<usize>>,
+    /// Takes the place of those two.
+    pub values_file: Option<PathBuf>,
+    /// What that file has. Each process [reads](Fleet::read_values_file) it for itself.
+    #[serde(skip)]
+    pub recording: Option<Arc<Recording>>,
     #[serde(default)]
     pub zipf: f64,
     #[serde(default = "one")]
@@ -110,7 +120,7 @@ pub struct Fleet {
     pub api: Api,
 }
 
-/// What follows the checker's own fields in a value.
+/// What a value has beside the checker's own fields.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Values {
@@ -119,6 +129,8 @@ pub enum Values {
     Random,
     /// A van's position and engine data, as JSON.
     Readings,
+    /// The same, with the checker's fields in the JSON too, and the key as the van's name.
+    Json,
 }
 
 /// Which of the client library's interfaces the records are given to.

@@ -1,10 +1,13 @@
 //! Reading a workload, and refusing one that makes no sense before anything is started.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result, bail, ensure};
 use tidelog_protocol::MAX_VALUE_BYTES;
 use toml::Value;
 
 use super::{Action, Api, Between, Event, Fleet, Phase, Readers, Target, Values, Workload};
+use crate::fleet::Recording;
 
 impl Workload {
     /// Parses `text`, after applying overrides such as `fleet.clients=10000` or `phase.*.seconds=5`.
@@ -20,6 +23,7 @@ impl Workload {
             document.try_into()?
         };
         workload.write_out_repeats();
+        workload.fleet.read_values_file()?;
         workload.validate()?;
         Ok(workload)
     }
@@ -104,12 +108,27 @@ impl Workload {
     }
 }
 
+impl Fleet {
+    /// The fleet then has no more keys than the file.
+    pub(crate) fn read_values_file(&mut self) -> Result<()> {
+        if let Some(path) = &self.values_file {
+            let recording = Recording::read(path)?;
+            self.keys = self.keys.min(recording.key_count().try_into()?);
+            self.recording = Some(Arc::new(recording));
+        }
+        Ok(())
+    }
+}
+
 fn validate_fleet(fleet: &Fleet) -> Result<()> {
     let Between(least, most) = match (fleet.values, fleet.record_bytes) {
+        _ if fleet.recording.is_some() => Between(0, 0),
         (Values::Random, Some(bytes)) => bytes,
-        (Values::Random, None) => bail!("give record_bytes, or `values = \"readings\"`"),
-        (Values::Readings, Some(_)) => bail!("readings have their own size: leave out record_bytes"),
-        (Values::Readings, None) => Between(0, 0),
+        (Values::Random, None) => bail!("give record_bytes, `values = \"json\"` or values_file"),
+        (Values::Readings | Values::Json, Some(_)) => {
+            bail!("readings have their own size: leave out record_bytes")
+        }
+        (Values::Readings | Values::Json, None) => Between(0, 0),
     };
     let counts = [fleet.keys, fleet.producers, fleet.clients, fleet.burst];
     ensure!(!counts.contains(&0), "keys, producers, clients and burst must be at least 1");

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use tidelog_client::Write;
-use tidelog_protocol::{HashFunction, prefetch};
+use tidelog_protocol::{HashFunction, HeaderBuf, prefetch};
 use tokio::task::{spawn_local, yield_now};
 
 use super::by_client::ByClient;
@@ -15,7 +15,7 @@ use super::gateways::Seat;
 use super::vans::Ticket;
 use super::{Producers, State, Token, Worker};
 use crate::clock::{MILLISECOND, Micros};
-use crate::fleet::{Arrivals, KEY_BYTES, Reading, random_for};
+use crate::fleet::{Arrivals, KeyName, Reading, random_for};
 
 /// So many records are submitted before the sockets get a turn.
 const STRIDE: usize = 2048;
@@ -42,7 +42,8 @@ struct Lot {
 struct Made {
     producer: Seat,
     token: Token,
-    key: [u8; KEY_BYTES],
+    key: KeyName,
+    headers: HeaderBuf,
     key_seq: Option<u64>,
     /// Its place in the lot's values.
     value: Range<usize>,
@@ -146,11 +147,15 @@ impl Producers {
                     break;
                 }
             }
-            let records = lot.records.iter().map(|Made { producer, token, key, key_seq, value }| {
+            let records = lot.records.iter().map(|Made { producer, token, key, headers, key_seq, value }| {
                 (
                     *producer,
                     *token,
-                    Write { key_seq: *key_seq, ..Write::new(key, &lot.values[value.clone()]) },
+                    Write {
+                        key_seq: *key_seq,
+                        headers: headers.as_headers(),
+                        ..Write::new(key, &lot.values[value.clone()])
+                    },
                 )
             });
             let count = self.clients[client as usize].submit(records);
@@ -169,7 +174,7 @@ impl Producers {
         let (hash, value) = (HashFunction::Xxh3.hash(&key), start..lot.values.len());
         let token = Token { ticket, hash, bytes: (key.len() + value.len()) as u32 };
         let key_seq = self.worker.workload.fleet.key_seq.then_some(reading.seq.into());
-        lot.records.push(Made { producer, token, key, key_seq, value });
+        lot.records.push(Made { producer, token, key, headers: self.stamp.headers(reading), key_seq, value });
     }
 }
 

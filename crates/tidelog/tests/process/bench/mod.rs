@@ -45,6 +45,20 @@ fn a_run_accounts_for_every_record_and_every_reshard() {
 }
 
 #[test]
+fn json_and_a_users_own_lines_are_checked() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let lines = (0..900).map(|n| format!("van {}\t{{\"kmh\": {n}}}\r\n", n % 30));
+    std::fs::write(&file, String::from_iter(lines)).unwrap();
+    for values in ["values='json'".into(), format!("values_file={:?}", file.path())] {
+        let (code, report) =
+            run(&[&format!("fleet={{keys=2000, producers=40, clients=6, shared_keys=5, {values}}}")]);
+        assert_eq!(code, Some(0), "{report}");
+        assert!(report["saved"].as_u64() > Some(2_000));
+        assert_eq!(report["readers"][0]["records"], report["saved"]);
+    }
+}
+
+#[test]
 fn readings_are_checked_and_their_bytes_counted_across_zones_and_in_the_store() {
     let fleet = "fleet={keys=2000, producers=40, clients=6, values='readings'}";
     let (code, report) = run(&[fleet, "cluster.zones=3", "cluster.object_store=file"]);
