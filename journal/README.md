@@ -718,6 +718,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
 - [Sick links](sick-links.md)
 - [Waits that were seen once, repeated](waits-repeated.md)
 - [What can delete a record, and what proves its case](what-can-delete.md)
+- [One rule for readers, and one for deleting](one-rule-for-readers.md)
 - [What a node's partitions share](what-partitions-share.md)
 - Bugs:
   - [A backup compacted into the real store](bugs/a-backup-compacted-into-the-real-store.md)

@@ -9,7 +9,7 @@ An heir reads its keys' numbers from its ancestors, and passed over any that had
 | A restore from a sound store forgot the keys of a topic that was being trimmed | A vacant partition went before any later one was archived | It waits for that, and its child rolls | `a_restore_has_the_keys_of_records_that_were_just_deleted_on_request` |
 | A restore forgot a key of release 0.2 | Those objects have no tables, and compaction dropped the numbered records | They are compacted only once a later object has tables, and an empty partition rolls for that | `a_restore_has_the_numbers_of_records_that_compaction_has_dropped_from_an_object_of_release_0_2` |
 
-No report says that an heir has its tables. But it takes no record and cannot roll before then, so either proves it, and an idle heir is rolled when its ancestor is due (`controller/last_tables.rs`).
+No report says that an heir has its tables. But it takes no record and cannot roll before then, so either proves it, and an idle heir is rolled when its ancestor is due (`map/needed.rs`).
 The controller alone decides all this, so it holds at version 4 too. A forced seal that overtakes an expiry voids it from version 5.
 
 | option | why not |

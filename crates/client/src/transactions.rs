@@ -6,9 +6,9 @@ use std::task::Poll;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::kafka_transaction::{self, Action, Answer, Summary};
 use tidelog_protocol::wire::{GroupRequest, GroupResponse, Refusal, Request, Response};
-use tidelog_protocol::{HashRange, Instant, Now, Offset, Outcome, SavedRecord, Slots, Stream};
+use tidelog_protocol::{HashRange, Instant, Now, Offset, SavedRecord, Slots, Stream};
 
-use crate::machine::{Doubt, Endpoints, Verdict, Verdicts};
+use crate::machine::{Doubt, Endpoints, Screen, Verdict, Verdicts};
 use crate::{Admin, Client, Driver, Error};
 
 impl Admin {
@@ -132,44 +132,25 @@ impl Client {
 }
 
 impl TransactionScreen {
-    /// For each of a partition's `records` up to the first whose transaction is open, whether it counts. Markers and aborted
-    /// records do not. It waits out any outage.
-    pub async fn counts(&mut self, records: &[SavedRecord<'_>]) -> Result<Vec<bool>, Error> {
+    /// Has a [`Screen`] go through some of a partition's records, up to the first whose transaction is open. It waits out any outage.
+    pub async fn pass<'a>(
+        &mut self,
+        mut records: &[SavedRecord<'a>],
+        mut give: impl FnMut(SavedRecord<'a>),
+    ) -> Result<Option<Doubt>, Error> {
+        let mut screen = Screen::new(Some(self.slots));
+        records.iter().for_each(|saved| screen.on_arrival(saved));
         self.driver.with(|it, _| it.verdicts.forget_open());
-        let doubts = Vec::from_iter(records.iter().map(|saved| Doubt::of(saved, self.slots)));
-        let markers = doubts
-            .iter()
-            .flatten()
-            .filter_map(|(it, outcome)| Some(((it.slot, it.transaction), (*outcome)?)));
-        let (mut outcomes, mut counts) = (BTreeMap::from_iter(markers), Vec::new());
-        for found in doubts {
-            let Some((doubt, None)) = found else {
-                counts.push(found.is_none());
-                continue;
-            };
-            let known = outcomes.get(&(doubt.slot, doubt.transaction)).copied();
-            let Some(outcome) = (if known.is_some() { known } else { self.outcome_of(doubt).await? }) else {
-                break;
-            };
-            outcomes.insert((doubt.slot, doubt.transaction), outcome);
-            counts.push(outcome == Outcome::Committed);
-        }
-        Ok(counts)
-    }
-
-    async fn outcome_of(&self, doubt: Doubt) -> Result<Option<Outcome>, Error> {
         let poll = |Asking { verdicts, failure, .. }: &mut Asking, _| {
             failure.take().map_or(Ok(()), Err)?;
-            match verdicts.of(doubt) {
-                Verdict::Unknown | Verdict::Unlisted => {
-                    verdicts.want(doubt, true);
-                    Poll::Pending
-                }
-                verdict => {
-                    verdicts.want_nothing_of(doubt.slot);
-                    Poll::Ready(Ok(verdict.outcome()))
-                }
-            }
+            let stop = screen.pass(records.iter().copied(), |it| verdicts.outcome_of(it), &mut give).stop;
+            let Some(doubt) = stop.filter(|it| verdicts.of(*it) != Verdict::Open) else {
+                verdicts.want_nothing();
+                return Poll::Ready(Ok(stop));
+            };
+            records = &records[records.partition_point(|saved| saved.offset < doubt.offset)..];
+            verdicts.want(doubt, true);
+            Poll::Pending
         };
         self.driver.poll(poll, |it, _| it.verdicts.wants_turn()).await
     }

@@ -3,12 +3,14 @@
 use std::collections::VecDeque;
 use std::sync::Mutex;
 
+use tidelog_client::machine::Screen;
 use tidelog_client::{Client, TransactionScreen};
-use tidelog_protocol::{PartitionId, SavedRecord, StreamId};
+use tidelog_protocol::{PartitionId, StreamId};
 use tokio::time::timeout;
 
 use crate::PATIENCE;
 use crate::error::{Kind, Result, made_again};
+use crate::reading::Reading;
 use crate::session::lock;
 
 /// Each has connections, and may have read ahead for its shard's next request.
@@ -26,14 +28,17 @@ impl Screens {
         Self { client, idle: Mutex::default() }
     }
 
-    /// For each of a shard's `records` up to the first whose transaction is open, whether its consumer may have it.
-    pub async fn counts(
+    /// Leaves the records of a shard that its consumer may have, and stops the reading at any whose transaction is open.
+    pub async fn screen(
         &self,
         (name, stream, shard): (&str, StreamId, PartitionId),
-        records: &[SavedRecord<'_>],
-    ) -> Result<Vec<bool>> {
+        reading: &mut Reading<'_>,
+    ) -> Result<()> {
+        let records = std::mem::take(&mut reading.records);
+        let give = |saved| reading.records.push(saved);
         if records.iter().all(|saved| saved.record.transaction.is_none()) {
-            return Ok(vec![true; records.len()]);
+            Screen::default().pass(records, |_| None, give);
+            return Ok(());
         }
         let mut screen = match self.take(stream, shard) {
             Some(screen) => screen,
@@ -42,7 +47,7 @@ impl Screens {
                 topic.and_then(|it| self.client.transaction_screen(&it)).ok_or_else(made_again)?
             }
         };
-        let counts = timeout(PATIENCE, screen.counts(records)).await;
+        let stop = timeout(PATIENCE, screen.pass(&records, give)).await;
         let mut idle = lock(&self.idle);
         if idle.len() == MOST_IDLE {
             idle.pop_front();
@@ -52,7 +57,10 @@ impl Screens {
             Kind::ServiceUnavailable
                 .because("it is not yet known whether the next records' transaction committed")
         };
-        Ok(counts.map_err(unknown)??)
+        if let Some(doubt) = stop.map_err(unknown)?? {
+            reading.hold_at(&records[records.partition_point(|saved| saved.offset < doubt.offset)]);
+        }
+        Ok(())
     }
 
     fn take(&self, stream: StreamId, shard: PartitionId) -> Option<TransactionScreen> {

@@ -31,13 +31,9 @@ impl<'a> Reading<'a> {
         Ok(Self { dated: records.last().map(|saved| saved.saved_at), records, next, is_held: false })
     }
 
-    /// Leaves the records that count, which no kept reading does, and stops at the first of which `counts` does not say.
-    pub fn screen(&mut self, counts: Vec<bool>) {
-        if let Some(undecided) = self.records.get(counts.len()) {
-            (self.next, self.is_held, self.dated) = (undecided.offset, true, Some(undecided.saved_at));
-        }
-        let mut counts = counts.into_iter();
-        self.records.retain(|saved| counts.next() == Some(true) && !saved.record.numbering.is_kept);
+    /// It goes no further than just before this record.
+    pub fn hold_at(&mut self, undecided: &SavedRecord<'_>) {
+        (self.next, self.is_held, self.dated) = (undecided.offset, true, Some(undecided.saved_at));
     }
 
     /// It is zero only at the shard's `end`.
@@ -75,7 +71,8 @@ mod tests {
     fn it_is_behind_while_it_is_held_though_it_has_no_record() {
         let pages = pages();
         let mut reading = Reading::of(&pages, 10, 9).unwrap();
-        reading.screen(vec![false]);
+        let undecided = std::mem::take(&mut reading.records)[1];
+        reading.hold_at(&undecided);
         assert_eq!((reading.records.len(), reading.next, reading.is_held), (0, 12, true));
         assert!(reading.millis_behind(20) > 1);
     }

@@ -9,6 +9,7 @@ mod leader_clock;
 mod member;
 mod pool;
 mod read;
+mod screen;
 mod slots;
 mod stakes;
 mod timing;
@@ -22,9 +23,10 @@ pub use pool::{Full, Pool, PoolOptions, PoolStats, ProducerHandle};
 pub use read::{Filter, Gap, Reader, ReaderOptions, Records, Start, Waiting};
 pub(crate) use read::{Overdated, Seal};
 pub(crate) use read::{Resolver, Search, Seeker};
+pub use screen::{Doubt, Reached, Screen};
 pub use slots::{
     AppendError, BatchSender, EndsTicket, Fetch, FetchError, Fetched, Found, Mark, Misnumbered, SearchId,
     SlotBatch, SlotReader, SlotWriter, TooLarge, Voids,
 };
-pub(crate) use slots::{Doubt, Verdict, Verdicts};
+pub(crate) use slots::{Verdict, Verdicts};
 pub use stakes::Stakes;

@@ -99,8 +99,7 @@ impl ShardIterator {
             *lock(&context.space) = Some(space);
         }
         let mut read = Reading::of(&pages, from, limit)?;
-        let screens = &context.session.screens;
-        read.screen(screens.counts((&self.stream, self.of_stream, self.partition), &read.records).await?);
+        context.session.screens.screen((&self.stream, self.of_stream, self.partition), &mut read).await?;
         let wanted = read.records.iter().skip_while(|saved| saved.saved_at < self.not_before);
         let records: Vec<_> =
             wanted.map(|saved| Record::new(self.partition, self.of_stream, saved)).collect();

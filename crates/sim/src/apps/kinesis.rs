@@ -100,6 +100,34 @@ fn on_result(app: &App, id: usize, result: &Value) -> Checked {
     }
 }
 
+/// The values in each of a stream's shards, which it reads `limit` offsets at a time.
+pub(super) async fn read_every_shard(app: &App, stream: &str, limit: u64) -> Checked<Vec<Vec<Vec<u8>>>> {
+    let (mut shards, mut listing) = (Vec::new(), json!({ "StreamName": stream }));
+    while !listing.is_null() {
+        let listed = demand(app, "ListShards", listing).await?;
+        for shard in list(&listed["Shards"]) {
+            let from = json!({ "StreamName": stream, "ShardId": shard["ShardId"], "ShardIteratorType": "TRIM_HORIZON" });
+            let (mut iterator, mut values) =
+                (demand(app, "GetShardIterator", from).await?["ShardIterator"].take(), Vec::new());
+            while !iterator.is_null() {
+                let mut page =
+                    demand(app, "GetRecords", json!({ "ShardIterator": iterator, "Limit": limit })).await?;
+                values.extend(
+                    list(&page["Records"]).iter().flat_map(|it| BASE64_STANDARD.decode(text(&it["Data"]))),
+                );
+                iterator = if page["MillisBehindLatest"] == 0 {
+                    Value::Null
+                } else {
+                    page["NextShardIterator"].take()
+                };
+            }
+            shards.push(values);
+        }
+        listing = listed.get("NextToken").map_or(Value::Null, |token| json!({ "NextToken": token }));
+    }
+    Ok(shards)
+}
+
 /// Where a consumer is in a shard.
 #[derive(Default)]
 struct Cursor {

@@ -3,6 +3,7 @@
 //! Each is async code on a [process](crate::tasks) of its own. It acts on its own dice until it is dismissed, and shows
 //! [the checks](crate::check::apps) only what a real client could see. Some of its requests meet a [mishap](Mishap).
 
+mod comparer;
 pub(crate) mod http;
 mod kafka;
 mod kinesis;
@@ -68,6 +69,8 @@ pub enum Program {
     KinesisConsumer,
     /// Reads all that the others have written or committed, once.
     Auditor,
+    /// Adds resends and reshards to [`INVOICES`], and at last compares what every kind of reader gets of it. No auditor can follow it.
+    Comparer,
 }
 
 /// How a program does it.
@@ -127,6 +130,7 @@ pub(crate) async fn run(app: App, program: Program) {
         Program::KinesisProducer => kinesis::produce(&app).await,
         Program::KinesisConsumer => kinesis::consume(&app).await,
         Program::Auditor => audit(&app).await,
+        Program::Comparer => comparer::compare(&app).await,
     };
     app.observed().on_finished(app.host, verdict);
 }

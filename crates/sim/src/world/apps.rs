@@ -137,6 +137,13 @@ impl World {
         lock(&self.checker.apps).review()
     }
 
+    /// Demands that the programs finish, and then that a [comparer](Program::Comparer) finds no difference.
+    pub fn compare_readers(&mut self) -> Checked {
+        lock(&self.checker.apps).is_calm = true;
+        self.finish_apps(|program| program != Program::Comparer)?;
+        self.finish_apps(|_| true)
+    }
+
     fn finish_apps(&mut self, is_chosen: impl Fn(Program) -> bool) -> Checked {
         let chosen = (0..self.apps.len()).filter(|it| is_chosen(self.apps[*it].program));
         let chosen = Vec::from_iter(chosen.map(Host::App));

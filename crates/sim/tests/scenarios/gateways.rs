@@ -74,3 +74,20 @@ fn a_batch_that_the_cluster_has_held_until_its_abort_stays_out_of_the_next_trans
         settled.unwrap_or_else(|it| s.expect(it.promise, false, it.detail));
     });
 }
+
+#[test]
+fn native_kafka_and_kinesis_readers_get_the_same_records_from_every_offset() {
+    Scenario::of(3, 1).with_gateways().on_seeds(6).reaches("sim: all readers were compared").play_on_threads(
+        |s| {
+            s.create_app_topic(READINGS, (1, 1), StreamSettings::default()).unwrap();
+            s.create_app_topic(INVOICES, (3, 2), StreamSettings::default()).unwrap();
+            for id in ["one", "another", "a third"] {
+                s.add_app(Program::Transactor { id, timeout: secs(600) }, Habits::STEADY);
+            }
+            s.add_app(Program::Comparer, Habits::STEADY);
+            s.wait(secs(2));
+            let compared = s.compare_readers();
+            compared.unwrap_or_else(|it| s.expect(it.promise, false, it.detail));
+        },
+    );
+}

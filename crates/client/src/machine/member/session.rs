@@ -74,7 +74,7 @@ impl Session {
         Self {
             walk: Walk::new(&bounds.stream, options.eager, options.buffer_bytes)
                 .starting_slowly()
-                .only_committed(&bounds.stream)
+                .screening(&bounds.stream, false)
                 .checking_ends()
                 .noting_gaps(),
             membership: Membership::new(&options.label, endpoints),

@@ -5,16 +5,16 @@
 //! - [`endings`] and [`strays`] stop a reader whose place is of another history.
 //! - [`feed`] gets one partition's pages, through [`subscriptions`]. [`quiet`] finds those that are given none, and
 //!   [`homing`] brings them back to the reader's zone.
-//! - [`committed`] holds back the records of Kafka's transactions until those have committed.
+//! - [`held`] has the legs that wait for one of Kafka's transactions to end.
 //! - [`walk`] keeps the right feeds going, within one buffer, for which they may wait in [`line`]. A group's member has one too.
 
 #![allow(rustdoc::private_intra_doc_links, reason = "the module is private, and this is its map")]
 
-mod committed;
 mod endings;
 mod feed;
 mod filter;
 mod gaps;
+mod held;
 mod homing;
 mod line;
 mod lookups;
@@ -188,7 +188,7 @@ impl Reader {
         {
             let mut walk = Walk::new(&bounds.stream, self.options.eager, self.options.buffer_bytes)
                 .sifting(self.filter.sieve(&bounds.stream))
-                .only_committed(&bounds.stream)
+                .screening(&bounds.stream, self.options.shows_kept)
                 .checking_ends()
                 .noting_gaps();
             walk.adopt(self.options.range, &bounds.start, &mut self.endpoints);
@@ -198,9 +198,6 @@ impl Reader {
             walk.recall(self.options.range, &bounds.trail);
             if matches!(&self.options.start, Start::Checkpoint(place) if place.taken_in.is_none()) {
                 walk.mind_strays();
-            }
-            if self.options.shows_kept {
-                walk.show_kept();
             }
             if self.options.skips_expired {
                 walk.skip_expired();

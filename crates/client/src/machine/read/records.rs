@@ -3,8 +3,10 @@
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::wire::RecordId;
 use tidelog_protocol::{
-    Anchor, HashRange, Offset, Page, PageWriter, PartitionId, RangeMap, SavedRecord, Timestamp, warm,
+    Anchor, HashRange, Offset, Outcome, Page, PageWriter, PartitionId, RangeMap, SavedRecord, Timestamp, warm,
 };
+
+use crate::machine::{Doubt, Reached, Screen};
 
 /// Some records of one partition, in offset order. They are views of the pages that they came in.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -160,26 +162,30 @@ impl Records {
     }
 
     pub(super) fn only(self, is_wanted: impl Fn(&SavedRecord<'_>) -> bool) -> Self {
-        self.sift(self.page.from, |saved| Some(is_wanted(saved)))
+        self.only_from(self.page.from, is_wanted)
     }
 
-    /// The wanted ones from the offset `from` on. They end just before the first of which `is_wanted` cannot say.
-    pub(super) fn sift(
-        &self,
-        from: Offset,
-        mut is_wanted: impl FnMut(&SavedRecord<'_>) -> Option<bool>,
-    ) -> Self {
-        let (mut page, mut len, mut anchor) = (PageWriter::new(from, 0), 0, Anchor::NONE);
-        for saved in self.iter().filter(|saved| saved.offset >= from) {
-            let Some(is_wanted) = is_wanted(&saved) else {
-                return Self { page: page.finish(saved.offset), more: Vec::new(), len, anchor, ..*self };
-            };
-            if is_wanted {
-                page.push_saved(&saved);
-                len += 1;
-            }
-            anchor = Anchor::new(saved.offset + 1, saved.saved_at);
-        }
+    /// The wanted ones from the offset `from` on.
+    fn only_from(&self, from: Offset, is_wanted: impl Fn(&SavedRecord<'_>) -> bool) -> Self {
+        let mut page = PageWriter::new(from, 0);
+        let wanted = self.iter().filter(|saved| saved.offset >= from && is_wanted(saved));
+        let len = wanted.map(|saved| page.push_saved(&saved)).count();
         Self { page: page.finish(self.span().end), more: Vec::new(), len, ..*self }
+    }
+
+    /// Those that the screen gives. If it stops, they end there, and come with the rest and the record that it waits at.
+    pub(super) fn screened(
+        &self,
+        screen: &mut Screen,
+        ledger: impl Fn(Doubt) -> Option<Outcome>,
+    ) -> (Self, Option<(Self, Doubt)>) {
+        let (mut page, mut len) = (PageWriter::new(self.page.from, 0), 0);
+        let Reached { anchor, stop } = screen.pass(self.iter(), ledger, |saved| {
+            page.push_saved(&saved);
+            len += 1;
+        });
+        let (end, anchor) = stop.map_or((self.span().end, self.anchor), |doubt| (doubt.offset, anchor));
+        let given = Self { page: page.finish(end), more: Vec::new(), len, anchor, ..*self };
+        (given, stop.map(|doubt| (self.only_from(end, |_| true), doubt)))
     }
 }

@@ -16,9 +16,9 @@ use tidelog_protocol::{
     HashRange, Instant, Offset, PartitionId, RangeMap, RestoreMark, Stream, Trail, marks,
 };
 
-use super::committed::Committed;
 use super::feed::{Feed, Supplies};
 use super::gaps::{Gap, Gaps};
+use super::held::Held;
 use super::line::Line;
 use super::lookups::Lookups;
 use super::position::{Leg, Position};
@@ -27,8 +27,8 @@ use super::spares::Spares;
 use super::subscriptions::Subscriptions;
 use super::{Records, Waiting};
 use crate::Error;
-use crate::machine::Endpoints;
 use crate::machine::slots::Lulls;
+use crate::machine::{Endpoints, Screen};
 
 /// How many sealed partitions are read at once. Open ones all are, or their keys would wait for ever.
 const MAX_HISTORY_FEEDS: usize = 16;
@@ -61,10 +61,11 @@ pub(crate) struct Walk {
     unlisted: Option<PartitionId>,
     /// A listing whose floor has overtaken it, with the range that this places. It waits until the topic's leaders have answered.
     overtaken: Option<Box<(LineagePage, Option<HashRange>, Lulls)>>,
-    /// Its topic, if it is to hand out only committed records. It gets `committed` when it first meets a transaction.
+    /// Without one, it hands out all that the log has.
+    screen: Option<Screen>,
+    /// Its topic, if it has a screen. It gets `held` when it first meets a transaction.
     topic: Option<Box<Stream>>,
-    committed: Option<Box<Committed>>,
-    hides_kept: bool,
+    held: Option<Box<Held>>,
     buffer_bytes: usize,
     buffered_bytes: usize,
     /// Its feeds' windows add up to no more. It grows by all that arrives.
@@ -97,8 +98,8 @@ impl Walk {
             unlisted: None,
             overtaken: None,
             topic: None,
-            committed: None,
-            hides_kept: false,
+            screen: None,
+            held: None,
             buffer_bytes,
             buffered_bytes: 0,
             ramp_bytes: usize::MAX,
@@ -123,14 +124,11 @@ impl Walk {
         Self { ramp_bytes: FIRST_RAMP_BYTES, ..self }
     }
 
-    /// For a walk that hands out no marker, no record of a transaction that is open or aborted, and no kept reading.
-    pub fn only_committed(self, stream: &Stream) -> Self {
-        Self { topic: stream.hash.slots().map(|_| stream.clone().into()), hides_kept: true, ..self }
-    }
-
-    /// Has it hand out kept readings after all.
-    pub fn show_kept(&mut self) {
-        self.hides_kept = false;
+    /// For a walk that hands out only what a [`Screen`] gives a reader of committed records.
+    pub fn screening(self, stream: &Stream, shows_kept: bool) -> Self {
+        let mut screen = Screen::new(stream.hash.slots());
+        screen.shows_kept = shows_kept;
+        Self { topic: stream.hash.slots().map(|_| stream.clone().into()), screen: Some(screen), ..self }
     }
 
     /// Lets nodes leave out the records that do not pass the sieve.
@@ -251,7 +249,7 @@ impl Walk {
     pub fn wants_turn(&self) -> bool {
         let has_work = self.must_replan
             || self.sweep_at == AT_ONCE
-            || self.committed.as_ref().is_some_and(|it| it.verdicts.wants_turn());
+            || self.held.as_ref().is_some_and(|it| it.verdicts.wants_turn());
         has_work && self.overtaken.is_none()
     }
 
@@ -261,7 +259,7 @@ impl Walk {
         }
         let failing = self.feeds.iter().find(|(_, feed)| feed.ready && feed.failing_since().is_some());
         let Some((&Leg { partition, range }, _)) = failing else {
-            let open = self.committed.as_ref().and_then(|it| it.held_slot());
+            let open = self.held.as_ref().and_then(|it| it.first_slot());
             let open = open.map(|slot| format!("a Kafka transaction in slot {slot} has yet to end"));
             return self
                 .position
@@ -302,8 +300,16 @@ impl Walk {
                 self.must_replan = true;
                 continue;
             };
-            let page = match self.committed.as_mut().filter(|_| page.has_transactions) {
-                Some(committed) => committed.screen((leg, feed), page),
+            let page = match self.screen.as_mut().filter(|_| page.has_transactions || page.has_kept) {
+                Some(screen) => {
+                    let (given, rest) =
+                        page.screened(screen, |it| self.held.as_ref()?.verdicts.outcome_of(it));
+                    if let Some((rest, doubt)) = rest {
+                        feed.hold(rest);
+                        self.held.as_mut().expect("it has met a transaction").add((leg, feed), doubt);
+                    }
+                    given
+                }
                 None => page,
             };
             let bytes_before =
@@ -316,10 +322,7 @@ impl Walk {
             if was_full || self.feeds[&leg].credit_due(self.window_bytes(true)).is_some() {
                 self.sweep_at = AT_ONCE;
             }
-            let mut records = self.position.deliver(leg, page);
-            if records.has_kept && self.hides_kept {
-                records = records.only(|saved| !saved.record.numbering.is_kept);
-            }
+            let records = self.position.deliver(leg, page);
             if !records.is_empty() {
                 return Some(records.with_repeats(self.key_seqs_may_repeat));
             }
@@ -355,7 +358,7 @@ impl Walk {
 
     pub fn on_connections_changed(&mut self, endpoints: &Endpoints) {
         self.must_replan |= self.subscriptions.forget_lost(endpoints);
-        self.committed.iter_mut().for_each(|it| it.verdicts.on_connections_changed(endpoints));
+        self.held.iter_mut().for_each(|it| it.verdicts.on_connections_changed(endpoints));
         self.sweep_at = AT_ONCE;
     }
 
@@ -401,9 +404,10 @@ impl Walk {
             .min(self.line.overdue_at(now, self.queue.is_empty()))
             .min(self.sweep_at);
         let on_released = |leg, feed: &mut Feed| enqueue(&mut self.queue, leg, feed);
-        let committed =
-            self.committed.as_mut().map(|it| it.turn(now, &mut self.feeds, (endpoints, net), on_released));
-        let due = due.min(committed.unwrap_or(Ok(Instant::NEVER))?);
+        let held = self.held.as_mut().zip(self.screen.as_ref());
+        let held =
+            held.map(|(it, screen)| it.turn(now, (screen, &mut self.feeds), (endpoints, net), on_released));
+        let due = due.min(held.unwrap_or(Ok(Instant::NEVER))?);
         self.position.gaps.as_ref().and_then(|it| it.mismatch.clone()).map_or(Ok(()), Err)?;
         Ok(if self.feeds.is_empty() && !self.quiet.is_asking() { due } else { due.min(self.quiet.due()) })
     }
@@ -476,10 +480,12 @@ impl Walk {
         if let Some(page) =
             feed.latest_page().filter(|it| it.has_transactions && feed.buffered_bytes() > buffered_before)
         {
-            if let Some(stream) = self.topic.as_ref().filter(|_| self.committed.is_none()) {
-                self.committed = Committed::new(stream, self.subscriptions.sieve.is_some()).map(Box::new);
+            if let Some(stream) = self.topic.as_ref().filter(|_| self.held.is_none()) {
+                self.held = Held::new(stream, self.subscriptions.sieve.is_some()).map(Box::new);
             }
-            self.committed.iter_mut().for_each(|it| it.note_markers(page));
+            if let Some(screen) = &mut self.screen {
+                page.iter().for_each(|saved| screen.on_arrival(&saved));
+            }
         }
         enqueue(&mut self.queue, leg, feed);
         Ok(())
@@ -546,7 +552,7 @@ impl Walk {
         self.lookups.cancel_all(endpoints);
         self.overtaken.take().map(|it| it.2.end(endpoints));
         self.drop_feeds(|leg, _| leg.range.overlaps(range));
-        self.committed.iter_mut().for_each(|it| it.forget(range));
+        self.screen.iter_mut().for_each(|it| it.forget(range));
         self.replan();
     }
 

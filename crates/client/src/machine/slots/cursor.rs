@@ -5,22 +5,16 @@
 //! Markers, aborted records and jumps give a consumer nothing either. So a fetch says how far it has reached, with records
 //! or without, and the cursor goes on from there whether or not its consumer follows.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
 use tidelog_protocol::timing::BACKOFF;
 use tidelog_protocol::wire::Jump;
-use tidelog_protocol::{Instant, Offset, Page, PageWriter, Record, SavedRecord, Slots};
+use tidelog_protocol::{HashRange, Instant, Offset, Outcome, Page, SavedRecord};
 
 use super::ends::SlotEnd;
-use super::isolation::{Hidden, Isolation};
-use super::verdicts::Doubt;
+use super::runs::Runs;
 use super::{FetchError, SearchId};
-
-/// A fetch takes whole runs, so it can overshoot its limit by this much and a record. The gateway cuts it to size.
-const RUN_BYTES: usize = 16 << 10;
-/// More than a page usually has for a record beside its key, value and headers.
-const FRAMING_BYTES: usize = 64;
+use crate::machine::{Doubt, Screen};
 
 /// Where a cursor's next records will come from.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,16 +54,19 @@ pub(super) struct Cursor {
     pub provenance: Provenance,
     /// It holds all of the slot's records with these slot offsets. The first is what was last asked for.
     pub offsets: Range<u64>,
-    /// Those below this have nothing for its consumer, and are never read again.
-    passed_to: u64,
-    /// Each with the slot offsets from its first record's to just after its last one's.
-    runs: VecDeque<(Range<u64>, Page)>,
-    /// The run that is being added to, and the native offset that follows it.
-    open: Option<(Range<u64>, PageWriter, Offset)>,
-    /// The records below this slot offset have been handed out, and are kept in case they are asked for again.
+    /// Those that its consumer may have.
+    given: Runs,
+    /// The given records below this slot offset have been handed out, and are kept in case they are asked for again.
     handed_to: u64,
     /// The size of the others.
-    pub unread_bytes: usize,
+    unhanded_bytes: usize,
+    screen: Screen,
+    /// The record that its screen has stopped at.
+    doubt: Option<Doubt>,
+    /// That record and all that have arrived since, unless it has been parked.
+    waiting: Runs,
+    /// It has stopped at some record before.
+    pub has_doubted: bool,
     /// An end of the slot that lies beyond `offsets`. It is kept until the reading has got that far, since the latest end of a
     /// busy partition is always further on.
     awaited_end: Option<SlotEnd>,
@@ -79,9 +76,6 @@ pub(super) struct Cursor {
     pub looked_at: Offset,
     /// No record that it still needs has a native offset below this.
     pub nothing_below: Offset,
-    /// Its topic's slots, if its consumer reads only committed records.
-    committed_in: Option<Slots>,
-    pub isolation: Isolation,
 }
 
 /// What a read of one slot has come to: its records, with rising slot offsets, and the place that it has reached.
@@ -90,16 +84,13 @@ pub(super) struct Cursor {
 pub struct Fetched {
     offsets: Range<u64>,
     pages: Vec<Page>,
-    hidden: Hidden,
 }
 
 impl Fetched {
     /// The records. The first may be above the slot offset that was asked for.
     pub fn iter(&self) -> impl Iterator<Item = SavedRecord<'_>> {
         let records = self.pages.iter().flat_map(|page| page.iter().map_while(Result::ok));
-        let records = records.take_while(|saved| saved.record.slot_offset < Some(self.offsets.end));
-        records
-            .filter(|saved| saved.record.slot_offset >= Some(self.offsets.start) && !self.hidden.has(saved))
+        records.filter(|saved| saved.record.slot_offset >= Some(self.offsets.start))
     }
 
     /// The slot offset to go on from, if it has moved. It may lie beyond the last record, and may move without any.
@@ -119,8 +110,7 @@ impl Fetched {
 }
 
 impl Cursor {
-    pub fn new(now: Instant, offset: u64, committed_in: Option<Slots>) -> Self {
-        let (runs, open, handed_to, unread_bytes) = Default::default();
+    pub fn new(now: Instant, offset: u64, screen: Screen) -> Self {
         Self {
             source: Source::Unknown,
             made_at: now,
@@ -131,23 +121,24 @@ impl Cursor {
             has_asked_for_voids: false,
             provenance: Provenance::Unknown,
             offsets: offset..offset,
-            passed_to: offset,
-            runs,
-            open,
-            handed_to,
-            unread_bytes,
+            given: Runs::default(),
+            handed_to: 0,
+            unhanded_bytes: 0,
+            screen,
+            doubt: None,
+            waiting: Runs::default(),
+            has_doubted: false,
             awaited_end: None,
             gap_due_at: now,
             looked_at: 0,
             nothing_below: 0,
-            committed_in,
-            isolation: Isolation::default(),
         }
     }
 
     /// Drops all that it has and knows, but for its offset.
     pub fn reset(&mut self) {
-        *self = Self::new(self.fetched_at, self.offsets.start, self.committed_in);
+        self.screen.forget(HashRange::ALL);
+        *self = Self::new(self.fetched_at, self.offsets.start, std::mem::take(&mut self.screen));
     }
 
     /// Moves on to `offset`. Returns false if it does not reach that far, or has gone past it.
@@ -157,22 +148,25 @@ impl Cursor {
         }
         if offset > self.offsets.start {
             (self.offsets.start, self.gap_due_at) = (offset, self.fetched_at);
-            self.passed_to = self.passed_to.max(offset);
             if offset > self.handed_to {
                 self.hand_out_to(offset);
             }
-            while self.runs.pop_front_if(|(run, _)| run.end <= offset).is_some() {}
+            self.given.drop_below(offset);
         }
         true
     }
 
     pub fn bytes(&self) -> usize {
-        let closed: usize = self.runs.iter().map(|(_, page)| page.bytes.len()).sum();
-        closed + self.open.as_ref().map_or(0, |(_, page, _)| page.bytes())
+        self.given.bytes() + self.waiting.bytes()
+    }
+
+    /// The size of the records that have not been handed out.
+    pub fn unread_bytes(&self) -> usize {
+        self.unhanded_bytes + self.waiting.bytes()
     }
 
     pub fn has_records(&self) -> bool {
-        !self.runs.is_empty() || self.open.is_some()
+        !self.given.is_empty() || !self.waiting.is_empty()
     }
 
     /// Whether a fetch would give records, a gap or an error.
@@ -181,18 +175,18 @@ impl Cursor {
             || matches!(self.source, Source::Failed(_))
     }
 
-    /// Whether the next record that its consumer may get is of a transaction that is undecided.
-    pub fn is_held(&self) -> bool {
-        self.isolation.stable() <= self.passed_to
+    /// The next record that its consumer may get, if that is of a transaction that is undecided.
+    pub fn held_at(&self) -> Option<Doubt> {
+        self.doubt.filter(|_| self.given.is_empty())
     }
 
     pub fn has_stable_records(&self) -> bool {
-        self.has_records() && !self.is_held()
+        !self.given.is_empty()
     }
 
     /// How far a fetch can take its consumer.
     fn decided_to(&self) -> u64 {
-        self.offsets.end.min(self.isolation.stable()).max(self.passed_to)
+        self.doubt.map_or(self.offsets.end, |it| it.slot_offset.max(self.offsets.start))
     }
 
     /// Reaches over the holes below an end of the slot, once all that its partition had by then has been read.
@@ -214,40 +208,52 @@ impl Cursor {
         let Some(slot_offset) = saved.record.slot_offset.filter(|it| *it >= self.offsets.end) else {
             return 0;
         };
-        let is_full = self.open.as_ref().is_some_and(|(_, page, _)| page.bytes() >= RUN_BYTES);
-        if is_full {
-            self.close_run();
+        (self.looked_at, self.gap_due_at, self.offsets.end) =
+            (saved.offset, self.fetched_at, slot_offset + 1);
+        let before = self.bytes();
+        if self.doubt.is_none() {
+            self.pass([*saved], |_| None);
         }
-        (self.looked_at, self.gap_due_at) = (saved.offset, self.fetched_at);
-        if saved.record.transaction.is_some() {
-            self.isolation.is_in_use = true;
-            if let Some((doubt, outcome)) = self.committed_in.and_then(|slots| Doubt::of(saved, slots)) {
-                self.isolation.on_record(doubt, outcome);
+        if self.doubt.is_some() {
+            self.screen.on_arrival(saved);
+            self.waiting.push(saved);
+        }
+        self.bytes() - before
+    }
+
+    /// Goes on through the records that wait, as far as markers and the `ledger` have decided them.
+    pub fn release(&mut self, ledger: impl Fn(Doubt) -> Option<Outcome> + Copy) {
+        let Some(first) = self.doubt.take_if(|it| self.screen.outcome_of(*it, ledger).is_some()) else {
+            return;
+        };
+        while self.doubt.is_none()
+            && let Some((run, page)) = self.waiting.close().front().cloned()
+        {
+            self.pass(page.iter().flatten().skip_while(|saved| saved.offset < first.offset), ledger);
+            self.waiting.drop_below(self.doubt.map_or(run.end, |it| it.slot_offset));
+        }
+    }
+
+    #[inline]
+    fn pass<'a>(
+        &mut self,
+        records: impl IntoIterator<Item = SavedRecord<'a>>,
+        ledger: impl Fn(Doubt) -> Option<Outcome>,
+    ) {
+        let give = |saved: SavedRecord<'_>| {
+            if saved.record.slot_offset >= Some(self.offsets.start) {
+                self.unhanded_bytes += self.given.push(&saved);
             }
-        }
-        let (run, page, next) = self.open.get_or_insert_with(|| {
-            let Record { key, value, headers, .. } = saved.record;
-            let own_bytes = key.len() + value.len() + headers.encoded().len() + FRAMING_BYTES;
-            // A run that follows a full one is likely to fill too, and growing would copy it.
-            let capacity = own_bytes + if is_full && own_bytes < RUN_BYTES { RUN_BYTES } else { 0 };
-            (slot_offset..slot_offset, PageWriter::new(saved.offset, capacity), 0)
-        });
-        let before = page.bytes();
-        page.push_saved(saved);
-        self.unread_bytes += page.bytes() - before;
-        (run.end, *next, self.offsets.end) = (slot_offset + 1, saved.offset + 1, slot_offset + 1);
-        page.bytes() - before
+        };
+        self.doubt = self.screen.pass(records, ledger, give).stop;
+        self.has_doubted |= self.doubt.is_some();
     }
 
     /// Its first records, up to the run that reaches `max_bytes`.
     pub fn fetch(&mut self, max_bytes: usize) -> Fetched {
-        self.close_run();
-        let (from, decided_to) = (self.offsets.start, self.decided_to());
-        let hidden = self.isolation.hidden_from(from);
-        self.pass_hidden(&hidden);
-        let (mut pages, mut bytes, mut to) = (Vec::new(), 0, decided_to);
-        for (run, page) in self.runs.iter().take_while(|(run, _)| run.start.max(self.passed_to) < decided_to)
-        {
+        let (from, mut to) = (self.offsets.start, self.decided_to());
+        let (mut pages, mut bytes) = (Vec::new(), 0);
+        for (run, page) in self.given.close() {
             if bytes >= max_bytes {
                 to = if pages.is_empty() { from } else { run.start };
                 break;
@@ -259,57 +265,39 @@ impl Cursor {
         if pages.is_empty() && to > from {
             self.gap_due_at = self.fetched_at + BACKOFF;
         }
-        Fetched { offsets: from..to, pages, hidden }
+        Fetched { offsets: from..to, pages }
     }
 
-    /// Passes all that is decided before the first record that is not `hidden`, and drops the runs that have nothing else.
-    fn pass_hidden(&mut self, hidden: &Hidden) {
-        let decided = self.passed_to..self.decided_to();
-        let records = self.runs.iter().flat_map(|(_, page)| page.iter().flatten());
-        let stop = records
-            .filter(|saved| saved.record.slot_offset >= Some(decided.start))
-            .find(|saved| saved.record.slot_offset >= Some(decided.end) || !hidden.has(saved));
-        self.passed_to =
-            stop.and_then(|it| it.record.slot_offset).map_or(decided.end, |it| it.min(decided.end));
-        self.hand_out_to(self.passed_to);
-        while self.runs.pop_front_if(|(run, _)| run.end <= self.passed_to).is_some() {}
-    }
-
-    /// Drops its records. The walk that was reading for it had got to `next`.
+    /// Drops its records. The walk that was reading for it had got to `next`. If one holds it up, it need not read them again until
+    /// that is decided.
     pub fn park(&mut self, next: Offset) {
-        self.close_run();
-        let first_dropped = self.runs.front().map(|(_, page)| page.from);
-        self.source = Source::Parked(first_dropped.unwrap_or(next));
-        self.nothing_below = first_dropped.unwrap_or(self.nothing_below);
-        (self.runs, self.unread_bytes, self.handed_to) = Default::default();
-        self.offsets.end = self.passed_to;
-        self.isolation.on_dropped(self.passed_to);
+        let first_given = self.given.close().front().map(|(run, page)| (run.start, page.from));
+        let first_dropped = first_given.or(self.doubt.map(|it| (it.slot_offset, it.offset)));
+        self.source = Source::Parked(first_dropped.map_or(next, |(_, offset)| offset));
+        if let Some((slot_offset, offset)) = first_dropped {
+            (self.offsets.end, self.nothing_below) = (slot_offset.max(self.offsets.start), offset);
+        }
+        self.doubt = self.held_at();
+        (self.given, self.waiting, self.unhanded_bytes, self.handed_to) = Default::default();
+        self.screen.forget(HashRange::ALL);
     }
 
     fn hand_out_to(&mut self, offset: u64) {
-        self.close_run();
-        let newly = self
-            .runs
-            .iter()
-            .take_while(|(run, _)| run.end <= offset)
-            .filter(|(run, _)| run.end > self.handed_to);
-        self.unread_bytes -= newly.map(|(_, page)| page.bytes.len()).sum::<usize>();
+        let runs = self.given.close().iter().take_while(|(run, _)| run.end <= offset);
+        let newly = runs.filter(|(run, _)| run.end > self.handed_to);
+        self.unhanded_bytes -= newly.map(|(_, page)| page.bytes.len()).sum::<usize>();
         self.handed_to = self.handed_to.max(offset);
-    }
-
-    fn close_run(&mut self) {
-        self.runs.extend(self.open.take().map(|(run, page, next)| (run, page.finish(next))));
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidelog_protocol::{KeyHash, Outcome, Partitioner, Timestamp, TransactionId, TransactionPart};
+    use tidelog_protocol::{KeyHash, Partitioner, Record, Slots, Timestamp, TransactionId, TransactionPart};
 
     use super::*;
 
     fn cursor_with(slot_offsets: &[u64]) -> Cursor {
-        let mut cursor = Cursor::new(Instant(0), 0, None);
+        let mut cursor = Cursor::new(Instant(0), 0, Screen::default());
         for &number in slot_offsets {
             let record = Record { slot_offset: Some(number), ..Record::new(KeyHash(0), b"van", b"") };
             cursor.push(&SavedRecord { offset: 10 * number, saved_at: Timestamp(0), record });
@@ -328,13 +316,14 @@ mod tests {
 
     /// Each is a record or a marker of that transaction, from offset 0 on.
     fn cursor_with_transactions(parts: &[(u64, Option<Outcome>)]) -> Cursor {
-        let mut cursor = Cursor::new(Instant(0), 0, Slots::new(1, Partitioner::Murmur2));
+        let mut cursor = Cursor::new(Instant(0), 0, Screen::new(Slots::new(1, Partitioner::Murmur2)));
         for (offset, &(id, outcome)) in (0..).zip(parts) {
             let transaction = Some(TransactionPart::new(TransactionId(id), outcome));
             let record =
                 Record { slot_offset: Some(offset), transaction, ..Record::new(KeyHash(0), b"", b"") };
             cursor.push(&SavedRecord { offset, saved_at: Timestamp(0), record });
         }
+        cursor.release(|_| None);
         cursor
     }
 
@@ -352,7 +341,7 @@ mod tests {
         assert_eq!([(); 2].map(|()| cursor.fetch(1).next_offset()), [Some(2); 2]);
         cursor.park(3);
         assert_eq!(cursor.offsets, 0..2);
-        assert!(cursor.is_held(), "only then is a verdict asked for");
+        assert!(cursor.held_at().is_some(), "only then is a verdict asked for");
     }
 
     #[test]

@@ -19,8 +19,8 @@ use super::searches::Searches;
 use super::verdicts::Verdicts;
 use super::{Fetched, Found, Mark, SearchId, Voids};
 use crate::Error;
-use crate::machine::Endpoints;
 use crate::machine::read::Walk;
+use crate::machine::{Endpoints, Screen};
 
 /// A fetch that has nothing yet may have the cursors of other slots take in this many times their usual share.
 const OVERDRAFT: usize = 4;
@@ -294,7 +294,7 @@ impl SlotReader {
     }
 
     fn aim(&mut self, now: Instant, &Fetch { slot, offset, .. }: &Fetch) {
-        let new = || Cursor::new(now, offset, (!self.reads_uncommitted).then_some(self.slots));
+        let new = || Cursor::new(now, offset, Screen::new((!self.reads_uncommitted).then_some(self.slots)));
         let cursor = self.cursors.entry(slot).or_insert_with(new);
         cursor.fetched_at = now;
         if !cursor.advance_to(offset) {
@@ -368,7 +368,7 @@ impl SlotReader {
             cursor.source = Source::Unknown;
         }
         let from = match cursor.source {
-            _ if self.resting_until.is_some() || cursor.is_held() => return,
+            _ if self.resting_until.is_some() || cursor.held_at().is_some() => return,
             Source::Unknown if !cursor.has_records() => {
                 let id = self.searches.begin(slot, Mark::Offset(cursor.offsets.end), &mut self.ends);
                 (cursor.source, cursor.was_left_out, self.wants_turn) = (Source::Searching(id), false, true);
@@ -395,7 +395,7 @@ impl SlotReader {
     }
 
     fn unread_bytes(&self) -> usize {
-        self.cursors.values().map(|it| it.unread_bytes).sum()
+        self.cursors.values().map(Cursor::unread_bytes).sum()
     }
 
     /// Deals the walk's records out until the cursors have `max_bytes` that are unread. Returns whether it ran out first.
@@ -407,13 +407,10 @@ impl SlotReader {
 
     /// A cursor usually meets a transaction's marker by itself. It has others find out only if it has stopped reading, or is far behind.
     fn settle_doubts(&mut self) {
-        for (slot, cursor) in self.cursors.iter_mut().filter(|(_, it)| it.isolation.is_in_use) {
-            cursor.isolation.consult(&self.verdicts, cursor.offsets.end);
+        for (slot, cursor) in self.cursors.iter_mut().filter(|(_, it)| it.has_doubted) {
+            cursor.release(|doubt| self.verdicts.outcome_of(doubt));
             let stable = self.ends.latest(*slot).map_or(0, |end| end.stable);
-            let doubt = cursor
-                .isolation
-                .first_undecided()
-                .filter(|_| cursor.is_held() && cursor.last_fetch == self.fetches);
+            let doubt = cursor.held_at().filter(|_| cursor.last_fetch == self.fetches);
             match doubt.filter(|doubt| cursor.source != Source::Walk || doubt.slot_offset < stable) {
                 Some(doubt) => self.verdicts.want(doubt, true),
                 None => self.verdicts.want_nothing_of(*slot),
@@ -455,7 +452,7 @@ impl SlotReader {
 
     /// If the records have expired, a search will say so.
     fn on_verdicts_failed(&mut self, error: &Error) {
-        for (slot, cursor) in self.cursors.iter_mut().filter(|(_, cursor)| cursor.is_held()) {
+        for (slot, cursor) in self.cursors.iter_mut().filter(|(_, cursor)| cursor.held_at().is_some()) {
             self.walk.abandon(self.slots.range(*slot), &mut self.endpoints);
             cursor.reset();
             if !matches!(error, Error::Expired { .. }) {

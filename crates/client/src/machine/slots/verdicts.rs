@@ -11,13 +11,13 @@ use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{ACK_TIMEOUT, POLL, RECENT, REQUEST_TIMEOUT};
 use tidelog_protocol::wire::{Jump, NodeFrame, SlotLedger, SubscriptionId};
 use tidelog_protocol::{
-    FastMap, HashRange, Instant, Offset, Outcome, RangeMap, SavedRecord, Slots, Stream, TransactionId, marks,
+    FastMap, HashRange, Instant, Offset, Outcome, RangeMap, Slots, Stream, TransactionId, marks,
 };
 
 use super::ends::Ends;
 use crate::Error;
-use crate::machine::Endpoints;
 use crate::machine::read::Walk;
+use crate::machine::{Doubt, Endpoints};
 
 /// Above those of any other walk on the same connections.
 const FIRST_SUBSCRIPTION: u64 = 1 << 63;
@@ -28,15 +28,6 @@ const MOST_UNWANTED_MARKERS: usize = 1024;
 const MOST_PLAIN_RUNS: usize = 1 << 18;
 /// A reader that is likely to meet the marker by itself asks only this often, in case that has been lost.
 const PATIENCE: Duration = REQUEST_TIMEOUT;
-
-/// A record of a transaction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Doubt {
-    pub transaction: TransactionId,
-    pub slot: u32,
-    pub slot_offset: u64,
-    pub offset: Offset,
-}
 
 /// What is known of a [`Doubt`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,16 +73,6 @@ struct Scouted {
     /// The slot offsets before that jump whose records name no transaction. Compaction makes a committed record so, and later
     /// drops its marker, while a slow reader may still have it as it was.
     plain: Vec<Range<u64>>,
-}
-
-impl Doubt {
-    /// With its outcome if it is a marker. `None` if it is of no transaction.
-    #[inline]
-    pub fn of(saved: &SavedRecord<'_>, slots: Slots) -> Option<(Self, Option<Outcome>)> {
-        let (part, slot_offset) = saved.record.transaction.zip(saved.record.slot_offset)?;
-        let slot = slots.of_hash(saved.record.hash);
-        Some((Self { transaction: part.id(), slot, slot_offset, offset: saved.offset }, part.outcome()))
-    }
 }
 
 impl Scouted {
@@ -140,12 +121,6 @@ impl Scouted {
     }
 }
 
-impl Verdict {
-    pub fn outcome(self) -> Option<Outcome> {
-        if let Self::Decided(outcome) = self { Some(outcome) } else { None }
-    }
-}
-
 impl Verdicts {
     pub fn new(stream: &Stream, slots: Slots) -> Self {
         Self {
@@ -186,6 +161,10 @@ impl Verdicts {
         }
     }
 
+    pub fn outcome_of(&self, doubt: Doubt) -> Option<Outcome> {
+        if let Verdict::Decided(outcome) = self.of(doubt) { Some(outcome) } else { None }
+    }
+
     /// Goes on finding out about this record, and no longer about any other of its slot. Unless it `is_urgent`, its reader
     /// may yet come to the marker.
     pub fn want(&mut self, doubt: Doubt, is_urgent: bool) {
@@ -197,6 +176,10 @@ impl Verdicts {
 
     pub fn want_nothing_of(&mut self, slot: u32) {
         self.wanted.remove(&slot);
+    }
+
+    pub fn want_nothing(&mut self) {
+        self.wanted.clear();
     }
 
     /// Forgets what leaders have said of slots that had open transactions. So [`Verdict::Open`] is then no older than this.
@@ -252,7 +235,7 @@ impl Verdicts {
     fn ask_leaders(&mut self, now: Instant, endpoints: &mut Endpoints) -> Result<Instant, Error> {
         self.ends.advance(now, endpoints)?;
         let (mut wanted, mut due) = (std::mem::take(&mut self.wanted), Instant::NEVER);
-        wanted.retain(|_, it| self.of(it.doubt).outcome().is_none());
+        wanted.retain(|_, it| self.outcome_of(it.doubt).is_none());
         let from = wanted.values().map(|it| it.doubt.offset).min().unwrap_or(0);
         for Wanted { doubt, is_urgent, times } in wanted.values_mut() {
             if self.of(*doubt) == Verdict::Unlisted {

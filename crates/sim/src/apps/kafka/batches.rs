@@ -99,6 +99,11 @@ fn value_of(id: RecordId) -> Vec<u8> {
     [&(id as u32).to_le_bytes()[..], &tidelog_check::padding(id as u64, id % 48)].concat()
 }
 
+/// `None` for a value that no Kafka producer sends.
+pub(crate) fn id_of(value: &[u8]) -> Option<RecordId> {
+    value.first_chunk().map(|it| u32::from_le_bytes(*it) as RecordId).filter(|id| value == value_of(*id))
+}
+
 pub(super) fn request<'a>(
     topic: &'static str,
     batches: impl IntoIterator<Item = &'a Batch>,
@@ -147,9 +152,7 @@ pub(super) fn decode(mut bytes: Bytes) -> Fetched {
         let unpack = |packed: &mut Bytes, codec| Ok(decompress(packed.split_off(0), codec)?);
         let set = RecordBatchDecoder::decode_with_custom_compression(&mut batch, Some(unpack));
         for record in set.expect("a fetch's batches are sound").records.iter().filter(|_| !is_control) {
-            let value = record.value.clone().unwrap_or_default();
-            let id = value.first_chunk().map(|it| u32::from_le_bytes(*it) as RecordId);
-            fetched.records.push((record.offset, id.filter(|id| value == value_of(*id))));
+            fetched.records.push((record.offset, record.value.as_deref().and_then(id_of)));
         }
     }
     fetched

@@ -1,14 +1,18 @@
 //! A consumer with `read_committed`, outside any group. Until it is dismissed it leaves slots out, seeks, and asks where they end.
 
+use std::collections::BTreeMap;
+
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest, ListOffsetsResponse};
 use rand::Rng;
+use rand::seq::SliceRandom;
 use tidelog_client::ambient;
 
 use super::route::Route;
 use super::{answer, batches, first_error, topic_name};
 use crate::apps::App;
+use crate::check::apps::records::RecordId;
 use crate::dice::{Dice, ms};
 use crate::{Checked, broken, require};
 
@@ -47,6 +51,38 @@ pub(crate) async fn consume(app: &App, topic: &'static str) -> Checked {
         fetch(&mut route, topic, &behind, MOST_BYTES, &mut positions).await?;
         app.note(format_args!("is at {positions:?} of {ends:?} in {topic}"));
     }
+}
+
+/// Demands that a slot gives just the `owed` records from each of its offsets, which it takes in an order that has it seek.
+pub(crate) async fn read_from_every_offset(
+    app: &App,
+    (topic, slot): (&'static str, i32),
+    owed: &BTreeMap<i64, Option<RecordId>>,
+) -> Checked {
+    let (mut route, mut random) = (Route::to_topic(app, topic), ambient::generator());
+    let end = ends(&mut route, topic).await?[slot as usize];
+    let mut starts = Vec::from_iter(0..end);
+    starts.shuffle(&mut random);
+    for start in starts {
+        let (mut position, mut given) = (start, Vec::new());
+        while position < end {
+            let request =
+                fetch_request(topic, [(slot, position)].into_iter(), random.magnitude(64, 1 << 16) as i32);
+            let slots = route
+                .call(&request)
+                .await?
+                .into_iter()
+                .flat_map(|it| it.responses)
+                .flat_map(|it| it.partitions);
+            for fetched in slots.filter_map(|it| it.records).map(batches::decode) {
+                given.extend(fetched.records.into_iter().filter(|(offset, _)| *offset >= position));
+                position = fetched.next.unwrap_or(position);
+            }
+        }
+        let owed = Vec::from_iter(owed.range(start..).map(|(offset, id)| (*offset, *id)));
+        require!(Checkpoints, given == owed, "slot {slot} gives {given:?} from {start}, and not {owed:?}");
+    }
+    Ok(())
 }
 
 /// They lie beyond all that was acknowledged before it asked.

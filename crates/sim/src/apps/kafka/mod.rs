@@ -15,7 +15,8 @@ use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
 use kafka_protocol::messages::{OffsetFetchRequest, OffsetFetchResponse, TopicName};
 use kafka_protocol::protocol::StrBytes;
 
-pub(super) use self::consumer::consume;
+pub(super) use self::batches::id_of;
+pub(super) use self::consumer::{consume, read_from_every_offset};
 pub(super) use self::intruders::{read_without_the_right, write_without_the_right};
 pub use self::libraries::Library;
 pub use self::member::KafkaProtocol;

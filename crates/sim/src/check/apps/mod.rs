@@ -145,6 +145,11 @@ impl Observed {
         self.transactions.review()
     }
 
+    /// The records that are in no transaction, or in one that has committed.
+    pub fn that_count(&self) -> Vec<RecordId> {
+        (0..self.records.len()).filter(|id| self.transactions.counts(*id)).collect()
+    }
+
     /// How many records the programs have sent.
     pub fn writes(&self) -> usize {
         self.records.len() + self.shards.len()

@@ -42,8 +42,8 @@ impl Walk {
         endpoints: &mut Endpoints,
         net: &mut dyn Network,
     ) {
-        let frame = match &mut self.committed {
-            Some(committed) => committed.verdicts.on_frame(now, conn, frame, endpoints, net),
+        let frame = match &mut self.held {
+            Some(held) => held.verdicts.on_frame(now, conn, frame, endpoints, net),
             None => Some(frame),
         };
         let Some(frame) = frame else { return };
