@@ -17,7 +17,7 @@ This list was made by reading. Add to it with anything new that deletes.
 | retention by age | both clocks, from the last seal that a partition has absorbed | `ExpireAsJudged`: the same retention, and nothing compacted or cut since | [absorbers' dates](bugs/retention-deleted-young-records-of-an-absorbed-partition.md) |
 | retention by size | the sizes of all partitions | the same | [a commit could shrink the topic first](bugs/an-expiry-took-what-a-round-had-just-absorbed.md) |
 | `DeleteRecords` | each partition's own end. Vacant offsets only rise | the same | that race, a misdated partition, and what was cut off, [on nodes](bugs/a-lost-node-deleted-what-a-forced-seal-had-cut-off.md) and [in the store](bugs/a-trimmed-topic-deleted-what-a-restore-had-left.md) |
-| any of those three | no heir, and for the last no restore, needs its tables | a forced seal since counts as a cut | [keys were forgotten](bugs/an-heirs-ancestor-was-deleted-under-it.md) |
+| any of those three | no heir, and for the last no restore, needs its tables | `Needed`, worked out again from the map and the entry's `Grounds` | [keys were forgotten](bugs/an-heirs-ancestor-was-deleted-under-it.md) |
 | a round | settings, endings, objects, holders and the least lag | `Map::stands`, as it begins and commits | [holders](bugs/a-round-gave-files-back-to-drained-nodes.md), and [the lag](bugs/a-clock-jump-compacted-within-the-least-lag.md) |
 | a tombstone | the steady time since its key's earlier records went | the same settings | held |
 | a move of copies | the full count of others have reported the file since it last changed | it is still moving, and keeps its count. A commit ends the move, and gives every holder the file | held |

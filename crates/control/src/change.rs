@@ -124,7 +124,7 @@ pub enum Change {
 }
 
 /// A deletion of a stream's oldest sealed partitions, and what the controller went by.
-#[derive(Clone, Copy, Debug, PartialEq, tidelog_protocol::Numbered)]
+#[derive(Clone, Debug, PartialEq, tidelog_protocol::Numbered)]
 pub struct Expiry {
     /// The stream.
     pub stream: StreamId,
@@ -137,6 +137,9 @@ pub struct Expiry {
     /// Whether the retention's limit counted stored bytes.
     #[number(1)]
     pub counts_stored_bytes: bool,
+    /// With these, the map checks that nothing in it is still needed. An older release's entry has none.
+    #[number(2)]
+    pub grounds: Option<crate::Grounds>,
 }
 
 impl Change {

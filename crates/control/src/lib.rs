@@ -26,7 +26,7 @@ pub use map::{
     Attempt, Folder, Inheritance, JUMP, MapPage, Object, Paged, Pages, Salvaged, Unloaded, Upload,
 };
 pub use map::{Branch, Cause, History, Kinship, Point, leads_to};
-pub use map::{Generation, Transacted, legacy};
+pub use map::{Generation, Grounds, Transacted, legacy};
 pub use policy::Policy;
 pub use report::{
     AT_ODDS_ON_THE_STORE, Capacity, Holding, Lack, MAX_LACKING, MAX_SAMPLE, NOTICEABLE_DELAY,

@@ -40,7 +40,6 @@ mod edits;
 mod exposure;
 mod ignored_key_seqs;
 mod key_room;
-mod last_tables;
 mod liveness;
 mod loads;
 mod placement;

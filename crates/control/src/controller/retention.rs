@@ -9,10 +9,9 @@ use std::time::Duration;
 
 use tidelog_protocol::{Instant, Partition, PartitionId, Retention, StreamId};
 
-use super::last_tables::Needed;
 use super::survey::Survey;
-use crate::map::{Lineage, SlotTotals};
-use crate::{Change, Expiry, Map};
+use crate::map::{Lineage, Needed, SlotTotals};
+use crate::{Change, Expiry, Grounds, Map};
 
 /// The most partitions of one stream that go in one tick.
 const EXPIRIES_PER_TICK: usize = 1024;
@@ -91,8 +90,8 @@ pub(super) fn changes(survey: &Survey, awaited: &mut AwaitedTables) -> Vec<Chang
     awaited.0.retain(|id, _| streams.contains(id));
     limited(survey)
         .filter_map(|lineage| {
-            let free = due_and_needed_by(survey, lineage).into_iter().take_while(|(_, by)| by.is_empty());
-            let mut free = Vec::from_iter(free.map(|(it, _)| it));
+            let (due, grounds, needed) = judge(survey, lineage)?;
+            let mut free = Vec::from_iter(due.into_iter().take_while(|it| needed.of(it.id).next().is_none()));
             awaited.spare(survey, lineage, &mut free);
             let through = free.iter().rfind(|it| it.may_be_last)?.id;
             tracing::info!(stream = lineage.stream.name, %through, "deleting history that is past retention");
@@ -105,6 +104,7 @@ pub(super) fn changes(survey: &Survey, awaited: &mut AwaitedTables) -> Vec<Chang
                 retention,
                 judged_at,
                 counts_stored_bytes,
+                grounds: Some(grounds),
             }))
         })
         .collect()
@@ -136,26 +136,22 @@ pub(super) fn warnings(map: &Map) -> Vec<String> {
 
 /// The open partitions that must roll before some of a stream's history can go.
 pub(super) fn holding_back(survey: &Survey) -> BTreeSet<PartitionId> {
-    let due = limited(survey).flat_map(|lineage| due_and_needed_by(survey, lineage));
-    due.flat_map(|(_, by)| by).collect()
+    let judged = limited(survey).filter_map(|lineage| judge(survey, lineage));
+    judged.flat_map(|(due, _, needed)| Vec::from_iter(due.iter().flat_map(|it| needed.of(it.id)))).collect()
 }
 
-/// Each comes with the open partitions that need its tables. Retention waits for long only for heirs, since it must free the disks even
-/// while the store fails, and partitions roll well ahead of it.
-fn due_and_needed_by(survey: &Survey, lineage: &Lineage) -> Vec<(Due, Vec<PartitionId>)> {
-    let due = due(survey, lineage);
-    if due.is_empty() {
-        return Vec::new();
-    }
-    let by_heirs = Needed::by_heirs(survey, lineage);
-    let by_a_restore =
-        due.iter().any(|it| it.is_only_vacant).then(|| Needed::by_a_restore(survey.map, lineage));
-    let with_needs = |it: Due| {
-        let for_a_restore = by_a_restore.iter().filter(|_| it.is_only_vacant).flat_map(|all| all.of(it.id));
-        let by = by_heirs.of(it.id).chain(for_a_restore).collect();
-        (it, by)
+/// What is due, if anything is, and what must stay all the same.
+fn judge(survey: &Survey, lineage: &Lineage) -> Option<(Vec<Due>, Grounds, Needed)> {
+    let due = Some(due(survey, lineage)).filter(|it| !it.is_empty())?;
+    let has_records =
+        |it: &Partition| survey.loads.get(it.id).is_some_and(|load| load.next_offset > it.start);
+    let heirs = survey.map.open_partitions(lineage.stream.id).filter(|it| survey.map.is_heir(it));
+    let grounds = Grounds {
+        settled_heirs: heirs.filter(|it| has_records(it)).map(|it| it.id).collect(),
+        only_vacant: due.iter().filter(|it| it.is_only_vacant).map(|it| it.id).collect(),
     };
-    due.into_iter().map(with_needs).collect()
+    let needed = Needed::on(&grounds, survey.map, lineage);
+    Some((due, grounds, needed))
 }
 
 /// The oldest first.

@@ -3,9 +3,8 @@
 use std::collections::BTreeSet;
 
 use tidelog_protocol::wire::Reshard;
-use tidelog_protocol::{Intent, NodeId, Partition, StreamSettings, Timestamp};
+use tidelog_protocol::{Intent, NodeId, Partition, PartitionId, StreamSettings, Timestamp};
 
-use super::last_tables::is_worth_a_roll;
 use super::liveness::Fitness;
 use super::placement::Placer;
 use super::retention::{self, has_slot_ends};
@@ -274,4 +273,14 @@ fn has_lost_its_table(map: &Map, entry: &Entry) -> bool {
         next += 1;
     }
     false
+}
+
+/// Whether a roll of an open partition would store tables that no sealed parent has yet, and is not known to be in vain.
+pub(super) fn is_worth_a_roll(&Survey { now, map, liveness, .. }: &Survey, open: &Partition) -> bool {
+    let mut heard = open.replicas.iter().filter_map(|node| liveness.latest(now, map, *node));
+    let is_on_its_way = |id: &PartitionId| {
+        map.entry(*id).is_some_and(|it| !it.is_archived && map.has_whole_tables(&it.partition))
+    };
+    !heard.any(|it| it.report.waits.iter().any(|wait| wait.heir == open.id))
+        && (map.is_heir(open) || !open.parents.iter().any(is_on_its_way))
 }

@@ -2,17 +2,21 @@
 
 use tidelog_protocol::{NodeId, Offset, Partition, PartitionId, StreamId, Version};
 
-use super::Map;
 use super::pages::PageSummary;
+use super::{Map, Needed};
 use crate::{Applied, Expiry};
 
 impl Map {
-    /// Whether the stream's sealed partitions have the records, sizes and order that an expiry was judged by.
+    /// Whether the stream's sealed partitions have the records, sizes and order that an expiry was judged by, and none that it
+    /// takes is needed.
     pub(super) fn is_as_judged(&self, expiry: &Expiry) -> bool {
         let Some(lineage) = self.streams.get(&expiry.stream) else { return false };
         let mut rewritten =
             lineage.sealed().filter(|id| self.generation(*id).is_some() || self.is_condemned(*id));
-        lineage.stream.settings.retention == expiry.retention
+        let takes_what_is_needed =
+            |it| Needed::on(it, self, lineage).has_any_through(lineage, expiry.through);
+        !expiry.grounds.as_ref().is_some_and(takes_what_is_needed)
+            && lineage.stream.settings.retention == expiry.retention
             && lineage.stream.settings.retains_stored_bytes == expiry.counts_stored_bytes
             && rewritten.all(|id| self.entry(id).is_none_or(|it| it.holders_since <= expiry.judged_at))
     }

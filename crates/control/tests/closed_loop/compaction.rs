@@ -5,7 +5,8 @@ use std::time::Duration;
 use tidelog_protocol::wire::{AfterGaps, RestoreAs, RestoreOptions};
 
 use tidelog_control::{
-    Ancestors, Archival, Branch, Change, Edit, Expiry, Object, Order, Round, RoundId, RoundStep, Standing,
+    Ancestors, Archival, Branch, Change, Edit, Expiry, Grounds, Object, Order, Round, RoundId, RoundStep,
+    Standing,
 };
 use tidelog_protocol::wire::{AdminChange, Nonce, Reshard, SlotCut};
 use tidelog_protocol::*;
@@ -159,6 +160,7 @@ fn a_limit_on_the_size_takes_older_partitions_before_one_that_has_absorbed_young
         let (stream, retention) = (cluster.topic().id, cluster.topic().settings.retention);
         cluster.apply(Change::ExpireAsJudged(Expiry {
             counts_stored_bytes: false,
+            grounds: None,
             stream,
             through,
             retention,
@@ -212,8 +214,29 @@ fn an_expiry_does_nothing_under_another_retention_or_in_an_older_releases_form()
         retention,
         judged_at,
         counts_stored_bytes: false,
+        grounds: None,
     }));
     assert!(cluster.keeps(end));
+}
+
+/// As if the store had lost the partition's object after the controller had judged.
+#[test]
+fn a_deletion_on_request_is_not_applied_to_a_partition_that_has_the_only_tables() {
+    let mut cluster = topic(3, 1);
+    cluster.edit(Edit::UseStore("file:///store".into()));
+    let end = cluster.write_and_roll(0);
+    assert!(!cluster.map.is_archived(FIRST));
+    for (only_vacant, is_kept) in [([FIRST].into(), true), ([].into(), false)] {
+        cluster.apply(Change::ExpireAsJudged(Expiry {
+            stream: cluster.topic().id,
+            through: FIRST,
+            retention: Retention::default(),
+            judged_at: cluster.map.index(),
+            counts_stored_bytes: false,
+            grounds: Some(Grounds { only_vacant, ..Grounds::default() }),
+        }));
+        assert_eq!(cluster.keeps(end), is_kept);
+    }
 }
 
 #[test]

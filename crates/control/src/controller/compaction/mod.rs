@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_protocol::{Instant, NodeId, PartitionId, StreamSettings, Timestamp};
 
-use super::last_tables::is_worth_a_roll;
 use super::liveness::Fitness;
+use super::rolls::is_worth_a_roll;
 use super::survey::Survey;
 use crate::map::Entry;
 use crate::{Change, Round, RoundId, RoundProgress, RoundStep};

@@ -2,30 +2,46 @@
 //!
 //! An heir reads those tables before it takes a write, and a restore makes an heir of every open partition. Either need ends once
 //! the open partition has rolled: it cannot until it has its tables, and its own file and object then have them.
+//!
+//! The controller plans each expiry by this, and the map works it out again as it applies one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::{Deserialize, Serialize};
 use tidelog_protocol::{Partition, PartitionId};
 
-use super::survey::Survey;
-use crate::Map;
-use crate::map::Lineage;
+use super::{Lineage, Map};
 
-/// Some ancestors, each with the open partitions that need it. A page goes by its last partition.
+/// What the controller knew of an expiry, and the map cannot. A page goes by its last partition.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Grounds {
+    /// The open heirs that have taken a record, and so have their tables.
+    pub settled_heirs: BTreeSet<PartitionId>,
+    /// What goes only because its records were deleted on request. That can wait for the store. Retention cannot, since it must free the
+    /// disks even while the store fails, and partitions roll well ahead of it.
+    pub only_vacant: BTreeSet<PartitionId>,
+}
+
+/// Some ancestors, each with the open partitions that need it.
 #[derive(Default)]
-pub(super) struct Needed(BTreeMap<PartitionId, BTreeSet<PartitionId>>);
+pub(crate) struct Needed(BTreeMap<PartitionId, BTreeSet<PartitionId>>);
 
 impl Needed {
-    /// By the heirs that are not known to have their tables, since they have taken no record.
-    pub fn by_heirs(survey: &Survey, lineage: &Lineage) -> Self {
-        let has_records =
-            |it: &Partition| survey.loads.get(it.id).is_some_and(|load| load.next_offset > it.start);
-        let open = survey.map.open_partitions(lineage.stream.id);
-        let heirs = open.filter(|it| survey.map.is_heir(it) && !has_records(it));
-        Self::by(heirs, survey.map, lineage, |it| survey.map.has_whole_tables(it))
+    /// What must stay on these grounds.
+    pub fn on(grounds: &Grounds, map: &Map, lineage: &Lineage) -> Self {
+        let open = map.open_partitions(lineage.stream.id);
+        let heirs = open.filter(|it| map.is_heir(it) && !grounds.settled_heirs.contains(&it.id));
+        let mut needed = Self::by(heirs, map, lineage, |it| map.has_whole_tables(it));
+        if !grounds.only_vacant.is_empty() {
+            let by_a_restore = Self::by_a_restore(map, lineage).0.into_iter();
+            for (id, open) in by_a_restore.filter(|(id, _)| grounds.only_vacant.contains(id)) {
+                needed.0.entry(id).or_default().extend(open);
+            }
+        }
+        needed
     }
 
-    /// By a restore.
+    /// What a restore would take tables from.
     pub fn by_a_restore(map: &Map, lineage: &Lineage) -> Self {
         let open = map.open_partitions(lineage.stream.id).filter(|_| map.archives_key_tables());
         Self::by(open, map, lineage, |it| map.has_whole_tables(it) && map.is_archived(it.id))
@@ -63,14 +79,10 @@ impl Needed {
     pub fn of(&self, ancestor: PartitionId) -> impl Iterator<Item = PartitionId> {
         self.0.get(&ancestor).into_iter().flatten().copied()
     }
-}
 
-/// Whether a roll of an open partition would store tables that no sealed parent has yet, and is not known to be in vain.
-pub(super) fn is_worth_a_roll(&Survey { now, map, liveness, .. }: &Survey, open: &Partition) -> bool {
-    let mut heard = open.replicas.iter().filter_map(|node| liveness.latest(now, map, *node));
-    let is_on_its_way = |id: &PartitionId| {
-        map.entry(*id).is_some_and(|it| !it.is_archived && map.has_whole_tables(&it.partition))
-    };
-    !heard.any(|it| it.report.waits.iter().any(|wait| wait.heir == open.id))
-        && (map.is_heir(open) || !open.parents.iter().any(is_on_its_way))
+    /// Whether it has any of a stream's oldest pages and partitions, up to `through`.
+    pub(super) fn has_any_through(&self, lineage: &Lineage, through: PartitionId) -> bool {
+        let mut oldest = lineage.pages.iter().map(|page| page.last).chain(lineage.sealed());
+        oldest.find(|id| *id == through || self.0.contains_key(id)).is_some_and(|id| self.0.contains_key(&id))
+    }
 }
