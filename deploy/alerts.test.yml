@@ -96,6 +96,7 @@ tests:
       - { series: 'tidelog_controller{instance="a"}', values: 1x25 }
       - { series: 'tidelog_object_store_failing{instance="a"}', values: 0 1x24 }
       - { series: 'tidelog_oldest_unarchived_seconds{instance="a"}', values: 0+60x25 }
+      - { series: 'tidelog_cut_age_seconds{instance="a"}', values: 5x10 5+60x14 }
       - { series: 'tidelog_bad_objects{instance="b"}', values: 0x20 1x5 }
     promql_expr_test:
       - expr: *firing
@@ -107,6 +108,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="TidelogObjectStoreIsFailing", severity="ticket"}', value: 1 }
           - { labels: '{alertname="TidelogArchivingIsLate", severity="page"}', value: 1 }
+          - { labels: '{alertname="TidelogCutsAreLate", severity="page"}', value: 1 }
           - { labels: '{alertname="TidelogObjectIsMissingOrDamaged", severity="page"}', value: 1 }
 
   - name: a group that has stopped is reported, and one that keeps up is not

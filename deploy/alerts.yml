@@ -125,6 +125,13 @@ groups:
         annotations:
           summary: History is not reaching the object store. Disks are filling, and a restore would lose it.
 
+      - alert: TidelogCutsAreLate
+        expr: max(tidelog_cut_age_seconds) > 60
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: New records are not reaching the object store, or some partition's are not. Losing the cluster would lose them.
+
       - alert: TidelogObjectIsMissingOrDamaged
         expr: tidelog_bad_objects > 0
         for: 1m

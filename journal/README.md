@@ -708,6 +708,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
 Independent tests found about sixty bugs in what that release had added, mostly where two features meet.
 
 - [A catalogue is a cut of the map and the coordinators](catalogues-are-cuts.md)
+- [Shipping the logs with each cut](shipping.md)
 - [Telling a late batch of an aborted transaction from the next one's](batches-of-aborted-transactions.md)
 - [Who says that a consumer has missed nothing](deleted-ends.md)
 - [Requests that come after their clients have given them up](late-requests.md)

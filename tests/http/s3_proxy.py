@@ -1,7 +1,9 @@
 """Stands before a test's S3 server, and can keep an answer back, or put a fault in its place."""
 
 import http.client
+import random
 import threading
+import time
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -39,7 +41,20 @@ def every_write_fails_first(fault: Fault, times: int) -> Callable[[str, str], Fa
     return decide
 
 
+def far_away(seed: int) -> Callable[[str, str], Fault | None]:
+    """It is 70 ms away. One request in fifty takes up to a second more, and one fails."""
+    dice = random.Random(seed)
+
+    def decide(_method: str, _path: str) -> Fault | None:
+        time.sleep(0.07 + (dice.random() if dice.random() < 0.02 else 0))
+        return dice.choice(list(PASSING_FAULTS.values())) if dice.random() < 0.02 else None
+
+    return decide
+
+
 class Proxy(ThreadingHTTPServer):
+    request_queue_size = 256
+
     def __init__(self, s3: S3) -> None:
         super().__init__(("127.0.0.1", 0), Handler)
         self.s3, self.has_held = s3, threading.Event()

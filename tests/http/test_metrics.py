@@ -54,7 +54,8 @@ def test_every_metric_that_is_named_exists(nodes, secured, tmp_path):
     archiving.up_flags = ["--object-store", f"file://{tmp_path}/store"]
     with archiving:
         eventually(lambda: "tidelog_oldest_unarchived_record_seconds" in scrape(archiving))
-        served.add("tidelog_oldest_unarchived_record_seconds")
+        eventually(lambda: "tidelog_cut_age_seconds" in scrape(archiving))
+        served |= {"tidelog_oldest_unarchived_record_seconds", "tidelog_cut_age_seconds"}
     crates = {f"tidelog_{crate.name}" for crate in (TOP / "crates").iterdir()}
     for page in [*(TOP / "deploy").iterdir(), *(TOP / "docs").glob("*.md")]:
         assert set(re.findall(r"\btidelog_\w+", page.read_text())) - crates <= served, page

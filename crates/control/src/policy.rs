@@ -41,6 +41,8 @@ pub struct Policy {
     pub max_copy_bytes: u64,
     /// How often the map is written to the object store, and a store that has failed is tried again.
     pub catalogue_every: Duration,
+    /// How often a cut ships the records that have been saved since the last.
+    pub ship_every: Duration,
     /// Beside an object store, a partition rolls once its first record is this old, unless its stream has a `roll_age`.
     pub archive_after: Duration,
     /// How long the store's objects are kept once every machine has booted, in case the cluster is a clone.
@@ -72,6 +74,7 @@ impl Default for Policy {
             max_copies: 512,
             max_copy_bytes: 256 << 20,
             catalogue_every: Duration::from_secs(5),
+            ship_every: Duration::from_secs(5),
             archive_after: Duration::from_secs(600),
             keep_after_boot: Duration::from_secs(6 * 3600),
             backup_window: Duration::from_hours(7 * 24),

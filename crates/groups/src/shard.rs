@@ -270,8 +270,15 @@ impl CoordinatorShard {
             owners: self.owners.clone().into_iter().collect(),
             transactions: self.transactions.all_commits(),
             staged: self.transactions.staged.commits(&self.kafka),
+            undecided: Vec::new(),
         };
         (self.index, commits)
+    }
+
+    /// The same for a cut, which must also know what the shard of this number has yet to decide.
+    pub fn commits_for_a_cut(&self, number: u32) -> (u64, Commits) {
+        let (index, commits) = self.commits();
+        (index, Commits { undecided: self.transactions.undecided(number, self.first_fence), ..commits })
     }
 
     /// That of a [change](crate::dates) whose caller is answered now.

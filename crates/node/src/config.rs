@@ -100,7 +100,10 @@ impl Config {
         let cache_bytes = self.tiering.cache_bytes.min(self.memory_bytes / 8 * 3);
         tidelog_tiering::Tiering::new(
             tidelog_tiering::Options { cache_bytes, ..self.tiering },
-            self.control.catalogue_every,
+            tidelog_tiering::Periods {
+                catalogue: self.control.catalogue_every,
+                ship: self.control.ship_every,
+            },
         )
     }
 }

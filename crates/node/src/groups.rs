@@ -206,7 +206,7 @@ impl Shard {
     }
 
     fn send_commits(&self, number: u32, map: &Map, cx: &mut Context) {
-        if let Some((index, commits)) = self.ready_state(map).map(CoordinatorShard::commits) {
+        if let Some((index, commits)) = self.ready_state(map).map(|it| it.commits_for_a_cut(number)) {
             cx.ask_controller(ControllerRequest::Commits(number, index, commits));
         }
     }

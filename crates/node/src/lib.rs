@@ -62,6 +62,7 @@ pub use health::{Audience, Deputy, HANDSHAKES_PER_TURN, LONG_TURN, ReadBudget};
 pub use lobby::Lobby;
 pub use metrics::{Counters, Metrics, ReplicaView};
 pub use node::{Node, Suspended};
+pub use recovery::cut_bounds::CutBounds;
 pub use recovery::departure::GivenUp;
 pub use recovery::identity::DuplicateNode;
 pub use recovery::salvage::{Salvage, SalvageError, SalvageReport};

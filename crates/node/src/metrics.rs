@@ -102,6 +102,8 @@ pub struct Metrics {
     pub oldest_unarchived: Duration,
     /// If it leads the metadata group, and there is a store: the age of the oldest record that a restore would lack.
     pub oldest_unarchived_record: Option<Duration>,
+    /// In the same case: how far the newest whole cut is behind what has been saved.
+    pub cut_age: Option<Duration>,
     /// Its clients' connections.
     pub clients: usize,
     /// The nodes that it is connected to.

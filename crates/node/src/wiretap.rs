@@ -34,6 +34,8 @@ pub enum Gist {
     Map,
     /// The controller's word on the time.
     Time,
+    /// It is about the logs of a cut.
+    Shipping(tidelog_tiering::Shipping),
     /// Anything else.
     Other,
 }
@@ -82,6 +84,7 @@ fn gist(message: PeerMessage) -> Gist {
         PeerMessage::TransferLeadership(..) => Gist::TransferLeadership,
         PeerMessage::Map(_) => Gist::Map,
         PeerMessage::Time(_) => Gist::Time,
+        PeerMessage::Shipping(message) => Gist::Shipping(message),
         _ => Gist::Other,
     }
 }

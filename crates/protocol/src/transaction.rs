@@ -47,6 +47,16 @@ impl TransactionRun {
         Self { first, more: (last.0 - first.0) >> TransactionId::SHARD_BITS }
     }
 
+    /// That one, and all that its shard begins later.
+    pub fn from_now_on(first: TransactionId) -> Self {
+        Self { first, more: (u64::MAX - first.0) >> TransactionId::SHARD_BITS }
+    }
+
+    /// Whether it has this one.
+    pub fn contains(self, id: TransactionId) -> bool {
+        id.shard() == self.first.shard() && (self.first..=self.last()).contains(&id)
+    }
+
     /// The last of them.
     pub fn last(self) -> TransactionId {
         self.first.after(self.more)

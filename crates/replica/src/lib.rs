@@ -7,6 +7,7 @@
 //! Nothing here reads a clock, touches a socket or looks at the cluster map.
 
 mod appender;
+mod doings;
 mod effects;
 mod feeds;
 mod file_replay;
@@ -32,6 +33,7 @@ mod state;
 mod surviving_log;
 mod unsaved;
 
+pub use doings::Doings;
 pub use effects::{Advancing, CommittedBlock, Effects};
 pub use feeds::{Feeds, Headway, Source, Supply};
 pub use file_replay::FileReplay;

@@ -29,6 +29,8 @@ type Request = Box<dyn FnOnce(&mut State) + Send>;
 pub struct Service {
     /// The longest that a request or its answer usually takes.
     pub delay: Duration,
+    /// The share of requests that work, but may take nearly until their deadline.
+    pub slow_share: f64,
     /// The share of requests that fail, in any of the ways.
     pub failure_share: f64,
     /// The longest after its deadline that a request which hangs may yet be carried out.
@@ -40,13 +42,16 @@ pub struct Service {
 impl Service {
     /// It works.
     pub const GOOD: Self =
-        Self { delay: ms(5), failure_share: 0.0, lateness: secs(1), corruption_share: 0.0 };
+        Self { delay: ms(5), slow_share: 0.0, failure_share: 0.0, lateness: secs(1), corruption_share: 0.0 };
     /// Every request fails, though some are carried out.
     pub const DOWN: Self = Self { failure_share: 1.0, ..Self::GOOD };
 
     pub(crate) fn draw(random: &mut Random) -> Self {
+        let delay = random.span(ms(1), ms(150));
         Self {
-            delay: random.span(ms(1), ms(150)),
+            delay,
+            // It draws no number, so that each seed's storm stays as it was.
+            slow_share: [0.0, 0.01, 0.03][delay.as_micros() as usize % 3],
             failure_share: random.one_of([0.0, 0.0, 0.01, 0.03, 0.1]),
             lateness: random.span(ms(10), secs(10)),
             corruption_share: random.one_of([0.0, 0.0, 0.05]),
@@ -172,9 +177,11 @@ impl State {
         if self.hangs {
             return (self.now + DEADLINE, false);
         }
-        let Service { delay, failure_share, lateness, .. } = self.service;
+        let Service { delay, slow_share, failure_share, lateness, .. } = self.service;
         let held =
             self.held.filter(|(start, _)| name.starts_with(start)).map_or(Duration::ZERO, |(_, held)| held);
+        let is_slow = slow_share > 0.0 && self.random.chance(slow_share);
+        let held = if is_slow { held + self.random.up_to(DEADLINE * 3 / 4) } else { held };
         let arrives_at = self.now + held + self.random.span(ms(1) / 10, delay);
         let answered_at = arrives_at + self.random.up_to(delay);
         match self.random.chance(failure_share).then(|| self.random.random_range(0..3)) {

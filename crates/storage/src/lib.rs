@@ -64,9 +64,9 @@ pub use store::disguise::disguise_copy;
 pub use store::rescues::{Rescue, Rescued};
 pub use store::undecided::{Author, Doubtful, Undecided};
 pub use store::{
-    Accepted, AcceptedByShards, COPIED_NOTE, Compared, Comparison, Counters, Depth, Done, Event, Glance,
-    History, IntactStart, Job, Kept, Matches, Pending, Preview, Proof, Replayer, Scrubbed, Step, Store,
-    Upkeep, Verdict,
+    Accepted, AcceptedByShards, COPIED_NOTE, Compared, Comparison, Counters, Depth, Done, Entries, Event,
+    Glance, History, IntactStart, Job, Kept, Matches, NoEntries, Pending, Preview, Proof, Replayer, Scrubbed,
+    Step, Store, Upkeep, Verdict,
 };
 
 /// The version of everything that this crate writes. No build reads another, so formats now change by cluster version.

@@ -33,6 +33,12 @@ pub fn short_wait(text: &str) -> Result<Duration, &'static str> {
     wait.filter(|wait| *wait <= Duration::from_secs(1)).ok_or("give a time from 0s to 1s, such as 3ms")
 }
 
+/// How often a cut begins.
+pub fn shipping_period(text: &str) -> Result<Duration, &'static str> {
+    let is_sane = |period: &Duration| (Duration::from_secs(1)..=Duration::from_hours(1)).contains(period);
+    humantime::parse_duration(text).ok().filter(is_sane).ok_or("give a time from 1s to 1h, such as 5s")
+}
+
 /// A node's memory. Whoever gives `512` means something else.
 pub fn memory(text: &str) -> Result<u64, &'static str> {
     bytes(text).ok().filter(|&bytes| bytes >= 1 << 20).ok_or("give at least 1MiB, such as 512MiB or 2GiB")

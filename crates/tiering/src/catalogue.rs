@@ -14,7 +14,7 @@ use tidelog_protocol::wire::{Commits, Restored};
 use tidelog_protocol::{ClusterId, Numbered, Timestamp, codec, marks};
 
 use crate::name::CATALOGUES;
-use crate::{Bucket, Error, Name, record};
+use crate::{Bucket, Error, Manifest, Name, record};
 
 /// The commits of each shard of the consumer groups, and how far that shard's log had got.
 pub(crate) type Shards = BTreeMap<u32, (u64, Arc<Commits>)>;
@@ -33,6 +33,9 @@ pub struct Catalogue {
     /// The shards that its cut had to do without. It has their commits of some other time, if any.
     #[number(1)]
     pub silent_shards: BTreeSet<u32>,
+    /// The logs of its unarchived partitions.
+    #[number(2)]
+    pub manifest: Manifest,
 }
 
 impl Catalogue {
@@ -45,6 +48,7 @@ impl Catalogue {
             shards,
             restored: None,
             silent_shards: BTreeSet::new(),
+            manifest: Manifest::default(),
         }
     }
 
@@ -77,6 +81,16 @@ impl Catalogue {
     /// Whether it is a restore's claim. If that is the newest, the restore may have been cut short.
     pub(crate) fn is_a_bare_claim(&self) -> bool {
         self.restored.is_some() && self.map_index == 0
+    }
+
+    /// Whether it has every shard as of one instant, and every record that was saved by then. Otherwise it is *ragged*.
+    pub fn is_whole(&self) -> bool {
+        self.manifest.is_complete() && self.silent_shards.is_empty()
+    }
+
+    /// How far a shard had got.
+    pub fn shard_index(&self, shard: u32) -> Option<u64> {
+        self.shards.get(&shard).map(|(index, _)| *index)
     }
 
     /// Its map.

@@ -10,9 +10,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_control::{Archival, Attempt, Change, Map, RoundId, RoundStep, Standing, Superseded};
-use tidelog_protocol::wire::{Bootstrap, Restored};
-use tidelog_protocol::{BootId, ClusterId, Digest, Instant, NodeId, Now, PartitionId, codec, marks};
+use tidelog_control::{Archival, Attempt, Change, Map, RoundId, RoundStep, Standing};
+use tidelog_protocol::wire::Bootstrap;
+use tidelog_protocol::{
+    BootId, ClusterId, Digest, Instant, NodeId, Now, PartitionId, Timestamp, codec, marks,
+};
 
 use crate::catalogue::{self, Shards, merge};
 use crate::cut::{Cut, Cutter};
@@ -20,13 +22,18 @@ use crate::drafts::{self, Drafts};
 use crate::job::Jobs;
 use crate::presence::{self, Presence};
 use crate::releases::Releases;
+use crate::round::{self, Draft, Round, Written};
 use crate::second_look::{self, Finders, Look};
+use crate::shipping::{Base, Dispatcher, Flushed, Manifest, Shipping, TailId};
 use crate::strays::Strays;
-use crate::{Bucket, Catalogue, Cursor, Error, Name, Stored, record, sweep, write_page};
+use crate::sweep::{self, Swept};
+use crate::{Bucket, Catalogue, Cursor, Error, Name, Stored, write_page};
 
 /// A map is written one period less often for each this much of it, since encoding it holds the node up.
 const BYTES_A_PERIOD: usize = 1 << 20;
-/// And one that has not changed is written this seldom, so that any older backup is behind the store.
+/// While records wait for a cut, the same goes for this much.
+const BYTES_A_CUT: usize = 4 << 20;
+/// A map that has not changed is written this seldom, so that any older backup is behind the store.
 const MAX_PERIODS: usize = 12;
 /// A page that no other node has found is given up after this many rounds.
 const PAGE_ROUNDS: u32 = 4;
@@ -45,11 +52,28 @@ impl Tenure {
     }
 }
 
+/// How often the metadata leader writes to the store.
+#[derive(Clone, Copy, Debug)]
+pub struct Periods {
+    /// How often it catalogues what has changed, and sweeps. A store that has failed is probed as often.
+    pub catalogue: Duration,
+    /// How often it begins a cut while records are being saved.
+    pub ship: Duration,
+}
+
 pub(crate) struct Cataloguer {
     pub tenure: Tenure,
     period: Duration,
+    ship_every: Duration,
     /// `NEVER` while a round is under way.
     due_at: Instant,
+    /// From then on a round begins early, if records wait for a cut.
+    cut_at: Instant,
+    /// A round that ends by about then is followed by a sweep and by looks for objects. Others are only cuts.
+    chores_at: Instant,
+    /// The dispatcher knows the newest catalogue. A round that fails may have added one.
+    is_surveyed: bool,
+    pub dispatcher: Dispatcher,
     /// The newest catalogue, if it is one of its own. Until there is one, the store may be a copy's.
     written: Option<Arc<Written>>,
     idle_rounds: usize,
@@ -94,20 +118,9 @@ pub(crate) struct Cataloguer {
     sweep_error: Option<Error>,
 }
 
-pub(crate) struct Written {
-    number: u64,
-    heading: Vec<u8>,
-    map: Map,
-    map_bytes: usize,
-    shards: Shards,
-    has_silent_shards: bool,
-    restored: Option<Restored>,
-    /// It follows a claim, so the store may have been emptied of what the map names.
-    begins_a_chain: bool,
-    lacks_versions: bool,
-}
-
 pub(crate) enum Outcome {
+    Surveyed(Result<Option<(Base, Manifest)>, Error>),
+    LookedForTail(TailId, bool),
     Round(Result<Round, Error>),
     Checked(Arc<Written>, Result<Presence, Error>),
     CheckedAgain(Arc<Written>, Result<Presence, Error>),
@@ -116,31 +129,22 @@ pub(crate) enum Outcome {
     Reread(Arc<Written>, Vec<Stored>, Result<Presence, Error>),
     /// With the partitions whose new objects are missing.
     LookedForDrafts(RoundId, Result<Vec<PartitionId>, Error>),
-    Swept(Result<Cursor, Error>),
+    Swept(Result<Swept, Error>),
     PageWritten(Attempt, Result<(), Error>),
 }
 
-pub(crate) enum Round {
-    /// This is the newest catalogue.
-    Written(Arc<Written>),
-    /// The newest is not one that this leader wrote.
-    Overtaken,
-    /// The newest is another cluster's, or is not in this leader's past. A leader that has merely been deposed finds
-    /// that too, but can commit nothing.
-    Replaced(ClusterId),
-    /// The newest is not in this leader's past, and an operator wants it superseded.
-    ToSupersede(Superseded),
-    /// The cluster has no map yet, and is to begin with this.
-    FirstMap(Box<Map>),
-}
-
 impl Cataloguer {
-    pub fn new((boot, tenure): (BootId, Tenure), period: Duration, now: Instant) -> Self {
+    pub fn new((boot, tenure): (BootId, Tenure), periods: Periods, now: Now) -> Self {
         let stamp = Digest::default().then(&codec::encode(&(boot, tenure.term, tenure.number)));
         Self {
             tenure,
-            period,
-            due_at: now,
+            period: periods.catalogue,
+            ship_every: periods.ship,
+            due_at: now.instant,
+            cut_at: now.instant,
+            chores_at: now.instant,
+            is_surveyed: false,
+            dispatcher: Dispatcher::new(stamp.0, periods.catalogue, now.wall),
             written: None,
             idle_rounds: 0,
             stamp: (stamp, false),
@@ -189,6 +193,15 @@ impl Cataloguer {
 
     pub fn on_commits(&mut self, shards: Shards) {
         merge(&mut self.shards, shards);
+    }
+
+    /// A node that sees another store would have written its tail there, so each is looked for.
+    pub fn on_shipping(&mut self, now: Instant, from: NodeId, message: Shipping, jobs: &mut Jobs<Outcome>) {
+        if let Some((id, bytes)) = self.dispatcher.on_message(now, from, message) {
+            jobs.spawn(async move |bucket| {
+                Outcome::LookedForTail(id, bucket.size(&Name::Tail(id).to_string()).await == Ok(Some(bytes)))
+            });
+        }
     }
 
     pub fn vet(&mut self, archival: Archival, cannot_wait: bool) {
@@ -298,29 +311,37 @@ impl Cataloguer {
         jobs: &mut Jobs<Outcome>,
     ) -> Instant {
         let restore_from = bootstrap.restore_from.as_ref().filter(|_| map.bootstrap().is_none());
-        if (!map.is_archiving() || !may_write && self.written.is_none()) && self.cutter.abandon() {
+        if (!map.is_archiving() || !may_write && self.written.is_none())
+            && (self.cutter.abandon() | self.dispatcher.abandon())
+        {
             self.due_at = now.instant;
         }
         if restore_from.is_none() && !map.is_archiving() {
             return Instant::NEVER;
         }
         let is_stamped = map.last_stamp().is_some_and(|(_, stamp)| stamp == self.stamp.0.0);
-        if self.due_at <= now.instant || self.stamp.1 && is_stamped {
+        if self.next_round_at(may_write) <= now.instant || self.stamp.1 && is_stamped {
+            if !self.stamp.1 {
+                let lengths = self.written.as_ref().map_or(0, |it| it.map_bytes / BYTES_A_CUT);
+                self.cut_at = now.instant + self.ship_every * lengths.clamp(1, MAX_PERIODS) as u32;
+            }
             (self.due_at, self.stamp.1) = (Instant::NEVER, false);
             if let Some(url) = restore_from {
                 let ours = bootstrap.clone();
-                let work = async move |it: Arc<dyn Bucket>| Outcome::Round(first_map(&*it, &ours).await);
+                let work =
+                    async move |it: Arc<dyn Bucket>| Outcome::Round(round::first_map(&*it, &ours).await);
                 jobs.spawn_blocking(work).aim_at(url);
                 return Instant::NEVER;
             }
             let written = self.written.clone();
             if !may_write && written.is_none() {
                 let (cluster, map) = (bootstrap.cluster, map.clone());
-                jobs.spawn_blocking(async move |it| Outcome::Round(look(&*it, cluster, &map).await));
+                jobs.spawn_blocking(async move |it| Outcome::Round(round::look(&*it, cluster, &map).await));
                 return Instant::NEVER;
             }
             let is_new = self.idle_rounds >= MAX_PERIODS
                 || map.is_taking_over()
+                || self.dispatcher.wants_a_catalogue()
                 || written.as_ref().is_none_or(|it| {
                     it.map.index() != map.index() || it.has_silent_shards || self.has_new_commits(it)
                 });
@@ -329,31 +350,67 @@ impl Cataloguer {
                 self.proposals.extend(keeping.map(Change::Archive));
                 self.proposals.push(Change::Archive(Archival::Stamp { stamp: self.stamp.0.0, stored }));
                 (self.due_at, self.stamp.1) = (now.instant + self.period, true);
+            } else if is_new && !self.is_surveyed {
+                let (cluster, map) = (bootstrap.cluster, map.clone());
+                jobs.spawn_blocking(async move |it| {
+                    Outcome::Surveyed(round::survey(&*it, cluster, &map).await)
+                });
+            } else if !is_new {
+                self.idle_rounds += 1;
+                jobs.spawn_blocking(async move |it| Outcome::Round(round::write(&*it, written, None).await));
             } else {
-                self.idle_rounds = if is_new { 0 } else { self.idle_rounds + 1 };
-                // Without transactions, no shard's commits need be of any one time.
-                if is_new && map.knows_of_transactions(None) {
+                self.idle_rounds = 0;
+                // Without transactions, no shard's commits need be of any one time. They are from before the logs' marks.
+                if map.knows_of_transactions(None) {
                     self.cutter.begin(now.instant, self.period / 2);
                 } else {
-                    let draft = || Catalogue::new(bootstrap.cluster, now.wall, map, self.shards.clone());
-                    self.begin_round(is_new.then(draft), jobs);
+                    let cut = Cut { map: map.clone(), shards: Shards::new(), silent: BTreeSet::new() };
+                    self.on_cut(now, bootstrap.cluster, cut, jobs);
                 }
             }
         }
-        if let Some(Cut { map, shards, silent }) = self.cutter.turn(now.instant, map) {
-            let shards = self.shards.clone().into_iter().chain(shards).collect();
-            let draft = Catalogue::new(bootstrap.cluster, now.wall, &map, shards);
-            self.begin_round(Some(Catalogue { silent_shards: silent, ..draft }), jobs);
+        if let Some(cut) = self.cutter.turn(now.instant, map) {
+            self.on_cut(now, bootstrap.cluster, cut, jobs);
+        }
+        if let Some(Flushed { cut, at, base, manifest, folio }) = self.dispatcher.turn(now, map) {
+            self.begin_round((bootstrap.cluster, at), cut, (Some(base), manifest, folio), jobs);
         }
         if let Some(written) = self.written.clone() {
             self.see_to_wishes(now.instant, map, written, jobs);
         }
-        self.due_at.min(self.cutter.wake_at())
+        self.next_round_at(may_write).min(self.cutter.wake_at()).min(self.dispatcher.wake_at())
     }
 
-    fn begin_round(&self, draft: Option<Catalogue>, jobs: &mut Jobs<Outcome>) {
+    fn next_round_at(&self, may_write: bool) -> Instant {
+        let is_resting = self.due_at != Instant::NEVER && !self.stamp.1;
+        let may_cut = is_resting && (may_write || self.written.is_some()) && self.dispatcher.is_busy();
+        if may_cut { self.due_at.min(self.cut_at) } else { self.due_at }
+    }
+
+    /// Its instant has just passed. Commits that come from now on may be ahead of its logs.
+    fn on_cut(&mut self, now: Now, cluster: ClusterId, mut cut: Cut, jobs: &mut Jobs<Outcome>) {
+        cut.shards = self.shards.clone().into_iter().chain(cut.shards).collect();
+        if self.dispatcher.has_a_base() {
+            self.dispatcher.begin(now, cut);
+        } else {
+            self.begin_round((cluster, now.wall), cut, Default::default(), jobs);
+        }
+    }
+
+    fn begin_round(
+        &self,
+        (cluster, at): (ClusterId, Timestamp),
+        Cut { map, shards, silent }: Cut,
+        (base, manifest, folio): (Option<Base>, Manifest, Option<TailId>),
+        jobs: &mut Jobs<Outcome>,
+    ) {
         let written = self.written.clone();
-        jobs.spawn_blocking(async move |it| Outcome::Round(round(&*it, written, draft).await));
+        jobs.spawn_blocking(async move |bucket| {
+            let catalogue =
+                Catalogue { silent_shards: silent, manifest, ..Catalogue::new(cluster, at, &map, shards) };
+            drop(map);
+            Outcome::Round(round::write(&*bucket, written, Some(Draft { catalogue, base, folio })).await)
+        });
     }
 
     /// Only for a leader whose own catalogue has been the newest. A copy would use the real cluster's names again.
@@ -393,17 +450,13 @@ impl Cataloguer {
     /// Takes in what came of one of its jobs, and gives any objects that it found missing.
     pub fn finish(&mut self, now: Instant, outcome: Outcome, jobs: &mut Jobs<Outcome>) -> Vec<Stored> {
         match outcome {
-            Outcome::Round(round) => {
-                let periods = self.written.as_ref().map_or(0, |it| it.map_bytes / BYTES_A_PERIOD);
-                self.due_at = now + self.period * periods.clamp(1, MAX_PERIODS) as u32;
-                self.round_error = round.as_ref().err().cloned();
-                round.into_iter().for_each(|round| self.on_round(round, jobs));
-                match self.unconfirmed_page {
-                    Some((attempt, PAGE_ROUNDS)) => self.end_page(attempt, false),
-                    Some((attempt, rounds)) => self.ask_about_page(attempt, rounds + 1),
-                    None => {}
-                }
+            Outcome::Surveyed(Ok(newest)) => {
+                self.dispatcher.on_surveyed(newest);
+                (self.is_surveyed, self.due_at) = (true, now);
             }
+            Outcome::Surveyed(Err(error)) => self.end_round(now, Err(error), jobs),
+            Outcome::LookedForTail(id, is_found) => self.dispatcher.on_looked(now, id, is_found),
+            Outcome::Round(round) => self.end_round(now, round, jobs),
             Outcome::Checked(written, presence) => {
                 self.is_checking = false;
                 let Presence { found, missing, .. } = self.on_checked(presence);
@@ -438,9 +491,11 @@ impl Cataloguer {
                     self.proposals.push(Change::Compact(RoundStep::Abandon(round)));
                 }
             }
-            Outcome::Swept(cursor) => {
-                self.sweep_error = cursor.as_ref().err().cloned();
-                self.cursor = Some(cursor.unwrap_or_default());
+            Outcome::Swept(swept) => {
+                self.sweep_error = swept.as_ref().err().cloned();
+                let Swept { cursor, missing_tails } = swept.unwrap_or_default();
+                self.cursor = Some(cursor);
+                self.dispatcher.on_missing(missing_tails);
             }
             Outcome::PageWritten(attempt, Ok(())) if self.page_in_hand == Some(attempt) => {
                 self.ask_about_page(attempt, 0)
@@ -451,6 +506,27 @@ impl Cataloguer {
             }
         }
         Vec::new()
+    }
+
+    fn end_round(&mut self, now: Instant, round: Result<Round, Error>, jobs: &mut Jobs<Outcome>) {
+        let begins = matches!(&round, Ok(Round::Written(it)) if it.begins_a_chain || self.written.is_none());
+        let has_chores = begins || now + self.ship_every.min(self.period) / 2 >= self.chores_at;
+        if has_chores {
+            let periods = self.written.as_ref().map_or(0, |it| it.map_bytes / BYTES_A_PERIOD);
+            self.chores_at = now + self.period * periods.clamp(1, MAX_PERIODS) as u32;
+        }
+        (self.due_at, self.round_error) = (self.chores_at, round.as_ref().err().cloned());
+        self.is_surveyed = matches!(round, Ok(Round::Written(_)));
+        if let Some(written) = round.ok().and_then(|round| self.on_round(round))
+            && has_chores
+        {
+            self.do_chores(written, jobs);
+        }
+        match self.unconfirmed_page.filter(|_| has_chores) {
+            Some((attempt, PAGE_ROUNDS)) => self.end_page(attempt, false),
+            Some((attempt, rounds)) => self.ask_about_page(attempt, rounds + 1),
+            None => {}
+        }
     }
 
     fn ask_about_page(&mut self, attempt: Attempt, rounds: u32) {
@@ -494,33 +570,37 @@ impl Cataloguer {
         self.proposals.push(Change::Archive(Archival::Missing(objects)));
     }
 
-    fn on_round(&mut self, round: Round, jobs: &mut Jobs<Outcome>) {
-        let written = match round {
-            Round::Written(written) => written,
-            Round::Overtaken => {
-                self.written = None;
-                return;
+    /// Gives the newest catalogue, if that is its own.
+    fn on_round(&mut self, round: Round) -> Option<Arc<Written>> {
+        let proposal = match round {
+            Round::Written(written) => {
+                self.stamp.0 = self.stamp.0.then(&written.number.to_le_bytes());
+                self.on_commits(written.shards.clone());
+                let base = Base { number: written.number, heading: written.heading.clone() };
+                self.dispatcher.on_written(base, &written.manifest, written.is_whole);
+                return Some(self.written.insert(written).clone());
             }
+            Round::Overtaken => None,
             Round::Replaced(cluster) => {
                 marks::reached("a cluster found that it had been replaced");
                 tracing::warn!(%cluster, "the object store has a catalogue that is not in this node's past");
-                self.written = None;
-                return self.proposals.push(Change::Archive(Archival::Replaced(cluster)));
+                Some(Change::Archive(Archival::Replaced(cluster)))
             }
-            Round::ToSupersede(theirs) => {
-                self.written = None;
-                return self.proposals.push(Change::Archive(Archival::TakeOver(theirs)));
-            }
-            Round::FirstMap(map) => return self.proposals.push(Change::Restore(map)),
+            Round::ToSupersede(theirs) => Some(Change::Archive(Archival::TakeOver(theirs))),
+            Round::FirstMap(map) => Some(Change::Restore(map)),
         };
+        self.written = None;
+        self.proposals.extend(proposal);
+        None
+    }
+
+    fn do_chores(&mut self, written: Arc<Written>, jobs: &mut Jobs<Outcome>) {
         if let Some(cursor) = self.cursor.take() {
             let written = written.clone();
             jobs.spawn_blocking(async move |bucket| {
-                Outcome::Swept(sweep::sweep(&*bucket, &written.map, written.number, cursor).await)
+                Outcome::Swept(sweep::sweep(&*bucket, &written, cursor).await)
             });
         }
-        self.stamp.0 = self.stamp.0.then(&written.number.to_le_bytes());
-        self.on_commits(written.shards.clone());
         let mut ids = written.map.restorable(|_| true);
         ids.extend(written.map.all_held().filter(|_| written.begins_a_chain));
         if !ids.is_empty() && !std::mem::replace(&mut self.is_checking, true) {
@@ -550,88 +630,12 @@ impl Cataloguer {
                 }
             });
         }
-        (self.written, self.has_catalogue_to_show) = (Some(written), true);
+        self.has_catalogue_to_show = true;
     }
 
     fn has_new_commits(&self, written: &Written) -> bool {
         self.shards
             .iter()
             .any(|(shard, (_, ours))| written.shards.get(shard).is_none_or(|(_, it)| it != ours))
-    }
-}
-
-/// Writes `draft`. Without one, it only sees whether `ours` is still the newest.
-async fn round(
-    bucket: &dyn Bucket,
-    ours: Option<Arc<Written>>,
-    draft: Option<Catalogue>,
-) -> Result<Round, Error> {
-    let newest = *catalogue::numbers(bucket).await?.last().ok_or_else(catalogue::none_found)?;
-    let ours = match ours.filter(|ours| ours.number == newest) {
-        Some(ours) if record::begins_with(bucket, Name::Catalogue(newest), &ours.heading).await? => {
-            Some(ours)
-        }
-        _ => None,
-    };
-    let Some(mut draft) = draft else { return Ok(ours.map_or(Round::Overtaken, Round::Written)) };
-    let (map, mut begins_a_chain) = (draft.map()?, false);
-    if let Some(ours) = ours {
-        draft.restored = ours.restored.clone();
-    } else {
-        let theirs = Catalogue::read(bucket, newest).await?;
-        if theirs.cluster != draft.cluster {
-            return Ok(Round::Replaced(theirs.cluster));
-        }
-        let their_map = theirs.map()?;
-        if map.supersedes(&their_map) {
-            marks::reached("a cluster took its store over");
-            theirs.keep_as_superseded(bucket, newest).await?;
-            begins_a_chain = true;
-        } else if map.follows(&their_map) {
-            merge(&mut draft.shards, theirs.shards);
-            begins_a_chain = theirs.map_index == 0;
-        } else if map.is_taking_over() {
-            return Ok(Round::ToSupersede((&their_map).into()));
-        } else {
-            // Its writer may have deleted objects that this map names, and archived others that it does not.
-            marks::reached("a leader's map did not follow from the catalogue");
-            return Ok(Round::Replaced(theirs.cluster));
-        }
-        draft.restored = theirs.restored;
-    }
-    let number = match draft.append(bucket, newest).await {
-        Err(Error::Taken(_)) => return Ok(Round::Overtaken),
-        appended => appended?,
-    };
-    let (map_bytes, heading, Catalogue { shards, restored, silent_shards, .. }) =
-        (draft.map.len(), draft.heading(), draft);
-    Ok(Round::Written(Arc::new(Written {
-        number,
-        heading,
-        map,
-        map_bytes,
-        shards,
-        has_silent_shards: !silent_shards.is_empty(),
-        restored,
-        begins_a_chain,
-        lacks_versions: bucket.lacks_versions(),
-    })))
-}
-
-/// Sees whether the store has gone on without `map`, and changes nothing there.
-async fn look(bucket: &dyn Bucket, cluster: ClusterId, map: &Map) -> Result<Round, Error> {
-    let (_, theirs) = Catalogue::newest(bucket).await?.ok_or_else(catalogue::none_found)?;
-    let their_map = theirs.map()?;
-    let is_ours = theirs.cluster == cluster && (map.follows(&their_map) || map.supersedes(&their_map));
-    Ok(if is_ours { Round::Overtaken } else { Round::Replaced(theirs.cluster) })
-}
-
-async fn first_map(bucket: &dyn Bucket, ours: &Bootstrap) -> Result<Round, Error> {
-    let (_, claim) = Catalogue::newest(bucket).await?.ok_or_else(catalogue::none_found)?;
-    match claim.map()? {
-        map if map.bootstrap().is_some_and(|it| it.is_of_same_cluster(ours)) => {
-            Ok(Round::FirstMap(Box::new(map)))
-        }
-        _ => Err(Error::Failed(format!("cluster {} has taken it over", claim.cluster))),
     }
 }

@@ -11,6 +11,8 @@
 //! | `pages` | fetches the pages of the map that questions need |
 //! | `cataloguer` | on the metadata leader, writes the map to the store, and has `sweep` delete what it does not name |
 //! | `cut` | takes the map and the coordinator shards at one instant, for the cataloguer |
+//! | `shipping` | puts the entries of unarchived partitions in the store, as of that instant |
+//! | `round` | adds a catalogue to the chain |
 //! | `presence` | on that leader, looks for each object before it counts as archived, and rereads it before its files go |
 //! | `sizes` | finds which of many objects are there, whatever order the store lists in |
 //! | `rewrites` | puts back a lost object whose partition has one holder |
@@ -45,7 +47,9 @@ mod record;
 mod recovery;
 mod releases;
 mod rewrites;
+mod round;
 mod second_look;
+mod shipping;
 mod sizes;
 mod strays;
 mod sweep;
@@ -55,6 +59,7 @@ mod wary;
 
 pub use bucket::{Bucket, Cursor, Error, LISTING_LENGTH, Listed, Parts};
 pub use catalogue::Catalogue;
+pub use cataloguer::Periods;
 pub use cut::{Confirmation, CutAnswer, CutId, CutOrder, CutRequest, Hold};
 pub use fence::Fence;
 pub use job::Work;
@@ -64,5 +69,6 @@ pub use presence::unlisted;
 pub use reads::{Ask, Stored};
 pub use recovery::{FindUndecided, Keys, salvage};
 pub use second_look::Look;
+pub use shipping::{Manifest, Mark, MarkId, Piece, Receipt, Run, Runs, Shipping, TailId};
 pub use tiering::{Done, Event, Job, Options, Tiering};
 pub use uploads::verify;

@@ -6,13 +6,14 @@ use serde::{Deserialize, Serialize};
 use tidelog_control::Attempt;
 use tidelog_protocol::{ClusterId, NodeId, PartitionId};
 
-use crate::Error;
+use crate::{Error, TailId};
 
 pub(crate) const CATALOGUES: &str = "catalogue";
 pub(crate) const CATALOGUE_COPIES: &str = "catalogue-copy";
 pub(crate) const DATA: &str = "data";
 pub(crate) const PAGES: &str = "pages";
 pub(crate) const SALVAGE: &str = "salvage";
+pub(crate) const TAILS: &str = "tails";
 const FENCES: &str = "replaced";
 
 /// The name of an object. Numbers are padded, so that a listing is in their order.
@@ -30,6 +31,8 @@ pub enum Name {
     CatalogueCopy(u64),
     /// Says that a restore has taken this cluster's place.
     Fence(ClusterId),
+    /// Committed entries of partitions that are not archived yet, or a list of such objects.
+    Tail(TailId),
 }
 
 impl Name {
@@ -46,6 +49,9 @@ impl Name {
             }
             (PAGES, None) => Self::Page(Attempt(rest.parse().ok()?)),
             (FENCES, None) => Self::Fence(ClusterId(hex(rest)?)),
+            (TAILS, Some((catalogue, draw))) => {
+                Self::Tail(TailId { catalogue: catalogue.parse().ok()?, draw: hex(draw)?.try_into().ok()? })
+            }
             (SALVAGE, Some((cluster, rest))) => {
                 let (node, attempt) = rest.split_once('-')?;
                 Self::Salvage(ClusterId(hex(cluster)?), NodeId(hex(node)?), Attempt(attempt.parse().ok()?))
@@ -72,6 +78,7 @@ impl fmt::Display for Name {
             Self::CatalogueCopy(number) => write!(f, "{CATALOGUE_COPIES}/{number:020}"),
             Self::Data(id, attempt) => write!(f, "{DATA}/{:020}-{}", id.0, attempt.0),
             Self::Fence(cluster) => write!(f, "{FENCES}/{cluster}"),
+            Self::Tail(TailId { catalogue, draw }) => write!(f, "{TAILS}/{catalogue:020}-{draw:08x}"),
             Self::Page(attempt) => f.write_str(&attempt.page_name()),
             Self::Salvage(cluster, node, attempt) => write!(f, "{SALVAGE}/{cluster}-{node}-{}", attempt.0),
         }

@@ -4,6 +4,8 @@
 //! attempt as ended and does not name it. No later catalogue can name it either, so this needs no clock, and it
 //! is safe however late a request lands. An object that is written late is found by the next sweep.
 //!
+//! A tail goes once a later catalogue than the one that it was ordered under neither names it nor waits for it.
+//!
 //! While a sealed partition is kept, no object of it goes until another has been archived in its place, and is still there.
 //! The same goes for one that has been absorbed, whose place its absorber's object takes.
 //! If it was sealed by force with no records, an upload that was never reported may have the last copy of them. So only an
@@ -16,10 +18,11 @@ use tidelog_control::{Attempt, Map, MapPage, Object, Standing};
 use tidelog_protocol::{Partition, PartitionId, marks};
 
 use crate::catalogue::has;
-use crate::name::{CATALOGUE_COPIES, CATALOGUES, DATA, PAGES, SALVAGE};
+use crate::name::{CATALOGUE_COPIES, CATALOGUES, DATA, PAGES, SALVAGE, TAILS};
 use crate::presence::SMALL_BYTES;
 use crate::recovery::Horizon;
-use crate::{Bucket, Cursor, Error, LISTING_LENGTH, Listed, Name, record, salvage};
+use crate::round::Written;
+use crate::{Bucket, Cursor, Error, LISTING_LENGTH, Listed, Name, TailId, record, salvage};
 
 /// A listing that is not atomic must not miss the newest catalogue because that was replaced as it went.
 pub(crate) const KEPT_CATALOGUES: u64 = 4;
@@ -31,6 +34,7 @@ struct Sweep<'a> {
     map: &'a Map,
     number: u64,
     horizons: Vec<Horizon>,
+    kept_tails: BTreeSet<TailId>,
     kept_for_backups: BTreeSet<(PartitionId, Attempt)>,
     /// Those that one listing has needed. `None` is one that cannot be read.
     pages: BTreeMap<Attempt, Option<MapPage>>,
@@ -40,19 +44,24 @@ struct Sweep<'a> {
     salvaged_and_deleted: Option<BTreeSet<Name>>,
 }
 
-/// Sweeps some of the store from `cursor` on, by the catalogue `number`, which has `map`. Says where to go on.
-pub(crate) async fn sweep(
-    bucket: &dyn Bucket,
-    map: &Map,
-    number: u64,
-    mut cursor: Cursor,
-) -> Result<Cursor, Error> {
+#[derive(Default)]
+pub(crate) struct Swept {
+    /// Where the next is to go on.
+    pub cursor: Cursor,
+    /// Those that the catalogue names, and the store lacks.
+    pub missing_tails: Vec<TailId>,
+}
+
+/// Sweeps all the tails by this catalogue, and some of the rest from `cursor` on.
+pub(crate) async fn sweep(bucket: &dyn Bucket, by: &Written, mut cursor: Cursor) -> Result<Swept, Error> {
+    let (map, number) = (&by.map, by.number);
     let horizons = Horizon::behind(bucket, map).await?;
     let mut sweep = Sweep {
         bucket,
         map,
         number,
         horizons,
+        kept_tails: by.manifest.kept(),
         kept_for_backups: map.kept_for_backups().collect(),
         pages: BTreeMap::new(),
         found: BTreeSet::new(),
@@ -61,10 +70,14 @@ pub(crate) async fn sweep(
     let catalogues = bucket.list_all(CATALOGUES).await?;
     // The leader may have written it to a replica of the bucket, and this store's newest would then pass for old ones.
     if catalogues.iter().all(|name| Name::parse_finished(name) < Some(Name::Catalogue(number))) {
-        return Ok(cursor);
+        return Ok(Swept { cursor, missing_tails: Vec::new() });
     }
     sweep.delete_garbage_among(&catalogues).await?;
     sweep.delete_garbage_among(&bucket.list_all(CATALOGUE_COPIES).await?).await?;
+    let tails = bucket.list_all(TAILS).await?;
+    sweep.delete_garbage_among(&tails).await?;
+    let is_missing = |id: &TailId| tails.binary_search(&Name::Tail(*id).to_string()).is_err();
+    let missing_tails = by.manifest.objects().filter(is_missing).collect();
     let mut kept_in_a_row = 0;
     loop {
         let Listed { objects, next } = bucket.list(DATA, cursor).await?;
@@ -75,13 +88,13 @@ pub(crate) async fn sweep(
         // Many objects expire together, so where there was garbage there is likely to be more.
         kept_in_a_row = if has_deleted { 0 } else { kept_in_a_row + names.len() };
         if kept_in_a_row >= LISTING_LENGTH {
-            return Ok(cursor);
+            return Ok(Swept { cursor, missing_tails });
         }
     }
     for folder in [PAGES, SALVAGE] {
         sweep.delete_garbage_among(&bucket.list_all(folder).await?).await?;
     }
-    Ok(Cursor::Start)
+    Ok(Swept { cursor: Cursor::Start, missing_tails })
 }
 
 impl Sweep<'_> {
@@ -110,6 +123,7 @@ impl Sweep<'_> {
             Name::Catalogue(number) | Name::CatalogueCopy(number) => number + KEPT_CATALOGUES <= self.number,
             // The old cluster's nodes may start again at any time.
             Name::Fence(_) => false,
+            Name::Tail(id) => id.catalogue < self.number && !self.kept_tails.contains(&id),
             Name::Salvage(cluster, ..) => {
                 map.bootstrap().is_some_and(|ours| ours.cluster != cluster) && self.is_older(name).await?
             }

@@ -7,14 +7,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_control::{
-    Archival, Attempt, Change, Map, MapPage, OUTVOTED_ON_THE_STORE, Object, RoundId, RoundStep,
+    Archival, Attempt, Change, Map, MapPage, OUTVOTED_ON_THE_STORE, Object, PartitionReport, RoundId,
+    RoundStep,
 };
 use tidelog_protocol::wire::{Bootstrap, Call, Commits, ObjectCheck, Refusal, Response, Restored, StorePlan};
-use tidelog_protocol::{ClusterId, Ending, HashRange, Instant, NodeId, Now, Offset, Page, PartitionId};
+use tidelog_protocol::{
+    ClusterId, Ending, HashRange, Instant, NodeId, Now, Offset, Page, PartitionId, Timestamp,
+};
 use tidelog_storage::{DraftFile, Export, Part, Pending, Rescue, Store, TableKind, Unavailable};
 
 use crate::bad_objects::{BadObjects, Failed, MAX_BAD_OBJECTS, Wanted};
-use crate::cataloguer::{self, Cataloguer, Tenure};
+use crate::cataloguer::{self, Cataloguer, Periods, Tenure};
 use crate::fence::{self, Fence, Watch};
 use crate::job::{Jobs, Work};
 use crate::pages::{Loaded, PageCache};
@@ -23,6 +26,7 @@ use crate::recovery::check::{Check, Checked};
 use crate::recovery::{Turns, other_generations};
 use crate::rewrites::{Rewrites, Rewritten, Verdict};
 use crate::second_look::{self, Look, MAX_LOOKS};
+use crate::shipping::{Shipped, Shipper, Shipping};
 use crate::strays::{self, Finding};
 use crate::uploads::{Failure, Uploaded, Uploads};
 use crate::{Ask, Bucket, Error, Keys, Lookup, Name, Pinned, Stored, claim};
@@ -75,6 +79,8 @@ pub enum Event {
     Propose(Change),
     /// For [`Tiering::on_look`] on that node.
     Look(NodeId, Look),
+    /// For that node: [`Tiering::on_shipping`], unless it asks for marks.
+    Shipping(NodeId, Shipping),
     /// For the cut that the next catalogue is to be.
     Cut(crate::CutOrder),
     /// The answer to [`Tiering::prepare`].
@@ -94,6 +100,7 @@ pub struct Done(Outcome);
 enum Outcome {
     Probed(Result<(), Error>),
     Uploaded(Uploaded),
+    Shipped(Shipped),
     Rewritten(Rewritten),
     Retried((Name, bool)),
     Looked(NodeId, Look),
@@ -115,7 +122,9 @@ enum Outcome {
 pub struct Tiering {
     options: Options,
     period: Duration,
+    ship_every: Duration,
     uploads: Uploads,
+    shipper: Shipper,
     rewrites: Rewrites,
     reads: Reads,
     rebuilds: Turns<Work<Outcome>>,
@@ -144,12 +153,14 @@ enum Health {
 }
 
 impl Tiering {
-    /// `period` is how often the map is catalogued, and a store that has failed is probed.
-    pub fn new(options: Options, period: Duration) -> Self {
+    /// It does nothing until the map has a store.
+    pub fn new(options: Options, periods: Periods) -> Self {
         Self {
             options,
-            period,
+            period: periods.catalogue,
+            ship_every: periods.ship,
             uploads: Uploads::default(),
+            shipper: Shipper::default(),
             rewrites: Rewrites::default(),
             reads: Reads::new(&options),
             rebuilds: Turns::new(&options),
@@ -417,6 +428,29 @@ impl Tiering {
         }
     }
 
+    /// Takes an order from the metadata leader, or an answer to one of its own. Follow this with a turn.
+    pub fn on_shipping(&mut self, now: Instant, from: NodeId, message: Shipping) {
+        match (message, &mut self.cataloguer) {
+            (Shipping::Ship(id, runs), _) => self.shipper.on_order(from, id, runs),
+            (answer, Some(cataloguer)) => {
+                let tenure = cataloguer.tenure;
+                let take = |jobs: &mut _| cataloguer.on_shipping(now, from, answer, jobs);
+                self.jobs.lend(move |it| Outcome::Led(tenure, it), take)
+            }
+            (_, None) => {}
+        }
+    }
+
+    /// Takes what a node has reported of the partitions that it leads, which tells whether there is anything to ship.
+    pub fn on_report(&mut self, led: &[PartitionReport], map: &Map) {
+        self.cataloguer.iter_mut().for_each(|it| it.dispatcher.on_report(led, map));
+    }
+
+    /// How far the newest whole cut is behind what has been saved. Only the metadata leader can tell.
+    pub fn cut_age(&self, now: Timestamp) -> Option<Duration> {
+        self.cataloguer.as_ref().filter(|_| !self.jobs.url.is_empty()).map(|it| it.dispatcher.age(now))
+    }
+
     /// A [`CutOrder::Confirm`](crate::CutOrder::Confirm) has been carried out, and the next turn's map has all that was committed before it.
     pub fn on_confirmed(&mut self, confirmation: crate::Confirmation) {
         if let Some(cataloguer) = &mut self.cataloguer {
@@ -452,6 +486,7 @@ impl Tiering {
                     Err(Failure::Store(error)) => self.note_failure(now, error),
                 }
             }
+            Outcome::Shipped(shipped) => self.shipper.finish(shipped),
             Outcome::Rewritten((leader, id, attempt, result)) => {
                 self.rewrites.finish(id, attempt);
                 match result {
@@ -563,7 +598,8 @@ impl Tiering {
             error.into_iter().for_each(|error| self.note_failure(now.instant, error));
             self.cataloguer = leading.map(|term| {
                 self.last_tenure = self.last_tenure.next(term);
-                Cataloguer::new((store.boot(), self.last_tenure), self.period, now.instant)
+                let periods = Periods { catalogue: self.period, ship: self.ship_every };
+                Cataloguer::new((store.boot(), self.last_tenure), periods, now)
             });
         }
         let due = self.cataloguer.as_mut().map_or(Instant::NEVER, |cataloguer| {
@@ -572,10 +608,16 @@ impl Tiering {
             let due = self.jobs.lend(move |it| Outcome::Led(tenure, it), turn);
             let questions = cataloguer.take_questions(map, store.node());
             self.events.extend(questions.into_iter().map(|(node, look)| Event::Look(node, look)));
+            let messages = cataloguer.dispatcher.messages.drain(..);
+            self.events.extend(messages.map(|(node, message)| Event::Shipping(node, message)));
             self.events.extend(cataloguer.cutter.orders.drain(..).map(Event::Cut));
             self.events.extend(cataloguer.proposals.drain(..).map(Event::Propose));
             due
         });
+        let may_ship = map.is_archiving() && matches!(self.health, Health::Working);
+        self.jobs.lend(Outcome::Shipped, |jobs| self.shipper.turn((map, store), may_ship, jobs));
+        self.events
+            .extend(self.shipper.messages.drain(..).map(|(node, message)| Event::Shipping(node, message)));
         let now = now.instant;
         let due =
             due.min(self.jobs.lend(Outcome::Fetched, |jobs| self.reads.turn(now, jobs, &mut self.events)));

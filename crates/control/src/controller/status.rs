@@ -116,6 +116,7 @@ pub(super) fn outline(map: &Map) -> ClusterStatus {
             url: url.into(),
             unarchived: map.unarchived().len(),
             oldest_unarchived_record_seconds: None,
+            cut_age_ms: None,
         }),
         version: map.version(),
     }

@@ -335,6 +335,11 @@ impl Ids {
             .map(|it| (it.news.transaction, it.participants.groups.iter().cloned().collect()))
     }
 
+    pub fn open(&self) -> impl Iterator<Item = TransactionId> {
+        let unfinished = self.ids.values().flat_map(|id| &id.unfinished);
+        unfinished.filter(|it| it.news.outcome.is_none()).map(|it| it.news.transaction)
+    }
+
     pub fn is_unfinished(&self, transaction: TransactionId) -> bool {
         self.unfinished.contains(&transaction)
     }

@@ -85,6 +85,12 @@ impl Transactions {
         self.finished_commits().chain(self.ids.untold_commits().map(|(id, _)| id.into())).collect()
     }
 
+    /// Those that are open, and all that it has yet to begin. None of these has a serial number up to `first_fence`.
+    pub(crate) fn undecided(&self, shard: u32, first_fence: u64) -> Vec<TransactionRun> {
+        let next = self.ids.next_transaction(shard).max(TransactionId::new(shard, first_fence + 1));
+        self.ids.open().map(Into::into).chain([TransactionRun::from_now_on(next)]).collect()
+    }
+
     /// These committed in the cluster that this one is restored from. A slot asks about those whose markers it lacks.
     pub(crate) fn inherit(&mut self, committed: &[TransactionRun]) {
         committed.iter().for_each(|run| self.remains.finished_commits.insert(*run));

@@ -65,7 +65,7 @@ impl Shard {
     pub(super) fn answer_cuts(&mut self, number: u32, map: &Map, cx: &mut Context) {
         if self.is_idle()
             && let Some(cut) = self.cuts.hold.on_idle(cx.now.instant)
-            && let Some((index, commits)) = self.ready_state(map).map(|it| it.commits())
+            && let Some((index, commits)) = self.ready_state(map).map(|it| it.commits_for_a_cut(number))
         {
             cx.ask_controller(ControllerRequest::Cut(number, cut, CutAnswer::Held(index, commits)));
         }

@@ -120,6 +120,8 @@ pub(crate) enum PeerMessage {
     Cut(u32, tidelog_tiering::CutId, tidelog_tiering::CutRequest),
     /// "A restore has replaced our cluster."
     Closure(crate::recovery::closure::Closure),
+    /// About the logs of a cut.
+    Shipping(tidelog_tiering::Shipping),
 }
 
 impl PeerMessage {

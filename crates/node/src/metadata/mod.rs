@@ -9,7 +9,7 @@ use rand::SeedableRng;
 use serde::{Deserialize, Serialize};
 use tidelog_consensus::{Group, Round, StateMachine, Transition};
 use tidelog_control::{Applied, Cause, Change, Controller, Map, Order, Point, Policy, RoundStep};
-use tidelog_protocol::wire::{Call, Request};
+use tidelog_protocol::wire::{AdminResponse, Call, Request, Response};
 use tidelog_protocol::{Instant, LogId, Now, Random};
 use tidelog_replica::Signal;
 
@@ -244,6 +244,12 @@ impl MetadataHost {
                 Order::Propose(change) => self.membership.propose(change),
                 Order::Reply(call, mut reply) => {
                     cx.notices.add_to(cx.now.instant, &mut reply);
+                    if let Ok(Response::Admin(AdminResponse::Status(status))) = &mut reply
+                        && let Some(store) = &mut status.store
+                    {
+                        store.cut_age_ms =
+                            cx.tiering.cut_age(cx.agreed_now().wall).map(|it| it.as_millis() as u64);
+                    }
                     cx.reply(call, reply)
                 }
                 Order::DemandDecision(intent) => {

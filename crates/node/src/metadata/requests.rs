@@ -105,6 +105,7 @@ impl MetadataHost {
                 {
                     cx.peers.post(report.member.id, PeerMessage::WantHolding(id, ending));
                 }
+                cx.tiering.on_report(&report.led, map);
                 office.controller.on_report(now, map, report, orders);
             }
             ControllerRequest::Outcome(intent, decision) => {

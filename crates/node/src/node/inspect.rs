@@ -235,6 +235,7 @@ impl Node {
             is_store_failing: cx.tiering.error().is_some(),
             bad_objects: cx.tiering.bad_objects().count(),
             oldest_unarchived_record: self.metadata.oldest_unarchived_record(cx.now),
+            cut_age: cx.tiering.cut_age(cx.agreed_now().wall),
             unarchived: map.unarchived().len(),
             oldest_unarchived: map
                 .awaiting_the_store()

@@ -402,6 +402,7 @@ impl Node {
         let is_root = self.metadata.is_in_office();
         let map_at = self.map.turn(self.cx.now.instant, self.cx.me, is_root, &mut self.cx.peers);
         self.partitions.advance(self.map.map(), &mut self.cx);
+        self.partitions.send_marks(&mut self.cx);
         self.passed_on.take_lost_probes().into_iter().for_each(|probe| self.route(probe));
         if self.partitions.tables().have_changed {
             self.weigh_tables(false);

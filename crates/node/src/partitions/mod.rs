@@ -5,6 +5,7 @@ mod advancing;
 mod commit_waits;
 mod compacting;
 mod files;
+mod marks;
 mod receipts;
 mod reconcile;
 mod recovery;
@@ -64,6 +65,7 @@ pub(crate) struct Partitions {
     tables: Tables,
     pub sizes: sizes::Sizes,
     commit_waits: CommitWaits,
+    marking: marks::Marking,
     /// On the numbered readings of the partitions that it has led since its start.
     pub verdicts: BTreeMap<StreamId, tidelog_replica::Verdicts>,
     /// What is left of those that are being sealed by force, and the write that makes each durable.
@@ -110,6 +112,7 @@ impl Partitions {
             tables,
             sizes: Default::default(),
             commit_waits,
+            marking: Default::default(),
             verdicts: BTreeMap::new(),
             remains,
             setting_aside: BTreeMap::new(),

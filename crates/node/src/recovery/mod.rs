@@ -5,6 +5,7 @@
 
 pub(crate) mod backups;
 pub(crate) mod closure;
+pub(crate) mod cut_bounds;
 pub(crate) mod departure;
 pub(crate) mod doubt;
 pub(crate) mod identity;

@@ -139,6 +139,9 @@ pub struct Commits {
     /// What the transactions of which a group has yet to hear the end would add, in the order in which it was staged.
     #[number(3)]
     pub staged: Vec<StagedCommit>,
+    /// The transactions that had no outcome yet, with all that had yet to begin. A log that ends one is later than these commits.
+    #[number(4)]
+    pub undecided: Vec<TransactionRun>,
     /// The name of the credential that each belongs to, or `None` if it is free. A group from before there were owners is not here.
     #[number(9)]
     pub owners: Vec<(GroupName, Option<String>)>,
@@ -214,6 +217,7 @@ impl Commits {
             native: self.native.iter().filter(|(key, _)| key.shard(shards) == shard).cloned().collect(),
             kafka: self.kafka.iter().filter(|(name, _)| shard_of(name, shards) == shard).cloned().collect(),
             transactions: self.transactions.iter().filter(|it| it.first.shard() == shard).copied().collect(),
+            undecided: self.undecided.iter().filter(|it| it.first.shard() == shard).copied().collect(),
             staged: self.staged.iter().filter(|it| shard_of(&it.group, shards) == shard).cloned().collect(),
             doubted: self
                 .doubted
@@ -233,6 +237,7 @@ impl<'a> FromIterator<&'a Self> for Commits {
             all.native.extend_from_slice(&shard.native);
             all.kafka.extend_from_slice(&shard.kafka);
             all.transactions.extend_from_slice(&shard.transactions);
+            all.undecided.extend_from_slice(&shard.undecided);
             all.staged.extend_from_slice(&shard.staged);
             all.doubted.extend(shard.doubted.clone());
             all.owners.extend_from_slice(&shard.owners);

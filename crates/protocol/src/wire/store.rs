@@ -112,6 +112,9 @@ pub struct StoreStatus {
     pub unarchived: usize,
     /// The age of the oldest record that a restore would lack, or zero if there is none. Only the controller can tell.
     pub oldest_unarchived_record_seconds: Option<u64>,
+    /// The age of the newest cut that is not ragged, or zero if nothing has been saved since. Only the controller can tell.
+    #[number(1)]
+    pub cut_age_ms: Option<u64>,
 }
 
 /// What a restore does with the records that follow a sealed partition which the store lacks.

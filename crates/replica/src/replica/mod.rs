@@ -309,6 +309,11 @@ impl Replica {
         self.state.digest
     }
 
+    /// How the partition would end with the last entry applied.
+    pub fn ending_so_far(&self) -> Ending {
+        self.state.ending(self.group.applied())
+    }
+
     /// The size of the records applied.
     pub fn bytes(&self) -> u64 {
         self.state.bytes

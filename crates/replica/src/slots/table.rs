@@ -63,6 +63,17 @@ pub(crate) struct SlotChecks {
     pub(super) placers: Vec<Change>,
 }
 
+impl SlotChecks {
+    /// The transactions that it begins or ends in some slot, each with whether it ends.
+    pub fn transactions(&self) -> impl Iterator<Item = (tidelog_protocol::TransactionId, bool)> {
+        self.placers.iter().filter_map(|change| match change {
+            Change::Ledger(_, super::ledger::Event::Begin(id, _)) => Some((*id, false)),
+            Change::Ledger(_, super::ledger::Event::End(id, _)) => Some((*id, true)),
+            _ => None,
+        })
+    }
+}
+
 /// Part of a table, on its way to a child: all the child's slots, and some of their rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SlotRows {

@@ -136,6 +136,10 @@ impl Figures {
                 ConstGauge::new(age.as_secs() as i64),
             );
         }
+        if let Some(age) = self.metrics.cut_age {
+            let help = "The age of the newest whole cut, or 0 if nothing has been saved since. Only the metadata group's leader has this";
+            registry.register("cut_age_seconds", help, ConstGauge::new(age.as_secs_f64()));
+        }
         if let Some(file) = &self.identity_file {
             let expiry = file.identity.expires_at().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
             let help = "When the first of the certificates in use expires, the authorities' included";

@@ -4,7 +4,7 @@
 //!
 //! | promise | module | rests on |
 //! |---|---|---|
-//! | P1 Saved | [`saved`], [`ages`], [`objects`] | answers and deliveries, the true time, and the object store |
+//! | P1 Saved | [`saved`], [`ages`], [`objects`], [`cuts`] | answers and deliveries, the true time, and the object store |
 //! | P2 Order | [`History::check_order`] | answers and deliveries |
 //! | P3 Sealed, S1 | [`sealed`], [`lineage`] | deliveries, listings, every node's replicas and map |
 //! | P4 Majority | [`majority`], and the end of each run | answers, and which nodes were up |
@@ -19,6 +19,7 @@ mod agreement;
 pub(crate) mod apps;
 mod checkpoints;
 pub(crate) mod compaction;
+mod cuts;
 mod groups;
 mod jumps;
 mod lineage;
@@ -50,6 +51,7 @@ pub(crate) struct Checker {
     pub uptime: majority::Uptime,
     pub agreement: agreement::Agreement,
     pub stored: objects::Stored,
+    pub cuts: cuts::Cuts,
     /// In a restored cluster: the first write that is its own, and what the restore said.
     pub inherited: Option<(WriteId, Restored)>,
     /// The programs on the real gateways write to it themselves.
@@ -83,6 +85,7 @@ pub(crate) struct Checker {
 impl Checker {
     /// Some node's map has changed.
     pub fn observe_map(&mut self, now: Instant, map: &Map, objects: &Objects) -> Checked {
+        self.cuts.on_map(map);
         self.transactions.was_torn |= map.torn_topics().next().is_some();
         let checked = self.lineage.observe(now, map, &mut self.stored.pages(objects));
         let forced = &self.lineage.without_cause;
@@ -99,6 +102,7 @@ impl Checker {
         if self.is_rival {
             return Ok(());
         }
+        self.cuts.on_replica(replica, self.agreement.furthest(replica.log));
         self.agreement.observe(node, replica).or_else(|broken| self.unless_forked(broken))?;
         let LogId::Partition(id) = replica.log else { return Ok(()) };
         self.lineage.note_extent(self.clocks.now, id, replica);

@@ -70,6 +70,11 @@ impl Stored {
         Ok(())
     }
 
+    /// That of the newest catalogue.
+    pub fn newest_number(&self) -> Option<u64> {
+        self.newest.as_ref().map(|it| it.number)
+    }
+
     pub fn pages<'a>(&'a mut self, objects: &'a Objects) -> impl Pages {
         AllPages(&mut self.pages, objects)
     }
@@ -87,9 +92,12 @@ impl Stored {
         is_emptied: impl Fn(PartitionId) -> bool,
     ) -> Checked<Option<String>> {
         let (named, later) = (self.check_names(map, objects, "the map")?, self.later_attempts.clone());
+        let newest = at_once(Catalogue::newest(&Snapshot(objects))).ok().flatten();
+        let tails = BTreeSet::from_iter(newest.iter().flat_map(|(_, it)| it.manifest.objects()));
         let mut pages = AllPages(&mut self.pages, objects);
         let is_orphan = |text: &&String| match Name::parse(text) {
             Some(Name::Catalogue(_) | Name::CatalogueCopy(_) | Name::Fence(_)) | None => false,
+            Some(Name::Tail(id)) => !tails.contains(&id),
             Some(Name::Data(id, _)) if matches!(map.recall(id, &mut pages), Ok(Some((_, None)))) => false,
             Some(Name::Data(id, attempt))
                 if is_emptied(id)

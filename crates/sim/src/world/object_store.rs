@@ -145,6 +145,17 @@ impl World {
         Some(at_once(Catalogue::newest(&Snapshot(&state.objects))).ok()??.1)
     }
 
+    /// The blocks of a partition's log, as that catalogue has them.
+    pub fn shipped_blocks(&self, id: PartitionId) -> Vec<bytes::Bytes> {
+        let manifest = self.newest_catalogue().map(|it| it.manifest).unwrap_or_default();
+        let state = self.objects.state();
+        let store = Snapshot(&state.objects);
+        let pieces =
+            at_once(manifest.pieces(&store, |its| its == id)).into_iter().flatten().flat_map(|it| it.1);
+        let entries = pieces.flat_map(|(tail, piece)| at_once(piece.read(&store, tail)).unwrap_or_default());
+        entries.map(|entry| entry.block).filter(|block| !block.is_empty()).collect()
+    }
+
     /// A number that rises whenever anything is written to the store, or deleted.
     pub fn store_version(&self) -> u64 {
         self.objects.state().version

@@ -311,6 +311,7 @@ impl World {
     fn observe_node(&mut self, index: usize, has_stopped: bool) -> Checked {
         let first = self.machine_of(index);
         let Some(process) = &mut self.servers[index].process else { return Ok(()) };
+        self.checker.cuts.begin_turn();
         let map = process.gate.node.map();
         if std::mem::replace(&mut process.map_index, map.index()) != map.index() {
             self.checker.observe_map(self.now, map, &self.objects.state().objects)?;
@@ -337,6 +338,9 @@ impl World {
                     self.milestone_on = Some(index);
                 }
             }
+        }
+        if self.setup.store.is_some() {
+            self.checker.check_cuts(&self.objects.state())?;
         }
         if let Some(duplicate) = process.gate.node.duplicate() {
             let is_misaddressed =

@@ -181,6 +181,8 @@ impl Setup {
         };
         let control = &mut self.config.control;
         control.catalogue_every = random.span(ms(200), secs(2));
+        control.ship_every =
+            control.catalogue_every * (1 + control.catalogue_every.as_micros() as u32 % 4) / 4;
         control.archive_after = control.catalogue_every * 10;
         control.page_partitions = random.magnitude(1, 16) as usize;
         control.linger = control.linger.min(random.span(ms(100), secs(10)));

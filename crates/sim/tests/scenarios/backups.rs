@@ -125,7 +125,8 @@ fn known_issue_an_undeclared_clone_of_a_stopped_cluster_that_starts_first_has_th
 fn known_issue_an_undeclared_clone_of_a_running_cluster_has_the_store_if_it_stamps_it_first() {
     scenario().with_nodes(|config| config.control.catalogue_every = secs(60)).play(|s| {
         s.save_everywhere();
-        s.wait(secs(1));
+        // Until it has nothing left to ship.
+        s.wait(secs(15));
         let backups = Vec::from_iter(s.nodes().map(|node| s.back_up(node)));
         s.start_backup_beside(&backups);
         s.wait(secs(130));

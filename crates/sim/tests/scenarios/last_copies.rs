@@ -1,6 +1,7 @@
 //! The store has, or is about to have, the last copy of some records.
 
 use tidelog_control::Attempt;
+use tidelog_protocol::PartitionId;
 use tidelog_sim::{Host, Service};
 use tidelog_tiering::Name;
 
@@ -52,6 +53,12 @@ fn a_restored_cluster_keeps_the_objects_that_are_later_than_its_map() {
     });
 }
 
+/// A roll whose child has no leader until the trap is released, and the newest catalogue before it.
+fn stalled_roll(s: &mut Stage, parent: PartitionId) -> (Reshard, tidelog_sim::Trap, Option<String>) {
+    let trap = s.hold(raft(PartitionId(s.map().last_partition().0 + 1)));
+    (s.roll(parent), trap, s.objects_in("catalogue/").pop())
+}
+
 /// The restore finds the reshard unfinished, and drops its child. The old cluster had gone on to fill that and upload it.
 #[test]
 fn a_restored_cluster_keeps_the_object_of_a_child_that_was_only_planned_in_its_map() {
@@ -59,7 +66,7 @@ fn a_restored_cluster_keeps_the_object_of_a_child_that_was_only_planned_in_its_m
     scenario.losing_records().play(|s| {
         s.wait(secs(6));
         s.save_everywhere();
-        let (roll, trap, last) = (s.roll(P1), s.hold(raft(P1)), s.objects_in("catalogue/").pop());
+        let (roll, trap, last) = stalled_roll(s, P1);
         s.until("there is another catalogue", |world| world.objects_in("catalogue/").pop() != last);
         s.release(trap);
         s.assume(s.map().intent_of(P1).is_some());
@@ -94,7 +101,7 @@ fn restore_three_times(scenario: Scenario) {
         for restore in 0..3 {
             let is_saved = restore == 0 && !s.cast.is_empty();
             if is_saved {
-                kept.extend(s.object_of(tidelog_protocol::PartitionId(s.cast[0] as u64)));
+                kept.extend(s.object_of(PartitionId(s.cast[0] as u64)));
             } else {
                 s.wait(secs(6));
                 s.save_everywhere();
@@ -102,7 +109,7 @@ fn restore_three_times(scenario: Scenario) {
             if restore < 2 && !is_saved {
                 let stream = s.map().stream_named(STREAM).unwrap().id;
                 let open = s.map().open_partitions(stream).next().unwrap().id;
-                let (roll, trap, last) = (s.roll(open), s.hold(raft(open)), s.objects_in("catalogue/").pop());
+                let (roll, trap, last) = stalled_roll(s, open);
                 s.until("there is another catalogue", |world| world.objects_in("catalogue/").pop() != last);
                 s.release(trap);
                 s.assume(s.map().intent_of(open).is_some());

@@ -101,6 +101,7 @@ mod salvage;
 mod script;
 mod sealing;
 mod settings;
+mod shipping;
 mod sick_links;
 mod sides;
 mod slot_starts;

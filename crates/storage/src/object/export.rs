@@ -107,6 +107,16 @@ impl Export {
             entries
         };
         let entries = Box::new(settled.chain([Ok(tail)]).map(move |entries| entries.map(up_to_the_end)));
+        Self::of_entries(partition, ending, entries, chunk_bytes)
+    }
+
+    /// The same, from just the entries that lead to this ending.
+    pub fn of_entries(
+        partition: &Partition,
+        ending: Ending,
+        entries: crate::Entries,
+        chunk_bytes: usize,
+    ) -> Self {
         let Partition { id, stream, range, parents, start, .. } = partition.clone();
         let (chunks, producers, keys) = Default::default();
         let footer = Footer { id, stream, range, parents, start, ending, chunks, producers, keys };

@@ -69,12 +69,18 @@ fn print_for_people(status: &ClusterStatus) -> Result<()> {
              Some fixes for lost and skipped records wait for that: see docs/upgrading.md."
         ))?;
     }
-    if let Some(StoreStatus { url, unarchived, oldest_unarchived_record_seconds }) = &status.store {
+    if let Some(StoreStatus { url, unarchived, oldest_unarchived_record_seconds, cut_age_ms }) = &status.store
+    {
         output::line(format_args!(
             "It archives to {url}, and {unarchived} sealed partition(s) are on their way."
         ))?;
         if let Some(seconds @ 1..) = oldest_unarchived_record_seconds {
             output::line(format_args!("The oldest record that is not archived is {seconds} s old."))?;
+        }
+        match cut_age_ms {
+            Some(0) => output::line("The newest cut has every saved record.")?,
+            Some(ms) => output::line(format_args!("The newest whole cut is {:.1} s old.", *ms as f64 / 1e3))?,
+            None => {}
         }
     }
     let header = "\nNODE\tSTATE\tZONE\tMETADATA\tLEADS\tOPEN\tSEALED\tREPAIRING\tVERSIONS";

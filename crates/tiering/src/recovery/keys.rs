@@ -102,7 +102,10 @@ mod tests {
     #[test]
     fn a_hundred_heirs_do_not_each_fetch_a_chunk_at_once() {
         let options = Options { cache_bytes: 128 << 20, ..Options::default() };
-        let (mut tiering, mut jobs) = (Tiering::new(options, Duration::ZERO), Vec::new());
+        let (mut tiering, mut jobs) = (
+            Tiering::new(options, crate::Periods { catalogue: Duration::ZERO, ship: Duration::ZERO }),
+            Vec::new(),
+        );
         let object = Object { attempt: Attempt(1), bytes: 1 << 30, footer_bytes: 100 };
         for id in 0..100 {
             let stored = Stored { id: PartitionId(id), object, digest: Default::default() };

@@ -15,6 +15,7 @@ use crate::Catalogue;
 /// What the restored shards begin with. `map` is the one to restore.
 pub(crate) fn inherited_commits(catalogue: &Catalogue, map: &mut Map, lists: &[List]) -> Commits {
     let (mut commits, late_commits) = (catalogue.commits(), map.take_late_commits());
+    commits.undecided.clear();
     commits.transactions.extend(late_commits.into_iter().map(TransactionRun::from));
     let (mut unsure_shards, mut unproven) = (BTreeSet::new(), BTreeSet::new());
     let copies = copies(map, lists);

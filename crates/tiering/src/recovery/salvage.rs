@@ -163,13 +163,15 @@ pub async fn add_commits(
         let before = draft.shards.clone();
         // Only the restore can tell which of a log's transactions have committed, so the catalogue keeps its own.
         let offsets_of = |(shard, (index, commits)): &(u32, (u64, Commits))| {
-            let transactions = before.get(shard).map_or(Vec::new(), |(_, it)| it.transactions.clone());
-            (*shard, (*index, Commits { transactions, ..commits.clone() }.into()))
+            let own = before.get(shard).map(|(_, it)| (it.transactions.clone(), it.undecided.clone()));
+            let (transactions, undecided) = own.unwrap_or_default();
+            (*shard, (*index, Commits { transactions, undecided, ..commits.clone() }.into()))
         };
         catalogue::merge(&mut draft.shards, shards.iter().map(offsets_of).collect());
         if draft.shards == before {
             return Ok(());
         }
+        draft.manifest = draft.manifest.outdated();
         match draft.append(bucket, number).await {
             Err(Error::Taken(_)) => {}
             appended => return appended.map(drop),

@@ -3,7 +3,7 @@
 use tidelog_protocol::net::Network;
 use tidelog_protocol::{LogId, NodeId, codec};
 use tidelog_replica::Answer;
-use tidelog_tiering::{CutOrder, Event};
+use tidelog_tiering::{CutOrder, Event, Shipping};
 
 use crate::context::Effect;
 use crate::message::PeerMessage;
@@ -57,6 +57,10 @@ impl Node {
             PeerMessage::Cut(shard, cut, request) => {
                 self.shards.on_cut_request(self.cx.now.instant, (shard, cut, request), self.map.map())
             }
+            PeerMessage::Shipping(Shipping::WantMarks(id, logs)) => {
+                self.partitions.on_marks_wanted((from, id), logs)
+            }
+            PeerMessage::Shipping(message) => self.cx.tiering.on_shipping(now, from, message),
             PeerMessage::NoCoordinator(shard) => self.shards.on_no_coordinator(shard, from, &mut self.cx),
             // Balance is not worth an election that waits behind all that fills the link. The controller hands over only if it must.
             // An overloaded node's round trips are long for its own turns, which the move would shorten.
@@ -147,6 +151,7 @@ impl Node {
                 Event::Cut(CutOrder::Confirm(wish)) => self.metadata.confirm_for_a_cut(wish),
                 Event::Look(to, look) if to == cx.me => cx.tiering.on_look((to, to), look, map),
                 Event::Look(to, look) => cx.peers.post(to, PeerMessage::Look(look)),
+                Event::Shipping(to, message) => cx.peers.post(to, PeerMessage::Shipping(message)),
                 Event::Reply(call, reply) => cx.reply(call, reply),
                 Event::Unreadable(partition) => cx.store.suspect(partition),
                 Event::Fenced(fence) => self.on_closure(Closure { fence, is_reopened: false }),

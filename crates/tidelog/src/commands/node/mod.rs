@@ -77,6 +77,9 @@ pub struct Args {
     /// every node the same [default: 7d]
     #[arg(long, env = "TIDELOG_BACKUP_WINDOW", value_name = "TIME", value_parser = units::age_or_zero)]
     backup_window: Option<Duration>,
+    /// How often new records are shipped to the object store, from 1s to 1h. Give every node the same [default: 5s]
+    #[arg(long, env = "TIDELOG_SHIP_EVERY", value_name = "TIME", value_parser = units::shipping_period)]
+    ship_every: Option<Duration>,
     /// Write records twice even when busy, so that reading them back takes few seeks. It suits disks that are short of IOPS
     #[arg(long, env = "TIDELOG_WRITE_TWICE", value_parser = BoolishValueParser::new())]
     write_twice: bool,
@@ -235,6 +238,7 @@ impl Args {
         if let Some(interval) = self.batch_interval {
             (config.batch_interval, config.batch_budget) = (interval, Duration::ZERO);
         }
+        config.control.ship_every = self.ship_every.unwrap_or(config.control.ship_every);
         config.records_per_s = self.node_rate.unwrap_or(config.records_per_s);
         if self.write_twice {
             config.storage = config.storage.without_shared_files();

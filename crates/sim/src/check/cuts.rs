@@ -1,0 +1,260 @@
+//! Every catalogue is a cut, and each is checked as soon as it is in the store.
+//!
+//! 1. Only committed entries leave, and each log's pieces lead from its first entry to its end.
+//! 2. The map and the shards are of one instant, and the logs are no earlier. Only a ragged cut may lack a log, and it names that.
+//! 3. What a restore keeps of a log has no commit that the cut's shards lack, and still has every record from before the instant.
+//! 4. The store has every tail that the newest cut names.
+
+use std::collections::BTreeMap;
+
+use tidelog_block::Block;
+use tidelog_control::{COORDINATOR_SHARDS, Map, Standing};
+use tidelog_node::CutBounds;
+use tidelog_protocol::{Digest, Ending, FastMap, LogId, LogPosition, Offset, Outcome, PartitionId, marks};
+use tidelog_storage::Entry;
+use tidelog_tiering::{Catalogue, Name, Piece, TailId};
+
+use super::Checker;
+use crate::objects::{Objects, Snapshot, State, at_once};
+use crate::{Checked, ReplicaState, broken, require};
+
+/// Counts the turns of nodes.
+type Turn = u64;
+
+#[derive(Default)]
+pub(crate) struct Cuts {
+    turn: Turn,
+    /// When each partition's records were first seen to be committed up to each offset.
+    extents: BTreeMap<PartitionId, Vec<(Turn, Offset)>>,
+    /// When each index of the map was first seen.
+    maps: Vec<(Turn, u64)>,
+    /// When each index of a shard's log was first seen applied, and whether that has surely changed its state.
+    shards: FastMap<LogId, Vec<(Turn, u64, bool)>>,
+    /// The store's version at the last look, and the newest catalogue then, with the objects that its logs need.
+    seen: u64,
+    newest: Option<(u64, Vec<String>)>,
+}
+
+impl Cuts {
+    pub fn begin_turn(&mut self) {
+        self.turn += 1;
+    }
+
+    pub fn on_map(&mut self, map: &Map) {
+        if self.maps.last().is_none_or(|(_, index)| *index < map.index()) {
+            self.maps.push((self.turn, map.index()));
+        }
+    }
+
+    /// `furthest` is the most that any replica of its group had applied before.
+    pub fn on_replica(&mut self, replica: &ReplicaState, furthest: Option<&ReplicaState>) {
+        match replica.log {
+            _ if furthest.is_some_and(|it| it.applied.index >= replica.applied.index) => {}
+            LogId::Partition(id) if replica.content.1 != Digest::default() => {
+                self.extents.entry(id).or_default().push((self.turn, replica.content.0));
+            }
+            LogId::CoordinatorShard(_) => {
+                // Raft's own entries change no state.
+                let is_steady = |it: &ReplicaState| it.has_settled_voters && it.voters == replica.voters;
+                let is_a_command = furthest
+                    .is_some_and(|it| it.applied.term == replica.applied.term && is_steady(it))
+                    && is_steady(replica);
+                self.shards.entry(replica.log).or_default().push((
+                    self.turn,
+                    replica.applied.index,
+                    is_a_command,
+                ));
+            }
+            _ => {}
+        }
+    }
+
+    /// The first turn in which all of the cut had been committed. It must have been so all at once, if it has transactions.
+    fn instant(&self, number: u64, catalogue: &Catalogue, map: &Map) -> Checked<Turn> {
+        let reached = self.maps.iter().find(|(_, index)| *index >= map.index()).map_or(0, |it| it.0);
+        let left = self.maps.iter().find(|(_, index)| *index > map.index()).map_or(Turn::MAX, |it| it.0);
+        let (mut from, mut until) = (reached, left);
+        for shard in (0..COORDINATOR_SHARDS).filter(|it| !catalogue.silent_shards.contains(it)) {
+            let index =
+                catalogue.shard_index(shard).and_then(|it| it.checked_sub(map.inheritance().first_fence));
+            let Some((index, steps)) = index.zip(self.shards.get(&LogId::CoordinatorShard(shard))) else {
+                continue;
+            };
+            from = from.max(steps.iter().find(|it| it.1 >= index).map_or(0, |it| it.0));
+            until = until.min(steps.iter().find(|it| it.1 > index && it.2).map_or(Turn::MAX, |it| it.0));
+        }
+        let is_one_instant = from <= until || !map.knows_of_transactions(None);
+        require!(
+            Saved,
+            is_one_instant,
+            "cut {number} has a part from turn {from}, and one that had changed by {until}"
+        );
+        Ok(from)
+    }
+
+    fn extent_at(&self, id: PartitionId, turn: Turn) -> Option<Offset> {
+        self.extents.get(&id)?.iter().rfind(|(its, _)| *its <= turn).map(|(_, offset)| *offset)
+    }
+}
+
+impl Checker {
+    /// Call this after each turn of a node, once its replicas have been seen.
+    pub fn check_cuts(&mut self, store: &State) -> Checked {
+        let is_excused = self.stored.is_excused || self.stored.awaits_claim || self.is_rival;
+        if std::mem::replace(&mut self.cuts.seen, store.version) == store.version || is_excused {
+            return Ok(());
+        }
+        if self.stored.newest_number() != self.cuts.newest.as_ref().map(|(number, _)| *number)
+            && let Ok(Some((number, catalogue))) = at_once(Catalogue::newest(&Snapshot(&store.objects)))
+        {
+            let names = catalogue.manifest.objects().map(|id| Name::Tail(id).to_string());
+            self.cuts.newest = Some((number, names.collect()));
+            // Another cluster, or a clone of this one, may have taken the store.
+            let map = catalogue.map().expect("it is intact");
+            if self.lineage.map.follows(&map) {
+                self.check_cut(number, (&catalogue, map), &store.objects)?;
+            }
+        }
+        let Some((number, names)) = &self.cuts.newest else { return Ok(()) };
+        let missing = names.iter().find(|name| !store.objects.contains_key(*name));
+        require!(Saved, missing.is_none(), "cut {number} names {missing:?}, which is not in the store");
+        Ok(())
+    }
+
+    fn check_cut(&self, number: u64, (catalogue, map): (&Catalogue, Map), objects: &Objects) -> Checked {
+        let manifest = &catalogue.manifest;
+        let mut pieces =
+            at_once(manifest.pieces(&Snapshot(objects), |_| true)).expect("a snapshot never fails");
+        let mut logs = BTreeMap::new();
+        for (id, end) in manifest.ends() {
+            let entries = read_log((number, id), pieces.remove(&id).unwrap_or_default(), objects)?;
+            self.check_log((number, id), &entries, end)?;
+            logs.insert(id, entries);
+        }
+        // One that has shipped nothing makes no claim, and a fork has no one instant.
+        if !manifest.is_flushed || self.allows_forks {
+            return Ok(());
+        }
+        marks::reached(if catalogue.is_whole() {
+            "sim: a whole cut was checked"
+        } else {
+            "sim: a ragged cut was checked"
+        });
+        let (instant, bounds) = (self.cuts.instant(number, catalogue, &map)?, CutBounds::of(catalogue, &map));
+        for id in self.cuts.extents.keys().copied().filter(|id| !manifest.behind.contains(id)) {
+            let due = match map.standing(id) {
+                _ if map.object(id).is_some() || map.is_archived(id) || map.generation(id).is_some() => None,
+                Standing::Sealed(it) => it.ending.map(|ending| ending.offset).filter(|end| *end > it.start),
+                Standing::Gone | Standing::Paged => None,
+                _ => self.cuts.extent_at(id, instant),
+            };
+            let entries = logs.get(&id).map_or(&[][..], Vec::as_slice);
+            let (all, kept) =
+                (end_offset(entries), entries.split(|it| bounds.excludes(id, it)).next().unwrap_or_default());
+            require!(
+                Saved,
+                all >= due,
+                "cut {number} has p{id} up to {all:?}, and it had got to {due:?} by then"
+            );
+            if kept.len() < entries.len() {
+                marks::reached("sim: a cut's log went on past what the cut knew");
+            }
+            if catalogue.silent_shards.is_empty() {
+                let end = end_offset(kept);
+                require!(
+                    Saved,
+                    end >= due,
+                    "a restore of cut {number} would end p{id} at {end:?}, before {due:?}"
+                );
+            }
+            if matches!(map.standing(id), Standing::Open(_) | Standing::Reserved(..)) {
+                check_markers((number, id), kept, catalogue, &map)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_log(&self, (number, id): (u64, PartitionId), entries: &[Entry], end: Ending) -> Checked {
+        let last = entries.last().map(|it| LogPosition { term: it.term, index: it.index });
+        let blocks = entries.iter().filter(|it| !it.block.is_empty());
+        let digest = blocks.fold(Digest::default(), |digest, it| digest.then(&it.block));
+        require!(
+            Saved,
+            (last, digest) == (Some(end.position), end.digest),
+            "cut {number}'s pieces of p{id} do not lead to {end:?}"
+        );
+        if self.allows_forks {
+            return Ok(());
+        }
+        let (log, content) = (LogId::Partition(id), (end.offset, end.digest));
+        let is_committed =
+            self.agreement.furthest(log).is_none_or(|it| it.applied.index >= end.position.index)
+                && self.agreement.content_at(log, end.position).is_none_or(|it| it == content);
+        // A forced seal commits what it keeps.
+        require!(
+            Saved,
+            is_committed || self.lineage.was_forced(id),
+            "cut {number} has p{id} up to {end:?}, which is not committed"
+        );
+        Ok(())
+    }
+}
+
+fn read_log(
+    (number, id): (u64, PartitionId),
+    pieces: Vec<(TailId, Piece)>,
+    objects: &Objects,
+) -> Checked<Vec<Entry>> {
+    let mut entries = Vec::<Entry>::new();
+    for (tail, piece) in pieces {
+        let more = match at_once(piece.read(&Snapshot(objects), tail)) {
+            Ok(more) => more,
+            Err(error) => broken!(Saved, "cut {number} needs {piece:?}, and {error}"),
+        };
+        for entry in more {
+            match entries.get(entry.index as usize - 1) {
+                Some(known) => {
+                    require!(Saved, *known == entry, "cut {number} has two entries {} of p{id}", entry.index)
+                }
+                None => {
+                    require!(
+                        Saved,
+                        entry.index == entries.len() as u64 + 1,
+                        "cut {number} has a gap in p{id}"
+                    );
+                    entries.push(entry);
+                }
+            }
+        }
+    }
+    Ok(entries)
+}
+
+fn end_offset(entries: &[Entry]) -> Option<Offset> {
+    entries.iter().rev().find_map(|entry| Block::parse(&entry.block[..]).ok().map(|it| it.end_offset()))
+}
+
+/// It goes by the records, and so not by what the bounds go by.
+fn check_markers(
+    (number, id): (u64, PartitionId),
+    kept: &[Entry],
+    catalogue: &Catalogue,
+    map: &Map,
+) -> Checked {
+    if map.stream_of(id).and_then(|it| map.stream(it)).is_none_or(|it| it.hash.slots().is_none()) {
+        return Ok(());
+    }
+    let committed = catalogue.commits().transactions;
+    for block in kept.iter().filter_map(|entry| Block::parse(&entry.block[..]).ok()) {
+        let parts = block.records().expect("it is intact").into_iter().filter_map(|it| it.record.transaction);
+        for marked in parts.filter(|it| it.outcome() == Some(Outcome::Committed)).map(|it| it.id()) {
+            let is_known = committed.iter().any(|run| run.contains(marked));
+            require!(
+                Saved,
+                is_known,
+                "cut {number} keeps {marked:?}'s commit in p{id}, and its shards lack that"
+            );
+        }
+    }
+    Ok(())
+}
