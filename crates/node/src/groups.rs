@@ -129,6 +129,13 @@ impl CoordinatorShards {
         self.shards.iter().flat_map(move |shard| shard.holds.warnings(now, map))
     }
 
+    /// How far each shard that it has a replica of has got.
+    pub fn indexes(&self) -> impl Iterator<Item = (u32, u64)> {
+        (0..)
+            .zip(&self.shards)
+            .filter_map(|(number, it)| Some((number, it.membership.replica()?.state().0.index())))
+    }
+
     pub fn groups(&self) -> impl Iterator<Item = &Group> {
         self.shards.iter().filter_map(|shard| shard.membership.group())
     }

@@ -274,6 +274,11 @@ impl Node {
         self.partitions.replica(partition).is_some_and(|replica| replica.is_in_mid_step())
     }
 
+    /// The index of each coordinator shard's state here, as a catalogue would give it.
+    pub fn shard_indexes(&self) -> impl Iterator<Item = (u32, u64)> {
+        self.shards.indexes()
+    }
+
     /// Every replica that it hosts.
     pub fn inspect(&self) -> impl Iterator<Item = ReplicaView<'_>> {
         let partitions = self.partitions.active().map(|it| ReplicaView {

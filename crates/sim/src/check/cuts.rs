@@ -8,9 +8,9 @@
 use std::collections::BTreeMap;
 
 use tidelog_block::Block;
-use tidelog_control::{COORDINATOR_SHARDS, Map, Standing};
+use tidelog_control::{Map, Standing};
 use tidelog_node::CutBounds;
-use tidelog_protocol::{Digest, Ending, FastMap, LogId, LogPosition, Offset, Outcome, PartitionId, marks};
+use tidelog_protocol::{Digest, Ending, LogId, LogPosition, Offset, Outcome, PartitionId, marks};
 use tidelog_storage::Entry;
 use tidelog_tiering::{Catalogue, Name, Piece, TailId};
 
@@ -28,8 +28,8 @@ pub(crate) struct Cuts {
     extents: BTreeMap<PartitionId, Vec<(Turn, Offset)>>,
     /// When each index of the map was first seen.
     maps: Vec<(Turn, u64)>,
-    /// When each index of a shard's log was first seen applied, and whether that has surely changed its state.
-    shards: FastMap<LogId, Vec<(Turn, u64, bool)>>,
+    /// The same for each coordinator shard.
+    shards: BTreeMap<u32, Vec<(Turn, u64)>>,
     /// The store's version at the last look, and the newest catalogue then, with the objects that its logs need.
     seen: u64,
     newest: Option<(u64, Vec<String>)>,
@@ -46,42 +46,32 @@ impl Cuts {
         }
     }
 
+    pub fn on_shard(&mut self, shard: u32, index: u64) {
+        let steps = self.shards.entry(shard).or_default();
+        if steps.last().is_none_or(|(_, last)| *last < index) {
+            steps.push((self.turn, index));
+        }
+    }
+
     /// `furthest` is the most that any replica of its group had applied before.
     pub fn on_replica(&mut self, replica: &ReplicaState, furthest: Option<&ReplicaState>) {
-        match replica.log {
-            _ if furthest.is_some_and(|it| it.applied.index >= replica.applied.index) => {}
-            LogId::Partition(id) if replica.content.1 != Digest::default() => {
-                self.extents.entry(id).or_default().push((self.turn, replica.content.0));
-            }
-            LogId::CoordinatorShard(_) => {
-                // Raft's own entries change no state.
-                let is_steady = |it: &ReplicaState| it.has_settled_voters && it.voters == replica.voters;
-                let is_a_command = furthest
-                    .is_some_and(|it| it.applied.term == replica.applied.term && is_steady(it))
-                    && is_steady(replica);
-                self.shards.entry(replica.log).or_default().push((
-                    self.turn,
-                    replica.applied.index,
-                    is_a_command,
-                ));
-            }
-            _ => {}
+        if let LogId::Partition(id) = replica.log
+            && replica.content.1 != Digest::default()
+            && furthest.is_none_or(|it| it.applied.index < replica.applied.index)
+        {
+            self.extents.entry(id).or_default().push((self.turn, replica.content.0));
         }
     }
 
     /// The first turn in which all of the cut had been committed. It must have been so all at once, if it has transactions.
     fn instant(&self, number: u64, catalogue: &Catalogue, map: &Map) -> Checked<Turn> {
-        let reached = self.maps.iter().find(|(_, index)| *index >= map.index()).map_or(0, |it| it.0);
-        let left = self.maps.iter().find(|(_, index)| *index > map.index()).map_or(Turn::MAX, |it| it.0);
-        let (mut from, mut until) = (reached, left);
-        for shard in (0..COORDINATOR_SHARDS).filter(|it| !catalogue.silent_shards.contains(it)) {
-            let index =
-                catalogue.shard_index(shard).and_then(|it| it.checked_sub(map.inheritance().first_fence));
-            let Some((index, steps)) = index.zip(self.shards.get(&LogId::CoordinatorShard(shard))) else {
-                continue;
-            };
-            from = from.max(steps.iter().find(|it| it.1 >= index).map_or(0, |it| it.0));
-            until = until.min(steps.iter().find(|it| it.1 > index && it.2).map_or(Turn::MAX, |it| it.0));
+        let heard = self.shards.iter().filter(|(shard, _)| !catalogue.silent_shards.contains(shard));
+        let shards = heard.filter_map(|(shard, steps)| Some((steps, catalogue.shard_index(*shard)?)));
+        let (mut from, mut until) = (0, Turn::MAX);
+        for (steps, index) in shards.chain([(&self.maps, map.index())]) {
+            from = from.max(steps.iter().find(|(_, its)| *its >= index).map_or(0, |(turn, _)| *turn));
+            until =
+                until.min(steps.iter().find(|(_, its)| *its > index).map_or(Turn::MAX, |(turn, _)| *turn));
         }
         let is_one_instant = from <= until || !map.knows_of_transactions(None);
         require!(

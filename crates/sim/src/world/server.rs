@@ -340,6 +340,11 @@ impl World {
             }
         }
         if self.setup.store.is_some() {
+            process
+                .gate
+                .node
+                .shard_indexes()
+                .for_each(|(shard, index)| self.checker.cuts.on_shard(shard, index));
             self.checker.check_cuts(&self.objects.state())?;
         }
         if let Some(duplicate) = process.gate.node.duplicate() {
