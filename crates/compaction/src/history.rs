@@ -24,15 +24,8 @@ impl History {
         if !map.knows_of_transactions(Some(round.stream)) {
             return history;
         }
-        for (hashes, loss) in map.last_loss(round.stream, HashRange::ALL).within(HashRange::ALL) {
-            history.lossy_below.raise(hashes, loss.start);
-        }
-        for source in round.partitions() {
-            let gaps = map.gaps(round.stream).into_iter().flat_map(|it| it.within(source.range));
-            for (hashes, _) in gaps.filter(|(_, last)| source.id.0 <= **last) {
-                history.lossy_below.raise(hashes, source.ending.offset);
-            }
-        }
+        let sources = round.partitions().map(|it| (it.id, it.range, it.ending.offset));
+        history.lossy_below = map.markers_lost_below(round.stream, sources);
         let members = BTreeSet::from_iter(round.targets.iter().flat_map(|it| &it.members).map(|it| it.id));
         let spent = Vec::from_iter(round.targets.iter().filter(|it| it.drops_tombstones_below > 0));
         // A controller of release 0.3 leaves earlier partitions out.

@@ -26,6 +26,7 @@ pub use map::{
     Attempt, Folder, Inheritance, JUMP, MapPage, Object, Paged, Pages, Salvaged, Unloaded, Upload,
 };
 pub use map::{Branch, Cause, History, Kinship, Point, leads_to};
+pub use map::{Discontinuity, Disruption, Fate, Feature, Place, StreamKind};
 pub use map::{Generation, Grounds, Transacted, legacy};
 pub use policy::Policy;
 pub use report::{

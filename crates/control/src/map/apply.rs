@@ -87,6 +87,7 @@ impl Map {
             (self.used_names, self.given_up_objects, self.compactions, self.vacancies, self.transacted) =
                 Default::default();
         }
+        self.compare_with_former_facts();
         applied
     }
 
@@ -171,7 +172,9 @@ impl Map {
             Ok(Edit::UseStore(url)) => self.use_store(url),
             Ok(Edit::TakeOverStore) => self.ask_for_takeover(),
             Ok(Edit::AllowWrites) => self.allow_writes(),
-            Ok(Edit::AdmitGroups(stream)) => self.admit_groups(*stream),
+            Ok(Edit::AdmitGroups(stream)) => {
+                self.formerly_admit_groups(*stream).and(self.admit_groups(*stream))
+            }
             Ok(Edit::OldKeysClaimed(topic, epoch, writers)) => {
                 self.note_read(*topic, *epoch, *writers);
                 Ok(())
@@ -305,6 +308,8 @@ impl Map {
         self.last_copies.retain(|_, it| it.stream != id);
         self.revisions.remove(&id);
         self.admitting.remove(&id);
+        self.groups_admitted.remove(&id);
+        self.discontinuities.forget_stream(id);
         self.replaced_objects.forget_stream(id);
         self.heirs.lossy.remove(&id);
         self.heirs.last_loss.remove(&id);

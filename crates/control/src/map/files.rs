@@ -31,7 +31,7 @@ impl Map {
         self.note_last_copies(stream, pages, &expired);
         let may_be_emptied = self.clean_below(stream).is_some();
         // A page does not say which of its partitions follow a gap.
-        let has_no_gap = self.lossy_hashes(stream).is_none();
+        let has_no_gap = !self.may_have_a_gap_to_tell(stream);
         let is_emptied = |page: &PageSummary| has_no_gap && may_be_emptied && page.bytes == 0;
         let Some(lineage) = self.streams.get_mut(&stream) else { return };
         for page in (0..pages).filter_map(|_| lineage.expire_page(is_emptied)) {

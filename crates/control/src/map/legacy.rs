@@ -155,6 +155,35 @@ impl<'de> Visitor<'de> for Sections {
                 late_commits: map.late_commits,
             } = next(&mut sections)?;
         }
+        map.list_former_facts();
         Ok(map)
+    }
+}
+
+impl Map {
+    fn list_former_facts(&mut self) {
+        let mut effects = super::Effects::default();
+        let Heirs { lossy, last_loss, gaps, .. } = self.heirs.clone();
+        let starts = |losses: &tidelog_protocol::RangeMap<tidelog_protocol::LastLoss>| {
+            let mut starts = tidelog_protocol::RangeMap::default();
+            losses.iter().for_each(|(hashes, loss)| starts.raise(hashes, loss.start));
+            starts
+        };
+        effects.checkpoints.with_lossy_jumps = lossy.keys().copied().collect();
+        effects.compaction.markers_lost_below = last_loss.iter().map(|(id, it)| (*id, starts(it))).collect();
+        effects.compaction.markers_lost_through = gaps.clone();
+        (effects.keys.undercounted, effects.keys.overcounted_through, effects.producers.last_loss) =
+            (lossy, gaps, last_loss);
+        effects.keys.claims_lost_in = self.old_topics.iter().map(|(id, it)| (*id, it.lost_in)).collect();
+        effects.producers.forgotten =
+            self.lineages().map(|it| (it.stream.id, it.forgotten_producers.clone())).collect();
+        (effects.groups.lost_at, effects.transactions.fence) =
+            (self.time_of_last_loss(), self.fence_after_tears);
+        if let Some(it) = &mut self.transacted {
+            it.accepted = it.topics.iter().map(|id| (*id, 0)).collect();
+            effects.transactions.torn_by = it.torn.iter().map(|id| (*id, 1)).collect();
+            (effects.transactions.last_heir, effects.count) = (it.last_heir, (!it.torn.is_empty()).into());
+        }
+        self.discontinuities = super::Discontinuities::after(effects);
     }
 }

@@ -72,7 +72,8 @@ pub use recovery::{
     Ancestors, Branch, Cause, Folder, History, Inheritance, JUMP, Kinship, Point, Salvaged, Superseded,
     Testator, leads_to,
 };
-use recovery::{Heirs, KeptEndings, KeptTerms, RestoredFrom, Takeover};
+use recovery::{Discontinuities, Effects, Heirs, KeptEndings, KeptTerms, RestoredFrom, Takeover};
+pub use recovery::{Discontinuity, Disruption, Fate, Feature, Place, StreamKind};
 pub use roster::NodeInfo;
 use roster::Roster;
 pub use sizes::StoredSize;
@@ -188,6 +189,11 @@ pub struct Map {
     /// The streams whose new groups an operator has admitted since the last loss.
     #[number(32)]
     admitting: BTreeSet<StreamId>,
+    #[number(40)]
+    discontinuities: Discontinuities,
+    /// The streams whose new groups an operator has admitted, each with how many discontinuities there had been by then.
+    #[number(41)]
+    groups_admitted: BTreeMap<StreamId, u64>,
     #[number(4)]
     last_migration: version::Migration,
 }

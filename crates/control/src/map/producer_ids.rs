@@ -4,7 +4,7 @@
 //! which does not. Ids only rise, so one number does that: the highest that may have been forgotten.
 
 use tidelog_protocol::wire::AdminResponse;
-use tidelog_protocol::{HashRange, RangeMap, StreamId};
+use tidelog_protocol::{HashRange, StreamId};
 
 use super::Map;
 
@@ -20,12 +20,5 @@ impl Map {
         if let Some(lineage) = self.streams.get_mut(&stream).filter(|it| it.stream.hash.slots().is_some()) {
             lineage.forgotten_producers.raise(range, self.last_producer);
         }
-    }
-
-    /// For each hash of a topic, the highest producer id whose rows may have been lost with a partition.
-    pub fn forgotten_producers(&self, stream: StreamId, range: HashRange) -> RangeMap<u64> {
-        let mut forgotten = RangeMap::default();
-        self.streams.get(&stream).into_iter().for_each(|it| forgotten.copy(range, &it.forgotten_producers));
-        forgotten
     }
 }

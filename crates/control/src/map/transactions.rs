@@ -19,42 +19,22 @@ const MOST_LATE_COMMITS: usize = 8192;
 /// What the map knows of transactions, once the cluster has had any.
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Transacted {
-    topics: BTreeSet<StreamId>,
-    torn: BTreeSet<StreamId>,
+    pub(super) topics: BTreeSet<StreamId>,
+    pub(super) torn: BTreeSet<StreamId>,
     /// The latest partition that a forced seal or a restore has opened in one of the topics.
-    last_heir: PartitionId,
+    pub(super) last_heir: PartitionId,
     /// For each hash of a topic, the offsets at which its latest gaps begin, in the order in which they were made.
     #[number(1)]
-    gaps: BTreeMap<StreamId, RangeMap<Vec<Offset>>>,
+    pub(super) gaps: BTreeMap<StreamId, RangeMap<Vec<Offset>>>,
+    /// Each topic that has had any, and how many discontinuities there had been when it began to, or an operator last accepted its tears.
+    #[number(2)]
+    pub(super) accepted: BTreeMap<StreamId, u64>,
 }
 
 impl Map {
     /// Whether it knows that transactions write to this topic, or without one, that there are any.
     pub fn knows_of_transactions(&self, topic: Option<StreamId>) -> bool {
         self.transacted.as_ref().is_some_and(|it| topic.is_none_or(|id| it.topics.contains(&id)))
-    }
-
-    /// The topics that may have only a part of some transaction, unless an operator has accepted that since.
-    pub fn torn_topics(&self) -> impl Iterator<Item = StreamId> {
-        self.transacted.iter().flat_map(|it| &it.torn).copied()
-    }
-
-    /// Whether a partition is of one of those.
-    pub fn is_torn(&self, id: PartitionId) -> bool {
-        let torn = self.transacted.as_ref().map(|it| &it.torn).filter(|it| !it.is_empty());
-        torn.is_some_and(|torn| self.stream_of(id).is_some_and(|stream| torn.contains(&stream)))
-    }
-
-    /// Whether the cluster's latest history began with a move of its folders, and nothing says that a decision may be lost
-    /// since a coordinator got its `first_fence`. A topic may have stayed torn since long before that.
-    pub fn has_moved_with_its_decisions(&self, first_fence: u64) -> bool {
-        self.branched_at().checked_sub(1).is_some_and(|before| !self.has_chosen_since(before))
-            && (self.torn_topics().next().is_none() || first_fence >= self.fence_after_tears)
-    }
-
-    /// It rises whenever a slot may have lost the end of a transaction. It is `None` until the cluster has had one.
-    pub fn last_heir_of_transactions(&self) -> Option<PartitionId> {
-        self.transacted.as_ref().map(|it| it.last_heir)
     }
 
     /// Some transactions that committed at cluster version 5, whose slots reported them to the map.
@@ -87,17 +67,12 @@ impl Map {
         }
     }
 
-    /// The hashes in `range` whose slots would forget the outcomes at their oldest gap if they had one more, and where that gap begins.
-    pub(crate) fn gaps_pushed_out(&self, topic: StreamId, range: HashRange) -> Vec<(HashRange, Offset)> {
-        let gaps = self.transacted.iter().filter_map(|it| it.gaps.get(&topic));
-        let full =
-            gaps.flat_map(|it| it.within(range)).filter(|(_, gaps)| gaps.len() >= SlotLedger::MAX_GAPS);
-        full.map(|(hashes, gaps)| (hashes, gaps[0])).collect()
-    }
-
     pub(super) fn note_transactions(&mut self, topic: Option<StreamId>) {
         let topic = topic.filter(|id| self.streams.contains_key(id));
         self.transacted.get_or_insert_default().topics.extend(topic);
+        let count = self.effects().count;
+        let accepted = &mut self.transacted.get_or_insert_default().accepted;
+        topic.into_iter().for_each(|id| _ = accepted.entry(id).or_insert(count));
     }
 
     pub(super) fn note_heir_of_transactions(&mut self, topic: StreamId, heir: PartitionId) {
@@ -128,11 +103,14 @@ impl Map {
 
     pub(super) fn accept_tears(&mut self, topic: StreamId) {
         self.transacted.iter_mut().for_each(|it| _ = it.torn.remove(&topic));
+        let count = self.effects().count;
+        self.transacted.iter_mut().filter_map(|it| it.accepted.get_mut(&topic)).for_each(|it| *it = count);
     }
 
     pub(super) fn forget_transactions(&mut self, stream: StreamId) {
         self.accept_tears(stream);
         self.transacted.iter_mut().for_each(|it| _ = it.topics.remove(&stream));
         self.transacted.iter_mut().for_each(|it| _ = it.gaps.remove(&stream));
+        self.transacted.iter_mut().for_each(|it| _ = it.accepted.remove(&stream));
     }
 }

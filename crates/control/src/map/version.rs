@@ -12,7 +12,7 @@ pub(crate) struct OldKeys {
     /// The epoch in which the last read claimed them, and whose they were.
     read: Option<(u64, Writers)>,
     /// The epoch of the last loss. Such a key is not listed where its record is, so no gathering finds a claim that is lost.
-    lost_in: u64,
+    pub(super) lost_in: u64,
 }
 
 impl OldKeys {

@@ -31,6 +31,7 @@ mod cuts;
 mod damage;
 mod damaged_alike;
 mod deletions;
+mod discontinuities;
 mod doubt;
 mod doubt_left;
 mod drains;

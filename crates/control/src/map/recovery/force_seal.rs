@@ -13,13 +13,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidelog_protocol::wire::{AdminResponse, Nonce, Refusal, ReshardOutcome};
 use tidelog_protocol::{
     Decision, Ending, Intent, LogPosition, NodeId, Numbered, Offset, Partition, PartitionId, StreamId,
-    Timestamp, marks,
+    Timestamp, Version, marks,
 };
 
 use crate::map::apply::just_deleted;
 use crate::map::pages::PageSummary;
 use crate::map::reshard::{already_resharding, participants};
-use crate::map::{Map, Standing};
+use crate::map::{Disruption, Map, Standing};
 use crate::{Applied, Cut, ForcedSeal, Remains};
 
 /// Far more records than a partition takes before it rolls.
@@ -154,7 +154,8 @@ impl Map {
     ) -> Result<(), Refusal> {
         let start = self.entry(id).ok_or_else(just_deleted)?.partition.start;
         self.shorten(id, Ending::empty_at(start), applied)?;
-        self.note_gap(id);
+        self.formerly_note_gap(id);
+        self.note_gap(id, Disruption::GiveUp);
         holders.iter().for_each(|node| self.add_holder(id, *node, applied));
         Ok(())
     }
@@ -169,7 +170,8 @@ impl Map {
         marks::reached("a sealed partition kept its start");
         self.kept_terms.insert(id, cut.terms.clone());
         if cut.to.offset < cut.from.offset {
-            self.note_gap(id);
+            self.formerly_note_gap(id);
+            self.note_gap(id, Disruption::GiveUp);
         }
         Ok(())
     }
@@ -211,7 +213,6 @@ impl Map {
         let Some(nonce) = self.forcing.pending.remove(partition) else { return };
         marks::reached("partition sealed by force");
         self.kept_terms.extend(terms.iter().cloned());
-        gaps.into_iter().flatten().for_each(|id| self.note_gap(*id));
         let last = match self.intent_of(*partition).cloned() {
             Some(intent) => {
                 let left_open = self.settle(&intent, remains, *at, applied);
@@ -222,6 +223,8 @@ impl Map {
             }
             None => vec![*partition],
         };
+        gaps.into_iter().flatten().for_each(|id| self.formerly_note_gap(*id));
+        gaps.into_iter().flatten().for_each(|id| self.note_gap(*id, Disruption::GiveUp));
         let endings: Vec<_> = last.iter().map(|id| self.best_ending(*id, remains)).collect();
         let start = self.start_after_a_loss(*partition, Ending::start_after(&endings), *at);
         let succeed = |((id, ending), replicas): ((_, _), &Vec<_>)| {
@@ -229,7 +232,12 @@ impl Map {
         };
         let successors: Vec<_> = last.into_iter().zip(&endings).zip(replicas).filter_map(succeed).collect();
         successors.iter().filter(|_| gaps.is_none()).for_each(|heir| self.note_lossless(*heir));
-        successors.iter().for_each(|heir| self.note_heir(*heir, gaps.is_some()));
+        successors.iter().for_each(|heir| self.formerly_note_heir(*heir, gaps.is_some()));
+        for heir in &successors {
+            // Before version 5, a move that inherited a loss tore its topic again.
+            let tears = gaps.is_some() || self.version < Version::FIFTH && self.may_follow_a_loss(*heir);
+            self.note_heir(*heir, if tears { Disruption::ForcedSeal } else { Disruption::Move });
+        }
         self.answers.give(nonce, Ok(AdminResponse::Resharded(ReshardOutcome::Done(successors))));
         applied.answered.push(nonce);
     }
@@ -241,11 +249,8 @@ impl Map {
         // Entries from before version 4 replay with the longer jumps that topics then made, which could outrun the clock.
         let is_topic =
             self.stream_of(id).and_then(|it| self.stream(it)).is_some_and(|it| it.hash.slots().is_some());
-        let least = end.saturating_add(if is_topic && self.version < tidelog_protocol::Version::FOURTH {
-            OFFSET_JUMP
-        } else {
-            MARGIN
-        });
+        let least =
+            end.saturating_add(if is_topic && self.version < Version::FOURTH { OFFSET_JUMP } else { MARGIN });
         floor.saturating_add(least.saturating_sub(floor).next_multiple_of(OFFSET_JUMP))
     }
 

@@ -5,11 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidelog_protocol::{
-    HashRange, LastLoss, Numbered, Partition, PartitionId, RangeMap, StreamId, Timestamp, Version,
-};
+use tidelog_protocol::{LastLoss, Numbered, Partition, PartitionId, RangeMap, StreamId, Timestamp, Version};
 
-use crate::map::{Entry, Map, Standing};
+use crate::map::{Disruption, Entry, Map, Standing};
 use crate::{Applied, Lack, Wait};
 
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
@@ -67,18 +65,6 @@ impl Map {
         self.entry(id).map(|entry| entry.epoch)
     }
 
-    /// The hashes of a stream at which readers may have had records that its log lacks.
-    pub fn lossy_hashes(&self, stream: StreamId) -> Option<&RangeMap<bool>> {
-        self.heirs.lossy.get(&stream)
-    }
-
-    /// For each of these hashes, how things stood when writes last went on after a loss.
-    pub fn last_loss(&self, stream: StreamId, range: HashRange) -> RangeMap<LastLoss> {
-        let mut losses = RangeMap::default();
-        self.heirs.last_loss.get(&stream).into_iter().for_each(|all| losses.copy(range, all));
-        losses
-    }
-
     /// The seal that has just opened `heir` has lost nothing, though an earlier one may have.
     pub(super) fn note_lossless(&mut self, heir: PartitionId) {
         if self.entry(heir).is_some_and(|it| !self.inherits_a_loss(&it.partition)) {
@@ -89,11 +75,11 @@ impl Map {
 
     /// Call this once an heir has opened, and it is known whether it is lossless.
     pub(super) fn note_any_loss(&mut self, heir: PartitionId) {
-        self.note_heir(heir, true);
+        self.formerly_note_heir(heir, true);
     }
 
     /// The same, but unless its own seal `may_have_lost` records, it tears nothing. An operator may have accepted the earlier loss.
-    pub(super) fn note_heir(&mut self, heir: PartitionId, may_have_lost: bool) {
+    pub(super) fn formerly_note_heir(&mut self, heir: PartitionId, may_have_lost: bool) {
         if self.has_safeguards()
             && self.may_follow_a_loss(heir)
             && let Some(entry) = self.entry(heir)
@@ -110,16 +96,16 @@ impl Map {
     }
 
     /// A sealed partition has lost its records, which the tables of its descendants go on counting.
-    pub(in crate::map) fn note_gap(&mut self, id: PartitionId) {
+    pub(in crate::map) fn formerly_note_gap(&mut self, id: PartitionId) {
         if self.has_safeguards()
             && let Some(&Partition { stream, range, start, ending, .. }) =
                 self.entry(id).map(|entry| &entry.partition)
         {
-            self.note_gap_in(stream, range, ending.map_or(start, |it| it.offset));
+            self.formerly_note_gap_in(stream, range, ending.map_or(start, |it| it.offset));
         }
     }
 
-    pub(super) fn note_gap_in(
+    pub(super) fn formerly_note_gap_in(
         &mut self,
         stream: StreamId,
         range: tidelog_protocol::HashRange,
@@ -128,18 +114,6 @@ impl Map {
         self.note_lost_markers(stream, range, from);
         self.heirs.gaps.entry(stream).or_default().raise(range, self.last_partition.0);
         self.tear(stream);
-    }
-
-    /// Where a stream has had a sealed partition given up, the highest id that there was by then.
-    pub fn gaps(&self, stream: StreamId) -> Option<&RangeMap<u64>> {
-        self.heirs.gaps.get(&stream)
-    }
-
-    /// The hashes for which a partition's tables may count records that the log lacks.
-    pub fn overcounted_hashes(&self, partition: &Partition) -> RangeMap<bool> {
-        let gaps = self.gaps(partition.stream).into_iter();
-        let runs = gaps.flat_map(|gaps| gaps.within(partition.range));
-        runs.filter(|(_, last)| partition.id.0 <= **last).map(|(run, _)| run).collect()
     }
 
     /// Whether the file of a partition that was sealed by force has its slots' table too. All its holders must agree.
@@ -165,6 +139,7 @@ impl Map {
             waivers.entry(heir).or_default().extend(lack.map(|lack| (lack, ancestor)));
             if self.heirs.lossless.remove(&heir) {
                 self.note_any_loss(heir);
+                self.note_heir(heir, Disruption::Waiver);
             }
             applied.touched.push(heir);
         }

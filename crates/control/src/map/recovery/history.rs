@@ -13,7 +13,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{BootId, NodeId, Partition, PartitionId, Timestamp, Version, marks};
 
-use crate::map::{JUMP, Map, Standing};
+use crate::map::{Disruption, Fate, JUMP, Map, Standing};
 
 /// A point that is older than all of these is taken to be in the map's past.
 const KEPT_STAMPS: usize = 256;
@@ -234,19 +234,7 @@ impl Map {
         self.past().branches.last().is_some_and(|(.., is_agreed)| !is_agreed) && !self.is_stale(id)
     }
 
-    /// Whether it has gone on after a restore or a loss that an operator agreed to, and `stream` is from before. A group's members
-    /// may stay away for any time, so only an operator ends this.
-    pub fn may_have_lost_groups(&self, stream: tidelog_protocol::StreamId) -> bool {
-        self.is_from_before_a_loss(stream) && !self.admitting.contains(&stream)
-    }
-
-    /// The same, whatever an operator has said.
-    pub fn is_from_before_a_loss(&self, stream: tidelog_protocol::StreamId) -> bool {
-        self.time_of_last_loss()
-            .is_some_and(|then| self.stream(stream).is_none_or(|it| it.created_at <= then))
-    }
-
-    pub(in crate::map) fn admit_groups(
+    pub(in crate::map) fn formerly_admit_groups(
         &mut self,
         stream: tidelog_protocol::StreamId,
     ) -> Result<(), tidelog_protocol::wire::Refusal> {
@@ -256,14 +244,14 @@ impl Map {
     }
 
     /// When it last went on after such a loss.
-    fn time_of_last_loss(&self) -> Option<Timestamp> {
+    pub(in crate::map) fn time_of_last_loss(&self) -> Option<Timestamp> {
         let has_lost = !self.restored_from().is_empty() || self.has_chosen_since(0);
         self.loss_before_moves.or(self.past().floor.filter(|_| has_lost).map(|(then, _)| then))
     }
 
-    /// The same, if that was lately.
+    /// When it last went on after a restore or a loss that an operator agreed to, if that was lately.
     pub(in crate::map) fn recent_loss(&self, now: Timestamp) -> Option<Timestamp> {
-        self.time_of_last_loss().filter(|then| now.0.saturating_sub(then.0) < UNSURE_MS)
+        self.effects().groups.lost_at.filter(|then| now.0.saturating_sub(then.0) < UNSURE_MS)
     }
 
     /// The index of its latest branch, or zero.
@@ -335,6 +323,13 @@ impl Map {
         history.branches.push((parent, index, causes.iter().any(|it| it.is_agreed())));
         self.index = index;
         self.note_leader(parent, *stamp);
+        let (cause, records) = match is_a_move {
+            true if self.version < Version::FIFTH => (Disruption::ClusterMovedUndated, Fate::Intact),
+            true => (Disruption::ClusterMoved, Fate::Intact),
+            false if causes.iter().any(|it| it.is_agreed()) => (Disruption::ClusterWentBack, Fate::InDoubt),
+            false => (Disruption::ClusterForked, Fate::InDoubt),
+        };
+        self.note_discontinuity(cause, records, *at);
         if !is_a_move {
             self.tear_all();
             self.admitting.clear();

@@ -6,13 +6,13 @@ use tidelog_protocol::{Ending, Partition, PartitionId, marks};
 
 use super::force_seal::stake_has_changed;
 use crate::map::apply::just_deleted;
-use crate::map::{Map, Paged};
+use crate::map::{Disruption, Map, Paged};
 use crate::{Applied, Replacement};
 
 impl Map {
     pub(in crate::map) fn give_up_object(
         &mut self,
-        &Partition { id, stream, range, start, .. }: &Partition,
+        partition @ &Partition { id, stream, range, start, ending, .. }: &Partition,
         applied: &mut Applied,
     ) -> Result<(), Refusal> {
         if let Some(entry) = self.partitions.get_mut(&id).filter(|it| it.is_released()) {
@@ -30,7 +30,8 @@ impl Map {
             return Err(just_deleted());
         }
         marks::reached("a released partition was given up");
-        self.note_gap_in(stream, range, start);
+        self.formerly_note_gap_in(stream, range, start);
+        self.note_gap_in(partition, start..ending.map_or(start, |it| it.offset), Disruption::GiveUp);
         Ok(())
     }
 

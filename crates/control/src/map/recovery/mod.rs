@@ -2,6 +2,7 @@
 //!
 //! | part | keeps or decides |
 //! |---|---|
+//! | [`discontinuities`] | the one record of every loss and move, and what each means for each feature |
 //! | [`force_seal`] | how a range goes on without its majority |
 //! | [`tails`] | when the uncommitted end of a log may be kept |
 //! | [`heirs`], [`ancestors`] | which partitions take over the tables of keys and slots, and from whom |
@@ -12,6 +13,7 @@
 //! The rest of the crate names only the types below, and calls the methods that these parts give the [`Map`](super::Map).
 
 mod ancestors;
+mod discontinuities;
 mod force_seal;
 mod forebears;
 mod heirs;
@@ -23,6 +25,8 @@ mod tails;
 mod takeover;
 
 pub use ancestors::{Ancestors, Testator};
+pub(super) use discontinuities::{Discontinuities, Effects};
+pub use discontinuities::{Discontinuity, Disruption, Fate, Feature, Place, StreamKind};
 pub(super) use force_seal::{Forcing, KeptEndings, KeptTerms};
 pub(super) use forebears::Drill;
 pub(super) use heirs::Heirs;

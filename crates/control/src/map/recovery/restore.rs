@@ -19,7 +19,7 @@ use tidelog_protocol::{Ending, Intent, Member, NodeId, Numbered, PartitionId, Ti
 use super::salvage::{Completeness, Folder, Salvage, Salvaged};
 use crate::Applied;
 use crate::map::reshard::participants;
-use crate::map::{Entry, Map, Object, Standing};
+use crate::map::{Disruption, Entry, Fate, Map, Object, Standing};
 
 /// More than a cluster uses of any of those in years.
 pub const JUMP: u64 = 1 << 40;
@@ -72,7 +72,12 @@ impl Map {
 
         self.forget_the_old_cluster(bootstrap, purpose);
         // Only now has it the new cluster's version.
-        gaps.into_iter().for_each(|id| self.note_gap(id));
+        if self.has_safeguards() {
+            self.tear_all();
+            self.note_discontinuity(Disruption::ClusterRestored, Fate::InDoubt, at);
+        }
+        gaps.iter().for_each(|id| self.formerly_note_gap(*id));
+        gaps.into_iter().for_each(|id| self.note_gap(id, Disruption::GiveUp));
         self.inheritance =
             Inheritance { first_fence: self.inheritance.first_fence + JUMP, commits: commits.into() };
         if self.has_safeguards() {
@@ -96,7 +101,9 @@ impl Map {
         let after_older_losses: Vec<_> = open.filter(|it| self.inherits_a_loss(it)).map(|it| it.id).collect();
         self.heirs.lossless = self.all_open().filter(is_lossless).map(|it| it.partition.id).collect();
         let heirs: Vec<_> = self.all_open().map(|it| it.partition.id).collect();
-        heirs.into_iter().for_each(|heir| self.note_any_loss(heir));
+        heirs.iter().for_each(|heir| self.note_any_loss(*heir));
+        let cause = if folders.is_empty() { Disruption::Restore } else { Disruption::Salvage };
+        heirs.into_iter().for_each(|heir| self.note_heir(heir, cause));
         // Those losses have been noted.
         self.heirs.lossless.retain(|heir| !after_older_losses.contains(heir));
         self.archive.unarchived.clear();
@@ -106,6 +113,7 @@ impl Map {
         if let Some((.., rolled_back)) = self.restored_from.last_mut() {
             *rolled_back = dropped;
         }
+        self.compare_with_former_facts();
         (self, losses)
     }
 

@@ -12,7 +12,7 @@ use crate::histories::{back_up, put_back};
 use crate::script::*;
 
 /// The cluster goes on with the `maps` of one moment, and the sealed files of another.
-fn mix(s: &mut Stage, maps: &[MemoryDisk], files: &[MemoryDisk]) {
+pub fn mix(s: &mut Stage, maps: &[MemoryDisk], files: &[MemoryDisk]) {
     let sealed_files =
         |disk: &MemoryDisk| disk.list().unwrap().into_iter().filter(|it| matches!(it, FileName::Sealed(_)));
     for (disk, other) in maps.iter().zip(files) {

@@ -10,6 +10,7 @@ use tidelog_control::Standing;
 use tidelog_protocol::wire::{Act, AdminChange, Consent, OldCommits, Reshard};
 use tidelog_protocol::{Compaction, Partition, PartitionId};
 
+pub use self::backups::mix;
 use crate::compaction::{EAGER, TOPIC, Topic};
 use crate::script::*;
 
@@ -52,6 +53,12 @@ fn compact(s: &mut Stage, topic: &Topic) {
 }
 
 fn keep_what_is_left(s: &mut Stage, ids: &[PartitionId]) {
+    ask_to_keep(s, ids);
+    s.accept_torn_transactions();
+    s.until_healthy();
+}
+
+pub fn ask_to_keep(s: &mut Stage, ids: &[PartitionId]) {
     for _ in 0..8 {
         for id in ids {
             let consent = Consent { act: Act::KeepTo(0), lost: Default::default(), partitions: None };
@@ -61,8 +68,6 @@ fn keep_what_is_left(s: &mut Stage, ids: &[PartitionId]) {
         }
         s.wait(secs(2));
     }
-    s.accept_torn_transactions();
-    s.until_healthy();
 }
 
 /// Demands that a forced seal brings back each sealed partition up to its end, and that a scan then finds every latest value.
