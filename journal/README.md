@@ -49,6 +49,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [A cut in mid-seal: clients forward the signals](a-cut-in-mid-seal.md)
 - [Ending partitions that are damaged or partly restored](ending-damaged-partitions.md)
 - [Forcing a seal: in the map, not in the group](force-seal.md)
+- [One record of a loss](one-record-of-a-loss.md)
 - Bugs:
   - [One expired key stopped every stream of its nodes, and doubled their memory](bugs/an-expired-key-stopped-every-stream.md)
   - [With long keys, a split held writes for over 10 s](bugs/long-keys-stalled-writes-at-a-split.md)

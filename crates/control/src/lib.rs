@@ -27,7 +27,7 @@ pub use map::{
 };
 pub use map::{Branch, Cause, History, Kinship, Point, leads_to};
 pub use map::{Discontinuity, Disruption, Fate, Feature, Place, StreamKind};
-pub use map::{Generation, Grounds, Transacted, legacy};
+pub use map::{Generation, Grounds, legacy};
 pub use policy::Policy;
 pub use report::{
     AT_ODDS_ON_THE_STORE, Capacity, Holding, Lack, MAX_LACKING, MAX_SAMPLE, NOTICEABLE_DELAY,

@@ -39,9 +39,7 @@ fn golden_formats_of_metadata() {
         .layout::<Unmarked<legacy::Safeguards>>("what follows a map, from version 3 on")
         .layout::<Unmarked<legacy::Additions>>("what follows that, from version 4 on")
         .layout::<Unmarked<legacy::Later>>("what follows those, if they have given up partition 0")
-        .layout::<Unmarked<tidelog_control::Transacted>>(
-            "what follows that, if they have given up the last partition",
-        )
+        .layout::<Unmarked<legacy::Transacted>>("what follows that, if they have given up the last partition")
         .layout::<Unmarked<legacy::Fifth>>("what follows all that, from version 5 on")
         .layout::<tidelog_protocol::AddedSettings>("the settings that may follow a count of 254 replicas")
         .layout::<Unmarked<tidelog_control::History>>("what may follow a map's stamps")

@@ -87,7 +87,6 @@ impl Map {
             (self.used_names, self.given_up_objects, self.compactions, self.vacancies, self.transacted) =
                 Default::default();
         }
-        self.compare_with_former_facts();
         applied
     }
 
@@ -172,9 +171,7 @@ impl Map {
             Ok(Edit::UseStore(url)) => self.use_store(url),
             Ok(Edit::TakeOverStore) => self.ask_for_takeover(),
             Ok(Edit::AllowWrites) => self.allow_writes(),
-            Ok(Edit::AdmitGroups(stream)) => {
-                self.formerly_admit_groups(*stream).and(self.admit_groups(*stream))
-            }
+            Ok(Edit::AdmitGroups(stream)) => self.admit_groups(*stream),
             Ok(Edit::OldKeysClaimed(topic, epoch, writers)) => {
                 self.note_read(*topic, *epoch, *writers);
                 Ok(())
@@ -307,13 +304,9 @@ impl Map {
         self.kept_endings.retain(|_, (stream, _)| *stream != id);
         self.last_copies.retain(|_, it| it.stream != id);
         self.revisions.remove(&id);
-        self.admitting.remove(&id);
         self.groups_admitted.remove(&id);
         self.discontinuities.forget_stream(id);
         self.replaced_objects.forget_stream(id);
-        self.heirs.lossy.remove(&id);
-        self.heirs.last_loss.remove(&id);
-        self.heirs.gaps.remove(&id);
         self.old_topics.remove(&id);
         self.compactions.forget_stream(id);
         self.vacancies.remove(&id);

@@ -309,7 +309,6 @@ impl Map {
         marks::reached("a partition was rescued from another generation");
         self.compactions().generations.insert(id, Generation { sealed_as, checksum });
         // A later generation lacks what lost records have superseded, and an earlier one is not clean.
-        self.formerly_note_gap(id);
         self.note_gap(id, super::Disruption::Rescue);
         if let Some(&Partition { stream, range, start, .. }) = self.entry(id).map(|it| &it.partition) {
             self.compactions()

@@ -66,8 +66,7 @@ impl Map {
         let Some(ending) = partition.ending else { return 0 };
         let end = ending.offset.saturating_sub(ending.kept_tail);
         let has_records = end > partition.start && !(may_be_emptied && ending.bytes == 0);
-        let follows_a_gap = !partition.parents.is_empty() && self.was_born_open(partition);
-        if has_records || follows_a_gap { end } else { 0 }
+        if has_records || self.has_a_gap_to_tell(partition) { end } else { 0 }
     }
 
     pub(super) fn add_holder(&mut self, id: PartitionId, node: NodeId, applied: &mut Applied) {

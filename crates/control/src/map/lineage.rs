@@ -33,7 +33,8 @@ pub(crate) struct Lineage {
     missed_below: Option<RangeMap<Offset>>,
     /// The partitions that were sealed before all of those, oldest first.
     pub pages: VecDeque<PageSummary>,
-    /// See [`Map::forgotten_producers`](super::Map::forgotten_producers).
+    /// The producers that may have written to an earlier topic of its name. In an older build's map it also has those that its
+    /// losses had forgotten. It never changes: see [`Map::forgotten_producers`](super::Map::forgotten_producers).
     pub(super) forgotten_producers: RangeMap<u64>,
     /// See [`Map::unheard_settings`](super::Map::unheard_settings).
     #[number(2)]

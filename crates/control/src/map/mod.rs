@@ -81,9 +81,9 @@ pub use slot_sizes::SlotSizes;
 pub(crate) use slot_sizes::SlotTotals;
 use slot_starts::Vacancies;
 use stamps::Stamps;
-pub use transactions::Transacted;
+use transactions::Transacted;
 use used_names::{ForgottenNames, UsedNames};
-use version::OldKeys;
+use version::OldTopic;
 
 /// Nodes, streams, lineage and intents, as of one index of the metadata group's log.
 ///
@@ -141,7 +141,7 @@ pub struct Map {
     #[number(10)]
     kept_terms: KeptTerms,
     #[number(11)]
-    old_topics: BTreeMap<StreamId, OldKeys>,
+    old_topics: BTreeMap<StreamId, OldTopic>,
     #[number(12)]
     used_names: UsedNames,
     #[number(13)]
@@ -160,12 +160,6 @@ pub struct Map {
     /// How many times each stream has been configured, if it has. It tells settings that were set back from those that never changed.
     #[number(19)]
     revisions: BTreeMap<StreamId, u64>,
-    /// A coordinator whose first fence is below this has yet to act on the latest loss that has torn a topic.
-    #[number(20)]
-    fence_after_tears: u64,
-    /// When the cluster last went on after a loss, if its folders have been moved since.
-    #[number(21)]
-    loss_before_moves: Option<Timestamp>,
     /// The index at which each node last ceased to be silent or slow.
     #[number(22)]
     returns: BTreeMap<NodeId, u64>,
@@ -186,9 +180,6 @@ pub struct Map {
     drill: Option<recovery::Drill>,
     #[number(31)]
     replaced_objects: replaced_objects::ReplacedObjects,
-    /// The streams whose new groups an operator has admitted since the last loss.
-    #[number(32)]
-    admitting: BTreeSet<StreamId>,
     #[number(40)]
     discontinuities: Discontinuities,
     /// The streams whose new groups an operator has admitted, each with how many discontinuities there had been by then.

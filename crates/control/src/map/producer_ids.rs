@@ -4,7 +4,6 @@
 //! which does not. Ids only rise, so one number does that: the highest that may have been forgotten.
 
 use tidelog_protocol::wire::AdminResponse;
-use tidelog_protocol::{HashRange, StreamId};
 
 use super::Map;
 
@@ -13,12 +12,5 @@ impl Map {
         let first = self.last_producer + 1;
         self.last_producer += u64::from(count);
         AdminResponse::ProducerIds(first..self.last_producer + 1)
-    }
-
-    /// The partitions that follow in `range` start without the rows of any producer that there has been so far.
-    pub(super) fn forget_producers(&mut self, stream: StreamId, range: HashRange) {
-        if let Some(lineage) = self.streams.get_mut(&stream).filter(|it| it.stream.hash.slots().is_some()) {
-            lineage.forgotten_producers.raise(range, self.last_producer);
-        }
     }
 }

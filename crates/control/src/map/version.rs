@@ -2,24 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Refusal, Writers};
-use tidelog_protocol::{HashRange, PartitionId, Slots, Stream, StreamId, Version};
+use tidelog_protocol::{HashRange, Numbered, PartitionId, Slots, Stream, StreamId, Version};
 
 use super::{Map, NodeInfo};
 
 /// What a topic's slots know of the keys that it had before [`Version::SAFEGUARDS`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct OldKeys {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Numbered)]
+pub(crate) struct OldTopic {
     /// The epoch in which the last read claimed them, and whose they were.
-    read: Option<(u64, Writers)>,
-    /// The epoch of the last loss. Such a key is not listed where its record is, so no gathering finds a claim that is lost.
-    pub(super) lost_in: u64,
-}
-
-impl OldKeys {
-    /// The kinds of producer whose claims a forced seal or a restore may have lost since the last read, if there was one.
-    fn forgotten(self) -> Option<Writers> {
-        self.read.filter(|(epoch, _)| *epoch < self.lost_in).map(|(_, writers)| writers)
-    }
+    pub(super) read: Option<(u64, Writers)>,
 }
 
 /// What the last migration found.
@@ -129,7 +120,7 @@ impl Map {
             let is_restored = self.bootstrap().is_some_and(|it| it.restore_from.is_some());
             let is_wanted = |slots: Slots| slots.count() > 1 || is_restored;
             let topics = self.streams().filter(|it| it.hash.slots().is_some_and(is_wanted));
-            self.old_topics = topics.map(|it| (it.id, OldKeys::default())).collect();
+            self.old_topics = topics.map(|it| (it.id, OldTopic::default())).collect();
         }
         if self.version < Version::FIFTH && version >= Version::FIFTH {
             self.last_older_partition = self.last_partition;
@@ -163,15 +154,21 @@ impl Map {
 
     /// Those that have been told, and may have forgotten.
     pub(crate) fn topics_to_read_again(&self) -> impl Iterator<Item = &Stream> {
-        let forgotten = self.old_topics.iter().filter(|(_, keys)| keys.forgotten().is_some());
+        let forgotten = self.old_topics.iter().filter(|(id, _)| self.forgotten_since_read(**id).is_some());
         forgotten.filter_map(|(id, _)| self.stream(*id))
     }
 
     /// The kinds of producer that may have old keys in `range` which its slots no longer know of.
     pub fn forgotten_writers(&self, topic: StreamId, range: HashRange) -> Writers {
         let is_lossy = || self.lossy_hashes(topic).is_some_and(|it| it.ranges_within(range).next().is_some());
-        let forgotten = self.old_topics.get(&topic).and_then(|keys| keys.forgotten());
-        forgotten.filter(|_| is_lossy()).unwrap_or_default()
+        self.forgotten_since_read(topic).filter(|_| is_lossy()).unwrap_or_default()
+    }
+
+    /// The kinds of producer whose claims a forced seal or a restore may have lost since the last read, if there was one. An old
+    /// key is not listed where its record is, so no gathering finds such a claim.
+    fn forgotten_since_read(&self, topic: StreamId) -> Option<Writers> {
+        let (epoch, writers) = self.old_topics.get(&topic)?.read?;
+        (epoch < self.claims_lost_in(topic)).then_some(writers)
     }
 
     /// It does nothing for a later topic.
@@ -181,11 +178,6 @@ impl Map {
         {
             keys.read = Some((epoch, writers));
         }
-    }
-
-    /// A partition that may follow a loss has opened in this epoch.
-    pub(super) fn note_loss_of_old_keys(&mut self, topic: StreamId, epoch: u64) {
-        self.old_topics.entry(topic).and_modify(|it| it.lost_in = it.lost_in.max(epoch));
     }
 
     /// The nodes that may run again.

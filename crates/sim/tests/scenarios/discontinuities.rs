@@ -27,7 +27,7 @@ const JOB: Transacting =
 const UNHURRIED: Application = Application { write_delay: ms(200), is_exact: true, discards: false };
 
 macro_rules! mishaps {
-    ($($(#[$what:meta])* $mishap:ident: $test:ident,)*) => {
+    ($($(#[$what:meta])* $mishap:ident => fn $test:ident(),)*) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
         enum Mishap { $($(#[$what])* $mishap),* }
 
@@ -41,23 +41,23 @@ macro_rules! mishaps {
 
 mishaps! {
     /// The child loses both its followers.
-    ForcedSeal: a_forced_seal_meets_every_feature,
+    ForcedSeal => fn a_forced_seal_meets_every_feature(),
     /// Every folder is copied.
-    Move: a_move_meets_every_feature,
+    Move => fn a_move_meets_every_feature(),
     /// Every node is started from a backup, which is declared.
-    Backup: a_backup_meets_every_feature,
+    Backup => fn a_backup_meets_every_feature(),
     /// The backups are not declared, and a later node shows them up.
-    Fork: a_fork_meets_every_feature,
+    Fork => fn a_fork_meets_every_feature(),
     /// The store has the parent, and not the child.
-    Restore: a_restore_meets_every_feature,
+    Restore => fn a_restore_meets_every_feature(),
     /// Every folder is salvaged.
-    Salvage: a_salvage_meets_every_feature,
+    Salvage => fn a_salvage_meets_every_feature(),
     /// The same, but the heir goes on without the child's tables.
-    Waiver: a_waiver_meets_every_feature,
+    Waiver => fn a_waiver_meets_every_feature(),
     /// Every copy of the parent is gone.
-    GiveUp: a_give_up_meets_every_feature,
+    GiveUp => fn a_give_up_meets_every_feature(),
     /// After a move, the parent's holders have only a generation that the map has never named.
-    Rescue: a_rescue_meets_every_feature,
+    Rescue => fn a_rescue_meets_every_feature(),
 }
 
 /// The mishap that plays a cause. Those of older releases are only replayed, and the map's own tests have their pairs.

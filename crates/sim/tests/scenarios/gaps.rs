@@ -274,28 +274,55 @@ fn a_move_long_after_a_loss_lets_no_key_jump_at_once() {
     });
 }
 
+/// The first van saves its first number, whose partition is then rolled and given up.
+fn give_up_a_reading(s: &mut Stage) {
+    let id = s.save(numbered(1, 1));
+    s.rolled(id);
+    s.wait(secs(5));
+    s.allow_damage();
+    s.nodes().for_each(|node| s.stop(node));
+    for node in s.nodes() {
+        let folder = s.back_up(node);
+        folder.remove(FileName::Sealed(id)).unwrap();
+        folder.sync_folder().unwrap();
+        s.restore(node, &folder, Restoration::Files);
+        s.start(node);
+    }
+    s.wait(secs(20));
+    force(s, id);
+}
+
 #[test]
 fn a_move_forgets_no_number_that_was_saved_after_a_gap() {
     Scenario::of(3, 1).losing_records().play(|s| {
-        s.save(numbered(1, 1));
-        s.rolled(P1);
-        s.wait(secs(5));
-        s.allow_damage();
-        s.nodes().for_each(|node| s.stop(node));
-        for node in s.nodes() {
-            let folder = s.back_up(node);
-            folder.remove(FileName::Sealed(P1)).unwrap();
-            folder.sync_folder().unwrap();
-            s.restore(node, &folder, Restoration::Files);
-            s.start(node);
-        }
-        s.wait(secs(20));
-        force(s, P1);
+        give_up_a_reading(s);
         s.write_through(0);
         s.save(numbered(1, 2));
         expect_outcome(s, numbered(1, 2), "repeat");
         move_folders(s);
         expect_outcome(s, numbered(1, 2), "repeat");
         expect_outcome(s, numbered(1, 1), "unknown");
+    });
+}
+
+/// In hashes that have had a loss, a reading is stored again only on the word of the partition that it was sent to.
+#[test]
+fn a_move_after_a_gap_stores_the_readings_that_are_in_flight() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        let backups = back_up(s);
+        put_back(s, &backups, Restoration::DeclaredBlocks);
+        s.give_up(0).unwrap().unwrap();
+        s.write_through(0);
+        give_up_a_reading(s);
+        s.write_through(0);
+        s.save(numbered(2, 1));
+        (0..2).for_each(|node| s.stop(node));
+        s.write_through(2);
+        let in_doubt = s.send(numbered(2, 2));
+        s.wait(ms(500));
+        s.stop(2);
+        crate::moves::copy_folders(s, 0..3);
+        s.nodes().for_each(|node| s.start(node));
+        s.saved(in_doubt);
     });
 }

@@ -154,7 +154,6 @@ impl Map {
     ) -> Result<(), Refusal> {
         let start = self.entry(id).ok_or_else(just_deleted)?.partition.start;
         self.shorten(id, Ending::empty_at(start), applied)?;
-        self.formerly_note_gap(id);
         self.note_gap(id, Disruption::GiveUp);
         holders.iter().for_each(|node| self.add_holder(id, *node, applied));
         Ok(())
@@ -170,7 +169,6 @@ impl Map {
         marks::reached("a sealed partition kept its start");
         self.kept_terms.insert(id, cut.terms.clone());
         if cut.to.offset < cut.from.offset {
-            self.formerly_note_gap(id);
             self.note_gap(id, Disruption::GiveUp);
         }
         Ok(())
@@ -223,7 +221,6 @@ impl Map {
             }
             None => vec![*partition],
         };
-        gaps.into_iter().flatten().for_each(|id| self.formerly_note_gap(*id));
         gaps.into_iter().flatten().for_each(|id| self.note_gap(*id, Disruption::GiveUp));
         let endings: Vec<_> = last.iter().map(|id| self.best_ending(*id, remains)).collect();
         let start = self.start_after_a_loss(*partition, Ending::start_after(&endings), *at);
@@ -232,7 +229,6 @@ impl Map {
         };
         let successors: Vec<_> = last.into_iter().zip(&endings).zip(replicas).filter_map(succeed).collect();
         successors.iter().filter(|_| gaps.is_none()).for_each(|heir| self.note_lossless(*heir));
-        successors.iter().for_each(|heir| self.formerly_note_heir(*heir, gaps.is_some()));
         for heir in &successors {
             // Before version 5, a move that inherited a loss tore its topic again.
             let tears = gaps.is_some() || self.version < Version::FIFTH && self.may_follow_a_loss(*heir);
@@ -309,8 +305,6 @@ impl Map {
             at,
         );
         self.forcing.successors.insert(id);
-        self.forget_producers(stream, range);
-        self.note_heir_of_transactions(stream, id);
         applied.touched.push(parent);
         Some(id)
     }

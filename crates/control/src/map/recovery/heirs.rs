@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidelog_protocol::{LastLoss, Numbered, Partition, PartitionId, RangeMap, StreamId, Timestamp, Version};
+use tidelog_protocol::{Numbered, Partition, PartitionId, StreamId, Timestamp};
 
 use crate::map::{Disruption, Entry, Map, Standing};
 use crate::{Applied, Lack, Wait};
@@ -18,12 +18,6 @@ pub(in crate::map) struct Heirs {
     pub first_with_tables: PartitionId,
     /// Those that the last restore, or a move since, opened over hashes that lost nothing.
     pub lossless: BTreeSet<PartitionId>,
-    /// The hashes over which any other has ever opened.
-    pub lossy: BTreeMap<StreamId, RangeMap<bool>>,
-    /// When one last did.
-    pub last_loss: BTreeMap<StreamId, RangeMap<LastLoss>>,
-    /// Where a sealed partition has been given up, the highest id that there was by then.
-    pub gaps: BTreeMap<StreamId, RangeMap<u64>>,
     /// What an operator has let each go on without, and at which ancestor.
     pub waivers: BTreeMap<PartitionId, BTreeSet<(Lack, PartitionId)>>,
 }
@@ -44,7 +38,7 @@ impl Map {
         self.may_be_cut_short(it.id)
             && !it.children.is_empty()
             && !it.children.iter().any(|child| self.may_follow_a_loss(*child))
-            && !self.overcounted_hashes(it).within(it.range).any(|(_, is_lost)| *is_lost)
+            && !self.may_have_been_cut(it)
     }
 
     /// Whether an heir's [testators](crate::map::Testator) go back past a loss, since the heir of that loss has no records.
@@ -73,49 +67,6 @@ impl Map {
         }
     }
 
-    /// Call this once an heir has opened, and it is known whether it is lossless.
-    pub(super) fn note_any_loss(&mut self, heir: PartitionId) {
-        self.formerly_note_heir(heir, true);
-    }
-
-    /// The same, but unless its own seal `may_have_lost` records, it tears nothing. An operator may have accepted the earlier loss.
-    pub(super) fn formerly_note_heir(&mut self, heir: PartitionId, may_have_lost: bool) {
-        if self.has_safeguards()
-            && self.may_follow_a_loss(heir)
-            && let Some(entry) = self.entry(heir)
-        {
-            let Entry { partition: Partition { stream, range, start, .. }, opened_at, epoch, .. } = *entry;
-            let loss = LastLoss { before: opened_at.0, last_producer: self.last_producer, start };
-            self.heirs.last_loss.entry(stream).or_default().update(range, |it| it.raise(loss));
-            self.heirs.lossy.entry(stream).or_default().set(range, true);
-            self.note_loss_of_old_keys(stream, epoch);
-            if may_have_lost || self.version < Version::FIFTH {
-                self.tear(stream);
-            }
-        }
-    }
-
-    /// A sealed partition has lost its records, which the tables of its descendants go on counting.
-    pub(in crate::map) fn formerly_note_gap(&mut self, id: PartitionId) {
-        if self.has_safeguards()
-            && let Some(&Partition { stream, range, start, ending, .. }) =
-                self.entry(id).map(|entry| &entry.partition)
-        {
-            self.formerly_note_gap_in(stream, range, ending.map_or(start, |it| it.offset));
-        }
-    }
-
-    pub(super) fn formerly_note_gap_in(
-        &mut self,
-        stream: StreamId,
-        range: tidelog_protocol::HashRange,
-        from: tidelog_protocol::Offset,
-    ) {
-        self.note_lost_markers(stream, range, from);
-        self.heirs.gaps.entry(stream).or_default().raise(range, self.last_partition.0);
-        self.tear(stream);
-    }
-
     /// Whether the file of a partition that was sealed by force has its slots' table too. All its holders must agree.
     pub fn has_heirs(&self, partition: &Partition) -> bool {
         partition.children.iter().any(|child| self.is_new(*child))
@@ -138,7 +89,6 @@ impl Map {
         for &Wait { heir, ancestor, lack } in waits {
             waivers.entry(heir).or_default().extend(lack.map(|lack| (lack, ancestor)));
             if self.heirs.lossless.remove(&heir) {
-                self.note_any_loss(heir);
                 self.note_heir(heir, Disruption::Waiver);
             }
             applied.touched.push(heir);

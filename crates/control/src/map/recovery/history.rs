@@ -229,24 +229,14 @@ impl Map {
         self.past().branches.iter().any(|(_, first, is_agreed)| *first > index && *is_agreed)
     }
 
+    /// When its latest branch or restore was.
+    pub(in crate::map) fn jumped_at(&self) -> Option<Timestamp> {
+        self.past().floor.map(|(then, _)| then)
+    }
+
     /// Whether its latest branch was for copies, and nothing says that `id` has lost anything.
     pub(crate) fn has_only_moved(&self, id: PartitionId) -> bool {
         self.past().branches.last().is_some_and(|(.., is_agreed)| !is_agreed) && !self.is_stale(id)
-    }
-
-    pub(in crate::map) fn formerly_admit_groups(
-        &mut self,
-        stream: tidelog_protocol::StreamId,
-    ) -> Result<(), tidelog_protocol::wire::Refusal> {
-        self.stream(stream).ok_or_else(crate::map::apply::just_deleted)?;
-        self.admitting.insert(stream);
-        Ok(())
-    }
-
-    /// When it last went on after such a loss.
-    pub(in crate::map) fn time_of_last_loss(&self) -> Option<Timestamp> {
-        let has_lost = !self.restored_from().is_empty() || self.has_chosen_since(0);
-        self.loss_before_moves.or(self.past().floor.filter(|_| has_lost).map(|(then, _)| then))
     }
 
     /// When it last went on after a restore or a loss that an operator agreed to, if that was lately.
@@ -310,8 +300,6 @@ impl Map {
     pub(in crate::map) fn branch(&mut self, parent: u64, Branch { causes, stamp, at }: &Branch) {
         marks::reached("the map began a new history");
         let is_a_move = causes.iter().all(|cause| matches!(cause, Cause::Copied(_)));
-        self.loss_before_moves =
-            self.time_of_last_loss().filter(|_| is_a_move && self.version >= Version::FIFTH);
         let history = &mut self.stamps.history;
         causes.iter().for_each(|cause| _ = history.settled.entry(*cause).or_insert(self.last_partition));
         if causes.iter().any(|cause| matches!(cause, Cause::WentBack(_) | Cause::ShownUp(_))) {
@@ -330,10 +318,6 @@ impl Map {
             false => (Disruption::ClusterForked, Fate::InDoubt),
         };
         self.note_discontinuity(cause, records, *at);
-        if !is_a_move {
-            self.tear_all();
-            self.admitting.clear();
-        }
         self.skip_attempts_through(past(self.last_attempt().0, floor));
         self.jump(self.last_partition.0, |counter, scale| past(counter, floor.saturating_mul(scale)));
     }
@@ -342,7 +326,6 @@ impl Map {
     pub(super) fn jump_for_a_restore(&mut self, now: Timestamp) {
         let floor = self.stamps.history.raise_floor(now, JUMP);
         let last_partition = self.last_partition.0 - JUMP;
-        self.loss_before_moves = None;
         self.jump(last_partition, |counter, scale| counter.max(floor.saturating_mul(scale)));
     }
 
@@ -406,7 +389,7 @@ mod tests {
         ];
         for (index, (change, last_loss)) in (1..).zip(steps) {
             map = then(&map, index, change);
-            assert_eq!(map.time_of_last_loss(), last_loss.map(at));
+            assert_eq!(map.effects().groups.lost_at, last_loss.map(at));
         }
     }
 

@@ -12,7 +12,7 @@ use crate::{Applied, Replacement};
 impl Map {
     pub(in crate::map) fn give_up_object(
         &mut self,
-        partition @ &Partition { id, stream, range, start, ending, .. }: &Partition,
+        partition @ &Partition { id, stream, start, ending, .. }: &Partition,
         applied: &mut Applied,
     ) -> Result<(), Refusal> {
         if let Some(entry) = self.partitions.get_mut(&id).filter(|it| it.is_released()) {
@@ -30,7 +30,6 @@ impl Map {
             return Err(just_deleted());
         }
         marks::reached("a released partition was given up");
-        self.formerly_note_gap_in(stream, range, start);
         self.note_gap_in(partition, start..ending.map_or(start, |it| it.offset), Disruption::GiveUp);
         Ok(())
     }

@@ -73,10 +73,8 @@ impl Map {
         self.forget_the_old_cluster(bootstrap, purpose);
         // Only now has it the new cluster's version.
         if self.has_safeguards() {
-            self.tear_all();
             self.note_discontinuity(Disruption::ClusterRestored, Fate::InDoubt, at);
         }
-        gaps.iter().for_each(|id| self.formerly_note_gap(*id));
         gaps.into_iter().for_each(|id| self.note_gap(id, Disruption::GiveUp));
         self.inheritance =
             Inheritance { first_fence: self.inheritance.first_fence + JUMP, commits: commits.into() };
@@ -101,7 +99,6 @@ impl Map {
         let after_older_losses: Vec<_> = open.filter(|it| self.inherits_a_loss(it)).map(|it| it.id).collect();
         self.heirs.lossless = self.all_open().filter(is_lossless).map(|it| it.partition.id).collect();
         let heirs: Vec<_> = self.all_open().map(|it| it.partition.id).collect();
-        heirs.iter().for_each(|heir| self.note_any_loss(*heir));
         let cause = if folders.is_empty() { Disruption::Restore } else { Disruption::Salvage };
         heirs.into_iter().for_each(|heir| self.note_heir(heir, cause));
         // Those losses have been noted.
@@ -113,7 +110,6 @@ impl Map {
         if let Some((.., rolled_back)) = self.restored_from.last_mut() {
             *rolled_back = dropped;
         }
-        self.compare_with_former_facts();
         (self, losses)
     }
 
@@ -253,7 +249,6 @@ impl Map {
             archive: blank.archive,
             last_migration: blank.last_migration,
             drill: blank.drill,
-            admitting: blank.admitting,
             ..old
         };
         self.partitions.values_mut().for_each(|entry| entry.partition.replicas.clear());
@@ -262,7 +257,6 @@ impl Map {
             (bootstrap.restore_from.clone(), last_attempt.0 + JUMP);
         (self.last_stream.0, self.last_partition.0) = (self.last_stream.0 + JUMP, last_partition.0 + JUMP);
         self.compactions.rounds.clear();
-        self.tear_all();
         self.stamps = std::mem::take(&mut self.stamps).for_a_restore();
         (self.takeover.asked_at, self.takeover.superseded) = (None, None);
         self.takeover.stop_keeping();

@@ -17,10 +17,11 @@
 
 mod checkpoints;
 mod compaction;
-mod comparison;
 mod groups;
 mod keys;
 mod producers;
+#[cfg(test)]
+mod tests;
 mod transactions;
 
 use std::collections::VecDeque;

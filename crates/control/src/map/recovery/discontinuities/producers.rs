@@ -1,8 +1,8 @@
-//! What a discontinuity means for Kafka's idempotent producers.
+//! What a discontinuity means for producers, whose retries must be told from new records.
 
 use std::collections::BTreeMap;
 
-use tidelog_protocol::{HashRange, LastLoss, Numbered, RangeMap, StreamId};
+use tidelog_protocol::{HashRange, LastLoss, Numbered, Partition, RangeMap, StreamId};
 
 use super::Disruption::*;
 use super::{Discontinuity, Fate, Place, StreamKind};
@@ -14,6 +14,8 @@ pub(in crate::map) struct Producers {
     pub forgotten: BTreeMap<StreamId, RangeMap<u64>>,
     /// For each hash, how things stood when writes last went on after batches may have been lost.
     pub last_loss: BTreeMap<StreamId, RangeMap<LastLoss>>,
+    /// For each hash, the highest id of a partition that has lost records after its seal, and with them its word on retries.
+    pub cut_through: BTreeMap<StreamId, RangeMap<u64>>,
 }
 
 impl Producers {
@@ -26,8 +28,10 @@ impl Producers {
             // Its heir's own entry has forgotten the rows.
             Waiver(place) => self.doubt_retries(it, place),
             UnguardedSeal(place) => self.forget_rows(it, place),
-            // The rows are all there. Each slot marks its own when its partition notes the gap for its keys.
-            GiveUp(_) | Rescue(_) => {}
+            // Slots keep their rows, and mark them when their partition notes the gap for its keys.
+            GiveUp(place) | Rescue(place) => {
+                self.cut_through.entry(place.stream).or_default().raise(place.hashes, place.partition.0);
+            }
             // The ids jump with the map's other counters.
             ClusterRestored | ClusterWentBack | ClusterForked | ClusterMoved | ClusterMovedUndated => {}
         }
@@ -52,10 +56,17 @@ impl Producers {
     pub(super) fn forget_stream(&mut self, stream: StreamId) {
         self.forgotten.remove(&stream);
         self.last_loss.remove(&stream);
+        self.cut_through.remove(&stream);
     }
 }
 
 impl Map {
+    /// Whether a sealed partition may have lost records since its seal.
+    pub(in crate::map) fn may_have_been_cut(&self, it: &Partition) -> bool {
+        let cuts = self.effects().producers.cut_through.get(&it.stream).into_iter();
+        cuts.flat_map(|cuts| cuts.within(it.range)).any(|(_, last)| it.id.0 <= *last)
+    }
+
     /// For each hash of a topic, the highest producer id whose rows may have been lost with a partition, or with an earlier topic of its name.
     pub fn forgotten_producers(&self, stream: StreamId, range: HashRange) -> RangeMap<u64> {
         let mut forgotten = RangeMap::default();
