@@ -59,3 +59,4 @@ So a catalogue lists the tails that it waits for, as the map lists attempts.
 
 It checks each catalogue as it lands: that its pieces are committed entries, that the map and the shards were all in that state in one turn, that each log has what was committed by then, and that no kept marker commits what the shards lack.
 A ragged cut named a parent that it lacked, and not that parent's child, which had records. It now names both.
+An order that the network doubled was carried out twice. By then the node lacked one of the logs, so the second tail had the other pieces at other places, and overwrote the first. A node now takes each order once.

@@ -3,7 +3,7 @@
 //! 1. Only committed entries leave, and each log's pieces lead from its first entry to its end.
 //! 2. The map and the shards are of one instant, and the logs are no earlier. Only a ragged cut may lack a log, and it names that.
 //! 3. What a restore keeps of a log has no commit that the cut's shards lack, and still has every record from before the instant.
-//! 4. The store has every tail that the newest cut names.
+//! 4. The store has every tail that the newest cut names, and none has been written twice.
 
 use std::collections::BTreeMap;
 
@@ -108,6 +108,8 @@ impl Checker {
         let Some((number, names)) = &self.cuts.newest else { return Ok(()) };
         let missing = names.iter().find(|name| !store.objects.contains_key(*name));
         require!(Saved, missing.is_none(), "cut {number} names {missing:?}, which is not in the store");
+        let doubled = names.iter().find(|name| store.writes.get(*name).is_some_and(|writes| *writes > 1));
+        require!(Saved, doubled.is_none(), "cut {number} names {doubled:?}, which has been written twice");
         Ok(())
     }
 

@@ -270,6 +270,18 @@ fn followers_ship_for_a_leader_that_sees_another_store_or_none() {
 }
 
 #[test]
+fn an_order_that_comes_twice_is_carried_out_once() {
+    shipping(7, 1).play(|s| {
+        s.assume_apart(P1, METADATA);
+        let orders = s.copy(Mail::about(|gist| matches!(gist, Gist::Shipping(Shipping::Ship(..)))));
+        s.start_traffic();
+        s.wait(secs(1));
+        s.release(orders);
+        until_cut(s);
+    });
+}
+
+#[test]
 fn a_log_whose_tail_has_gone_is_shipped_again() {
     shipping(3, 1).reaches("a log was shipped again for a missing tail").play(|s| {
         s.save(Van(1));

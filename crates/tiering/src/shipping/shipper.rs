@@ -16,9 +16,13 @@ use crate::{Bucket, Error, Name};
 const MAX_RUNNING: usize = 4;
 /// The leader has long since asked another holder for any beyond these.
 const MAX_WAITING: usize = 32;
+/// A message that is doubled comes long before so many others.
+const REMEMBERED_ORDERS: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Shipper {
+    /// The latest. To carry one out again could put its pieces at other places than its receipt has said.
+    taken: VecDeque<TailId>,
     /// Each with the leader that has ordered it.
     waiting: VecDeque<(NodeId, TailId, Runs)>,
     running: usize,
@@ -31,6 +35,11 @@ pub(crate) type Shipped = (NodeId, TailId, Result<Receipt, Error>);
 
 impl Shipper {
     pub fn on_order(&mut self, leader: NodeId, id: TailId, runs: Runs) {
+        if self.taken.contains(&id) {
+            return;
+        }
+        self.taken.drain(..(self.taken.len() + 1).saturating_sub(REMEMBERED_ORDERS));
+        self.taken.push_back(id);
         self.waiting.push_back((leader, id, runs));
         self.refuse_all_but(MAX_WAITING);
     }
