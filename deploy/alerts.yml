@@ -111,6 +111,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps its old certificates, and might not start again. Its log says why."
 
+      - alert: TidelogAuditTrailIsStuck
+        expr: min_over_time(tidelog_unsaved_audit_entries[5m]) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot save the audit trail. Until it can, only its log has those entries."
+
       - alert: TidelogObjectStoreIsFailing
         expr: tidelog_object_store_failing == 1
         for: 2m

@@ -21,6 +21,7 @@ from comparison.codec import Message, schema
 from comparison.side import Side, System, values_of
 from comparison.transactions import Holder
 from nodes import SecuredNodes
+from programs import wait_for
 
 Login = tuple[str, str]
 
@@ -44,6 +45,8 @@ ALLOWED = {
     "admin on `'*'`": set(),
     "no credential": set(),
 }
+#: These leave out what their caller may not see, and refuse nothing.
+LISTINGS = ("ListGroups", "ListTransactions", "DescribeLogDirs")
 #: Kafka's codes for a topic, a group, the cluster and a transactional id.
 AUTHORIZATION_FAILED = {29, 30, 31, 53}
 #: How a reply begins that is `Denied`, or a group's or a transaction's `Unauthorized`.
@@ -83,7 +86,7 @@ class Subject:
         with self.side(login) as side:
             version = served_by(side)[schema(f"{call}Request")["apiKey"]]
             answer = side.call(call, version, **kafka_requests(self.name, self.holder).get(call, {}))
-        if call in ("ListGroups", "ListTransactions", "DescribeLogDirs"):
+        if call in LISTINGS:
             return self.name in str(answer)
         return AUTHORIZATION_FAILED.isdisjoint(
             [*values_of("ErrorCode", answer), *values_of("PartitionErrorCode", answer)]
@@ -247,7 +250,7 @@ def test_every_call_has_a_row(node: SecuredNodes) -> None:
 
 @pytest.mark.parametrize("protocol", ["Kafka", "Kinesis", "HTTP", "native"])
 def test_every_call_takes_the_right_of_its_row(node: SecuredNodes, protocol: str) -> None:
-    calls, wrong = calls_of(protocol), []
+    calls, wrong, refused = calls_of(protocol), [], set()
     for some in (calls[at : at + CALLS_AT_ONCE] for at in range(0, len(calls), CALLS_AT_ONCE)):
         names = [NAMES[protocol, call] for call in some]
         logins = issue_logins(node, names)
@@ -258,4 +261,13 @@ def test_every_call_takes_the_right_of_its_row(node: SecuredNodes, protocol: str
             allowed = {name for name, login in logins.items() if is_allowed(call, login)}
             if allowed != ALLOWED[TABLE[protocol, call]]:
                 wrong.append(f"{call} is allowed to {sorted(allowed)}")
+            if protocol != "native" and call not in LISTINGS:
+                words = call.format(stream=subject.name)
+                refused |= {(login[0], words) for name, login in logins.items() if name not in allowed}
     assert not wrong, "\n".join(wrong)
+
+    def unrecorded() -> set[tuple[str, str]]:
+        trail = node.json("audit")
+        return refused - {(it["credential_id"], word) for it in trail for word in it["action"].split()}
+
+    wait_for(lambda: not unrecorded(), lambda: f"not in the audit trail: {unrecorded()}", 30)

@@ -150,11 +150,15 @@ impl Admin {
     pub async fn usable_streams(&self) -> Result<Vec<Stream>, Error> {
         let request = AdminRequest::ListUsableStreams(tidelog_protocol::wire::kafka_group::Rights::All);
         let AdminResponse::Streams(usable) = self.ask(request).await? else { return Err(Error::Protocol) };
-        Ok(usable)
+        Ok(without_trail(usable))
     }
 
     /// Every stream, by name. While the metadata group is out of reach, it is a node's own list, which may be old.
     pub async fn streams(&self) -> Result<Vec<Stream>, Error> {
+        self.streams_and_trail().await.map(without_trail)
+    }
+
+    pub(crate) async fn streams_and_trail(&self) -> Result<Vec<Stream>, Error> {
         let AdminResponse::Streams(all) = self.ask(AdminRequest::ListStreams).await? else {
             return Err(Error::Protocol);
         };
@@ -359,7 +363,12 @@ impl Admin {
 
     /// Deletes the stream that has this name now, and all its records.
     pub async fn delete_stream(&self, name: &str) -> Result<(), Error> {
-        self.delete_this_stream(name, self.id_for_a_change(name).await?).await
+        let id = match self.id_for_a_change(name).await {
+            // It asks for a stream that cannot be, so that the refusal and the audit trail name the deletion, and not the look.
+            Err(Error::Refused(Refusal::Denied(_))) => StreamId(u64::MAX),
+            id => id?,
+        };
+        self.delete_this_stream(name, id).await
     }
 
     /// The same, if it is still this one.
@@ -569,7 +578,12 @@ impl Admin {
         &self,
         ask: impl FnOnce(&mut Endpoints) -> CallId,
     ) -> Result<Response, Error> {
-        let call = OpenCall { driver: &self.driver, id: self.driver.with(|endpoints, _| ask(endpoints)) };
+        let id = self.driver.with(|endpoints, _| {
+            let id = ask(endpoints);
+            endpoints.set_origin(id, crate::deputy::origin());
+            id
+        });
+        let call = OpenCall { driver: &self.driver, id };
         let (began, waited) = (tokio::time::Instant::now(), self.client.options().call_timeout);
         match tokio::time::timeout(waited, self.driver.wait(|endpoints, _| endpoints.take_answer(call.id)))
             .await
@@ -591,6 +605,12 @@ impl Admin {
         };
         Ok(response)
     }
+}
+
+/// Programs that go through all streams mean their users' own.
+fn without_trail(mut streams: Vec<Stream>) -> Vec<Stream> {
+    streams.retain(|it| it.name != tidelog_protocol::AUDIT_STREAM);
+    streams
 }
 
 /// Stops the retries once nobody waits for the answer.

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, PoisonError};
 
+use tidelog_protocol::wire::Origin;
 use tidelog_protocol::{CredentialId, StreamId};
 use tidelog_security::NodeIdentity;
 
@@ -17,6 +18,18 @@ pub type BeginWrite = Arc<dyn Fn() -> Option<Box<dyn Send + Sync>> + Send + Sync
 
 /// Asks the node whether its map shows a stream to be deleted.
 pub type IsDeleted = Arc<dyn Fn(StreamId) -> Pin<Box<dyn Future<Output = bool> + Send>> + Send + Sync>;
+
+tokio::task_local!(static ORIGIN: Option<Origin>);
+
+/// Does `work` for a caller who is at `origin`, which the audit trail then gives for the changes that it makes.
+pub fn on_behalf_of<T>(origin: Option<Origin>, work: impl Future<Output = T>) -> impl Future<Output = T> {
+    ORIGIN.scope(origin, work)
+}
+
+/// For whom the present task is at work.
+pub fn origin() -> Option<Origin> {
+    ORIGIN.try_get().ok().flatten()
+}
 
 /// Who a session is for. In a cluster without security, nobody in particular.
 type Caller = Option<CredentialId>;
@@ -72,8 +85,7 @@ impl<S> Deputy<S> {
 
     /// A client with that caller's rights, and no session. One that ends up without credentials is one that a secured cluster lets do nothing.
     pub fn client_of(&self, caller: Caller) -> Client {
-        let credentials =
-            caller.zip(self.identity.as_ref()).map(|(id, identity)| identity.credentials_of(id));
+        let credentials = caller.zip(self.identity.as_ref()).map(|(id, identity)| identity.as_deputy_of(id));
         self.client.with(ClientOptions { credentials, ..self.client.options().clone() })
     }
 }

@@ -72,7 +72,7 @@ impl Admin {
         let listing = async {
             loop {
                 let names: BTreeMap<_, _> =
-                    self.streams().await?.into_iter().map(|it| (it.id, it.name)).collect();
+                    self.streams_and_trail().await?.into_iter().map(|it| (it.id, it.name)).collect();
                 // Ids rise, so a list that has a later stream has heard of this one's deletion.
                 let is_unheard_of = |id: &&StreamId| names.keys().next_back() < Some(id);
                 let Some(&id) = wanted.last().filter(is_unheard_of) else { return Ok(names) };

@@ -48,7 +48,7 @@ mod write;
 pub use admin::{Admin, NewCredential};
 pub use backlog::{Backlog, Uncommitted};
 pub use client::{Client, ClientOptions};
-pub use deputy::{BeginWrite, Deputy, IsDeleted};
+pub use deputy::{BeginWrite, Deputy, IsDeleted, on_behalf_of, origin};
 pub use driver::Driver;
 pub use error::Error;
 pub use groups::{GroupDescription, GroupSummary};

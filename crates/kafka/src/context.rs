@@ -29,6 +29,8 @@ use crate::{Socket, Standing, lock};
 /// What lasts from one of a connection's requests to the next. All of it is [prefetched](crate::task), so what no write needs is boxed.
 pub(crate) struct Connection {
     pub peer: IpAddr,
+    /// Only a secured node has one.
+    pub reporter: Option<Box<tidelog_trail::Reporter>>,
     /// See [`Service::auto_creating`](crate::Service::auto_creating).
     pub auto_create_slots: Option<u32>,
     pub node: Arc<dyn Standing>,
@@ -77,6 +79,11 @@ pub(crate) async fn brokers_once_joined(node: &dyn Standing) -> Brokers {
 }
 
 impl Context {
+    /// Does `work` so that the audit trail has this client's address for any change that it makes.
+    pub fn attributed<T, W: Future<Output = T>>(&self, work: W) -> impl Future<Output = T> + use<T, W> {
+        tidelog_client::on_behalf_of(self.connection.reporter.as_ref().map(|it| it.origin), work)
+    }
+
     /// Whether this is true of the library that the client has named.
     pub fn client_has(&self, quirk: Quirk) -> bool {
         lock(&self.connection.client.software).has(quirk)

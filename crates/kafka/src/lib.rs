@@ -8,7 +8,7 @@
 //! | `connection`, `task`, `turns`, `transfer`, `arrival`, `wire` | how requests arrive and answers leave |
 //! | `standing` | what the gateway asks of its node, and of a socket |
 //! | `records` | how records are batched and compressed |
-//! | `sasl` | who is asking |
+//! | `sasl`, `refusals` | who is asking, and what the audit trail hears of it |
 //! | `requests` | which requests are served, and those about topics and brokers |
 //! | `produce` | how batches are stored once and in order, with a producer id or without |
 //! | `fetch` | how records are read, and offsets looked for |
@@ -34,6 +34,7 @@ mod produce;
 mod quota;
 mod recent_topics;
 mod records;
+mod refusals;
 mod requests;
 mod room;
 mod sasl;
@@ -55,8 +56,9 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use tidelog_client::{Client, ClientOptions, Deputy, PoolOptions, SpareIds};
 use tidelog_protocol::timing::BACKOFF;
-use tidelog_protocol::wire::GREETING_TIME;
+use tidelog_protocol::wire::{GREETING_TIME, Origin, Port};
 use tidelog_security::{ClusterKey, NodeIdentity};
+use tidelog_trail::{Reporter, Trail};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 use tokio::time::{Instant, timeout};
 
@@ -95,6 +97,7 @@ pub struct Service {
     /// For a credential that has none of its own, since it has not used this node lately.
     spare_ids: SpareIds,
     auto_create_slots: Option<u32>,
+    trail: Option<Trail>,
 }
 
 impl Service {
@@ -130,6 +133,7 @@ impl Service {
             hang_ups: Arc::default(),
             spare_ids: SpareIds::default(),
             auto_create_slots: None,
+            trail: None,
         }
     }
 
@@ -137,6 +141,12 @@ impl Service {
     #[must_use]
     pub fn auto_creating(self, slots: Option<u32>) -> Self {
         Self { auto_create_slots: slots, ..self }
+    }
+
+    /// Has it report refusals and failed logins.
+    #[must_use]
+    pub fn reporting_to(self, trail: Option<Trail>) -> Self {
+        Self { trail, ..self }
     }
 
     /// Keeps producer ids for when the metadata group is out of reach, whether or not any client comes. It never ends.
@@ -185,10 +195,18 @@ impl Service {
                 );
             }
             let mut greeting = (Contests::default(), Software::default(), Greeting::None);
+            let origin = Origin { port: Port::Kafka, address: peer };
+            let reporter = self.trail.clone().map(|trail| Box::new(Reporter { trail, origin }));
             let (caller, session) = match &self.key {
                 Some(key) => {
-                    let authenticating =
-                        sasl::authenticate(&mut input, &mut output, key, &self.deputy, &*node, &mut greeting);
+                    let authenticating = sasl::authenticate(
+                        &mut input,
+                        &mut output,
+                        (key, reporter.as_deref()),
+                        &self.deputy,
+                        &*node,
+                        &mut greeting,
+                    );
                     let (caller, session) = timeout(GREETING_TIME, Box::pin(authenticating)).await??;
                     session.throttle.metering.get_or_init(|| node.meters_of(caller));
                     session.caller.get_or_init(|| (caller, node.clone()));
@@ -198,6 +216,7 @@ impl Service {
             };
             let connection = Connection {
                 peer,
+                reporter,
                 auto_create_slots: self.auto_create_slots,
                 node: node.clone(),
                 socket: socket.clone(),

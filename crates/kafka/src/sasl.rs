@@ -14,6 +14,7 @@ use tidelog_client::{Deputy, Error};
 use tidelog_protocol::CredentialId;
 use tidelog_protocol::wire::Refusal;
 use tidelog_security::{ClusterKey, Proof, Secret};
+use tidelog_trail::Reporter;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::clients::greetings::Greeting;
@@ -31,7 +32,7 @@ const MAX_REQUEST_BYTES: usize = 4 << 10;
 pub(crate) async fn authenticate(
     input: &mut (impl AsyncRead + Unpin),
     output: &mut (impl AsyncWrite + Unpin),
-    key: &ClusterKey,
+    (key, reporter): (&ClusterKey, Option<&Reporter>),
     deputy: &Deputy<Session>,
     node: &dyn Standing,
     (contests, software, greeting): &mut (Contests, Software, Greeting),
@@ -53,11 +54,15 @@ pub(crate) async fn authenticate(
     };
     let response = SaslHandshakeResponse::default().with_mechanisms(vec![MECHANISM.into()]);
     send(output, label.encode(&response.with_error_code(refusal.map_or(0, |it| it.code())))?).await?;
-    refusal.map_or(Ok(()), Err)?;
+    if let Some(refusal) = refusal {
+        reporter.inspect(|it| it.failed_login(None, "its SASL mechanism is not served"));
+        bail!(refusal);
+    }
 
     (label, frame) = read(input).await?;
     ensure!(label.key == SaslAuthenticateRequest::KEY, "the client has broken off its handshake");
-    if let Some(caller) = verify(&label.decode::<SaslAuthenticateRequest>(&frame)?.request.auth_bytes, key) {
+    let message = label.decode::<SaslAuthenticateRequest>(&frame)?.request.auth_bytes;
+    if let Some(caller) = verify(&message, key) {
         let session = deputy.session(Some(caller));
         // Only the node knows whether it has been revoked.
         if !matches!(session.admin.identify().await, Err(Error::Refused(Refusal::Denied(_)))) {
@@ -66,6 +71,9 @@ pub(crate) async fn authenticate(
         }
     }
     let why = "the user name and password are not the id and secret of a valid credential";
+    let claimed =
+        message.split(|byte| *byte == 0).nth(1).and_then(|it| str::from_utf8(it).ok()?.parse().ok());
+    reporter.inspect(|it| it.failed_login(claimed, why));
     let response = SaslAuthenticateResponse::default()
         .with_error_code(ResponseError::SaslAuthenticationFailed.code())
         .with_error_message(Some(why.into()));

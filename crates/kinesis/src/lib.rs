@@ -48,9 +48,11 @@ use axum::http::{Extensions, HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Extension, Router};
-use tidelog_client::{BeginWrite, Client, ClientOptions, Deputy, PoolOptions, ambient};
+use tidelog_client::{BeginWrite, Client, ClientOptions, Deputy, PoolOptions, ambient, on_behalf_of};
+use tidelog_protocol::wire::Port;
 use tidelog_protocol::{ClusterId, CredentialId};
 use tidelog_security::{ClusterKey, NodeIdentity};
+use tidelog_trail::Reporter;
 use tokio::time::Instant;
 
 use arrivals::{Arrival, Arrivals};
@@ -92,13 +94,31 @@ pub fn routes(client: &Client, identity: Option<&NodeIdentity>, memory_bytes: us
 
 async fn serve(State(service): State<Arc<Service>>, request: Request) -> Response {
     let encoding = text(request.headers(), header::CONTENT_TYPE.as_str()).and_then(Encoding::named);
-    let mut caller = None;
+    let mut reporter = request.extensions().get::<Reporter>().cloned();
+    reporter.iter_mut().for_each(|it| it.origin.port = Port::Kinesis);
+    let claimed = Signature::parse(request.headers()).ok().and_then(|it| it.claimed_by());
+    let (target, mut caller) = (request.headers().get("x-amz-target").cloned(), None);
     let answer = match encoding {
-        Some(encoding) => service.answer(encoding, request, &mut caller).await,
+        Some(encoding) => {
+            let answering = Box::pin(service.answer(encoding, request, &mut caller));
+            on_behalf_of(reporter.as_ref().map(|it| it.origin), answering).await
+        }
         None => Err(Kind::UnknownOperation.because(
             "this is the Kinesis API, which takes application/x-amz-json-1.1 or application/x-amz-cbor-1.1",
         )),
     };
+    if let Some((reporter, error)) = reporter.zip(answer.as_ref().err()) {
+        match (error.kind, caller) {
+            (Kind::AccessDenied, Some(id)) => {
+                let name = target.as_ref().and_then(|it| it.to_str().ok()?.rsplit('.').next());
+                reporter.refusal(id, name.unwrap_or_default().into(), &error.message);
+            }
+            (Kind::MissingAuthenticationToken | Kind::IncompleteSignature | Kind::InvalidSignature, _) => {
+                reporter.failed_login(claimed, &error.message);
+            }
+            _ => {}
+        }
+    }
     let encoding = encoding.unwrap_or(Encoding::Json);
     let refuse = |error: Error| (error.status(), encoding.response(encoding.encode(&error))).into_response();
     let request_id = format!("{:032x}", ambient::random::<u128>());

@@ -64,7 +64,7 @@ impl<'a> Signature<'a> {
     }
 
     /// Whose signature it says that it is.
-    fn claimed_by(&self) -> Option<CredentialId> {
+    pub fn claimed_by(&self) -> Option<CredentialId> {
         self.access_key.parse().ok()
     }
 

@@ -13,6 +13,6 @@ mod signal;
 mod stop;
 mod writes;
 
-pub use gate::Gate;
+pub use gate::{Gate, Visitor};
 pub use stop::Stop;
 pub use writes::{Write, Writes};

@@ -32,6 +32,11 @@ impl Stop {
         Self { stop_by: now, end_by: now }
     }
 
+    /// Whether it may still wait for the audit trail to save its last entries.
+    pub fn has_time(&self, now: Instant) -> bool {
+        now + REQUEST_TIMEOUT < self.stop_by
+    }
+
     /// Says whether it is time to end. Call it after each turn, and at least every [`POLL`](tidelog_protocol::timing::POLL).
     pub fn advance(&self, now: Instant, node: &mut Node, kafka: Option<&kafka::Port>, http: &Writes) -> bool {
         let (may_stop, is_late) = (node.may_stop(), now + REQUEST_TIMEOUT >= self.stop_by);

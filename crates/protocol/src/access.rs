@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Numbered;
 
+/// The stream that has a secured cluster's audit trail. Nobody can give that name to another.
+pub const AUDIT_STREAM: &str = "@audit";
+
 /// The public half of a credential. It prints as 32 hex digits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CredentialId(#[serde(with = "postcard::fixint::le")] pub u128);
@@ -145,6 +148,13 @@ impl Credential {
 
     /// Whether it has `right` over `stream`. `None` asks about all streams and the cluster itself.
     pub fn allows(&self, right: Right, stream: Option<&str>) -> bool {
+        // Only nodes write the trail, and only who is given it by name reads it, or the cluster's administrators.
+        if stream == Some(AUDIT_STREAM) {
+            let is_named =
+                self.grants.iter().any(|it| it.stream.as_deref() == stream && it.right != Right::Produce);
+            let is_reader = right == Right::Consume && is_named && !self.revoked;
+            return is_reader || right != Right::Produce && self.allows(Right::Admin, None);
+        }
         let covers = |grant: &Grant| {
             grant.stream.as_ref().is_none_or(|pattern| stream.is_some_and(|it| matches_pattern(pattern, it)))
         };

@@ -24,7 +24,12 @@ pub struct Proof {
 impl Proof {
     /// Whose it is, if it is genuine.
     pub fn verify(&self, key: &ClusterKey) -> Option<CredentialId> {
-        (key.secret_of(self.id) == self.secret).then_some(self.id)
+        (key.secret_of(self.id) == self.secret || self.is_a_deputys(key)).then_some(self.id)
+    }
+
+    /// Whether it comes from a node's gateway, which acts for that credential.
+    pub fn is_a_deputys(&self, key: &ClusterKey) -> bool {
+        key.deputys_secret_of(self.id) == self.secret
     }
 }
 

@@ -96,9 +96,17 @@ impl NodeIdentity {
         &self.cluster_key
     }
 
-    /// A client's credentials, for acting with that client's rights once it has proved who it is.
+    /// A client's own credentials.
     pub fn credentials_of(&self, id: CredentialId) -> Credentials {
         Credentials::trusting(Proof { id, secret: self.cluster_key.secret_of(id) }, self.trust.clone())
+    }
+
+    /// For acting with a client's rights once it has proved who it is. Nodes take their holder's word for where that client is.
+    pub fn as_deputy_of(&self, id: CredentialId) -> Credentials {
+        Credentials::trusting(
+            Proof { id, secret: self.cluster_key.deputys_secret_of(id) },
+            self.trust.clone(),
+        )
     }
 
     /// Credentials for work that the node does by itself, as a client. They have every right, and cannot be revoked.

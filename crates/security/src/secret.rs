@@ -57,7 +57,16 @@ pub struct ClusterKey(pub(crate) Secret);
 impl ClusterKey {
     /// The secret that goes with `id`, whether or not the map gives that id any rights.
     pub fn secret_of(&self, id: CredentialId) -> Secret {
-        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0.0), &id.0.to_le_bytes());
+        self.derive(&id.0.to_le_bytes())
+    }
+
+    /// What a node's gateway shows when it acts for `id`. That credential's holder cannot work it out.
+    pub(crate) fn deputys_secret_of(&self, id: CredentialId) -> Secret {
+        self.derive(&[&b"deputy"[..], &id.0.to_le_bytes()].concat())
+    }
+
+    fn derive(&self, purpose: &[u8]) -> Secret {
+        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0.0), purpose);
         Secret(tag.as_ref().try_into().expect("SHA-256 gives 32 bytes"))
     }
 }

@@ -73,6 +73,8 @@ pub struct Options {
     pub kafka: Option<Address>,
     /// Who may connect.
     pub security: Security,
+    /// Where a secured node records changes, refusals and failed logins.
+    pub trail: Option<tidelog_trail::Trail>,
     /// For benchmarks: a file that cuts the node off, or slows it, while it holds `mute`, `deaf` or some milliseconds.
     pub network_faults: Option<PathBuf>,
     /// How the node itself behaves.

@@ -92,7 +92,11 @@ impl NodeLoop {
                 return Err(unsupported.into());
             }
             let Some(stop) = self.stop else { continue };
-            if stop.advance(now.instant, &mut self.gate.node, self.kafka_port.as_ref(), &self.http_writes) {
+            let awaits_trail =
+                stop.has_time(now.instant) && self.gate.trail().is_some_and(|it| it.unsaved_count() > 0);
+            if !awaits_trail
+                && stop.advance(now.instant, &mut self.gate.node, self.kafka_port.as_ref(), &self.http_writes)
+            {
                 return Ok(());
             }
             due = due.min(now.instant + POLL);
@@ -140,6 +144,7 @@ impl NodeLoop {
                 Command::Stop if self.is_stopping() => self.stop = Some(Stop::at_once(now.instant)),
                 Command::Stop => {
                     tracing::info!("stopping");
+                    self.gate.trail().into_iter().for_each(tidelog_trail::Trail::end_window);
                     self.stop = Some(Stop::begin(now, &mut self.gate.node));
                 }
             }

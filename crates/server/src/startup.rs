@@ -39,7 +39,8 @@ pub fn run(
     kafka_service: Option<KafkaService>,
     read_topic: Option<crate::ReadTopic>,
 ) -> Result<()> {
-    let Options { dir, run_dir, listen, http, kafka, security, node: mut config, network_faults } = options;
+    let Options { dir, run_dir, listen, http, kafka, security, trail, node: mut config, network_faults } =
+        options;
     process::abort_on_panic();
     KeyedHasher::use_secret_keys();
     let descriptors = process::raise_descriptor_limit();
@@ -76,8 +77,9 @@ pub fn run(
     let clock = Clock::new();
     let node = (NodeHandle(mailbox.clone()), http_writes.clone(), clock.start);
     let closed_by = tokio::sync::watch::Sender::new(None);
-    let serve_http =
-        |socket| http::start(socket, http_places, identity_file, routes, node, closed_by.subscribe());
+    let serve_http = |socket| {
+        http::start(socket, http_places, (identity_file, trail.clone()), routes, node, closed_by.subscribe())
+    };
     // Dropping it would wait for any name look-up that a request has begun.
     std::mem::forget(http_listener.map(serve_http).transpose()?);
     let (advertise, tls) = (config.advertise.clone(), keys.is_some());
@@ -110,6 +112,8 @@ pub fn run(
     let kafka = kafka.as_ref().map(Address::as_str);
     tracing::info!(version, %listen, %advertise, http, kafka, tls, dir = %dir.display(), "started");
     sockets.start_deputy(&clock).context("cannot start the deputy's thread")?;
+    let mut gate = Gate::new(node, identity.map(|identity| identity.cluster_key().clone()));
+    trail.into_iter().for_each(|trail| gate.audit_in(trail));
     let node_loop = NodeLoop {
         clock,
         sockets,
@@ -120,7 +124,7 @@ pub fn run(
         kafka_port,
         http_writes,
         closed_by,
-        gate: Gate::new(node, identity.map(|identity| identity.cluster_key().clone())),
+        gate,
         stop: None,
         busy: Duration::ZERO,
         stalls: Default::default(),

@@ -33,6 +33,7 @@ fn neither_a_panic_nor_a_crowd_stops_health_checks() {
         run_dir: None,
         kafka: None,
         network_faults: None,
+        trail: None,
         dir: folder.path().into(),
         listen,
         http: Some(http.clone()),

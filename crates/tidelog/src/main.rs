@@ -24,8 +24,8 @@ use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
 
 use commands::{
-    bench, certs, cluster, completions, consume, credential, demo, dump, estimate, export, group, init, node,
-    partition, produce, salvage, status, stream, top, upgrade,
+    audit, bench, certs, cluster, completions, consume, credential, demo, dump, estimate, export, group,
+    init, node, partition, produce, salvage, status, stream, top, upgrade,
 };
 use usage::Usage;
 
@@ -70,6 +70,8 @@ enum Command {
     Certs(certs::Args),
     /// Create, list and revoke clients' credentials
     Credential(credential::Args),
+    /// Show who has changed what, and who was refused, in a secured cluster
+    Audit(audit::Args),
     /// Run a workload, with faults if it has any, and check every record
     Bench(Box<bench::Args>),
     /// Print completions for a shell
@@ -97,6 +99,7 @@ impl Command {
             Self::Dump(args) => dump::run(args),
             Self::Salvage(args) => salvage::run(args),
             Self::Credential(args) => session::block_on(credential::run(args)),
+            Self::Audit(args) => session::block_on(audit::run(args)),
             Self::Bench(args) => bench::run(*args),
             Self::Completions(args) => completions::run(args, Self::command()),
         }

@@ -29,8 +29,17 @@ async fn expect_a_time_to_be_past_the_pages(has_records: bool) {
     let mut node = NodeConfig::new(listen.clone(), Vec::new());
     (node.control.page_partitions, node.control.linger) = (1, Duration::ZERO);
     let (dir, security) = (folder.path().join("node"), Security::LoopbackOnly);
-    let options =
-        Options { run_dir: None, kafka: None, network_faults: None, dir, listen, http: None, security, node };
+    let options = Options {
+        run_dir: None,
+        kafka: None,
+        network_faults: None,
+        trail: None,
+        dir,
+        listen,
+        http: None,
+        security,
+        node,
+    };
     std::thread::spawn(|| tidelog_server::run(options, Routes::default(), None, None));
     let deadline = Instant::now() + Duration::from_secs(180);
     while TcpStream::connect(&address).is_err() {

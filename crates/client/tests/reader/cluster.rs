@@ -185,7 +185,7 @@ impl Cluster {
                 self.served.entry((conn, id)).and_modify(|served| served.credit += i64::from(more));
             }
             ClientFrame::Unsubscribe(id) => drop(self.served.remove(&(conn, id))),
-            ClientFrame::Zone(_) => {}
+            ClientFrame::Origin(_) | ClientFrame::Zone(_) => {}
             ClientFrame::Produce(_)
             | ClientFrame::ProducePacked(_)
             | ClientFrame::Gather(_)

@@ -181,7 +181,10 @@ fn check_drain(survey: &Survey, node: &NodeInfo) -> Result<(), Refusal> {
 }
 
 fn check_new_stream(map: &Map, name: &str, partitions: u32) -> Result<(), Refusal> {
-    Stream::check_name(name).map_err(|rule| Refusal::Invalid(rule.into()))?;
+    // A secured node's gate lets only nodes ask for that name.
+    if name != tidelog_protocol::AUDIT_STREAM {
+        Stream::check_name(name).map_err(|rule| Refusal::Invalid(rule.into()))?;
+    }
     if map.stream_named(name).is_some() {
         return Err(Refusal::StreamExists(name.into()));
     }

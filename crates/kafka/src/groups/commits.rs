@@ -49,7 +49,7 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     let (share, connection, tasks_pass) = (cx.session.share.clone(), cx.connection.clone(), pass.clone());
     task.spawn(share.run(Box::pin(async move {
         tasks_pass.opened.wait().await;
-        (commit(&cx, &request, &tasks_pass, seq).await, cx, request)
+        (cx.attributed(commit(&cx, &request, &tasks_pass, seq)).await, cx, request)
     })));
     let can_prove = !needs_a_whole_answer(&connection, label);
     Ok(on_demand(connection, Bait::StartOfAnswer { request_bytes: bytes }, |prover| async move {
@@ -62,6 +62,7 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         if cx.client_has(Quirk::RetriesCommitsOutOfOrder) {
             Box::pin(retry_in_order(&cx, (&request, &mut response), (&pass, seq), may_retry, &prover)).await;
         }
+        crate::refusals::report::<OffsetCommitRequest>(&cx, &request.group_id, &response);
         Ok(Answer::new(label.encode(&response)?, Some(cx)))
     }))
 }
@@ -97,7 +98,7 @@ async fn retry_in_order(
             break;
         }
         prove(&pass, prover).await;
-        let again = commit(cx, request, &pass, seq).await;
+        let again = cx.attributed(commit(cx, request, &pass, seq)).await;
         may_retry = discard_if_refused(cx, request, &again, &pass).await;
         // A member that has been told to give slots up since has still made its commit.
         if !is_of_a_member || is_refused(response) {

@@ -170,6 +170,7 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         drop(judged);
         response.throttle_time_ms =
             cx.connection.plain.stay.throttle_ms().max(cx.session.throttle.produce_pause_ms());
+        crate::refusals::report::<ProduceRequest>(&cx, "", &response);
         if request.acks != 0 {
             return Ok(Answer::new(label.encode(&response)?, Some(cx)));
         }

@@ -25,6 +25,7 @@ use crate::clients::greetings::Greeting;
 use crate::clients::kafkajs::stubs::needs_a_whole_answer;
 use crate::error::Error;
 use crate::late::proof::{Bait, once_proved};
+use crate::refusals::{self, Refusable};
 use crate::transactions::unretried;
 use crate::wire::Label;
 use crate::{Standing, fetch, groups, lock, produce, transactions};
@@ -65,8 +66,10 @@ macro_rules! handlers {
                 $((messages::$request::KEY, $min..=$max) => {
                     let (context, request) = arrival.decode::<messages::$request>().await?;
                     Ok(Box::pin(async move {
-                        let frame = label.encode(&$handler(&context, request).await)?;
-                        Ok(Answer::new(frame, Some(context)))
+                        let subject = context.connection.reporter.as_ref().map(|_| request.subject().to_owned());
+                        let response = context.attributed($handler(&context, request)).await;
+                        refusals::report::<messages::$request>(&context, &subject.unwrap_or_default(), &response);
+                        Ok(Answer::new(label.encode(&response)?, Some(context)))
                     }))
                 })*
                 (key, version) => bail!("version {version} of request {key} is not served"),

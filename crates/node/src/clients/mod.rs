@@ -6,6 +6,7 @@ mod calls;
 mod crowding;
 mod kafka_zones;
 mod listings;
+mod overheard;
 
 use std::collections::VecDeque;
 
@@ -31,6 +32,7 @@ pub(crate) struct Clients {
     pub streams: tidelog_protocol::FastMap<ConnId, tidelog_protocol::StreamId>,
     pub census: tidelog_flow::Census,
     pub quotas: tidelog_flow::Quotas,
+    pub overheard: overheard::Overheard,
     /// Recent connections, and by when each must have introduced itself.
     newcomers: VecDeque<(Instant, ConnId)>,
     bulletin: Bulletin,
@@ -50,6 +52,7 @@ impl Clients {
             streams: Default::default(),
             census: Default::default(),
             quotas: Default::default(),
+            overheard: Default::default(),
             newcomers,
             bulletin: Bulletin::new(zone),
             kafka_zones,

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tidelog_protocol::Instant;
-use tidelog_protocol::net::Network;
-use tidelog_protocol::wire::{Bootstrap, Refusal};
+use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::wire::{Bootstrap, NodeFrame, Refusal};
 
 use super::Node;
 
@@ -30,6 +30,17 @@ impl Node {
                 "{seed}, a seed of this node or of its seeds, has not said whether it has a cluster: start it, or take it out of --seeds"
             ))),
         }
+    }
+
+    /// Gives the replies to [the gate's calls](tidelog_protocol::wire::CallId::of_gate), and those that deny a client's. From the
+    /// first time that this is called, the node leaves those for its caller to send.
+    pub fn take_overheard(&mut self) -> Vec<(ConnId, NodeFrame)> {
+        std::mem::take(self.clients.overheard.0.get_or_insert_default())
+    }
+
+    /// Where others reach it.
+    pub fn address(&self) -> &tidelog_protocol::Address {
+        &self.config.advertise
     }
 
     /// For how long the map may have been missing a change that any peer could have told it of.

@@ -4,6 +4,7 @@
 //! frame goes straight through.
 
 mod allowance;
+mod audit;
 mod quota;
 mod rules;
 
@@ -20,8 +21,11 @@ use tidelog_protocol::wire::{
 };
 use tidelog_protocol::{Credential, CredentialId, FastMap, FastSet, Hidden, Instant, Now, codec};
 use tidelog_security::{ClusterKey, Secret};
+use tidelog_trail::{Action, Trail};
 
 use allowance::Allowance;
+pub use audit::Visitor;
+use audit::{Audit, Change};
 use quota::WriteQuota;
 use rules::{Bearer, CUT_OFF};
 
@@ -49,6 +53,7 @@ pub struct Gate {
     was_cut_off: bool,
     /// Connections whose credential the map did not know, and by when it must.
     unknown: VecDeque<(Instant, ConnId)>,
+    audit: Option<Audit>,
 }
 
 /// What the gate keeps of a credential that has used it.
@@ -71,7 +76,31 @@ impl Gate {
             revocations: 0,
             was_cut_off: false,
             unknown: VecDeque::new(),
+            audit: None,
         }
+    }
+
+    /// From now on it records changes, refusals and failed logins, which somebody must [save](tidelog_trail::keep).
+    pub fn audit_in(&mut self, trail: Trail) {
+        self.node.take_overheard();
+        self.audit = Some(Audit::new(trail));
+    }
+
+    /// Where it records them.
+    pub fn trail(&self) -> Option<&Trail> {
+        self.audit.as_ref().map(|it| &it.trail)
+    }
+
+    /// Says who is on a connection, before it is restricted or its login fails.
+    pub fn on_visitor(&mut self, conn: ConnId, visitor: Visitor) {
+        self.audit.iter_mut().for_each(|it| _ = it.visitors.insert(conn, visitor));
+    }
+
+    /// The native client on `conn`, which `claimed` to be that credential, is being turned away.
+    pub fn on_failed_login(&mut self, conn: ConnId, claimed: Option<CredentialId>, why: &str) {
+        let Some(audit) = &mut self.audit else { return };
+        audit.reporter(conn).into_iter().for_each(|it| it.failed_login(claimed, why));
+        audit.visitors.remove(&conn);
     }
 
     /// Whether the credential is valid, if the map can say.
@@ -100,7 +129,10 @@ impl Gate {
         self.restricted.insert(conn, id);
         match self.node.map().credential(id) {
             None => self.unknown.push_back((now.instant + GREETING_TIME, conn)),
-            Some(credential) if credential.revoked => self.expel(now, conn, &revoked(), net),
+            Some(credential) if credential.revoked => {
+                self.on_failed_login(conn, Some(id), &Refusal::revoked().to_string());
+                self.expel(now, conn, &revoked(), net);
+            }
             Some(_) => {}
         }
     }
@@ -127,6 +159,19 @@ impl Gate {
                 return self.expel(now, conn, &NodeFrame::Goodbye("that frame makes no sense".into()), net);
             }
         };
+        let (mut origin, mut action) = (None, None);
+        match (&frame, &mut self.audit) {
+            (ClientFrame::Origin(origin), Some(audit)) => return audit.on_origin(conn, *origin),
+            (ClientFrame::Call(call, _), Some(_)) if call.is_gates() => {
+                let reserved = Refusal::Invalid("that call's id is reserved".into());
+                return net.send(conn, &NodeFrame::Reply(*call, Err(reserved)));
+            }
+            (ClientFrame::Call(_, request), Some(audit)) => {
+                origin = audit.take_origin(conn);
+                action = Action::of(request, |id| Some(self.node.map().stream(id)?.name.clone()));
+            }
+            _ => {}
+        }
         let (mut refusals, is_cut_off) = (Vec::new(), self.is_cut_off(now));
         let open_account = || Account { allowance: Allowance::default(), meters: self.node.meters_of(id) };
         let (map, Account { allowance, meters }) =
@@ -146,8 +191,14 @@ impl Gate {
             written: &meters.written_total,
             now: now.instant,
             has_changed_batches: false,
+            denial: None,
         };
         let (allowed, is_unchanged) = (bearer.screen(frame, &mut refusals), !bearer.has_changed_batches);
+        if let Some((what, why)) = bearer.denial
+            && let Some(reporter) = self.audit.as_ref().and_then(|it| it.reporter(conn))
+        {
+            reporter.refusal(id, action.take().map_or(what.into(), |it| it.words), &why);
+        }
         refusals.extend(quota.and_then(|it| it.notice()));
         refusals.iter().for_each(|refusal| net.send(conn, refusal));
         if let Some(ClientFrame::Call(call, request)) = &allowed
@@ -162,6 +213,12 @@ impl Gate {
             (Some(ClientFrame::Call(call, Request::Admin(AdminRequest::Claim(ticket)))), Some(key)) => {
                 let secret = AdminResponse::Secret(Hidden(key.secret_of(Secret(ticket.0).claims()).0));
                 net.send(conn, &NodeFrame::Reply(call, Ok(Response::Admin(secret))));
+            }
+            (Some(ClientFrame::Call(call, request)), _) if action.is_some() => {
+                let (audit, action) =
+                    self.audit.as_mut().zip(action).expect("only an audit looks for actions");
+                let change = Change { conn, call, credential: id, origin, action };
+                audit.on_change(now, change, request, (&mut self.node, net));
             }
             (Some(ClientFrame::Produce(_)), _) if is_unchanged => self.node.on_frame(now, conn, body, net),
             (Some(rest), _) => self.node.on_frame_from(now, (Some(id), conn), &codec::encode(&rest), net),
@@ -201,6 +258,7 @@ impl Gate {
         {
             if self.restricted.get(&conn).is_some_and(|id| self.node.map().credential(*id).is_none()) {
                 let why = "this node has not heard of that credential";
+                self.on_failed_login(conn, self.restricted.get(&conn).copied(), why);
                 self.expel(now, conn, &NodeFrame::Goodbye(why.into()), net);
             }
         }
@@ -236,17 +294,23 @@ impl Endpoint for Gate {
     fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
         self.restricted.remove(&conn);
         self.gateways.remove(&conn);
+        self.audit.iter_mut().for_each(|it| _ = it.visitors.remove(&conn));
         self.node.on_closed(now, conn, net);
     }
 
     fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {
         self.expel_all_if_cut_off(now, net);
         self.expel_unknown(now, net);
-        let due = self.node.turn(now, net);
+        self.audit.iter_mut().for_each(|it| it.release(now, &mut self.node, net));
+        let mut due = self.node.turn(now, net);
+        if let Some(audit) = &mut self.audit {
+            due = due.min(audit.turn(now, |conn| self.restricted.get(&conn).copied(), &mut self.node, net));
+        }
         self.has_joined = self.has_joined || self.node.is_ready();
         if self.restricted.len() > self.prune_at {
             self.restricted.retain(|&conn, _| net.outbox(conn).is_some());
             self.gateways.retain(|conn| self.restricted.contains_key(conn));
+            self.audit.iter_mut().for_each(|it| it.visitors.retain(|conn, _| net.outbox(*conn).is_some()));
             self.prune_at = 2 * self.restricted.len();
         }
         let revocations = self.node.map().revocations();

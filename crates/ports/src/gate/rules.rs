@@ -8,9 +8,11 @@ use tidelog_protocol::wire::kafka_group::{Action, Rights};
 use tidelog_protocol::wire::kafka_transaction as transaction;
 use tidelog_protocol::wire::{
     Ack, AckStatus, Acks, AdminChange, AdminRequest, Batch, Batches, ClaimStep, ClientFrame, GroupChange,
-    GroupRequest, NodeFrame, Push, Refusal, Request, SlotCall, SlotTask,
+    GroupRequest, NodeFrame, Push, Refusal, Request, Reshard, SlotCall, SlotTask,
 };
-use tidelog_protocol::{Credential, CredentialId, Instant, KinesisChange, PartitionId, Right, StreamId};
+use tidelog_protocol::{
+    AUDIT_STREAM, Credential, CredentialId, Instant, KinesisChange, PartitionId, Right, StreamId,
+};
 
 use super::allowance::{Allowance, answer_bytes, denial_bytes, redirect_bytes};
 use super::quota::record_bytes;
@@ -34,6 +36,8 @@ pub(super) struct Bearer<'a> {
     pub now: Instant,
     /// The frame's batches cannot be passed on as they came.
     pub has_changed_batches: bool,
+    /// What the frame has first been denied, and why.
+    pub denial: Option<(&'static str, String)>,
 }
 
 impl<'a> Bearer<'a> {
@@ -52,22 +56,34 @@ impl<'a> Bearer<'a> {
                 None
             }
             ClientFrame::Call(id, request) => {
-                self.admit_call(request).err().map(|why| NodeFrame::Reply(*id, Err(why)))
+                let refusal = self.admit_call(request).err();
+                refusal
+                    .inspect(|why| self.note("ask about a stream, a group or the cluster", why))
+                    .map(|why| NodeFrame::Reply(*id, Err(why)))
             }
             ClientFrame::Subscribe(wanted) => {
-                let refused = self.on_partition(Right::Consume, wanted.partition).is_err();
-                refused.then_some(NodeFrame::Push(wanted.id, Push::Elsewhere))
+                let refusal = self.on_partition(Right::Consume, wanted.partition).err();
+                refusal
+                    .inspect(|why| self.note("read records", why))
+                    .map(|_| NodeFrame::Push(wanted.id, Push::Elsewhere))
             }
             ClientFrame::Credit(..)
             | ClientFrame::Unsubscribe(_)
             | ClientFrame::Ping
             | ClientFrame::Forwarded(_)
             | ClientFrame::Zone(_)
+            | ClientFrame::Origin(_)
             | ClientFrame::Gather(_) => None,
         };
         let allowed = refusal.is_none().then_some(frame);
         refusals.extend(refusal);
         allowed
+    }
+
+    fn note(&mut self, what: &'static str, refusal: &Refusal) {
+        if let Refusal::Denied(why) = refusal {
+            self.denial.get_or_insert_with(|| (what, why.clone()));
+        }
     }
 
     /// Takes out those that are not allowed, and gives their acks. A malformed one is for the node to refuse.
@@ -92,13 +108,15 @@ impl<'a> Bearer<'a> {
     }
 
     fn admit_batch(&mut self, batch: &Batch<'_>) -> Result<(), AckStatus> {
-        self.may_produce(batch).map_err(|why| match why {
-            // Grants never change, so a batch that is denied cannot have been stored by an earlier attempt.
-            Refusal::Denied(reason) if self.allowance.spend(self.now, || denial_bytes(&reason)) => {
-                AckStatus::Denied(reason)
-            }
-            _ => AckStatus::Unavailable,
-        })?;
+        self.may_produce(batch).inspect_err(|why| self.note("write records", why)).map_err(
+            |why| match why {
+                // Grants never change, so a batch that is denied cannot have been stored by an earlier attempt.
+                Refusal::Denied(reason) if self.allowance.spend(self.now, || denial_bytes(&reason)) => {
+                    AckStatus::Denied(reason)
+                }
+                _ => AckStatus::Unavailable,
+            },
+        )?;
         let may_be_redirected = self.map.settled_since(batch.partition).is_none();
         if may_be_redirected && !self.allowance.spend(self.now, || redirect_bytes(self.map, batch)) {
             return Err(AckStatus::Busy);
@@ -223,28 +241,21 @@ impl<'a> Bearer<'a> {
             Request::Group(GroupRequest::Kafka(..) | GroupRequest::ListKafka(..)) => {
                 self.credential().map(drop)
             }
+            Request::Admin(AdminRequest::Change(_, change, _)) if alters_the_trail(change) => {
+                self.credential()?;
+                Err(Refusal::Denied("only the nodes write, configure or trim the audit trail".into()))
+            }
             Request::Admin(AdminRequest::Change(
                 _,
                 AdminChange::Kinesis(name, KinesisChange::RegisterConsumer(_))
                 | AdminChange::KinesisOfThisStream(name, _, KinesisChange::RegisterConsumer(_)),
                 _,
             )) => self.on_name(Right::Consume, Some(name)),
-            Request::Admin(AdminRequest::Change(
-                _,
-                AdminChange::CreateStream { name, .. }
-                | AdminChange::ConfigureStream(name, _)
-                | AdminChange::AmendStream(name, _)
-                | AdminChange::AmendRevision(name, ..)
-                | AdminChange::DeleteStream(name)
-                | AdminChange::DeleteThisStream(name, _)
-                | AdminChange::DeleteRecords(name, ..)
-                | AdminChange::AcceptTornTransactions(name)
-                | AdminChange::AdmitGroups(name)
-                | AdminChange::Kinesis(name, _)
-                | AdminChange::KinesisOfThisStream(name, ..)
-                | AdminChange::Reshard(name, _),
-                _,
-            )) => self.on_name(Right::Admin, Some(name)),
+            Request::Admin(AdminRequest::Change(_, change, _))
+                if let Some(name) = stream_changed_by(change) =>
+            {
+                self.on_name(Right::Admin, Some(name))
+            }
             // An id belongs to no stream, so the right to write to any will do.
             Request::Admin(AdminRequest::Change(_, AdminChange::IssueProducerIds(_), _)) => {
                 let may_write = self.credential()?.may_write_somewhere();
@@ -289,7 +300,8 @@ impl<'a> Bearer<'a> {
             }
             Standing::Reserved(intent, _) => self.on_stream(right, intent.stream),
             Standing::Paged => self.on_stream(right, self.map.stream_of_paged(id).ok_or_else(behind)?),
-            Standing::Unborn => self.on_name(right, None).map_err(|_| behind()),
+            // It may be the audit trail's, so not even a right on every stream will do.
+            Standing::Unborn => Err(behind()),
             // The node has only that fact to tell.
             Standing::Gone => self.credential().map(drop),
         }
@@ -302,7 +314,7 @@ impl<'a> Bearer<'a> {
             None if self.map.has_deleted(id) => {
                 self.credential().and(Err(Refusal::UnknownStream(format!("#{id}"))))
             }
-            None => self.on_name(right, None).map_err(|_| behind()),
+            None => Err(behind()),
         }
     }
 
@@ -331,6 +343,32 @@ fn tells_of_a_read(batch: &Batch<'_>) -> bool {
         call,
         SlotCall::Claim(ClaimStep::Ask | ClaimStep::Take | ClaimStep::Confirm) | SlotCall::Look(..)
     )
+}
+
+/// The stream whose administrator may make `change`.
+fn stream_changed_by(change: &AdminChange) -> Option<&str> {
+    match change {
+        AdminChange::CreateStream { name, .. }
+        | AdminChange::ConfigureStream(name, _)
+        | AdminChange::AmendStream(name, _)
+        | AdminChange::AmendRevision(name, ..)
+        | AdminChange::DeleteStream(name)
+        | AdminChange::DeleteThisStream(name, _)
+        | AdminChange::DeleteRecords(name, ..)
+        | AdminChange::AcceptTornTransactions(name)
+        | AdminChange::AdmitGroups(name)
+        | AdminChange::Kinesis(name, _)
+        | AdminChange::KinesisOfThisStream(name, ..)
+        | AdminChange::Reshard(name, _) => Some(name),
+        _ => None,
+    }
+}
+
+/// A roll has the trail archived, and an admission lets its readers go on after a restore. Neither touches a record.
+fn alters_the_trail(change: &AdminChange) -> bool {
+    let is_harmless =
+        matches!(change, AdminChange::Reshard(_, Reshard::Roll(_)) | AdminChange::AdmitGroups(_));
+    stream_changed_by(change) == Some(AUDIT_STREAM) && !is_harmless
 }
 
 fn right_for(action: &Action) -> Right {

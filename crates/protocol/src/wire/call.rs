@@ -20,6 +20,19 @@ impl CallId {
     /// The top two bits of an id that is a nonce too. No client counts so high, and a few fixed ids are higher.
     const NONCE_MARK: u64 = 0b10;
 
+    /// The top two bits of the id under which a secured node's gate passes a change on. No client may use one.
+    const GATES_MARK: u64 = 0b01;
+
+    /// The id of a gate's change that has this number.
+    pub fn of_gate(number: u64) -> Self {
+        Self(Self::GATES_MARK << 62 | number)
+    }
+
+    /// Whether it is such an id.
+    pub fn is_gates(self) -> bool {
+        self.0 >> 62 == Self::GATES_MARK
+    }
+
     /// An id that tells its question from every other client's too. It is for a request that has no room for a nonce, from a
     /// client that does not know the cluster's version.
     pub fn unique(random: u64) -> Self {
@@ -272,6 +285,21 @@ pub enum Response {
     CheckObjects(super::ObjectCheck),
     /// Whether it has.
     HasBeenCompacted(bool),
+}
+
+impl Response {
+    /// Whether it is a coordinator's word that the caller may not use a group or a transactional id.
+    pub fn is_denial(&self) -> bool {
+        use super::kafka_group::Error::Unauthorized;
+        use super::kafka_transaction::Error;
+        matches!(
+            self,
+            Self::Group(
+                GroupResponse::Kafka(Err(Unauthorized))
+                    | GroupResponse::Transaction(Err(Error::Unauthorized | Error::Group(Unauthorized)))
+            )
+        )
+    }
 }
 
 /// Who a node is.

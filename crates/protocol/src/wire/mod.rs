@@ -20,6 +20,7 @@ mod greeting;
 mod group;
 mod kin;
 mod lease;
+mod origin;
 mod packed;
 mod parts;
 mod produce;
@@ -47,6 +48,7 @@ pub use greeting::*;
 pub use group::*;
 pub use kin::*;
 pub use lease::{LeaderTime, Lease};
+pub use origin::{Origin, Port};
 pub use packed::{BatchesFrame, PackedBatches};
 pub use parts::Undecoded;
 pub use produce::*;
@@ -78,6 +80,8 @@ pub enum ClientFrame {
     Zone(ClientZone),
     /// A [`Produce`](Self::Produce), compressed.
     ProducePacked(PackedBatches),
+    /// A node's gateway makes its next call for a caller who is here. From anybody else it is ignored.
+    Origin(Origin),
 }
 
 /// From a node to a client.

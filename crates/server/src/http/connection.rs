@@ -35,6 +35,8 @@ pub(super) struct Connection {
     pub routes: Router,
     /// Without one, it is closed after its first request.
     pub place: Option<Arc<Place>>,
+    /// Each request gets it as an extension.
+    pub reporter: Option<tidelog_trail::Reporter>,
     pub node: NodeHandle,
 }
 
@@ -55,7 +57,9 @@ impl Connection {
         // Its credential has too many others. Anything that it is still being sent may be cut off for a newcomer.
         let (unwelcome, place) = (Arc::new(Notify::new()), self.place.clone());
         let (refusal, node) = (unwelcome.clone(), self.node.clone());
-        let service = service_fn(move |request: Request<Incoming>| {
+        let reporter = self.reporter.clone();
+        let service = service_fn(move |mut request: Request<Incoming>| {
+            reporter.iter().for_each(|it| _ = request.extensions_mut().insert(it.clone()));
             let in_hand = requests.upgrade().inspect(|asked| asked.notify_one());
             let answering = are_within_limits(request.headers()).then(|| routes.call(with_host(request)));
             let (place, refusal, node) =

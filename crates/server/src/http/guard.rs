@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::to_bytes;
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderName, Method, StatusCode, header};
@@ -12,7 +13,10 @@ use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use http_body_util::{BodyExt, Limited};
+use tidelog_protocol::CredentialId;
+use tidelog_protocol::wire::Refusal;
 use tidelog_security::{ClusterKey, Proof, Secret};
+use tidelog_trail::Reporter;
 
 use crate::NodeHandle;
 
@@ -76,15 +80,37 @@ pub(super) async fn require_credential(
 ) -> Response {
     let challenge = [(header::WWW_AUTHENTICATE, r#"Basic realm="tidelog""#)];
     let refusal = (StatusCode::UNAUTHORIZED, challenge, "give a valid credential's id and secret\n");
-    let Some(id) = basic_proof(&request).and_then(|proof| proof.verify(&key)) else {
+    let (reporter, (claimed, secret)) =
+        (request.extensions().get::<Reporter>().cloned(), basic_login(&request).unwrap_or_default());
+    let Some(id) = claimed.zip(secret).and_then(|(id, secret)| Proof { id, secret }.verify(&key)) else {
+        // A browser first asks without, to learn that it must log in.
+        if request.headers().contains_key(header::AUTHORIZATION) {
+            reporter
+                .iter()
+                .for_each(|it| it.failed_login(claimed, "these are not credentials of this cluster"));
+        }
         return refuse(request, refusal).await;
     };
     match node.credential(id).await {
         Some(credential) if !credential.revoked => {
             request.extensions_mut().insert(credential);
-            (axum::Extension(id), next.run(request).await).into_response()
+            let (method, uri) = (request.method().clone(), request.uri().clone());
+            let mut answer = next.run(request).await;
+            if let Some(reporter) = reporter.filter(|_| answer.status() == StatusCode::FORBIDDEN) {
+                let why = to_bytes(std::mem::take(answer.body_mut()), usize::MAX).await.unwrap_or_default();
+                reporter.refusal(
+                    id,
+                    format!("{method} {}", uri.path()),
+                    String::from_utf8_lossy(&why).trim(),
+                );
+                *answer.body_mut() = why.into();
+            }
+            (axum::Extension(id), answer).into_response()
         }
-        Some(_) => refuse(request, refusal).await,
+        Some(_) => {
+            reporter.iter().for_each(|it| it.failed_login(Some(id), &Refusal::revoked().to_string()));
+            refuse(request, refusal).await
+        }
         None => {
             let why = "this node is starting, is stuck, or has not heard of that credential\n";
             refuse(request, (StatusCode::SERVICE_UNAVAILABLE, why)).await
@@ -92,10 +118,10 @@ pub(super) async fn require_credential(
     }
 }
 
-fn basic_proof(request: &Request) -> Option<Proof> {
+fn basic_login(request: &Request) -> Option<(Option<CredentialId>, Option<Secret>)> {
     let pair = STANDARD.decode(text(request, header::AUTHORIZATION)?.strip_prefix("Basic ")?).ok()?;
     let (id, secret) = str::from_utf8(&pair).ok()?.split_once(':')?;
-    Some(Proof { id: id.parse().ok()?, secret: Secret::parse(secret)? })
+    Some((id.parse().ok(), Secret::parse(secret)))
 }
 
 fn text(request: &Request, name: HeaderName) -> Option<&str> {

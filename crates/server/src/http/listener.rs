@@ -7,7 +7,9 @@ use std::collections::VecDeque;
 
 use axum::Router;
 use tidelog_protocol::timing::RETRY;
+use tidelog_protocol::wire::{Origin, Port};
 use tidelog_security::NodeIdentity;
+use tidelog_trail::{Reporter, Trail};
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 
@@ -41,6 +43,7 @@ pub(super) struct Listener {
     pub socket: TcpListener,
     pub places: Places,
     pub identity: Option<NodeIdentity>,
+    pub trail: Option<Trail>,
     pub node: crate::NodeHandle,
     pub routes: Router,
     pub overflow_routes: Router,
@@ -52,7 +55,7 @@ impl Listener {
         tokio::spawn(places.clone().shed_when_overdrawn());
         let mut overflow = VecDeque::<JoinHandle<()>>::new();
         loop {
-            let Ok((socket, _)) = self.socket.accept().await else {
+            let Ok((socket, peer)) = self.socket.accept().await else {
                 tokio::time::sleep(RETRY).await;
                 continue;
             };
@@ -64,7 +67,9 @@ impl Listener {
             let is_overflow = place.is_none();
             let routes = if is_overflow { &self.overflow_routes } else { &self.routes }.clone();
             let tls = self.identity.as_ref().map(|identity| identity.http_acceptor().into());
-            let serving = Connection { routes, place, node: self.node.clone() }.serve(socket, tls);
+            let origin = Origin { port: Port::Http, address: peer.ip() };
+            let reporter = self.trail.clone().map(|trail| Reporter { trail, origin });
+            let serving = Connection { routes, place, reporter, node: self.node.clone() }.serve(socket, tls);
             let task = tokio::spawn(async move {
                 tokio::select! {
                     ending = serving => if let Err(error) = ending {

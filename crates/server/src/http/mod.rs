@@ -62,7 +62,7 @@ impl std::fmt::Debug for Routes {
 pub(crate) fn start(
     socket: std::net::TcpListener,
     places: Places,
-    identity_file: Option<&IdentityFile>,
+    (identity_file, trail): (Option<&IdentityFile>, Option<tidelog_trail::Trail>),
     extra: Routes,
     (node, writes, clock_start): (NodeHandle, Writes, std::time::Instant),
     closed_by: closure::ClosedBy,
@@ -96,7 +96,7 @@ pub(crate) fn start(
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(threads).thread_name(THREAD_NAME).enable_all().build()?;
     let socket = runtime.block_on(async { TcpListener::from_std(socket) })?;
-    runtime.spawn(Listener { socket, places, identity, node, routes, overflow_routes }.run());
+    runtime.spawn(Listener { socket, places, identity, trail, node, routes, overflow_routes }.run());
     Ok(runtime)
 }
 

@@ -46,6 +46,8 @@ pub(super) struct Connection {
     /// What its reads of that pipe have left unused.
     saved_bytes: usize,
     pub party: Party,
+    /// Where it was accepted from. A socket that has been reset no longer says.
+    pub peer: Option<std::net::IpAddr>,
     /// The other end is known to be in another zone.
     pub crosses_zones: bool,
     /// The deputy may speak on it.
@@ -86,6 +88,7 @@ impl Connection {
             piped_bytes: 0,
             saved_bytes: 0,
             party,
+            peer: None,
             crosses_zones: false,
             has_deputy: false,
             received_bytes: 0,

@@ -1,5 +1,6 @@
 //! Takes one connection's frames to the service, once it is known who sends them.
 
+use tidelog_ports::Visitor;
 use tidelog_protocol::inbox::Frames;
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{ClientFrame, Greeting, NO_ROOM, NodeFrame, Role};
@@ -8,7 +9,7 @@ use tidelog_security::Proof;
 
 use super::connection::{Party, Trust};
 use super::table::Table;
-use super::{Limits, Service};
+use super::{Keys, Limits, Service};
 use crate::descriptors::{Purpose, spare_for};
 use crate::places;
 
@@ -54,14 +55,21 @@ impl<S: Service> Frames for Delivery<'_, S> {
 
 #[allow(clippy::result_large_err, reason = "it happens once to a connection")]
 impl<S: Service> Delivery<'_, S> {
-    fn check_proof(&self, body: &[u8]) -> Result<Party, NodeFrame> {
-        let proven = self
-            .table
-            .keys
-            .as_ref()
-            .and_then(|keys| codec::decode::<Proof>(body).ok()?.verify(keys.cluster_key()));
-        let id =
-            proven.ok_or_else(|| NodeFrame::Denied("these are not credentials of this cluster".into()))?;
+    fn check_proof(&mut self, body: &[u8]) -> Result<Party, NodeFrame> {
+        let proof = codec::decode::<Proof>(body).ok();
+        let shown = proof.as_ref().zip(self.table.keys.as_ref().map(Keys::cluster_key));
+        let visitor = match self.table.open.get(&self.conn).and_then(|it| it.peer) {
+            Some(address) if !shown.is_some_and(|(proof, key)| proof.is_a_deputys(key)) => {
+                Visitor::At(address)
+            }
+            _ => Visitor::Deputy(None),
+        };
+        self.service.on_visitor(self.conn, visitor);
+        let Some(id) = shown.and_then(|(proof, key)| proof.verify(key)) else {
+            let why = "these are not credentials of this cluster";
+            self.service.on_failed_login(self.conn, proof.map(|it| it.id), why);
+            return Err(NodeFrame::Denied(why.into()));
+        };
         Ok(Party::Stranger(Trust::Credential(id)))
     }
 
@@ -92,7 +100,10 @@ impl<S: Service> Delivery<'_, S> {
         let party = match role {
             Role::Node | Role::WaitingNode(_) if trust == Trust::Full => Party::Node,
             Role::Node | Role::WaitingNode(_) => {
-                return Err(NodeFrame::Denied("only a node's certificate lets a node in".into()));
+                let why = "only a node's certificate lets a node in";
+                let claimed = if let Trust::Credential(id) = trust { Some(id) } else { None };
+                self.service.on_failed_login(self.conn, claimed, why);
+                return Err(NodeFrame::Denied(why.into()));
             }
             Role::Client if !self.has_room_for(trust) => {
                 return Err(NodeFrame::Goodbye(NO_ROOM.into()));

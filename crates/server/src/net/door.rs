@@ -91,8 +91,9 @@ impl Door {
                 self.accept_at = now + RETRY;
                 return self.hurry_strangers(now, table);
             }
-            match self.listener.accept().and_then(|(socket, _)| table.accept(socket, now)) {
-                Ok(conn) => {
+            match self.listener.accept().and_then(|(socket, peer)| Ok((table.accept(socket, now)?, peer))) {
+                Ok((conn, peer)) => {
+                    table.open.get_mut(&conn).into_iter().for_each(|it| it.peer = Some(peer.ip()));
                     self.is_failing = false;
                     self.strangers.push_back((now + self.limits.greeting_time, conn));
                     on_accepted(conn);

@@ -35,7 +35,7 @@ use std::time::Duration;
 
 use mio::{Events, Poll, Registry};
 use rustix::event::{PollFd, PollFlags};
-use tidelog_ports::Gate;
+use tidelog_ports::{Gate, Visitor};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::POLL;
 use tidelog_protocol::{CredentialId, Instant, Now};
@@ -106,6 +106,12 @@ pub(crate) trait Service: Endpoint {
 
     /// The client that is about to be restricted is this node's own Kafka gateway.
     fn on_gateway(&mut self, _: ConnId) {}
+
+    /// Says who is on a connection that has shown a proof.
+    fn on_visitor(&mut self, _: ConnId, _: Visitor) {}
+
+    /// That visitor, who claimed to be this credential, is being turned away.
+    fn on_failed_login(&mut self, _: ConnId, _: Option<CredentialId>, _why: &str) {}
 }
 
 impl Service for Gate {
@@ -131,6 +137,14 @@ impl Service for Gate {
 
     fn on_gateway(&mut self, conn: ConnId) {
         Gate::on_gateway(self, conn);
+    }
+
+    fn on_visitor(&mut self, conn: ConnId, visitor: Visitor) {
+        Gate::on_visitor(self, conn, visitor);
+    }
+
+    fn on_failed_login(&mut self, conn: ConnId, claimed: Option<CredentialId>, why: &str) {
+        Gate::on_failed_login(self, conn, claimed, why);
     }
 }
 

@@ -104,6 +104,9 @@ fn rate(text: &str) -> Result<Rate, &'static str> {
 
 /// Any other text would give a right that opens nothing.
 fn streams(pattern: &str) -> Result<String, String> {
+    if pattern == tidelog_protocol::AUDIT_STREAM {
+        return Ok(pattern.into());
+    }
     let checked = Stream::check_name(&pattern.replace('*', "_"));
     checked.map(|()| pattern.into()).map_err(|rule| format!("{rule}, and `*` stands for any text"))
 }

@@ -1,5 +1,6 @@
 //! One module for each command: its `Args`, and a `run` that carries them out.
 
+pub mod audit;
 pub mod bench;
 pub mod certs;
 pub mod cluster;

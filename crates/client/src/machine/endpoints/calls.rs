@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{ACK_TIMEOUT, DOWN_AFTER, IDLE_TIMEOUT, REQUEST_TIMEOUT, RETRY};
 use tidelog_protocol::wire::{
-    AdminRequest, CallId, ClientFrame, GroupChange, GroupRequest, Refusal, Request, Response,
+    AdminRequest, CallId, ClientFrame, GroupChange, GroupRequest, Origin, Refusal, Request, Response,
 };
 use tidelog_protocol::{Instant, Random, codec, frame};
 
@@ -38,6 +38,7 @@ pub(super) struct Calls {
 #[derive(Debug)]
 struct OpenCall {
     request: Request,
+    origin: Option<Origin>,
     due: Instant,
     backoff: Backoff,
     /// When the present node was first asked.
@@ -67,6 +68,7 @@ impl Calls {
         }
         let call = OpenCall {
             request,
+            origin: None,
             due: Instant(0),
             backoff: Backoff::default(),
             asked_at: None,
@@ -77,6 +79,10 @@ impl Calls {
         };
         self.open.insert(id, call);
         id
+    }
+
+    pub fn set_origin(&mut self, id: CallId, origin: Option<Origin>) {
+        self.open.entry(id).and_modify(|call| call.origin = origin);
     }
 
     pub fn cancel(&mut self, id: CallId) {
@@ -162,6 +168,7 @@ impl Calls {
                 let Some(rest) = left.checked_sub(1) else { continue };
                 *left = rest;
             }
+            call.origin.into_iter().for_each(|origin| net.send(conn, &ClientFrame::Origin(origin)));
             net.send(conn, &ClientFrame::Call(*id, call.request.clone()));
             call.asked_at.get_or_insert(now);
             (call.is_awaited, call.is_in_doubt) = (true, call.is_in_doubt || call.is_change());

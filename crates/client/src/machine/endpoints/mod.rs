@@ -251,6 +251,11 @@ impl Endpoints {
         self.calls.open_as(CallId::unique(rand::Rng::random(&mut self.random)), request)
     }
 
+    /// Says for whom a gateway makes a call.
+    pub(crate) fn set_origin(&mut self, id: CallId, origin: Option<tidelog_protocol::wire::Origin>) {
+        self.calls.set_origin(id, origin);
+    }
+
     /// Stops asking. No answer to the call will be given.
     pub fn cancel(&mut self, id: CallId) {
         self.calls.cancel(id);

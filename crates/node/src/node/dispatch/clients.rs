@@ -109,6 +109,7 @@ impl Node {
                 signals::on_forwarded(caller, &bytes, &self.map, &mut self.cx)
             }
             Ok(ClientFrame::Zone(zone)) => self.clients.on_zone(conn, zone),
+            Ok(ClientFrame::Origin(_)) => {}
             Ok(ClientFrame::Ping) => self.answer(caller, NodeFrame::Pong.into()),
             Ok(ClientFrame::Gather(count)) => self.batcher.gather_acks(conn, count),
             Err(undecoded) => match undecoded.answer() {

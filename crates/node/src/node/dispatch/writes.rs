@@ -207,6 +207,9 @@ impl Node {
                     self.shards.on_notices_answered(cx.now.instant, answer, self.map.map())
                 }
                 Answer::Frame(_) if caller.conn == ConnId::SEVERAL => {}
+                Answer::Frame(frame) if self.clients.overheard.wants(&frame) => {
+                    self.clients.overheard.push(caller.conn, *frame)
+                }
                 Answer::Frame(frame) => self.batcher.hold_answer(caller.conn, *frame),
                 Answer::Acks(acks) => self.batcher.hold_acks(acks),
             };

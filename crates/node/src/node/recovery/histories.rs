@@ -63,6 +63,7 @@ pub(in crate::node) fn is_for_an_operator(frame: &ClientFrame) -> bool {
         frame,
         ClientFrame::Ping
             | ClientFrame::Zone(_)
+            | ClientFrame::Origin(_)
             | ClientFrame::Call(
                 _,
                 Identify | Members | Waits | GiveUp(_) | Reopen | Admin(AdminRequest::Status)

@@ -16,6 +16,7 @@ use tidelog_protocol::Address;
 use tidelog_protocol::pipe::PipeListener;
 use tidelog_security::NodeIdentity;
 use tidelog_server::{IdentityFile, KafkaService, NodeConfig, Options, Routes, Security};
+use tidelog_trail::Trail;
 
 use crate::usage::Usage;
 use crate::{logging, session, units};
@@ -102,6 +103,9 @@ pub struct Args {
     /// This node's file from `tidelog certs`. It turns on TLS and credentials, and may be replaced while the node runs
     #[arg(long, env = "TIDELOG_IDENTITY", value_name = "FILE")]
     identity: Option<PathBuf>,
+    /// With --identity, how long the audit trail is kept. Give every node the same
+    #[arg(long, env = "TIDELOG_AUDIT_RETENTION", value_name = "TIME", value_parser = units::age, default_value = "400d")]
+    audit_retention: Duration,
     /// Listen beyond this machine with no TLS or credentials. Anyone who can connect can do anything
     #[arg(long, env = "TIDELOG_INSECURE", value_parser = BoolishValueParser::new())]
     insecure: bool,
@@ -145,6 +149,7 @@ pub fn run(mut args: Args) -> Result<()> {
     let options = Options {
         node: config,
         security: args.security()?,
+        trail: args.identity.is_some().then(Trail::default),
         dir: args.dir.expect("it is required unless there is an action"),
         run_dir: args.run_dir,
         listen: args.listen,
@@ -163,7 +168,16 @@ pub fn run(mut args: Args) -> Result<()> {
     let pipes = PipeListener::default();
     let own_client = client.within_node(&options.node.advertise, pipes.clone());
     let service = tidelog_kafka::Service::new((&own_client, &client), identity, memory_bytes, is_restart)
-        .auto_creating(args.kafka_auto_create);
+        .auto_creating(args.kafka_auto_create)
+        .reporting_to(options.trail.clone());
+    if let Some((trail, identity)) = options.trail.clone().zip(identity) {
+        let credentials = Some(identity.own_credentials());
+        keep_trail(
+            trail,
+            client.with(ClientOptions { credentials, ..Default::default() }),
+            args.audit_retention,
+        )?;
+    }
     let read_topic = (!args.skip_topic_reads).then(|| topic_reader(&client, identity));
     match tidelog_server::run(options, routes, Some(KafkaService { gateway: service, pipes }), read_topic) {
         Err(why) if why.is::<tidelog_server::Suspended>() => start_again(why),
@@ -183,6 +197,12 @@ fn start_again(why: anyhow::Error) -> Result<()> {
         let _ = std::process::Command::new(program).arg0(&args[0]).args(&args[1..]).envs(told).exec();
     }
     Err(why.context("start this node again"))
+}
+
+fn keep_trail(trail: Trail, client: Client, retention: Duration) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let keeping = move || runtime.block_on(tidelog_trail::keep(trail, client, retention));
+    Ok(std::thread::Builder::new().name("audit".into()).spawn(keeping).map(drop)?)
 }
 
 fn topic_reader(client: &Client, identity: Option<&NodeIdentity>) -> tidelog_server::ReadTopic {

@@ -1,5 +1,6 @@
 //! What one caller can and cannot do to a node, and to the others.
 
+mod audit;
 mod crowds;
 pub(crate) mod kafka;
 mod memory;
