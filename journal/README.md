@@ -212,6 +212,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Whose a consumer group is](whose-a-group-is.md)
 - [Security](security.md)
 - [The audit trail is a stream, and a change waits for it](the-audit-trail.md)
+- [Rights change, and a connection's do not](rights-that-change.md)
 - [No request may cost much more than its size](hostile-requests.md)
 - [Watching a cluster: one figure for health](watching-a-cluster.md)
 - Bugs:

@@ -34,13 +34,24 @@ NAMES = {call: f"bills-{number:03}" for number, call in enumerate(TABLE)}
 CALLS_AT_ONCE = 40
 EVERYWHERE = {"producer of all", "consumer of all"}
 ALLOWED = {
-    "any credential": {"monitor", "neighbour", "producer", "consumer", "owner", *EVERYWHERE},
+    "any credential": {
+        "monitor",
+        "neighbour",
+        "watcher",
+        "maker",
+        "producer",
+        "consumer",
+        "owner",
+        *EVERYWHERE,
+    },
+    "describe": {"watcher", "maker", "producer", "consumer", "owner", *EVERYWHERE},
+    "create": {"maker", "owner"},
     "produce or consume": {"producer", "consumer", "owner", *EVERYWHERE},
     "produce": {"producer", "producer of all", "owner"},
     "produce on any stream": {"neighbour", "producer", "producer of all", "owner"},
     "consume": {"consumer", "consumer of all", "owner"},
     "admin": {"owner"},
-    "produce or consume on `'*'`": EVERYWHERE,
+    "describe on `'*'`": EVERYWHERE,
     "consume on `'*'`": {"consumer of all"},
     "admin on `'*'`": set(),
     "no credential": set(),
@@ -160,6 +171,8 @@ def served_by(side: Side) -> dict[int, int]:
 
 
 def kafka_requests(name: str, holder: Holder) -> dict[str, Message]:
+    acl = dict(Operation=3, PermissionType=3)
+    any_acl = acl | dict(ResourceTypeFilter=1, PatternTypeFilter=1)
     member, slot = dict(GroupId=name, MemberId="member"), dict(PartitionIndex=0)
     change = dict(
         Resources=[
@@ -199,6 +212,9 @@ def kafka_requests(name: str, holder: Holder) -> dict[str, Message]:
         "AlterConfigs": change,
         "IncrementalAlterConfigs": change,
         "DeleteRecords": dict(Topics=[dict(Name=name, Partitions=[slot | dict(Offset=1)])], TimeoutMs=60_000),
+        "DescribeAcls": any_acl,
+        "CreateAcls": dict(Creations=[acl]),
+        "DeleteAcls": dict(Filters=[any_acl]),
         "DeleteGroups": dict(GroupsNames=[name]),
         "OffsetDelete": dict(GroupId=name, Topics=[dict(Name=name, Partitions=[slot])]),
     }
@@ -219,6 +235,8 @@ def issue_logins(node: SecuredNodes, names: list[str]) -> dict[str, Login]:
     rights = {
         "monitor": ["--monitor"],
         "neighbour": ["--admin", "another"],
+        "watcher": ["--describe", streams],
+        "maker": ["--create", streams],
         "producer": ["--produce", streams],
         "consumer": ["--consume", streams],
         "producer of all": ["--produce", "*"],

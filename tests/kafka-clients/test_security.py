@@ -1,11 +1,11 @@
-"""SASL/PLAIN over TLS, with tidelog's credentials and their rights."""
+"""SASL over TLS, with tidelog's credentials and their rights."""
 
 import secrets
 
 import pytest
 from confluent_kafka import KafkaException
 from confluent_kafka.admin import AdminClient, NewTopic
-from programs import read, wait_for
+from programs import Site, read, wait_for
 
 
 @pytest.fixture
@@ -93,3 +93,27 @@ def test_a_client_that_overdraws_its_quotas_loses_and_repeats_nothing(site, clie
     written = writer.finish().records()
     reader = site.client(client, "read", topic, credential=tenant)
     assert len(written) == 800 and sorted(written) == sorted(read(reader, 800))
+
+
+@pytest.mark.parametrize(
+    ("client", "bits"), [("java", 256), ("java", 512), ("confluent", 256), ("confluent", 512), ("franz", 512)]
+)
+def test_scram_takes_a_credentials_secret_and_no_other(site: Site, client: str, bits: int) -> None:
+    topic = site.create(f"scram-{client}-{bits}", 1)
+    user, password = site.nodes.issue(topic, "--produce", topic)
+
+    def write(secret: str):
+        settings = site.settings(client, (user, secret)) | {"sasl.mechanism": f"SCRAM-SHA-{bits}"}
+        settings = {name: it.replace("plain.Plain", "scram.Scram") for name, it in settings.items()}
+        writer = site.client(client, "write", topic, settings, (user, secret))
+        writer.send([f"van {secret}"])
+        return writer
+
+    def failures() -> list[dict]:
+        return [it for it in site.nodes.json("audit") if it["credential"] == topic]
+
+    write(secrets.token_hex(32))
+    wait_for(failures, lambda: "no login has failed")
+    assert {it["outcome"] for it in failures()} == {"login_failed"}
+    assert len(write(password).finish().records()) == 1
+    assert site.nodes.tidelog("consume", topic, "--until-end").split() == ["van", password]

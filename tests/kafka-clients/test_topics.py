@@ -109,10 +109,14 @@ def test_what_cannot_be_done_is_refused_with_kafkas_errors(site):
 
 
 def test_other_calls_are_refused_at_once(site):
-    acls = site.start(
-        "acls", *JAVA, "org.apache.kafka.tools.AclCommand", "--bootstrap-server", site.bootstrap, "--list"
-    )
-    assert "UnsupportedVersionException" in acls.finish().output.read_text()
+    for tool, words, error in [
+        ("AclCommand", ["--list"], "SecurityDisabledException"),
+        ("reassign.ReassignPartitionsCommand", ["--list"], "UnsupportedVersionException"),
+    ]:
+        command = [*JAVA, f"org.apache.kafka.tools.{tool}", "--bootstrap-server", site.bootstrap, *words]
+        program = site.start(tool, *command)
+        program.process.wait(180)
+        assert error in program.output.read_text() + program.complaint()
 
 
 def test_many_topics_are_deleted_at_once(site):

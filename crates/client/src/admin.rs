@@ -529,6 +529,16 @@ impl Admin {
         Ok(Proof { id, secret: Secret(secret.0) })
     }
 
+    /// Changes a credential's rights, and keeps its secret. If some node has not heard of a withdrawal by the call's timeout, it
+    /// fails with [`Error::TimedOut`] and names that node. The rights are withdrawn all the same.
+    pub async fn change_rights(
+        &self,
+        id: CredentialId,
+        change: tidelog_protocol::RightsChange,
+    ) -> Result<(), Error> {
+        self.change_everywhere(AdminChange::ChangeRights(id, change)).await
+    }
+
     /// Revokes a credential for good. Each node closes its connections as soon as it hears. If some have not by the call's
     /// timeout, it fails with [`Error::TimedOut`] and names them. The credential is revoked all the same.
     pub async fn revoke_credential(&self, id: CredentialId) -> Result<(), Error> {

@@ -285,6 +285,8 @@ pub enum Edit {
     AllowWrites,
     /// Takes each group that has no commits in a stream for a new one, until the next loss.
     AdmitGroups(StreamId),
+    /// Changes a credential's rights.
+    ChangeRights(CredentialId, tidelog_protocol::RightsChange),
 }
 
 /// What takes the place of a sealed partition's object.

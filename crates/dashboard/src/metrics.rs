@@ -37,7 +37,7 @@ impl StreamMetrics {
     /// Prometheus text for a caller **who has proved who it is**. It is empty if the cluster gives no figures.
     pub async fn text(self, caller: Option<Credential>) -> String {
         let surveyor = match caller {
-            Some(monitor) if monitor.grants.is_empty() => {
+            Some(monitor) if monitor.is_monitor() => {
                 let (own, surveyor) = &*self.of_monitors;
                 surveyor.get_or_init(|| Surveyor::new(own.admin())).clone()
             }

@@ -8,7 +8,7 @@
 //! | `connection`, `task`, `turns`, `transfer`, `arrival`, `wire` | how requests arrive and answers leave |
 //! | `standing` | what the gateway asks of its node, and of a socket |
 //! | `records` | how records are batched and compressed |
-//! | `sasl`, `refusals` | who is asking, and what the audit trail hears of it |
+//! | `sasl`, `scram`, `refusals` | who is asking, and what the audit trail hears of it |
 //! | `requests` | which requests are served, and those about topics and brokers |
 //! | `produce` | how batches are stored once and in order, with a producer id or without |
 //! | `fetch` | how records are read, and offsets looked for |
@@ -17,9 +17,10 @@
 //! | `late` | how a request that its client has given up is kept from changing anything newer |
 //! | `clients` | which library a client is, and what that does where the protocol leaves it open |
 //! | `brokers` | which nodes a client is sent to, and how it hears that one is lost |
-//! | `settings` | what Kafka calls a stream's settings |
+//! | `settings`, `acls` | what Kafka calls a stream's settings, and a credential's rights |
 //! | `session`, `room`, `share`, `quota` | one caller's connections, memory, time and bytes a second |
 
+mod acls;
 mod arrival;
 mod brokers;
 mod clients;
@@ -38,6 +39,7 @@ mod refusals;
 mod requests;
 mod room;
 mod sasl;
+mod scram;
 mod session;
 mod settings;
 mod share;
@@ -57,7 +59,7 @@ use futures_util::future::BoxFuture;
 use tidelog_client::{Client, ClientOptions, Deputy, PoolOptions, SpareIds};
 use tidelog_protocol::timing::BACKOFF;
 use tidelog_protocol::wire::{GREETING_TIME, Origin, Port};
-use tidelog_security::{ClusterKey, NodeIdentity};
+use tidelog_security::NodeIdentity;
 use tidelog_trail::{Reporter, Trail};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 use tokio::time::{Instant, timeout};
@@ -90,7 +92,7 @@ const READ_BUFFER_BYTES: usize = 4 << 10;
 pub struct Service {
     deputy: Deputy<Session>,
     /// With it, clients must authenticate.
-    key: Option<ClusterKey>,
+    keys: Option<sasl::Keys>,
     /// Unless this is the node's first run.
     restarted_at: Option<Instant>,
     hang_ups: Arc<HangUps>,
@@ -128,7 +130,7 @@ impl Service {
         Self {
             // Clients are spread over the nodes already, so another entry node would only add a hop.
             deputy: Deputy::with(client.with(options).pinned(), identity.cloned(), session),
-            key: identity.map(|identity| identity.cluster_key().clone()),
+            keys: identity.map(|identity| sasl::Keys::new(identity.cluster_key().clone())),
             restarted_at: is_restart.then(Instant::now),
             hang_ups: Arc::default(),
             spare_ids: SpareIds::default(),
@@ -197,7 +199,7 @@ impl Service {
             let mut greeting = (Contests::default(), Software::default(), Greeting::None);
             let origin = Origin { port: Port::Kafka, address: peer };
             let reporter = self.trail.clone().map(|trail| Box::new(Reporter { trail, origin }));
-            let (caller, session) = match &self.key {
+            let (caller, session) = match &self.keys {
                 Some(key) => {
                     let authenticating = sasl::authenticate(
                         &mut input,

@@ -37,9 +37,11 @@ impl Operations {
     }
 
     pub fn on_topic(&self, name: &str) -> i32 {
-        self.with(Right::Consume, Some(name), READ | DESCRIBE | DESCRIBE_CONFIGS)
-            | self.with(Right::Produce, Some(name), WRITE | DESCRIBE | DESCRIBE_CONFIGS)
-            | self.with(Right::Admin, Some(name), CREATE | DELETE | ALTER | ALTER_CONFIGS)
+        self.with(Right::Consume, Some(name), READ)
+            | self.with(Right::Produce, Some(name), WRITE)
+            | self.with(Right::Describe, Some(name), DESCRIBE | DESCRIBE_CONFIGS)
+            | self.with(Right::Create, Some(name), CREATE)
+            | self.with(Right::Admin, Some(name), DELETE | ALTER | ALTER_CONFIGS)
     }
 
     /// For a group that it may describe. Only the coordinator knows whether lesser administrators may delete that.

@@ -87,6 +87,9 @@ macro_rules! places {
     (@own $response:ident $see:ident) => {
         $see("", $response.error_code)
     };
+    (@each $response:ident $see:ident $list:ident) => {
+        $response.$list.iter().for_each(|it| $see("", it.error_code))
+    };
     (@each $response:ident $see:ident $list:ident $name:ident) => {
         $response.$list.iter().for_each(|it| $see(it.$name.text(), it.error_code))
     };
@@ -117,6 +120,9 @@ places! {
     AlterConfigsRequest { each(responses, resource_name) }
     DeleteRecordsRequest { parts(topics, name, partitions) }
     DescribeLogDirsRequest { own() }
+    DescribeAclsRequest { own() }
+    CreateAclsRequest { each(results) }
+    DeleteAclsRequest { each(filter_results) }
     FindCoordinatorRequest {}
     JoinGroupRequest about group_id { own() }
     SyncGroupRequest about group_id { own() }

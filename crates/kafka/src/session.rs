@@ -111,8 +111,12 @@ impl Session {
 
     /// For work that the cluster could not refuse: a trial, or a search with the node's own rights.
     pub async fn check_right_to_change(&self, name: &str) -> Result<()> {
+        self.check_right(Right::Admin, name).await
+    }
+
+    pub async fn check_right(&self, right: Right, name: &str) -> Result<()> {
         let Some(credential) = self.credential().await? else { return Ok(()) };
-        Ok(credential.require(Right::Admin, Some(name)).map_err(tidelog_client::Error::from)?)
+        Ok(credential.require(right, Some(name)).map_err(tidelog_client::Error::from)?)
     }
 
     /// The topic as it was at most two seconds ago.

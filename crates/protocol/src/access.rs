@@ -23,7 +23,7 @@ impl CredentialId {
     pub const FIRST: Self = Self(0);
 }
 
-/// What the holder of a secret may do. Its grants never change: issue another, and revoke this one.
+/// What the holder of a secret may do.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 #[legacy(legacy)]
 #[named_in_text]
@@ -47,6 +47,34 @@ pub struct Credential {
     /// What it has from earlier credentials. The map sets it, and ignores what a client gives.
     #[number(3)]
     pub succession: Succession,
+    /// How often rights have been withdrawn from it. Only the map sets this too.
+    #[number(4)]
+    pub withdrawals: u64,
+}
+
+/// Some of a credential's rights, as it lists them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RightSet {
+    /// Over streams.
+    pub grants: Vec<Grant>,
+    /// Patterns of [consumer groups](Credential::groups).
+    pub groups: Vec<String>,
+}
+
+/// A change to a credential's rights. Its secret stays the same.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RightsChange {
+    /// Adds those that it lacks.
+    Grant(RightSet),
+    /// Takes these away. It must have each of them, in the same words.
+    Withdraw(RightSet),
+}
+
+impl RightSet {
+    /// Each as people write it, such as `consume:fleet.*` or `groups:billing`.
+    pub fn words(&self) -> impl Iterator<Item = String> {
+        self.grants.iter().map(Grant::to_string).chain(self.groups.iter().map(|it| format!("groups:{it}")))
+    }
 }
 
 /// What a credential has from the one that it replaces, and from earlier ones of its name.
@@ -116,8 +144,12 @@ pub enum Right {
     Produce,
     /// Reading records, alone or in a group.
     Consume,
-    /// Both of those, and creating, configuring, resharding and deleting.
+    /// Every other right, and configuring, resharding and deleting.
     Admin,
+    /// Seeing its settings, its partitions and where those end. Any other right includes this.
+    Describe,
+    /// Creating it.
+    Create,
 }
 
 /// A secret on its way over the wire. It never shows in a log.
@@ -127,8 +159,8 @@ pub struct Hidden(pub [u8; 32]);
 impl Credential {
     /// A valid one that has only these grants.
     pub fn new(id: CredentialId, name: &str, grants: Vec<Grant>) -> Self {
-        let (revoked, quota, groups, replaces, succession) = Default::default();
-        Self { id, name: name.into(), grants, revoked, quota, groups, replaces, succession }
+        let (revoked, quota, groups, replaces, succession, withdrawals) = Default::default();
+        Self { id, name: name.into(), grants, revoked, quota, groups, replaces, succession, withdrawals }
     }
 
     /// Whose its Kafka producers are. A replacement has the same, so a producer that changes over keeps its sequence numbers.
@@ -141,25 +173,34 @@ impl Credential {
         self.name == name || self.succession.former_names.contains(name)
     }
 
+    /// What it lists.
+    pub fn rights(&self) -> RightSet {
+        RightSet { grants: self.grants.clone(), groups: self.groups.clone() }
+    }
+
+    /// Whether it was made to see every stream's figures. To lose its last right does not make it that.
+    pub fn is_monitor(&self) -> bool {
+        self.grants.is_empty() && self.withdrawals == 0
+    }
+
     /// Whether it may write to any stream.
     pub fn may_write_somewhere(&self) -> bool {
-        !self.revoked && self.grants.iter().any(|grant| grant.right != Right::Consume)
+        !self.revoked && self.grants.iter().any(|grant| matches!(grant.right, Right::Produce | Right::Admin))
     }
 
     /// Whether it has `right` over `stream`. `None` asks about all streams and the cluster itself.
     pub fn allows(&self, right: Right, stream: Option<&str>) -> bool {
         // Only nodes write the trail, and only who is given it by name reads it, or the cluster's administrators.
         if stream == Some(AUDIT_STREAM) {
-            let is_named =
-                self.grants.iter().any(|it| it.stream.as_deref() == stream && it.right != Right::Produce);
-            let is_reader = right == Right::Consume && is_named && !self.revoked;
+            let is_named = |it: &Grant| it.stream.as_deref() == stream && it.right.includes(Right::Consume);
+            let is_reader =
+                Right::Consume.includes(right) && self.grants.iter().any(is_named) && !self.revoked;
             return is_reader || right != Right::Produce && self.allows(Right::Admin, None);
         }
         let covers = |grant: &Grant| {
             grant.stream.as_ref().is_none_or(|pattern| stream.is_some_and(|it| matches_pattern(pattern, it)))
         };
-        let gives = |grant: &Grant| grant.right == right || grant.right == Right::Admin;
-        !self.revoked && self.grants.iter().any(|grant| covers(grant) && gives(grant))
+        !self.revoked && self.grants.iter().any(|grant| covers(grant) && grant.right.includes(right))
     }
 
     /// The same, with the refusal if it has not.
@@ -170,6 +211,12 @@ impl Credential {
         let (name, stream) = (&self.name, stream.unwrap_or("*"));
         let why = format!("credential `{name}` lacks the right {right}:{stream}: ask for one that has it");
         Err(crate::wire::Refusal::Denied(why))
+    }
+}
+
+impl Right {
+    fn includes(self, other: Self) -> bool {
+        self == other || self == Self::Admin || other == Self::Describe
     }
 }
 
@@ -205,6 +252,8 @@ impl fmt::Display for Right {
             Self::Produce => "produce",
             Self::Consume => "consume",
             Self::Admin => "admin",
+            Self::Describe => "describe",
+            Self::Create => "create",
         })
     }
 }

@@ -47,8 +47,8 @@ mod transaction;
 mod version;
 
 pub use access::{
-    AUDIT_STREAM, Credential, CredentialId, Grant, Hidden, Quota, QuotaChange, Right, Succession,
-    matches_pattern,
+    AUDIT_STREAM, Credential, CredentialId, Grant, Hidden, Quota, QuotaChange, Right, RightSet, RightsChange,
+    Succession, matches_pattern,
 };
 pub use block::{BlockWriter, FlatBlock};
 pub use broker::{Broker, Brokers};

@@ -14,7 +14,7 @@ use tidelog_protocol::CredentialId;
 
 use crate::credentials::Trust;
 use crate::replaceable::Replaceable;
-use crate::{ClusterKey, Credentials, Error, Proof, file, tls};
+use crate::{ClusterKey, CompanyCertificate, Credentials, Error, Proof, file, tls};
 
 const KIND: &str = "a node's identity";
 
@@ -27,6 +27,7 @@ pub struct NodeIdentity {
     cluster_key: ClusterKey,
     settings: Replaceable<Settings>,
     trust: Replaceable<Trust>,
+    company: Option<CompanyCertificate>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -52,12 +53,19 @@ impl NodeIdentity {
             cluster_key: saved.cluster_key.clone(),
             trust: Replaceable::new(Trust::new(&saved.authority)?),
             settings: Replaceable::new(Settings::new(saved)?),
+            company: None,
         })
     }
 
     /// Reads a file that `tidelog certs` wrote.
     pub fn load(path: &Path) -> Result<Self, Error> {
         Self::new(file::load(path, KIND)?)
+    }
+
+    /// The same, but its Kafka and HTTP ports show this certificate, if there is one.
+    #[must_use]
+    pub fn showing(self, company: Option<CompanyCertificate>) -> Self {
+        Self { company, ..self }
     }
 
     /// Fails unless a node that trusts the same authorities would accept its certificate now.
@@ -88,7 +96,10 @@ impl NodeIdentity {
 
     /// When the first of its certificates expires, its authorities' included.
     pub fn expires_at(&self) -> SystemTime {
-        self.settings.get().expires_at
+        self.company
+            .iter()
+            .map(|it| it.settings.get().expires_at)
+            .fold(self.settings.get().expires_at, Ord::min)
     }
 
     /// What it checks clients' secrets with. It never changes.
@@ -124,12 +135,18 @@ impl NodeIdentity {
 
     /// For the HTTP port, where asking for a certificate would only puzzle a browser.
     pub fn http_acceptor(&self) -> Arc<ServerConfig> {
-        self.settings.get().http_acceptor.clone()
+        match &self.company {
+            Some(company) => company.settings.get().http_acceptor.clone(),
+            None => self.settings.get().http_acceptor.clone(),
+        }
     }
 
     /// For the Kafka port, whose clients say who they are with SASL.
     pub fn kafka_acceptor(&self) -> Arc<ServerConfig> {
-        self.settings.get().kafka_acceptor.clone()
+        match &self.company {
+            Some(company) => company.settings.get().kafka_acceptor.clone(),
+            None => self.settings.get().kafka_acceptor.clone(),
+        }
     }
 
     /// For dialling other nodes.
@@ -150,24 +167,14 @@ impl Settings {
             (tls::certificates(&saved.certificate)?, tls::certificates(&saved.authority)?);
         let key = PrivateKeyDer::from_pem_slice(saved.private_key.as_bytes());
         let key = key.map_err(|_| tls::unusable("the private key is not PEM"))?;
-        let server = |verifier: Arc<dyn ClientCertVerifier>| {
-            let builder =
-                ServerConfig::builder_with_provider(tls::provider()).with_safe_default_protocol_versions()?;
-            let mut config = builder
-                .with_client_cert_verifier(verifier)
-                .with_single_cert(chain.clone(), key.clone_key())?;
-            // Connections are long-lived, and a ticket would be good at one node only.
-            config.send_tls13_tickets = 0;
-            Ok::<_, Error>(config)
-        };
+        let server =
+            |clients: Arc<dyn ClientCertVerifier>| tls::acceptor(clients, chain.clone(), key.clone_key());
         let nodes =
             WebPkiClientVerifier::builder_with_provider(tls::roots(&saved.authority)?, tls::provider());
-        let mut http = server(Arc::new(NoClientAuth))?;
-        http.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
         Ok(Self {
             expires_at: tls::first_expiry(chain.iter().chain(&authorities))?,
             acceptor: server(nodes.allow_unauthenticated().build().map_err(tls::unusable)?)?.into(),
-            http_acceptor: http.into(),
+            http_acceptor: tls::for_http(server(Arc::new(NoClientAuth))?).into(),
             kafka_acceptor: server(Arc::new(NoClientAuth))?.into(),
             dialler: tls::dialler(&saved.authority)?.with_client_auth_cert(chain, key)?.into(),
             saved,

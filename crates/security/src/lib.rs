@@ -9,18 +9,22 @@
 
 mod authority;
 mod cipher;
+mod company;
 mod credentials;
 mod file;
 #[cfg(test)]
 mod golden;
 mod identity;
 mod replaceable;
+mod scram;
 mod secret;
 mod tls;
 
 pub use authority::{Authority, Rotation};
+pub use company::CompanyCertificate;
 pub use credentials::{Credentials, Proof};
 pub use identity::NodeIdentity;
+pub use scram::{SaltedPassword, Scram, ScramExchange};
 pub use secret::{ClusterKey, Secret};
 pub use tls::node_name;
 
@@ -38,6 +42,9 @@ pub enum Error {
     /// A certificate or key does not decode, or the two do not match.
     #[error("a certificate or key is unusable: {0}")]
     Tls(#[from] rustls::Error),
+    /// A company's certificate cannot be shown.
+    #[error("cannot use {path}: {1}", path = .0.display())]
+    Unfit(PathBuf, String),
     /// A running node was given another cluster's identity.
     #[error("{path} has another cluster key: it was not made with this cluster's authority.toml", path = .0.display())]
     OtherCluster(PathBuf),

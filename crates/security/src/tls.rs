@@ -7,9 +7,10 @@ use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{WantsClientCert, WebPkiServerVerifier};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
-use rustls::{ClientConfig, ConfigBuilder, RootCertStore};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 
 pub(crate) const NODE_NAME: &str = "node.tidelog.internal";
 
@@ -31,6 +32,23 @@ pub(crate) fn dialler(
 ) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>, rustls::Error> {
     let builder = ClientConfig::builder_with_provider(provider());
     Ok(builder.with_protocol_versions(&[&rustls::version::TLS13])?.with_root_certificates(roots(authority)?))
+}
+
+pub(crate) fn acceptor(
+    clients: Arc<dyn ClientCertVerifier>,
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+) -> Result<ServerConfig, rustls::Error> {
+    let builder = ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
+    let mut config = builder.with_client_cert_verifier(clients).with_single_cert(chain, key)?;
+    // Connections are long-lived, and a ticket would be good at one node only.
+    config.send_tls13_tickets = 0;
+    Ok(config)
+}
+
+pub(crate) fn for_http(mut config: ServerConfig) -> ServerConfig {
+    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+    config
 }
 
 pub(crate) fn roots(authority: &str) -> Result<Arc<RootCertStore>, rustls::Error> {

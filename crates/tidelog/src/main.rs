@@ -68,7 +68,7 @@ enum Command {
     Dump(dump::Args),
     /// Make the certificates and keys of a secured cluster
     Certs(certs::Args),
-    /// Create, list and revoke clients' credentials
+    /// Create, list, change and revoke clients' credentials
     Credential(credential::Args),
     /// Show who has changed what, and who was refused, in a secured cluster
     Audit(audit::Args),

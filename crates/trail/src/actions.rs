@@ -7,7 +7,7 @@ use tidelog_protocol::wire::{
     AdminChange, AdminRequest, AdminResponse, GiveUp, GroupChange, GroupRequest, GroupResponse, Nonce,
     Refusal, Request, Reshard, Response, kafka_group, kafka_transaction,
 };
-use tidelog_protocol::{Credential, KinesisChange, StreamId, StreamSettings};
+use tidelog_protocol::{Credential, KinesisChange, RightsChange, StreamId, StreamSettings};
 
 use crate::Outcome;
 
@@ -99,11 +99,15 @@ fn of_cluster(change: &AdminChange) -> Option<String> {
         AdminChange::Drain(node) => format!("drain node {node}"),
         AdminChange::Undrain(node) => format!("undrain node {node}"),
         AdminChange::RemoveNode(node) => format!("remove node {node}"),
-        AdminChange::Issue(Credential { id, name, grants, groups, replaces, .. }) => {
-            let rights =
-                grants.iter().map(ToString::to_string).chain(groups.iter().map(|it| format!("groups:{it}")));
+        AdminChange::Issue(new @ Credential { id, name, replaces, .. }) => {
             let replacing = replaces.map(|it| format!(", replacing {it}")).unwrap_or_default();
-            format!("create credential `{name}` {id} with {}{replacing}", list(rights))
+            format!("create credential `{name}` {id} with {}{replacing}", list(new.rights().words()))
+        }
+        AdminChange::ChangeRights(id, RightsChange::Grant(it)) => {
+            format!("grant {} to credential {id}", list(it.words()))
+        }
+        AdminChange::ChangeRights(id, RightsChange::Withdraw(it)) => {
+            format!("withdraw {} from credential {id}", list(it.words()))
         }
         AdminChange::Revoke(id) => format!("revoke credential {id}"),
         AdminChange::ChangeQuota(id, change) => {

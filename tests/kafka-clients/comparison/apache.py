@@ -12,6 +12,7 @@ from ports import free_ports
 
 #: The one user of the second port. It has no rights until a case grants them.
 USER = ("billing", "secret")
+SCRAM = "org.apache.kafka.common.security.scram.ScramLoginModule required;"
 
 SETTINGS = """
 process.roles=broker,controller
@@ -31,7 +32,9 @@ log.cleaner.dedupe.buffer.size=2097152
 group.initial.rebalance.delay.ms=0
 authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
 super.users=User:ANONYMOUS
-sasl.enabled.mechanisms=PLAIN
+sasl.enabled.mechanisms=PLAIN,SCRAM-SHA-256,SCRAM-SHA-512
+listener.name.sasl_plaintext.scram-sha-256.sasl.jaas.config={scram}
+listener.name.sasl_plaintext.scram-sha-512.sasl.jaas.config={scram}
 listener.name.sasl_plaintext.plain.sasl.jaas.config=\
 org.apache.kafka.common.security.plain.PlainLoginModule required user_{user[0]}="{user[1]}";
 """
@@ -42,7 +45,7 @@ def broker(folder: Path) -> Iterator[tuple[int, int]]:
     """Gives the two ports."""
     plain, sasl, controller = free_ports(3)
     settings, log = folder / "server.properties", folder / "broker.log"
-    ports = dict(plain=plain, sasl=sasl, controller=controller)
+    ports = dict(plain=plain, sasl=sasl, controller=controller, scram=SCRAM)
     settings.write_text(SETTINGS.format(folder=folder, user=USER, **ports))
     formatting = ["kafka.tools.StorageTool", "format", "-t", "Y29tcGFyaXNvbmNvbXBhcg", "-c", settings]
     subprocess.run([*JAVA, *formatting], check=True, stdout=subprocess.DEVNULL, timeout=180)

@@ -1,6 +1,7 @@
 """Cases for logging in, and for a user who may consume some topics and do nothing else."""
 
 import dataclasses
+from typing import Any
 
 from . import groups, reads, topics, writes
 from .side import Side, System, case
@@ -19,7 +20,7 @@ def on_an_open_port(side: Side) -> None:
 @case("SaslHandshake", secured=True)
 def handshakes(side: Side) -> None:
     user = consumer_of(side, side.name)
-    for mechanism in ("PLAIN", "plain", "SCRAM-SHA-256", ""):
+    for mechanism in ("PLAIN", "plain", "SCRAM-SHA-256", "GSSAPI", ""):
         side.another(dataclasses.replace(user, login=None)).ask(mechanism or "none", Mechanism=mechanism)
     side.another(user).ask("after logging in", Mechanism="PLAIN")
 
@@ -43,6 +44,52 @@ def logins(side: Side) -> None:
         stranger.ask(label, AuthBytes=message)
     side.another(user).ask("after logging in", AuthBytes=f"\0{name}\0{password}")
     side.another(dataclasses.replace(user, login=None)).check("no login", "Metadata", 9, Topics=[])
+
+
+@case("CreateAcls", "DescribeAcls", "DeleteAcls", secured=True)
+def acls(side: Side) -> None:
+    user = consumer_of(side, f"{side.name}-own")
+    assert user.login
+    principal = f"User:{user.login[0]}"
+    side.aliases[principal] = "the user"
+
+    def acl(**changes: object) -> dict[str, Any]:
+        resource = dict(ResourceType=2, ResourceName=f"{side.name}.", ResourcePatternType=4)
+        return resource | dict(Principal=principal, Host="*", Operation=4, PermissionType=3) | changes
+
+    def matching(name: str, pattern_type: int, **changes: object) -> dict[str, Any]:
+        resource = dict(ResourceTypeFilter=2, ResourceNameFilter=name, PatternTypeFilter=pattern_type)
+        holder = dict(PrincipalFilter=principal, HostFilter=None, Operation=1, PermissionType=1)
+        return resource | holder | changes
+
+    def ask(label: str, by: Side, it: dict[str, Any]) -> None:
+        fields = {"CreateAcls": dict(Creations=[it]), "DeleteAcls": dict(Filters=[it])}
+        by.ask(label, **fields.get(side.api, it))
+
+    made = matching(f"{side.name}.", 4)
+    if side.api == "CreateAcls":
+        for label, it in {
+            "a prefix": acl(),
+            "again": acl(),
+            "no name": acl(ResourceName=""),
+            "a denial": acl(ResourceName=side.name, PermissionType=2),
+            "one host": acl(ResourceName=side.name, Host="127.0.0.1"),
+            "DELETE": acl(ResourceName=side.name, Operation=6),
+            "every group": acl(ResourceType=3, ResourceName="*", ResourcePatternType=3, Operation=3),
+            "a transactional id": acl(ResourceType=5),
+            "an unknown user": acl(ResourceName=side.name, Principal="User:nobody"),
+        }.items():
+            ask(label, side, it)
+        ask("a consumer", side.another(user), acl())
+        side.note("made", side.prepare("DescribeAcls", 3, lambda it: it["Resources"], **made))
+        return
+    side.prepare("CreateAcls", 3, Creations=[acl()])
+    side.prepare("DescribeAcls", 3, lambda it: it["Resources"], **made)
+    ask("a consumer", side.another(user), made)
+    ask("a literal", side, matching(f"{side.name}.", 3))
+    ask("another operation", side, made | dict(Operation=3))
+    ask("denials", side, made | dict(PermissionType=2))
+    ask("a match", side, matching(f"{side.name}.eu", 2))
 
 
 @case(

@@ -15,6 +15,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
+	"github.com/twmb/franz-go/pkg/sasl/scram"
 )
 
 var ctx = context.Background()
@@ -30,8 +31,11 @@ func main() {
 		kgo.WithLogger(kgo.BasicLogger(os.Stderr, kgo.LogLevelWarn, nil)),
 	}
 	if user, ok := settings["sasl.username"]; ok {
-		credential := plain.Auth{User: user, Pass: settings["sasl.password"]}
-		options = append(options, kgo.DialTLSConfig(&tls.Config{}), kgo.SASL(credential.AsMechanism()))
+		mechanism := plain.Auth{User: user, Pass: settings["sasl.password"]}.AsMechanism()
+		if settings["sasl.mechanism"] == "SCRAM-SHA-512" {
+			mechanism = scram.Auth{User: user, Pass: settings["sasl.password"]}.AsSha512Mechanism()
+		}
+		options = append(options, kgo.DialTLSConfig(&tls.Config{}), kgo.SASL(mechanism))
 	}
 	if settings["enable.idempotence"] == "false" {
 		options = append(options, kgo.DisableIdempotentWrite())

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use tidelog_protocol::wire::AdminResponse;
+use tidelog_protocol::RightsChange;
+use tidelog_protocol::wire::{AdminChange, AdminResponse};
 
 use super::survey::Survey;
 use crate::NodeInfo;
@@ -16,12 +17,23 @@ pub(super) fn is_revocation_awaited(survey: &Survey) -> bool {
     unaware(survey).any(|node| !is_warm || survey.is_up(node.member.id))
 }
 
+/// What has happened once `change` is made, if it takes something from a credential.
+pub(super) fn taken_by(change: &AdminChange) -> Option<&'static str> {
+    match change {
+        AdminChange::Revoke(_) => Some("the credential is revoked"),
+        AdminChange::ChangeRights(_, RightsChange::Withdraw(_)) => {
+            Some("the credential's rights are withdrawn")
+        }
+        _ => None,
+    }
+}
+
 /// The answer to a revocation that has been made. A node that is silent may be cut off, and still let the credential in.
-pub(super) fn answer_revocation(survey: &Survey) -> AdminResponse {
+pub(super) fn answer_revocation(survey: &Survey, what: &str) -> AdminResponse {
     match listed(unaware(survey).map(|node| node.member.address.to_string())) {
         None => AdminResponse::Done,
         Some(nodes) => AdminResponse::Obstacles(vec![format!(
-            "the credential is revoked, but these nodes have not heard, and may still let it in: {nodes}. \
+            "{what}, but these nodes have not heard, and may still let it in: {nodes}. \
              Mend their network, or make sure that they are stopped"
         )]),
     }
@@ -32,7 +44,7 @@ pub(super) fn warning_of_shared_groups(&Survey { now, map, liveness, .. }: &Surv
     let groups = BTreeSet::from_iter(reports.flat_map(|heard| &heard.report.shared_groups));
     Some(format!(
         "every credential from before the upgrade may move the offsets of the groups of that time: {}. \
-         Reserve each with `tidelog credential create --replaces ID --groups GROUP`",
+         Reserve each with `tidelog credential grant ID --groups GROUP`",
         listed(groups.into_iter().map(|name| format!("`{name}`")))?
     ))
 }

@@ -87,6 +87,7 @@ pub(super) fn edit(
         AdminChange::RemoveNode(address) => remove_node(survey, &address),
         AdminChange::Issue(credential) => Ok(Edit::Issue(credential)),
         AdminChange::ChangeQuota(id, change) => Ok(Edit::ChangeQuota(id, change)),
+        AdminChange::ChangeRights(id, change) => Ok(Edit::ChangeRights(id, change)),
         AdminChange::Revoke(id) => Ok(Edit::Revoke(id)),
         AdminChange::Kinesis(name, change) => {
             if let KinesisChange::RegisterConsumer(consumer) | KinesisChange::DeregisterConsumer(consumer) =

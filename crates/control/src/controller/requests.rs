@@ -182,8 +182,11 @@ impl Controller {
                 {
                     Some(Ok(super::deletions::answer(&survey, name)))
                 }
-                Some(Answer::Given(answer)) if answer.is_ok() && matches!(change, AdminChange::Revoke(_)) => {
-                    Some(Ok(super::access::answer_revocation(&survey)))
+                Some(Answer::Given(answer))
+                    if answer.is_ok()
+                        && let Some(what) = super::access::taken_by(change) =>
+                {
+                    Some(Ok(super::access::answer_revocation(&survey, what)))
                 }
                 Some(Answer::Given(answer)) => Some((**answer).clone()),
                 Some(Answer::Awaited) => return self.requests.wait(*nonce, held.call),
@@ -197,7 +200,9 @@ impl Controller {
                     // A refusal stays in every node's map, with thousands of others.
                     let edit = edit.map_err(Refusal::shortened);
                     self.agenda.propose(now.instant, Change::Asked(*nonce, edit, *by), orders);
-                    if deleted_by(change).is_some() || matches!(change, AdminChange::Revoke(_)) {
+                    if deleted_by(change).is_some()
+                        || matches!(change, AdminChange::Revoke(_) | AdminChange::ChangeRights(..))
+                    {
                         self.requests.deletions.retain(|_, (at, _)| now.instant < *at + LONGEST_DELETION);
                         self.requests.deletions.insert(*nonce, (now.instant, held.request.clone()));
                     }
@@ -255,7 +260,9 @@ fn forced_by(request: &AdminRequest, map: &Map) -> Option<PartitionId> {
 /// Whether a change that has been made waits to be heard of by a node that is up.
 fn is_about_to_be_heard(survey: &Survey, change: &AdminChange) -> bool {
     match change {
-        AdminChange::Revoke(_) => super::access::is_revocation_awaited(survey),
+        AdminChange::Revoke(_) | AdminChange::ChangeRights(..) => {
+            super::access::is_revocation_awaited(survey)
+        }
         _ => deleted_by(change).is_some_and(|name| super::deletions::is_awaited(survey, name)),
     }
 }

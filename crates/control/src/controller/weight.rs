@@ -188,6 +188,9 @@ impl Weight {
             }
             Edit::Kinesis(_, KinesisChange::RegisterConsumer(name), _) => in_the_map(text_bytes(name.len())),
             Edit::Issue(credential) => in_the_map(credential_bytes(credential)),
+            Edit::ChangeRights(_, tidelog_protocol::RightsChange::Grant(rights)) => {
+                in_the_map(rights.words().map(|it| text_bytes(it.len())).sum())
+            }
             Edit::Reshard(plan) => in_the_map(plan.replicas.len() * PARTITION_BYTES),
             _ => Self::default(),
         }

@@ -25,6 +25,11 @@ impl Map {
             Change::Asked(nonce, _, Some(by)) if self.is_revoked(*by) => {
                 self.grant(*nonce, &Err(Refusal::revoked()), &mut applied)
             }
+            Change::Asked(nonce, Ok(edit), Some(by))
+                if let Err(refusal) = self.keyring.may_still(*by, edit) =>
+            {
+                self.grant(*nonce, &Err(refusal), &mut applied)
+            }
             Change::Asked(nonce, edit, _) => self.grant(*nonce, edit, &mut applied),
             // If it no longer fits, the controller will think again.
             Change::Reshard(plan) => _ = self.begin(plan, None, &mut applied),
@@ -167,6 +172,7 @@ impl Map {
             }
             Ok(Edit::Issue(credential)) => self.keyring.issue(credential, self.version),
             Ok(Edit::ChangeQuota(id, change)) => self.keyring.change_quota(*id, *change),
+            Ok(Edit::ChangeRights(id, change)) => self.keyring.change_rights(*id, change, self.index),
             Ok(Edit::Revoke(id)) => self.keyring.revoke(*id, self.index),
             Ok(Edit::UseStore(url)) => self.use_store(url),
             Ok(Edit::TakeOverStore) => self.ask_for_takeover(),

@@ -3,6 +3,7 @@
 //! Clients ask which those are, and fail at once a call that needs any other. One that is sent regardless closes the
 //! connection, as it does in Kafka.
 
+mod acls;
 mod configs;
 mod delete_records;
 mod late_sasl;
@@ -45,7 +46,9 @@ const AT_ONCE: &[(i16, i16, i16)] =
     &[(PRODUCE, 0, 12), (OFFSET_COMMIT, 2, 9), (LIST_GROUPS, 0, 5), (API_VERSIONS, 0, LATEST_API_VERSIONS)];
 
 /// An administrator's changes. Nothing in them names what their client saw.
-const CHANGES: [ApiKey; 7] = [
+const CHANGES: [ApiKey; 9] = [
+    ApiKey::CreateAcls,
+    ApiKey::DeleteAcls,
     ApiKey::CreateTopics,
     ApiKey::DeleteTopics,
     ApiKey::DeleteRecords,
@@ -93,6 +96,9 @@ handlers! {
     AlterConfigsRequest 0..=2 => configs::replace,
     DeleteRecordsRequest 0..=2 => delete_records::delete,
     DescribeLogDirsRequest 1..=4 => log_dirs::describe,
+    DescribeAclsRequest 1..=3 => acls::describe,
+    CreateAclsRequest 1..=3 => acls::create,
+    DeleteAclsRequest 1..=3 => acls::delete,
     FindCoordinatorRequest 0..=6 => groups::coordinator::find_coordinator,
     JoinGroupRequest 0..=9 => groups::members::join,
     SyncGroupRequest 0..=5 => groups::members::sync,

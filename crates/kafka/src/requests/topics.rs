@@ -101,7 +101,7 @@ async fn create_one(
         .with_configs(Some(settings.describe().map(describe).collect()));
     let admin = &cx.session.admin;
     if is_trial {
-        cx.session.check_right_to_change(&topic.name).await?;
+        cx.session.check_right(tidelog_protocol::Right::Create, &topic.name).await?;
         return match admin.stream(&topic.name).await.map_err(Error::from) {
             Ok(_) => Err(ResponseError::TopicAlreadyExists.into()),
             Err(error) if error.kind == ResponseError::UnknownTopicOrPartition => Ok(result),

@@ -42,6 +42,8 @@ pub struct Gate {
     restricted: FastMap<ConnId, CredentialId>,
     /// Those of them that are the node's own Kafka gateway's.
     gateways: FastSet<ConnId>,
+    /// And those that have had a batch denied.
+    denied: FastSet<ConnId>,
     /// Only credentials that the cluster's key has signed get this far.
     accounts: FastMap<CredentialId, Account>,
     /// Whether the map has ever shown this node. A new node's first map has `admin.toml` as it was at the start.
@@ -60,6 +62,8 @@ pub struct Gate {
 struct Account {
     allowance: Allowance,
     meters: Arc<Meters>,
+    /// The credential's count when its connections were last looked over.
+    withdrawals: u64,
 }
 
 impl Gate {
@@ -70,6 +74,7 @@ impl Gate {
             cluster_key,
             restricted: FastMap::default(),
             gateways: FastSet::default(),
+            denied: FastSet::default(),
             accounts: FastMap::default(),
             has_joined: false,
             prune_at: 0,
@@ -149,6 +154,9 @@ impl Gate {
         body: &[u8],
         net: &mut dyn Network,
     ) {
+        if self.follow_credentials(now, net) && !self.restricted.contains_key(&conn) {
+            return;
+        }
         if self.node.map().is_revoked(id) {
             return self.expel(now, conn, &revoked(), net);
         }
@@ -173,8 +181,12 @@ impl Gate {
             _ => {}
         }
         let (mut refusals, is_cut_off) = (Vec::new(), self.is_cut_off(now));
-        let open_account = || Account { allowance: Allowance::default(), meters: self.node.meters_of(id) };
-        let (map, Account { allowance, meters }) =
+        let open_account = || Account {
+            allowance: Allowance::default(),
+            meters: self.node.meters_of(id),
+            withdrawals: withdrawals_of(self.node.map(), id),
+        };
+        let (map, Account { allowance, meters, .. }) =
             (self.node.map(), self.accounts.entry(id).or_insert_with(open_account));
         let is_map_old = !self.has_joined || self.node.is_map_catching_up();
         let is_metered = matches!(frame, ClientFrame::Produce(_) | ClientFrame::ProducePacked(_))
@@ -194,6 +206,7 @@ impl Gate {
             denial: None,
         };
         let (allowed, is_unchanged) = (bearer.screen(frame, &mut refusals), !bearer.has_changed_batches);
+        self.denied.extend((bearer.denial.is_some() && bearer.has_changed_batches).then_some(conn));
         if let Some((what, why)) = bearer.denial
             && let Some(reporter) = self.audit.as_ref().and_then(|it| it.reporter(conn))
         {
@@ -226,12 +239,29 @@ impl Gate {
         }
     }
 
-    /// A subscriber need never send another frame, so waiting for one will not do.
-    fn expel_revoked(&mut self, now: Now, net: &mut dyn Network) {
-        let bearers = self.restricted.iter().filter(|&(_, &id)| self.node.map().is_revoked(id));
-        for conn in bearers.map(|(&conn, _)| conn).collect::<Vec<_>>() {
-            self.expel(now, conn, &revoked(), net);
+    /// Closes the connections that a revocation or a change of rights bears on, and says whether the map has any that is new.
+    ///
+    /// A subscriber need never send another frame, so waiting for one will not do. And a producer takes a denial to hold for
+    /// all that it has sent on that connection, so none may have one batch denied and another let in.
+    fn follow_credentials(&mut self, now: Now, net: &mut dyn Network) -> bool {
+        let map = self.node.map();
+        if std::mem::replace(&mut self.revocations, map.revocations()) == self.revocations {
+            return false;
         }
+        let mut demoted = FastSet::default();
+        for (id, account) in &mut self.accounts {
+            let before = std::mem::replace(&mut account.withdrawals, withdrawals_of(map, *id));
+            demoted.extend((before != account.withdrawals).then_some(*id));
+        }
+        let farewell = |(&conn, &id): (&ConnId, &CredentialId)| match map.is_revoked(id) {
+            true => Some((conn, revoked())),
+            false => (demoted.contains(&id) || self.denied.contains(&conn))
+                .then(|| (conn, NodeFrame::Goodbye("its credential's rights may have changed".into()))),
+        };
+        for (conn, farewell) in self.restricted.iter().filter_map(farewell).collect::<Vec<_>>() {
+            self.expel(now, conn, &farewell, net);
+        }
+        true
     }
 
     /// Their subscriptions would otherwise go on.
@@ -271,6 +301,10 @@ impl Gate {
     }
 }
 
+fn withdrawals_of(map: &tidelog_control::Map, id: CredentialId) -> u64 {
+    map.credential(id).map_or(0, |it| it.withdrawals)
+}
+
 fn revoked() -> NodeFrame {
     NodeFrame::Denied(Refusal::revoked().to_string())
 }
@@ -294,6 +328,7 @@ impl Endpoint for Gate {
     fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
         self.restricted.remove(&conn);
         self.gateways.remove(&conn);
+        self.denied.remove(&conn);
         self.audit.iter_mut().for_each(|it| _ = it.visitors.remove(&conn));
         self.node.on_closed(now, conn, net);
     }
@@ -301,6 +336,7 @@ impl Endpoint for Gate {
     fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {
         self.expel_all_if_cut_off(now, net);
         self.expel_unknown(now, net);
+        self.follow_credentials(now, net);
         self.audit.iter_mut().for_each(|it| it.release(now, &mut self.node, net));
         let mut due = self.node.turn(now, net);
         if let Some(audit) = &mut self.audit {
@@ -310,15 +346,11 @@ impl Endpoint for Gate {
         if self.restricted.len() > self.prune_at {
             self.restricted.retain(|&conn, _| net.outbox(conn).is_some());
             self.gateways.retain(|conn| self.restricted.contains_key(conn));
+            self.denied.retain(|conn| self.restricted.contains_key(conn));
             self.audit.iter_mut().for_each(|it| it.visitors.retain(|conn, _| net.outbox(*conn).is_some()));
             self.prune_at = 2 * self.restricted.len();
         }
-        let revocations = self.node.map().revocations();
-        if std::mem::replace(&mut self.revocations, revocations) == revocations {
-            return due;
-        }
-        self.expel_revoked(now, net);
-        now.instant
+        if self.follow_credentials(now, net) { now.instant } else { due }
     }
 
     fn frame_limit(&self, conn: ConnId) -> usize {

@@ -110,7 +110,6 @@ impl<'a> Bearer<'a> {
     fn admit_batch(&mut self, batch: &Batch<'_>) -> Result<(), AckStatus> {
         self.may_produce(batch).inspect_err(|why| self.note("write records", why)).map_err(
             |why| match why {
-                // Grants never change, so a batch that is denied cannot have been stored by an earlier attempt.
                 Refusal::Denied(reason) if self.allowance.spend(self.now, || denial_bytes(&reason)) => {
                     AckStatus::Denied(reason)
                 }
@@ -132,7 +131,7 @@ impl<'a> Bearer<'a> {
         self.may_ask(request)?;
         // What it costs depends on these.
         if let Request::Admin(AdminRequest::ListUsableStreams(rights)) = request {
-            *rights = self.rights(&[Right::Produce, Right::Consume])?;
+            *rights = self.rights(&[Right::Produce, Right::Describe])?;
         }
         if !self.allowance.spend(self.now, || answer_bytes(self.map, request)) {
             return Err(Refusal::Unavailable("this credential is asking too often".into()));
@@ -192,17 +191,19 @@ impl<'a> Bearer<'a> {
             Request::Admin(AdminRequest::SafeToStop(_) | AdminRequest::ListUsableStreams(_)) => {
                 self.credential().map(drop)
             }
-            Request::LastKeySeq { stream, .. }
-            | Request::Resolve(stream)
+            Request::LastKeySeq { stream, .. } => self
+                .on_name(Right::Produce, Some(stream))
+                .or_else(|_| self.on_name(Right::Consume, Some(stream))),
+            Request::Resolve(stream)
             | Request::ResolveAfresh(stream)
             | Request::Outline(stream)
             | Request::History { stream, .. }
             | Request::LeftOut { stream, .. }
             | Request::Admin(AdminRequest::Describe { stream, .. } | AdminRequest::Sizes(stream)) => self
-                .on_name(Right::Produce, Some(stream))
+                .on_name(Right::Describe, Some(stream))
                 .or_else(|_| self.on_name(Right::Consume, Some(stream))),
             Request::Admin(AdminRequest::ListStreams) => {
-                self.on_name(Right::Produce, None).or_else(|_| self.on_name(Right::Consume, None))
+                self.on_name(Right::Describe, None).or_else(|_| self.on_name(Right::Consume, None))
             }
             Request::Lineage { from, .. } | Request::EarlierLineage(from, _) => {
                 self.on_stream(Right::Consume, from.stream)
@@ -219,7 +220,7 @@ impl<'a> Bearer<'a> {
             | Request::SlotJumps(partition)
             | Request::SlotVoids(partition)
             | Request::SlotLedgers(partition, _) => self
-                .on_partition(Right::Produce, *partition)
+                .on_partition(Right::Describe, *partition)
                 .or_else(|_| self.on_partition(Right::Consume, *partition)),
             Request::FindReceipts(partition, _) => self.on_partition(Right::Produce, *partition),
             Request::Lifeline(group, _) => self.on_stream(Right::Consume, group.stream),
@@ -251,6 +252,9 @@ impl<'a> Bearer<'a> {
                 | AdminChange::KinesisOfThisStream(name, _, KinesisChange::RegisterConsumer(_)),
                 _,
             )) => self.on_name(Right::Consume, Some(name)),
+            Request::Admin(AdminRequest::Change(_, AdminChange::CreateStream { name, .. }, _)) => {
+                self.on_name(Right::Create, Some(name)).or_else(|_| self.on_name(Right::Admin, Some(name)))
+            }
             Request::Admin(AdminRequest::Change(_, change, _))
                 if let Some(name) = stream_changed_by(change) =>
             {

@@ -118,6 +118,8 @@ pub enum AdminChange {
     AllowWrites,
     /// Lets groups that have no commits in this stream begin where they choose, though a loss may have taken their commits.
     AdmitGroups(String),
+    /// Changes a credential's rights. A withdrawal is answered as a [revocation](Self::Revoke) is.
+    ChangeRights(CredentialId, crate::RightsChange),
 }
 
 /// New settings, and those that they were made from.

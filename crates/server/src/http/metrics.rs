@@ -82,11 +82,8 @@ pub(super) async fn serve(
     });
     let Some(mut figures) = figures.await else { return SILENT.into_response() };
     // A monitor's credential has no grants, and is made for these figures.
-    if let Some(caller) = credential.as_ref().filter(|it| !it.grants.is_empty()) {
-        let may_see = |stream: &str| {
-            [Right::Produce, Right::Consume].iter().any(|right| caller.allows(*right, Some(stream)))
-        };
-        figures.verdicts.retain(|(stream, _)| may_see(stream));
+    if let Some(caller) = credential.as_ref().filter(|it| !it.is_monitor()) {
+        figures.verdicts.retain(|(stream, _)| caller.allows(Right::Describe, Some(stream)));
         figures.usage.retain(|it| it.id == caller.id || caller.allows(Right::Admin, None));
     }
     let mut text = String::new();

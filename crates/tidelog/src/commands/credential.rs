@@ -1,18 +1,23 @@
-//! `tidelog credential create | list | quota | revoke`
+//! `tidelog credential create | list | grant | withdraw | quota | revoke`
 
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use clap::ArgGroup;
 use serde_json::json;
 use tidelog_client::NewCredential;
-use tidelog_protocol::{Credential, CredentialId, Grant, Quota, QuotaChange, Right, Stream};
+use tidelog_protocol::{
+    Credential, CredentialId, Grant, Quota, QuotaChange, Right, RightSet, RightsChange, Stream,
+};
 
 use crate::session::Session;
 use crate::{output, units};
 
 const NOT_SECURED: &str =
     "give an administrator's --credentials. Only a secured cluster has any: see `tidelog certs --help`";
+
+const RIGHTS: [&str; 5] = ["produce", "consume", "describe", "create", "admin"];
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -25,6 +30,7 @@ pub struct Args {
 #[derive(Debug, clap::Subcommand)]
 enum Action {
     /// Issue a credential. Its secret is written to a file, and cannot be had again
+    #[command(group(ArgGroup::new("any").args(RIGHTS).arg("monitor").required(true).multiple(true)))]
     Create {
         /// What to call it, such as `billing`
         name: String,
@@ -33,9 +39,9 @@ enum Action {
         out: PathBuf,
         #[command(flatten)]
         rights: Rights,
-        /// Consumer groups that only it and administrators may use, such as 'billing*'. Others belong to whoever uses them first
-        #[arg(long, value_name = "GROUPS", value_delimiter = ',', conflicts_with = "monitor")]
-        groups: Vec<String>,
+        /// It may see `tidelog status` and /metrics, as any credential may, and nothing else
+        #[arg(long, conflicts_with_all = RIGHTS, conflicts_with = "groups")]
+        monitor: bool,
         /// The credential whose groups and running Kafka producers it takes over. Revoke that one afterwards
         #[arg(long, value_name = "ID")]
         replaces: Option<CredentialId>,
@@ -44,8 +50,12 @@ enum Action {
     },
     /// Show every credential
     List,
+    /// Give a credential more rights. Its secret stays the same
+    Grant(Change),
+    /// Take some of a credential's rights away, as `list` shows them. It fails if some node has not heard
+    Withdraw(Change),
     /// Change how fast a credential may write or read
-    #[command(group(clap::ArgGroup::new("change").args(["write_quota", "read_quota"]).required(true).multiple(true)))]
+    #[command(group(ArgGroup::new("change").args(["write_quota", "read_quota"]).required(true).multiple(true)))]
     Quota {
         /// As `tidelog credential list` shows it
         id: CredentialId,
@@ -60,7 +70,15 @@ enum Action {
 }
 
 #[derive(Debug, clap::Args)]
-#[group(required = true, multiple = true)]
+#[command(group(ArgGroup::new("any").args(RIGHTS).arg("groups").required(true).multiple(true)))]
+struct Change {
+    /// As `tidelog credential list` shows it
+    id: CredentialId,
+    #[command(flatten)]
+    rights: Rights,
+}
+
+#[derive(Debug, clap::Args)]
 struct Rights {
     /// The streams that it may write, such as 'fleet.eu.*', or '*' for all
     #[arg(long, value_name = "STREAMS", value_delimiter = ',', value_parser = streams)]
@@ -68,12 +86,18 @@ struct Rights {
     /// The streams that it may read, such as 'fleet.eu.*', or '*' for all
     #[arg(long, value_name = "STREAMS", value_delimiter = ',', value_parser = streams)]
     consume: Vec<String>,
+    /// The streams whose settings, partitions and ends it may see. Any other right includes this
+    #[arg(long, value_name = "STREAMS", value_delimiter = ',', value_parser = streams)]
+    describe: Vec<String>,
+    /// The streams that it may create
+    #[arg(long, value_name = "STREAMS", value_delimiter = ',', value_parser = streams)]
+    create: Vec<String>,
     /// The streams that it may do anything to, or '*' for all and the cluster itself
     #[arg(long, value_name = "STREAMS", value_delimiter = ',', value_parser = streams)]
     admin: Vec<String>,
-    /// It may see `tidelog status` and /metrics, as any credential may, and nothing else
-    #[arg(long, conflicts_with_all = ["produce", "consume", "admin"])]
-    monitor: bool,
+    /// Consumer groups that only it and administrators may use, such as 'billing*'. Others belong to whoever uses them first
+    #[arg(long, value_name = "GROUPS", value_delimiter = ',')]
+    groups: Vec<String>,
 }
 
 /// Bytes a second, or no limit.
@@ -114,11 +138,12 @@ fn streams(pattern: &str) -> Result<String, String> {
 pub async fn run(Args { action, session }: Args) -> Result<()> {
     let client = session.client()?;
     match action {
-        Action::Create { name, out, rights, groups, replaces, quotas } => {
+        Action::Create { name, out, rights, monitor: _, replaces, quotas } => {
             let ours = client.options().credentials.as_ref().context(NOT_SECURED)?;
             ensure!(!out.exists(), "{} exists already: give another --out", out.display());
             let quota = Quota::default().changed(quotas.into());
-            let new = NewCredential { name, grants: rights.into_grants(), quota, groups, replaces };
+            let RightSet { grants, groups } = rights.into();
+            let new = NewCredential { name, grants, quota, groups, replaces };
             let proof = client.admin().issue(new).await?;
             let id = proof.id;
             ours.with_proof(proof)
@@ -130,6 +155,12 @@ pub async fn run(Args { action, session }: Args) -> Result<()> {
             )
         }
         Action::List => print(&client.admin().credentials().await?, session.json),
+        Action::Grant(Change { id, rights }) => {
+            change(&session, id, RightsChange::Grant(rights.into())).await
+        }
+        Action::Withdraw(Change { id, rights }) => {
+            change(&session, id, RightsChange::Withdraw(rights.into())).await
+        }
         Action::Quota { id, quotas } => {
             client.admin().change_quota(id, quotas.into()).await?;
             session.answer(json!({"outcome": "done"}), format_args!("Changed the quota of {id}."))
@@ -141,15 +172,32 @@ pub async fn run(Args { action, session }: Args) -> Result<()> {
     }
 }
 
-impl Rights {
-    fn into_grants(self) -> Vec<Grant> {
-        let rights =
-            [(Right::Produce, self.produce), (Right::Consume, self.consume), (Right::Admin, self.admin)];
+/// It prints the rights that are left, since one of them may still cover what was withdrawn.
+async fn change(session: &Session, id: CredentialId, change: RightsChange) -> Result<()> {
+    let admin = session.admin()?;
+    admin.change_rights(id, change).await?;
+    let credential = admin.credentials().await?.into_iter().find(|it| it.id == id);
+    let rights = Vec::from_iter(credential.iter().flat_map(|it| Vec::from_iter(it.rights().words())));
+    session.answer(
+        json!({"outcome": "done", "rights": rights}),
+        format_args!("Its rights are now: {}", output::list(&rights)),
+    )
+}
+
+impl From<Rights> for RightSet {
+    fn from(Rights { produce, consume, describe, create, admin, groups }: Rights) -> Self {
+        let rights = [
+            (Right::Produce, produce),
+            (Right::Consume, consume),
+            (Right::Describe, describe),
+            (Right::Create, create),
+            (Right::Admin, admin),
+        ];
         let grant = |right, stream: String| Grant { right, stream: (stream != "*").then_some(stream) };
-        rights
+        let grants = rights
             .into_iter()
-            .flat_map(|(right, streams)| streams.into_iter().map(move |stream| grant(right, stream)))
-            .collect()
+            .flat_map(|(right, streams)| streams.into_iter().map(move |it| grant(right, it)));
+        Self { grants: grants.collect(), groups }
     }
 }
 
@@ -171,13 +219,11 @@ fn print(credentials: &[Credential], json: bool) -> Result<()> {
             },
         );
     }
-    let rows = credentials.iter().map(|Credential { id, name, grants, revoked, quota, groups, .. }| {
+    let rows = credentials.iter().map(|it @ Credential { id, name, revoked, quota, .. }| {
         let [write, read] = [quota.write_bytes_per_s, quota.read_bytes_per_s]
             .map(|rate| rate.map_or("-".into(), |it| format!("{it} B/s")));
         let state = if *revoked { "revoked" } else { "valid" };
-        let rights =
-            grants.iter().map(Grant::to_string).chain(groups.iter().map(|it| format!("groups:{it}")));
-        format!("{id}\t{name}\t{state}\t{}\t{write}\t{read}", output::list(rights))
+        format!("{id}\t{name}\t{state}\t{}\t{write}\t{read}", output::list(it.rights().words()))
     });
     output::table("ID\tNAME\tSTATE\tRIGHTS\tWRITE QUOTA\tREAD QUOTA", rows)
 }

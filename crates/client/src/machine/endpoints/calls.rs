@@ -45,6 +45,8 @@ struct OpenCall {
     asked_at: Option<Instant>,
     /// It is a change, and some node may have taken it up.
     is_in_doubt: bool,
+    /// That was on an earlier connection. Rights are the same on each, but may have been withdrawn between two.
+    was_in_doubt_earlier: bool,
     /// It has been asked, and not refused since.
     is_awaited: bool,
     /// The present node has refused it, so that one is not at work on it.
@@ -73,6 +75,7 @@ impl Calls {
             backoff: Backoff::default(),
             asked_at: None,
             is_in_doubt: false,
+            was_in_doubt_earlier: false,
             is_awaited: false,
             was_refused: false,
             grace: Duration::ZERO,
@@ -132,6 +135,7 @@ impl Calls {
             self.earned_repeats += 2 * usize::from(call.askings() > 1 && answer.is_ok());
             let answer = match answer {
                 Err(refusal) if refusal == Refusal::revoked() => call.shut_out(refusal.to_string()),
+                Err(Refusal::Denied(why)) if call.was_in_doubt_earlier => call.shut_out(why),
                 answer => answer,
             };
             self.answers.push_back((id, answer));
@@ -219,6 +223,7 @@ impl OpenCall {
             let longer = silence + silence.saturating_sub(2 * REQUEST_TIMEOUT);
             self.grace = longer.clamp(self.grace, IDLE_TIMEOUT);
         }
+        self.was_in_doubt_earlier = self.is_in_doubt;
         (self.due, self.asked_at, self.is_awaited, self.was_refused) = (Instant(0), None, false, false);
     }
 

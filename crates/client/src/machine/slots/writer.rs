@@ -625,6 +625,7 @@ impl<T> Endpoint for SlotWriter<T> {
             return wake.min(sweep_at.max(self.may_sweep_at));
         };
         if self.endpoints.take_changed() {
+            self.queues.values_mut().for_each(Queue::on_new_connection);
             self.queues.values_mut().for_each(|queue| queue.probe_now(now));
             self.probe_at = now;
         }

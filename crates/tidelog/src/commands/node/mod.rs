@@ -14,7 +14,7 @@ use clap::builder::BoolishValueParser;
 use tidelog_client::{Client, ClientOptions};
 use tidelog_protocol::Address;
 use tidelog_protocol::pipe::PipeListener;
-use tidelog_security::NodeIdentity;
+use tidelog_security::{CompanyCertificate, NodeIdentity};
 use tidelog_server::{IdentityFile, KafkaService, NodeConfig, Options, Routes, Security};
 use tidelog_trail::Trail;
 
@@ -103,6 +103,12 @@ pub struct Args {
     /// This node's file from `tidelog certs`. It turns on TLS and credentials, and may be replaced while the node runs
     #[arg(long, env = "TIDELOG_IDENTITY", value_name = "FILE")]
     identity: Option<PathBuf>,
+    /// A chain in PEM from your own authority, for the Kafka and HTTP ports to show. It may be replaced while the node runs
+    #[arg(long, env = "TIDELOG_CLIENT_CERTIFICATE", value_name = "FILE", requires_all = ["identity", "client_key"])]
+    client_certificate: Option<PathBuf>,
+    /// That certificate's private key, in PEM
+    #[arg(long, env = "TIDELOG_CLIENT_KEY", value_name = "FILE", requires = "client_certificate")]
+    client_key: Option<PathBuf>,
     /// With --identity, how long the audit trail is kept. Give every node the same
     #[arg(long, env = "TIDELOG_AUDIT_RETENTION", value_name = "TIME", value_parser = units::age, default_value = "400d")]
     audit_retention: Duration,
@@ -273,8 +279,10 @@ impl Args {
     }
 
     fn security(&self) -> Result<Security> {
+        let files = self.client_certificate.clone().zip(self.client_key.clone());
+        let company = files.map(|(chain, key)| CompanyCertificate::load(chain, key)).transpose()?;
         Ok(match &self.identity {
-            Some(path) => Security::Tls(IdentityFile::open(path.clone())?),
+            Some(path) => Security::Tls(IdentityFile::open(path.clone(), company)?),
             None if self.insecure => Security::None,
             None => Security::LoopbackOnly,
         })

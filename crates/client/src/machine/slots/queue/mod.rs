@@ -63,6 +63,8 @@ pub(super) struct Pending<T> {
     /// Its own [keeper](SlotBatch::keeper), and those of the batches that were joined to it.
     keepers: Vec<(u64, u64)>,
     was_sent: bool,
+    /// It was sent on an earlier connection, where its credential may have had a right that has since been withdrawn.
+    was_sent_earlier: bool,
     sent_at: Instant,
     /// A batch has been taken out of it since then.
     is_altered: bool,
@@ -241,6 +243,7 @@ impl<T> Queue<T> {
             deadline,
             keepers: batch.keeper.into_iter().filter(|_| given.is_none()).collect(),
             was_sent: false,
+            was_sent_earlier: false,
             sent_at,
             is_altered: false,
         };
@@ -518,10 +521,18 @@ impl<T> Queue<T> {
         self.unnumbered.drain(..).for_each(|it| outcomes.give(self.place, it, Err(AppendError::TimedOut)));
     }
 
+    pub fn on_new_connection(&mut self) {
+        self.pending.iter_mut().flatten().for_each(|batch| batch.was_sent_earlier = batch.was_sent);
+    }
+
     /// Fails every batch. Any that has ever been sent gets `if_sent`.
     pub fn abandon(self, (why, if_sent): (&AppendError, &AppendError), outcomes: &mut Outcomes<T>) {
         for batch in self.pending.into_iter().flatten().chain(self.unnumbered) {
-            let error = if batch.was_sent { if_sent } else { why };
+            let error = match why {
+                AppendError::Denied(_) if batch.was_sent_earlier => &AppendError::MayBeStored,
+                _ if batch.was_sent => if_sent,
+                _ => why,
+            };
             outcomes.give(self.place, batch, Err(error.clone()));
         }
     }
