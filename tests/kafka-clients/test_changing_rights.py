@@ -43,7 +43,7 @@ def test_running_readers_get_nothing_that_is_written_after_a_withdrawal(site: Si
         site.nodes.produce(topic, [("van", "after")])
         assert kafka.poll(60).error().code() == DENIED
         assert native.process.wait(60) == 1 and "lacks the right" in native.complaint()
-        assert len(native.lines()) == 1
+        assert native.output.read_text().split() == ["van", "before"]
 
         site.nodes.tidelog("credential", "grant", login[0], "--consume", topic)
         while (message := kafka.poll(60)).error():

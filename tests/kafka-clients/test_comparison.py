@@ -147,3 +147,30 @@ def test_a_committed_reader_from_the_end_can_begin_inside_a_transaction(
     slow.commit_transaction(60)
     assert [it.value() for it in consumer.consume(3, 60)] == [b"slow", b"credit", b"earlier"]
     consumer.close()
+
+
+def test_a_topic_takes_all_that_kafka_lists_by_default_and_reads_it_back(kafka: System, nodes: Nodes) -> None:
+    def configs_of(side: Side, only_set: bool = False) -> dict[str, str]:
+        resource = dict(ResourceType=TOPIC, ResourceName=side.name, ConfigurationKeys=None)
+        (result,) = side.prepare("DescribeConfigs", 4, Resources=[resource])["Results"]
+        return {
+            it["Name"]: it["Value"] for it in result["Configs"] if it["ConfigSource"] == 1 or not only_set
+        }
+
+    with Side(kafka, name="moving-in") as theirs:
+        theirs.topic()
+        configs = configs_of(theirs)
+    configs |= {"min.insync.replicas": "2", "remote.storage.enable": "true", "local.retention.ms": "3600000"}
+    of_kafka_3 = {"message.format.version": "3.0-IV1", "message.downconversion.enable": "true"}
+    configs |= of_kafka_3 | {"message.timestamp.difference.max.ms": str(2**63 - 1)}
+    with Side(System(ports_of(nodes)), name="moving-in") as ours:
+        ours.topic(4, configs=configs)
+        nodes.tidelog("partition", "roll", ours.name, nodes.led_partitions(ours.name)[0]["id"])
+        assert len(configs) > 30 and configs_of(ours, only_set=True) == configs
+        nodes.tidelog("stream", "configure", ours.name, "--retention", "1h")
+        assert configs_of(ours, only_set=True) == configs | {"retention.ms": "3600000"}
+        only_one = dict(
+            ResourceType=TOPIC, ResourceName=ours.name, Configs=[dict(Name="flush.ms", Value="5")]
+        )
+        ours.prepare("AlterConfigs", 2, Resources=[only_one])
+        assert configs_of(ours, only_set=True) == {"flush.ms": "5"}

@@ -20,6 +20,9 @@ impl StreamSettings {
         require((0.0..=1.0).contains(&self.added.compaction.dirty_ratio), || {
             "the dirty ratio must be from 0 to 1".into()
         })?;
+        let configs_bytes: usize =
+            self.kafka_configs.iter().map(|(name, value)| 32 + name.len() + value.len()).sum();
+        require(configs_bytes <= 8 << 10, || "a topic has at most 8 KiB of Kafka's configs".into())?;
         let are_short = tags.iter().all(|(key, value)| key.len() + value.len() <= MAX_TAG_BYTES);
         require(are_short && tags.len() <= MAX_TAGS, || {
             format!("a stream has at most {MAX_TAGS} tags, each of at most {MAX_TAG_BYTES} bytes")

@@ -90,6 +90,9 @@ pub struct StreamSettings {
     /// waits for those for ever, [unless they may have been lost](crate::KEY_SEQ_WAIT_AFTER_A_LOSS).
     #[number(2)]
     pub key_seq_wait: Option<Duration>,
+    /// The topic's configs as Kafka's clients have set them, so that they read back. Nothing goes by these.
+    #[number(3)]
+    pub kafka_configs: BTreeMap<String, String>,
 }
 
 /// The settings that came with cluster version 4. A stream from before then has the defaults.
@@ -168,6 +171,7 @@ impl Default for StreamSettings {
             tags: BTreeMap::new(),
             added: Box::default(),
             key_seq_wait: None,
+            kafka_configs: BTreeMap::new(),
         }
     }
 }

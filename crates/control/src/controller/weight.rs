@@ -215,7 +215,12 @@ fn stream_bytes(Stream { settings, kinesis, .. }: &Stream) -> usize {
 }
 
 fn tag_bytes(settings: &StreamSettings) -> usize {
-    settings.tags.iter().map(|(key, value)| text_bytes(key.len() + value.len())).sum()
+    settings
+        .tags
+        .iter()
+        .chain(&settings.kafka_configs)
+        .map(|(key, value)| text_bytes(key.len() + value.len()))
+        .sum()
 }
 
 fn credential_bytes(Credential { name, grants, groups, succession, .. }: &Credential) -> usize {

@@ -48,7 +48,8 @@ async fn describe_one(
         return Ok(Vec::new());
     }
     let names = resource.configuration_keys.as_deref().unwrap_or_default();
-    let is_wanted = |setting: &Setting| names.is_empty() || names.iter().any(|name| name == setting.name);
+    let is_wanted =
+        |setting: &Setting| names.is_empty() || names.iter().any(|name| name.as_str() == setting.name);
     let describe = |Setting { name, value, source, kind }| {
         DescribeConfigsResourceResult::default()
             .with_name(name.into())

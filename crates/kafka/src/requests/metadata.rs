@@ -210,8 +210,15 @@ fn refusal(name: Option<TopicName>, id: Uuid, error: ResponseError) -> MetadataR
 }
 
 fn describe(cluster: &Cluster, Topic { stream, slots, .. }: &Topic) -> MetadataResponseTopic {
+    // Health checks compare the count of replicas with this.
+    let least = crate::settings::min_replicas(&stream.settings);
     let slot = |slot| {
-        let replicas = cluster.replicas(slot, slots.count());
+        let mut replicas = cluster.replicas(slot, slots.count());
+        while replicas.len() < least
+            && let Some(another) = cluster.brokers.iter().find(|it| !replicas.contains(&it.id))
+        {
+            replicas.push(another.id);
+        }
         MetadataResponsePartition::default()
             .with_partition_index(slot as i32)
             .with_leader_id(replicas[0])

@@ -22,6 +22,9 @@ pub(super) const KEY_SEQ_WAIT_MS: &str = "tidelog.key.seq.wait.ms";
 /// Kafka's default. Any record in a batch of this size is within tidelog's own limit, which no config can raise.
 pub(super) const MAX_BATCH_BYTES: i64 = tidelog_protocol::MAX_VALUE_BYTES as i64 + 12;
 
+/// Every node keeps each value.
+const MAX_VALUE_BYTES: usize = 200;
+
 /// What a config's value may be.
 pub(super) enum Kind {
     Boolean,
@@ -32,6 +35,8 @@ pub(super) enum Kind {
     Ratio,
     /// One or more of these.
     List(&'static [&'static str]),
+    /// Whatever Kafka has, such as a list of replicas.
+    Text,
 }
 
 impl Kind {
@@ -59,6 +64,19 @@ impl Kind {
             MIN_REPLICAS => int(1),
             "segment.index.bytes" => int(4),
             "preallocate" | "unclean.leader.election.enable" => Self::Boolean,
+            "compression.gzip.level" => Self::Int(-1..=9),
+            "compression.lz4.level" => Self::Int(1..=17),
+            "compression.zstd.level" => Self::Int(-131_072..=22),
+            "local.retention.ms" | "local.retention.bytes" => Self::Long(-2),
+            "remote.storage.enable" | "remote.log.copy.disable" | "remote.log.delete.on.disable" => {
+                Self::Boolean
+            }
+            "remote.copy.lag.ms" | "remote.copy.lag.bytes" => Self::Long(-1),
+            "leader.replication.throttled.replicas" | "follower.replication.throttled.replicas" => Self::Text,
+            // Kafka 3 lists these. The last has given way to the limits before and after.
+            "message.downconversion.enable" => Self::Boolean,
+            "message.format.version" => Self::Text,
+            "message.timestamp.difference.max.ms" => Self::Long(i64::MAX),
             _ => return None,
         })
     }
@@ -75,19 +93,24 @@ impl Kind {
             Self::Long(least) => {
                 (value.parse().is_ok_and(|it: i64| it >= *least), format!("a whole number from {least} up"))
             }
+            Self::Text => (true, String::new()),
             Self::Ratio => (value.parse().is_ok_and(|it| (0.0..=1.0).contains(&it)), "from 0 to 1".into()),
             Self::List(words) => {
                 (items(value).all(|it| words.contains(&it)), format!("a list of {}", words.join(" or ")))
             }
         };
-        if is_right { Ok(()) } else { Err(rule) }
+        match is_right {
+            true if value.len() > MAX_VALUE_BYTES => Err(format!("at most {MAX_VALUE_BYTES} bytes")),
+            true => Ok(()),
+            false => Err(rule),
+        }
     }
 
     /// Kafka's number for it.
     pub fn code(&self) -> i8 {
         match self {
             Self::Boolean => 1,
-            Self::OneOf(_) => 2,
+            Self::OneOf(_) | Self::Text => 2,
             Self::Int(_) => 3,
             Self::Long(_) => 5,
             Self::Ratio => 6,

@@ -17,7 +17,7 @@ use known::{
 };
 
 /// What one topic's settings take in an answer, before and after that is encoded.
-pub(crate) const DESCRIPTION_BYTES: usize = 4 << 10;
+pub(crate) const DESCRIPTION_BYTES: usize = 8 << 10;
 
 /// A config that only this gateway heeds is kept in a tag of the stream, under its name with this in front.
 const TAG_PREFIX: &str = "kafka.";
@@ -27,14 +27,14 @@ const BYTES_TAG: &str = "kafka.retention.bytes";
 const SET_FOR_TOPIC: i8 = 1;
 const DEFAULT: i8 = 5;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Settings {
     pub stream: StreamSettings,
     pub slots: Slots,
 }
 
 pub(crate) struct Setting {
-    pub name: &'static str,
+    pub name: String,
     pub value: String,
     pub source: i8,
     /// Kafka's number for its type.
@@ -66,6 +66,16 @@ pub(crate) fn bounds(stream: &StreamSettings) -> Bounds {
     }
 }
 
+/// The topic's `min.insync.replicas`, as far as it has that many.
+pub(crate) fn min_replicas(stream: &StreamSettings) -> usize {
+    stream
+        .kafka_configs
+        .get(MIN_REPLICAS)
+        .and_then(|it| it.parse().ok())
+        .unwrap_or(1)
+        .min(stream.replicas.into())
+}
+
 fn tag<'a>(stream: &'a StreamSettings, config: &str) -> Option<&'a String> {
     stream.tags.iter().find(|(name, _)| name.strip_prefix(TAG_PREFIX) == Some(config)).map(|(_, it)| it)
 }
@@ -89,6 +99,10 @@ impl Settings {
                 .filter(|_| name == COMPACTS)
                 .map(|it| it.eq_ignore_ascii_case("true"))
                 .or(switch);
+            self.stream.kafka_configs.remove(name);
+            self.stream
+                .kafka_configs
+                .extend(value.clone().filter(|_| !name.starts_with("tidelog.")).map(|it| (name.into(), it)));
             self.set(name, value);
         }
         self.switch_compaction(said_compact, switch).map_err(|why| Error::new(InvalidConfig, why))?;
@@ -106,7 +120,7 @@ impl Settings {
     pub fn replace(&mut self, configs: &[(&str, Change<'_>)]) -> Result<()> {
         let is_named = |name: &str| name.starts_with("tidelog.") || configs.iter().any(|(it, _)| *it == name);
         let others = Vec::from_iter(self.describe().map(|it| it.name).filter(|name| !is_named(name)));
-        self.change(others.into_iter().map(|name| (name, Change::Delete)).chain(configs.iter().copied()))
+        self.change(others.iter().map(|name| (name.as_str(), Change::Delete)).chain(configs.iter().copied()))
     }
 
     /// Compaction begins when the policy comes to say `compact`. To say so again begins nothing.
@@ -211,9 +225,33 @@ impl Settings {
         }
     }
 
-    pub fn describe(&self) -> impl Iterator<Item = Setting> {
-        let setting = |name, set: Option<String>, default: &dyn ToString| Setting {
-            name,
+    /// A config reads back as it was set, unless tidelog's own commands have changed what it stands for since.
+    pub fn describe(&self) -> impl Iterator<Item = Setting> + use<> {
+        let mut all = Vec::from_iter(self.in_effect());
+        let (values, mut bare) = (Vec::from_iter(all.iter().map(|it| it.value.clone())), self.clone());
+        bare.stream.kafka_configs.clear();
+        for (name, value) in &self.stream.kafka_configs {
+            let mut again = bare.clone();
+            let holds = again.change([(name.as_str(), Change::Set(value))].into_iter()).is_ok()
+                && again.in_effect().map(|it| it.value).eq(values.iter().cloned());
+            let Some(kind) = Kind::of(name).filter(|_| holds) else { continue };
+            let as_set = Setting {
+                name: name.clone(),
+                value: value.clone(),
+                source: SET_FOR_TOPIC,
+                kind: kind.code(),
+            };
+            match all.iter_mut().find(|it| it.name == *name) {
+                Some(listed) => *listed = as_set,
+                None => all.push(as_set),
+            }
+        }
+        all.into_iter()
+    }
+
+    fn in_effect(&self) -> impl Iterator<Item = Setting> {
+        let setting = |name: &str, set: Option<String>, default: &dyn ToString| Setting {
+            name: name.into(),
             source: if set.is_some() { SET_FOR_TOPIC } else { DEFAULT },
             value: set.unwrap_or_else(|| default.to_string()),
             kind: Kind::of(name).map_or(0, |it| it.code()),
@@ -236,7 +274,6 @@ impl Settings {
             tagged(MS_AFTER, &i64::MAX),
             tagged(MS_BEFORE, &i64::MAX),
             setting("message.timestamp.type", None, &"CreateTime"),
-            // Health checks compare it with the replicas in Metadata, which shows one for each slot.
             setting("min.insync.replicas", None, &1),
             setting(RETENTION_BYTES, bytes.map(|it| (it / u64::from(self.slots.count())).to_string()), &-1),
             setting(RETENTION_MS, age.map(|age| age.as_millis().to_string()), &-1),

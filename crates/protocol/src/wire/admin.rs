@@ -17,6 +17,7 @@ pub const SLOW_DISKS: &str = "the nodes' disks are slow, so writes may wait over
 
 /// Something to ask of the controller.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a request lives only until it is answered")]
 pub enum AdminRequest {
     /// Answered with [`AdminResponse::Status`].
     Status,

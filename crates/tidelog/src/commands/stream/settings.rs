@@ -129,6 +129,7 @@ pub fn for_scripts(stream: &Stream) -> Value {
         added,
         retains_stored_bytes,
         key_seq_wait,
+        kafka_configs: _,
     } = &stream.settings;
     json!({
         "name": stream.name,
