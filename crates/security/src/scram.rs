@@ -29,8 +29,8 @@ pub enum Scram {
 }
 
 impl Scram {
-    /// Both.
-    pub const ALL: [Self; 2] = [Self::Sha256, Self::Sha512];
+    /// Both, in the order in which Kafka lists them.
+    pub const ALL: [Self; 2] = [Self::Sha512, Self::Sha256];
 
     /// As SASL names it.
     pub fn name(self) -> &'static str {

@@ -73,6 +73,10 @@ impl Kind {
             }
             "remote.copy.lag.ms" | "remote.copy.lag.bytes" => Self::Long(-1),
             "leader.replication.throttled.replicas" | "follower.replication.throttled.replicas" => Self::Text,
+            // It is for share groups, which are not served.
+            "errors.deadletterqueue.group.enable" => Self::Boolean,
+            // No batch may unpack to more here.
+            "max.decompressed.message.bytes" => int(64 << 20),
             // Kafka 3 lists these. The last has given way to the limits before and after.
             "message.downconversion.enable" => Self::Boolean,
             "message.format.version" => Self::Text,
