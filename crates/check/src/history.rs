@@ -4,7 +4,6 @@ use std::cell::RefCell;
 use std::fmt;
 use std::time::Duration;
 
-use rand::{RngCore, SeedableRng};
 use tidelog_protocol::{
     FastMap, FastSet, HashFunction, Instant, KeyHash, Offset, PartitionId, Predecessor, Record,
 };
@@ -39,25 +38,15 @@ impl fmt::Display for Van {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct WriteId(pub(crate) usize);
 
-/// What fills a value out. An even length does not compress, so it loads disks and links in full. An odd one packs to about half.
-pub fn padding(seed: u64, bytes: usize) -> Vec<u8> {
-    let mut padding = vec![0; bytes];
-    tidelog_protocol::Random::seed_from_u64(seed).fill_bytes(&mut padding);
-    if bytes % 2 == 1 {
-        padding.iter_mut().for_each(|byte| *byte = b'0' + *byte % 8);
-    }
-    padding
-}
-
 impl WriteId {
     /// The value that the simulator sends for it.
     pub fn value(self, padding_bytes: usize) -> Vec<u8> {
-        [&(self.0 as u32).to_le_bytes()[..], &padding(self.0 as u64, padding_bytes)].concat()
+        crate::value_of(&[self.0 as u32], padding_bytes)
     }
 
     /// The write that a record with such a value came from.
     pub fn of(record: &Record<'_>) -> Option<Self> {
-        record.value.first_chunk().map(|number| Self(u32::from_le_bytes(*number) as usize))
+        crate::numbers_of(record.value).map(|[number]| Self(number as usize))
     }
 }
 

@@ -15,9 +15,11 @@ mod order;
 mod saved;
 #[cfg(test)]
 mod tests;
+mod values;
 mod violation;
 
 pub use extents::{Extent, Extents};
-pub use history::{Answer, History, Place, Reading, Van, Write, WriteId, padding};
+pub use history::{Answer, History, Place, Reading, Van, Write, WriteId};
 pub use lineage::check_lineage;
+pub use values::{Values, numbers_of, padding, value_of};
 pub use violation::{Checked, Promise, Violation};

@@ -28,7 +28,7 @@ pub use net::{Catch, Closing, Conditions, Letter, Packets, Trap};
 pub use objects::Service;
 pub use replica_state::ReplicaState;
 pub use run::{Marks, Run, watched};
-pub use tidelog_check::{Checked, Place, Promise, Reading, Van, Violation, WriteId, broken, require};
+pub use tidelog_check::{Checked, Place, Promise, Reading, Values, Van, Violation, WriteId, broken, require};
 pub use world::{Damage, DiskSpeed, Producer, Restoration, SavedCluster, Setup, World};
 
 /// What a producer said of a write.

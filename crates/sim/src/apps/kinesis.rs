@@ -69,7 +69,7 @@ pub(super) async fn produce(app: &App) -> Checked {
         let count = random.magnitude(1, 12);
         let keys = Vec::from_iter((0..count).map(|_| first_key + random.random_range(0..KEYS)));
         let ids = Vec::from_iter(keys.iter().map(|key| app.observed().shards.new_record(*key)));
-        let entry = |(key, id): (&u32, &usize)| json!({ "PartitionKey": key.to_string(), "Data": BASE64_STANDARD.encode(id.to_string()) });
+        let entry = |(key, id): (&u32, &usize)| json!({ "PartitionKey": key.to_string(), "Data": BASE64_STANDARD.encode(tidelog_check::value_of(&[*id as u32], 0)) });
         let mut entries = Vec::from_iter(keys.iter().zip(&ids).map(entry));
         let (operation, mut body) = match count {
             1 => ("PutRecord", entries.remove(0)),
@@ -202,9 +202,10 @@ async fn read(
     let owed = app.observed().shards.last_saved_in(shard);
     let page = demand(app, "GetRecords", json!({ "ShardIterator": iterator, "Limit": limit })).await?;
     for record in list(&page["Records"]) {
-        let data =
-            BASE64_STANDARD.decode(text(&record["Data"])).ok().and_then(|it| String::from_utf8(it).ok());
-        let Some(id) = data.and_then(|it| it.parse().ok()) else { broken!(Saved, "nobody sent {record}") };
+        let data = BASE64_STANDARD.decode(text(&record["Data"])).unwrap_or_default();
+        let Some(id) = tidelog_check::numbers_of(&data).map(|[id]| id as usize) else {
+            broken!(Saved, "nobody sent {record}")
+        };
         let number = cursor.last_number.insert(text(&record["SequenceNumber"])).clone();
         app.observed().shards.on_read(id, Place { shard: shard.into(), number }, progress)?;
     }

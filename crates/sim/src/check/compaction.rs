@@ -76,7 +76,10 @@ struct SlotScan {
 const LEAST_TRUST: Duration = Duration::from_secs(10);
 
 pub(crate) fn value_at(slot: u32, offset: usize) -> Vec<u8> {
-    format!("change {offset} of slot {slot}").into()
+    match tidelog_check::Values::current() {
+        tidelog_check::Values::Binary => format!("change {offset} of slot {slot}").into(),
+        tidelog_check::Values::Mixed => tidelog_check::value_of(&[slot, offset as u32], 0),
+    }
 }
 
 impl Changelog {

@@ -84,8 +84,7 @@ struct FailureAfterLoss {
 
 /// What a record holds.
 pub(crate) fn value_of(batch: BatchId, index: u32, padding_bytes: usize) -> Vec<u8> {
-    let padding = tidelog_check::padding(u64::from(batch) << 32 | u64::from(index), padding_bytes);
-    [&batch.to_le_bytes()[..], &index.to_le_bytes(), &padding].concat()
+    tidelog_check::value_of(&[batch, index], padding_bytes)
 }
 
 impl Topic {
@@ -196,10 +195,10 @@ impl Checker {
 
     /// A consumer that wanted `wanted` of `slot` has been given a record. Returns its slot offset.
     pub fn on_slot_record(&mut self, slot: u32, wanted: u64, saved: &SavedRecord<'_>) -> Checked<u64> {
-        let number = |at: usize| Some(u32::from_le_bytes(*saved.record.value.get(at..)?.first_chunk()?));
+        let numbers = tidelog_check::numbers_of(saved.record.value);
         let sent = |batch: &u32| self.topic.batches.get(*batch as usize).is_some_and(|it| it.slot == slot);
-        let (Some(batch), Some(index), Some(offset)) =
-            (number(0).filter(sent), number(4), saved.record.slot_offset)
+        let (Some([batch, index]), Some(offset)) =
+            (numbers.filter(|[batch, _]| sent(batch)), saved.record.slot_offset)
         else {
             broken!(Saved, "slot {slot} has {saved:?}, which nobody sent to it");
         };

@@ -52,8 +52,10 @@ impl Search {
         (!self.plain).then(|| Random::seed_from_u64(seed ^ 1 << (40 + part as u32)))
     }
 
-    /// Makes the nodes busy ones, in half of the seeds.
+    /// Makes the nodes busy ones, in half of the seeds. In half, likewise, most values are packed into rows.
     pub(super) fn draw_thresholds(self, seed: u64, setup: &mut Setup) {
+        let has_rows = self.extra_dice(seed, Extra::Values).is_some_and(|mut it| it.chance(0.5));
+        if has_rows { crate::Values::Mixed } else { crate::Values::Binary }.use_on_this_thread();
         if let Some(mut random) = self.extra_dice(seed, Extra::Thresholds)
             && random.chance(0.5)
         {
@@ -71,4 +73,5 @@ pub(super) enum Extra {
     Moves,
     KeyExpiry,
     Fleet,
+    Values = 20,
 }

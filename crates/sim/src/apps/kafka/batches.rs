@@ -96,12 +96,12 @@ impl Keys {
 }
 
 fn value_of(id: RecordId) -> Vec<u8> {
-    [&(id as u32).to_le_bytes()[..], &tidelog_check::padding(id as u64, id % 48)].concat()
+    tidelog_check::value_of(&[id as u32], id % 48)
 }
 
 /// `None` for a value that no Kafka producer sends.
 pub(crate) fn id_of(value: &[u8]) -> Option<RecordId> {
-    value.first_chunk().map(|it| u32::from_le_bytes(*it) as RecordId).filter(|id| value == value_of(*id))
+    tidelog_check::numbers_of(value).map(|[it]| it as RecordId).filter(|id| value == value_of(*id))
 }
 
 pub(super) fn request<'a>(

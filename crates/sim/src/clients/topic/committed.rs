@@ -127,8 +127,8 @@ impl Machine {
 impl Seen {
     fn add(&mut self, SavedRecord { record, .. }: &SavedRecord<'_>, checker: &mut Checker) -> Checked {
         let place = (self.0.of_hash(record.hash), record.slot_offset.unwrap_or(0));
-        let Some(number) = record.value.first_chunk() else {
-            broken!(Saved, "the marker at {place:?} was read")
+        let Some([number, _]) = tidelog_check::numbers_of(record.value) else {
+            broken!(Saved, "a marker or a damaged record was read at {place:?}")
         };
         require!(
             Order,
@@ -136,7 +136,7 @@ impl Seen {
             "{place:?} was read out of order"
         );
         self.1.insert(place);
-        checker.transactions.on_seen(u64::from_le_bytes(*number) as usize, Some(place))
+        checker.transactions.on_seen(number as usize, Some(place))
     }
 }
 

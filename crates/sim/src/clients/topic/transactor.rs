@@ -179,8 +179,10 @@ impl Transactor {
     fn write(&mut self, now: Instant, slot: u32) {
         let mut batch =
             self.topic.hash.slots().and_then(|it| SlotBatch::new(it, slot)).expect("it is a slot");
-        let mut value = (self.open.0 as u64).to_le_bytes().to_vec();
-        value.resize(self.conduct.value_bytes.max(value.len()), 0);
+        let mut value = tidelog_check::value_of(&[self.open.0 as u32, 0], 0);
+        if value.len() == size_of::<u64>() {
+            value.resize(self.conduct.value_bytes.max(value.len()), 0);
+        }
         batch.push(Record { null_key: true, ..Record::new(KeyHash(0), b"", &value) }).expect("it is small");
         batch.caution = Caution { is_transactional: true, habits: Habits::NONE, ..Caution::default() };
         let next = self.sequences.entry(slot).or_default();

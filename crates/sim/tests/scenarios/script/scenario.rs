@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidelog_protocol::StreamSettings;
 use tidelog_protocol::thresholds::Thresholds;
-use tidelog_sim::{Promise, Run, Service, Setup, Violation, trace, watched};
+use tidelog_sim::{Promise, Run, Service, Setup, Values, Violation, trace, watched};
 
 use super::Stage;
 use super::stage::BOOTSTRAP_NODES;
@@ -36,6 +36,7 @@ pub struct Scenario {
     pub(super) partitions: u32,
     pub(super) slots: Option<u32>,
     pub(super) setup: Setup,
+    pub(super) values: Values,
     pub(super) settings: StreamSettings,
     pub(super) loses_records: bool,
     pub(super) saved: Option<String>,
@@ -56,6 +57,7 @@ impl Scenario {
             partitions,
             slots: None,
             setup,
+            values: if std::env::var_os("ROWS").is_some() { Values::Mixed } else { Values::Binary },
             settings,
             loses_records,
             saved: None,
@@ -112,6 +114,12 @@ impl Scenario {
     /// Has every node take the paths of a busy one, however little it is sent.
     pub fn on_busy_nodes(mut self) -> Self {
         (self.setup.thresholds, self.setup.runs_tasks_late) = (Thresholds::Least, true);
+        self
+    }
+
+    /// Has clients send values that are mostly packed into rows.
+    pub fn with_rows(mut self) -> Self {
+        self.values = Values::Mixed;
         self
     }
 

@@ -217,6 +217,7 @@ fn set_up(scenario: &Scenario, seed: u64) -> Checked<(World, Vec<usize>)> {
         let cast = saved.cast.iter().map(|it| *it as usize).collect();
         return Ok((World::from_saved(scenario.setup.clone(), saved, seed)?, cast));
     }
+    scenario.values.use_on_this_thread();
     let mut world = World::new(scenario.setup.clone(), seed);
     world.bootstrap(scenario.nodes, scenario.bootstrap_nodes)?;
     match scenario.slots {
