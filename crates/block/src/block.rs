@@ -6,15 +6,22 @@ use std::ops::Range;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tidelog_protocol::codec::Malformed;
-use tidelog_protocol::{FlatBlock, HashRange, Offset, SavedRecord, Timestamp};
+use tidelog_protocol::{FlatBlock, HashRange, Offset, SavedPackedRecord, SavedRecord, Timestamp, marks};
 
-use crate::{Codec, Frame, Header, TimeSpan, Unpacker, is_packed};
+use crate::{Codec, Frame, Header, TimeSpan, Unpacker, is_packed, unpack};
 
 /// A producer sends 8 bytes of hash with each record, where a frame has about 1 of offset.
 const SENT_BEYOND_PLAIN_BYTES: usize = 7;
 
-/// A frame that has been checked, unpacked. It is empty if the frame is plain, since the block has those bytes.
-pub(crate) type Unpacked = SmallVec<[OnceCell<Vec<u8>>; 4]>;
+pub(crate) type Unpacked = SmallVec<[Forms; 4]>;
+
+/// What has been made of one frame, once it has been checked. A form is empty if the block has those very bytes.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Forms {
+    pub plain: OnceCell<Vec<u8>>,
+    /// Only of a frame that has rows.
+    pub rows: OnceCell<Vec<u8>>,
+}
 
 /// Where a block of either kind lies in its partition.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,7 +61,7 @@ impl<B: AsRef<[u8]>> Block<B> {
             return Ok(Self { bytes, outline, header: None, unpacked: Unpacked::new() });
         }
         let header = Header::parse(bytes.as_ref())?;
-        let unpacked = header.frames.iter().map(|_| OnceCell::new()).collect();
+        let unpacked = header.frames.iter().map(|_| Forms::default()).collect();
         Ok(Self::packed(bytes, header, unpacked))
     }
 
@@ -122,29 +129,51 @@ impl<B: AsRef<[u8]>> Block<B> {
         self.header().map_or(Ok(()), |header| header.check_frames(self.bytes.as_ref()))
     }
 
-    /// The frame at this index of the header, unpacked, for [`Header::records`].
+    /// The frame at this index of the header, unpacked and with plain values, for [`Header::records`].
     pub fn plain(&self, index: usize) -> Result<&[u8], Malformed> {
-        let header = self.header().ok_or(Malformed)?;
-        let (frame, cell) = header.frames.get(index).zip(self.unpacked.get(index)).ok_or(Malformed)?;
-        let stored = self.bytes.as_ref().get(header.place(frame)).ok_or(Malformed)?;
-        let unpacked = match cell.get() {
-            Some(unpacked) => unpacked,
-            None => {
-                let unpacked = Unpacker::default().into_unpacked(header, frame, stored)?;
-                cell.get_or_init(|| unpacked)
+        let (header, frame, forms, stored) = self.frame(index)?;
+        let unpacked = get_or_try(&forms.plain, || {
+            if !frame.codec.has_rows() {
+                return Unpacker::default().into_unpacked(header, frame, stored);
             }
-        };
+            marks::reached("a frame's rows were printed");
+            let mut plain = Vec::new();
+            unpack::print(header, frame, self.rows(index)?, &mut plain).map(|()| plain)
+        })?;
         Ok(if frame.codec == Codec::Plain { stored } else { unpacked })
+    }
+
+    /// The same while any rows stay rows, for [`Header::packed_records`]. They need the header's [shapes](Header::shapes).
+    pub fn rows(&self, index: usize) -> Result<&[u8], Malformed> {
+        let (_, frame, forms, stored) = self.frame(index)?;
+        if !frame.codec.has_rows() {
+            return self.plain(index);
+        }
+        let unpacked = get_or_try(&forms.rows, || {
+            let mut rows = Vec::new();
+            frame.check(stored)?;
+            if frame.codec == Codec::ZstdRows {
+                unpack::decompress(stored, frame.row_bytes, &mut rows)?;
+            }
+            Ok(rows)
+        })?;
+        Ok(if frame.codec == Codec::Rows { stored } else { unpacked })
+    }
+
+    fn frame(&self, index: usize) -> Result<(&Header, &Frame, &Forms, &[u8]), Malformed> {
+        let header = self.header().ok_or(Malformed)?;
+        let (frame, forms) = header.frames.get(index).zip(self.unpacked.get(index)).ok_or(Malformed)?;
+        Ok((header, frame, forms, self.bytes.as_ref().get(header.place(frame)).ok_or(Malformed)?))
     }
 
     /// The memory that its unpacked frames hold.
     pub fn unpacked_bytes(&self) -> usize {
-        self.unpacked.iter().filter_map(OnceCell::get).map(Vec::capacity).sum()
+        self.unpacked.iter().flat_map(|it| [it.plain.get(), it.rows.get()]).flatten().map(Vec::capacity).sum()
     }
 
     /// Frees that memory. A frame that is needed again is unpacked again.
     pub fn forget_unpacked(&mut self) {
-        self.unpacked.fill(OnceCell::new());
+        self.unpacked.fill(Forms::default());
     }
 
     /// All its records, in the order of their offsets.
@@ -190,5 +219,31 @@ impl<B: AsRef<[u8]>> Block<B> {
             }
         }
         Ok(())
+    }
+
+    /// The same, but it prints no row.
+    #[inline]
+    pub fn walk_packed<'a>(
+        &'a self,
+        is_wanted: impl Fn(&Frame) -> bool,
+        mut visit: impl FnMut(SavedPackedRecord<'a>),
+    ) -> Result<(), Malformed> {
+        let Some(header) = self.header() else { return self.walk(is_wanted, |it| visit(it.as_packed())) };
+        for (index, frame) in header.frames.iter().enumerate().filter(|(_, frame)| is_wanted(frame)) {
+            for found in header.packed_records(frame, self.rows(index)?) {
+                visit(found?.0);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn get_or_try(
+    cell: &OnceCell<Vec<u8>>,
+    make: impl FnOnce() -> Result<Vec<u8>, Malformed>,
+) -> Result<&[u8], Malformed> {
+    match cell.get() {
+        Some(made) => Ok(made),
+        None => make().map(|made| &cell.get_or_init(|| made)[..]),
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tidelog_protocol::codec::Malformed;
-use tidelog_protocol::{KeyHash, Offset, Record, SavedRecord, Slots, Timestamp};
+use tidelog_protocol::{AnyValue, KeyHash, Offset, Record, RecordOf, SavedOf, Slots, Timestamp, Value};
 
 use crate::record::Base;
 use crate::summary::Placement;
@@ -39,6 +39,10 @@ pub struct Draft<'a> {
     pub(crate) batches: Vec<DraftBatch<'a>>,
     pub(crate) total: Tally,
     pub(crate) placement: Placement,
+    /// Some value is a row.
+    pub(crate) has_rows: bool,
+    /// Some plain value is called null and is not empty, as an older release allowed. Beside rows it would be taken for one.
+    pub(crate) has_false_nulls: bool,
     /// One past the last record. The last batch may reach further.
     next_record: Offset,
 }
@@ -47,8 +51,11 @@ pub struct Draft<'a> {
 pub(crate) struct Entry<'a> {
     pub hash: KeyHash,
     pub front: Range<u32>,
-    pub value: &'a [u8],
+    pub key: &'a [u8],
+    pub value: Value<'a>,
     pub has_key_seq: bool,
+    /// That of its shape in the block's table, once it is known that its row stays one.
+    pub place: Option<u8>,
 }
 
 #[derive(Clone, Debug)]
@@ -82,6 +89,12 @@ impl Tally {
 }
 
 impl Entry<'_> {
+    /// How much shorter it is in its frame than with a plain value.
+    #[inline]
+    pub fn saved_bytes(&self) -> usize {
+        self.place.map_or(0, |_| self.value.saved_bytes(self.has_key_seq))
+    }
+
     #[inline]
     pub fn tally(&self) -> Tally {
         Tally { count: 1, plain_bytes: self.front.len() + self.value.len(), has_key_seqs: self.has_key_seq }
@@ -103,6 +116,8 @@ impl<'a> Draft<'a> {
             batches,
             total,
             placement,
+            has_rows: false,
+            has_false_nulls: false,
             next_record: first_offset,
         }
     }
@@ -132,8 +147,8 @@ impl<'a> Draft<'a> {
     /// Adds a record. In a topic it joins the last batch if that spans its offset, and takes its transaction from that.
     /// Otherwise it keeps its own, and shares a batch without a producer with its like.
     #[inline]
-    pub fn push(&mut self, saved: &SavedRecord<'a>) -> Result<(), Refusal> {
-        let SavedRecord { offset, saved_at, ref record } = *saved;
+    pub fn push(&mut self, saved: &SavedOf<'a, impl AnyValue<'a>>) -> Result<(), Refusal> {
+        let SavedOf { offset, saved_at, ref record } = *saved;
         let follows = (self.next_record..Offset::MAX).contains(&offset) && saved_at >= self.saved.0;
         let (base, home) = match (follows, self.slots, record.slot_offset) {
             (true, None, None) => (Base::of_block(self.offsets.start, Offset::MAX, self.saved.0), None),
@@ -154,8 +169,10 @@ impl<'a> Draft<'a> {
             self.batches.truncate(index);
             self.batches.push(DraftBatch { tally: of_batch, ..home });
         }
+        self.has_rows |= entry.value.row().is_some();
+        self.has_false_nulls |= record.null_value && !entry.value.is_empty();
         self.records.push(entry);
-        self.slots.inspect(|slots| self.placement.judge(record, *slots));
+        self.slots.inspect(|slots| self.placement.judge(record.key, record.hash, *slots));
         self.saved.1 = self.saved.1.max(saved_at);
         self.created = Some(TimeSpan::with(self.created, record.created_at.unwrap_or(saved_at)));
         self.skip_to(offset + 1);
@@ -196,10 +213,17 @@ impl<'a> Draft<'a> {
     }
 
     #[inline]
-    fn put_front<'r>(&mut self, base: &Base, saved: &SavedRecord<'r>) -> Entry<'r> {
-        let (Record { hash, value, key_seq, .. }, start) = (saved.record, self.fronts.len() as u32);
+    fn put_front<'r>(&mut self, base: &Base, saved: &SavedOf<'r, impl AnyValue<'r>>) -> Entry<'r> {
+        let (RecordOf { hash, key, value, key_seq, .. }, start) = (saved.record, self.fronts.len() as u32);
         base.put_front(saved, &mut self.fronts);
-        Entry { hash, front: start..self.fronts.len() as u32, value, has_key_seq: key_seq.is_some() }
+        Entry {
+            hash,
+            front: start..self.fronts.len() as u32,
+            key,
+            value: value.into(),
+            has_key_seq: key_seq.is_some(),
+            place: None,
+        }
     }
 
     /// Counts `more` records, unless they would make the block too large, or their batch of `batch_bytes` is.

@@ -17,6 +17,17 @@ pub enum Codec {
     Zstd,
     /// As the Kafka batch that their producer sent, which a fetch can pass through.
     Verbatim,
+    /// As they are, and some values are rows of the header's shapes.
+    Rows,
+    /// The same, as one frame of zstd.
+    ZstdRows,
+}
+
+impl Codec {
+    /// Whether some values are rows.
+    pub fn has_rows(self) -> bool {
+        matches!(self, Self::Rows | Self::ZstdRows)
+    }
 }
 
 /// Records that can be checked and unpacked with no other part of the block but its header.
@@ -34,8 +45,10 @@ pub struct Frame {
     pub codec: Codec,
     /// Whether any has a `key_seq`. A follower unpacks only such frames, for its table of keys.
     pub has_key_seqs: bool,
-    /// Its size when it is unpacked.
+    /// Its size when it is unpacked, with every value plain.
     pub plain_bytes: usize,
+    /// The same while any rows stay rows.
+    pub row_bytes: usize,
     pub(crate) checksum: u32,
 }
 
@@ -61,13 +74,22 @@ impl Frame {
         let hashes = [self.hashes.first(), self.hashes.last()].map(|it| ((it.0 >> 32) as u32).to_le_bytes());
         let sizes = (self.count, self.place.len(), self.plain_bytes);
         codec::encode_into(&(self.codec, self.has_key_seqs, hashes, sizes, self.checksum.to_le_bytes()), out);
+        if self.codec == Codec::ZstdRows {
+            codec::put_varint(self.row_bytes as u64, out);
+        }
     }
 
     pub(crate) fn take(bytes: &mut &[u8], start: usize) -> Result<Self, Malformed> {
         let (codec, has_key_seqs, hashes, sizes, checksum): (_, _, [_; 2], _, _) = codec::take(bytes)?;
         let [first, last] = hashes.map(|it| u64::from(u32::from_le_bytes(it)) << 32);
         let (count, stored_bytes, plain_bytes): (usize, usize, usize) = sizes;
-        let is_sound = (1..=plain_bytes).contains(&count)
+        let row_bytes = match codec {
+            Codec::Rows => stored_bytes,
+            Codec::ZstdRows => codec::take(bytes)?,
+            _ => plain_bytes,
+        };
+        let is_sound = (1..=row_bytes).contains(&count)
+            && row_bytes <= plain_bytes
             && stored_bytes.max(plain_bytes) <= MAX_FRAME_BYTES
             && (codec != Codec::Plain || stored_bytes == plain_bytes);
         let hashes = Self::stored_hashes(KeyHash(first), KeyHash(last));
@@ -79,6 +101,7 @@ impl Frame {
             codec,
             has_key_seqs,
             plain_bytes,
+            row_bytes,
             checksum: u32::from_le_bytes(checksum),
         })
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 use tidelog_protocol::codec::{self, Malformed};
-use tidelog_protocol::{HashRange, Offset, Slots, Timestamp};
+use tidelog_protocol::{HashRange, Offset, Shapes, Slots, Timestamp};
 
 use crate::record::{from_step, step};
 use crate::{Batch, Codec, Frame, MAX_BLOCK_BYTES, MAX_RECORDS, Outline, PlacedBy, Summary};
@@ -46,6 +46,8 @@ pub struct Header {
     pub batches: Vec<(Batch, u32)>,
     /// The frames, by hash or slot.
     pub frames: SmallVec<[Frame; 4]>,
+    /// Those of the frames' rows.
+    pub shapes: Shapes,
     /// Its own size.
     pub(crate) bytes: usize,
 }
@@ -105,6 +107,7 @@ impl Header {
             placed_by,
             batches: Vec::new(),
             frames: SmallVec::new(),
+            shapes: Shapes::default(),
             bytes: fields.end + CHECKSUM_BYTES,
         };
         let (batches @ ..=MAX_RECORDS, frames @ ..=MAX_RECORDS) = codec::take(rest)? else {
@@ -116,6 +119,9 @@ impl Header {
         }
         for _ in 0..frames {
             header.frames.push(Frame::take(rest, header.frames_bytes())?);
+        }
+        if header.has_rows() {
+            header.shapes = crate::table::take(rest)?;
         }
         let is_sound =
             rest.is_empty() && header.is_within_bounds() && header.match_frames_to_batches().is_some();
@@ -161,6 +167,10 @@ impl Header {
         self.bytes + self.frames_bytes()
     }
 
+    fn has_rows(&self) -> bool {
+        self.frames.iter().any(|frame| frame.codec.has_rows())
+    }
+
     fn frames_bytes(&self) -> usize {
         self.frames.last().map_or(0, |frame| frame.place.end)
     }
@@ -192,9 +202,9 @@ impl Header {
         batches.next().is_none().then_some(())
     }
 
-    /// No header with so many batches and frames is larger.
-    pub(crate) fn most_bytes(batches: usize, frames: usize) -> usize {
-        96 + 56 * batches + 32 * frames
+    /// No header with so many batches and frames, and these shapes, is larger.
+    pub(crate) fn most_bytes(batches: usize, frames: usize, shapes: &Shapes) -> usize {
+        96 + 56 * batches + 36 * frames + crate::table::most_bytes(shapes)
     }
 
     /// Completes one that a packer has made, and [put](Self::put) in so many bytes, to what [`parse`](Self::parse) would give.
@@ -218,6 +228,9 @@ impl Header {
             batch.put(*count, std::mem::replace(&mut before, batch), offsets.start, out);
         }
         frames.iter().for_each(|frame| frame.put(out));
+        if self.has_rows() {
+            crate::table::put(&self.shapes, out);
+        }
         let length = (out.len() - start - Self::PREFIX_BYTES) as u32;
         out[start..][..size_of::<u32>()].copy_from_slice(&length.to_le_bytes());
         out.extend(codec::checksum(&out[start..]).to_le_bytes());

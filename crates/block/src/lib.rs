@@ -1,7 +1,7 @@
 //! A *block*: some of one partition's records, grouped by hash or slot, in frames that can be unpacked alone.
 //!
 //! ```text
-//! header: offsets, times, a topic's batches, an index of the frames, checksum | frame | frame | ...
+//! header: offsets, times, a topic's batches, an index of the frames, the shapes of their rows, checksum | frame | frame | ...
 //! ```
 //!
 //! A leader adds records to a [`Draft`], and a [`Packer`] makes the block's bytes once. Whoever only stores or forwards
@@ -20,6 +20,7 @@ mod parcel;
 mod record;
 mod sorting;
 mod summary;
+mod table;
 mod unpack;
 
 pub use batch::{Batch, BatchKind, Producer};

@@ -1,17 +1,16 @@
 //! Turning a draft into a block: grouping its records, cutting them into frames, and compressing those.
 
-use std::cell::OnceCell;
-use std::ops::Range;
-
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tidelog_protocol::{
-    KeyHash, Offset, Record, SavedRecord, Slots, Timestamp, codec, compression, prefetch,
+    KeyHash, Offset, Record, SavedRecord, Shapes, Slots, Timestamp, codec, compression, marks, prefetch,
 };
 
-use crate::block::Unpacked;
+use crate::block::{Forms, Unpacked};
 use crate::draft::{DraftBatch, Entry, Tally};
-use crate::{Block, Codec, Draft, Frame, Header, MAX_BATCH_BYTES, MAX_FRAME_BYTES, Sampling, sorting};
+use crate::{
+    Block, Codec, Draft, Frame, Header, MAX_BATCH_BYTES, MAX_FRAME_BYTES, Sampling, record, sorting, table,
+};
 
 /// Sorted values lie all over memory that another thread has written, so they are asked for so many ahead.
 const VALUES_AHEAD: usize = 6;
@@ -41,6 +40,7 @@ pub fn pack_records<'a>(
 /// The frames of the block that is being made.
 struct Output<'a> {
     fronts: &'a [u8],
+    has_rows: bool,
     sampling: &'a mut Sampling,
     index: SmallVec<[Frame; 4]>,
     unpacked: Unpacked,
@@ -68,16 +68,20 @@ impl Packer {
     }
 
     /// Makes the block. That keeps its frames as they were before compression, so reading it unpacks nothing.
-    pub fn block(&mut self, draft: Draft<'_>, sampling: &mut Sampling) -> Block {
+    pub fn block(&mut self, mut draft: Draft<'_>, sampling: &mut Sampling) -> Block {
+        let may_keep_rows = draft.has_rows && !draft.has_false_nulls;
+        let shapes = if may_keep_rows { table::merge(&mut draft.records) } else { Shapes::default() };
+        let saved_bytes =
+            if shapes.is_empty() { 0 } else { draft.records.iter().map(Entry::saved_bytes).sum() };
+        let row_bytes = draft.total.plain_bytes - saved_bytes;
         // The header is written last, just before the frames, so that those need not be moved.
         let verbatim = draft.batches.iter().filter(|it| it.verbatim.is_some()).count();
         let most_frames = draft.total.plain_bytes.div_ceil(self.frame_bytes) + 2 * verbatim;
-        let room = Header::most_bytes(draft.batches.len(), most_frames.min(draft.total.count));
+        let room = Header::most_bytes(draft.batches.len(), most_frames.min(draft.total.count), &shapes);
         // The end has room for the header while it is made, and for what zstd asks beyond a frame's size.
-        let mut buffer =
-            Vec::with_capacity(2 * room + draft.total.plain_bytes + draft.total.plain_bytes / 256);
+        let mut buffer = Vec::with_capacity(2 * room + row_bytes + row_bytes / 256);
         buffer.resize(room, 0);
-        let (header, unpacked) = self.pack_frames(draft, sampling, &mut buffer);
+        let (header, unpacked) = self.pack_frames(draft, shapes, sampling, &mut buffer);
         let end = buffer.len();
         header.put(&mut buffer);
         let start = room.checked_sub(buffer.len() - end).expect("no header is larger than its bound");
@@ -94,6 +98,7 @@ impl Packer {
     fn pack_frames(
         &mut self,
         draft: Draft<'_>,
+        shapes: Shapes,
         sampling: &mut Sampling,
         frames: &mut Vec<u8>,
     ) -> (Header, Unpacked) {
@@ -104,6 +109,7 @@ impl Packer {
         let (index, start) = (SmallVec::new(), frames.len());
         let mut out = Output {
             fronts: &fronts,
+            has_rows: !shapes.is_empty(),
             sampling,
             index,
             unpacked: Unpacked::new(),
@@ -118,7 +124,17 @@ impl Packer {
         let batches = batches.iter().map(|it| (it.batch, it.tally.count as u32)).collect();
         let (created, placed_by) = (created.unwrap_or(saved), placement.of_all(total.count, slots));
         (
-            Header { offsets, saved, created, slots, placed_by, batches, frames: out.index, bytes: 0 },
+            Header {
+                offsets,
+                saved,
+                created,
+                slots,
+                placed_by,
+                batches,
+                frames: out.index,
+                shapes,
+                bytes: 0,
+            },
             out.unpacked,
         )
     }
@@ -129,8 +145,8 @@ impl Packer {
         while let Some((frame, tally)) =
             take_frame(&mut rest, out.frame_bytes, |it| (record(it).tally(), false))
         {
-            let codec = self.put_records(frame.iter().map(record), tally, out);
-            out.end_frame(codec, tally, record(&frame[0]).hash, record(&frame[frame.len() - 1]).hash);
+            let form = self.put_records(frame.iter().map(record), tally, out);
+            out.end_frame(form, tally, record(&frame[0]).hash, record(&frame[frame.len() - 1]).hash);
         }
     }
 
@@ -146,11 +162,11 @@ impl Packer {
         while let Some((frame, tally)) =
             take_frame(&mut rest, out.frame_bytes, |it| (it.tally, it.verbatim.is_some()))
         {
-            let codec = match frame[0].verbatim {
+            let form = match frame[0].verbatim {
                 Some(bytes) => {
                     out.bytes.extend_from_slice(bytes);
-                    out.unpacked.push(OnceCell::new());
-                    Codec::Verbatim
+                    out.unpacked.push(Forms::default());
+                    (Codec::Verbatim, tally.plain_bytes)
                 }
                 None if tally.count == 0 => continue,
                 None => {
@@ -159,43 +175,53 @@ impl Packer {
                 }
             };
             let [first, last] = [0, frame.len() - 1].map(|n| slots.range(frame[n].batch.slot));
-            out.end_frame(codec, tally, first.first(), last.last());
+            out.end_frame(form, tally, first.first(), last.last());
         }
     }
 
+    /// Appends one frame. It gives its codec, and its size before any compression.
     fn put_records<'a>(
         &mut self,
         records: impl Iterator<Item = &'a Entry<'a>> + Clone,
         tally: Tally,
         out: &mut Output<'_>,
-    ) -> Codec {
-        let is_tried = out.sampling.should_try(tally.plain_bytes);
+    ) -> (Codec, usize) {
+        let row_bytes =
+            tally.plain_bytes - if out.has_rows { records.clone().map(Entry::saved_bytes).sum() } else { 0 };
+        let is_tried = out.sampling.should_try(row_bytes);
         let mut gathered = Vec::new();
         let plain = if is_tried { &mut gathered } else { &mut *out.bytes };
-        plain.reserve(tally.plain_bytes);
-        let mut ahead = records.clone().map(|it| prefetch(it.value));
+        plain.reserve(row_bytes);
+        let mut ahead = records.clone().map(|it| prefetch(it.value.stored_bytes()));
         ahead.by_ref().take(VALUES_AHEAD).for_each(drop);
-        for Entry { front: Range { start, end }, value, .. } in records {
+        for entry in records {
             ahead.next();
-            plain.extend_from_slice(&out.fronts[*start as usize..*end as usize]);
-            plain.extend_from_slice(value);
+            let front = &out.fronts[entry.front.start as usize..entry.front.end as usize];
+            match entry.place {
+                Some(place) => record::put_with_row(front, entry.value, place, plain),
+                None => {
+                    plain.extend_from_slice(front);
+                    entry.value.print(entry.key, plain);
+                }
+            }
         }
-        if !is_tried {
-            out.unpacked.push(Vec::new().into());
-            return Codec::Plain;
-        }
-        let has_shrunk = compression::compress_sampled(&gathered, out.sampling, out.bytes);
+        let has_shrunk = is_tried && compression::compress_sampled(&gathered, out.sampling, out.bytes);
         if !has_shrunk {
             out.bytes.extend_from_slice(&std::mem::take(&mut gathered));
         }
-        out.unpacked.push(gathered.into());
-        if has_shrunk { Codec::Zstd } else { Codec::Plain }
+        if row_bytes == tally.plain_bytes {
+            out.unpacked.push(Forms { plain: gathered.into(), ..Forms::default() });
+            return (if has_shrunk { Codec::Zstd } else { Codec::Plain }, row_bytes);
+        }
+        marks::reached("a frame had rows");
+        out.unpacked.push(Forms { rows: gathered.into(), ..Forms::default() });
+        (if has_shrunk { Codec::ZstdRows } else { Codec::Rows }, row_bytes)
     }
 }
 
 impl Output<'_> {
     /// Indexes the bytes that have been appended since the last frame.
-    fn end_frame(&mut self, codec: Codec, tally: Tally, first: KeyHash, last: KeyHash) {
+    fn end_frame(&mut self, (codec, row_bytes): (Codec, usize), tally: Tally, first: KeyHash, last: KeyHash) {
         let Tally { count, plain_bytes, has_key_seqs } = tally;
         let place = self.index.last().map_or(0, |it| it.place.end)..self.bytes.len() - self.start;
         let checksum = codec::checksum(&self.bytes[self.start + place.start..]);
@@ -208,6 +234,7 @@ impl Output<'_> {
             codec,
             has_key_seqs,
             plain_bytes,
+            row_bytes,
             checksum,
         });
     }

@@ -108,7 +108,7 @@ fn goes_as_stored(frame: &Frame, wanted: HashRange) -> bool {
     match frame.codec {
         Codec::Plain => wanted == frame.hashes,
         Codec::Zstd => width(wanted) >= width(frame.hashes) / 2,
-        Codec::Verbatim => false,
+        Codec::Verbatim | Codec::Rows | Codec::ZstdRows => false,
     }
 }
 
@@ -124,7 +124,8 @@ impl<'a> Share<'a> {
     pub fn whole(block: &'a Block<&[u8]>) -> Option<Self> {
         let header = block.header()?;
         let part = |frame: &'a Frame| {
-            Part::stored(block.bytes(), header, frame).filter(|_| frame.codec != Codec::Verbatim)
+            Part::stored(block.bytes(), header, frame)
+                .filter(|_| matches!(frame.codec, Codec::Plain | Codec::Zstd))
         };
         Some(Self { header, parts: header.frames.iter().map(part).collect::<Option<_>>()?, scanned: 0 })
     }

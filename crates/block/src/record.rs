@@ -4,9 +4,11 @@
 
 use tidelog_protocol::codec::{
     Malformed, is_padded, pad_varint, put_varint, take_field, take_scattered_varint, take_varint,
+    varint_bytes,
 };
 use tidelog_protocol::{
-    HashFunction, Headers, KeyHash, Numbering, Offset, Record, SavedRecord, Slots, Timestamp, TransactionPart,
+    AnyValue, HashFunction, Headers, KeyHash, Numbering, Offset, PackedRecord, Record, SavedOf, SavedRecord,
+    Slots, Timestamp, TransactionPart, Value,
 };
 
 use crate::Batch;
@@ -60,10 +62,10 @@ impl Base {
         self.slot.map_or_else(|| HashFunction::Xxh3.hash(key), |(slots, slot, _)| slots.place(slot, key))
     }
 
-    /// Appends all of a record but its value's bytes, which come last.
+    /// Appends all of a record with a plain value but that value's bytes, which come last.
     #[inline]
-    pub fn put_front(&self, saved: &SavedRecord<'_>, out: &mut Vec<u8>) {
-        let SavedRecord { offset, saved_at, record } = saved;
+    pub fn put_front<'a>(&self, saved: &SavedOf<'a, impl AnyValue<'a>>, out: &mut Vec<u8>) {
+        let SavedOf { offset, saved_at, record } = saved;
         let hash = Some(record.hash).filter(|hash| *hash != self.usual_hash(record.key));
         let saved_at = Some(*saved_at).filter(|time| *time != self.saved_at);
         let flag = |bit, is_set| if is_set { bit } else { 0 };
@@ -90,7 +92,7 @@ impl Base {
         if !record.headers.is_empty() {
             put_field(record.headers.encoded(), out);
         }
-        put_varint(record.value.len() as u64, out);
+        put_varint(record.value.into().len() as u64, out);
     }
 
     /// Decodes the record at the front of `bytes`, and steps past it.
@@ -138,6 +140,28 @@ impl Base {
         let record = Record { hash: self.usual_hash(record.key), ..record };
         SavedRecord { offset: self.offset.saturating_add(distance), saved_at: self.saved_at, record }
     }
+}
+
+/// Appends a record with its row, whose shape is at `place`. `front` is what [`Base::put_front`] has made of it.
+#[inline(always)]
+pub(crate) fn put_with_row(front: &[u8], value: Value<'_>, place: u8, out: &mut Vec<u8>) {
+    let start = out.len();
+    out.extend_from_slice(&front[..front.len() - varint_bytes(value.len() as u64)]);
+    out[start] |= NULL_VALUE;
+    value.at(place).put_field(front[0] & HAS_KEY_SEQ != 0, out);
+}
+
+/// Appends a record with its plain value. `stored` is all of it, as a packer has written it in a frame with rows.
+#[inline(always)]
+pub(crate) fn put_printed(stored: &[u8], record: &PackedRecord<'_>, out: &mut Vec<u8>) {
+    if record.value.row().is_none() {
+        return out.extend_from_slice(stored);
+    }
+    let (start, field_bytes) = (out.len(), record.value.field_bytes(record.key_seq.is_some()));
+    out.extend_from_slice(&stored[..stored.len() - field_bytes - varint_bytes(field_bytes as u64)]);
+    out[start] &= !NULL_VALUE;
+    put_varint(record.value.len() as u64, out);
+    record.value.print(record.key, out);
 }
 
 #[inline]

@@ -1,7 +1,7 @@
 //! What a block's header tells a reader of one key or of some times, so that it can pass over the block.
 
 use tidelog_protocol::codec::{self, Malformed};
-use tidelog_protocol::{HashRange, Partitioner, Record, Sieve, Slots, Timestamp};
+use tidelog_protocol::{HashRange, KeyHash, Partitioner, Sieve, Slots, Timestamp};
 
 use crate::{Header, TimeSpan};
 
@@ -49,12 +49,12 @@ impl Default for Placement {
 
 impl Placement {
     #[inline]
-    pub fn judge(&mut self, Record { key, hash, .. }: &Record<'_>, slots: Slots) {
+    pub fn judge(&mut self, key: &[u8], hash: KeyHash, slots: Slots) {
         self.judged += 1;
         for partitioner in Partitioner::ALL {
             if self.so_far.has(partitioner)
                 && !key.is_empty()
-                && *hash != slots.place(slots.with(partitioner).of_key(key), key)
+                && hash != slots.place(slots.with(partitioner).of_key(key), key)
             {
                 self.so_far.0 &= !(1 << partitioner as u8);
             }

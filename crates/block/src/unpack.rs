@@ -1,10 +1,15 @@
 //! Getting records out of a block. Nothing unpacks to more than its header says, and that is bounded.
 
 use tidelog_protocol::codec::Malformed;
-use tidelog_protocol::{HashRange, Offset, Record, SavedRecord, compression};
+use tidelog_protocol::{
+    HashRange, Offset, Record, SavedOf, SavedPackedRecord, SavedRecord, Shape, compression,
+};
 
-use crate::record::Base;
+use crate::record::{self, Base};
 use crate::{Codec, Frame, Header};
+
+/// A shape asks for room for the most that its row could print. With this much to spare, the last seldom grows the buffer.
+const PRINTING_ROOM_BYTES: usize = 1 << 10;
 
 /// Gives each record of a Kafka batch, in order, in bounded time and memory. It need not set their hashes.
 pub type VerbatimDecoder = fn(&[u8], &mut dyn FnMut(Record<'_>)) -> Result<(), Malformed>;
@@ -90,6 +95,12 @@ impl Unpacker {
         match frame.codec {
             Codec::Plain => return Ok(()),
             Codec::Zstd => decompress(stored, frame.plain_bytes, &mut self.plain)?,
+            Codec::Rows => print(header, frame, stored, &mut self.plain)?,
+            Codec::ZstdRows => {
+                let mut rows = Vec::new();
+                decompress(stored, frame.row_bytes, &mut rows)?;
+                print(header, frame, &rows, &mut self.plain)?;
+            }
             Codec::Verbatim => {
                 let ((base, _), mut count) = (header.bases(frame).next().ok_or(Malformed)?, 0);
                 (self.decode_verbatim)(stored, &mut |record| {
@@ -103,6 +114,17 @@ impl Unpacker {
         }
         if self.plain.len() == end { Ok(()) } else { Err(Malformed) }
     }
+}
+
+/// Appends the records of a frame that has `rows`, with their plain values. They must come to its plain size.
+pub(crate) fn print(header: &Header, frame: &Frame, rows: &[u8], out: &mut Vec<u8>) -> Result<(), Malformed> {
+    let end = out.len() + frame.plain_bytes;
+    out.reserve(frame.plain_bytes + PRINTING_ROOM_BYTES);
+    for found in header.packed_records(frame, rows) {
+        let (saved, stored) = found.ok().filter(|_| out.len() < end).ok_or(Malformed)?;
+        record::put_printed(stored, &saved.record, out);
+    }
+    if out.len() == end { Ok(()) } else { Err(Malformed) }
 }
 
 /// Appends what `packed` holds, which must be exactly so many bytes.
@@ -128,6 +150,16 @@ impl Header {
             hashes: frame.hashes,
             plain,
         }
+    }
+
+    /// The same for a frame [with its rows](crate::Block::rows).
+    #[inline]
+    pub fn packed_records<'a>(
+        &'a self,
+        frame: &Frame,
+        rows: &'a [u8],
+    ) -> impl Iterator<Item = Result<(SavedPackedRecord<'a>, &'a [u8]), Malformed>> {
+        WithShapes(self.records(frame, rows), frame.codec.has_rows().then_some(&self.shapes[..]))
     }
 
     /// What the records count from, and how many count from each, from the frame's first record on.
@@ -168,5 +200,20 @@ impl<'a, B: Iterator<Item = (Base, usize)>> Iterator for FrameRecords<'a, B> {
             }
             _ => Some(Err(Malformed)),
         }
+    }
+}
+
+/// Gives each row its shape, if the frame has any. It is always inlined too.
+struct WithShapes<'a, I>(I, Option<&'a [Shape]>);
+
+impl<'a, I: Iterator<Item = Result<(SavedRecord<'a>, &'a [u8]), Malformed>>> Iterator for WithShapes<'a, I> {
+    type Item = Result<(SavedPackedRecord<'a>, &'a [u8]), Malformed>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        let Ok((saved, stored)) = self.0.next()? else { return Some(Err(Malformed)) };
+        let Some(shapes) = self.1 else { return Some(Ok((saved.as_packed(), stored))) };
+        let Ok(record) = saved.record.with_shapes(shapes) else { return Some(Err(Malformed)) };
+        Some(Ok((SavedOf { offset: saved.offset, saved_at: saved.saved_at, record }, stored)))
     }
 }

@@ -81,7 +81,9 @@ fn text_of(numbers: &[u32]) -> Option<String> {
         1 => format!(r#","litres":{}"#, f64::from(random.random_range(0..9999)) / 100.0),
         _ => String::new(),
     };
-    Some(format!(r#"{TEXT_PREFIX}{list}],"metres":{metres},"longitude":{place:.6}{more}}}"#))
+    let [speed, gear, heat, load, tilt] = [(); _].map(|()| random.random_range(0..60));
+    let gauges = format!(r#""kmh":{speed},"gear":{gear},"heat":{heat},"load":{load},"tilt":{tilt}"#);
+    Some(format!(r#"{TEXT_PREFIX}{list}],"metres":{metres},"longitude":{place:.6},{gauges}{more}}}"#))
 }
 
 #[cfg(test)]

@@ -35,6 +35,7 @@ pub fn batch(partition: u64) -> Batch<'static> {
         unsettled: 0,
         numbering: tidelog_protocol::wire::BatchNumbering::FRESH,
         records: b"records",
+        shapes: &[],
     }
 }
 

@@ -38,12 +38,14 @@ mod range_map;
 mod rate_limit;
 mod record;
 mod settings;
+mod shapes;
 mod sieve;
 mod slots;
 mod stream;
 mod stream_changes;
 mod time;
 mod transaction;
+mod value;
 mod version;
 
 pub use access::{
@@ -72,21 +74,25 @@ pub use lineage::{Child, Decision, Digest, Ending, Holder, Intent, Located, LogP
 pub use numbering::{
     BadPredecessor, KEY_SEQ_WAIT_AFTER_A_LOSS, Numbering, Predecessor, READINGS_AFTER_A_LOSS,
 };
-pub use page::{Page, PageWriter, SavedRecord};
+pub use page::{Page, PageWriter, SavedOf, SavedRecord};
 pub use prefetch::{prefetch, prefetch_all, prefetch_room, warm};
 pub use range_map::RangeMap;
 pub use rate_limit::RateLimit;
 pub use record::{
-    MAX_KEY_BYTES, MAX_NUMBERED_KEY_BYTES, MAX_VALUE_BYTES, RECEIPTS_PER_CALL, Record, Records, max_key_bytes,
+    MAX_KEY_BYTES, MAX_NUMBERED_KEY_BYTES, MAX_VALUE_BYTES, RECEIPTS_PER_CALL, Record, RecordOf, Records,
+    max_key_bytes,
 };
 pub use settings::MAX_PARTITIONS;
+pub use shapes::Shapes;
 pub use sieve::{KeyPlaces, Sieve};
 pub use slots::{LastLoss, Partitioner, Slots};
 pub use stream::{AddedSettings, Autoscale, Compaction, Retention, Stream, StreamSettings};
 pub use stream_changes::{NameInMap, StreamChanges};
 pub use tidelog_numbered::Numbered;
+pub use tidelog_shapes::Shape;
 pub use time::{Instant, Now, TimeOfDay, Timestamp};
 pub use transaction::{Outcome, TransactionId, TransactionPart, TransactionRun};
+pub use value::{AnyValue, MAX_PACKED_VALUE_BYTES, PackedRecord, PackedRecords, SavedPackedRecord, Value};
 pub use version::{UnsupportedVersion, Version, Versions};
 
 /// The only source of randomness in a state machine. Whoever runs the machine seeds it.

@@ -8,17 +8,20 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{self, Malformed};
 use crate::frame_buffer::SHARED_FROM_BYTES;
 use crate::prefetch::warm;
-use crate::{Offset, Record, Timestamp};
+use crate::{Offset, Record, RecordOf, Timestamp};
 
 /// A record and what the log added to it.
+pub type SavedRecord<'a> = SavedOf<'a, &'a [u8]>;
+
+/// The same for either kind of value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SavedRecord<'a> {
+pub struct SavedOf<'a, V> {
     /// Its place.
     pub offset: Offset,
     /// When the leader took it.
     pub saved_at: Timestamp,
     /// The record.
-    pub record: Record<'a>,
+    pub record: RecordOf<'a, V>,
 }
 
 /// Every record of some hash range with an offset in `from..next`.

@@ -11,7 +11,7 @@
 //! No stored record has both a `key_seq` and an explicit hash. So those two flags together say that a [`Numbering`] follows the number.
 
 use crate::codec::{self, Malformed, take_field, take_varint};
-use crate::{Headers, KeyHash, Numbering, Timestamp, TransactionPart};
+use crate::{AnyValue, Headers, KeyHash, Numbering, Timestamp, TransactionPart, Value};
 
 /// The longest key.
 pub const MAX_KEY_BYTES: usize = 64 << 10;
@@ -42,14 +42,17 @@ pub const fn max_key_bytes(key_seq: Option<u64>) -> usize {
 }
 
 /// A view of one record.
+pub type Record<'a> = RecordOf<'a, &'a [u8]>;
+
+/// A [`Record`], or a [`PackedRecord`](crate::PackedRecord). They differ only in their values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Record<'a> {
+pub struct RecordOf<'a, V> {
     /// Where it falls. It is stored, so that nothing after the leader hashes the key again.
     pub hash: KeyHash,
     /// The key whose records are kept in order.
     pub key: &'a [u8],
     /// The payload.
-    pub value: &'a [u8],
+    pub value: V,
     /// The key's own sequence number, by which a resent record is recognised.
     pub key_seq: Option<u64>,
     /// In a log, its `key_seq` is above its key's next, since those between were lost. In a batch, it need not wait at a gap,
@@ -79,6 +82,97 @@ pub struct Record<'a> {
     pub slot_offset: Option<u64>,
     /// Its part in a Kafka transaction. Only the leader sets it. Readers hand out no marker, and no record that is not committed.
     pub transaction: Option<TransactionPart>,
+}
+
+impl<'a, V: AnyValue<'a>> RecordOf<'a, V> {
+    /// Appends the record to `out`. A row stays one, and needs its table.
+    #[inline(always)]
+    pub fn encode_into(&self, out: &mut Vec<u8>) {
+        let value: Value<'a> = self.value.into();
+        let flag = |bit, set| if set { bit } else { 0 };
+        let has_numbering =
+            self.key_seq.is_some() && (self.explicit_hash || self.numbering != Numbering::PLAIN);
+        let flags = flag(HAS_KEY_SEQ, self.key_seq.is_some())
+            | flag(EXPLICIT_HASH, self.explicit_hash || has_numbering)
+            | flag(FILLER, self.filler)
+            | flag(MAY_BE_STORED, self.may_be_stored)
+            | flag(NULL_KEY, self.null_key)
+            | flag(NULL_VALUE, self.null_value || value.row().is_some())
+            | flag(
+                HAS_TIME_OR_HEADERS,
+                self.created_at.is_some() || !self.headers.is_empty() || self.transaction.is_some(),
+            )
+            | flag(HAS_SLOT_OFFSET, self.slot_offset.is_some());
+        out.extend_from_slice(&self.hash.0.to_le_bytes());
+        out.push(flags);
+        self.put_key_seq(out);
+        if has_numbering {
+            self.numbering.put(self.explicit_hash, out);
+        }
+        codec::put_varint(self.key.len() as u64, out);
+        out.extend_from_slice(self.key);
+        value.put_field(self.key_seq.is_some(), out);
+        if flags & HAS_TIME_OR_HEADERS != 0 {
+            codec::put_varint(self.created_at.map_or(0, |time| time.0.saturating_add(1)), out);
+            if let Some(part) = self.transaction {
+                codec::encode_into(&(TRANSACTION_FOLLOWS, part), out);
+            }
+            codec::put_varint(self.headers.encoded().len() as u64, out);
+            out.extend_from_slice(self.headers.encoded());
+        }
+        if let Some(slot_offset) = self.slot_offset {
+            codec::put_varint(slot_offset, out);
+        }
+    }
+
+    /// Appends its `key_seq`, if it has one. One of 2^63 or more has no room to say that it jumps.
+    #[inline(always)]
+    pub fn put_key_seq(&self, out: &mut Vec<u8>) {
+        let Some(key_seq) = self.key_seq else { return };
+        codec::put_varint(key_seq, out);
+        if self.jumps && key_seq < 1 << 63 {
+            codec::pad_varint(out);
+        }
+    }
+
+    /// The same record with another value.
+    #[inline(always)]
+    pub fn with_value<W>(&self, value: W) -> RecordOf<'a, W> {
+        let Self {
+            hash,
+            key,
+            key_seq,
+            jumps,
+            numbering,
+            explicit_hash,
+            filler,
+            may_be_stored,
+            null_key,
+            null_value,
+            created_at,
+            headers,
+            slot_offset,
+            transaction,
+            value: _,
+        } = *self;
+        RecordOf {
+            hash,
+            key,
+            value,
+            key_seq,
+            jumps,
+            numbering,
+            explicit_hash,
+            filler,
+            may_be_stored,
+            null_key,
+            null_value,
+            created_at,
+            headers,
+            slot_offset,
+            transaction,
+        }
+    }
 }
 
 impl<'a> Record<'a> {
@@ -114,56 +208,6 @@ impl<'a> Record<'a> {
             && self.value.len() + self.headers.encoded().len() <= MAX_VALUE_BYTES
     }
 
-    /// Appends the record to `out`.
-    #[inline(always)]
-    pub fn encode_into(&self, out: &mut Vec<u8>) {
-        let flag = |bit, set| if set { bit } else { 0 };
-        let has_numbering =
-            self.key_seq.is_some() && (self.explicit_hash || self.numbering != Numbering::PLAIN);
-        let flags = flag(HAS_KEY_SEQ, self.key_seq.is_some())
-            | flag(EXPLICIT_HASH, self.explicit_hash || has_numbering)
-            | flag(FILLER, self.filler)
-            | flag(MAY_BE_STORED, self.may_be_stored)
-            | flag(NULL_KEY, self.null_key)
-            | flag(NULL_VALUE, self.null_value)
-            | flag(
-                HAS_TIME_OR_HEADERS,
-                self.created_at.is_some() || !self.headers.is_empty() || self.transaction.is_some(),
-            )
-            | flag(HAS_SLOT_OFFSET, self.slot_offset.is_some());
-        out.extend_from_slice(&self.hash.0.to_le_bytes());
-        out.push(flags);
-        self.put_key_seq(out);
-        if has_numbering {
-            self.numbering.put(self.explicit_hash, out);
-        }
-        for field in [self.key, self.value] {
-            codec::put_varint(field.len() as u64, out);
-            out.extend_from_slice(field);
-        }
-        if flags & HAS_TIME_OR_HEADERS != 0 {
-            codec::put_varint(self.created_at.map_or(0, |time| time.0.saturating_add(1)), out);
-            if let Some(part) = self.transaction {
-                codec::encode_into(&(TRANSACTION_FOLLOWS, part), out);
-            }
-            codec::put_varint(self.headers.encoded().len() as u64, out);
-            out.extend_from_slice(self.headers.encoded());
-        }
-        if let Some(slot_offset) = self.slot_offset {
-            codec::put_varint(slot_offset, out);
-        }
-    }
-
-    /// Appends its `key_seq`, if it has one. One of 2^63 or more has no room to say that it jumps.
-    #[inline(always)]
-    pub fn put_key_seq(&self, out: &mut Vec<u8>) {
-        let Some(key_seq) = self.key_seq else { return };
-        codec::put_varint(key_seq, out);
-        if self.jumps && key_seq < 1 << 63 {
-            codec::pad_varint(out);
-        }
-    }
-
     /// Decodes the `key_seq` at the front of `bytes`, if one `is_there`, and whether it jumps.
     #[inline(always)]
     pub fn take_key_seq(is_there: bool, bytes: &mut &[u8]) -> Result<(Option<u64>, bool), Malformed> {
@@ -172,12 +216,6 @@ impl<'a> Record<'a> {
         }
         let (start, key_seq) = (*bytes, take_varint(bytes)?);
         Ok((Some(key_seq), codec::is_padded(&start[..start.len() - bytes.len()])))
-    }
-
-    /// Stands for its value in its key's row of the key table. A value that has changed has the same one by a chance of 2^-32.
-    #[inline]
-    pub fn value_digest(&self) -> u32 {
-        crate::HashFunction::Xxh3.hash(self.value).0 as u32 ^ u32::from(self.null_value)
     }
 
     /// Appends a record that is already encoded, and has no slot offset, with this one.

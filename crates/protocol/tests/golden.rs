@@ -41,6 +41,7 @@ fn golden_formats_of_clients() {
         unsettled: 7,
         numbering: tidelog_protocol::wire::BatchNumbering::FRESH,
         records: &record,
+        shapes: &[],
     };
     let leased = |lease| Batch {
         numbering: tidelog_protocol::wire::BatchNumbering::Native { fresh: true, lease },

@@ -21,7 +21,9 @@ use smallvec::SmallVec;
 use tidelog_block::Sampling;
 use tidelog_consensus::Surroundings;
 use tidelog_protocol::wire::{AckStatus, Batch, Caller, LeaderTime, Skip, WriteAcks, Writes};
-use tidelog_protocol::{FastMap, Offset, Record, Records, SavedRecord, Timestamp, TransactionPart, marks};
+use tidelog_protocol::{
+    FastMap, Offset, PackedRecord, Record, Records, SavedOf, Timestamp, TransactionPart, marks,
+};
 
 use self::draft::Draft;
 use self::in_flight::{Finished, InFlight};
@@ -137,30 +139,25 @@ impl Appender {
     ) -> AckStatus {
         let producer = batch.producer;
         let (first_offset, mut next_seq, mut skipped) = (draft.block.next_offset(), expected_seq, Vec::new());
-        for (seq, (record, encoded)) in (batch.first_seq..).zip(Records(batch.records).sound()) {
+        for (seq, (record, sent_bytes)) in (batch.first_seq..).zip(batch.packed_records().sound()) {
             if seq < expected_seq {
                 marks::reached("repeated record skipped");
                 continue;
             }
             next_seq = next_seq.max(seq + 1);
             if let Some(receipt) = record.slot_offset {
-                let stored = self.push_once(
-                    draft,
-                    (&record, encoded.len()),
-                    (producer, receipt),
-                    (spec, state),
-                    around,
-                );
+                let stored =
+                    self.push_once(draft, (&record, sent_bytes), (producer, receipt), (spec, state), around);
                 skipped.extend(stored.err().map(|skip| (seq, skip)));
             } else if record.filler {
                 marks::reached("filler took a number");
                 skipped.push((seq, Skip::Filler));
             } else if let Some(key_seq) = record.key_seq {
                 let skip =
-                    self.push_native_reading(draft, (&record, key_seq, encoded.len()), (spec, state), around);
+                    self.push_native_reading(draft, (&record, key_seq, sent_bytes), (spec, state), around);
                 skipped.extend(skip.map(|skip| (seq, skip)));
             } else {
-                self.push(draft, (&record, encoded.len()), (spec, state), around);
+                self.push(draft, (&record, sent_bytes), (spec, state), around);
             }
         }
         let unsaved = self.unsaved.get_or_insert_with(|| state.producers.unsaved.clone());
@@ -184,7 +181,7 @@ impl Appender {
     fn push<'a>(
         &mut self,
         draft: &mut Draft<'a>,
-        (record, sent_bytes): (&Record<'a>, usize),
+        (record, sent_bytes): (&PackedRecord<'a>, usize),
         partition: (&Spec, &State),
         around: &mut Surroundings<'_>,
     ) {
@@ -196,12 +193,12 @@ impl Appender {
     fn push_as<'a>(
         &mut self,
         draft: &mut Draft<'a>,
-        (record, sent_bytes, part): (&Record<'a>, usize, Option<TransactionPart>),
+        (record, sent_bytes, part): (&PackedRecord<'a>, usize, Option<TransactionPart>),
         (spec, state): (&Spec, &State),
         around: &mut Surroundings<'_>,
     ) {
         let (offset, saved_at) = (draft.block.next_record(), draft.saved_at);
-        let mut saved = SavedRecord { offset, saved_at, record: *record };
+        let mut saved = SavedOf { offset, saved_at, record: *record };
         saved.record.slot_offset = spec.hash.slots().map(|slots| {
             let slot = slots.of_hash(record.hash);
             let slot_offset = self.stamper.stamp(slot, &state.slots);

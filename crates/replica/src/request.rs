@@ -109,9 +109,9 @@ impl PartitionRequest {
         if let Task::Write(writes) = &self.task { writes.iter().count() } else { 1 }
     }
 
-    /// About how much memory it holds.
+    /// About how much memory it holds, or would with plain values.
     pub fn bytes(&self) -> usize {
-        size_of::<Self>() + if let Task::Write(writes) = &self.task { writes.encoded.len() } else { 0 }
+        size_of::<Self>() + if let Task::Write(writes) = &self.task { writes.weight() } else { 0 }
     }
 
     /// See [`Writes::unshare`].

@@ -108,6 +108,7 @@ fn golden_formats() {
         .bytes("a sealed file", &read(file.name))
         .layout::<crate::table::StoredRow>("a row of a chunk's table")
         .bytes("a chunk of packed blocks", &chunk)
+        .bytes("a block of rows", &block_of_rows())
         .bytes("that chunk in a footer", &tidelog_protocol::codec::encode(&listed))
         .bytes("a stub", &stub().encode(&file).unwrap())
         .bytes("a stub with contents", &stub().with_contents(&[entry(4)]).encode(&file).unwrap())
@@ -116,4 +117,22 @@ fn golden_formats() {
         .text("the limits of a chunk", format_args!("{:?}", [chunk_bytes, chunk_entries, large_entry_bytes]))
         .text("the names of files", names.map(|name| name.to_string()).join(" "))
         .check("disk", Versions::OF_THIS_BUILD.newest.0);
+}
+
+/// Of two values with one shape, which is some text and an integer. It is too small to be compressed.
+fn block_of_rows() -> Bytes {
+    let shape = tidelog_protocol::Shape::parse(b"\x27the van is parked in the depot, in bay \x20").unwrap();
+    let mut draft = tidelog_block::Draft::new(12, Timestamp(1005), None);
+    for (offset, key_seq) in [(12, None), (13, Some(7))] {
+        let record = Record {
+            key_seq,
+            ..Record::new(KeyHash(1), b"van", b"the van is parked in the depot, in bay 0")
+        };
+        let record = record.with_value(tidelog_protocol::Value::cut_from(&record, &shape, &[1]).unwrap());
+        draft.push(&tidelog_protocol::SavedOf { offset, saved_at: Timestamp(1005), record }).unwrap();
+    }
+    let block = tidelog_block::Packer::default().block(draft, &mut Default::default());
+    assert!(block.records().unwrap().iter().all(|it| it.record.value.ends_with(b"bay 0")));
+    assert!(block.header().unwrap().frames[0].codec.has_rows());
+    block.bytes().clone()
 }

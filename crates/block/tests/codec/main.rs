@@ -5,3 +5,4 @@ mod examples;
 mod model;
 mod parcels;
 mod properties;
+mod rows;

@@ -1,14 +1,15 @@
 //! The batches that wait at their entry node, sorted by partition.
 //!
-//! A batch is copied once, still encoded, to the end of its partition's buffer. From there on it costs nothing of its
+//! A batch is copied once, still encoded, to the end of its partition's buffer, whose table its rows then go by. From there on it costs nothing of its
 //! own until the leader reads it: the buffer is routed, relayed and answered as one request. A partition's probes follow as
 //! one more, since they may take another way, and need no room.
 
 use bytes::BytesMut;
 use indexmap::IndexMap;
+use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::thresholds::Threshold;
-use tidelog_protocol::wire::{Batch, Writes};
+use tidelog_protocol::wire::{Batch, Rows, Writes};
 use tidelog_protocol::{KeyedHasher, PartitionId};
 
 use super::slab::Slab;
@@ -34,18 +35,24 @@ pub(super) struct Intake {
 
 struct Buffer {
     encoded: BytesMut,
+    rows: Rows,
     probes: BytesMut,
     may_wait: bool,
 }
 
 impl Buffer {
+    /// With plain values.
     fn bytes(&self) -> usize {
-        self.encoded.len() + self.probes.len()
+        self.encoded.len() + self.rows.saved_bytes + self.probes.len()
     }
 
     fn into_writes(self, partition: PartitionId) -> impl Iterator<Item = Writes> {
-        let parts = [self.encoded, self.probes].into_iter().filter(|part| !part.is_empty());
-        parts.map(move |part| Writes { partition, encoded: part.freeze() })
+        let parts = [(self.encoded, self.rows), (self.probes, Rows::default())].into_iter();
+        parts.filter(|(part, _)| !part.is_empty()).map(move |(part, rows)| Writes {
+            partition,
+            encoded: part.freeze(),
+            rows,
+        })
     }
 }
 
@@ -57,20 +64,23 @@ impl Intake {
         conn: ConnId,
         (batch, encoded): (Batch<'_>, &[u8]),
         may_wait: impl FnOnce() -> bool,
-    ) {
+    ) -> Result<(), Malformed> {
         // A slot writer's questions keep their place among its batches.
         if batch.is_probe() && batch.slot().is_some() {
             self.close(batch.partition);
-            return self.closed.push(Writes::one(conn, &batch));
+            self.closed.push(Writes::one(conn, &batch.probe()));
+            return Ok(());
         }
         if self.buffers.is_empty() {
             self.slab.rewind();
         }
         let buffer = self.buffers.entry(batch.partition).or_insert_with(|| Buffer {
             encoded: BytesMut::new(),
+            rows: Rows::default(),
             probes: BytesMut::new(),
             may_wait: may_wait(),
         });
+        let bytes_before = buffer.bytes();
         let part = if batch.is_probe() { &mut buffer.probes } else { &mut buffer.encoded };
         let (before, most_bytes) = (part.len(), Writes::MOST_CONN_BYTES + encoded.len());
         if part.capacity() - before < most_bytes {
@@ -78,11 +88,14 @@ impl Intake {
                 .grow(part, if batch.is_probe() { most_bytes } else { most_bytes.max(self.usual_bytes) });
         }
         Writes::append(conn, encoded, part);
-        self.bytes += part.len() - before;
+        let records_at = part.len() - batch.records.len();
+        buffer.rows.adopt(&batch, &mut part[records_at..]).inspect_err(|_| part.truncate(before))?;
+        self.bytes += buffer.bytes() - bytes_before;
         self.has_urgent |= !buffer.may_wait;
-        if buffer.bytes() >= FULL_WRITES_BYTES.get() {
+        if buffer.bytes() >= FULL_WRITES_BYTES.get() || buffer.rows.is_nearly_full() {
             self.close(batch.partition);
         }
+        Ok(())
     }
 
     fn close(&mut self, partition: PartitionId) {

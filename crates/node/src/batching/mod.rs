@@ -224,7 +224,7 @@ impl Batcher {
     pub fn hold_writes(
         &mut self,
         conn: ConnId,
-        batches: &[u8],
+        (batches, shapes): (&[u8], &[tidelog_protocol::Shape]),
         may_wait: impl Fn(PartitionId) -> bool,
         epoch_of: impl Fn(StreamId) -> Option<u64>,
     ) -> Result<u64, Malformed> {
@@ -238,7 +238,7 @@ impl Batcher {
             waits
         };
         let mut checked = None;
-        Batches::walk(batches).try_fold(0, |count, batch| {
+        Batches::walk(batches, shapes).try_fold(0, |count, batch| {
             let (batch, encoded) = batch?;
             if checked != Some((batch.stream, batch.epoch)) {
                 let Some(epoch) = epoch_of(batch.stream) else {
@@ -251,7 +251,7 @@ impl Batcher {
                 }
                 checked = Some((batch.stream, batch.epoch));
             }
-            self.writes.add(conn, (batch, encoded), || waits(batch.partition));
+            self.writes.add(conn, (batch, encoded), || waits(batch.partition))?;
             Ok(count + 1)
         })
     }

@@ -97,7 +97,9 @@ fn saved() -> AckStatus {
 }
 
 fn hold(batcher: &mut Batcher, conn: u64, batches: impl IntoIterator<Item = ClientBatch<'static>>) {
-    batcher.hold_writes(ConnId(conn), &Batches::from_iter(batches).0, |_| true, |_| Some(0)).unwrap();
+    batcher
+        .hold_writes(ConnId(conn), (&Batches::from_iter(batches).encoded, &[]), |_| true, |_| Some(0))
+        .unwrap();
 }
 
 #[test]
@@ -276,7 +278,9 @@ fn new_routes_follow_the_acks_of_a_batch_whose_epoch_is_old() {
     for (missed, skipped) in [(0, None), (1, Some(0)), (1000, Some(1000))] {
         let (mut batcher, mut net) = (busy(1), Recorder::default());
         let (conn, epoch) = (net.accept(), batch(1).epoch + missed);
-        batcher.hold_writes(conn, &Batches::from_iter([batch(1)]).0, |_| true, |_| Some(epoch)).unwrap();
+        batcher
+            .hold_writes(conn, (&Batches::from_iter([batch(1)]).encoded, &[]), |_| true, |_| Some(epoch))
+            .unwrap();
         batcher.hold_acks(ack(conn, saved()));
         set_time(&mut batcher, 119);
         send_answers(&mut batcher, &mut net);

@@ -46,5 +46,5 @@ impl WriteQuota {
 /// What a batch counts for. Probes and calls are free.
 pub(super) fn record_bytes(batch: &Batch<'_>) -> usize {
     let is_free = batch.is_probe() || matches!(batch.slot().map(|it| it.task), Some(SlotTask::Call(..)));
-    if is_free { 0 } else { batch.records.len() }
+    if is_free { 0 } else { batch.plain_bytes() }
 }

@@ -60,6 +60,12 @@ pub fn put_varint(number: u64, out: &mut Vec<u8>) {
     }
 }
 
+/// How many bytes that takes.
+#[inline(always)]
+pub fn varint_bytes(number: u64) -> usize {
+    (number | 1).ilog2() as usize / 7 + 1
+}
+
 /// Gives the varint that `out` ends with a needless zero byte. That is a flag which leaves its value as it is.
 #[inline]
 pub fn pad_varint(out: &mut Vec<u8>) {

@@ -49,7 +49,7 @@ pub use group::*;
 pub use kin::*;
 pub use lease::{LeaderTime, Lease};
 pub use origin::{Origin, Port};
-pub use packed::{BatchesFrame, PackedBatches};
+pub use packed::{BatchesFrame, Cutters, PackedBatches};
 pub use parts::Undecoded;
 pub use produce::*;
 pub use read::*;

@@ -1,29 +1,34 @@
-//! A client's batches, compressed on their way to an entry node in another zone.
+//! A client's frame of batches: packing their values into rows, and compressing it on its way to an entry node in another zone.
 
-use std::borrow::Cow;
+use std::cell::RefCell;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidelog_shapes::Cutter;
 
 use super::{Batch, Batches, ClientFrame};
 use crate::codec::{self, Malformed, put_varint};
 use crate::compression::{Sampling, padded};
-use crate::frame;
+use crate::{FastMap, MAX_PACKED_VALUE_BYTES, Records, Shape, Shapes, StreamId, Value, frame};
 
 /// The variants of [`ClientFrame`].
 const PRODUCE: u8 = 0;
 const PRODUCE_PACKED: u8 = 9;
 /// Unpacked, they would have fitted in a frame.
 const MOST_BYTES: usize = frame::MAX_REQUEST_BYTES - 8;
+/// A sender that writes to more streams than this learns their shapes again.
+const MOST_STREAMS: usize = 256;
+/// A thread keeps no more than this between batches.
+const MOST_KEPT_BYTES: usize = 256 << 10;
 
-/// [`Batches`] in their [padded](crate::compression::padded) form.
+/// Encoded [`Batches`] in their [padded](crate::compression::padded) form.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PackedBatches(pub Bytes);
 
 impl PackedBatches {
     /// Fails if they are damaged, or more than a frame could have held.
     pub fn unpack(&self) -> Result<Batches, Malformed> {
-        unpack(&self.0).map(|plain| Batches(plain.into()))
+        codec::decode(&unpack(&self.0)?)
     }
 }
 
@@ -32,9 +37,46 @@ fn unpack(packed: &[u8]) -> Result<Vec<u8>, Malformed> {
     padded::decompress(packed, MOST_BYTES, &mut plain).map(|_| plain)
 }
 
+/// What one sender has learnt of its streams' values. All of it is a cache, so a retry may be packed otherwise than its first try.
+#[derive(Debug, Default)]
+pub struct Cutters(FastMap<StreamId, Cutter>);
+
+impl Cutters {
+    /// Appends the batch's records to `out`, with rows of `shapes` for those values that have one. If none has, it appends nothing.
+    #[inline]
+    fn pack(&mut self, batch: &Batch<'_>, shapes: &mut Shapes, row: &mut Vec<u8>, out: &mut Vec<u8>) {
+        if self.0.len() >= MOST_STREAMS && !self.0.contains_key(&batch.stream) {
+            self.0.clear();
+        }
+        let (cutter, mut copied, mut end) = (self.0.entry(batch.stream).or_default(), 0, 0);
+        for (record, encoded) in Records(batch.records).sound() {
+            let start = end;
+            end += encoded.len();
+            row.clear();
+            if (1..=MAX_PACKED_VALUE_BYTES).contains(&record.value.len())
+                && let Some(shape) = cutter.cut(record.key, record.value, row)
+                && let Some(value) = Value::cut_from(&record, shape, row)
+                && value.saved_bytes(record.key_seq.is_some()) > 0
+                && let Some(place) = shapes.place(shape, Batches::MAX_SHAPES)
+            {
+                out.extend_from_slice(&batch.records[copied..start]);
+                record.with_value(value.at(place)).encode_into(out);
+                copied = end;
+            }
+        }
+        if copied > 0 {
+            out.extend_from_slice(&batch.records[copied..]);
+        }
+    }
+}
+
 /// A frame of batches that is built where it will be sent from.
 #[derive(Debug)]
-pub struct BatchesFrame(Vec<u8>);
+pub struct BatchesFrame {
+    bytes: Vec<u8>,
+    shapes: Shapes,
+    plain_bytes: usize,
+}
 
 impl BatchesFrame {
     /// For the header, the variant and the longest length.
@@ -42,53 +84,111 @@ impl BatchesFrame {
 
     /// An empty one, with room for so many bytes of batches.
     pub fn with_capacity(bytes: usize) -> Self {
-        let mut frame = Vec::with_capacity(Self::FRONT_BYTES + bytes);
-        frame.resize(Self::FRONT_BYTES, 0);
-        Self(frame)
+        Self::over(Vec::with_capacity(Self::FRONT_BYTES + bytes + 1))
     }
 
-    /// Adds a batch, and gives the size of them all.
-    pub fn add(&mut self, batch: &Batch<'_>) -> usize {
-        batch.encode_into(&mut self.0);
-        self.0.len() - Self::FRONT_BYTES
+    /// An empty one, in the memory of `bytes`.
+    pub fn over(mut bytes: Vec<u8>) -> Self {
+        bytes.clear();
+        bytes.resize(Self::FRONT_BYTES, 0);
+        Self { bytes, shapes: Shapes::default(), plain_bytes: 0 }
+    }
+
+    /// Adds a batch of plain records, and packs them. It gives the size that all would have had with plain values.
+    #[inline]
+    pub fn add(&mut self, batch: &Batch<'_>, cutters: &mut Cutters) -> usize {
+        thread_local!(static SCRATCH: RefCell<[Vec<u8>; 2]> = const { RefCell::new([Vec::new(), Vec::new()]) });
+        debug_assert!(batch.shapes.is_empty(), "a batch is packed once");
+        let start = self.bytes.len();
+        SCRATCH.with_borrow_mut(|[row, records]| {
+            cutters.pack(batch, &mut self.shapes, row, records);
+            if records.is_empty() {
+                return batch.encode_into(&mut self.bytes);
+            }
+            crate::marks::reached("a batch's values were packed");
+            Batch { records, shapes: &self.shapes, ..*batch }.encode_into(&mut self.bytes);
+            self.plain_bytes += batch.records.len() - records.len();
+            records.clear();
+            records.shrink_to(MOST_KEPT_BYTES);
+        });
+        self.plain_bytes += self.bytes.len() - start;
+        self.plain_bytes
+    }
+
+    /// Whether it has no batch.
+    pub fn is_empty(&self) -> bool {
+        self.plain_bytes == 0
     }
 
     /// The whole frame, for [`send_bytes`](crate::net::Network::send_bytes).
     pub fn finish(mut self) -> Bytes {
-        let label = codec::encode(&(PRODUCE, self.0.len() - Self::FRONT_BYTES));
+        let start = self.seal();
+        Bytes::from(self.bytes).slice(start..)
+    }
+
+    /// Appends the whole frame to `out`, and begins another. It is compressed if there is a `sampling`, and that finds it worthwhile.
+    pub fn write(&mut self, sampling: Option<&mut Sampling>, out: &mut Vec<u8>) {
+        let start = self.seal();
+        let (batches, mut packed) = (&self.bytes[start + frame::HEADER_BYTES + 1..], Vec::new());
+        if sampling.is_some_and(|it| {
+            it.should_try(batches.len()) && padded::compress_sampled(batches, it, &mut packed)
+        }) {
+            frame::write_with(out, |body| {
+                body.push(PRODUCE_PACKED);
+                put_varint(packed.len() as u64, body);
+                body.extend_from_slice(&packed);
+            });
+        } else {
+            out.extend_from_slice(&self.bytes[start..]);
+        }
+        self.clear();
+    }
+
+    /// Drops its batches.
+    pub fn clear(&mut self) {
+        *self = Self::over(std::mem::take(&mut self.bytes));
+    }
+
+    /// Its memory, for the next.
+    pub fn into_buffer(self) -> Vec<u8> {
+        self.bytes
+    }
+
+    /// Completes the frame, and says where it begins.
+    fn seal(&mut self) -> usize {
+        let label = codec::encode(&(PRODUCE, self.bytes.len() - Self::FRONT_BYTES));
+        codec::encode_into(&self.shapes, &mut self.bytes);
         let start = Self::FRONT_BYTES - label.len() - frame::HEADER_BYTES;
-        self.0[start + frame::HEADER_BYTES..Self::FRONT_BYTES].copy_from_slice(&label);
-        frame::seal(&mut self.0[start..]);
-        Bytes::from(self.0).slice(start..)
+        self.bytes[start + frame::HEADER_BYTES..Self::FRONT_BYTES].copy_from_slice(&label);
+        frame::seal(&mut self.bytes[start..]);
+        start
     }
 }
 
-/// Frames of batches are the commonest, so these write and read them with no copy in between.
+/// Frames of batches are the commonest, so they are read with no copy in between.
 impl ClientFrame {
-    /// Appends a frame of these encoded batches to `out`. It is compressed if there is a `sampling`, and that finds it worthwhile.
-    pub fn write_batches(batches: &[u8], sampling: Option<&mut Sampling>, out: &mut Vec<u8>) {
-        let mut packed = Vec::new();
-        let is_packed = sampling.is_some_and(|it| {
-            it.should_try(batches.len()) && padded::compress_sampled(batches, it, &mut packed)
-        });
-        let (variant, bytes) = if is_packed { (PRODUCE_PACKED, &packed[..]) } else { (PRODUCE, batches) };
-        frame::write_with(out, |body| {
-            body.push(variant);
-            put_varint(bytes.len() as u64, body);
-            body.extend_from_slice(bytes);
-        });
+    /// Lends `take` the encoded batches and the table of the frame in `body`.
+    pub fn with_batches_in<T>(
+        body: &[u8],
+        take: impl FnOnce(&[u8], &[Shape]) -> Result<T, Malformed>,
+    ) -> Result<T, Malformed> {
+        let take = |batches: &[u8]| {
+            let (encoded, shapes): (&[u8], Shapes) = codec::decode(batches)?;
+            if shapes.len() <= Batches::MAX_SHAPES { take(encoded, &shapes) } else { Err(Malformed) }
+        };
+        match body.split_first().ok_or(Malformed)? {
+            (&PRODUCE, batches) => take(batches),
+            (&PRODUCE_PACKED, packed) => {
+                crate::marks::reached("a pool's frame was compressed");
+                take(&unpack(codec::decode(packed)?)?)
+            }
+            _ => Err(Malformed),
+        }
     }
 
-    /// The encoded batches of the frame in `body`, if it is of either kind that has them.
-    pub fn batches_in(body: &[u8]) -> Option<Result<Cow<'_, [u8]>, Malformed>> {
-        match codec::decode(body).ok()? {
-            (PRODUCE, plain) => Some(Ok(Cow::Borrowed(plain))),
-            (PRODUCE_PACKED, packed) => {
-                crate::marks::reached("a pool's frame was compressed");
-                Some(unpack(packed).map(Cow::Owned))
-            }
-            _ => None,
-        }
+    /// Whether the frame in `body` is of either kind that has batches.
+    pub fn has_batches(body: &[u8]) -> bool {
+        matches!(body.first(), Some(&(PRODUCE | PRODUCE_PACKED)))
     }
 
     /// How much larger the frame in `body` will be once it is unpacked. It reads only headers.
@@ -99,31 +199,4 @@ impl ClientFrame {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn body(batches: &[u8], sampling: Option<&mut Sampling>) -> Vec<u8> {
-        let mut out = Vec::new();
-        ClientFrame::write_batches(batches, sampling, &mut out);
-        frame::take(&mut &out[..], usize::MAX).unwrap().unwrap().to_vec()
-    }
-
-    #[test]
-    fn the_short_ways_agree_with_the_codec() {
-        let batches = Batches(b"van-7 ".repeat(800).into());
-        let [plain, packed] = [None, Some(&mut Sampling::default())].map(|it| body(&batches.0, it));
-        assert_eq!(ClientFrame::decode(&plain), Ok(ClientFrame::Produce(batches.clone())));
-        let Ok(ClientFrame::ProducePacked(decoded)) = ClientFrame::decode(&packed) else { panic!() };
-        assert_eq!(decoded.unpack().as_ref(), Ok(&batches));
-        for (body, growth_bytes) in [(plain, 0), (packed, 4500)] {
-            assert_eq!(ClientFrame::batches_in(&body), Some(Ok(Cow::Borrowed(&batches.0[..]))));
-            assert_eq!(ClientFrame::growth_bytes(&body), growth_bytes);
-        }
-    }
-
-    #[test]
-    fn packing_does_not_lift_the_limit_on_a_frame() {
-        let packed = body(&vec![1; frame::MAX_REQUEST_BYTES], Some(&mut Sampling::default()));
-        assert_eq!(ClientFrame::batches_in(&packed), Some(Err(Malformed)));
-    }
-}
+mod tests;

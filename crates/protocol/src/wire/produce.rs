@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Lease, SlotHeader};
 use crate::codec::{self, Malformed, put_varint, take_field, take_scattered_varint, take_varint};
+use crate::frame::MAX_REQUEST_BYTES;
 use crate::net::ConnId;
-use crate::{PartitionId, ProducerId, StreamId, prefetch_room};
+use crate::{PackedRecords, PartitionId, ProducerId, Records, Shape, Shapes, StreamId, prefetch_room};
 
 /// Comes back with a batch's ack, so that its client can tell what that is for. It means nothing to nodes, except that
 /// all copies of a batch that [follows a contest](super::Caution::follows_a_contest) share the second half, and no retry does.
@@ -46,6 +47,9 @@ pub struct Batch<'a> {
     pub numbering: BatchNumbering,
     /// The encoded records, end to end.
     pub records: &'a [u8],
+    /// The table that their [rows](crate::Value) go by. It is empty if they have none. It travels beside the batch, and only
+    /// whether there is one is encoded.
+    pub shapes: &'a [Shape],
 }
 
 /// The rules by which a leader judges a batch's numbers, and what those need to know of it.
@@ -73,6 +77,8 @@ const FRESH: u8 = 1;
 const FOR_A_SLOT: u8 = 2;
 const WANTS_A_LEASE: u8 = 4;
 const HAS_A_LEASE: u8 = 8;
+/// A batch's own.
+const HAS_ROWS: u8 = 16;
 
 impl BatchNumbering {
     /// Appends a byte of flags, and then any lease or header. The byte's high half has the caller's `own_flags`.
@@ -127,8 +133,18 @@ impl<'a> Batch<'a> {
     /// Appends all that comes before its records, for a caller that has so many bytes of them to append itself.
     #[inline]
     pub fn encode_head_into(&self, record_bytes: usize, out: &mut Vec<u8>) {
-        let Self { tag, producer, stream, partition, epoch, first_seq, unsettled, numbering, records: _ } =
-            *self;
+        let Self {
+            tag,
+            producer,
+            stream,
+            partition,
+            epoch,
+            first_seq,
+            unsettled,
+            numbering,
+            records: _,
+            shapes,
+        } = *self;
         out.extend_from_slice(&producer.0.to_le_bytes());
         put_varint(tag.0.into(), out);
         put_varint(tag.1.into(), out);
@@ -137,13 +153,14 @@ impl<'a> Batch<'a> {
         put_varint(epoch, out);
         put_varint(first_seq, out);
         put_varint(unsettled.into(), out);
-        numbering.put(0, out);
+        numbering.put(if shapes.is_empty() { 0 } else { HAS_ROWS }, out);
         put_varint(record_bytes as u64, out);
     }
 
     /// Decodes the batch at the front of `bytes`, and steps past it.
     #[inline(always)]
-    fn take(bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
+    fn take(bytes: &mut &'a [u8], shapes: &'a [Shape]) -> Result<Self, Malformed> {
+        let (numbering, flags);
         let (producer, mut rest) = bytes.split_first_chunk().ok_or(Malformed)?;
         let narrow = |number| u32::try_from(number).map_err(|_| Malformed);
         let batch = Self {
@@ -154,7 +171,16 @@ impl<'a> Batch<'a> {
             epoch: take_varint(&mut rest)?,
             first_seq: take_scattered_varint(&mut rest)?,
             unsettled: narrow(take_varint(&mut rest)?)?,
-            numbering: BatchNumbering::take(&mut rest)?.0,
+            numbering: {
+                (numbering, flags) = BatchNumbering::take(&mut rest)?;
+                numbering
+            },
+            shapes: match flags & HAS_ROWS {
+                0 => &[],
+                // Passed on as it is, it would go by the table of other clients' batches.
+                _ if shapes.is_empty() => return Err(Malformed),
+                _ => shapes,
+            },
             records: take_field(&mut rest)?,
         };
         *bytes = rest;
@@ -177,7 +203,21 @@ impl<'a> Batch<'a> {
             BatchNumbering::Native { lease, .. } => BatchNumbering::Native { fresh: false, lease },
             of_a_slot => of_a_slot,
         };
-        Batch { records: &[], numbering, ..*self }
+        Batch { records: &[], shapes: &[], numbering, ..*self }
+    }
+
+    /// Its records, each with the size that it has with a plain value.
+    #[inline(always)]
+    pub fn packed_records(&self) -> PackedRecords<'a> {
+        PackedRecords::new(self.records, self.shapes)
+    }
+
+    /// The size of its records with plain values, which is what limits and quotas count.
+    pub fn plain_bytes(&self) -> usize {
+        match self.shapes {
+            [] => self.records.len(),
+            _ => self.records.len().max(self.packed_records().sound().map(|(_, bytes)| bytes).sum()),
+        }
     }
 
     /// Its header, if it is for a slot.
@@ -192,25 +232,36 @@ impl<'a> Batch<'a> {
     }
 }
 
-/// Encoded batches, end to end.
+/// What a client's frame has.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Batches(pub Bytes);
+pub struct Batches {
+    /// The batches, end to end.
+    pub encoded: Bytes,
+    /// The table of all their rows.
+    pub shapes: Shapes,
+}
 
 impl Batches {
+    /// The most shapes that a frame's table may have.
+    pub const MAX_SHAPES: usize = 32;
+
     /// Each batch with its encoding. It ends after the first error.
     pub fn iter(&self) -> impl Iterator<Item = Result<(Batch<'_>, &[u8]), Malformed>> {
-        Self::walk(&self.0)
+        Self::walk(&self.encoded, &self.shapes)
     }
 
     /// The same for batches that lie anywhere.
     #[inline]
-    pub fn walk(encoded: &[u8]) -> impl Iterator<Item = Result<(Batch<'_>, &[u8]), Malformed>> {
-        EncodedBatches(encoded)
+    pub fn walk<'a>(
+        encoded: &'a [u8],
+        shapes: &'a [Shape],
+    ) -> impl Iterator<Item = Result<(Batch<'a>, &'a [u8]), Malformed>> {
+        EncodedBatches(encoded, shapes)
     }
 }
 
 /// It is always inlined, as [`BatchesOfWrites`] is.
-struct EncodedBatches<'a>(&'a [u8]);
+struct EncodedBatches<'a>(&'a [u8], &'a [Shape]);
 
 impl<'a> Iterator for EncodedBatches<'a> {
     type Item = Result<(Batch<'a>, &'a [u8]), Malformed>;
@@ -219,17 +270,24 @@ impl<'a> Iterator for EncodedBatches<'a> {
     fn next(&mut self) -> Option<Self::Item> {
         let start @ [_, ..] = std::mem::take(&mut self.0) else { return None };
         let mut rest = start;
-        let Ok(batch) = Batch::take(&mut rest) else { return Some(Err(Malformed)) };
+        let Ok(batch) = Batch::take(&mut rest, self.1) else { return Some(Err(Malformed)) };
         self.0 = rest;
         Some(Ok((batch, &start[..start.len() - rest.len()])))
     }
 }
 
+/// # Panics
+/// Unless all that have rows have the same table.
 impl<'a> FromIterator<Batch<'a>> for Batches {
     fn from_iter<I: IntoIterator<Item = Batch<'a>>>(batches: I) -> Self {
-        let mut bytes = Vec::new();
-        batches.into_iter().for_each(|batch| batch.encode_into(&mut bytes));
-        Self(bytes.into())
+        let (mut encoded, mut shapes) = (Vec::new(), None);
+        for batch in batches {
+            batch.encode_into(&mut encoded);
+            let has_the_table =
+                batch.shapes.is_empty() || *shapes.get_or_insert(batch.shapes) == batch.shapes;
+            assert!(has_the_table, "a frame has one table");
+        }
+        Self { encoded: encoded.into(), shapes: shapes.unwrap_or_default().into() }
     }
 }
 
@@ -241,9 +299,71 @@ pub struct Writes {
     /// Each batch, after the connection that it came on.
     #[serde(with = "codec::shared")]
     pub encoded: Bytes,
+    /// What their rows need.
+    pub rows: Rows,
+}
+
+/// The table of some batches that come from different frames, and what their rows have saved.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rows {
+    /// Just the shapes that are used.
+    pub shapes: Shapes,
+    /// How much larger the batches would be with plain values.
+    pub saved_bytes: usize,
+}
+
+impl Rows {
+    /// Whether another frame's shapes might not fit the table.
+    #[inline]
+    pub fn is_nearly_full(&self) -> bool {
+        self.shapes.len() + Batches::MAX_SHAPES > Shapes::MAX
+    }
+
+    /// Moves the rows of a `copy` of this batch's records to this table. It fails if they are malformed, have no row after all, or with plain values
+    /// would not have fitted a frame. The copy must then be dropped.
+    #[inline]
+    pub fn adopt(&mut self, batch: &Batch<'_>, copy: &mut [u8]) -> Result<(), Malformed> {
+        if batch.shapes.is_empty() {
+            return Ok(());
+        }
+        let (mut saved_bytes, mut last) = (0, None);
+        for record in Records(batch.records) {
+            let (record, _) = record?;
+            let value = record.with_shapes(batch.shapes)?.value;
+            let (Some((shape, _)), Some(old)) = (value.row(), value.place()) else { continue };
+            let (_, new) = match last.filter(|(it, _)| *it == old) {
+                Some(known) => known,
+                None => *last.insert((old, self.shapes.place(shape, Shapes::MAX).ok_or(Malformed)?)),
+            };
+            copy[record.value.as_ptr().addr() - batch.records.as_ptr().addr()] = new;
+            saved_bytes += value.saved_bytes(record.key_seq.is_some());
+        }
+        if last.is_none() || batch.records.len() + saved_bytes > MAX_REQUEST_BYTES {
+            return Err(Malformed);
+        }
+        self.saved_bytes += saved_bytes;
+        Ok(())
+    }
+
+    /// What they add to their batches' [weight](Writes::weight).
+    #[inline]
+    pub fn weight(&self) -> usize {
+        self.saved_bytes + self.shapes.bytes()
+    }
 }
 
 impl Writes {
+    /// These `encoded` batches, which have no rows.
+    pub fn plain(partition: PartitionId, encoded: Bytes) -> Self {
+        Self { partition, encoded, rows: Rows::default() }
+    }
+
+    /// Its size with plain values, and that of its table. Queues and entries go by this, so rows change none of their bounds.
+    #[inline]
+    pub fn weight(&self) -> usize {
+        self.encoded.len() + self.rows.weight()
+    }
+
     /// Writes of less than this may be a small part of the buffer that they lie in.
     pub const SHARING_BELOW_BYTES: usize = 32 << 10;
 
@@ -263,7 +383,9 @@ impl Writes {
         let mut encoded = Vec::new();
         put_varint(conn.0, &mut encoded);
         batch.encode_into(&mut encoded);
-        Self { partition: batch.partition, encoded: encoded.into() }
+        let rows =
+            Rows { shapes: batch.shapes.into(), saved_bytes: batch.plain_bytes() - batch.records.len() };
+        Self { partition: batch.partition, encoded: encoded.into(), rows }
     }
 
     /// Adds a batch, still encoded, to what will be [`encoded`](Self::encoded).
@@ -278,7 +400,7 @@ impl Writes {
     /// Each batch, with its client's connection. The entry node has checked that they decode.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = (ConnId, Batch<'_>)> {
-        BatchesOfWrites(&self.encoded)
+        BatchesOfWrites(&self.encoded, &self.rows.shapes)
     }
 
     /// Loads it into the cache before a walk through its batches, unless those are large. The walk then reads little of it.
@@ -294,20 +416,29 @@ impl Writes {
     pub fn by_conn(mut self) -> Vec<(ConnId, Self)> {
         let (mut rest, mut batches) = (&self.encoded[..], Vec::new());
         while let (start, Ok(conn)) = (rest, take_varint(&mut rest))
-            && Batch::take(&mut rest).is_ok()
+            && let Ok(batch) = Batch::take(&mut rest, &self.rows.shapes)
         {
-            batches.push((ConnId(conn), &start[..start.len() - rest.len()]));
+            batches.push((ConnId(conn), batch, &start[..start.len() - rest.len()]));
         }
-        if let Some(&(only, _)) =
-            batches.first().filter(|(first, _)| batches.iter().all(|(it, _)| it == first))
+        if let Some(&(only, ..)) =
+            batches.first().filter(|(first, ..)| batches.iter().all(|(it, ..)| it == first))
         {
             self.unshare();
             return vec![(only, self)];
         }
-        batches.sort_by_key(|(conn, _)| *conn);
-        let join = |of_one: &[(ConnId, &[u8])]| {
-            let encoded = Vec::from_iter(of_one.iter().map(|(_, batch)| *batch)).concat().into();
-            (of_one[0].0, Self { partition: self.partition, encoded })
+        batches.sort_by_key(|(conn, ..)| *conn);
+        let join = |of_one: &[(ConnId, Batch<'_>, &[u8])]| {
+            let mut encoded = Vec::with_capacity(of_one.iter().map(|(.., bytes)| bytes.len()).sum());
+            let mut rows = Rows::default();
+            for (_, batch, bytes) in of_one {
+                encoded.extend_from_slice(bytes);
+                let records_at = encoded.len() - batch.records.len();
+                // Its entry node has checked it, so only a garbled one fails. That is dropped, as if it had been lost.
+                if rows.adopt(batch, &mut encoded[records_at..]).is_err() {
+                    encoded.truncate(encoded.len() - bytes.len());
+                }
+            }
+            (of_one[0].0, Self { partition: self.partition, encoded: encoded.into(), rows })
         };
         batches.chunk_by(|a, b| a.0 == b.0).map(join).collect()
     }
@@ -319,7 +450,7 @@ impl Writes {
 }
 
 /// It is always inlined, so that a loop builds only those of a batch's fields that it reads.
-struct BatchesOfWrites<'a>(&'a [u8]);
+struct BatchesOfWrites<'a>(&'a [u8], &'a [Shape]);
 
 impl<'a> Iterator for BatchesOfWrites<'a> {
     type Item = (ConnId, Batch<'a>);
@@ -329,6 +460,6 @@ impl<'a> Iterator for BatchesOfWrites<'a> {
         if self.0.is_empty() {
             return None;
         }
-        Some((ConnId(take_varint(&mut self.0).ok()?), Batch::take(&mut self.0).ok()?))
+        Some((ConnId(take_varint(&mut self.0).ok()?), Batch::take(&mut self.0, self.1).ok()?))
     }
 }

@@ -1,9 +1,9 @@
 //! Whether a batch is taken, and which of its numbers are new. That goes by its header and the tables, and adds nothing to the block.
 
 use tidelog_consensus::Surroundings;
+use tidelog_protocol::marks;
 use tidelog_protocol::wire::ClaimStep::{Leave, Recall, Reclaim};
 use tidelog_protocol::wire::{AckStatus, Batch, BatchNumbering, Lease, SlotCall, SlotTask};
-use tidelog_protocol::{Records, marks};
 
 use super::{Appender, Draft, MAX_SENT_BYTES, once};
 use crate::Spec;
@@ -73,7 +73,7 @@ impl Appender {
         // A repeat or a probe needs no lease. But a fresh probe has been sent just to learn the time.
         if let Some(time) = draft.time_beyond(lease, around)
             && (batch.is_fresh()
-                || batch.first_seq.saturating_add(Records(batch.records).count() as u64) > expected_seq)
+                || batch.first_seq.saturating_add(batch.packed_records().count() as u64) > expected_seq)
         {
             marks::reached("native batch had no lease");
             return Err(AckStatus::Unleased { expected_seq, time });
@@ -85,7 +85,7 @@ impl Appender {
         if batch.first_seq > MAX_SEQ {
             return Err(AckStatus::Invalid("a batch's numbers are too high".into()));
         }
-        check(batch, spec).map_err(|why| AckStatus::Invalid(why.into()))?;
+        check(batch, spec, draft)?;
         if known.is_none() && state.producers.would_outgrow(self.ahead.len(), draft.room_for_producers) {
             marks::reached("new producer waited for a roll");
             return Err(AckStatus::NoRoomForProducer);
@@ -109,7 +109,7 @@ impl Appender {
         (spec, state): (&Spec, &State),
         around: &Surroundings<'_>,
     ) -> Result<Placement, AckStatus> {
-        check(batch, spec).map_err(|why| AckStatus::Invalid(why.into()))?;
+        check(batch, spec, draft)?;
         let numbers_of = |key: &[u8]| self.keys_ahead.get(key, &state.keys);
         let drafting = draft.drafting(self.drafts, &numbers_of, around);
         self.stamper.place(batch, (spec, &state.slots), drafting)
@@ -123,10 +123,19 @@ fn is_of_a_read(batch: &Batch<'_>) -> bool {
     matches!(call, SlotCall::Claim(Leave | Recall | Reclaim) | SlotCall::NoteEnd(_) | SlotCall::Revoke(_))
 }
 
-/// Producers hash their own keys, and a wrong hash would put one key's records in two partitions.
-fn check(batch: &Batch<'_>, spec: &Spec) -> Result<(), &'static str> {
-    for record in Records(batch.records) {
-        let (record, _) = record.map_err(|_| "a record is malformed or too large")?;
+/// Its records must be sound, and fit the entry with their plain values.
+#[inline(always)]
+fn check(batch: &Batch<'_>, spec: &Spec, draft: &Draft<'_>) -> Result<(), AckStatus> {
+    let sent_bytes = check_records(batch, spec).map_err(|why| AckStatus::Invalid(why.into()))?;
+    if draft.sent_bytes + sent_bytes <= MAX_SENT_BYTES { Ok(()) } else { Err(AckStatus::Busy) }
+}
+
+/// Gives their size with plain values. Producers hash their own keys, and a wrong hash would put one key's records in two partitions.
+fn check_records(batch: &Batch<'_>, spec: &Spec) -> Result<usize, &'static str> {
+    let mut all_bytes = 0;
+    for record in batch.packed_records() {
+        let (record, sent_bytes) = record.map_err(|_| "a record is malformed or too large")?;
+        all_bytes += sent_bytes;
         if record.filler {
             continue;
         }
@@ -150,5 +159,5 @@ fn check(batch: &Batch<'_>, spec: &Spec) -> Result<(), &'static str> {
             return Err("a record's hash is outside the partition's range");
         }
     }
-    Ok(())
+    Ok(all_bytes)
 }

@@ -76,7 +76,7 @@ impl Appender {
                 &state.slots,
             ) {
                 let marker = Record::marker(slots, slot, part);
-                self.push(draft, (&marker, MARKER_BYTES), (spec, state), around);
+                self.push(draft, (&marker.as_packed(), MARKER_BYTES), (spec, state), around);
             }
             if let Some(dated) = notice.news.zip(date) {
                 self.stamper.ledgers.date_end(slot, dated, &state.slots);

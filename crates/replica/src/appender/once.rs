@@ -2,7 +2,7 @@
 
 use tidelog_consensus::Surroundings;
 use tidelog_protocol::wire::{AckStatus, Batch, Skip};
-use tidelog_protocol::{KEY_SEQ_WAS_HEADER, ProducerId, Record, Records, UNTRUE_KEY_SEQ_HEADER, marks};
+use tidelog_protocol::{KEY_SEQ_WAS_HEADER, PackedRecord, ProducerId, UNTRUE_KEY_SEQ_HEADER, marks};
 
 use super::{Appender, Draft};
 use crate::slots::refuse_keys;
@@ -13,7 +13,7 @@ use crate::{Spec, receipts};
 /// number that the key table had checked.
 pub(super) fn check_headers(batch: &Batch<'_>, first_new_seq: u64) -> Result<(), AckStatus> {
     let new =
-        (batch.first_seq..).zip(Records(batch.records).flatten()).filter(|(seq, _)| *seq >= first_new_seq);
+        (batch.first_seq..).zip(batch.packed_records().sound()).filter(|(seq, _)| *seq >= first_new_seq);
     let refused =
         new.map(|(_, (record, _))| record).filter(|it| !it.filler && !it.headers.agree_with(it.key_seq));
     refuse_keys(refused.map(|it| it.hash), UNTRUE_KEY_SEQ_HEADER)
@@ -25,7 +25,7 @@ impl Appender {
     pub(super) fn push_once<'a>(
         &mut self,
         draft: &mut Draft<'a>,
-        (record, sent_bytes): (&Record<'a>, usize),
+        (record, sent_bytes): (&PackedRecord<'a>, usize),
         (producer, receipt): (ProducerId, u64),
         (spec, state): (&Spec, &State),
         around: &mut Surroundings<'_>,
@@ -38,7 +38,7 @@ impl Appender {
             self.push(draft, (record, sent_bytes), (spec, state), around);
             return Ok(());
         }
-        let check = receipts::Row::check_of(record);
+        let check = record.with_plain(receipts::Row::check_of);
         let known = self.receipts_ahead.get(&receipt).copied().or_else(|| state.receipts.get(receipt));
         if let Some(row) = known.filter(|row| record.filler || row.check == check) {
             marks::reached("receipt was recognised");

@@ -2,7 +2,7 @@
 
 use tidelog_consensus::Surroundings;
 use tidelog_protocol::wire::Skip;
-use tidelog_protocol::{Numbering, Record, marks};
+use tidelog_protocol::{Numbering, PackedRecord, marks};
 
 use super::{Appender, Draft};
 use crate::keys::{Delivery, Span};
@@ -14,7 +14,7 @@ impl Appender {
     #[inline]
     pub(super) fn judge(
         &self,
-        record: &Record<'_>,
+        record: &PackedRecord<'_>,
         key_seq: u64,
         draft: &Draft<'_>,
         state: &State,
@@ -27,10 +27,10 @@ impl Appender {
     #[inline]
     pub(super) fn settle<'a>(
         &mut self,
-        (record, key_seq): (&Record<'a>, u64),
+        (record, key_seq): (&PackedRecord<'a>, u64),
         (verdict, known): (Verdict, Option<Span>),
         draft: &mut Draft<'_>,
-    ) -> Option<Record<'a>> {
+    ) -> Option<PackedRecord<'a>> {
         self.verdicts.add(record.key, verdict);
         match verdict {
             Verdict::First | Verdict::Next | Verdict::AfterAGap => {
@@ -40,12 +40,16 @@ impl Appender {
                     draft.after_a_loss.note(draft.block.next_record(), reading);
                 }
                 self.keys_ahead.set((self.drafts, draft.likely_records), record.key, span);
-                Some(Record { jumps: verdict == Verdict::AfterAGap, numbering: Numbering::PLAIN, ..*record })
+                Some(PackedRecord {
+                    jumps: verdict == Verdict::AfterAGap,
+                    numbering: Numbering::PLAIN,
+                    ..*record
+                })
             }
             Verdict::Early | Verdict::Repeat => None,
             Verdict::Copy | Verdict::Stray | Verdict::Passed => {
                 marks::reached("a reading was kept");
-                Some(Record { jumps: false, numbering: Numbering::KEPT, ..*record })
+                Some(PackedRecord { jumps: false, numbering: Numbering::KEPT, ..*record })
             }
         }
     }
@@ -54,7 +58,7 @@ impl Appender {
     pub(super) fn push_native_reading<'a>(
         &mut self,
         draft: &mut Draft<'a>,
-        (record, key_seq, sent_bytes): (&Record<'a>, u64, usize),
+        (record, key_seq, sent_bytes): (&PackedRecord<'a>, u64, usize),
         (spec, state): (&Spec, &State),
         around: &mut Surroundings<'_>,
     ) -> Option<Skip> {
@@ -94,7 +98,7 @@ impl Appender {
 
 impl Draft<'_> {
     /// Whether the key table may lack a number of this record's key that readers have had.
-    fn may_have_forgotten(&self, record: &Record<'_>) -> bool {
+    fn may_have_forgotten(&self, record: &PackedRecord<'_>) -> bool {
         self.may_forget_keys || self.lossy_hashes.as_ref().is_some_and(|lossy| *lossy.get(record.hash))
     }
 }

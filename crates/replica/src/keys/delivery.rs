@@ -1,7 +1,7 @@
 //! What a delivered reading does to its key's row, and the part of that which only its leader knows.
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{Offset, Record, SavedRecord};
+use tidelog_protocol::{AnyValue, Offset, RecordOf, SavedOf};
 
 use super::Terms;
 
@@ -20,7 +20,7 @@ pub(crate) struct Delivery {
 impl Delivery {
     /// As its leader sees it.
     #[inline]
-    pub fn of(record: &Record<'_>, key_seq: u64, terms: Terms) -> Self {
+    pub fn of<'a>(record: &RecordOf<'a, impl AnyValue<'a>>, key_seq: u64, terms: Terms) -> Self {
         let digest = Some(record.value_digest());
         Self { key_seq, digest, follows_a_loss: terms.follows_a_loss, is_replayed: record.jumps }
     }
@@ -28,7 +28,11 @@ impl Delivery {
     /// As any replica finds it in an entry, which says `after_a_loss` unless it is an older release's. Replicas' tables must be
     /// equal, whichever release has applied that.
     #[inline]
-    pub(super) fn in_log(saved: &SavedRecord<'_>, key_seq: u64, after_a_loss: Option<&AfterALoss>) -> Self {
+    pub(super) fn in_log<'a>(
+        saved: &SavedOf<'a, impl AnyValue<'a>>,
+        key_seq: u64,
+        after_a_loss: Option<&AfterALoss>,
+    ) -> Self {
         Self {
             key_seq,
             digest: after_a_loss.map(|_| saved.record.value_digest()),

@@ -19,7 +19,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tidelog_block::Block;
-use tidelog_protocol::{Offset, Records, SavedRecord, Timestamp};
+use tidelog_protocol::{Offset, Records, SavedOf, Timestamp};
 
 pub(crate) use self::ahead::KeysAhead;
 pub(crate) use self::delivery::{AfterALoss, Delivery};
@@ -82,13 +82,13 @@ impl KeyTable {
         hashes
     }
 
-    /// Takes in a committed block's delivered readings, which its leader has judged. Only their frames are unpacked.
+    /// Takes in a committed block's delivered readings, which its leader has judged. Only their frames are read, and no row is printed.
     /// It gives the offsets of the kept ones, in any order.
     pub fn add(&mut self, block: &Block, after_a_loss: Option<&AfterALoss>) -> Vec<Offset> {
         let (mut numbered, mut kept) = (Vec::new(), Vec::new());
-        let walked = block.walk(
+        let walked = block.walk_packed(
             |frame| frame.has_key_seqs,
-            |saved @ SavedRecord { offset, record, .. }| {
+            |saved @ SavedOf { offset, record, .. }| {
                 if record.numbering.is_kept {
                     kept.push(offset);
                 } else if let Some(key_seq) = record.key_seq {

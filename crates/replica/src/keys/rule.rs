@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidelog_protocol::{KEY_SEQ_WAIT_AFTER_A_LOSS, Record};
+use tidelog_protocol::{AnyValue, KEY_SEQ_WAIT_AFTER_A_LOSS, RecordOf};
 
 use super::Span;
 
@@ -24,7 +24,7 @@ pub(crate) struct Terms {
 
 impl Terms {
     /// Whether a [passed](Verdict::Passed) reading is acknowledged. It is if its sender or its stream has agreed to gaps.
-    pub fn acknowledges_passed(self, record: &Record<'_>) -> bool {
+    pub fn acknowledges_passed<'a>(self, record: &RecordOf<'a, impl AnyValue<'a>>) -> bool {
         record.numbering.is_named() || self.wait.is_some()
     }
 }
@@ -65,7 +65,12 @@ impl Verdict {
 
     /// Judges a record that has this `key_seq`, where its key has the `known` numbers.
     #[inline]
-    pub(crate) fn of(record: &Record<'_>, key_seq: u64, known: Option<Span>, terms: Terms) -> Self {
+    pub(crate) fn of<'a>(
+        record: &RecordOf<'a, impl AnyValue<'a>>,
+        key_seq: u64,
+        known: Option<Span>,
+        terms: Terms,
+    ) -> Self {
         let Some(span) = known else {
             return if predecessor(record, key_seq, None, terms).is_none() {
                 Self::First
@@ -104,7 +109,12 @@ impl Verdict {
 }
 
 /// The number that the key must have got to. A silent sender's is the number less one, until it has waited.
-fn predecessor(record: &Record<'_>, key_seq: u64, known: Option<Span>, terms: Terms) -> Option<u64> {
+fn predecessor<'a>(
+    record: &RecordOf<'a, impl AnyValue<'a>>,
+    key_seq: u64,
+    known: Option<Span>,
+    terms: Terms,
+) -> Option<u64> {
     let given = record.numbering.predecessor(key_seq);
     let after_a_loss =
         known.map_or(terms.follows_a_loss, Span::precedes_a_loss).then_some(KEY_SEQ_WAIT_AFTER_A_LOSS);
@@ -120,7 +130,7 @@ fn predecessor(record: &Record<'_>, key_seq: u64, known: Option<Span>, terms: Te
 
 #[cfg(test)]
 mod tests {
-    use tidelog_protocol::{KeyHash, Numbering, Predecessor};
+    use tidelog_protocol::{KeyHash, Numbering, Predecessor, Record};
 
     use super::Verdict::*;
     use super::*;

@@ -45,7 +45,7 @@ impl FairBacklog {
         };
         let push = |(conn, writes): (ConnId, tidelog_protocol::wire::Writes)| {
             let (sent_bytes, part) =
-                (writes.encoded.len(), PartitionRequest { caller, hops, task: Task::Write(writes) });
+                (writes.weight(), PartitionRequest { caller, hops, task: Task::Write(writes) });
             let bytes = part.bytes();
             self.requests.push((caller.node, conn, false), sent_bytes, (since, part));
             bytes
@@ -197,7 +197,7 @@ mod tests {
         for (conn, record_bytes) in [(1, 100), (2, 5), (1, 3), (2, 4)] {
             Writes::append(ConnId(conn), &padded_batch(record_bytes), &mut encoded);
         }
-        let (bytes, writes) = (encoded.len(), Writes { partition: PartitionId(1), encoded: encoded.into() });
+        let (bytes, writes) = (encoded.len(), Writes::plain(PartitionId(1), encoded.into()));
         let caller = Caller { node: NodeId(1), boot: BootId(1), conn: ConnId::SEVERAL, relay: None };
         let mut backlog = FairBacklog::default();
         let counted_bytes =

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidelog_protocol::wire::{AckStatus, Batch, ClaimStep, SlotAppend, SlotCall};
-use tidelog_protocol::{KeyHash, Record, Records, Slots, marks};
+use tidelog_protocol::{KeyHash, PackedRecord, Slots, marks};
 
 use super::placer::{Change, MAY_BE_FORGOTTEN, NOT_FOR_NATIVE_PRODUCERS, Placer, Side, Stage};
 use super::{Drafting, SlotTable};
@@ -48,7 +48,7 @@ impl Claims {
         (slots, table): (Slots, &SlotTable),
         drafting: Drafting<'_>,
     ) -> Result<Option<u64>, AckStatus> {
-        let keys = Records(batch.records).flatten().map(|(record, _)| (slot, record.hash));
+        let keys = batch.packed_records().sound().map(|(record, _)| (slot, record.hash));
         if !table.numbers().contains(&slot) || keys.clone().any(|(_, key)| slots.of_hash(key) != slot) {
             return Err(AckStatus::Invalid("the slot is not this partition's, or not its keys'".into()));
         }
@@ -70,21 +70,22 @@ impl Claims {
                 return Ok(Some(ClaimStep::TAKEN));
             }
         };
-        let records = || Records(batch.records).flatten().map(|(record, _)| record);
+        let records = || batch.packed_records().sound().map(|(record, _)| record);
         if step == ClaimStep::Reclaim {
             let may_lack_strays = drafting.is_unread || drafting.forgotten_writers.has_strays;
-            let is_free = |it: &Record<'_>| may_lack_strays && !drafting.has_key(it.key);
+            let is_free = |it: &PackedRecord<'_>| may_lack_strays && !drafting.has_key(it.key);
             records().filter(is_free).for_each(|it| self.take_back((slots, slot), Side::Kafka, it.hash));
             let placer = self.placer(slot);
-            let is_theirs = |it: Record<'_>| is_free(&it) && placer.has(Side::Kafka, it.hash);
+            let is_theirs = |it: PackedRecord<'_>| is_free(&it) && placer.has(Side::Kafka, it.hash);
             return records().all(is_theirs).then_some(Some(ClaimStep::TAKEN)).ok_or(AckStatus::Behind);
         }
         if step == ClaimStep::Leave {
             // A read names only a list's worth. So it may spill only if the slot knows all the others anyway.
             let knows_all = !drafting.is_unread && !drafting.forgotten_writers.has_native;
             let may_spill = knows_all && self.placer(slot).has_spilled && !drafting.may_forget_keys;
-            let keys = Records(batch.records)
-                .flatten()
+            let keys = batch
+                .packed_records()
+                .sound()
                 .map(|(it, _)| (it.hash, may_spill && drafting.has_key(it.key)));
             self.take_native(keys, slots, drafting)?;
             if knows_all || !self.placer(slot).gives_rest_to(Side::Kafka) {
@@ -97,7 +98,7 @@ impl Claims {
         if !batch.is_probe() {
             let placer = self.placer(slot);
             // A claim that gives only a hash cannot be looked up.
-            let may_be_numbered = |(Record { hash, key, .. }, _): (Record<'_>, _)| {
+            let may_be_numbered = |(PackedRecord { hash, key, .. }, _): (PackedRecord<'_>, _)| {
                 let is_named = slots.place(slot, key) == hash;
                 let cannot_tell = placer.has_spilled && (drafting.may_forget_keys || !is_named);
                 placer.goes_by_key_table(hash) && (cannot_tell || is_named && drafting.has_key(key))
@@ -108,7 +109,7 @@ impl Claims {
                 placer.has_spilled && !placer.has_room_for(hashes, slots, drafting.refuses_new_rows);
             if keys.clone().any(|(_, key)| placer.refuses(Side::Kafka, key))
                 || is_full
-                || Records(batch.records).flatten().any(may_be_numbered)
+                || batch.packed_records().sound().any(may_be_numbered)
             {
                 marks::reached("a native producer's key was kept out of a second slot");
                 return Err(AckStatus::Behind);
@@ -152,8 +153,7 @@ impl Claims {
             Stage::Taken | Stage::TakenEverywhere => {}
             Stage::Unguarded | Stage::Undecided => self.change(Change::Reach(Stage::Taken)),
         }
-        for (record, _) in Records(batch.records).flatten().filter(|(it, _)| it.explicit_hash && !it.null_key)
-        {
+        for (record, _) in batch.packed_records().sound().filter(|(it, _)| it.explicit_hash && !it.null_key) {
             let key = slots.place(slots.of_key(record.key), record.key);
             let Some(change) = self.placer(slot).landing((slots, slot), key, drafting.refuses_new_rows)
             else {
@@ -182,13 +182,13 @@ impl Claims {
         if slots.count() == 1 {
             return Ok(());
         }
-        let placer_of = |it: &Record<'_>| self.placer(slots.of_hash(it.hash));
+        let placer_of = |it: &PackedRecord<'_>| self.placer(slots.of_hash(it.hash));
         let is_numbered =
-            |it: &Record<'_>| placer_of(it).goes_by_key_table(it.hash) && drafting.has_key(it.key);
-        let is_known = |it: &Record<'_>| {
+            |it: &PackedRecord<'_>| placer_of(it).goes_by_key_table(it.hash) && drafting.has_key(it.key);
+        let is_known = |it: &PackedRecord<'_>| {
             placer_of(it).has(Side::Native, it.hash) || placer_of(it).has_spilled && is_numbered(it)
         };
-        let records = Records(batch.records).flatten().map(|(record, _)| record);
+        let records = batch.packed_records().sound().map(|(record, _)| record);
         let records = records.filter(|record| !record.filler && !record.explicit_hash);
         let new = Vec::from_iter(records.clone().filter(|it| !is_known(it)));
         let refuse = |is_refused: &dyn Fn(&Placer, KeyHash) -> bool, why: &str| {
@@ -204,7 +204,7 @@ impl Claims {
             // The next read lists these. If they filled a list now, it could not give the old strays back.
             return Ok(());
         }
-        let will_be_in_table = |it: &Record<'_>| it.key_seq.is_some() && !drafting.may_forget_keys;
+        let will_be_in_table = |it: &PackedRecord<'_>| it.key_seq.is_some() && !drafting.may_forget_keys;
         self.take_native(new.iter().map(|it| (it.hash, will_be_in_table(it))), slots, drafting)
     }
 

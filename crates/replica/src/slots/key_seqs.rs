@@ -5,7 +5,8 @@
 
 use tidelog_protocol::wire::AckStatus;
 use tidelog_protocol::{
-    FastMap, HeaderBuf, KEY_SEQ_AFTER_HEADER, KEY_SEQ_HEADER, Numbering, Predecessor, Record, Records, marks,
+    FastMap, HeaderBuf, KEY_SEQ_AFTER_HEADER, KEY_SEQ_HEADER, Numbering, PackedRecords, Predecessor, Record,
+    Records, marks,
 };
 
 use super::Drafting;
@@ -13,8 +14,12 @@ use crate::Verdict;
 use crate::keys::{Delivery, Span};
 
 /// Fails unless each of the `records` from `first` on can be acknowledged once those before it are stored. It changes nothing.
-pub(super) fn judge(records: &[u8], first: u32, drafting: Drafting<'_>) -> Result<(), AckStatus> {
-    let (mut records, mut in_batch) = (Records(records), FastMap::<&[u8], Span>::default());
+pub(super) fn judge(
+    mut records: PackedRecords<'_>,
+    first: u32,
+    drafting: Drafting<'_>,
+) -> Result<(), AckStatus> {
+    let mut in_batch = FastMap::<&[u8], Span>::default();
     for index in 0.. {
         let Some(Ok((record, _))) = records.next() else { break };
         let Some(key_seq) = record.key_seq.filter(|_| index >= first) else { continue };
@@ -43,7 +48,7 @@ pub(super) fn judge(records: &[u8], first: u32, drafting: Drafting<'_>) -> Resul
             return Err(AckStatus::Misnumbered { record: index, expected });
         }
         // Most of a fleet's batches have one record, and need no map.
-        if verdict.is_delivered() && !records.0.is_empty() {
+        if verdict.is_delivered() && !records.is_empty() {
             in_batch.insert(record.key, Span::after(known, Delivery::of(&record, key_seq, drafting.terms)));
         }
     }

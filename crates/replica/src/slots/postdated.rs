@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::SavedRecord;
+use tidelog_protocol::SavedOf;
 use tidelog_protocol::wire::Postdated;
 
 use super::placer::Change;
@@ -50,7 +50,7 @@ pub(crate) struct DraftPostdates(BTreeMap<u32, Postdates>);
 
 impl DraftPostdates {
     #[inline]
-    pub fn on_stored(&mut self, slot: u32, saved: &SavedRecord<'_>) {
+    pub fn on_stored(&mut self, slot: u32, saved: &SavedOf<'_, impl Copy>) {
         let latest = saved.record.created_at.unwrap_or(saved.saved_at);
         let ahead_ms = latest.0.saturating_sub(saved.saved_at.0);
         if ahead_ms > Postdated::UNNOTED_MS {

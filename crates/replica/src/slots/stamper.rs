@@ -5,7 +5,7 @@ use tidelog_protocol::wire::{
     AckStatus, Batch, Caution, Habit, Look, Sequence, SlotAppend, SlotCall, SlotHeader, SlotTask, Times,
     Writers,
 };
-use tidelog_protocol::{FastMap, Record, Records, Slots, Timestamp, TransactionPart, marks};
+use tidelog_protocol::{FastMap, PackedRecord, Slots, Timestamp, TransactionPart, marks};
 
 use super::after_loss::{AfterLoss, Attempt};
 use super::checks::{Check, Contents, Logged, Proof, Taken};
@@ -184,13 +184,13 @@ impl Stamper {
         let (row_key, draft, caution) =
             ((slot as u16, sequence.producer, owner), drafting.number, append.caution);
         // A gateway never uses its own numbers twice.
-        let contents =
-            if sequence.is_issued() { Contents::of(batch.records, caution) } else { Contents::default() };
+        let plain = if sequence.is_issued() { batch.packed_records().printed() } else { Default::default() };
+        let contents = if sequence.is_issued() { Contents::of(&plain, caution) } else { Contents::default() };
         let mut claim = Claim {
             sequence,
             count,
             follows: batch.unsettled > 0,
-            records: batch.records,
+            records: &plain,
             contents,
             caution,
             copies_from: first_record.map_or(0, |first| first.unwrap_or(u64::MAX)),
@@ -268,7 +268,8 @@ impl Stamper {
         let is_from_before = sequence.producer <= loss.last_producer
             && known.as_ref().is_none_or(|row| row.rank().0 < loss.start);
         let is_later = |at: Timestamp| (loss.before..=drafting.wall.0 + MAX_AHEAD_MS).contains(&at.0);
-        let may_be_older = |(record, _): (Record<'_>, _)| record.created_at.is_some_and(|at| !is_later(at));
+        let may_be_older =
+            |(record, _): (PackedRecord<'_>, _)| record.created_at.is_some_and(|at| !is_later(at));
         // Some producers set them at each try. So they say neither when a batch was made, nor that it differs from another.
         let has_own_times = caution.times == Times::Own;
         let sums =
@@ -287,7 +288,7 @@ impl Stamper {
             && sequence.producer <= spec.forgotten_producers.lowest(slots.range(slot))
             && (!has_own_times
                 || known.as_ref().is_some_and(|row| row.has_run_ahead(MAX_AHEAD_MS))
-                || Records(batch.records).flatten().all(may_be_older))
+                || batch.packed_records().sound().all(may_be_older))
             && self.after_loss.refuses(row_key, attempt, (slots, &table.slot(slot).refused))
         {
             self.checks.placers.append(&mut self.after_loss.new);
@@ -330,7 +331,7 @@ impl Stamper {
         }
         if is_new
             && numbered > 0
-            && let Err(refusal) = key_seqs::judge(batch.records, left_out, drafting)
+            && let Err(refusal) = key_seqs::judge(batch.packed_records(), left_out, drafting)
         {
             // The numbers that it was judged by may be in flight.
             return said(refusal);
@@ -480,7 +481,7 @@ fn slots_of(spec: &Spec) -> Result<Slots, AckStatus> {
 /// The batch's slot, how many records it has, and how many of those have a `key_seq`. Each must take the next offset.
 fn measure(batch: &Batch<'_>, slots: Slots) -> Result<(u32, u32, u32), &'static str> {
     let (mut slot, mut count, mut numbered) = (None, 0, 0);
-    for (record, _) in Records(batch.records).flatten() {
+    for (record, _) in batch.packed_records().sound() {
         let own = slots.of_hash(record.hash);
         if record.filler || *slot.get_or_insert(own) != own {
             return Err("a batch for a slot has records of that slot alone, with no fillers");

@@ -472,3 +472,22 @@ fn a_reader_that_has_missed_only_resends_outlasts_retention_across_a_merge() {
         s.delivered(consumer, write);
     });
 }
+
+/// A gateway's first values go plain, and then its shapes widen. The resends come in the other order.
+#[test]
+fn a_follower_knows_a_resend_that_is_packed_otherwise_and_keeps_a_changed_reading() {
+    Scenario::of(3, 1).with_rows().reaches("a frame had rows").play(|s| {
+        let delivered = send_all(s, (0..100).map(|van| numbered(van, 1)));
+        let leader = s.leader(P1);
+        s.kill(leader);
+        let successor = s.successor(P1, leader);
+        s.start(leader);
+        let gateway = s.write_through(successor);
+        delivered.iter().rev().for_each(|write| s.resend(gateway, *write));
+        s.until("the resends are answered", |it| it.second_outcomes(gateway).is_some());
+        s.assume(count(s, "repeat") + count(s, "stray") == 100);
+        s.expect(Promise::Resent, count(s, "repeat") == 100, "a resend is taken for a changed reading");
+        let strays = send_all(s, (0..100).map(|van| numbered(van, 1)));
+        expect_log(s, &delivered, &strays);
+    });
+}

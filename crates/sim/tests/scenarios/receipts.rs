@@ -212,3 +212,14 @@ fn retry_across_the_migration(sample: &str) {
         s.expect(Promise::Saved, is_in_doubt, format_args!("a retry was answered {outcomes:?}"));
     });
 }
+
+/// A gateway's first values go plain, and then its shapes widen. These come in the other order.
+#[test]
+fn a_second_attempt_is_recognised_though_it_is_packed_otherwise() {
+    Scenario::of(5, 1).with_rows().reaches("a frame had rows").play(|s| {
+        let entry_node = s.outsider(P1);
+        let (mut writes, second) = save_with_receipts(s, entry_node);
+        writes.reverse();
+        expect_recognised(s, second, &writes, Receipt::Keep);
+    });
+}

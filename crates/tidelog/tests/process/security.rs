@@ -102,6 +102,7 @@ fn a_client_cannot_reach_another_stream_by_naming_its_partition() {
         unsettled: 0,
         numbering: tidelog_protocol::wire::BatchNumbering::FRESH,
         records: &records,
+        shapes: &[],
     };
     let subscription = Subscription {
         id: SubscriptionId(1),
@@ -121,7 +122,7 @@ fn a_client_cannot_reach_another_stream_by_naming_its_partition() {
 
     let mut packed = Vec::new();
     assert!(padded::compress_sampled(
-        &Batches::from_iter([batch; 9]).0,
+        &tidelog_protocol::codec::encode(&Batches::from_iter([batch; 9])),
         &mut Default::default(),
         &mut packed
     ));
@@ -149,6 +150,7 @@ fn only_the_clusters_administrator_may_tell_a_slot_what_a_read_has_found() {
         unsettled: 0,
         numbering: tidelog_protocol::wire::BatchNumbering::FRESH,
         records: &[],
+        shapes: &[],
     };
     let is_denied = |credentials, call: Option<SlotCall>| {
         let batch = Batch {

@@ -80,6 +80,7 @@ fn expect_only_ours_stored(ours: &TestCluster, others: &[(&str, StreamId)]) {
             unsettled: 0,
             numbering: tidelog_protocol::wire::BatchNumbering::FRESH,
             records: &records,
+            shapes: &[],
         };
         frame::write(&ClientFrame::Produce([batch].into_iter().collect()), &mut bytes);
     }

@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 use tidelog_protocol::Instant;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{POLL, RETRY};
-use tidelog_protocol::wire::{Batch, BatchNumbering, ClientFrame, Lease};
+use tidelog_protocol::wire::{Batch, BatchNumbering, BatchesFrame, ClientFrame, Lease};
 
 use super::Pool;
 use super::pushed::KEPT_FOR;
@@ -17,7 +17,7 @@ const MAX_BACKLOG_BYTES: usize = 1 << 20;
 /// The batches for one connection.
 struct Frame {
     conn: ConnId,
-    encoded: Vec<u8>,
+    batches: BatchesFrame,
 }
 
 impl<T> Pool<T> {
@@ -60,12 +60,11 @@ impl<T> Pool<T> {
             let batch = self.next_batch(now, slot, &mut records);
             let conn = self.endpoints.detour(batch.partition).unwrap_or(entry);
             let at = frames.iter().position(|frame| frame.conn == conn).unwrap_or_else(|| {
-                frames.push(Frame { conn, encoded: scratch::take() });
+                frames.push(Frame { conn, batches: BatchesFrame::over(scratch::take()) });
                 frames.len() - 1
             });
             let frame = &mut frames[at];
-            batch.encode_into(&mut frame.encoded);
-            if frame.encoded.len() >= self.flow.frame_bytes() {
+            if frame.batches.add(&batch, &mut self.cutters) >= self.flow.frame_bytes() {
                 self.send_frame(frame, net);
                 has_room = net.backlog(conn) < MAX_BACKLOG_BYTES;
             }
@@ -80,23 +79,22 @@ impl<T> Pool<T> {
             }
             self.send_frame(frame, net);
         }
-        frames.into_iter().for_each(|frame| scratch::give_back(frame.encoded));
+        frames.into_iter().for_each(|frame| scratch::give_back(frame.batches.into_buffer()));
         scratch::give_back(records);
         has_room
     }
 
     /// Within a zone bytes are free, and the entry node would only have to unpack them to sort them.
-    fn send_frame(&mut self, Frame { conn, encoded }: &mut Frame, net: &mut dyn Network) {
-        if !encoded.is_empty()
-            && let Some(outbox) = net.outbox(*conn)
-        {
-            ClientFrame::write_batches(
-                encoded,
-                self.endpoints.is_entry_far().then_some(&mut self.sampling),
-                outbox,
-            );
+    fn send_frame(&mut self, Frame { conn, batches }: &mut Frame, net: &mut dyn Network) {
+        if batches.is_empty() {
+            return;
         }
-        encoded.clear();
+        match net.outbox(*conn) {
+            Some(outbox) => {
+                batches.write(self.endpoints.is_entry_far().then_some(&mut self.sampling), outbox)
+            }
+            None => batches.clear(),
+        }
     }
 
     fn next_batch<'a>(&mut self, now: Instant, slot: Slot, records: &'a mut Vec<u8>) -> Batch<'a> {
@@ -137,6 +135,7 @@ impl<T> Pool<T> {
             unsettled,
             numbering: BatchNumbering::Native { fresh, lease },
             records,
+            shapes: &[],
         }
     }
 

@@ -162,6 +162,8 @@ impl SlotBatch {
     /// Its `key_seq` and any predecessor are kept too, and one that has those must [belong here](Self::is_home_of).
     pub fn push(&mut self, record: Record<'_>) -> Result<(), TooLarge> {
         let Record { key, value, key_seq, numbering, null_key, null_value, created_at, headers, .. } = record;
+        // On its way to a leader, a null value that is not empty would be taken for a row.
+        let value = if null_value { &[] } else { value };
         let bytes = key.len() + value.len() + headers.encoded().len();
         if !record.is_within_limits() || self.encoded.len() + bytes > MAX_BATCH_BYTES {
             return Err(TooLarge);

@@ -8,8 +8,8 @@ use rand::Rng;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::{ACK_TIMEOUT, POLL, RECENT};
 use tidelog_protocol::wire::{
-    Ack, AckStatus, Acks, Batch, BatchNumbering, BatchesFrame, ClaimStep, NodeFrame, Refusal, Sequence,
-    SlotAppend, SlotCall, SlotHeader, Tag,
+    Ack, AckStatus, Acks, Batch, BatchNumbering, BatchesFrame, ClaimStep, Cutters, NodeFrame, Refusal,
+    Sequence, SlotAppend, SlotCall, SlotHeader, Tag,
 };
 use tidelog_protocol::{FastMap, Instant, KeyHash, Now, PartitionId, ProducerId, Slots, Stream, StreamId};
 
@@ -43,6 +43,7 @@ pub struct SlotWriter<T> {
     /// The queues that may have something to send.
     listed: VecDeque<QueueId>,
     crowd: Crowd,
+    cutters: Cutters,
     /// Its last turn left batches to gather, and asked for another when they are due.
     has_send_scheduled: bool,
     outcomes: Outcomes<T>,
@@ -97,7 +98,7 @@ struct Frames {
 }
 
 impl Frames {
-    fn add(&mut self, conn: ConnId, batch: &Batch<'_>, net: &mut dyn Network) {
+    fn add(&mut self, conn: ConnId, batch: &Batch<'_>, cutters: &mut Cutters, net: &mut dyn Network) {
         let bytes = BATCH_HEAD_BYTES + batch.records.len();
         let place = self.open.iter().position(|(other, _)| *other == conn).unwrap_or_else(|| {
             let most_bytes = if bytes < FRAME_BYTES { FRAME_BYTES + 2 * bytes } else { bytes };
@@ -105,7 +106,7 @@ impl Frames {
             self.open.len() - 1
         });
         self.expected_bytes = self.expected_bytes.saturating_sub(bytes);
-        if self.open[place].1.add(batch) >= FRAME_BYTES {
+        if self.open[place].1.add(batch, cutters) >= FRAME_BYTES {
             self.send(net);
         }
     }
@@ -126,6 +127,7 @@ impl<T> SlotWriter<T> {
             last_queue: 0,
             listed: VecDeque::new(),
             crowd: Crowd::default(),
+            cutters: Cutters::default(),
             has_send_scheduled: false,
             outcomes: Outcomes {
                 answers: VecDeque::new(),
@@ -518,6 +520,7 @@ impl<T> SlotWriter<T> {
                     frames.add(
                         self.endpoints.detour(queue.partition).unwrap_or(entry),
                         &probe(id, queue, routing),
+                        &mut self.cutters,
                         net,
                     );
                 }
@@ -558,7 +561,7 @@ impl<T> SlotWriter<T> {
                     }),
                 });
                 let batch = Batch { tag, producer, first_seq, unsettled, numbering, records, ..empty };
-                frames.add(conn, &batch, net);
+                frames.add(conn, &batch, &mut self.cutters, net);
                 bytes += records.len();
             }
             list(&mut self.listed, id, queue);
@@ -585,6 +588,7 @@ fn probe<T>(id: QueueId, queue: &Queue<T>, routing: &Routing) -> Batch<'static> 
         unsettled: 0,
         numbering: SlotAppend::default().into(),
         records: &[],
+        shapes: &[],
     }
 }
 

@@ -32,13 +32,14 @@ impl Node {
         let is_migrating = self.is_migrating();
         let is_held = !self.may_serve();
         self.batcher.on_client_frame(conn);
-        if !is_migrating
-            && !is_held
-            && let Some(batches) = ClientFrame::batches_in(body)
-        {
+        if !is_migrating && !is_held && ClientFrame::has_batches(body) {
             if self.map().refuses_records() {
                 self.dismiss(conn, recovery::IS_A_DRILL, net);
-            } else if batches.and_then(|batches| self.on_batches(conn, &batches, net)).is_err() {
+            } else if ClientFrame::with_batches_in(body, |batches, shapes| {
+                self.on_batches(conn, (batches, shapes), net)
+            })
+            .is_err()
+            {
                 self.dismiss(conn, "that frame holds a malformed batch", net);
             }
             return;

@@ -22,20 +22,20 @@ impl Node {
     pub(super) fn on_batches(
         &mut self,
         conn: ConnId,
-        batches: &[u8],
+        (batches, shapes): (&[u8], &[tidelog_protocol::Shape]),
         net: &dyn tidelog_protocol::net::Network,
     ) -> Result<(), codec::Malformed> {
         if self.clients.census.is_counting() {
-            let batches = Batches::walk(batches).map_while(Result::ok).map(|(batch, _)| batch);
+            let batches = Batches::walk(batches, shapes).map_while(Result::ok).map(|(batch, _)| batch);
             self.clients.census.on_batches(self.cx.now.instant, &net.name_of(conn), batches);
         }
         let (map, youth) = (self.map.map(), self.batcher.interval() * INTERVALS_OF_YOUTH);
         let is_grown = |opened_at: Timestamp| self.cx.now.wall - opened_at >= youth;
         let may_wait = |partition| map.settled_since(partition).is_some_and(is_grown);
-        self.cx.counters.batches += self
-            .batcher
-            .hold_writes(conn, batches, may_wait, |it| (!map.is_foreign(it)).then(|| map.epoch(it)))?;
-        if let Some(Ok((batch, _))) = Batches::walk(batches).next()
+        self.cx.counters.batches += self.batcher.hold_writes(conn, (batches, shapes), may_wait, |it| {
+            (!map.is_foreign(it)).then(|| map.epoch(it))
+        })?;
+        if let Some(Ok((batch, _))) = Batches::walk(batches, shapes).next()
             && map.stream(batch.stream).is_some()
         {
             self.clients.streams.insert(conn, batch.stream);
@@ -173,7 +173,7 @@ impl Node {
                 true
             }
             Task::Write(writes) if !request.is_probe() => {
-                let (bytes, waiting_bytes) = (writes.encoded.len(), self.partitions.waiting_bytes());
+                let (bytes, waiting_bytes) = (writes.weight(), self.partitions.waiting_bytes());
                 self.admission.may_lead(bytes, replica.backlog(bytes), waiting_bytes, (&cx.store).into())
             }
             _ => true,

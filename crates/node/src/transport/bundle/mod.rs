@@ -3,11 +3,13 @@
 //! One partition's share of an interval is a record or two, which is too little to compress. And a gateway's batch has
 //! about 50 bytes beside its key and value, most of them random. So a bundle has two columns. The *bodies* are the
 //! records, without any hash that the receiver can work out. They are compressed together on their way to another zone.
-//! The *heads* are all the rest, and spell out each [`Source`] only once.
+//! The *heads* are all the rest, and spell out each [`Source`] only once. Rows stay as they are, and each shape comes once.
 //!
 //! ```text
-//! heads:  for each partition's writes: their sender | partition | batch | batch | ... | 0
+//! heads:  for each partition's writes: their sender | partition | table | batch | batch | ... | 0
 //! sender: 0 if it is the last one's, or 1 and the `Sender`
+//! table:  0 if it is the last one's, or 1 more than its count of shapes, and each one's number | if it has any: the bytes saved
+//!         a shape whose number is the next comes in the bodies
 //! batch:  its source's number, from 1 | the source, if that is new | its producer XOR the source's first
 //!         | tag | first_seq | flags and numbering | if flagged: unsettled | its count of records, or else of bytes
 //! source: connection | producer: 16 bytes | 0 if stream and epoch are the last source's, or 1 and those
@@ -37,6 +39,7 @@ const HAS_UNSETTLED: u8 = 16;
 const LACKS_HASHES: u8 = 32;
 /// The count of such records is one, and is left out too.
 const HAS_ONE_RECORD: u8 = 64;
+const HAS_ROWS: u8 = 128;
 
 /// It follows a [`PeerMessage::Bundle`] in an envelope, as a byte string.
 #[derive(Debug, Serialize, Deserialize)]

@@ -7,11 +7,11 @@ use smallvec::SmallVec;
 use tidelog_protocol::codec::{self, Malformed, put_varint, take_scattered_varint, take_varint};
 use tidelog_protocol::compression::padded;
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::wire::{Batch, BatchNumbering, Tag, Writes};
-use tidelog_protocol::{HashFunction, KeyHash, ProducerId, Record, frame};
+use tidelog_protocol::wire::{Batch, BatchNumbering, Rows, Tag, Writes};
+use tidelog_protocol::{HashFunction, KeyHash, ProducerId, Record, Shape, Shapes, frame};
 
 use super::bundler::FULL_BYTES;
-use super::{Bundle, HAS_ONE_RECORD, HAS_UNSETTLED, LACKS_HASHES, Sender, Source, message_of};
+use super::{Bundle, HAS_ONE_RECORD, HAS_ROWS, HAS_UNSETTLED, LACKS_HASHES, Sender, Source, message_of};
 use crate::message::PeerMessage;
 
 /// A nearly full bundle, and then writes that end with a client's largest frame, fit with room to spare.
@@ -61,26 +61,28 @@ impl Bundle<'_> {
             padded::decompress(self.bodies, limit, unpacked)?;
         }
         let bodies = if self.is_compressed { &unpacked[..] } else { self.bodies };
-        let mut columns = Columns { heads: self.heads, bodies, sources: SmallVec::new() };
+        let mut columns = Columns { heads: self.heads, bodies, sources: SmallVec::new(), shapes: Vec::new() };
+        let mut table = Shapes::default();
         let (mut all, mut parts, mut sender) = (Vec::with_capacity(limit), SmallVec::<[_; 32]>::new(), None);
         while !columns.heads.is_empty() {
             let (start, (other, partition)) =
                 (all.len(), codec::take::<(Option<Sender>, _)>(&mut columns.heads)?);
             sender = other.unwrap_or(sender);
+            let rows = columns.take_rows(&mut table)?;
             while let Some(source) = columns.take_source()? {
-                columns.take_batch(source, partition, &mut all)?;
+                columns.take_batch(source, (partition, &rows.shapes), &mut all)?;
                 if all.len() > limit {
                     return Err(Malformed);
                 }
             }
-            parts.push((sender, partition, start..all.len()));
+            parts.push((sender, partition, start..all.len(), rows));
         }
         if !columns.bodies.is_empty() {
             return Err(Malformed);
         }
         let all = Bytes::from(all);
-        for (sender, partition, place) in parts.drain(..) {
-            take(message_of(sender, Writes { partition, encoded: all.slice(place) }));
+        for (sender, partition, place, rows) in parts.drain(..) {
+            take(message_of(sender, Writes { partition, encoded: all.slice(place), rows }));
         }
         Ok(())
     }
@@ -91,9 +93,25 @@ struct Columns<'a> {
     heads: &'a [u8],
     bodies: &'a [u8],
     sources: SmallVec<[Source; 64]>,
+    shapes: Vec<Shape>,
 }
 
 impl Columns<'_> {
+    /// Those of the next writes, whose `table` may be the last one's.
+    fn take_rows(&mut self, table: &mut Shapes) -> Result<Rows, Malformed> {
+        if let Some(count) = take_varint(&mut self.heads)?.checked_sub(1) {
+            *table = Shapes::of_each(count, || {
+                let number = take_varint(&mut self.heads)?;
+                if number == self.shapes.len() as u64 {
+                    self.shapes.push(Shapes::take_one(&mut self.bodies)?);
+                }
+                self.shapes.get(number as usize).cloned().ok_or(Malformed)
+            })?;
+        }
+        let saved_bytes = if table.is_empty() { 0 } else { codec::take::<u32>(&mut self.heads)? as usize };
+        Ok(Rows { shapes: table.clone(), saved_bytes })
+    }
+
     /// The next batch's, with its own producer. There is none at the end of a partition's writes.
     #[inline]
     fn take_source(&mut self) -> Result<Option<Source>, Malformed> {
@@ -121,7 +139,7 @@ impl Columns<'_> {
     fn take_batch(
         &mut self,
         Source { conn, producer, stream, epoch }: Source,
-        partition: tidelog_protocol::PartitionId,
+        (partition, shapes): (tidelog_protocol::PartitionId, &[Shape]),
         out: &mut Vec<u8>,
     ) -> Result<(), Malformed> {
         let heads = &mut self.heads;
@@ -140,6 +158,11 @@ impl Columns<'_> {
             },
             unsettled: if flags & HAS_UNSETTLED != 0 { narrow(take_varint(heads)?)? } else { 0 },
             records: &[],
+            shapes: match flags & HAS_ROWS {
+                0 => &[],
+                _ if shapes.is_empty() => return Err(Malformed),
+                _ => shapes,
+            },
         };
         let count = if flags & HAS_ONE_RECORD != 0 { 1 } else { narrow(take_varint(heads)?)? as usize };
         put_varint(conn.0, out);

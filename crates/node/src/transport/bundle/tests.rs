@@ -64,7 +64,7 @@ fn message() -> impl Strategy<Value = PeerMessage> {
             };
             encoded.extend(Writes::one(ConnId(conn), &batch).encoded);
         }
-        let writes = Writes { partition: PartitionId(partition), encoded: encoded.into() };
+        let writes = Writes::plain(PartitionId(partition), encoded.into());
         message_of(sender.map(|(node, hops)| (caller(NodeId(node)), hops)), writes)
     })
 }
@@ -120,7 +120,7 @@ fn bytes_a_record(crosses_zones: bool, mut value: impl FnMut() -> Vec<u8>) -> us
     };
     let messages = Vec::from_iter((200..220).map(|id| {
         let encoded = (0..15).flat_map(|_| writes(id)).collect();
-        PeerMessage::DirectWrites(Writes { partition: PartitionId(id), encoded })
+        PeerMessage::DirectWrites(Writes::plain(PartitionId(id), encoded))
     }));
     let mut bundler = bundler(crosses_zones);
     let mut bytes: usize = messages.iter().filter(|it| !bundler.add(it)).map(codec::encoded_bytes).sum();

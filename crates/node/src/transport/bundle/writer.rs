@@ -6,18 +6,26 @@ use bytes::Bytes;
 use tidelog_protocol::codec::{self, put_varint};
 use tidelog_protocol::compression::{Sampling, padded};
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::wire::{Batch, Writes};
-use tidelog_protocol::{FastMap, HashFunction, KeyHash, ProducerId, Records, StreamId};
+use tidelog_protocol::wire::{Batch, Rows, Writes};
+use tidelog_protocol::{FastMap, HashFunction, KeyHash, ProducerId, Records, Shape, Shapes, StreamId};
 
 use super::bundler::FULL_BYTES;
-use super::{Bundle, HAS_ONE_RECORD, HAS_UNSETTLED, LACKS_HASHES, Sender, Source};
+use super::{Bundle, HAS_ONE_RECORD, HAS_ROWS, HAS_UNSETTLED, LACKS_HASHES, Sender, Source};
 
 /// The encoded bundle of these writes. It is compressed only if there is a `sampling`, which has said to try.
 pub(super) fn write(writes: &[(Sender, Writes)], sampling: Option<&mut Sampling>) -> Bytes {
     thread_local!(static COLUMNS: RefCell<Columns> = RefCell::default());
     COLUMNS.with_borrow_mut(|columns| {
         writes.iter().for_each(|(sender, writes)| columns.put_writes(*sender, writes));
-        columns.finish(writes.iter().map(|(_, writes)| writes.encoded.len()).sum(), sampling)
+        columns.finish(
+            writes
+                .iter()
+                .map(|(_, writes)| {
+                    writes.encoded.len() + writes.rows.shapes.bytes() + 2 * writes.rows.shapes.len()
+                })
+                .sum(),
+            sampling,
+        )
     })
 }
 
@@ -29,6 +37,10 @@ struct Columns {
     packed: Vec<u8>,
     /// Each, by its family, with its number and its first producer.
     sources: FastMap<Source, (u64, ProducerId)>,
+    /// By their numbers.
+    shapes: Vec<Shape>,
+    /// That of the last writes.
+    table: Shapes,
     sender: Sender,
     stream_and_epoch: Option<(StreamId, u64)>,
 }
@@ -37,9 +49,31 @@ impl Columns {
     fn put_writes(&mut self, sender: Sender, writes: &Writes) {
         let is_new = std::mem::replace(&mut self.sender, sender) != sender;
         codec::encode_into(&(is_new.then_some(sender), writes.partition), &mut self.heads);
+        self.put_rows(&writes.rows);
         tidelog_protocol::warm(&writes.encoded);
         writes.iter().for_each(|(conn, batch)| self.put_batch(conn, &batch));
         self.heads.push(0);
+    }
+
+    fn put_rows(&mut self, Rows { shapes, saved_bytes }: &Rows) {
+        if *shapes == self.table {
+            self.heads.push(0);
+        } else {
+            put_varint(shapes.len() as u64 + 1, &mut self.heads);
+            for shape in shapes.iter() {
+                let recent = self.shapes.iter().enumerate().rev().take(Shapes::MAX);
+                let known = recent.filter_map(|(number, it)| (it == shape).then_some(number)).next();
+                put_varint(known.unwrap_or(self.shapes.len()) as u64, &mut self.heads);
+                if known.is_none() {
+                    Shapes::put_one(shape, &mut self.bodies);
+                    self.shapes.push(shape.clone());
+                }
+            }
+            self.table.clone_from(shapes);
+        }
+        if !shapes.is_empty() {
+            put_varint(*saved_bytes as u64, &mut self.heads);
+        }
     }
 
     fn finish(&mut self, writes_bytes: usize, sampling: Option<&mut Sampling>) -> Bytes {
@@ -56,6 +90,7 @@ impl Columns {
             column.clear();
             column.shrink_to(2 * FULL_BYTES.get());
         }
+        (self.shapes, self.table) = Default::default();
         self.sources.clear();
         self.sources.shrink_to(FULL_BYTES.get() / size_of::<Source>() / 4);
         (self.sender, self.stream_and_epoch) = (None, None);
@@ -74,11 +109,13 @@ impl Columns {
             unsettled,
             ref numbering,
             records,
+            shapes,
         } = batch;
         self.put_source(Source { conn, producer, stream, epoch });
         let count = put_records(records, &mut self.bodies);
         let flag = |bit, is_set| if is_set { bit } else { 0 };
         let flags = flag(HAS_UNSETTLED, unsettled > 0)
+            | flag(HAS_ROWS, !shapes.is_empty())
             | flag(LACKS_HASHES, count.is_some())
             | flag(HAS_ONE_RECORD, count == Some(1));
         let heads = &mut self.heads;

@@ -100,6 +100,7 @@ mod tests {
             unsettled: 0,
             numbering,
             records: b"records",
+            shapes: &[],
         });
         assert!(Batches::from_iter(sent).iter().map(|it| it.unwrap().0).eq(sent));
     }

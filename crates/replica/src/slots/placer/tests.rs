@@ -44,6 +44,7 @@ pub(crate) fn batch(records: &[u8]) -> Batch<'_> {
         unsettled: 0,
         numbering: SlotAppend::default().into(),
         records,
+        shapes: &[],
     }
 }
 

@@ -101,4 +101,5 @@ const EMPTY_BATCH: Batch<'static> = Batch {
     unsettled: 0,
     numbering: tidelog_protocol::wire::BatchNumbering::NATIVE,
     records: &[],
+    shapes: &[],
 };

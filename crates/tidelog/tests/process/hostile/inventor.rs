@@ -4,10 +4,14 @@
 //! Two generators are used. One settles a value's *shape*: its variants, lengths and the sort of each number. Values
 //! with one shape differ only in their numbers, and a flood of them is what finds a cost that is quadratic.
 
+use std::sync::LazyLock;
+
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use serde::de::value::{BytesDeserializer, Error, U32Deserializer};
+use serde::de::value::SeqDeserializer;
+use serde::de::value::{Error, U32Deserializer};
 use serde::de::{self, Deserialize, DeserializeOwned, DeserializeSeed, Deserializer, Visitor};
+use tidelog_protocol::Shapes;
 use tidelog_protocol::wire::Batch;
 use tidelog_protocol::{HashFunction, KeyHash, Random, Record};
 
@@ -118,7 +122,8 @@ impl<'a> Inventor<'a> {
             (self.shape, self.serial) = (shape.clone(), self.serial.wrapping_add(1));
             let (tag, producer, stream, partition, epoch, first_seq, unsettled, fresh) =
                 Deserialize::deserialize(&mut *self)?;
-            let records = &self.records();
+            let has_rows = self.shape.random_bool(0.3);
+            let records = &self.records(has_rows);
             Batch {
                 tag,
                 producer,
@@ -132,26 +137,48 @@ impl<'a> Inventor<'a> {
                     lease: tidelog_protocol::wire::Lease::Endless,
                 },
                 records,
+                shapes: if has_rows { &SHAPES } else { &[] },
             }
             .encode_into(&mut batches);
         }
         Ok(batches)
     }
 
-    fn records(&mut self) -> Vec<u8> {
+    fn records(&mut self, has_rows: bool) -> Vec<u8> {
         let (mut records, count, shape) = (Vec::new(), self.length(), self.shape.clone());
         for _ in 0..count {
             (self.shape, self.serial) = (shape.clone(), self.serial.wrapping_add(1));
             let (key, hash, key_seq) = (self.number().to_le_bytes(), self.number(), self.number());
             let value_bytes = *[0, 1, 100, 1 << 20].choose(&mut self.shape).unwrap();
-            let value = vec![0; value_bytes.min(self.items_left * 20 / count)];
+            let mut value = vec![0; value_bytes.min(self.items_left * 20 / count)];
+            let null_value = has_rows && self.shape.random_bool(0.9);
+            if null_value {
+                // Its shape's place, a size, and any bytes for a digest and a row.
+                let (place, size) = (
+                    self.shape.random_ratio(1, 20),
+                    *[0u32, 40, 8000, 9000].choose(&mut self.shape).unwrap(),
+                );
+                value = tidelog_protocol::codec::encode(&(
+                    u8::from(place) * 99,
+                    size,
+                    self.number(),
+                    self.number(),
+                ));
+            }
             let [is_misplaced, explicit_hash, filler, may_be_stored] =
                 [(); 4].map(|()| self.shape.random_bool(0.1));
             let hash =
                 if is_misplaced || explicit_hash { KeyHash(hash) } else { HashFunction::Xxh3.hash(&key) };
             let key_seq = self.shape.random_bool(0.5).then_some(key_seq);
-            Record { key_seq, explicit_hash, filler, may_be_stored, ..Record::new(hash, &key, &value) }
-                .encode_into(&mut records);
+            Record {
+                key_seq,
+                explicit_hash,
+                filler,
+                may_be_stored,
+                null_value,
+                ..Record::new(hash, &key, &value)
+            }
+            .encode_into(&mut records);
         }
         self.items_left = self.items_left.saturating_sub(records.len() / 20);
         records.truncate(records.len().saturating_sub(self.shape.random_bool(0.05).into()));
@@ -239,7 +266,7 @@ impl<'de> Deserializer<'de> for &mut Inventor<'_> {
     }
 
     fn deserialize_byte_buf<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        visitor.visit_byte_buf(self.records())
+        visitor.visit_byte_buf(self.records(false))
     }
 
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
@@ -257,7 +284,6 @@ impl<'de> Deserializer<'de> for &mut Inventor<'_> {
             "PartitionId" => self.id_among(&target.partitions),
             "KeyHash" => self.hash(),
             "MemberId" | "ProducerId" => self.number(),
-            "Batches" => return visitor.visit_newtype_struct(BytesDeserializer::new(&self.batches()?)),
             _ => return visitor.visit_newtype_struct(self),
         };
         self.bytes = number.to_be_bytes().into();
@@ -293,6 +319,11 @@ impl<'de> Deserializer<'de> for &mut Inventor<'_> {
         fields: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
+        if name == "Batches" {
+            let (batches, mut table) = (self.batches()?, Vec::new());
+            SHAPES.put(&mut table);
+            return visitor.visit_seq(SeqDeserializer::new([&batches[..], &table].into_iter()));
+        }
         if name == "Runs" {
             self.hashes = Hashes::FromZero;
         }
@@ -311,6 +342,22 @@ impl<'de> Deserializer<'de> for &mut Inventor<'_> {
         visitor.visit_enum(Variant(self, number as u32))
     }
 }
+
+/// The table of every frame of batches.
+static SHAPES: LazyLock<Shapes> = LazyLock::new(|| {
+    let (mut cutter, mut shapes) = (tidelog_shapes::Cutter::default(), Shapes::default());
+    for number in 0..20u64 {
+        let value = format!(
+            r#"{{"van":"van-000007","at":"2024-03-01T10:00:{number:02}","metres":{}}}"#,
+            number.pow(7)
+        );
+        cutter
+            .cut(b"van-000007", value.as_bytes(), &mut Vec::new())
+            .map(|shape| shapes.place(shape, Shapes::MAX));
+    }
+    assert!(!shapes.is_empty());
+    shapes
+});
 
 /// The fields of a struct, or the items of a list.
 struct Items<'i, 'a> {

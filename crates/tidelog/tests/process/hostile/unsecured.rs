@@ -97,6 +97,7 @@ fn any_batch(stream: StreamId, function: HashFunction, random: &mut Random) -> C
             (false, _) => tidelog_protocol::wire::BatchNumbering::NATIVE,
         },
         records: &records,
+        shapes: &[],
     };
     ClientFrame::Produce([batch].into_iter().collect())
 }
