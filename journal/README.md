@@ -262,6 +262,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Finding a home when a zone is lost](finding-a-home.md)
 - [Tables, and the memory limit](tables-and-the-memory-limit.md)
 - [Overload that fed itself](overload.md)
+- [No remedy starves the writes: a lost zone, a slow zone, a fleet's return and a cut](no-remedy-starves-the-writes.md)
 - [A busy node says so, and owes an answer for each batch](a-busy-node-says-so.md)
 - [Credit, and one fair queue](credit.md)
 - [Quotas](quotas.md)

@@ -61,6 +61,8 @@ pub struct Report {
     pub sync_time: Duration,
     /// How many clients have it as their entry node.
     pub clients: u32,
+    /// How many of those write.
+    pub writers: u32,
     /// What it has sent across zones, and saved.
     pub bytes: tidelog_protocol::wire::ByteCounts,
     /// How much it can take.
@@ -84,6 +86,8 @@ pub struct Report {
     pub slow_peers: Vec<NodeId>,
     /// The other peers that it has timed.
     pub quick_peers: Vec<NodeId>,
+    /// The least time in which a peer of its own zone has heard something, synced it and answered, since its last report.
+    pub delay_in_zone: Option<Duration>,
     /// Peers that do not answer. The controller would find that out only seconds later, by their silence.
     pub lost_peers: Vec<NodeId>,
     /// How many log entries it has acknowledged after about each wait, since its last report.

@@ -132,6 +132,7 @@ fn move_leader(
         return None;
     }
     let report = &survey.liveness.latest(survey.now, survey.map, from.id)?.report;
+    let is_unfit = survey.fitness(from.id) != Fitness::Fit;
     let is_relief = |to: &Host| {
         let heard = survey.liveness.latest(survey.now, survey.map, to.id);
         report.busy_percent >= FULL_PERCENT
@@ -155,12 +156,12 @@ fn move_leader(
     };
     let replicas = partition.replicas.iter().filter_map(|id| placer.host(*id));
     let to = replicas
-        .filter(|to| from.fitness != Fitness::Fit || is_better(to) || is_relief(to))
+        .filter(|to| is_unfit || is_better(to) || is_relief(to))
         .filter(|to| is_ready(to.id))
         .min_by_key(|to| (to.lead_rank, to.leads))?;
     let is_calm =
         is_quiet && !survey.liveness.quarantine.is_overloaded() && !may_be_slow_to_elect(survey, partition);
-    let is_worthwhile = from.fitness != Fitness::Fit && is_quiet
+    let is_worthwhile = is_unfit && is_quiet
         || (is_cheap_to_move(survey, partition)
             && (is_calm || is_relief(to))
             && !survey.agenda.has_failed_leader_transfer(survey.now, partition.id));

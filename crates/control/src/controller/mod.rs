@@ -9,7 +9,7 @@
 //!
 //! | policy | wants |
 //! |---|---|
-//! | [`rolls`] | open partitions off bad nodes, and capped in size and age |
+//! | [`rolls`] | open partitions off bad nodes, at the [`repair_pace`], and capped in size and age |
 //! | [`autoscale`] | as many partitions as the load asks for |
 //! | [`balance`] | replicas and leaders spread evenly |
 //! | [`copies`] | every sealed file at its full count and [`spread`] out, by the [`census`] |
@@ -38,6 +38,7 @@ mod copies;
 mod deletions;
 mod edits;
 mod exposure;
+mod far_zones;
 mod ignored_key_seqs;
 mod key_room;
 mod liveness;
@@ -46,6 +47,7 @@ mod placement;
 mod quarantine;
 mod questions;
 mod recovery;
+mod repair_pace;
 mod requests;
 mod retention;
 mod rolls;
@@ -121,6 +123,7 @@ pub struct Controller {
     autoscaler: Autoscaler,
     backlog: Backlog,
     balancer: Balancer,
+    repair_pace: repair_pace::RepairPace,
     census: Census,
     recovery: Recovery,
     copier: Copier,
@@ -150,6 +153,7 @@ impl Controller {
             autoscaler: Autoscaler::default(),
             backlog: Backlog::default(),
             balancer: Balancer::default(),
+            repair_pace: Default::default(),
             census: Census::default(),
             recovery: Recovery::default(),
             copier: Copier::default(),
@@ -346,7 +350,7 @@ impl Controller {
         let weight = *weigh(&mut self.weight, &survey);
         let is_frugal = !map.is_archiving() && weight.is_overfull(&survey);
         orders.extend(rolls::misplaced_intents(&survey, placer).cloned().map(Order::GiveUp));
-        let mut wishes = rolls::wishes(&survey, placer, is_frugal);
+        let mut wishes = rolls::wishes(&survey, placer, &mut self.repair_pace, is_frugal);
         wishes.extend(
             self.autoscaler.wishes(&survey).into_iter().filter(|it| weight.allows(&survey, it.reshard)),
         );

@@ -48,6 +48,7 @@ pub(super) struct Placer {
 #[derive(Debug)]
 pub(super) struct Host {
     pub id: NodeId,
+    /// As a follower.
     pub fitness: Fitness,
     /// The weight of its open replicas.
     pub load: f64,
@@ -64,6 +65,7 @@ pub(super) struct Host {
 pub(super) struct LeadRank {
     fitness: Fitness,
     is_outside_leader_zones: bool,
+    is_far: bool,
 }
 
 /// What lies around a partition that is being placed.
@@ -81,10 +83,11 @@ impl Placer {
         for node in survey.map.nodes().filter(|node| !node.superseded) {
             let id = node.member.id;
             let Site { machine, zone } = survey.sites().of(id);
-            let (fitness, copyset) = (survey.fitness(id), FastSet::default());
+            let (fitness, copyset) = (survey.fitness_to_follow(id), FastSet::default());
             let lead_rank = LeadRank {
-                fitness,
+                fitness: survey.fitness(id),
                 is_outside_leader_zones: !survey.policy.leader_zones.contains(&node.zone),
+                is_far: survey.liveness.quarantine.far.contains(id),
             };
             hosts.push(Host { id, fitness, load: 0.0, leads: 0, lead_rank, zone, machine, copyset });
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidelog_protocol::timing::ACK_TIMEOUT;
 use tidelog_protocol::{Instant, NodeId};
 
+use super::far_zones::{FarNodes, is_in_far_zone};
 use crate::{Map, NOTICEABLE_DELAY, Policy, Report};
 
 /// Producers have a backlog after an overload, so it is remembered for this many times as long as it lasted.
@@ -17,6 +18,8 @@ const STARVED_FACTOR: u32 = 4;
 const FAULT_FACTOR: u32 = 8;
 /// Loops that are busier than this might not take the work of a third of the nodes, which is the most that is moved.
 const FULL_PERCENT: u8 = 60;
+/// A loop that is this busy has no time to spare.
+const CRAMMED_PERCENT: u8 = 85;
 /// So many nodes that were quick again once they had no work show that it was the work that made them slow.
 const FEWEST_FALSE_ALARMS: usize = 3;
 /// A large cluster has one for this many nodes by chance.
@@ -32,6 +35,17 @@ pub(super) struct Quarantine {
     full_until: Instant,
     /// For how much longer the cluster counts as overloaded.
     overload: Duration,
+    /// Since when many of the nodes that have work have had no time to spare.
+    crammed_since: Option<Instant>,
+    pub far: FarNodes,
+}
+
+#[derive(Clone, Copy)]
+struct Outlook {
+    /// For so long a node must have been slow, or quick again.
+    patience: Duration,
+    /// The cluster cannot leave a node idle that could work.
+    needs_all: bool,
 }
 
 impl Quarantine {
@@ -52,13 +66,26 @@ impl Quarantine {
         } else {
             self.overload.saturating_sub(since_last)
         };
-        let accused = if self.is_overloaded() { Vec::new() } else { accused(up, map.slow()) };
+        let patience = policy.slow_after.max(map.report_interval() * 2);
+        self.crammed_since = is_crammed(up, map.slow()).then(|| self.crammed_since.unwrap_or(now));
+        let needs_all = self.crammed_since.is_some_and(|since| now - since >= patience);
+        let mut suspects = found_slow(up);
+        let far = BTreeSet::from_iter(suspects.extract_if(.., |id| is_in_far_zone(*id, up)));
+        self.far.tick(now, up, &far, patience, policy);
+        let is_sick = |id: &&NodeId| match map.slow().contains(id) {
+            true => !needs_all,
+            false => now >= self.full_until && can_spare(up, far.len()) && self.far.is_sick(**id),
+        };
+        suspects.extend(far.iter().filter(is_sick));
+        let mut accused = accused(up, suspects, map.slow(), needs_all);
+        // In an overload it is chance which of the working nodes are the slowest.
+        accused.retain(|id| !self.is_overloaded() || map.slow().contains(id));
         let since = |id| self.accused_since.get(&id).copied().filter(|_| !catching_up.contains(&id));
         self.accused_since = accused.into_iter().map(|id| (id, since(id).unwrap_or(now))).collect();
-        self.quarantine(now, up, map, policy);
+        self.quarantine(now, up, map, policy, Outlook { patience, needs_all });
     }
 
-    fn quarantine(&mut self, now: Instant, up: &[&Report], map: &Map, policy: &Policy) {
+    fn quarantine(&mut self, now: Instant, up: &[&Report], map: &Map, policy: &Policy, outlook: Outlook) {
         // The last controller's verdicts stand. It may have been the slow node itself.
         let inherited = || map.slow().iter().map(|id| (*id, now)).collect();
         let quarantined = self.quarantined.get_or_insert_with(inherited);
@@ -67,11 +94,18 @@ impl Quarantine {
         for (_, accused_at) in quarantined.iter_mut().filter(|(id, _)| self.accused_since.contains_key(id)) {
             *accused_at = now;
         }
-        let (patience, nodes) = (policy.slow_after.max(map.report_interval() * 2), map.nodes().len());
+        let (Outlook { patience, needs_all }, nodes) = (outlook, map.nodes().len());
         let has_recovered = |accused_at: &Instant| now - *accused_at >= patience;
         if is_short_handed(up, nodes, quarantined.len()) {
             quarantined.retain(|_, accused_at| !has_recovered(accused_at));
             self.full_until = self.full_until.max(now + policy.gone_after);
+        }
+        if needs_all {
+            let unfit = BTreeSet::from_iter(with_faulty_machines(up));
+            for (id, _) in quarantined.extract_if(.., |id, at| has_recovered(at) && !unfit.contains(id)) {
+                tracing::warn!(%id, "the cluster is full, so a node that was slow gets work again");
+                self.full_until = now + policy.quarantine;
+            }
         }
         let faulty = faulty(up);
         let has_time_to_spare = up.iter().all(|it| !it.overloaded && it.busy_percent < FULL_PERCENT);
@@ -119,10 +153,8 @@ impl Quarantine {
     }
 }
 
-/// The nodes that are starved, or slow by the word of two others and of most that have timed them. If many
-/// are, the cluster is overloaded, and if the rest of a zone is, it is just far away. Moving work would
-/// help with neither.
-fn accused(up: &[&Report], quarantined: &BTreeSet<NodeId>) -> Vec<NodeId> {
+/// The nodes that are slow by the word of two others, and of most that have timed them.
+fn found_slow(up: &[&Report]) -> BTreeSet<NodeId> {
     let mut accusers = BTreeMap::<NodeId, usize>::new();
     for peer in up.iter().flat_map(|report| &report.slow_peers) {
         *accusers.entry(*peer).or_default() += 1;
@@ -131,20 +163,41 @@ fn accused(up: &[&Report], quarantined: &BTreeSet<NodeId>) -> Vec<NodeId> {
     for peer in up.iter().flat_map(|report| &report.quick_peers) {
         accusers.entry(*peer).and_modify(|count| *count = count.saturating_sub(1));
     }
-    accusers.retain(|suspect, count| *count > 0 && !is_in_far_zone(*suspect, up));
+    accusers.into_iter().filter(|(_, count)| *count > 0).map(|(id, _)| id).collect()
+}
+
+/// Those of the `suspects` whose work should move, and the nodes that are starved. If there are many, the cluster is overloaded, and
+/// moving work would not help.
+fn accused(
+    up: &[&Report],
+    mut suspects: BTreeSet<NodeId>,
+    quarantined: &BTreeSet<NodeId>,
+    is_full: bool,
+) -> Vec<NodeId> {
     let (typical, busy_percent) = (median(up, |it| it.lateness), median(up, |it| it.busy_percent));
-    // One that is in quarantine stays there however full the others get, or its work would come and go.
-    let limit_for = |id| lateness_limit(typical, if quarantined.contains(id) { 0 } else { busy_percent });
-    accusers
-        .extend(up.iter().filter(|it| it.lateness > limit_for(&it.member.id)).map(|it| (it.member.id, 1)));
-    if 3 * accusers.len() > up.len() {
+    // One that is in quarantine stays there until the others are quite full, or its work would come and go.
+    let limit_for = |id| match quarantined.contains(id) {
+        true => lateness_limit(typical, if is_full { CRAMMED_PERCENT } else { 0 }),
+        false => lateness_limit(typical, busy_percent),
+    };
+    suspects.extend(up.iter().filter(|it| it.lateness > limit_for(&it.member.id)).map(|it| it.member.id));
+    if 3 * suspects.len() > up.len() {
         return Vec::new();
     }
     let is_needed = |it: &Report| !quarantined.contains(&it.member.id) && carries_too_much_to_move(it, up);
-    up.iter()
-        .filter(|it| accusers.contains_key(&it.member.id) && !is_needed(it))
-        .map(|it| it.member.id)
-        .collect()
+    up.iter().filter(|it| suspects.contains(&it.member.id) && !is_needed(it)).map(|it| it.member.id).collect()
+}
+
+/// Whether over a third of the nodes that have work have no time to spare.
+fn is_crammed(up: &[&Report], quarantined: &BTreeSet<NodeId>) -> bool {
+    let working = || up.iter().filter(|it| !quarantined.contains(&it.member.id));
+    3 * working().filter(|it| it.busy_percent >= CRAMMED_PERCENT).count() > working().count()
+}
+
+/// Whether the others would have time to spare with all the work of so many `idle` nodes.
+fn can_spare(up: &[&Report], idle: usize) -> bool {
+    let all_work: usize = up.iter().map(|it| usize::from(it.busy_percent)).sum();
+    all_work < usize::from(CRAMMED_PERCENT) * up.len().saturating_sub(idle)
 }
 
 /// Whether nodes are down, a third of all are out of use, and the rest are busy. The busiest then seems slow, and its work would
@@ -157,28 +210,35 @@ fn is_short_handed(up: &[&Report], nodes: usize, quarantined: usize) -> bool {
 /// The nodes whose disks, turns or commits are slower than any share of the work would make them. A bad link shows in the last,
 /// unless it has cost the node every lead. So one that commits nothing, and is no busier than most, has no excuse either.
 fn faulty(up: &[&Report]) -> BTreeSet<NodeId> {
-    let outliers = |least: Duration, figure: fn(&Report) -> Option<Duration>| {
-        let known: Vec<_> = up.iter().copied().filter(|it| figure(it).is_some()).collect();
-        // Of two, the median would be the slower one's own figure.
-        let typical = if let [one, other] = known[..] {
-            figure(one).min(figure(other))
-        } else {
-            median(&known, figure)
-        };
-        let limit = least.max(typical.unwrap_or_default().saturating_mul(FAULT_FACTOR));
-        known.into_iter().filter(move |it| figure(it) >= Some(limit)).map(|it| it.member.id)
-    };
     let quickest_commit = |it: &Report| it.commit_waits.iter().map(|(wait, _)| *wait).min();
     let (do_most_commit, busy_percent) =
         (median(up, |it| !it.commit_waits.is_empty()), median(up, |it| it.busy_percent));
     let is_unburdened = |it: &Report| {
         it.commit_waits.is_empty() && do_most_commit && !it.overloaded && it.busy_percent <= busy_percent
     };
-    outliers(NOTICEABLE_DELAY * 5, |it| Some(it.sync_time))
-        .chain(outliers(ACK_TIMEOUT, |it| Some(it.lateness)))
-        .chain(outliers(ACK_TIMEOUT, quickest_commit))
+    with_faulty_machines(up)
+        .chain(outliers(up, ACK_TIMEOUT, quickest_commit))
         .chain(up.iter().filter(|it| is_unburdened(it)).map(|it| it.member.id))
         .collect()
+}
+
+/// Those whose disks or turns are so. That shows even while they have no work.
+fn with_faulty_machines(up: &[&Report]) -> impl Iterator<Item = NodeId> {
+    outliers(up, NOTICEABLE_DELAY * 5, |it| Some(it.sync_time))
+        .chain(outliers(up, ACK_TIMEOUT, |it| Some(it.lateness)))
+}
+
+fn outliers(
+    up: &[&Report],
+    least: Duration,
+    figure: fn(&Report) -> Option<Duration>,
+) -> impl Iterator<Item = NodeId> {
+    let known: Vec<_> = up.iter().copied().filter(|it| figure(it).is_some()).collect();
+    // Of two, the median would be the slower one's own figure.
+    let typical =
+        if let [one, other] = known[..] { figure(one).min(figure(other)) } else { median(&known, figure) };
+    let limit = least.max(typical.unwrap_or_default().saturating_mul(FAULT_FACTOR));
+    known.into_iter().filter(move |it| figure(it) >= Some(limit)).map(|it| it.member.id)
 }
 
 /// Whether a node is late because its loop is the busiest, with more work than the others have room for. It is then the
@@ -187,17 +247,6 @@ fn carries_too_much_to_move(node: &Report, up: &[&Report]) -> bool {
     let is_busiest = up.iter().all(|it| it.busy_percent <= node.busy_percent);
     let all_work: usize = up.iter().map(|it| usize::from(it.busy_percent)).sum();
     node.overloaded && is_busiest && all_work > 100 * (up.len() - 1)
-}
-
-/// Whether other zones find the rest of this node's zone slow more often than quick.
-fn is_in_far_zone(suspect: NodeId, up: &[&Report]) -> bool {
-    let Some(zone) = up.iter().find(|it| it.member.id == suspect).map(|it| &it.zone) else { return false };
-    let (inside, outside): (Vec<&Report>, Vec<_>) = up.iter().partition(|it| it.zone == *zone);
-    let others: BTreeSet<_> = inside.iter().map(|it| it.member.id).filter(|id| *id != suspect).collect();
-    let count = |found: fn(&Report) -> &Vec<NodeId>| {
-        outside.iter().flat_map(|report| found(report)).filter(|id| others.contains(id)).count()
-    };
-    count(|it| &it.slow_peers) > count(|it| &it.quick_peers)
 }
 
 fn median<T: Ord + Copy + Default>(up: &[&Report], figure: fn(&Report) -> T) -> T {

@@ -7,6 +7,7 @@ use tidelog_protocol::{Intent, NodeId, Partition, PartitionId, StreamSettings, T
 
 use super::liveness::Fitness;
 use super::placement::Placer;
+use super::repair_pace::RepairPace;
 use super::retention::{self, has_slot_ends};
 use super::spread::Candidates;
 use super::survey::{Survey, Wish};
@@ -22,8 +23,6 @@ const RESTS_BETWEEN_SHEDDINGS: u32 = 3;
 /// No more of a stream's oldest partitions than this are looked at in a tick.
 const MAX_OLDEST: usize = 1024;
 const MAX_ANCESTORS: usize = 32;
-/// In each tick, the partitions that begin to roll off lost nodes carry this share of what the rest are meant for.
-const REPAIR_SHARE: f64 = 1.0 / 45.0;
 
 /// What placement could offer a child.
 struct Supply {
@@ -48,10 +47,10 @@ impl Supply {
 }
 
 /// The rolls that are due, repairs first. While it `is_frugal`, no stream has more than it would by default.
-pub(super) fn wishes(survey: &Survey, placer: &Placer, is_frugal: bool) -> Vec<Wish> {
+pub(super) fn wishes(survey: &Survey, placer: &Placer, pace: &mut RepairPace, is_frugal: bool) -> Vec<Wish> {
     let [nodes, machines] = [false, true].map(|by_machine| Supply::new(survey, placer, by_machine));
     let (mut repairs, mut cuts) = (Vec::new(), Vec::new());
-    let mut allowance_per_s = REPAIR_SHARE * capacity_per_s(survey);
+    pace.tick(survey);
     let holding_back = retention::holding_back(survey);
     for lineage in survey.map.lineages() {
         let (stream, settings) = (lineage.stream.id, &lineage.stream.settings);
@@ -63,7 +62,7 @@ pub(super) fn wishes(survey: &Survey, placer: &Placer, is_frugal: bool) -> Vec<W
         for entry in open.filter(|entry| survey.may_roll(&entry.partition)) {
             let wish = |reason| Wish { stream, reshard: Reshard::Roll(entry.partition.id), reason };
             match misplaced(survey, &entry.partition, wanted, supply) {
-                Some(_) if !is_affordable(survey, &entry.partition, &mut allowance_per_s) => {}
+                Some(_) if !pace.admits(survey, &entry.partition) => {}
                 Some(reason) => repairs.push(wish(reason)),
                 None => cuts.extend(
                     outgrown(survey, entry, settings, lineage.open().len())
@@ -87,22 +86,6 @@ fn frugal(settings: &StreamSettings) -> StreamSettings {
     let usual = StreamSettings::default();
     let roll_bytes = settings.roll_bytes.max(usual.roll_bytes);
     StreamSettings { roll_bytes, roll_age: None, retention: settings.retention, ..usual }
-}
-
-fn capacity_per_s(survey: &Survey) -> f64 {
-    let up = survey.map.nodes().filter_map(|it| survey.liveness.latest(survey.now, survey.map, it.member.id));
-    up.map(|heard| heard.report.capacity.records_per_s).sum()
-}
-
-/// A roll makes a partition's producers send again and its readers move. Every partition needs one when a zone is lost,
-/// which is also when the nodes are fullest. So the busier they are, the longer that is spread over.
-fn is_affordable(survey: &Survey, partition: &Partition, allowance_per_s: &mut f64) -> bool {
-    if partition.replicas.iter().all(|node| survey.fitness(*node) != Fitness::Gone) {
-        return true;
-    }
-    let has_any_left = *allowance_per_s >= 0.0;
-    *allowance_per_s -= survey.loads.get(partition.id).map_or(0.0, |load| load.records_per_s);
-    has_any_left
 }
 
 /// The reshards that writes are waiting for, and whose children would now be put on fitter nodes, or on their parent's.
@@ -141,10 +124,14 @@ pub(super) fn misplaced_intents<'a>(
 /// Why a child would be better placed. A bad replica is no reason while there is no better node.
 fn misplaced(survey: &Survey, partition: &Partition, wanted: usize, supply: &Supply) -> Option<String> {
     let replicas = &partition.replicas;
-    let at_least = |fitness| replicas.iter().filter(|node| survey.fitness(**node) <= fitness).count();
+    let at_least =
+        |fitness| replicas.iter().filter(|node| survey.fitness_to_follow(**node) <= fitness).count();
     let (fit, usable) = (at_least(Fitness::Fit), at_least(Fitness::Slow));
     let complaint_below = |fitness| {
-        replicas.iter().filter(|it| survey.fitness(**it) > fitness).find_map(|it| complaint(survey, *it))
+        replicas
+            .iter()
+            .filter(|it| survey.fitness_to_follow(**it) > fitness)
+            .find_map(|it| complaint(survey, *it))
     };
     let is_doubled = |n: usize| !survey.may_join(replicas[n], &replicas[..n], wanted);
     let has_just_filled = |node: &NodeId| survey.liveness.has_just_filled(survey.now, survey.map, *node);

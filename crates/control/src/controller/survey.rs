@@ -66,6 +66,15 @@ impl<'a> Survey<'a> {
         self.liveness.fitness(self.now, self.map, node)
     }
 
+    /// The same, as a place for a follower. A slow zone keeps its replicas, which hold up no commit. In the other zones they would make
+    /// a majority that could be lost at once.
+    pub fn fitness_to_follow(&self, node: NodeId) -> Fitness {
+        match self.fitness(node) {
+            Fitness::Slow if self.liveness.quarantine.far.is_suspected(node) => Fitness::Fit,
+            fitness => fitness,
+        }
+    }
+
     pub fn is_up(&self, node: NodeId) -> bool {
         self.liveness.is_up(self.now, self.map, node)
     }

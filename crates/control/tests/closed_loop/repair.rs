@@ -1,6 +1,7 @@
 //! Nodes die, restart, lose their disks, fill up, slow down, join and leave.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tidelog_control::{Order, Policy};
 use tidelog_protocol::wire::{AdminChange, AdminRequest, NodeStatus, Nonce, Refusal};
@@ -383,11 +384,13 @@ fn a_slow_node_is_better_than_none() {
 }
 
 #[test]
-fn a_zone_that_is_far_away_keeps_its_replicas() {
+fn a_zone_that_is_far_away_keeps_its_replicas_and_loses_its_leads() {
     let mut cluster = busy(6, 1);
     (cluster.nodes[1].slow, cluster.nodes[4].slow) = (true, true);
+    let leads = leads_by_zone(&mut cluster)[1];
     cluster.run(30);
-    assert_eq!(cluster.tally, Tally::default());
+    assert_eq!(cluster.tally, Tally { transfers: cluster.tally.transfers.min(12), ..Tally::default() });
+    assert!(leads > 0 && leads_by_zone(&mut cluster)[1] == 0 && cluster.map.slow().is_empty());
 }
 
 #[test]
@@ -502,4 +505,61 @@ fn the_leader_zones_lead_while_they_have_time() {
         cluster.run(10);
         assert_eq!(leads_by_zone(&mut cluster)[1] == 24, has_all, "at {busy_percent}%");
     }
+}
+
+#[test]
+fn a_sick_zone_is_quarantined_with_its_replicas_unless_the_others_are_full() {
+    let mut cluster = busy(6, 0);
+    for n in [1, 4] {
+        (cluster.nodes[n].slow, cluster.nodes[n].delay_in_zone) = (true, Duration::from_millis(200));
+    }
+    cluster.run(5);
+    assert_eq!((cluster.map.slow().len(), leads_by_zone(&mut cluster)[1], cluster.tally.rolls), (2, 0, 0));
+    cluster.make_history(1);
+    assert_eq!((open_on(&cluster, 1) + open_on(&cluster, 4), leads_by_zone(&mut cluster)[1]), (24, 0));
+    [0, 2, 3, 5].into_iter().for_each(|n| cluster.nodes[n].busy_percent = 95);
+    cluster.run(5);
+    for _ in 0..90 {
+        assert!(cluster.map.slow().is_empty());
+        cluster.run(1);
+    }
+}
+
+#[test]
+fn a_sick_zone_that_recovers_has_lost_no_replica() {
+    let mut cluster = busy(6, 0);
+    for n in [1, 4] {
+        (cluster.nodes[n].slow, cluster.nodes[n].delay_in_zone) = (true, Duration::from_millis(200));
+    }
+    cluster.run(5);
+    (cluster.nodes[1].slow, cluster.nodes[4].slow) = (false, false);
+    cluster.run_until(70, |cluster| leads_by_zone(cluster)[1] >= 4);
+    assert_eq!(cluster.tally.rolls, 0);
+}
+
+#[test]
+fn a_full_cluster_takes_back_a_node_that_is_quick_again_and_not_one_with_a_bad_disk() {
+    for (busy_percent, sync_ms, stays_out) in [(70, 1, true), (90, 1, false), (90, 300, true)] {
+        let mut cluster = busy(9, 0);
+        cluster.nodes[3].slow = true;
+        cluster.run(3);
+        assert_eq!(cluster.map.slow().len(), 1);
+        cluster.nodes.iter_mut().for_each(|node| node.busy_percent = busy_percent);
+        let idle = &mut cluster.nodes[3];
+        (idle.slow, idle.busy_percent, idle.sync_time) = (false, 5, Duration::from_millis(sync_ms));
+        cluster.run(4);
+        assert_eq!(!cluster.map.slow().is_empty(), stays_out, "at {busy_percent}% and {sync_ms} ms");
+    }
+}
+
+#[test]
+fn full_loops_are_repaired_slowly_but_surely() {
+    let mut cluster = busy(9, 0);
+    cluster.nodes.iter_mut().for_each(|node| node.busy_percent = 95);
+    [2, 5, 8].into_iter().for_each(|n| cluster.nodes[n].up = false);
+    assert!(cluster.run_until(40, |cluster| cluster.tally.rolls > 0) >= 30.0);
+    cluster.run(20);
+    assert!((4..8).contains(&cluster.tally.rolls), "{:?}", cluster.tally);
+    cluster.nodes.iter_mut().for_each(|node| node.busy_percent = 50);
+    cluster.run_until(4, |cluster| [2, 5, 8].iter().all(|n| open_on(cluster, *n) == 0));
 }

@@ -6,7 +6,7 @@
 //!
 //! That is also how clients are spread. A client moves from its seed to the first node named, so each node is first in
 //! turn: by chance, some of a hundred would get twice their share. Later, a new node is sent its share of each
-//! node's clients, and all are sent away from one that is draining.
+//! node's clients, and all are sent away from one that is draining. A node whose loop is full [sheds](super::shedding) some.
 //!
 //! All of that keeps to a client's zone, if a node there is well, and for a guessed zone if it is not [crowded](super::crowding).
 //! A client whose entry node is outside its zone is a *stray*, and is invited back every few seconds on the same terms.
@@ -23,10 +23,13 @@ use tidelog_protocol::wire::{Call, ClientZone, Contact, MAX_ZONES, Members, Node
 use tidelog_protocol::{FastMap, Instant, Member, NodeId};
 
 use super::crowding::Crowding;
+use super::shedding::Offer;
 use crate::context::Context;
 
 /// A node with many clients waits longer between two bulletins.
 const PAUSE_A_CLIENT: Duration = Duration::from_millis(1);
+/// After an outage most of a fleet has strayed, just as its backlog fills the nodes. A return takes two handshakes, and saves only traffic.
+const STRAYS_A_SECOND: usize = 128;
 const NAMED_IN_REACH: usize = 12;
 /// If it is this node that is cut off, these are the way out.
 const NAMED_OUT_OF_REACH: usize = 4;
@@ -81,6 +84,32 @@ impl Bulletin {
         self.askers.len()
     }
 
+    pub fn askers(&self) -> impl Iterator<Item = ConnId> {
+        self.askers.keys().copied()
+    }
+
+    /// Invites some of the `writers` to the nodes that are offered. None leaves a zone that is its own and has a sound node.
+    pub fn invite_to_roomier(
+        &self,
+        mut writers: Vec<ConnId>,
+        mut offers: Vec<Offer>,
+        map: &Map,
+        cx: &mut Context,
+    ) {
+        let sound: Vec<_> = staying(map).filter(|it| is_sound(it.member.id, map, cx)).collect();
+        let mut moves = offers.iter().map(|it| it.writers).max().unwrap_or(0);
+        writers.shuffle(&mut cx.random);
+        for conn in &writers {
+            let (choices, _) = self.choices_for(*conn, &sound);
+            let choice = |offer: &Offer| choices.iter().find(|it| it.member.id == offer.node);
+            let open = offers.iter_mut().filter(|it| moves > 0 && it.writers > 0);
+            if let Some((node, offer)) = open.filter_map(|it| Some((choice(it)?, it))).next() {
+                (moves, offer.writers) = (moves - 1, offer.writers - 1);
+                cx.answer(self.askers[conn].caller, NodeFrame::Invitation(contact(node, true)));
+            }
+        }
+    }
+
     /// Those of `nodes` that the client on `conn` should use, and their zone if that is the client's.
     fn choices_for<'m>(
         &self,
@@ -117,7 +146,8 @@ impl Bulletin {
     pub fn invite_strays(&mut self, map: &Map, cx: &mut Context) {
         let now = cx.now.instant;
         self.crowding.maintain(now, map);
-        let due: Vec<_> = self.strays.extract_if(..=(now, ConnId::SEVERAL), |_| true).collect();
+        let most = if cx.is_overloaded { STRAYS_A_SECOND / 16 } else { STRAYS_A_SECOND };
+        let due: Vec<_> = self.strays.extract_if(..=(now, ConnId::SEVERAL), |_| true).take(most).collect();
         if due.is_empty() {
             return;
         }

@@ -7,6 +7,7 @@ mod crowding;
 mod kafka_zones;
 mod listings;
 mod overheard;
+mod shedding;
 
 use std::collections::VecDeque;
 
@@ -23,6 +24,7 @@ pub(crate) use self::crowding::{ClientCensus, ZoneCounts};
 pub(crate) use self::kafka_zones::KafkaZoneMessage;
 use self::kafka_zones::KafkaZones;
 use self::listings::{Listings, PAGES_A_TURN};
+pub(crate) use self::shedding::{Loops, Offer};
 use crate::context::{Context, Effect};
 
 pub(crate) struct Clients {
@@ -97,6 +99,17 @@ impl Clients {
     /// How many clients have chosen this node as their entry node.
     pub fn count_entered(&self) -> u32 {
         self.bulletin.count_askers() as u32
+    }
+
+    /// Those of them that have written.
+    pub fn writers(&self) -> impl Iterator<Item = ConnId> {
+        self.bulletin.askers().filter(|conn| self.streams.contains_key(conn))
+    }
+
+    /// The controller has found this node's loop full, and others that have more room.
+    pub fn on_offers(&mut self, offers: Vec<Offer>, map: &Map, cx: &mut Context) {
+        let writers = self.writers().collect();
+        self.bulletin.invite_to_roomier(writers, offers, map, cx);
     }
 
     /// The controller has said how many clients have their entry nodes in each zone.

@@ -50,9 +50,17 @@ pub(super) struct Latency {
 /// The least delay of one peer between two reports.
 #[derive(Clone, Copy)]
 pub(super) struct Finding {
-    least: Duration,
+    pub least: Duration,
     /// If not, it helps to show what is typical, but the peer is not judged by it.
-    is_sure: bool,
+    pub is_sure: bool,
+}
+
+/// What a node reports of its peers' delays.
+pub(crate) struct Outliers {
+    pub slow: Vec<NodeId>,
+    pub quick: Vec<NodeId>,
+    /// The least of the peers in its own zone.
+    pub delay_in_zone: Option<Duration>,
 }
 
 impl Latency {

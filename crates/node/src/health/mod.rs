@@ -22,3 +22,4 @@ pub(crate) use self::disk::DiskTimer;
 pub(crate) use self::liveness::Interest;
 pub(crate) use self::load::Load;
 pub use self::load::{HANDSHAKES_PER_TURN, LONG_TURN, ReadBudget};
+pub(crate) use latency::Outliers;

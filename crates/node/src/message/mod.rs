@@ -84,6 +84,8 @@ pub(crate) enum PeerMessage {
     KafkaZone(crate::clients::KafkaZoneMessage),
     /// From the controller, in answer to a report: how many clients have their entry nodes in each zone.
     ZoneCounts(crate::clients::ZoneCounts),
+    /// The same, to a node whose loop is full: the nodes that could take some of its writers.
+    Offers(Vec<crate::clients::Offer>),
     /// About whether the store has some objects.
     Look(tidelog_tiering::Look),
     /// "These have just left my pings unanswered."

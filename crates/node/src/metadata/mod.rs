@@ -62,6 +62,7 @@ pub(crate) struct Office {
     /// The shards that have sent their commits, which they do only once they have any that a restore brought.
     heirs: BTreeSet<u32>,
     clients: crate::clients::ClientCensus,
+    loops: crate::clients::Loops,
 }
 
 impl MetadataHost {
@@ -219,6 +220,7 @@ impl MetadataHost {
                 cut: None,
                 heirs: BTreeSet::new(),
                 clients: Default::default(),
+                loops: Default::default(),
             }
         });
         cx.effects.extend(is_new.then_some(Effect::ReportSoon));

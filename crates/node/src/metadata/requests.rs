@@ -97,6 +97,10 @@ impl MetadataHost {
                 {
                     cx.peers.post(report.member.id, PeerMessage::ZoneCounts(counts));
                 }
+                let offers = office.loops.on_report(now.instant, &report, map);
+                if !offers.is_empty() {
+                    cx.peers.post(report.member.id, PeerMessage::Offers(offers));
+                }
                 if let Some(given_up) = cx.suspicion.given_up_to_tell() {
                     cx.peers.post(report.member.id, PeerMessage::GivenUp(given_up));
                 }

@@ -138,7 +138,7 @@ impl Node {
             self.load.take_busy_percent(interval),
             self.admission.take_was_behind() || self.cx.pace.is_behind(self.cx.now.instant),
         );
-        let (slow_peers, quick_peers) = self.cx.peers.take_outliers(self.map.map());
+        let outliers = self.cx.peers.take_outliers(self.map.map());
         let mut laggards = std::mem::take(&mut self.laggards);
         let lagging = laggards.find(&self.groups().collect::<Vec<_>>(), &self.cx);
         self.laggards = laggards;
@@ -163,6 +163,7 @@ impl Node {
             lateness: self.load.lateness(),
             busy_percent,
             clients: self.clients.count_entered(),
+            writers: self.clients.writers().count() as u32,
             bytes: tidelog_protocol::wire::ByteCounts {
                 across_zones: cx.counters.bytes_across_zones,
                 saved: cx.counters.bytes_saved,
@@ -185,8 +186,9 @@ impl Node {
             unchecked: self.partitions.unchecked(self.map(), &cx.store),
             recovering: self.groups().filter(|group| group.is_recovering()).map(Group::id).collect(),
             lagging,
-            slow_peers,
-            quick_peers,
+            slow_peers: outliers.slow,
+            quick_peers: outliers.quick,
+            delay_in_zone: outliers.delay_in_zone,
             lost_peers: cx.peers.health().lost_members().collect(),
             commit_waits,
             remains: self.partitions.durable_remains(&cx.store),

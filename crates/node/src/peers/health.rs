@@ -17,7 +17,7 @@ impl Peers {
     }
 
     /// The peers that have been much slower than the others ever since the last call, and the others.
-    pub fn take_outliers(&mut self, map: &Map) -> (Vec<NodeId>, Vec<NodeId>) {
+    pub fn take_outliers(&mut self, map: &Map) -> crate::health::Outliers {
         let zone_of = |node| map.node(node).map(|it| &it.zone);
         self.detector.take_outliers(|peer| zone_of(peer) != zone_of(self.me), self.disk.last_known(self.now))
     }

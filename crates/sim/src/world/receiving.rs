@@ -31,6 +31,8 @@ pub(super) struct Costs {
     pub per_byte: Duration,
     pub per_call: Duration,
     pub per_led_record: Duration,
+    /// A client whose frame is larger than a slice then misses some turns, as it would if the frame were read in slices.
+    pub counts_whole_frames: bool,
 }
 
 impl Costs {
@@ -55,6 +57,8 @@ impl Costs {
 #[derive(Default)]
 pub(super) struct Unread {
     sockets: BTreeMap<ConnId, (VecDeque<Arrival>, Reassurance)>,
+    /// What each has been read beyond its slices.
+    overdrawn_bytes: BTreeMap<ConnId, usize>,
     /// Those of them that are not empty.
     line: Line,
     /// Connections that await their handshake, oldest first, with what has come on them. There are none while it costs no time.
@@ -84,12 +88,12 @@ impl Unread {
     }
 
     /// One read of the first client in line, which then goes to the back.
-    fn next_slice(&mut self, node: &mut Node) -> Option<Vec<Arrival>> {
+    fn next_slice(&mut self, node: &mut Node, costs: Costs) -> Option<Vec<Arrival>> {
         let conn = self.line.pop().or_else(|| {
             self.line.begin_turn(|conn| node.stream_of_client(conn));
             self.line.pop()
         })?;
-        let (mut slice, mut bytes) = (Vec::new(), 0);
+        let (mut slice, mut bytes) = (Vec::new(), self.overdrawn_bytes.remove(&conn).unwrap_or(0));
         let (arrivals, reassurance) = self.sockets.get_mut(&conn)?;
         while let Some(arrival) = arrivals.pop_front_if(|_| bytes < SLICE_BYTES) {
             bytes += if let Arrival::Frame(_, frame) = &arrival { frame.len() } else { 0 };
@@ -99,6 +103,9 @@ impl Unread {
             reassurance.on_served()
         } else {
             self.line.push(conn)
+        }
+        if costs.counts_whole_frames && bytes > SLICE_BYTES {
+            self.overdrawn_bytes.insert(conn, bytes - SLICE_BYTES);
         }
         Some(slice)
     }
@@ -162,7 +169,7 @@ impl Receiving<'_, '_> {
         }
         while reads_clients
             && took < limit
-            && let Some(slice) = unread.next_slice(&mut self.gate.node)
+            && let Some(slice) = unread.next_slice(&mut self.gate.node, self.costs)
         {
             took += self.costs.per_call;
             for arrival in slice {

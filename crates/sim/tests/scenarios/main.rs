@@ -8,6 +8,7 @@
 
 mod absent_voters;
 mod addresses;
+mod at_peak;
 mod backups;
 mod bad_disks;
 mod balance;

@@ -331,3 +331,24 @@ fn the_routes_of_a_node_that_is_cut_off_are_taken_only_if_no_other_gives_any() {
     rig.hear(ConnId(1), &cut_off);
     assert_ne!(rig.endpoints.entry_conn(), Some(ConnId(1)));
 }
+
+#[test]
+fn an_invited_client_hangs_up_once_its_acks_have_come_or_are_late() {
+    for are_acked in [true, false] {
+        let mut rig = Rig::connected();
+        let entry = rig.endpoints.entry_conn().unwrap();
+        let contact = Contact { address: "z:1".into(), zone: "z".into(), is_in_reach: true };
+        rig.endpoints.set_drain_time(Duration::from_millis(100));
+        rig.hear(entry, &NodeFrame::Invitation(contact.clone()));
+        rig.wait(1, false);
+        assert_eq!(rig.endpoints.drains_until(), None);
+        rig.hear(rig.endpoints.read_conn(&contact.address).unwrap(), &NodeFrame::Pong);
+        rig.wait(50, false);
+        assert!(rig.endpoints.drains_until().is_some() && rig.endpoints.is_open(entry));
+        if are_acked {
+            rig.endpoints.set_drain_time(Duration::ZERO);
+        }
+        rig.wait(if are_acked { 1 } else { 110 }, false);
+        assert!(rig.endpoints.drains_until().is_none() && !rig.endpoints.is_open(entry));
+    }
+}

@@ -6,11 +6,14 @@
 //!
 //! When an entry node fails, the next is in another zone, since the whole zone may have gone. That node later *invites* the
 //! client to a node of its own zone. The client moves only once that node has answered it, so a zone that is full, or that
-//! only the client cannot reach, holds up no write.
+//! only the client cannot reach, holds up no write. A node whose loop is full invites writers to another in the same way.
+//!
+//! Hanging up loses the acks that are on their way, so a pool first *drains*: it sends nothing until they have come.
 
 use std::fmt;
 use std::panic::RefUnwindSafe;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::{ClientZone, Contact};
@@ -38,6 +41,10 @@ pub(super) struct Whereabouts {
     entry_zone: Option<String>,
     /// The node that the client has been invited to, until it answers or fails.
     invited_to: Option<Box<Contact>>,
+    /// Once that node has answered, until when the client waits for its acks before it moves.
+    drains_until: Option<Instant>,
+    /// How long those may take. It is zero while nothing is in flight.
+    drain_time: Duration,
     may_return_at: Instant,
     /// How many returns have followed each other closely.
     returns: u8,
@@ -99,8 +106,19 @@ impl Endpoints {
         }
     }
 
+    /// Says how long the owner's acks may take, or zero if it waits for none.
+    pub(crate) fn set_drain_time(&mut self, time: Duration) {
+        self.whereabouts.drain_time = time;
+    }
+
+    /// Present while it is about to move, and the owner should send nothing.
+    pub(crate) fn drains_until(&self) -> Option<Instant> {
+        self.whereabouts.drains_until
+    }
+
     /// Dials the node that it has been invited to, and makes that the next entry node once it has answered.
     pub(super) fn follow_invitation(&mut self, now: Instant, net: &mut dyn Network) {
+        let drains_until = self.whereabouts.drains_until.take();
         let Some(contact) = self.whereabouts.invited_to.take() else { return };
         let Some(entry) = self.entry_conn().filter(|_| self.score(now, &contact.address) == Score::Good)
         else {
@@ -108,6 +126,13 @@ impl Endpoints {
         };
         if !self.probe(now, &contact.address, net) {
             self.whereabouts.invited_to = Some(contact);
+            return;
+        }
+        let drained_by = now + self.whereabouts.drain_time;
+        let drains_until = drains_until.map_or(drained_by, |it| it.min(drained_by));
+        if now < drains_until {
+            (self.whereabouts.invited_to, self.whereabouts.drains_until) =
+                (Some(contact), Some(drains_until));
             return;
         }
         marks::reached("client returned to its zone");

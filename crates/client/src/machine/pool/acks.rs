@@ -70,6 +70,10 @@ impl<T> Pool<T> {
             }
         }
         if matches!(status, AckStatus::OutOfOrder { .. } | AckStatus::Unleased { .. } | AckStatus::Pending) {
+            // The others need not wait for the trial's records to be committed too, which takes several syncs.
+            if self.queues.was_only_unanswered(partition) {
+                self.queues.close_breaker(Circuit::of_all(partition));
+            }
             self.endpoints.on_leader_answered(now, conn);
         }
         let in_flight = self.queues.flowing_bytes();

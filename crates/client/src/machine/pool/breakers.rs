@@ -59,8 +59,9 @@ impl Breakers {
         self.0.range(both).flat_map(|(_, breaker)| &breaker.waiting).copied()
     }
 
-    pub fn is_tried_by(&self, circuit: Circuit, slot: Slot) -> bool {
-        self.0.get(&circuit).is_some_and(|breaker| breaker.trial == slot)
+    /// The queue that goes on trying, if the breaker is open.
+    pub fn trial(&self, circuit: Circuit) -> Option<Slot> {
+        self.0.get(&circuit).map(|breaker| breaker.trial)
     }
 
     /// Gives back the queues that waited behind the breaker, if it was open.

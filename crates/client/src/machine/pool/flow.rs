@@ -10,6 +10,8 @@ use tidelog_protocol::timing::{ACK_TIMEOUT, POLL, RECENT, REQUEST_TIMEOUT};
 use tidelog_protocol::wire::Credit;
 use tidelog_protocol::{Instant, marks};
 
+use super::lateness::Lateness;
+
 /// About sixteen small records. Unless its grants are ample, a window grows by about this much in a round trip at most, so pools
 /// that are cut alike come to have equal windows.
 const MIN_WINDOW_BYTES: usize = 2 << 10;
@@ -20,6 +22,9 @@ const SPARED_BYTES: usize = 16 << 10;
 const MAX_FRAME_BYTES: usize = 256 << 10;
 /// Frames grow again by one byte for so many that are acknowledged.
 const ACKED_FOR_A_FRAME_BYTE: usize = 8;
+/// Pools that are cut alike get the same rate, however far behind some are. So one puts up with a longer wait at a busy node, by this
+/// part of its [lateness](Lateness), and takes a little from those that keep up.
+const LATENESS_A_TARGET: u32 = 10;
 const SENDS_A_ROUND_TRIP: u32 = 4;
 /// The round trip is an average over about this many acks.
 const AVERAGED_OVER: u32 = 16;
@@ -38,6 +43,7 @@ pub(super) struct Flow {
     acked_bytes: usize,
     round_trip: Duration,
     acked_at: Instant,
+    pub lateness: Lateness,
 }
 
 impl Flow {
@@ -54,6 +60,7 @@ impl Flow {
             acked_bytes: 0,
             round_trip: Duration::ZERO,
             acked_at: Instant(0),
+            lateness: Lateness::default(),
         }
     }
 
@@ -118,8 +125,8 @@ impl Flow {
             // A longer wait was for an outage, and says nothing of the next.
             self.round_trip = self.round_trip.min(REQUEST_TIMEOUT);
         }
-        let credit =
-            if credit == Credit::UNTIMED { Credit::after(waited, Credit::UNTIMED_TARGET) } else { credit };
+        let target = Credit::UNTIMED_TARGET + self.lateness.at(now) / LATENESS_A_TARGET;
+        let credit = if credit == Credit::UNTIMED { Credit::after(waited, target) } else { credit };
         self.renew(bytes, credit.for_bytes(bytes), in_flight);
     }
 

@@ -11,6 +11,7 @@ mod acks;
 mod breakers;
 mod flow;
 mod incoming;
+mod lateness;
 mod leases;
 mod line;
 mod lots;
@@ -31,7 +32,7 @@ use std::time::Duration;
 
 use tidelog_protocol::compression::Sampling;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::timing::POLL;
+use tidelog_protocol::timing::{POLL, REQUEST_TIMEOUT};
 use tidelog_protocol::wire::{NodeFrame, Refusal, Response};
 use tidelog_protocol::{Instant, Now, StreamId};
 
@@ -397,6 +398,13 @@ impl<T> Endpoint for Pool<T> {
         // While records only linger, the entry node owes nothing, and pinging it would cost more than lingering saves.
         let only_lingers = now < self.send_at && self.queues.flowing_bytes() == 0;
         let is_waiting = !self.queues.is_empty() && !only_lingers;
+        let drain_time = self.flow.ack_timeout(now).min(REQUEST_TIMEOUT);
+        self.endpoints.set_drain_time(if self.queues.flowing_bytes() > 0 {
+            drain_time
+        } else {
+            Duration::ZERO
+        });
+        self.flow.lateness.observe(now, self.queues.oldest_waiting(), self.buffer.last_serial());
         let mut wake = self.endpoints.tend(now, is_waiting, net).min(self.flow.end_pause(now));
         if let Some(conn) = self.endpoints.entry_conn() {
             if self.entry.replace(conn).is_some_and(|last| last != conn) && is_waiting {
@@ -408,7 +416,8 @@ impl<T> Endpoint for Pool<T> {
                 self.probed_at = now;
                 self.hurry(now);
             }
-            wake = wake.min(self.send_when_due(now, conn, net));
+            wake =
+                wake.min(self.endpoints.drains_until().unwrap_or_else(|| self.send_when_due(now, conn, net)));
         }
         if !self.incoming.is_empty() {
             wake = wake.min(self.next_send());

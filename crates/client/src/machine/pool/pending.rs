@@ -119,6 +119,10 @@ impl<T> Buffer<T> {
         }
     }
 
+    pub fn last_serial(&self) -> u64 {
+        self.next_serial
+    }
+
     pub fn is_full(&self) -> bool {
         self.pending_bytes + self.outcomes.len() * size_of::<(T, Outcome)>() >= self.limit_bytes.max(1)
     }

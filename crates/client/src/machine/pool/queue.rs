@@ -280,6 +280,10 @@ impl<T> Queue<T> {
         }
     }
 
+    pub fn was_busy(&self) -> bool {
+        self.was_busy
+    }
+
     pub fn has_failed_often(&self) -> bool {
         self.backoff.failures() >= FAILURES_OF_TROUBLE
     }

@@ -18,15 +18,21 @@ const PLACES_A_STAGE: usize = 4;
 /// A queue with no more than this to send may pass a backlog, if it is no further back in the line than that.
 const SMALL_BATCH_BYTES: usize = 1 << 10;
 const MOST_PASSED: usize = 1024;
+/// After so many turns for older records the first in line has one, so a light producer does not wait for a whole backlog.
+const MOST_PASSES: u8 = 3;
 
 #[derive(Debug)]
 pub(super) struct Queues<T> {
     entries: Vec<Entry<T>>,
     free: Vec<Slot>,
     ready: VecDeque<Slot>,
-    /// Those that have taken over records which had waited elsewhere, by the serial of the oldest. If they only
-    /// joined the line, a partition that is resharded before its turn comes would never get one.
-    rerouted: BTreeSet<(u64, Slot)>,
+    /// Those whose records are older than their place in that line, by the serial of the oldest: they have been rerouted, stopped by a
+    /// breaker, asked for again or cut short. Each of those would otherwise cost them another whole round of a backlog.
+    overdue: BTreeSet<(u64, Slot)>,
+    /// The latest serial with which any has joined the line.
+    latest_serial: u64,
+    /// How many overdue ones have passed the first in line since that had a turn.
+    passes: u8,
     /// Those that owe a probe, which does not wait for the window.
     probing: BTreeSet<Slot>,
     breakers: Breakers,
@@ -42,8 +48,10 @@ struct Entry<T> {
     /// How many queues have had this slot, so that an ack for one is never taken for the next.
     generation: u32,
     is_ready: bool,
-    /// Its serial among the rerouted.
-    rerouted_as: Option<u64>,
+    /// The latest serial in the line when it joined that.
+    place: u64,
+    /// Its serial among the overdue.
+    overdue_as: Option<u64>,
     /// It is waiting behind a breaker.
     is_stopped: bool,
     /// Its share of the total.
@@ -52,9 +60,20 @@ struct Entry<T> {
 
 impl<T> Queues<T> {
     pub fn new() -> Self {
-        let (entries, free, ready, rerouted, probing, breakers, flowing_bytes) = Default::default();
+        let (entries, free, ready, overdue, probing, breakers, flowing_bytes) = Default::default();
         let first_due = Instant::NEVER;
-        Self { entries, free, ready, rerouted, probing, breakers, first_due, flowing_bytes }
+        Self {
+            entries,
+            free,
+            ready,
+            overdue,
+            latest_serial: 0,
+            passes: 0,
+            probing,
+            breakers,
+            first_due,
+            flowing_bytes,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -72,7 +91,8 @@ impl<T> Queues<T> {
                 queue: None,
                 generation: 0,
                 is_ready: false,
-                rerouted_as: None,
+                place: 0,
+                overdue_as: None,
                 is_stopped: false,
                 flowing_bytes: 0,
             });
@@ -97,13 +117,13 @@ impl<T> Queues<T> {
 
     fn vacate(&mut self, slot: Slot, partition: PartitionId) {
         self.free.push(slot);
-        self.end_reroute(slot);
+        self.end_overdue(slot);
         let entry = &mut self.entries[slot as usize];
         self.flowing_bytes -= std::mem::take(&mut entry.flowing_bytes);
         (entry.generation, entry.is_stopped) = (entry.generation.wrapping_add(1), false);
         for is_for_newcomers in [false, true] {
             let circuit = Circuit { partition, is_for_newcomers };
-            if self.breakers.is_tried_by(circuit, slot) {
+            if self.breakers.trial(circuit) == Some(slot) {
                 self.close_breaker(circuit);
             }
         }
@@ -120,6 +140,12 @@ impl<T> Queues<T> {
             self.entries[slot as usize].is_stopped = false;
             self.schedule(slot);
         }
+    }
+
+    /// Whether the partition's breaker is open for want of a leader, and not of room.
+    pub fn was_only_unanswered(&self, partition: PartitionId) -> bool {
+        let trial = self.breakers.trial(Circuit::of_all(partition));
+        trial.and_then(|slot| self.entries[slot as usize].queue.as_ref()).is_some_and(|it| !it.was_busy())
     }
 
     /// The producers that wait behind the partition's breaker with nothing in doubt there.
@@ -164,34 +190,44 @@ impl<T> Queues<T> {
     pub fn schedule(&mut self, slot: Slot) {
         let entry = &mut self.entries[slot as usize];
         let Some(queue) = &entry.queue else { return };
+        let mut overdue_as = None;
         if !entry.is_stopped && queue.wants_to_send() {
             if self.breakers.stops(queue.circuit(), slot) {
                 entry.is_stopped = true;
             } else if queue.owes_probe() {
                 self.probing.insert(slot);
-            } else if !std::mem::replace(&mut entry.is_ready, true) {
-                self.ready.push_back(slot);
+            } else {
+                let serial = queue.next_serial().unwrap_or(self.latest_serial);
+                if !std::mem::replace(&mut entry.is_ready, true) {
+                    self.ready.push_back(slot);
+                    self.latest_serial = self.latest_serial.max(serial);
+                    entry.place = self.latest_serial;
+                }
+                overdue_as = Some(serial).filter(|it| *it < entry.place);
             }
         }
         self.first_due = self.first_due.min(queue.due());
         let flowing_bytes = if entry.is_stopped { 0 } else { queue.flowing_bytes() };
         self.flowing_bytes += flowing_bytes;
         self.flowing_bytes -= std::mem::replace(&mut entry.flowing_bytes, flowing_bytes);
-    }
-
-    /// The queue has taken over the record with this serial. Its next turn comes before that of any later record.
-    pub fn give_place_of(&mut self, serial: u64, slot: Slot) {
-        let entry = &self.entries[slot as usize];
-        if entry.is_ready && entry.rerouted_as.is_none_or(|known| serial < known) {
-            self.end_reroute(slot);
-            self.entries[slot as usize].rerouted_as = Some(serial);
-            self.rerouted.insert((serial, slot));
+        if let Some(serial) = overdue_as {
+            self.give_place_of(serial, slot);
         }
     }
 
-    fn end_reroute(&mut self, slot: Slot) {
-        if let Some(serial) = self.entries[slot as usize].rerouted_as.take() {
-            self.rerouted.remove(&(serial, slot));
+    /// The queue has to send the record with this serial. It passes queues that have only later ones.
+    pub fn give_place_of(&mut self, serial: u64, slot: Slot) {
+        let entry = &self.entries[slot as usize];
+        if entry.is_ready && entry.overdue_as.is_none_or(|known| serial < known) {
+            self.end_overdue(slot);
+            self.entries[slot as usize].overdue_as = Some(serial);
+            self.overdue.insert((serial, slot));
+        }
+    }
+
+    fn end_overdue(&mut self, slot: Slot) {
+        if let Some(serial) = self.entries[slot as usize].overdue_as.take() {
+            self.overdue.remove(&(serial, slot));
         }
     }
 
@@ -229,8 +265,10 @@ impl<T> Queues<T> {
                 }
                 continue;
             }
-            self.end_reroute(slot);
+            self.end_overdue(slot);
+            self.passes = self.passes.saturating_add(1);
             if self.ready.pop_front_if(|first| *first == slot).is_some() {
+                self.passes = 0;
                 self.prefetch_line();
                 self.entries[slot as usize].is_ready = false;
             }
@@ -253,17 +291,25 @@ impl<T> Queues<T> {
         }
         let is_small = |slot: &Slot| fits(*slot, room_bytes.min(SMALL_BATCH_BYTES));
         let slot = self.ready.remove(self.ready.iter().take(MOST_PASSED).position(is_small)?)?;
-        self.end_reroute(slot);
+        self.end_overdue(slot);
         self.entries[slot as usize].is_ready = false;
         Some(slot)
     }
 
-    /// Every rerouted queue is in the line too, so it can only gain by that.
+    /// The serial of about the oldest record that waits in the line.
+    pub fn oldest_waiting(&self) -> Option<u64> {
+        let first = self.entries[*self.ready.front()? as usize].queue.as_ref().and_then(Queue::next_serial);
+        first.into_iter().chain(self.overdue.first().map(|(serial, _)| *serial)).min()
+    }
+
+    /// Every overdue queue is in the line too, so it can only gain by that.
     fn first_in_line(&self) -> Option<Slot> {
         let first = *self.ready.front()?;
-        let Some(&(serial, rerouted)) = self.rerouted.first() else { return Some(first) };
+        let Some(&(serial, overdue)) = self.overdue.first().filter(|_| self.passes < MOST_PASSES) else {
+            return Some(first);
+        };
         let its_serial = self.entries[first as usize].queue.as_ref().and_then(Queue::next_serial);
-        Some(if its_serial.is_some_and(|it| serial < it) { rerouted } else { first })
+        Some(if its_serial.is_some_and(|it| serial < it) { overdue } else { first })
     }
 
     /// A backlog waits in line for so long that it leaves the cache. It must not cost more for that, or it would grow.
@@ -362,9 +408,16 @@ mod tests {
     }
 
     #[test]
+    fn old_records_that_join_the_line_late_get_three_turns_in_four() {
+        let mut queues = line_of(&[(10, 10), (10, 4), (10, 3), (10, 2), (10, 1)]);
+        let order = Vec::from_iter(std::iter::from_fn(|| queues.next_ready(&Flow::new(0))).take(5));
+        assert_eq!(order, [4, 3, 2, 0, 1]);
+    }
+
+    #[test]
     fn a_rerouted_record_goes_before_later_ones_only() {
         for (serial, first) in [(4, 1), (6, 0)] {
-            let mut queues = line_of(&[(10, 5), (10, serial)]);
+            let mut queues = line_of(&[(10, 5), (10, 7)]);
             queues.give_place_of(serial, 1);
             assert_eq!(first_to_send(queues), Some(first));
         }

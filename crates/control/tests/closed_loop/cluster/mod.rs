@@ -42,6 +42,7 @@ pub struct Cluster {
 pub struct Node {
     pub member: Member,
     pub zone: String,
+    pub delay_in_zone: Duration,
     pub up: bool,
     pub clients: u32,
     pub disk_full: bool,
@@ -142,6 +143,7 @@ impl Cluster {
         self.nodes.push(Node {
             member: Member { id: NodeId(n as u64 + 1), address: format!("node{n}:7000").as_str().into() },
             zone: format!("zone{}", n % 3),
+            delay_in_zone: Duration::ZERO,
             up: true,
             clients: 0,
             disk_full: false,

@@ -177,6 +177,8 @@ impl Cluster {
             commit_waits: Vec::new(),
             slow_peers: peers.filter(|peer| peer.slow || blames_all).map(|peer| peer.member.id).collect(),
             quick_peers: Vec::new(),
+            delay_in_zone: Some(node.delay_in_zone),
+            writers: 0,
             lost_peers: Vec::new(),
             remains: Vec::new(),
             uploads: Vec::new(),

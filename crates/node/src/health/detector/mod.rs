@@ -317,7 +317,7 @@ impl Detector {
         &mut self,
         is_in_another_zone: impl Fn(NodeId) -> bool,
         own_write_time: Duration,
-    ) -> (Vec<NodeId>, Vec<NodeId>) {
+    ) -> latency::Outliers {
         let is_accused = |node| self.quarantined.contains(node) || self.accused.contains(node);
         let peers = self.peers.iter_mut();
         let findings = peers.filter_map(|(node, peer)| {
@@ -325,9 +325,12 @@ impl Detector {
         });
         // A quarantined node's timings always have a write in them, and those of idle nodes have none.
         let at_least = |node| if self.quarantined.contains(&node) { own_write_time } else { Duration::ZERO };
-        let (slow, quick) = latency::outliers(findings.collect(), is_in_another_zone, at_least);
+        let findings = Vec::from_iter(findings);
+        let near = findings.iter().filter(|(node, it)| it.is_sure && !is_in_another_zone(*node));
+        let delay_in_zone = near.map(|(_, it)| it.least).min();
+        let (slow, quick) = latency::outliers(findings, is_in_another_zone, at_least);
         self.accused.clone_from(&slow);
-        (slow, quick)
+        latency::Outliers { slow, quick, delay_in_zone }
     }
 
     /// A node that has gone down or come up, or has begun or ceased to be slow.

@@ -204,4 +204,9 @@ impl World {
         tracing::info!("n{node} takes {per_call:?} over each system call");
         self.servers[node].costs.per_call = per_call;
     }
+
+    /// Has a starved node's clients share its loop by bytes, as a real node's do. Otherwise each gets at least a frame in its turn.
+    pub fn share_loop_by_bytes(&mut self, node: usize) {
+        self.servers[node].costs.counts_whole_frames = true;
+    }
 }

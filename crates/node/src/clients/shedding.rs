@@ -1,0 +1,88 @@
+//! Moving writers off an entry node whose loop is full.
+//!
+//! A node hears its peers before its clients, so all that it is short of is taken from its own writers. Those fall far behind while
+//! the other nodes' keep up. So the controller tells a full node which others have more room, and it invites a few writers to move.
+//! That goes by the loops' busy time. Between two full loops it says nothing, so their writers are evened out by count.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use tidelog_control::{Map, Report};
+use tidelog_protocol::{Instant, NodeId};
+
+const FULL_PERCENT: u8 = 85;
+/// A loop that is not full must be idle for this much more of the time.
+const WORTHWHILE_PERCENT: u8 = 15;
+/// A node sheds only if it has so many writers. With fewer, one may be most of the load, and would only fill the next node. More are
+/// spread evenly by chance, and it would take a storm of handshakes to move a part that mattered.
+const WRITERS: RangeInclusive<u32> = 4..=64;
+/// A node must have been full for so many reports, and they begin anew after each offer, so that the last moves have been measured.
+const REPORTS_BEFORE_AN_OFFER: u32 = 3;
+/// A full node is offered so many nodes of its own zone, and so many others.
+const OFFERS: usize = 2;
+
+/// A node that could take so many of another's writers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub node: NodeId,
+    pub writers: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Loop {
+    /// The mean of its last reports.
+    busy_percent: u8,
+    writers: u32,
+    full_reports: u32,
+    reported_at: Instant,
+}
+
+impl Loop {
+    /// How many writers should move from this one. It is a part of the difference, since other nodes do the same.
+    fn surplus_over(self, other: Self) -> u32 {
+        let writers = match other.busy_percent {
+            FULL_PERCENT.. if self.writers > other.writers + 1 + other.writers / 8 => {
+                (self.writers - other.writers) / 4
+            }
+            ..FULL_PERCENT if self.busy_percent >= other.busy_percent + WORTHWHILE_PERCENT => {
+                self.writers * u32::from(self.busy_percent - other.busy_percent) / 400
+            }
+            _ => return 0,
+        };
+        writers.max(1)
+    }
+}
+
+/// The controller's view of every node's loop.
+#[derive(Default)]
+pub(crate) struct Loops(BTreeMap<NodeId, Loop>);
+
+impl Loops {
+    /// Takes in a node's report, and gives the offers to answer it with, the best first.
+    pub fn on_report(&mut self, now: Instant, report: &Report, map: &Map) -> Vec<Offer> {
+        let (id, percent) = (report.member.id, report.busy_percent.min(100));
+        let last = self.0.get(&id);
+        let busy_percent = last.map_or(percent, |it| it.busy_percent.midpoint(percent));
+        let full_reports = if percent >= FULL_PERCENT { last.map_or(0, |it| it.full_reports) + 1 } else { 0 };
+        let own = Loop { busy_percent, writers: report.writers, full_reports, reported_at: now };
+        let is_due = full_reports >= REPORTS_BEFORE_AN_OFFER;
+        self.0.insert(id, Loop { full_reports: if is_due { 0 } else { full_reports }, ..own });
+        if !is_due || !WRITERS.contains(&own.writers) {
+            return Vec::new();
+        }
+        self.0.retain(|_, it| now - it.reported_at < map.report_interval() * 4);
+        let is_usable =
+            |node: &NodeId| map.node(*node).is_some_and(|it| !it.draining) && !map.slow().contains(node);
+        let mut roomier =
+            Vec::from_iter(self.0.iter().filter(|(node, it)| is_usable(node) && own.surplus_over(**it) > 0));
+        roomier.sort_by_key(|(_, it)| (it.busy_percent.min(FULL_PERCENT), it.writers));
+        let offers = |is_near: bool| {
+            let nodes = roomier.iter().filter(move |(node, _)| {
+                map.node(**node).is_some_and(|it| (it.zone == report.zone) == is_near)
+            });
+            nodes.take(OFFERS).map(|(node, it)| Offer { node: **node, writers: own.surplus_over(**it) })
+        };
+        offers(true).chain(offers(false)).collect()
+    }
+}

@@ -1,0 +1,154 @@
+//! Six nodes meet one ordinary event at their peak: `journal/no-remedy-starves-the-writes.md`.
+
+use std::time::Duration;
+
+use tidelog_protocol::Instant;
+use tidelog_sim::{Conditions, Producer, WriteId};
+
+use crate::script::*;
+
+const NODES: usize = 6;
+const ZONES: usize = 3;
+const POOLS: usize = 60;
+const PRODUCERS_A_POOL: usize = 20;
+const RECORDS_A_MS: usize = 3;
+
+/// Pools of gateways in every zone, which write at a steady rate.
+struct Peak {
+    producers: Vec<Producer>,
+    writes: Vec<(Instant, WriteId)>,
+    /// The most writes that were unanswered at once.
+    backlog: usize,
+}
+
+fn cluster() -> Scenario {
+    let scenario = Scenario::of(NODES, 48).with_nodes(|config| config.storage = Default::default());
+    scenario.in_zones(ZONES).with_batch_interval(ms(10)).on_seeds(1)
+}
+
+impl Peak {
+    fn begin(s: &mut Stage) -> Self {
+        s.set_conditions(Conditions { latency: ms(1), jitter: ms(2), ..Conditions::FAIR });
+        s.configure_clients(&[0, 1, 2], &[Some(0), Some(1), Some(2)]);
+        let pool = |_| s.add_gateway(&[STREAM; PRODUCERS_A_POOL], Default::default(), None);
+        let mut peak =
+            Self { producers: (0..POOLS).flat_map(pool).collect(), writes: Vec::new(), backlog: 0 };
+        s.wait(secs(5));
+        peak.go_on(s, secs(1));
+        peak
+    }
+
+    fn go_on(&mut self, s: &mut Stage, duration: Duration) {
+        for ms_gone in 0..duration.as_millis() {
+            for _ in 0..RECORDS_A_MS {
+                let n = self.writes.len();
+                let reading = Reading { padding_bytes: 2000, ..Van(n as u32).into() };
+                let write = s.write(self.producers[n * 41 % self.producers.len()], reading, None);
+                self.writes.push((s.now(), write.expect("its buffer has room")));
+            }
+            s.wait(ms(1));
+            if ms_gone % 250 == 0 {
+                self.backlog = self.backlog.max(s.unanswered().count());
+            }
+        }
+    }
+
+    /// The waits of the writes that were sent `since` then, in order.
+    fn waits(&self, s: &mut Stage, since: Instant) -> Vec<Duration> {
+        s.comes_true(secs(30), |world| self.writes.iter().rev().all(|it| world.wait_of(it.1).is_some()));
+        let writes = self.writes.iter().filter(|(at, _)| *at >= since);
+        let mut waits = Vec::from_iter(writes.map(|(_, write)| s.wait_of(*write).unwrap_or(Duration::MAX)));
+        waits.sort_unstable();
+        waits
+    }
+
+    fn p99_of_the_next(&mut self, s: &mut Stage, duration: Duration) -> Duration {
+        let began = s.now();
+        self.go_on(s, duration);
+        let waits = self.waits(s, began);
+        waits[waits.len() * 99 / 100]
+    }
+}
+
+/// At about 60, four nodes are just full.
+fn slow_the_loops(s: &mut Stage, cost: u32) {
+    for node in s.nodes() {
+        s.starve(node, Duration::from_nanos(250) * cost / 100);
+        s.share_loop_by_bytes(node);
+        s.starve_as_leader(node, Duration::from_micros(800) * cost / 100);
+    }
+}
+
+/// The nodes of a zone that the controller is not in.
+fn other_zone(s: &mut Stage) -> Vec<usize> {
+    let zone = (s.leader(METADATA) + 1) % ZONES;
+    s.nodes().filter(|node| node % ZONES == zone).collect()
+}
+
+/// The longest wait is about twice the backlog. Without the remedies it is four times.
+#[test]
+fn a_shortage_after_a_lost_zone_is_shared() {
+    cluster().play(|s| {
+        let mut peak = Peak::begin(s);
+        slow_the_loops(s, 68);
+        peak.go_on(s, secs(2));
+        let began = s.now();
+        let lost = other_zone(s);
+        lost.iter().for_each(|node| s.pause(Host::Node(*node)));
+        peak.go_on(s, secs(20));
+        let pools_at = |node| {
+            (0..POOLS).filter(|pool| s.connected_to(Host::Gateway(*pool)).next() == Some(node)).count()
+        };
+        let pools = Vec::from_iter(s.nodes().filter(|node| !lost.contains(node)).map(pools_at));
+        s.expect(
+            Promise::Overload,
+            pools.iter().all(|it| *it <= 17),
+            format_args!("the nodes have {pools:?} pools"),
+        );
+        let (backlog, longest) = (ms((peak.backlog / RECORDS_A_MS) as u64), peak.waits(s, began).pop());
+        s.expect(Promise::Scenario, backlog >= secs(2), format_args!("the backlog is only {backlog:?}"));
+        let is_fair = longest <= Some(backlog * 5 / 2);
+        s.expect(
+            Promise::Overload,
+            is_fair,
+            format_args!("a write waits for {longest:?}, behind {backlog:?}"),
+        );
+    });
+}
+
+#[test]
+fn work_leaves_a_zone_that_has_become_slow_and_replicas_stay() {
+    cluster().play(|s| {
+        let mut peak = Peak::begin(s);
+        slow_the_loops(s, 40);
+        let before = peak.p99_of_the_next(s, secs(1));
+        other_zone(s).into_iter().for_each(|node| s.slow_sending(node, ms(100)));
+        peak.go_on(s, secs(5));
+        let after = peak.p99_of_the_next(s, secs(1));
+        s.expect(
+            Promise::Recovery,
+            after <= 2 * before,
+            format_args!("the p99 goes from {before:?} to {after:?}"),
+        );
+        s.expect(Promise::Recovery, s.pool_stats().all(|it| it.redirects == 0), "a partition has rolled");
+    });
+}
+
+/// A write takes nearly three syncs even without the cut, and finding the silence takes as long.
+#[test]
+fn a_cut_on_slow_disks_holds_writes_for_under_sixteen_syncs() {
+    cluster().play(|s| {
+        let (mut peak, sync) = (Peak::begin(s), ms(120));
+        s.slow_all_disks(sync);
+        peak.go_on(s, secs(2));
+        let (began, cut) = (s.now(), other_zone(s)[0]);
+        s.pause(Host::Node(cut));
+        peak.go_on(s, secs(3));
+        let longest = peak.waits(s, began).pop();
+        s.expect(
+            Promise::Majority,
+            longest <= Some(16 * sync - ms(20)),
+            format_args!("a write waits for {longest:?}"),
+        );
+    });
+}

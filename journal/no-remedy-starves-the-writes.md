@@ -1,0 +1,102 @@
+# No remedy starves the writes
+
+Stress runs on six real nodes found four ordinary events that hold writes for seconds. In each, the cluster's own remedy took the time that writes needed, or there was no remedy.
+
+| event | before | target | now |
+|---|---|---|---|
+| [A lost zone](#a-lost-zone) leaves the rest a little short | the longest ack is four times the backlog | 5 s, or twice the backlog | just twice the backlog in the simulator (5.31 s for 2.65), and three times once the repair begins |
+| [A slow zone](#a-slow-zone) | ack p99 of 480 to 565 ms, for good | twice the earlier p99 within 10 s | met |
+| [A fleet returns](#a-fleet-returns) from an outage | new records wait 25 to 33 s | 5 s | one cause is mended, and the rest is not built |
+| [A cut on slow disks](#a-cut-on-slow-disks) | 17 syncs | 6 | 15 |
+
+The machine had a load average of 50 to 100 on 32 cores throughout, so choices were made in the simulator. Each figure is one run on one seed unless it says otherwise.
+
+## The model
+
+[`at_peak.rs`](../crates/sim/tests/scenarios/at_peak.rs) has six nodes in three zones, 48 partitions, and 60 pools of 20 producers. They write 3,000 records of 2 kB a second, so that a pool's window matters as it does at the real rate. Loops pay for each byte that they read and each record that they lead.
+It showed the real fault at once: a backlog of 4.3 s, and an ack of 18 s.
+
+**One thing in it misled us.** A simulated client got a whole frame in each turn, where a real one gets a slice of bytes. A late pool sends many small frames, so it was read least, and no amount of credit helped it. `share_loop_by_bytes` mends that. The table below is with it.
+
+## A lost zone
+
+A zone is frozen for 20 s, and the four other nodes are about a tenth short. Repairs are due after 12 s. *Oldest* is the longest wait 12 s after the loss, before any roll.
+
+| step | oldest, s | backlog, s | longest ack, s |
+|---|---|---|---|
+| before | 4.6 | 4.1 | 16.6 |
+| repair at its floor | 4.6 | 2.8 | 12.7 |
+| and oldest first, and pools spread | 3.7 | 2.7 | 7.9 |
+| and more patience in late pools | 3.0 | 2.7 | 7.9 |
+| and no repair in a shortage's first 30 s | 3.0 | 2.7 | 5.3 |
+
+Each alone, before the model was mended, took the longest ack from 18.3 s to: 15.3 (oldest first), 15.7 (spreading), 16.1 (patience), and 19.8 (a fixed target of 500 ms, which we dropped).
+
+**[Repair](../crates/control/src/controller/repair_pace.rs) goes by the loops.** Its old pace came from `--node-rate`, which says nothing of what is spare. Rounds now thin out between 60 and 85% busy, and at the floor carry a 45th of the measured load every 4 s.
+Our first floor kept the old size of a round, and gained nothing: one round was the whole stream.
+
+**Even one roll on full loops adds about 3 s to its range's waits,** since a reshard takes about ten hops of 300 ms. So the floor begins only after 30 s without spare time. That serves a shortage which passes, and only puts off the cost of one which lasts: the scenario ends before then.
+The price is that partitions have two replicas for up to three and a half minutes more.
+
+**A repair also raises the load for good.** Four nodes then hold the replicas of six. At a cost that left them just enough time, the backlog was 40 ms before the repair, and grew by 0.1 s each second after it.
+
+**[Oldest first](../crates/client/src/machine/pool/queues.rs).** A queue that a breaker released, that was asked for records again, or whose batch was cut short went to the back of a line that took seconds. Now any queue whose records are older than its place gets three turns in four.
+Strict order would make a light producer wait for its pool's whole backlog. Fifteen in sixteen gained nothing more (8.1 s).
+
+**Patience.** A busy node's credit is cut by a pool's whole wait, against 200 ms. That gives pools about the same rate, and nothing pulls one back that has fallen behind: on one node some were 0.4 s late and others 5 s. The target now rises by a tenth of the pool's [lateness](../crates/client/src/machine/pool/lateness.rs), up to 1 s.
+Three tenths and all of it gave 10.0 and 8.7 s, where one tenth gave 8.3. A window in proportion to the backlog would make all equally late, but would give a flood most of all, so we did not try it.
+
+**[Spreading](../crates/node/src/clients/shedding.rs).** The controller answers a full node's report with nodes that have more room, and the node invites a few writers there. Busy time cannot compare two full loops, so those go by their counts of writers. That took 14, 19, 14 and 14 pools to 14, 16, 15 and 15.
+An invited pool waits until the other node has answered, sends nothing until its acks have come, and only then hangs up. So it has nothing to ask about or send again. It pauses for one round trip and a dial. A client that returns to its zone now does the same.
+
+Only a node with 4 to 64 writers sheds any. Without that bound, a flood by many small gateways had 68 of them dial, to no gain. A node that is far fuller than the rest is still quarantined first.
+
+Not confirmed on real processes.
+
+## A slow zone
+
+All that one zone sends is 100 ms late. It was excused as *far*, and kept everything.
+
+| ack p99 in ms | before | afterwards, without the change | with it |
+|---|---|---|---|
+| simulated | 34 | 480 | 37, within 3 s |
+| six real nodes, 20,000 records a second | 117 without, 190 with | 565 | 188 after 6 s, and 211 after 12 s |
+
+The real runs' own noise is most of their p99. Neither rolled a partition.
+
+| option | outcome |
+|---|---|
+| Place leads by their commit times | A node that leads nothing has none, so leads would come and go |
+| **By the delay that peers time as it follows** | Chosen. It is the same round trip and sync, and it lasts |
+| Move only the leads | A third of the writes still enter there, and cross the delay twice |
+| Quarantine every far zone | Its own clients gain nothing by leaving, and its readers would cross the distance |
+| **Quarantine it if its nodes are slow to each other too** | Chosen. Reports now have the least delay within the zone. The finding is kept: at first it vanished with the zone's leads, and on one seed the clients stayed |
+| Roll its replicas away, as for one node | Another zone would get a majority of each partition, to no gain. So it keeps them |
+
+A zone whose uplink alone is slow keeps its clients, even those that are elsewhere. Nor is a zone found that has most of a node's peers in other zones, since it sets their median.
+
+`--leader-zones` ranks below fitness and above distance. Leads move to a better place only while its loop is under 60% busy, and leave at 85%.
+
+### Quarantine in a full cluster
+
+[Twelve machines](where-the-time-goes.md) left two idle for 40 s after their hosts had given the cores back, while the others were 90% busy. A quarantine lasted a minute, and the one early release needed a node to be down.
+Now, once over a third of the working nodes are 85% busy, a node is released if it is quick again, only stutters, or is in a slow zone. One whose disk or turns are plainly at fault stays out. Only the controller's own tests cover this.
+
+## A fleet returns
+
+Not finished. By reading, the dials that went on for 20 s are **strays being invited home.** A gateway whose entry node is silent tries another zone next, so after an outage most are outside their own. Each was invited back 3 to 9 s later, which takes two more dials and a probe for each queue, just as the backlog filled the nodes.
+A node now invites 128 a second, or 8 while it is overloaded. Its gain has not been measured.
+
+What we would do next, and what we doubt:
+
+- **Keeping the old connection** helps only in outages of a few seconds. After 15 s, TCP's next try on it is 10 s away, and a new dial wins.
+- **Tickets** save only the signature. TLS 1.3 still makes a key exchange when it resumes, and that is the P-384 which takes the time. Handshakes on the worker threads would free the loop, but not the cores.
+- **A gateway holds up to four dials open,** and all are accepted when the network returns. Closing the older ones is the cheapest next step.
+- One probe for a connection, and admission at a rate, are not built.
+
+## A cut on slow disks
+
+With syncs of 120 ms, a write takes 0.33 s, and the longest after a leader froze took 2.0 s. One queue probed, sent its records again and waited for their commit, and only then did those behind its breaker begin the same.
+The breaker now closes as soon as a leader answers, unless it was opened for want of room. That gives 1.8 s.
+
+Six syncs are 0.72 s. Finding the silence takes 0.35 s, and the write itself 0.33 s, so that leaves nothing for an election of two to four syncs and a leader's first commit. About ten seem to be the floor, if entry nodes kept their batches and sent them to the new leader. We did not trace the other five.
