@@ -312,6 +312,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [One rule for numbered readings](one-rule-for-numbers.md)
 - [Holes just after retention's floor were out of range](bugs/holes-at-the-floor-were-out-of-range.md)
 - [A Kafka producer's row in 200 bytes](packed-rows.md)
+- [Rows all the way to the reader](rows-to-readers.md)
 - [Transactions over partitions that move](transactions.md)
 - [Deleting a topic with an open transaction stopped the cluster](bugs/a-deleted-topic-stopped-its-coordinators.md)
 - [The Kafka listener](kafka-listener.md)

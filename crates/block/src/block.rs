@@ -6,7 +6,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tidelog_protocol::codec::Malformed;
-use tidelog_protocol::{FlatBlock, HashRange, Offset, SavedPackedRecord, SavedRecord, Timestamp, marks};
+use tidelog_protocol::{
+    FlatBlock, HashRange, Offset, SavedOf, SavedPackedRecord, SavedRecord, Timestamp, marks,
+};
 
 use crate::{Codec, Frame, Header, TimeSpan, Unpacker, is_packed, unpack};
 
@@ -192,6 +194,28 @@ impl<B: AsRef<[u8]>> Block<B> {
                 }
             },
         )?;
+        self.in_order(records)
+    }
+
+    /// The same, but it prints no row.
+    pub fn read_packed(
+        &self,
+        hashes: HashRange,
+        from: Offset,
+    ) -> Result<Vec<SavedPackedRecord<'_>>, Malformed> {
+        let mut records = Vec::new();
+        self.walk_packed(
+            |frame| frame.may_have(hashes),
+            |saved| {
+                if saved.offset >= from && hashes.contains(saved.record.hash) {
+                    records.push(saved);
+                }
+            },
+        )?;
+        self.in_order(records)
+    }
+
+    fn in_order<'a, V>(&self, mut records: Vec<SavedOf<'a, V>>) -> Result<Vec<SavedOf<'a, V>>, Malformed> {
         if self.header.is_some() {
             records.sort_by_cached_key(|saved| saved.offset);
         }

@@ -127,12 +127,14 @@ impl Base {
     }
 
     /// Of a record that [`take`](Self::take) has accepted: its `key_seq` if it has one, its key and its value, unless it has
-    /// more, or is kept, which the caller must see. A [`Record`]'s own encoding ends with the same bytes.
+    /// more. The caller must see whether it is kept, or has the flag of a null value or a row. A [`Record`]'s own encoding ends with the same bytes.
     #[inline(always)]
     pub fn bare_fields<'a>(&self, stored: &'a [u8]) -> Option<&'a [u8]> {
         let (flags, mut fields) = stored.split_first()?;
-        (flags & !HAS_KEY_SEQ == 0 && self.slot.is_none() && take_scattered_varint(&mut fields).is_ok())
-            .then_some(fields)
+        (flags & !(HAS_KEY_SEQ | NULL_VALUE) == 0
+            && self.slot.is_none()
+            && take_scattered_varint(&mut fields).is_ok())
+        .then_some(fields)
     }
 
     /// Places the record that is so far into a verbatim batch.

@@ -142,6 +142,13 @@ impl PageWriter {
         self.bytes.extend_from_slice(fields);
     }
 
+    /// The same, for a caller that then appends the record to the bytes that this gives.
+    #[inline(always)]
+    pub fn begin_record(&mut self, offset: Offset, saved_at: Timestamp) -> &mut Vec<u8> {
+        self.push(offset, saved_at, &[]);
+        &mut self.bytes
+    }
+
     /// The size so far.
     pub fn bytes(&self) -> usize {
         self.bytes.len()

@@ -235,6 +235,12 @@ impl<'a> Record<'a> {
         head
     }
 
+    /// Whether a record that is already encoded has the flag of a null value, as one with a row has.
+    #[inline]
+    pub fn may_have_row(encoded: &[u8]) -> bool {
+        encoded[FLAGS_AT] & NULL_VALUE != 0
+    }
+
     /// Changes the hash of a record that is already encoded.
     pub fn set_hash(encoded: &mut [u8], hash: KeyHash) {
         encoded[..size_of::<KeyHash>()].copy_from_slice(&hash.0.to_le_bytes());

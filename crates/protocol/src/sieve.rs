@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HashFunction, HashRange, KeyHash, Partitioner, SavedRecord, Slots, Timestamp};
+use crate::{HashFunction, HashRange, KeyHash, Partitioner, SavedOf, Slots, Timestamp};
 
 /// A node may leave out the records that this rules out. It does so only where an index makes that cheap, so the reader
 /// must still filter what it gets.
@@ -32,7 +32,7 @@ impl Sieve {
 
     /// Whether the reader may want this record.
     #[inline]
-    pub fn passes(&self, SavedRecord { saved_at, record, .. }: &SavedRecord<'_>) -> bool {
+    pub fn passes<V>(&self, SavedOf { saved_at, record, .. }: &SavedOf<'_, V>) -> bool {
         self.created
             .is_none_or(|(from, until)| (from..until).contains(&record.created_at.unwrap_or(*saved_at)))
             && self.key.is_none_or(|key| key.digest == HashFunction::Xxh3.hash(record.key))

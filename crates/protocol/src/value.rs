@@ -149,8 +149,17 @@ impl<'a> Record<'a> {
     /// What such a record means, where its table has these `shapes`.
     #[inline(always)]
     pub fn with_shapes(self, shapes: &'a [Shape]) -> Result<PackedRecord<'a>, Malformed> {
+        self.with_shape_at(|place| shapes.get(usize::from(place)))
+    }
+
+    /// The same for a table that is only partly at hand.
+    #[inline(always)]
+    pub fn with_shape_at(
+        self,
+        shape_at: impl FnOnce(u8) -> Option<&'a Shape>,
+    ) -> Result<PackedRecord<'a>, Malformed> {
         let (true, [place, rest @ ..]) = (self.null_value, self.value) else { return Ok(self.as_packed()) };
-        let (shape, mut rest) = (shapes.get(usize::from(*place)).ok_or(Malformed)?, rest);
+        let (shape, mut rest) = (shape_at(*place).ok_or(Malformed)?, rest);
         let plain_bytes = take_varint(&mut rest)?.saturating_add(shape.least_bytes() as u64);
         let mut digest = 0;
         if self.key_seq.is_some() {

@@ -1,26 +1,10 @@
 //! Giving a reader of history the blocks' frames as they are stored, if it reads the whole partition.
 //!
-//! The node then unpacks and encodes nothing, and the records cross the network compressed.
+//! The node then unpacks and encodes nothing, and the records cross the network packed.
 
-use tidelog_block::{Block, Share};
+use tidelog_block::{Block, RememberedShapes, Slicer};
 use tidelog_protocol::wire::Parcel;
-use tidelog_protocol::{Offset, Page};
-
-/// What a read gives.
-pub enum Found {
-    Page(Page),
-    Parcel(Parcel),
-}
-
-impl Found {
-    /// The size of its records.
-    pub fn bytes(&self) -> u64 {
-        match self {
-            Self::Page(page) => page.bytes.len() as u64,
-            Self::Parcel(parcel) => parcel.credit.into(),
-        }
-    }
-}
+use tidelog_protocol::{HashRange, Offset};
 
 /// A parcel that is being made.
 #[derive(Default)]
@@ -29,6 +13,7 @@ pub struct PassingOn {
     most_credit: usize,
     credit: usize,
     parts: Vec<u8>,
+    shapes: RememberedShapes,
 }
 
 impl PassingOn {
@@ -42,15 +27,13 @@ impl PassingOn {
 
     /// Says whether it has taken the block.
     pub fn offer(&mut self, block: &Block<&[u8]>) -> bool {
-        let Some(share) = Share::whole(block).filter(|_| self.most_credit > 0) else {
+        let share =
+            Slicer::new(block).filter(|_| self.most_credit > 0).and_then(|it| it.share(HashRange::ALL).ok());
+        let Some(share) = share.filter(|it| self.credit + it.credit() <= self.most_credit) else {
             return false;
         };
-        if self.credit + share.credit() > self.most_credit {
-            return false;
-        }
         self.credit += share.credit();
-        self.parts.reserve(block.bytes().len() + block.bytes().len() / 64);
-        share.put(&mut self.parts);
+        share.put(&mut self.shapes, &mut self.parts);
         true
     }
 

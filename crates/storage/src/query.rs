@@ -1,14 +1,14 @@
 //! A read of a range of hashes, whether it is served from memory or from chunks.
 
 use bytes::Bytes;
-use tidelog_block::{Block, Codec, Outline};
+use tidelog_block::{Block, Codec, Found, Outline, RowPageWriter, RowTable};
 use tidelog_protocol::codec::Malformed;
-use tidelog_protocol::{HashRange, Offset, PageWriter, PartitionId, SavedRecord, Sieve, Timestamp, marks};
+use tidelog_protocol::{HashRange, Offset, PartitionId, SavedPackedRecord, Sieve, marks};
 use twox_hash::XxHash3_64;
 
 use crate::Disk;
 use crate::error::ReadError;
-use crate::passing_on::{Found, PassingOn};
+use crate::passing_on::PassingOn;
 use crate::region::Chunk;
 use crate::run::{Place, Run};
 use crate::segment::Stored;
@@ -45,8 +45,9 @@ pub struct Scanned {
 /// A page that is being made. It has every record of the query below `next`.
 pub struct Reading {
     pub query: Query,
-    page: PageWriter,
-    scratch: Vec<u8>,
+    page: RowPageWriter,
+    /// Its reader can print rows.
+    pub keeps_rows: bool,
     /// Only one of the two ever has records.
     pub parcel: PassingOn,
     pub next: Offset,
@@ -71,11 +72,11 @@ enum Thread {
 
 impl Reading {
     pub fn new(partition: PartitionId, query: Query, runs: SharedRuns) -> Self {
-        let page = PageWriter::new(query.from, 0);
+        let page = RowPageWriter::new(query.from, 0);
         Self {
             query,
             page,
-            scratch: Vec::new(),
+            keeps_rows: false,
             parcel: PassingOn::default(),
             next: query.from,
             sieve: None,
@@ -114,19 +115,20 @@ impl Reading {
 
     /// The size of the records so far.
     pub fn bytes(&self) -> usize {
-        self.page.bytes() + self.parcel.credit()
+        self.page.plain_bytes() + self.parcel.credit()
     }
 
     pub fn finish(self) -> Found {
         match self.parcel.credit() {
-            0 => Found::Page(self.page.finish(self.next)),
+            0 if self.keeps_rows => self.page.finish(self.next).into_found(),
+            0 => Found::Page(self.page.finish(self.next).printed()),
             _ => Found::Parcel(self.parcel.finish(self.query.from, self.next)),
         }
     }
 
     /// Adds a block as it is stored, and says whether it could. A parcel ends before a block that it cannot take.
     fn pass_on(&mut self, block: &Block<&[u8]>) -> bool {
-        let is_taken = self.page.bytes() == 0 && self.parcel.offer(block);
+        let is_taken = self.page.plain_bytes() == 0 && self.parcel.offer(block);
         if is_taken {
             marks::reached("storage: a block was passed on as it is stored");
             (self.next, self.is_full) = (block.end_offset(), self.bytes() >= self.query.max_bytes);
@@ -151,7 +153,7 @@ impl Reading {
                 continue;
             }
             let frames = block.header().into_iter().flat_map(|header| &header.frames);
-            let packed = frames.filter(|it| it.codec != Codec::Plain).map(|it| it.plain_bytes).sum();
+            let packed = frames.filter(|it| it.codec != Codec::Plain).map(|it| it.row_bytes).sum();
             let Some(left) = most_bytes.checked_sub(packed) else { return Ok(false) };
             most_bytes = left;
             self.add_from_memory(bytes, Thread::Loop)?;
@@ -199,7 +201,7 @@ impl Reading {
         }
         if let Some((run, bytes)) = self.runs.copies.read(disk, key, self.query.range)? {
             (self.walked_bytes, self.has_followed) = (self.walked_bytes + run.bytes.len(), true);
-            self.add_records(&run.records(self.query.range), end);
+            self.add_records((&run.records(self.query.range), &run.table), end);
             return Ok(bytes);
         }
         // It has caught up with a crowd. If each of them went on from here, they would draw apart at every turn.
@@ -243,7 +245,7 @@ impl Reading {
             return false;
         };
         marks::reached("storage: narrow readers shared a run");
-        self.add_records(&run.records(self.query.range), end);
+        self.add_records((&run.records(self.query.range), &run.table), end);
         self.has_followed = true;
         true
     }
@@ -271,7 +273,7 @@ impl Reading {
             let run = run_of(blocks.as_ref()).ok();
             let run = shared.get_or_init(|| run).as_ref().ok_or(Malformed)?;
             self.walked_bytes += parsed.iter().map(Block::record_bytes).sum::<usize>();
-            self.add_records(&run.records(range), end);
+            self.add_records((&run.records(range), &run.table), end);
             return Ok(Some(run_bytes));
         }
         let before = self.bytes();
@@ -289,7 +291,7 @@ impl Reading {
             }
             cost += bytes_to_walk(&block, range);
             self.walked_bytes += block.record_bytes();
-            self.add_unpacked(&block.read(range, self.next)?, block.end_offset());
+            self.add_unpacked(&block.read_packed(range, self.next)?, block.end_offset());
         }
         let is_wasteful = cost > WASTE_FACTOR * (self.bytes() - before);
         Ok(is_wasteful.then_some(run_bytes).inspect(|bytes| self.runs.on_wasteful_read(key, *bytes)))
@@ -315,7 +317,7 @@ impl Reading {
             && !self.is_full
         {
             self.walked_bytes += block.bytes().len() / CHECKING_DIVISOR + bytes_to_walk(&block, range);
-            let mut records = block.read(range, self.next)?;
+            let mut records = block.read_packed(range, self.next)?;
             records.retain(|saved| sieve.passes(saved));
             self.add_unpacked(&records, block.end_offset());
         }
@@ -323,33 +325,29 @@ impl Reading {
     }
 
     /// As [`add_records`](Self::add_records), for those of one block.
-    fn add_unpacked(&mut self, records: &[SavedRecord<'_>], end: Offset) {
-        let mut encoded = std::mem::take(&mut self.scratch);
-        let has_all = records.iter().all(|saved| {
-            encoded.clear();
-            saved.record.encode_into(&mut encoded);
-            self.push(saved.offset, saved.saved_at, &encoded)
-        });
-        self.scratch = encoded;
-        if has_all {
+    fn add_unpacked(&mut self, records: &[SavedPackedRecord<'_>], end: Offset) {
+        if records.iter().all(|saved| self.push(saved.offset, |page| page.push(saved))) {
             self.next = end;
         }
     }
 
     /// Adds all the records of the range below `end`, which are in the order of their offsets.
-    pub fn add_records(&mut self, records: &[Stored<'_>], end: Offset) {
-        if records.iter().all(|it| self.push(it.offset, it.saved_at, it.encoded)) {
+    pub fn add_records(&mut self, (records, table): (&[Stored<'_>], &RowTable), end: Offset) {
+        let push = |it: &Stored| {
+            self.push(it.offset, |page| page.push_encoded(it.offset, it.saved_at, (it.encoded, table)))
+        };
+        if records.iter().all(push) {
             self.next = self.next.max(end);
         }
     }
 
-    /// Says whether there is room for more.
+    /// Has the record at `offset` added if it is wanted, and says whether there is room for more.
     #[inline]
-    fn push(&mut self, offset: Offset, saved_at: Timestamp, encoded: &[u8]) -> bool {
+    fn push(&mut self, offset: Offset, add: impl FnOnce(&mut RowPageWriter)) -> bool {
         self.is_full |= self.parcel.credit() > 0;
         if offset >= self.next && !self.is_full {
-            self.page.push(offset, saved_at, encoded);
-            (self.next, self.is_full) = (offset + 1, self.page.bytes() >= self.query.max_bytes);
+            add(&mut self.page);
+            (self.next, self.is_full) = (offset + 1, self.page.plain_bytes() >= self.query.max_bytes);
         }
         !self.is_full
     }
@@ -371,6 +369,7 @@ fn run_of(blocks: &[Bytes]) -> Result<Run, Malformed> {
     let mut run = Run {
         bytes: Vec::with_capacity(blocks.iter().map(bytes_in_a_run).sum()),
         places: Vec::with_capacity(blocks.iter().map(Block::count).sum()),
+        table: RowTable::NONE,
     };
     blocks.into_iter().try_for_each(|block| run.add(&block))?;
     run.sort_by_hash();

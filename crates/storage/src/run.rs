@@ -2,7 +2,7 @@
 //!
 //! Sorted by hash, it is what an object's chunk is packed from and unpacks to, and what narrow readers of a file share.
 
-use tidelog_block::Block;
+use tidelog_block::{Block, RowTable};
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::{HashRange, KeyHash, Offset, Timestamp};
 
@@ -12,6 +12,7 @@ use crate::segment::{Stored, by_offset};
 pub struct Run {
     pub bytes: Vec<u8>,
     pub places: Vec<Place>,
+    pub table: RowTable,
 }
 
 /// One record, and where it is in its run's bytes.

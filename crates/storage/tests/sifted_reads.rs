@@ -72,7 +72,7 @@ fn expect_all_that_pass(
         store.read_or_pass_on(0, ID, (range, from), (page_bytes, most_credit), Some(sieve));
         let page = events(store).into_iter().find_map(|event| match event {
             Event::Read { result, .. } => result.ok(),
-            Event::PassedOn(_, parcel) => open_parcel(&parcel, range).ok(),
+            Event::PassedOn(_, parcel) => open_parcel(&parcel, range, &mut Default::default()).ok(),
             _ => None,
         });
         let page = page.filter(|page| page.next > from).unwrap();

@@ -5,4 +5,5 @@ mod examples;
 mod model;
 mod parcels;
 mod properties;
+mod row_parcels;
 mod rows;

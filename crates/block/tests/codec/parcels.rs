@@ -12,7 +12,7 @@ use crate::model::case;
 
 fn parcel_of(block: &Block, hashes: HashRange, from: Offset) -> Parcel {
     let (share, mut bytes) = (Slicer::new(block).unwrap().share(hashes).unwrap(), Vec::new());
-    share.put(&mut bytes);
+    share.put(&mut Default::default(), &mut bytes);
     Parcel {
         from,
         next: block.end_offset(),
@@ -23,7 +23,7 @@ fn parcel_of(block: &Block, hashes: HashRange, from: Offset) -> Parcel {
 }
 
 fn open(parcel: &Parcel, hashes: HashRange) -> Result<Page, Malformed> {
-    open_parcel(parcel, hashes)
+    open_parcel(parcel, hashes, &mut Default::default())
 }
 
 /// One compressed frame of 100 records, whose hashes are evenly spread.

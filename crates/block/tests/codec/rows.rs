@@ -13,14 +13,14 @@ const NOW: Timestamp = Timestamp(1_700_000_000_000);
 
 /// A record as its producer has it.
 #[derive(Clone)]
-struct Sent {
+pub struct Sent {
     key: Vec<u8>,
     value: Vec<u8>,
-    row: Option<(Shape, Vec<u8>)>,
+    pub row: Option<(Shape, Vec<u8>)>,
 }
 
 /// Readings of so many `templates`, each of which has its own producer. Those of template 3 have no shape.
-fn readings(count: usize, templates: usize, random: &mut Random) -> Vec<Sent> {
+pub fn readings(count: usize, templates: usize, random: &mut Random) -> Vec<Sent> {
     let mut cutters = Vec::from_iter((0..templates).map(|_| Cutter::without_trials()));
     let reading = |_| {
         let (template, van) =
@@ -42,7 +42,7 @@ fn readings(count: usize, templates: usize, random: &mut Random) -> Vec<Sent> {
     (0..count).map(reading).collect()
 }
 
-fn plain_records(sent: &[Sent], slots: Option<Slots>) -> Vec<SavedRecord<'_>> {
+pub fn plain_records(sent: &[Sent], slots: Option<Slots>) -> Vec<SavedRecord<'_>> {
     let hash = slots.map_or(HashFunction::Xxh3, HashFunction::Slots);
     let mut records = Vec::new();
     for (offset, Sent { key, value, .. }) in (0..).zip(sent) {
@@ -57,7 +57,12 @@ fn plain_records(sent: &[Sent], slots: Option<Slots>) -> Vec<SavedRecord<'_>> {
     records
 }
 
-fn block_of(sent: &[Sent], records: &[SavedRecord<'_>], slots: Option<Slots>, frame_bytes: usize) -> Block {
+pub fn block_of(
+    sent: &[Sent],
+    records: &[SavedRecord<'_>],
+    slots: Option<Slots>,
+    frame_bytes: usize,
+) -> Block {
     let mut draft = Draft::new(0, NOW, slots);
     for (at, &SavedRecord { offset, saved_at, record }) in records.iter().enumerate() {
         let row = sent.get(at).and_then(|it| it.row.as_ref());
@@ -68,7 +73,7 @@ fn block_of(sent: &[Sent], records: &[SavedRecord<'_>], slots: Option<Slots>, fr
     Packer::new(frame_bytes).block(draft, &mut Sampling::default())
 }
 
-fn has_rows(block: &Block) -> bool {
+pub fn has_rows(block: &Block) -> bool {
     block.header().unwrap().frames.iter().any(|it| it.codec.has_rows())
 }
 

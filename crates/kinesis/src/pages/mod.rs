@@ -149,6 +149,7 @@ struct Fetch {
     deadline: Instant,
     /// Set once it has been asked for.
     conn: Option<ConnId>,
+    shapes: tidelog_block::RememberedShapes,
     pages: Vec<Page>,
     unreadable: Option<String>,
     is_over: bool,
@@ -177,7 +178,7 @@ impl Fetcher {
         let patience = if terms.is_released { STORE_TIME } else { HOLDER_TIME };
         let subscription = wanted(SubscriptionId(self.last_id));
         let (id, holder, deadline) = (subscription.id, holder.clone(), now + patience);
-        let (conn, pages, unreadable, is_over, lingers) = Default::default();
+        let (conn, shapes, pages, unreadable, is_over, lingers) = Default::default();
         let (waiter, answer) = oneshot::channel();
         let waiter = Some(waiter);
         self.fetches.insert(
@@ -188,6 +189,7 @@ impl Fetcher {
                 terms,
                 deadline,
                 conn,
+                shapes,
                 pages,
                 unreadable,
                 is_over,
@@ -234,10 +236,12 @@ impl Fetch {
     fn on_push(&mut self, push: Push) {
         match push {
             Push::Page(page) => self.on_page(page.bytes.len() as u32, page),
-            Push::Parcel(parcel) => match tidelog_block::open_parcel(&parcel, self.subscription.range) {
-                Ok(page) => self.on_page(parcel.credit, page),
-                Err(_) => self.is_over = true,
-            },
+            Push::Parcel(parcel) => {
+                match tidelog_block::open_parcel(&parcel, self.subscription.range, &mut self.shapes) {
+                    Ok(page) => self.on_page(parcel.credit, page),
+                    Err(_) => self.is_over = true,
+                }
+            }
             Push::Leader(_) | Push::Behind | Push::KeySeqsMayRepeat => {}
             Push::Finished(_) | Push::Elsewhere | Push::OtherHistory => self.is_over = true,
             Push::BadObject(name) => {

@@ -20,6 +20,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidelog_archive::Archive;
+use tidelog_block::Found;
 use tidelog_compaction::Compactor;
 use tidelog_consensus::{Group, Message};
 use tidelog_control::{Map, PartitionReport, Survivor};
@@ -200,10 +201,10 @@ impl Partitions {
                 Event::Read { ticket, result } => {
                     let farewell =
                         if self.damage.reads.remove(&ticket) { Push::Damaged } else { Push::Elsewhere };
-                    self.feeds.on_read(cx.now.instant, ticket, result.or(Err(farewell)), net)
+                    self.feeds.on_read(cx.now.instant, ticket, result.map(Found::Page).or(Err(farewell)), net)
                 }
                 Event::PassedOn(ticket, parcel) => {
-                    self.feeds.on_passed_on(cx.now.instant, ticket, parcel, net)
+                    self.feeds.on_read(cx.now.instant, ticket, Ok(Found::Parcel(parcel)), net)
                 }
                 Event::Counted { ticket, result } => self.on_counted(ticket, result.ok(), map, cx),
                 Event::Sifted { ticket, result } => self.on_log_searched(ticket, result.ok(), cx),

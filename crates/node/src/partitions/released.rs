@@ -1,5 +1,6 @@
 //! Partitions that no node holds any more. Any node answers for them, from the object store.
 
+use tidelog_block::Found;
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::{Push, Refusal, Succession};
@@ -87,6 +88,6 @@ impl Partitions {
                 .filter(|it| !is_replaced(it, map))
                 .map_or(Push::Elsewhere, |it| Push::BadObject(it.into()))
         };
-        self.feeds.on_read(now, ticket, page.map_err(farewell), net);
+        self.feeds.on_read(now, ticket, page.map(Found::Page).map_err(farewell), net);
     }
 }

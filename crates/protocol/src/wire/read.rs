@@ -97,8 +97,10 @@ pub struct Parcel {
     pub next: Offset,
     /// As [`Page::last_saved_at`].
     pub last_saved_at: Timestamp,
-    /// The credit that it uses up. That is about its size unpacked, and it may unpack to no more.
+    /// The credit that it uses up. That is about its size with plain values, and bounds what it may unpack to.
     pub credit: u32,
+    /// How many of the shapes that its subscription has been sent it relies on. The reader forgets the others.
+    pub recalled_shapes: u8,
     /// What its bytes are.
     pub contents: Contents,
     /// The bytes.
@@ -115,6 +117,10 @@ pub enum Contents {
     PackedParts,
     /// The page's own bytes, compressed.
     PackedPage,
+    /// A table of shapes, and a page in which values may be rows.
+    Rows,
+    /// The same, compressed.
+    PackedRows,
 }
 
 impl Parcel {
@@ -125,12 +131,16 @@ impl Parcel {
     pub fn in_frame(body: &[u8]) -> Option<(SubscriptionId, Self, &[u8])> {
         const PUSH: u32 = 3;
         const PARCEL: u32 = 8;
-        let (PUSH, id, PARCEL, from, next, last_saved_at, credit, contents, bytes) =
+        let (PUSH, id, PARCEL, from, next, last_saved_at, credit, recalled_shapes, contents, bytes) =
             codec::decode(body).ok()?
         else {
             return None;
         };
-        Some((id, Self { from, next, last_saved_at, credit, contents, bytes: Bytes::new() }, bytes))
+        Some((
+            id,
+            Self { from, next, last_saved_at, credit, recalled_shapes, contents, bytes: Bytes::new() },
+            bytes,
+        ))
     }
 
     /// The frame that [`write_with`](Self::write_with) writes, in a buffer of just its size.

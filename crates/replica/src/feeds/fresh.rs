@@ -7,15 +7,15 @@ use std::cell::Cell;
 use std::ops::Range;
 
 use smallvec::SmallVec;
-use tidelog_block::{Block, Slicer};
+use tidelog_block::{Block, RememberedShapes, Slicer};
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::{Network, Pressure};
 use tidelog_protocol::thresholds::Threshold;
 use tidelog_protocol::wire::{Contents, Parcel};
-use tidelog_protocol::{HashRange, Instant, Offset, Page, PartitionId, StreamId, marks};
+use tidelog_protocol::{HashRange, Instant, Offset, PartitionId, StreamId, marks};
 
 use super::Scratch;
-use super::packing::Packing;
+use super::packing::{Packing, is_mostly_plain};
 use super::preparing::Parcels;
 use super::subscriber::{Key, Subscriber};
 use crate::CommittedBlock;
@@ -31,7 +31,7 @@ const MAX_FRESH_BYTES: Threshold = Threshold::new("fresh blocks", 256, 16 << 20)
 const SCANS_A_SORT: usize = 32;
 
 /// All that a reader's next parcel depends on, beside the blocks.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub(super) struct Order {
     pub key: Key,
     pub partition: PartitionId,
@@ -44,6 +44,14 @@ pub(super) struct Order {
     pub enough_credit: usize,
     pub most_credit: usize,
     pub is_worth_packing: bool,
+    pub shapes: RememberedShapes,
+}
+
+/// A parcel that has been made, with its bytes, and the shapes that its reader will then have.
+pub(super) struct Filled<'a> {
+    pub parcel: Parcel,
+    pub bytes: &'a [u8],
+    pub shapes: RememberedShapes,
 }
 
 pub(super) struct Fresh<'a> {
@@ -103,8 +111,8 @@ impl<'a> Fresh<'a> {
             let sent_bytes = if let Some(framed) = prepared.take(&order) {
                 marks::reached("a parcel was made ahead");
                 subscriber.send_framed(now, framed, net)
-            } else if let Some((parcel, bytes)) = self.fill(&order, scratch)? {
-                subscriber.send_fresh(now, parcel, bytes, net)
+            } else if let Some(filled) = self.fill(&order, scratch)? {
+                subscriber.send_fresh(now, filled, net)
             } else {
                 self.send_first_records(now, self.unsent(&order)[0].0, subscriber, &mut scratch.packing, net)?
             };
@@ -117,38 +125,39 @@ impl<'a> Fresh<'a> {
         &self.blocks[self.blocks.partition_point(|(it, _)| it.end_offset() <= order.next)..]
     }
 
-    /// A reader's next parcel and its bytes, unless not one block fits.
+    /// A reader's next parcel, unless not one block fits.
     pub fn fill<'s>(
         &self,
         order: &Order,
         Scratch { parts, packing }: &'s mut Scratch,
-    ) -> Result<Option<(Parcel, &'s [u8])>, Malformed> {
-        let Some((last, credit)) = self.gather(order, parts)? else { return Ok(None) };
+    ) -> Result<Option<Filled<'s>>, Malformed> {
+        let mut shapes = order.shapes.clone();
+        let Some((last, credit)) = self.gather(order, &mut shapes, parts)? else { return Ok(None) };
+        shapes.end_parcel();
         let (next, last_saved_at) = (last.end_offset(), last.saved_at());
-        let should_pack = order.is_worth_packing && parts.len() > credit * 2 / 3;
+        let should_pack = order.is_worth_packing && is_mostly_plain(parts, credit);
         let (contents, bytes) = match should_pack.then(|| packing.pack(parts, order.stream)).flatten() {
             Some(packed) => (Contents::PackedParts, packed),
             None => (Contents::Parts, &parts[..]),
         };
-        Ok(Some((
-            Parcel {
-                from: order.told,
-                next,
-                last_saved_at,
-                credit: credit as u32,
-                contents,
-                ..Parcel::default()
-            },
-            bytes,
-        )))
+        let (from, credit, recalled_shapes) = (order.told, credit as u32, order.shapes.count());
+        let parcel =
+            Parcel { from, next, last_saved_at, credit, recalled_shapes, contents, ..Parcel::default() };
+        Ok(Some(Filled { parcel, bytes, shapes }))
     }
 
     /// Puts its shares of whole blocks in `parts`. It gives the last of those and the credit that they use, unless not one fits.
-    fn gather(&self, order: &Order, parts: &mut Vec<u8>) -> Result<Option<(&'a Block, usize)>, Malformed> {
+    fn gather(
+        &self,
+        order: &Order,
+        shapes: &mut RememberedShapes,
+        parts: &mut Vec<u8>,
+    ) -> Result<Option<(&'a Block, usize)>, Malformed> {
         parts.clear();
         let (mut last, mut credit) = (None, 0);
         for (block, slicer) in self.unsent(order) {
-            let Some(slicer) = slicer.as_ref().filter(|_| credit < order.enough_credit) else {
+            let Some(slicer) = slicer.as_ref().filter(|_| credit.max(parts.len()) < order.enough_credit)
+            else {
                 break;
             };
             let share = slicer.share(order.range)?;
@@ -156,7 +165,7 @@ impl<'a> Fresh<'a> {
             if credit + share.credit() > order.most_credit {
                 break;
             }
-            share.put(parts);
+            share.put(shapes, parts);
             (last, credit) = (Some(*block), credit + share.credit());
         }
         Ok(last.map(|last| (last, credit)))
@@ -172,16 +181,18 @@ impl<'a> Fresh<'a> {
     ) -> Result<usize, Malformed> {
         self.scans.update(|scans| scans + block.count() * SCANS_A_SORT);
         let (mut page, mut next) = (subscriber.begin_page(), block.end_offset());
-        for saved in block.read(subscriber.range, subscriber.next)? {
-            page.push_saved(&saved);
-            if page.bytes() >= subscriber.allowance(net.pressure()) {
+        for saved in block.read_packed(subscriber.range, subscriber.next)? {
+            page.push(&saved);
+            if page.plain_bytes() >= subscriber.allowance(net.pressure()) {
                 marks::reached("reader ran out of credit");
                 next = saved.offset + 1;
                 break;
             }
         }
         subscriber.next = next;
-        let page = Page { last_saved_at: block.saved_at(), ..page.finish(next) };
-        Ok(if page.bytes.is_empty() { 0 } else { subscriber.send_records(now, page, packing, net) })
+        if page.plain_bytes() == 0 {
+            return Ok(0);
+        }
+        Ok(subscriber.send_found(now, (page.finish(next).into_found(), block.saved_at()), packing, net))
     }
 }

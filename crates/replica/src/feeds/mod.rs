@@ -22,11 +22,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use tidelog_block::Found;
 use tidelog_protocol::net::{ConnId, Network, Pressure};
-use tidelog_protocol::wire::{NodeFrame, Parcel, Push, Subscription, SubscriptionId, Succession};
+use tidelog_protocol::wire::{NodeFrame, Push, Subscription, SubscriptionId, Succession};
 use tidelog_protocol::work;
 use tidelog_protocol::{
-    Anchor, FastMap, HashRange, Headroom, Instant, NodeId, Offset, Page, PartitionId, StreamId,
+    Anchor, FastMap, HashRange, Headroom, Instant, NodeId, Offset, PartitionId, StreamId,
 };
 
 use self::feed::{Feed, UNCLOG_TIME};
@@ -85,7 +86,7 @@ pub trait Source {
     fn may_have_forgotten_keys(&self, partition: PartitionId) -> bool;
 
     /// Starts reading the records of `range` from an offset on, within the `limits` of a page and of a parcel. It gives the
-    /// ticket for [`Feeds::on_read`] or [`Feeds::on_passed_on`].
+    /// ticket for [`Feeds::on_read`].
     fn read(
         &mut self,
         partition: PartitionId,
@@ -226,36 +227,23 @@ impl Feeds {
 
     /// Takes the answer to a read, or else what to end its subscription with. Tickets that are not its own are
     /// ignored.
-    pub fn on_read(&mut self, now: Instant, ticket: u64, page: Result<Page, Push>, net: &mut dyn Network) {
+    pub fn on_read(&mut self, now: Instant, ticket: u64, found: Result<Found, Push>, net: &mut dyn Network) {
         let Some(key) = self.end_read(ticket) else { return };
         let Some(&partition) = self.partition_of.get(&key) else { return };
         let Some(subscriber) = self.feeds.get_mut(&partition).and_then(|feed| feed.find(key)) else { return };
-        match page {
+        match found {
             _ if subscriber.check.is_pending() => {
                 subscriber.reading = false;
-                subscriber.check.on_read(page.ok().as_ref());
+                subscriber.check.on_read(found.ok().and_then(|it| it.opened().ok()).as_ref());
                 self.left.push((partition, HashRange::ALL));
             }
-            Ok(page) => {
-                self.catch_up_bytes += subscriber.on_read(now, page, &mut self.scratch.packing, net) as u64
+            Ok(found) => {
+                self.catch_up_bytes += subscriber.on_read(now, found, &mut self.scratch.packing, net) as u64
             }
             Err(farewell) => {
                 subscriber.push(farewell, net);
                 self.unsubscribe(key.0, key.1);
             }
-        }
-        self.look_at(partition, now);
-    }
-
-    /// Takes the answer to a read that has found whole blocks.
-    pub fn on_passed_on(&mut self, now: Instant, ticket: u64, parcel: Parcel, net: &mut dyn Network) {
-        let Some((partition, subscriber)) = self.end_read(ticket).and_then(|key| self.find(key)) else {
-            return;
-        };
-        if subscriber.end_read(parcel.from, net) {
-            let credit = parcel.credit;
-            subscriber.pass_on(now, parcel, net);
-            self.catch_up_bytes += u64::from(credit);
         }
         self.look_at(partition, now);
     }

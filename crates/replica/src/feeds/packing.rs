@@ -11,6 +11,11 @@ use tidelog_protocol::{FastMap, StreamId};
 /// About 5 ms of a turn, for which writes wait. The rest is sent plain.
 const MOST_BYTES_A_TURN: Threshold = Threshold::new("compression for readers", 256, 1 << 20);
 
+/// Whether a parcel's bytes are so near its `credit` that they cannot be rows or compressed frames for the most part.
+pub(super) fn is_mostly_plain(bytes: &[u8], credit: usize) -> bool {
+    bytes.len() > credit * 2 / 3
+}
+
 /// What all of a node's readers share.
 #[derive(Default)]
 pub(super) struct Packing {

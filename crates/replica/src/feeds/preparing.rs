@@ -7,12 +7,13 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use tidelog_block::RememberedShapes;
 use tidelog_protocol::Offset;
 use tidelog_protocol::thresholds::Threshold;
 use tidelog_protocol::work::Task;
 
 use super::Scratch;
-use super::fresh::{Fresh, Order};
+use super::fresh::{Filled, Fresh, Order};
 use super::packing::Packing;
 use crate::CommittedBlock;
 
@@ -32,6 +33,7 @@ pub(super) struct Framed {
     pub next: Offset,
     pub credit: usize,
     pub frame: Bytes,
+    pub shapes: RememberedShapes,
 }
 
 pub(super) struct Prepared {
@@ -66,12 +68,12 @@ impl Parcels {
         for (order, framed) in &mut self.0 {
             if room_bytes > 0
                 && fresh.have(order.partition, order.next)
-                && let Ok(Some((parcel, bytes))) = fresh.fill(order, scratch)
+                && let Ok(Some(Filled { parcel, bytes, shapes })) = fresh.fill(order, scratch)
             {
                 let (next, credit) = (parcel.next, parcel.credit as usize);
                 let frame =
                     if bytes.is_empty() { Bytes::new() } else { parcel.frame_with(bytes, order.key.1) };
-                *framed = Some(Framed { next, credit, frame });
+                *framed = Some(Framed { next, credit, frame, shapes });
                 room_bytes = room_bytes.saturating_sub(credit);
             }
         }

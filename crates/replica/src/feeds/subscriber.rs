@@ -1,7 +1,9 @@
 //! One reader's place in one partition, and its credit.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use tidelog_block::{Found, RememberedShapes, RowPageWriter};
 use tidelog_protocol::frame_buffer::{FrameBuffer, SHARED_FROM_BYTES};
 use tidelog_protocol::net::{ConnId, Network, Pressure};
 use tidelog_protocol::thresholds::Threshold;
@@ -12,8 +14,8 @@ use tidelog_protocol::{
 };
 
 use super::anchor_check::AnchorCheck;
-use super::fresh::Order;
-use super::packing::Packing;
+use super::fresh::{Filled, Order};
+use super::packing::{Packing, is_mostly_plain};
 use super::preparing::Framed;
 use super::throttled::Payer;
 
@@ -50,6 +52,7 @@ pub(super) struct Subscriber {
     /// When the last record that it had before it subscribed was saved, or zero.
     resumes_after: Timestamp,
     credit: i64,
+    shapes: RememberedShapes,
     demand: Demand,
     pub payer: Option<Payer>,
     /// What its read has been charged, until the size of the page is known.
@@ -98,6 +101,7 @@ impl Subscriber {
             caught_up_at: None,
             resumes_after: request.anchor.saved_at,
             credit: request.credit.into(),
+            shapes: RememberedShapes::default(),
             demand: Demand::OnFirstCredit,
             payer: None,
             prepaid_bytes: 0,
@@ -238,48 +242,66 @@ impl Subscriber {
 
     /// Says whether what has been read `from` there should be sent. Thousands of its connection's reads may have waited for
     /// the object store together.
-    pub fn end_read(&mut self, from: Offset, net: &dyn Network) -> bool {
+    fn end_read(&mut self, from: Offset, net: &dyn Network) -> bool {
         self.refund();
         let has_room = !self.is_clogged(net) && net.pressure() < Pressure::Overfull;
         std::mem::take(&mut self.reading) && from == self.next && has_room
-    }
-
-    pub fn pass_on(&mut self, now: Instant, parcel: Parcel, net: &mut dyn Network) {
-        self.on_sent(now, parcel.next, parcel.credit as usize);
-        self.push(Push::Parcel(Parcel { last_saved_at: self.date_at(parcel.next), ..parcel }), net);
     }
 
     /// Returns the credit that it has used.
     pub fn on_read(
         &mut self,
         now: Instant,
-        page: Page,
+        found: Found,
         packing: &mut Packing,
         net: &mut dyn Network,
     ) -> usize {
-        if !self.end_read(page.from, net) {
+        let offsets = found.offsets();
+        if !self.end_read(offsets.start, net) {
             return 0;
         }
-        self.send_records(now, self.dated(page), packing, net)
+        self.send_found(now, (found, self.date_at(offsets.end)), packing, net)
     }
 
-    /// Sends a page, compressed if that pays. Returns the credit that it has used.
-    pub fn send_records(
+    /// Sends records, compressed if that pays, with the date of their end. Returns the credit that they have used.
+    pub fn send_found(
         &mut self,
         now: Instant,
-        page: Page,
+        (found, last_saved_at): (Found, Timestamp),
         packing: &mut Packing,
         net: &mut dyn Network,
     ) -> usize {
-        let credit = page.bytes.len();
-        match self.pack(&page.bytes, packing, net) {
-            Some(packed) => {
-                let Page { from, next, last_saved_at, .. } = page;
-                let (credit, contents) = (credit as u32, Contents::PackedPage);
-                let parcel = Parcel { from, next, last_saved_at, credit, contents, ..Parcel::default() };
+        let (Range { start: from, end: next }, credit) = (found.offsets(), found.bytes() as usize);
+        let packed = match &found {
+            Found::Page(page) => self.pack(&page.bytes, packing, net).map(|it| (Contents::PackedPage, it)),
+            Found::Parcel(Parcel { contents: Contents::Rows, bytes, .. })
+                if is_mostly_plain(bytes, credit) =>
+            {
+                self.pack(bytes, packing, net).map(|it| (Contents::PackedRows, it))
+            }
+            Found::Parcel(_) => None,
+        };
+        match (packed, found) {
+            (Some((contents, packed)), _) => {
+                let parcel = Parcel {
+                    from,
+                    next,
+                    last_saved_at,
+                    credit: credit as u32,
+                    contents,
+                    ..Parcel::default()
+                };
                 self.send_parcel(now, parcel, packed, net);
             }
-            None => self.send(now, page, net),
+            (None, Found::Page(page)) => self.send(now, Page { last_saved_at, ..page }, net),
+            (None, Found::Parcel(parcel)) => {
+                if parcel.contents == Contents::Parts {
+                    // It relies on none of the reader's shapes, so the reader drops those.
+                    self.shapes = RememberedShapes::default();
+                }
+                self.on_sent(now, next, credit);
+                self.push(Push::Parcel(Parcel { last_saved_at, ..parcel }), net);
+            }
         }
         credit
     }
@@ -305,11 +327,12 @@ impl Subscriber {
             enough_credit: self.allowance(pressure),
             most_credit: self.parcel_allowance(pressure),
             is_worth_packing: self.is_worth_packing_for(net),
+            shapes: self.shapes.clone(),
         }
     }
 
-    pub fn begin_page(&self) -> PageWriter {
-        PageWriter::new(self.told, 0)
+    pub fn begin_page(&self) -> RowPageWriter {
+        RowPageWriter::new(self.told, 0)
     }
 
     fn send(&mut self, now: Instant, page: Page, net: &mut dyn Network) {
@@ -318,9 +341,14 @@ impl Subscriber {
     }
 
     /// Moves it on to the parcel's end, and sends that unless it has no `bytes`. Returns the credit that this has used.
-    pub fn send_fresh(&mut self, now: Instant, parcel: Parcel, bytes: &[u8], net: &mut dyn Network) -> usize {
+    pub fn send_fresh(
+        &mut self,
+        now: Instant,
+        Filled { parcel, bytes, shapes }: Filled<'_>,
+        net: &mut dyn Network,
+    ) -> usize {
         let credit = parcel.credit as usize;
-        self.next = parcel.next;
+        (self.next, self.shapes) = (parcel.next, shapes);
         if !bytes.is_empty() {
             self.send_parcel(now, parcel, bytes, net);
         }
@@ -331,10 +359,10 @@ impl Subscriber {
     pub fn send_framed(
         &mut self,
         now: Instant,
-        Framed { next, credit, frame }: Framed,
+        Framed { next, credit, frame, shapes }: Framed,
         net: &mut dyn Network,
     ) -> usize {
-        self.next = next;
+        (self.next, self.shapes) = (next, shapes);
         if !frame.is_empty() {
             self.on_sent(now, next, credit);
             net.send_bytes(self.key.0, frame);

@@ -1,8 +1,12 @@
 //! What all of a node's readers can take from it together.
 
 use rand::{RngCore, SeedableRng};
-use tidelog_block::{Block, open_parcel};
-use tidelog_protocol::{Address, KeyHash, PageWriter, Random, Record, Timestamp, codec, frame};
+use tidelog_block::{Block, Draft, Found, Packer, Slicer, open_parcel};
+use tidelog_protocol::wire::Parcel;
+use tidelog_protocol::{
+    Address, KeyHash, Page, PageWriter, Random, Record, SavedOf, Timestamp, Value, codec, frame,
+};
+use tidelog_shapes::Cutter;
 
 use super::*;
 
@@ -116,7 +120,7 @@ fn readers_on_a_full_link_hold_little_between_them_and_are_served_in_turn() {
         feeds.turn(now, &mut partition, &mut net);
         for &from in &partition.1[answered..] {
             let page = Page { bytes: vec![0; 256 << 10].into(), ..PageWriter::new(from, 0).finish(from + 1) };
-            feeds.on_read(now, answered as u64, Ok(page), &mut net);
+            feeds.on_read(now, answered as u64, Ok(Found::Page(page)), &mut net);
             answered += 1;
         }
         assert!(net.bytes() < LIMIT * 3 / 2, "{} bytes are queued", net.bytes());
@@ -166,10 +170,10 @@ fn sent_for(value: impl Fn(usize) -> Vec<u8>, is_far: bool, is_fresh: bool) -> (
         feeds.on_committed(NOW, block);
     }
     feeds.turn(NOW, &mut Partition(400, Vec::new()), &mut net);
-    feeds.on_read(NOW, 0, Ok(stored.clone()), &mut net);
+    feeds.on_read(NOW, 0, Ok(Found::Page(stored.clone())), &mut net);
     let page = match codec::decode(&net.0[&ConnId(1)][frame::HEADER_BYTES..]).unwrap() {
         NodeFrame::Push(_, Push::Page(page)) => page,
-        NodeFrame::Push(_, Push::Parcel(it)) => open_parcel(&it, range).unwrap(),
+        NodeFrame::Push(_, Push::Parcel(it)) => open_parcel(&it, range, &mut Default::default()).unwrap(),
         other => panic!("{other:?}"),
     };
     assert_eq!(page, stored);
@@ -215,7 +219,12 @@ fn a_parcel_that_was_made_ahead_is_not_sent_once_its_reader_wants_other_hashes()
         let (mut sent, mut offsets) = (&net.0[&conn][..], Vec::new());
         while let Some(body) = frame::take(&mut sent, usize::MAX).unwrap() {
             let Ok(NodeFrame::Push(_, Push::Parcel(parcel))) = codec::decode(body) else { continue };
-            offsets.extend(open_parcel(&parcel, HashRange::ALL).unwrap().iter().map(|it| it.unwrap().offset));
+            offsets.extend(
+                open_parcel(&parcel, HashRange::ALL, &mut Default::default())
+                    .unwrap()
+                    .iter()
+                    .map(|it| it.unwrap().offset),
+            );
         }
         assert_eq!(offsets, [0, 1, 2, 3], "{conn:?}");
     }
@@ -243,9 +252,9 @@ fn a_read_is_not_given_to_a_later_subscription_with_the_same_id() {
     }
     assert_eq!(log.1, [0, 0]);
     let page = || Page { bytes: vec![0; 100].into(), ..PageWriter::new(0, 0).finish(1) };
-    feeds.on_read(NOW, 0, Ok(page()), &mut net);
+    feeds.on_read(NOW, 0, Ok(Found::Page(page())), &mut net);
     assert_eq!(net.bytes(), 0, "that page is of the first partition");
-    feeds.on_read(NOW, 1, Ok(page()), &mut net);
+    feeds.on_read(NOW, 1, Ok(Found::Page(page())), &mut net);
     assert!(net.bytes() > 100);
 }
 
@@ -269,4 +278,53 @@ fn a_push_unpacks_only_so_much_for_a_reader_that_has_no_records_there() {
     let unpacked_bytes: usize = blocks.iter().map(|block| block.unpacked_bytes()).sum();
     assert!((1 << 20..20 << 20).contains(&unpacked_bytes), "{unpacked_bytes} bytes are unpacked");
     assert!((2..400).contains(&reader.next), "storage has the rest");
+}
+
+/// Twenty readings from the offset `first` on, whose values are rows of one shape with this `name`.
+fn rows_named(name: &str, first: Offset) -> Block {
+    let (value, mut cutter, mut row) =
+        (format!(r#"{{"{name}":1,"and the other number":2}}"#), Cutter::without_trials(), Vec::new());
+    cutter.cut(b"van", value.as_bytes(), &mut Vec::new());
+    let shape = cutter.cut(b"van", value.as_bytes(), &mut row).unwrap();
+    let plain = Record::new(KeyHash(1), b"van", value.as_bytes());
+    let record = plain.with_value(Value::cut_from(&plain, shape, &row).unwrap());
+    let mut draft = Draft::new(first, Timestamp(0), None);
+    (first..first + 20)
+        .for_each(|offset| draft.push(&SavedOf { offset, saved_at: Timestamp(0), record }).unwrap());
+    Packer::default().block(draft, &mut Default::default())
+}
+
+#[test]
+fn a_reader_that_falls_behind_and_catches_up_is_sent_its_shapes_again() {
+    let (mut feeds, mut net, mut log) = (Feeds::default(), Narrow::default(), Partition(0, Vec::new()));
+    let blocks = [("kmh", 0), ("rpm", 20), ("kmh", 40)].map(|(name, first)| rows_named(name, first));
+    subscribe(&mut feeds, (1, 0), 1, &mut net);
+    for block in &blocks {
+        log.0 = block.end_offset();
+        if block.first_offset() == 20 {
+            feeds.on_supply_changed(NOW, PartitionId(1));
+            feeds.turn(NOW, &mut log, &mut net);
+            let (share, mut bytes) = (Slicer::new(block).unwrap().share(HashRange::ALL).unwrap(), Vec::new());
+            share.put(&mut Default::default(), &mut bytes);
+            let parcel = Parcel {
+                from: 20,
+                next: 40,
+                credit: share.credit() as u32,
+                bytes: bytes.into(),
+                ..Parcel::default()
+            };
+            feeds.on_read(NOW, 0, Ok(Found::Parcel(parcel)), &mut net);
+        } else {
+            feeds.on_committed(NOW, CommittedBlock::new(PartitionId(1), block.clone().into()));
+        }
+        (0..2).for_each(|_| _ = feeds.turn(NOW, &mut log, &mut net));
+    }
+    let (mut sent, mut shapes) = (&net.0[&ConnId(1)][..], Default::default());
+    for block in &blocks {
+        let frame = codec::decode(frame::take(&mut sent, usize::MAX).unwrap().unwrap());
+        let Ok(NodeFrame::Push(_, Push::Parcel(parcel))) = frame else { panic!("{frame:?}") };
+        let page = open_parcel(&parcel, HashRange::ALL, &mut shapes).unwrap();
+        assert!(!block.header().unwrap().shapes.is_empty());
+        assert_eq!(page.iter().collect::<Result<Vec<_>, _>>(), block.records());
+    }
 }

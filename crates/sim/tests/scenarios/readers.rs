@@ -241,3 +241,36 @@ fn a_member_is_replaced_and_never_hears_of_it() {
         });
     }
 }
+
+/// Each first gets the blocks of a sealed file and of an open log, and then fresh ones.
+#[test]
+fn wide_and_narrow_readers_print_their_own_rows() {
+    let scenario = Scenario::of(3, 1).with_rows().reaches("a reader printed the rows of blocks");
+    scenario.reaches("a reader printed a page of rows").play(|s| {
+        let save_many = |s: &mut Stage| {
+            let writes = Vec::from_iter((0..200).map(|van| (Van(van), s.send(Van(van)))));
+            writes.iter().for_each(|(_, write)| _ = s.saved(*write));
+            writes
+        };
+        let mut writes = save_many(s);
+        s.rolled(P1);
+        s.finalized(P1);
+        writes.extend(save_many(s));
+        let narrow = HashRange::ALL.split_at(tidelog_protocol::KeyHash(u64::MAX / 5)).unwrap().0;
+        let readers = [(HashRange::ALL, 1 << 20), (narrow, 1 << 20), (HashRange::ALL, 1 << 10)].map(
+            |(range, buffer_bytes)| {
+                (range, s.read(ReaderOptions { range, buffer_bytes, ..ReaderOptions::default() }))
+            },
+        );
+        for _ in 0..3 {
+            s.wait(ms(300));
+            writes.extend(save_many(s));
+        }
+        for (range, reader) in readers {
+            writes
+                .iter()
+                .filter(|(van, _)| range.contains(van.hash()))
+                .for_each(|(_, it)| s.delivered(reader, *it));
+        }
+    });
+}

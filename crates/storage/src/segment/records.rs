@@ -1,6 +1,6 @@
 //! Reading the records of a hash range from chunks.
 
-use tidelog_block::Outline;
+use tidelog_block::{Outline, RowTable};
 use tidelog_protocol::Offset;
 
 use super::{Effort, Index, Pieces, SegmentFile, Stub, by_offset};
@@ -91,6 +91,6 @@ fn add_buckets(
     let read = file.read(at, wanted.min(chunk.region.bytes.into()) as usize)?;
     let mut records = index.records(file, at, buckets, &read)?;
     records.retain(|record| record.offset < chunk.end_offset && range.contains(record.hash));
-    reading.add_records(&by_offset(records), chunk.end_offset);
+    reading.add_records((&by_offset(records), &RowTable::NONE), chunk.end_offset);
     Ok(u64::from(chunk.head.bytes()) + wanted)
 }

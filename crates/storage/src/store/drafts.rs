@@ -6,12 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidelog_block::Found;
 use tidelog_protocol::compression::{self, Sampling};
 use tidelog_protocol::{Ending, HashRange, Offset, Page, PartitionId, Slots, marks};
 
 use super::{Event, Pending, Store};
 use crate::error::{ReadError, if_intact};
-use crate::passing_on::Found;
 use crate::query::{Query, Reading};
 use crate::segment::{self, DraftFile, Footer, SegmentFile, TableKind};
 use crate::{Export, FileName, Lane, Unavailable, WriteError};

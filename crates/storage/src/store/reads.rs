@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, btree_map};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidelog_block::Found;
 use tidelog_protocol::wire::Decided;
 use tidelog_protocol::{HashRange, LogId, Offset, PartitionId, ProducerId, Sieve, codec};
 
 use super::{Event, Store};
 use crate::cache::Cache;
 use crate::error::{ReadError, if_intact};
-use crate::passing_on::{Found, PassingOn};
+use crate::passing_on::PassingOn;
 use crate::query::{Query, Reading, Scanned};
 use crate::region::Chunk;
 use crate::segment::{self, Footer, MAX_CHUNKS_A_READ, ProducerCounts, SegmentFile};
@@ -107,10 +108,12 @@ impl Store {
         from: Offset,
         max_bytes: usize,
     ) {
-        self.read_or_pass_on(ticket, partition, (range, from), (max_bytes, 0), None);
+        let reading = Reading::new(partition, Query { range, from, max_bytes }, self.shelf.runs.clone());
+        self.begin_reading(ticket, partition, reading);
     }
 
     /// The same, but packed blocks that fit `most_credit` come in an [`Event::PassedOn`], whole, whatever their hashes.
+    /// So does a page that has rows.
     /// Records that do not pass a `sieve` may be left out.
     pub fn read_or_pass_on(
         &mut self,
@@ -125,6 +128,12 @@ impl Store {
         let is_of_one_key = sieve.is_some_and(|it| it.key.is_some());
         (reading.sieve, reading.parcel) =
             (sieve, PassingOn::up_to(if is_of_one_key { 0 } else { most_credit }));
+        reading.keeps_rows = true;
+        self.begin_reading(ticket, partition, reading);
+    }
+
+    fn begin_reading(&mut self, ticket: u64, partition: PartitionId, mut reading: Reading) {
+        let from = reading.query.from;
         if self.has_sealed(partition) {
             return self.read_sealed(ticket, partition, reading);
         }

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use tidelog_block::Found;
 use tidelog_protocol::{Ending, HashRange, LogPosition, Offset, Partition, PartitionId, Slots};
 
 use super::merging::Merging;
@@ -12,7 +13,6 @@ use super::setting_aside::finish_setting_aside;
 use super::{Pending, Store};
 use crate::error::if_intact;
 use crate::lines::{append_lines_to_replay, offset_of};
-use crate::passing_on::Found;
 use crate::query::{Query, Reading};
 use crate::region::Region;
 use crate::segment::{self, DraftFile, Footer, SegmentFile, TableKind};

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::Rng;
+use tidelog_block::RememberedShapes;
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{BACKOFF, CONNECT_TIMEOUT, HEARTBEAT, RECENT, REQUEST_TIMEOUT};
@@ -92,6 +93,7 @@ struct Subscribed {
     conn: ConnId,
     /// What the holder may still send. It is negative after an overdraft.
     credit: i64,
+    shapes: RememberedShapes,
     /// Since when the holder has had credit and sent nothing.
     quiet_since: Instant,
     /// It reads a partition that was open when it began.
@@ -202,6 +204,14 @@ impl Feed {
         let Source::Subscribed(Subscribed { credit, .. }) = self.source else { return None };
         let room = window as i64 - self.buffered_bytes as i64 - credit;
         (room >= window as i64 / 2).then(|| room.try_into().unwrap_or(u32::MAX))
+    }
+
+    /// What a subscription's parcels are opened with, unless the feed has left it.
+    pub fn shapes_of(&mut self, id: SubscriptionId) -> Option<&mut RememberedShapes> {
+        match &mut self.source {
+            Source::Subscribed(subscribed) if subscribed.id == id => Some(&mut subscribed.shapes),
+            _ => None,
+        }
     }
 
     /// Takes a page, which has used up so much credit.
@@ -405,6 +415,7 @@ impl Feed {
             holder: holder.clone(),
             conn,
             credit: credit.into(),
+            shapes: RememberedShapes::default(),
             quiet_since: *now,
             is_tail: !known.is_sealed(),
             is_last_resort: endpoints.score(*now, &holder.address) == Score::Quarantined,

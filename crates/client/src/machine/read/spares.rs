@@ -11,7 +11,7 @@ use std::cell::RefCell;
 use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
-use tidelog_block::open_parcel_in;
+use tidelog_block::{RememberedShapes, open_parcel_in};
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::frame_buffer::SHARED_FROM_BYTES;
 use tidelog_protocol::timing::RECENT;
@@ -79,10 +79,10 @@ impl Spares {
         &mut self,
         now: Instant,
         parcel: (&Parcel, &[u8]),
-        hashes: HashRange,
+        reader: (HashRange, &mut RememberedShapes),
     ) -> Result<Page, Malformed> {
         let room = |bytes| if bytes == 0 { Vec::new() } else { self.take(bytes) };
-        let page = open_parcel_in(parcel, hashes, room, |buffer| self.lend(buffer))?;
+        let page = open_parcel_in(parcel, reader, room, |buffer| self.lend(buffer))?;
         self.is_large(now, page.bytes.len());
         Ok(page)
     }

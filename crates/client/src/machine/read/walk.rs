@@ -439,7 +439,9 @@ impl Walk {
                 feed.on_page(now, (page, credit), known, endpoints)?;
             }
             Push::Parcel(parcel) => {
-                let page = self.spares.open(now, (&parcel, bytes.unwrap_or(&parcel.bytes)), leg.range)?;
+                let Some(shapes) = feed.shapes_of(id) else { return Ok(()) };
+                let page =
+                    self.spares.open(now, (&parcel, bytes.unwrap_or(&parcel.bytes)), (leg.range, shapes))?;
                 feed.on_page(now, (page, parcel.credit as usize), known, endpoints)?;
             }
             Push::Leader(leader) => {

@@ -1,0 +1,32 @@
+# Rows all the way to the reader
+
+## The problem
+
+Three groups read every record, in 2,000 narrow members. A narrow reader got plain bytes, since a compressed frame cannot be sliced, so readers were most of the 4 bytes on links for each byte saved.
+[Rows](packed-rows.md) can be sliced, but at first the nodes printed them for readers, and links carried as much as before.
+
+## What a reader is sent
+
+| | |
+|---|---|
+| caught up, or reading a whole partition's files | slices of the blocks' own bytes. Places are not rewritten, so a compressed frame can go as it is. Each part lists the places that it uses |
+| picked record by record: a narrow reader that is behind, or one with less credit than a block | a page in which values stay rows, with a table of its own |
+
+Slicing in storage too was the first plan. But a read gives either a page or a parcel, and a light stream's blocks alternate between rows and plain values, so reads would have ended after a block or two. A page of rows takes any mix, for 8 bytes of hash a record.
+
+## How shapes travel
+
+A reading's shape takes 160 bytes, and a member's parcel at the real peak has 50 to 150 rows of 52.
+
+| option | |
+|---|---|
+| The block's whole table in each parcel | A shape can hold a name from another reader's record |
+| The used shapes in each parcel | 2 to 12% more bytes at the peak, by arithmetic, and several times the row for a reader of one record at a time |
+| Naming shapes by a hash | A producer that finds a collision changes others' values |
+| **Slots that the subscription remembers** | Chosen. A parcel says how many it relies on, so only the node decides what is kept, and storage can make a parcel that relies on none |
+
+Parcels are made ahead on other threads, and may be thrown away. So the remembered shapes are part of a parcel's order, and change only when it is sent.
+The danger is a node that thinks a slot holds one shape while its reader has another, which would print wrong values under a good checksum. `a_reader_that_falls_behind_and_catches_up_is_sent_its_shapes_again` and its mutant guard the one place where that could happen.
+
+Credit, quotas and page limits count plain sizes, which each row states. A reader adds those up before it prints anything, and refuses a parcel that exceeds its credit. A row cannot fail to print, so none can stop a group.
+An older release could flag a value as null and still store it, which is how a row is flagged. A page of rows escapes such a value with a place that no shape has.
