@@ -252,6 +252,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Steps that end when their inputs have come](steps-that-end-on-arrival.md)
 - [Where the day's time goes](where-the-days-time-goes.md)
 - [The real peak with packed blocks: the loops are full](the-real-peak-with-packed-blocks.md)
+- [Rows all the way to the reader](rows-to-readers.md)
 - [Did packed blocks make small writes dearer?](small-writes-after-packing.md)
 - [Late bursts fed themselves](late-bursts.md)
 - [The beat: wait once](the-beat.md)
@@ -312,7 +313,6 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [One rule for numbered readings](one-rule-for-numbers.md)
 - [Holes just after retention's floor were out of range](bugs/holes-at-the-floor-were-out-of-range.md)
 - [A Kafka producer's row in 200 bytes](packed-rows.md)
-- [Rows all the way to the reader](rows-to-readers.md)
 - [Transactions over partitions that move](transactions.md)
 - [Deleting a topic with an open transaction stopped the cluster](bugs/a-deleted-topic-stopped-its-coordinators.md)
 - [The Kafka listener](kafka-listener.md)

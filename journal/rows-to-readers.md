@@ -3,7 +3,7 @@
 ## The problem
 
 Three groups read every record, in 2,000 narrow members. A narrow reader got plain bytes, since a compressed frame cannot be sliced, so readers were most of the 4 bytes on links for each byte saved.
-[Rows](packed-rows.md) can be sliced, but at first the nodes printed them for readers, and links carried as much as before.
+Rows can be sliced, but at first the nodes printed them for readers, and links carried as much as before.
 
 ## What a reader is sent
 

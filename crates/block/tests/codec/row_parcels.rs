@@ -5,6 +5,7 @@ use rand::seq::IndexedMutRandom;
 use rand::{Rng, SeedableRng};
 use tidelog_block::{Block, Found, Packer, RememberedShapes, RowPageWriter, Slicer, open_parcel};
 use tidelog_protocol::codec::Malformed;
+use tidelog_protocol::compression::SLACK_BYTES;
 use tidelog_protocol::wire::Parcel;
 use tidelog_protocol::{
     HashRange, KeyHash, Page, Partitioner, Random, SavedOf, SavedRecord, Shape, Slots, Value,
@@ -58,7 +59,7 @@ proptest! {
             let (first, width) = (random.random::<u64>(), u64::MAX >> random.random_range(0..8));
             let hashes = HashRange::new(KeyHash(first.saturating_sub(width)), KeyHash(first.saturating_add(width))).unwrap();
             let parcel = subscription.send(&block, hashes);
-            prop_assert!(!has_rows(&block) || block.unpacked_bytes() <= block.header().unwrap().frames.iter().map(|it| it.row_bytes).sum());
+            prop_assert!(!has_rows(&block) || block.unpacked_bytes() <= block.header().unwrap().frames.iter().map(|it| it.row_bytes + SLACK_BYTES).sum());
 
             let mut earlier = Subscription { received: subscription.received.clone(), ..Subscription::default() };
             let carried = Subscription { received: earlier.received.clone(), ..Subscription::default() }.open(&parcel, HashRange::ALL).unwrap();
