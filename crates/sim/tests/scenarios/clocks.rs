@@ -205,6 +205,41 @@ fn the_same_when_expiry_is_then_switched_off_and_the_partition_rolls() {
     });
 }
 
+/// Its partition can no longer say that it has the reading, and the key table no longer knows the key.
+#[test]
+fn a_status_is_lost_and_both_its_partition_and_its_key_expire() {
+    for is_switched_off in [false, true] {
+        let scenario = Scenario::of(3, 1).variant(format!("switched off: {is_switched_off}"));
+        scenario.with_stream(|it| (it.key_expiry, it.retention.age) = (Some(secs(2)), Some(secs(4)))).play(
+            |s| {
+                s.let_keys_expire(secs(2));
+                let [_, entry_node, _] = s.members(P1);
+                s.write_through(entry_node);
+                s.save(Van(2));
+                let (statuses, gateway) = (s.hold(answers()), s.gateway());
+                let write = s.send(numbered());
+                s.wait(ms(50));
+                s.pause(gateway);
+                s.lift(statuses);
+                let child = s.rolled(P1);
+                s.until("it is deleted", |it| it.map().standing(P1) == tidelog_control::Standing::Gone);
+                s.wait(secs(8));
+                if is_switched_off {
+                    s.administer(AdminChange::ConfigureStream(STREAM.into(), Default::default()));
+                    s.rolled(child);
+                }
+                s.resume(gateway);
+                let answer = s.answer_to(write);
+                s.expect(
+                    Promise::Resent,
+                    matches!(answer, tidelog_sim::Answer::Unknown(_)),
+                    "it is stored again",
+                );
+            },
+        );
+    }
+}
+
 #[test]
 fn a_key_that_has_really_been_silent_for_too_long_is_forgotten() {
     Scenario::of(3, 1).with_stream(|stream| stream.key_expiry = Some(secs(3))).play_and_break(
