@@ -4,7 +4,7 @@ use tidelog_block::Block;
 use tidelog_golden::Formats;
 use tidelog_protocol::{BlockWriter, Ending, KeyHash, PartitionId, Record, Timestamp, Versions, codec};
 
-use crate::keys::{KeyTable, Span};
+use crate::keys::{Handover, KeyTable, Span};
 use crate::piece::Piece;
 use crate::receipts;
 use crate::state::{Command, State};
@@ -15,7 +15,7 @@ const OLD_TABLE: &[u8] =
     \x61\x6e\x03\x88\x1e\x00\x00\x00\x01\x00\x00\x00\x02\x00\x62\x75\x73\x03\x90\x01\x00\
     \x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x01\x00\x00\x00\x06\x00\x00\x00\x62\x75\x73";
 
-/// A narrow row with a date, one that has moved, and a wide one.
+/// A row with a date, and one that has made its bucket wide.
 fn with_every_form(keys: &KeyTable) -> KeyTable {
     let mut table = KeyTable::default();
     table.inherit(&keys.encoded());
@@ -59,6 +59,10 @@ fn golden_formats() {
         .bytes("a key table's row with a digest", &digested.encoded())
         .bytes("a key table in a snapshot", OLD_TABLE)
         .bytes("a key table with digests in a snapshot", &codec::encode(&with_every_form(&digested)))
+        .bytes(
+            "a piece's buckets",
+            &Handover::begin(&digested, tidelog_protocol::HashRange::ALL).piece(0, 100, &digested).encoded,
+        )
         .bytes("a piece's rows with a receipt", &Piece::rows_with(&receipt, keys.encoded()))
         .bytes("a slot's packed row", &crate::slots::sample_of_a_packed_row())
         .check("partitions", Versions::OF_THIS_BUILD.newest.0);

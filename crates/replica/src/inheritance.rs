@@ -216,6 +216,6 @@ impl Inheritance {
         }
         let slot_rows = self.slots.pop().unwrap_or_default();
         self.is_done = self.keys.is_empty() && self.slots.is_empty();
-        Some(Command::Adopt { rows: rows.into(), slot_rows, is_last: self.is_done })
+        Some(Command::Adopt { rows: crate::keys::piece_of(&rows).into(), slot_rows, is_last: self.is_done })
     }
 }

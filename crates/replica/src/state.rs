@@ -205,7 +205,9 @@ impl State {
     pub fn new(spec: &Spec) -> Self {
         let (phase, start) = spec.opens_at.map_or((Phase::Reserved, 0), |start| (Phase::Open, start));
         let slots = SlotTable::new(spec.slots_within(spec.range), start);
-        Self { phase, start, next_offset: start, slots, ..Self::default() }
+        let mut state = Self { phase, start, next_offset: start, slots, ..Self::default() };
+        state.keys.hash_by(spec.hash);
+        state
     }
 
     /// The size of the tables that its children would inherit.
@@ -224,7 +226,7 @@ impl State {
         (self.has_flat_blocks() || was_planned_by_it && self.start > 0) && self.receipts.serials().is_empty()
     }
 
-    pub fn from_snapshot(mut bytes: &[u8]) -> Self {
+    fn from_snapshot(mut bytes: &[u8]) -> Self {
         let mut state: Self = codec::take(&mut bytes).expect(UNREADABLE);
         if !bytes.is_empty()
             && let receipts @ [_, ..] = codec::take::<&[u8]>(&mut bytes).expect(UNREADABLE)
@@ -245,7 +247,11 @@ impl State {
     /// Takes in a snapshot or an entry, as the log holds it.
     pub fn take_in(&mut self, committed: Committed<'_>) {
         match committed {
-            Committed::Snapshot(bytes) => *self = Self::from_snapshot(bytes),
+            Committed::Snapshot(bytes) => {
+                let hash = self.keys.hash_function();
+                *self = Self::from_snapshot(bytes);
+                self.keys.hash_by(hash);
+            }
             Committed::Entry { position, command, block } => {
                 self.apply(
                     position,
@@ -308,6 +314,7 @@ impl State {
                 assert!(self.phase == Phase::Reserved, "a partition opens once");
                 last_pieces.iter().for_each(|piece| self.inherit(piece));
                 self.receipts.open();
+                self.keys.join_small_buckets();
                 let start = Ending::start_after(&endings);
                 (self.phase, self.start, self.next_offset) = (Phase::Open, start, start);
                 self.parents_endings = endings;

@@ -43,6 +43,12 @@ impl Group {
         self.bytes_since_snapshot += bytes;
     }
 
+    /// Puts the next snapshot off, since so many bytes that have been applied are as good as one.
+    pub fn count_as_snapshot(&mut self, bytes: u64) {
+        self.bytes_since_snapshot = self.bytes_since_snapshot.saturating_sub(bytes);
+        self.snapshot_bytes += bytes;
+    }
+
     /// Saves the owner's `state`, which must be as of [`applied`](Self::applied).
     pub fn save_snapshot(&mut self, state: &impl Serialize) {
         assert!(self.restored.is_none(), "the owner has yet to be given the last snapshot");

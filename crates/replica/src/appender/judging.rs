@@ -94,7 +94,7 @@ impl Appender {
             if draft.has_key_seq_header {
                 once::check_headers(batch, expected_seq)?;
             }
-            let numbers_of = |key: &[u8]| self.keys_ahead.get(key, &state.keys);
+            let numbers_of = |key: &[u8]| self.keys_ahead.get(state.keys.key(key), &state.keys);
             let drafting = draft.drafting(self.drafts, &numbers_of, around);
             self.stamper.claims.admit_native(batch, (slots, &state.slots), drafting)?;
         }
@@ -110,7 +110,7 @@ impl Appender {
         around: &Surroundings<'_>,
     ) -> Result<Placement, AckStatus> {
         check(batch, spec, draft)?;
-        let numbers_of = |key: &[u8]| self.keys_ahead.get(key, &state.keys);
+        let numbers_of = |key: &[u8]| self.keys_ahead.get(state.keys.key(key), &state.keys);
         let drafting = draft.drafting(self.drafts, &numbers_of, around);
         self.stamper.place(batch, (spec, &state.slots), drafting)
     }

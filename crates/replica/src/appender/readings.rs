@@ -19,7 +19,7 @@ impl Appender {
         draft: &Draft<'_>,
         state: &State,
     ) -> (Verdict, Option<Span>) {
-        let known = self.keys_ahead.get(record.key, &state.keys);
+        let known = self.keys_ahead.get(state.keys.key_with_hash(record.key, record.hash), &state.keys);
         (Verdict::of(record, key_seq, known, draft.terms), known)
     }
 
@@ -29,7 +29,7 @@ impl Appender {
         &mut self,
         (record, key_seq): (&PackedRecord<'a>, u64),
         (verdict, known): (Verdict, Option<Span>),
-        draft: &mut Draft<'_>,
+        (draft, state): (&mut Draft<'_>, &State),
     ) -> Option<PackedRecord<'a>> {
         self.verdicts.add(record.key, verdict);
         match verdict {
@@ -39,7 +39,8 @@ impl Appender {
                 if span.precedes_a_loss() {
                     draft.after_a_loss.note(draft.block.next_record(), reading);
                 }
-                self.keys_ahead.set((self.drafts, draft.likely_records), record.key, span);
+                let key = state.keys.key_with_hash(record.key, record.hash);
+                self.keys_ahead.set((self.drafts, draft.likely_records), (key, span), &state.keys);
                 Some(PackedRecord {
                     jumps: verdict == Verdict::AfterAGap,
                     numbering: Numbering::PLAIN,
@@ -75,7 +76,7 @@ impl Appender {
             self.load.has_refused_keys = true;
             return Some(Skip::NoRoomForKey);
         }
-        if let Some(stored) = self.settle((record, key_seq), (verdict, known), draft) {
+        if let Some(stored) = self.settle((record, key_seq), (verdict, known), (draft, state)) {
             self.push(draft, (&stored, sent_bytes), (spec, state), around);
         }
         if verdict == Verdict::Early && known.is_none() {

@@ -44,7 +44,7 @@ impl Appender {
                 if let Some(key_seq) = record.key_seq {
                     let judged = self.judge(&record, key_seq, draft, state);
                     assert!(judged.0 != Verdict::Early, "the stamper refuses such a batch");
-                    let Some(stored) = self.settle((&record, key_seq), judged, draft) else {
+                    let Some(stored) = self.settle((&record, key_seq), judged, (draft, state)) else {
                         marks::reached("a repeated key_seq left a hole");
                         self.stamper.stamp(placement.batch.slot, &state.slots);
                         draft.block.skip_to(draft.block.next_record() + 1);
@@ -81,7 +81,7 @@ impl Appender {
             let Some(key_seq) = record.key_seq else { continue };
             let judged @ (Verdict::Passed, _) = self.judge(&record, key_seq, draft, state) else { continue };
             if !draft.terms.acknowledges_passed(&record)
-                && let Some(kept) = self.settle((&record, key_seq), judged, draft)
+                && let Some(kept) = self.settle((&record, key_seq), judged, (draft, state))
             {
                 self.push(draft, (&kept, sent_bytes), (spec, state), around);
             }

@@ -2,11 +2,13 @@
 
 use std::collections::VecDeque;
 
-use super::{KeyTable, Span};
+use super::bucket::Bucket;
+use super::rows::Rows;
+use super::{Key, KeyTable, Row, Span};
 
-/// What the keys of a leader's entries in flight have had. Each draft that has any has a small table, which goes once it is applied.
+/// What the keys of a leader's entries in flight have had. Each draft that has any has a bucket, which goes once it is applied.
 #[derive(Default)]
-pub(crate) struct KeysAhead(VecDeque<(u64, KeyTable)>);
+pub(crate) struct KeysAhead(VecDeque<(u64, Bucket)>);
 
 impl KeysAhead {
     pub fn is_empty(&self) -> bool {
@@ -14,16 +16,25 @@ impl KeysAhead {
     }
 
     /// What a key will have had once the `committed` table has those entries too.
-    pub fn get(&self, key: &[u8], committed: &KeyTable) -> Option<Span> {
-        self.0.iter().rev().find_map(|(_, table)| table.get(key)).or_else(|| committed.get(key))
+    #[inline]
+    pub fn get(&self, key: Key<'_>, committed: &KeyTable) -> Option<Span> {
+        let ahead = self.0.iter().rev().find_map(|(_, it)| Some(it.rows.row_at(it.find(key)?).span));
+        ahead.or_else(|| committed.numbers_of(key))
     }
 
     /// Notes a key's numbers in the latest `draft`, which may have about so many records.
-    pub fn set(&mut self, (draft, records): (u64, usize), key: &[u8], span: Span) {
+    #[inline]
+    pub fn set(
+        &mut self,
+        (draft, records): (u64, usize),
+        (key, span): (Key<'_>, Span),
+        committed: &KeyTable,
+    ) {
         if self.0.back().is_none_or(|(last, _)| *last < draft) {
-            self.0.push_back((draft, KeyTable::with_room_for(records)));
+            self.0.push_back((draft, Bucket::new(Rows::with_room_for(records), records, &committed.hasher)));
         }
-        self.0.back_mut().expect("the draft has a table").1.replace(key, span, 0);
+        let (_, bucket) = self.0.back_mut().expect("the draft has a bucket");
+        bucket.put(key, bucket.find(key), Row::new(key.bytes, span, 0, 0), &committed.hasher);
     }
 
     /// The committed table has all the drafts up to this one.

@@ -1,85 +1,136 @@
 //! The first and last `key_seq` delivered for each key, by which the [rule] judges its readings.
 //!
-//! A fleet has millions of keys and every replica holds its share, so the rows lie end to end in [pages], and the
-//! [index] holds only their places. A key costs its own length and at most 24 bytes, or 30 if its numbers need over 32 bits.
+//! A fleet has millions of keys and every replica holds its share. They are kept in small [buckets], each for a range of
+//! their stream's hashes. So a reshard [hands on](handover) whole buckets, and no insert works on more than one.
+//! A key costs its own length and at most 24 bytes, or 31 if some numbers need over 32 bits.
 
 mod ahead;
+mod bucket;
+mod buckets;
 mod delivery;
-mod index;
-mod pages;
+mod handover;
+mod legacy;
 mod row;
+mod rows;
 mod rule;
 mod stored;
 #[cfg(test)]
 mod tests;
 mod verdicts;
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tidelog_block::Block;
-use tidelog_protocol::{Offset, Records, SavedOf, Timestamp};
+use tidelog_protocol::{HashFunction, KeyHash, KeyedHasher, Offset, Records, SavedOf, Timestamp};
 
 pub(crate) use self::ahead::KeysAhead;
+use self::bucket::Bucket;
+pub(crate) use self::bucket::Key;
+use self::buckets::Size;
 pub(crate) use self::delivery::{AfterALoss, Delivery};
-use self::index::{Hash, Index};
-use self::pages::Pages;
-use self::row::rows;
+pub(crate) use self::handover::{Handover, piece_of};
 pub(crate) use self::row::{Row, Span, second_of};
 pub(crate) use self::rule::Terms;
 pub use self::rule::Verdict;
 pub use self::verdicts::Verdicts;
 use crate::places::LOOKUPS_AT_ONCE;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct KeyTable {
-    pages: Pages,
-    index: Index,
+    /// In the order of their hashes. Together they have all.
+    buckets: Vec<Bucket>,
+    /// The first hash of each bucket but the first.
+    cuts: Vec<KeyHash>,
+    hash: HashFunction,
+    hasher: KeyedHasher,
+    size: Size,
+    last_serial: u32,
     /// The latest second in any row. It never goes back, so a key that expired and began again outranks its old self.
     clock: u32,
     /// While a leader is copying the table to children, the place of each row that has changed since.
-    changes: Option<Vec<u32>>,
+    changes: Option<Vec<Place>>,
     /// How many records it has taken in since it was loaded.
     saved_count: u64,
 }
 
+/// Where a row is, unless its bucket has been replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Place {
+    hash: KeyHash,
+    serial: u32,
+    at: u32,
+}
+
+/// An older release's entries split no bucket, since its sealed files have all rows in the order in which their keys came.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Layout {
+    InBuckets,
+    InOneBucket,
+}
+
+impl Default for KeyTable {
+    fn default() -> Self {
+        let (cuts, hash, hasher, size, last_serial, clock, changes, saved_count) = Default::default();
+        Self {
+            buckets: vec![Bucket::default()],
+            cuts,
+            hash,
+            hasher,
+            size,
+            last_serial,
+            clock,
+            changes,
+            saved_count,
+        }
+    }
+}
+
 impl KeyTable {
-    fn with_room_for(keys: usize) -> Self {
-        let mut table = Self { pages: Pages::with_room_for(keys), ..Self::default() };
-        table.index.rebuild(&table.pages, keys);
-        table
+    /// Tells a table that is new, or has just been loaded, how its stream places keys.
+    pub fn hash_by(&mut self, hash: HashFunction) {
+        self.hash = hash;
+    }
+
+    pub fn hash_function(&self) -> HashFunction {
+        self.hash
+    }
+
+    #[inline]
+    pub fn key<'a>(&self, key: &'a [u8]) -> Key<'a> {
+        self.key_with_hash(key, self.hash.hash(key))
+    }
+
+    /// A record that has a `key_seq` has its key's own hash.
+    #[inline]
+    pub fn key_with_hash<'a>(&self, key: &'a [u8], hash: KeyHash) -> Key<'a> {
+        Key::new(key, hash, &self.hasher)
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Span> {
-        Some(self.find(self.index.hash(key), key)?.1.span)
+        self.numbers_of(self.key(key))
+    }
+
+    #[inline]
+    fn numbers_of(&self, key: Key<'_>) -> Option<Span> {
+        let bucket = &self.buckets[self.position(key.hash)];
+        Some(bucket.rows.row_at(bucket.find(key)?).span)
     }
 
     /// Starts loading the rows of those records that have a `key_seq`.
     pub fn warm<'a>(&self, batches: impl Iterator<Item = Records<'a>>) {
-        if self.is_empty() {
-            return;
+        if !self.is_empty() {
+            let records = batches.flat_map(Records::sound).filter(|(record, _)| record.key_seq.is_some());
+            let keys = records.map(|(record, _)| self.key_with_hash(record.key, record.hash));
+            in_batches(keys, |keys| self.warm_batch(keys.iter().copied()));
         }
-        let mut keys = Batch::new();
-        for records in batches {
-            for (record, _) in records.sound() {
-                if record.key_seq.is_some() {
-                    keys.push(record.key);
-                }
-                if keys.len() == LOOKUPS_AT_ONCE {
-                    self.warm_batch(keys.drain(..));
-                }
-            }
-        }
-        self.warm_batch(keys.drain(..));
     }
 
     /// Nearly every lookup misses the cache twice. Begun together, the misses overlap.
-    fn warm_batch<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) -> Batch<Hash> {
-        let hashes =
-            Batch::from_iter(keys.map(|key| self.index.hash(key)).inspect(|it| self.index.warm(*it)));
-        hashes.iter().filter_map(|hash| self.index.find(*hash, Some)).for_each(|it| self.pages.warm(it));
-        hashes
+    #[inline]
+    fn warm_batch<'a>(&self, keys: impl Iterator<Item = Key<'a>> + Clone) {
+        let buckets = Batch::from_iter(keys.clone().map(|key| &self.buckets[self.position(key.hash)]));
+        keys.clone().zip(&buckets).for_each(|(key, bucket)| bucket.warm_index(key));
+        keys.zip(&buckets).for_each(|(key, bucket)| bucket.warm_row(key));
     }
 
     /// Takes in a committed block's delivered readings, which its leader has judged. Only their frames are read, and no row is printed.
@@ -95,39 +146,37 @@ impl KeyTable {
                     if numbered.is_empty() {
                         numbered.reserve(block.count());
                     }
-                    numbered.push((record.key, Delivery::in_log(&saved, key_seq, after_a_loss)));
+                    let key = self.key_with_hash(record.key, record.hash);
+                    numbered.push((key, Delivery::in_log(&saved, key_seq, after_a_loss)));
                 }
             },
         );
         walked.expect("a committed block is damaged");
+        let layout = if after_a_loss.is_some() { Layout::InBuckets } else { Layout::InOneBucket };
         for numbered in numbered.chunks(LOOKUPS_AT_ONCE) {
-            let hashes = self.warm_batch(numbered.iter().map(|(key, ..)| *key));
-            numbered.iter().zip(&hashes).for_each(|(reading, hash)| self.save(*hash, *reading));
+            self.warm_batch(numbered.iter().map(|(key, _)| *key));
+            numbered.iter().for_each(|(key, reading)| self.save(*key, *reading, layout));
         }
         kept
     }
 
     #[inline]
-    fn save(&mut self, hash: Hash, reading @ (key, Delivery { key_seq, digest, .. }): (&[u8], Delivery)) {
+    fn save(&mut self, key: Key<'_>, reading: Delivery, layout: Layout) {
         self.saved_count += 1;
-        match self.index.find(hash, Some).zip(digest) {
-            Some((place, digest)) if self.pages.advance(place, (key, key_seq, digest), self.clock) => {
-                self.changes.iter_mut().for_each(|changes| changes.push(place))
-            }
-            _ => self.rewrite(hash, reading),
+        let position = self.position(key.hash);
+        let bucket = &mut self.buckets[position];
+        if let Some((at, digest)) = bucket.find(key).zip(reading.digest)
+            && bucket.rows.advance(at, (reading.key_seq, digest), self.clock)
+        {
+            let place = Place { hash: key.hash, serial: bucket.serial, at };
+            return self.changes.iter_mut().for_each(|changes| changes.push(place));
         }
-    }
-
-    fn rewrite(&mut self, hash: Hash, (key, reading): (&[u8], Delivery)) {
         // The block's date is from its leader's clock, which may be wrong. So the row waits for the cluster's.
         let (saved_in_second, is_undated) = (self.clock, true);
-        self.update(hash, key, |old| {
+        self.update(key, layout, |old| {
             let known = old.map(|row| row.span);
-            debug_assert!(
-                known.is_none_or(|known| known.last < reading.key_seq),
-                "a key's delivered numbers rise"
-            );
-            Row { key, span: Span::after(known, reading), saved_in_second, is_undated }
+            debug_assert!(known.is_none_or(|it| it.last < reading.key_seq), "a key's delivered numbers rise");
+            Row { key: key.bytes, span: Span::after(known, reading), saved_in_second, is_undated }
                 .unless_outranked_by(old)
         });
     }
@@ -136,66 +185,75 @@ impl KeyTable {
         self.saved_count
     }
 
-    /// Takes in rows from a parent. Of two rows for a key the later wins, so order does not matter.
-    pub fn inherit(&mut self, encoded: &[u8]) {
-        in_batches(rows(encoded), |rows| {
-            for (row, hash) in rows.iter().zip(&self.warm_batch(rows.iter().map(|row| row.key))) {
+    fn inherit_rows<'a>(&mut self, rows: impl Iterator<Item = Row<'a>>, layout: Layout) {
+        in_batches(rows, |rows| {
+            let keys = Batch::from_iter(rows.iter().map(|row| self.key(row.key)));
+            self.warm_batch(keys.iter().copied());
+            for (row, key) in rows.iter().zip(&keys) {
                 self.clock = self.clock.max(row.saved_in_second);
-                self.update(*hash, row.key, |old| row.unless_outranked_by(old));
+                self.update(*key, layout, |old| row.unless_outranked_by(old));
             }
         });
     }
 
     /// Gives a key these numbers, whatever it had, and a rank of at least this second.
     pub fn replace(&mut self, key: &[u8], span: Span, second: u32) {
-        self.update(self.index.hash(key), key, |old| {
+        self.update(self.key(key), Layout::InBuckets, |old| {
             let saved_in_second = old.map_or(second, |old| old.saved_in_second.max(second));
             Row { key, span, saved_in_second, is_undated: true }
         });
     }
 
     #[inline]
-    fn update<'a>(&mut self, hash: Hash, key: &'a [u8], new: impl FnOnce(Option<Row<'_>>) -> Row<'a>) {
-        let (old_place, old) = self.find(hash, key).unzip();
-        let row = new(old);
-        let place = self.pages.put(old_place, row);
-        if old_place != Some(place) {
-            self.index.point(hash, old_place, place, &self.pages);
+    fn update<'a>(&mut self, key: Key<'a>, layout: Layout, new: impl FnOnce(Option<Row<'_>>) -> Row<'a>) {
+        let position = self.position(key.hash);
+        let bucket = &self.buckets[position];
+        let (old_place, bytes_before) = (bucket.find(key), bucket.rows.encoded_bytes());
+        let row = new(old_place.map(|place| bucket.rows.row_at(place)));
+        if !self.put(position, key, old_place, row) {
+            self.replace_buckets(position..position + 1, [self.buckets[position].rows.widened()], &[]);
+            self.put(position, key, self.buckets[position].find(key), row);
         }
-        self.changes.iter_mut().for_each(|changes| changes.push(place));
+        if old_place.is_none() && layout == Layout::InBuckets {
+            self.split_if_full(position, bytes_before);
+        }
     }
 
+    /// Says whether the row has fitted its bucket's form.
     #[inline]
-    fn find(&self, hash: Hash, key: &[u8]) -> Option<(u32, Row<'_>)> {
-        self.index.find(hash, |place| Some((place, self.row_at(place).filter(|row| row.key == key)?)))
+    fn put(&mut self, position: usize, key: Key<'_>, old_place: Option<u32>, row: Row<'_>) -> bool {
+        let bucket = &mut self.buckets[position];
+        self.size.remove(bucket);
+        let place = bucket.put(key, old_place, row, &self.hasher);
+        self.size.add(bucket);
+        if let Some((changes, at)) = self.changes.as_mut().zip(place) {
+            changes.push(Place { hash: key.hash, serial: bucket.serial, at });
+        }
+        place.is_some()
     }
 
     /// Dates the undated rows `now`, and forgets the keys that have been `silent_since` before then.
     pub fn sweep(&mut self, now: Timestamp, silent_since: Timestamp) {
         self.clock = self.clock.max(second_of(now));
-        std::mem::take(&mut self.pages).drain(|row| {
-            let saved_in_second = if row.is_undated { self.clock } else { row.saved_in_second };
-            let row = Row { saved_in_second, is_undated: false, ..row };
-            if !row.is_older_than(silent_since) {
-                self.pages.put(None, row);
-            }
-        });
-        self.pages.shrink_to_fit();
-        self.index.rebuild(&self.pages, 0);
-        self.changes = None;
+        for position in 0..self.buckets.len() {
+            let dated = self.buckets[position].rows.iter().map(|(_, row)| {
+                let saved_in_second = if row.is_undated { self.clock } else { row.saved_in_second };
+                Row { saved_in_second, is_undated: false, ..row }
+            });
+            let rows = dated.filter(|row| !row.is_older_than(silent_since)).collect();
+            self.replace_buckets(position..position + 1, [rows], &[]);
+        }
+        self.join_small_buckets();
     }
 
     /// Any of the numbers of the keys that are `affected` may be of a record that is lost.
     pub fn note_gap(&mut self, affected: impl Fn(&[u8]) -> bool) {
-        let (mut place, end, mut key) = (0, self.end(), Vec::new());
-        while place < end {
-            let (row, length) = self.rows_in(place..end).next().expect("rows fill their places");
-            if let Some(row) = row.filter(|row| affected(row.key)) {
-                row.key.clone_into(&mut key);
-                let row = row.after_a_gap().with_key(&key);
-                self.update(self.index.hash(&key), &key, |_| row);
+        for position in 0..self.buckets.len() {
+            let rows = self.buckets[position].rows.clone();
+            for (place, row) in rows.iter().filter(|(_, row)| affected(row.key)) {
+                let has_fitted = self.put(position, self.key(row.key), Some(place), row.after_a_gap());
+                assert!(has_fitted, "its last number and its date are as they were");
             }
-            place += length;
         }
     }
 
@@ -214,49 +272,32 @@ impl KeyTable {
     }
 
     /// The places of the rows that have changed, in order, with repeats.
-    pub fn changes(&self) -> &[u32] {
+    fn changes(&self) -> &[Place] {
         self.changes.as_deref().unwrap_or_default()
     }
 
-    /// `None` if that row has moved to a later place, which is then among the [changes](Self::changes).
+    /// `None` if that row has a later place, which is then among the [changes](Self::changes).
     #[inline]
-    pub fn row_at(&self, place: u32) -> Option<Row<'_>> {
-        self.pages.row_at(place)
-    }
-
-    /// The rows between two places, as [`row_at`](Self::row_at) gives them, and how many places each takes.
-    pub fn rows_in(&self, places: Range<usize>) -> impl Iterator<Item = (Option<Row<'_>>, usize)> {
-        let mut reached = places.start;
-        self.pages
-            .walk(places)
-            .map(move |(places, row)| (row, places.end - std::mem::replace(&mut reached, places.end)))
+    fn row_at(&self, place: Place) -> Option<Row<'_>> {
+        let bucket = &self.buckets[self.position(place.hash)];
+        (bucket.serial == place.serial).then(|| bucket.rows.row_at(place.at))
     }
 
     pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
-        self.pages.rows().map(|(_, row)| row)
-    }
-
-    /// The place that follows its last row.
-    pub fn end(&self) -> usize {
-        self.pages.end()
+        self.buckets.iter().flat_map(|bucket| bucket.rows.iter()).map(|(_, row)| row)
     }
 
     pub fn len(&self) -> usize {
-        self.pages.count()
+        self.size.count
     }
 
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }
 
-    /// The size of its rows in pieces or in a file.
+    /// The size of its rows in a sealed file.
     pub fn encoded_bytes(&self) -> usize {
-        self.pages.encoded_bytes()
-    }
-
-    /// About the same for the rows in so many places.
-    pub fn encoded_bytes_in(&self, places: usize) -> usize {
-        (places * self.encoded_bytes()).div_ceil(self.end().max(1))
+        self.size.encoded_bytes
     }
 
     pub fn mean_row_bytes(&self) -> usize {
@@ -266,19 +307,20 @@ impl KeyTable {
     #[cfg(test)]
     pub fn encoded(&self) -> Vec<u8> {
         let mut encoded = Vec::new();
-        self.rows().for_each(|row| row.write(&mut encoded));
+        self.buckets.iter().for_each(|bucket| bucket.rows.write(&mut encoded));
         encoded
     }
 
+    /// It frees each bucket as it goes, since the table may be much of the node's memory.
     pub fn into_encoded(self) -> Bytes {
-        drop(self.index);
-        let mut encoded = Vec::with_capacity(self.pages.encoded_bytes());
-        self.pages.drain(|row| row.write(&mut encoded));
+        let mut encoded = Vec::with_capacity(self.encoded_bytes());
+        self.buckets.into_iter().for_each(|bucket| bucket.rows.write(&mut encoded));
         encoded.into()
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.pages.memory_bytes() + self.index.memory_bytes() + size_of_val(self.changes())
+        let directory_bytes = self.cuts.capacity() * (size_of::<KeyHash>() + size_of::<Bucket>());
+        self.size.memory_bytes + directory_bytes + size_of_val(self.changes())
     }
 }
 
@@ -287,12 +329,12 @@ type Batch<T> = SmallVec<[T; LOOKUPS_AT_ONCE]>;
 #[inline]
 fn in_batches<T>(items: impl Iterator<Item = T>, mut take: impl FnMut(&[T])) {
     let mut batch = Batch::new();
-    for item in items {
+    items.for_each(|item| {
         batch.push(item);
         if batch.len() == LOOKUPS_AT_ONCE {
             take(&batch);
             batch.clear();
         }
-    }
+    });
     take(&batch);
 }

@@ -17,12 +17,12 @@ use tidelog_protocol::{READINGS_AFTER_A_LOSS, Timestamp};
 
 use super::Delivery;
 
-const HEADER_BYTES: usize = 22;
+pub(super) const HEADER_BYTES: usize = 22;
 pub(super) const UNDATED: u16 = 1 << 15;
-pub(super) const PRECEDES_A_LOSS: u16 = 1 << 14;
-const HAS_DIGEST: u16 = 1 << 12;
+const PRECEDES_A_LOSS: u16 = 1 << 14;
+pub(super) const HAS_DIGEST: u16 = 1 << 12;
 const LEFT_AFTER_A_LOSS_AT: u32 = 24;
-const LENGTH: u16 = HAS_DIGEST - 1;
+pub(super) const LENGTH: u16 = HAS_DIGEST - 1;
 
 /// The numbers that one key has had since its latest gap. Every number from the first to the last has been delivered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,16 +116,29 @@ impl<'a> Row<'a> {
     }
 
     #[inline]
-    pub(super) fn flags(&self) -> u16 {
-        (UNDATED * u16::from(self.is_undated)) | (PRECEDES_A_LOSS * u16::from(self.span.precedes_a_loss()))
+    pub(super) fn head(&self) -> u16 {
+        let flag = |bit, is_set| bit * u16::from(is_set);
+        self.key.len() as u16
+            | flag(UNDATED, self.is_undated)
+            | flag(PRECEDES_A_LOSS, self.span.precedes_a_loss())
+            | flag(HAS_DIGEST, self.span.digest.is_some())
     }
 
-    pub fn write(&self, mut out: impl BufMut) {
+    #[inline]
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.header());
+        out.extend_from_slice(self.key);
+    }
+
+    #[inline]
+    pub(super) fn header(&self) -> [u8; HEADER_BYTES] {
+        let mut header = [0; HEADER_BYTES];
+        let mut out = &mut header[..];
         out.put_u64_le(self.span.front());
         out.put_u64_le(self.span.last);
         out.put_u32_le(self.saved_in_second);
-        out.put_u16_le(self.key.len() as u16 | self.flags() | self.span.digest.map_or(0, |_| HAS_DIGEST));
-        out.put_slice(self.key);
+        out.put_u16_le(self.head());
+        header
     }
 
     /// The same, where later records of its key may have been lost.

@@ -1,43 +1,38 @@
 //! A key table in a snapshot.
 //!
 //! ```text
-//! clock | one byte | the seconds of its dates | its pages
-//! clock | rows, as sealed files have them                     before cluster version 4, and while the table is empty
+//! clock | one byte | the cuts between its buckets | their rows
+//! clock | one byte | the seconds of its dates | its pages      in cluster versions 4 and 5
+//! clock | rows, as sealed files have them                      before those, and while the table is one empty bucket
 //! ```
 //!
 //! The clock is kept since, after an expiry, no row shows it, and every replica must stamp alike.
 
 use std::fmt;
 
+use bytes::Bytes;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tidelog_protocol::KeyHash;
 
-use super::{KeyTable, Pages};
+use super::rows::Rows;
+use super::{KeyTable, legacy};
 
 /// No row is as short as these.
-const PAGES_FOLLOW: &[u8] = &[2];
-const PAGES_WITHOUT_DIGESTS_FOLLOW: &[u8] = &[1];
-
-/// Is written in one go, where a plain slice would be written byte by byte.
-struct Whole<'a>(&'a [u8]);
-
-impl Serialize for Whole<'_> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(self.0)
-    }
-}
+const BUCKETS_FOLLOW: &[u8] = &[2];
+const PAGES_FOLLOW: &[u8] = &[1];
 
 impl Serialize for KeyTable {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if self.is_empty() {
-            return (self.clock, Whole(&[])).serialize(serializer);
+        if self.is_empty() && self.cuts.is_empty() {
+            return (self.clock, Bytes::new()).serialize(serializer);
         }
-        let (seconds, pages) = self.pages.parts();
-        let pages = Vec::from_iter(pages.iter().map(|page| Whole(page)));
-        (self.clock, Whole(PAGES_FOLLOW), (seconds, pages)).serialize(serializer)
+        let rows = Vec::from_iter(self.buckets.iter().map(|it| &it.rows));
+        (self.clock, Bytes::from_static(BUCKETS_FOLLOW), (&self.cuts, rows)).serialize(serializer)
     }
 }
 
+/// It must then be [given](KeyTable::hash_by) its stream's hash function.
 impl<'de> Deserialize<'de> for KeyTable {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         deserializer.deserialize_tuple(3, Fields)
@@ -58,12 +53,13 @@ impl<'de> Visitor<'de> for Fields {
         let mut table =
             KeyTable { clock: fields.next_element()?.ok_or_else(missing)?, ..KeyTable::default() };
         match fields.next_element()?.ok_or_else(missing)? {
-            form @ (PAGES_FOLLOW | PAGES_WITHOUT_DIGESTS_FOLLOW) => {
-                let (seconds, pages): (_, Vec<&[u8]>) = fields.next_element()?.ok_or_else(missing)?;
-                let load =
-                    if form == PAGES_FOLLOW { Pages::from_parts } else { Pages::from_parts_without_digests };
-                table.pages = load(seconds, &pages);
-                table.index.rebuild(&table.pages, 0);
+            BUCKETS_FOLLOW => {
+                let (cuts, rows): (Vec<KeyHash>, Vec<Rows>) = fields.next_element()?.ok_or_else(missing)?;
+                table.replace_buckets(0..1, rows, &cuts);
+            }
+            PAGES_FOLLOW => {
+                let (seconds, pages): (Vec<u32>, Vec<&[u8]>) = fields.next_element()?.ok_or_else(missing)?;
+                table.replace_buckets(0..1, [legacy::rows_of(&seconds, &pages)], &[]);
             }
             rows => table.inherit(rows),
         }

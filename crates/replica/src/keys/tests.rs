@@ -1,14 +1,18 @@
 use std::collections::BTreeMap;
 
 use tidelog_block::pack_records;
-use tidelog_protocol::{KeyHash, Numbering, Record, codec};
+use tidelog_protocol::{HashRange, Numbering, Record, codec};
 
+use super::row::rows;
 use super::*;
 
 const READING: Record<'static> = Record::new(KeyHash(0), b"van-7", b"");
 
 fn save(table: &mut KeyTable, second: u64, key: &str, key_seq: u64) {
-    let record = Record { key_seq: Some(key_seq), ..Record::new(KeyHash(0), key.as_bytes(), b"") };
+    let record = Record {
+        key_seq: Some(key_seq),
+        ..Record::new(table.hash.hash(key.as_bytes()), key.as_bytes(), b"")
+    };
     table.add(
         &Block::parse(pack_records(0, Timestamp(second * 1000), None, [record])).unwrap(),
         Some(&Default::default()),
@@ -29,7 +33,7 @@ fn a_key_precedes_a_loss_for_many_readings_and_a_gap_is_not_called_saved() {
     let mut table = KeyTable::default();
     save(&mut table, 0, "van-7", 5);
     let (mut heir, mut row) = (KeyTable::default(), Vec::new());
-    table.row_at(0).unwrap().after_a_loss().write(&mut row);
+    table.rows().next().unwrap().after_a_loss().write(&mut row);
     heir.inherit(&row);
     assert_eq!(heir.get(b"van-7"), saved(5..=5).map(|it| Span { left_after_a_loss: u8::MAX, ..it }));
     save(&mut heir, 0, "van-7", 9);
@@ -166,11 +170,8 @@ fn row(key: &[u8], last: u64, second: u32) -> Vec<u8> {
 fn a_key_costs_its_length_and_24_bytes_at_every_size() {
     let mut table = KeyTable::default();
     for count in 1..=500_000 {
-        table.inherit(&row(
-            format!("van-{count:012}").as_bytes(),
-            4_000_000_000,
-            1_800_000_000 + count % 100,
-        ));
+        let key = format!("van-{count:012}");
+        table.inherit(&piece_of(&row(key.as_bytes(), 4_000_000_000, 1_800_000_000 + count % 100)));
         assert!(count < 20_000 || table.memory_bytes() <= (16 + 24) * count as usize, "at {count} keys");
     }
 }
@@ -179,24 +180,19 @@ fn a_key_costs_its_length_and_24_bytes_at_every_size() {
 #[test]
 fn rows_that_widen_keep_their_numbers_through_a_snapshot_a_copy_and_a_sweep() {
     let (mut table, mut model) = (KeyTable::default(), BTreeMap::new());
-    let (mut child, mut base) = (KeyTable::default(), 0);
+    let (mut child, mut handover) = (KeyTable::default(), None);
     for step in 0..100_000_u32 {
         if step == 30_000 {
             table.note_changes(true);
-            base = table.end();
+            handover = Some(Handover::begin(&table, HashRange::ALL));
         }
         let van = step.wrapping_mul(0x9e37_79b9) % 9000;
         let key = format!("{van:0>width$}", width = if van % 100 == 0 { 1024 } else { 0 }).into_bytes();
         let bytes = row(&key, u64::from(step) << (van % 3 * 8), step);
-        table.inherit(&bytes);
+        table.inherit(&piece_of(&bytes));
         model.insert(key, bytes);
     }
-    let changed = table.changes().iter().map(|place| table.row_at(*place));
-    for row in table.rows_in(0..base).map(|(row, _)| row).chain(changed).flatten() {
-        let mut bytes = Vec::new();
-        row.write(&mut bytes);
-        child.inherit(&bytes);
-    }
+    child.inherit(&handover.unwrap().piece(0, usize::MAX, &table).encoded);
     let restore = || codec::decode::<KeyTable>(&codec::encode(&table)).unwrap();
     let mut swept = restore();
     swept.sweep(Timestamp(0), Timestamp(0));
@@ -209,20 +205,136 @@ fn rows_that_widen_keep_their_numbers_through_a_snapshot_a_copy_and_a_sweep() {
     }
 }
 
-#[test]
-fn a_copy_in_pieces_ends_where_the_table_did_though_it_has_grown() {
-    for count in 600..800 {
-        let (mut table, mut base) = (KeyTable::default(), 0);
-        for van in 0..count + 2 {
-            base = if van == count { table.end() } else { base };
-            table.inherit(&row(format!("van-{van:08}").as_bytes(), 1, 0));
+fn van(number: u64) -> Vec<u8> {
+    format!("van-{number:08}").into_bytes()
+}
+
+fn fleet(vans: impl Iterator<Item = u64>) -> KeyTable {
+    let mut table = KeyTable::default();
+    table.inherit(&piece_of(&Vec::from_iter(vans.flat_map(|it| row(&van(it), 1, 0)))));
+    table
+}
+
+fn contents(table: &KeyTable, hashes: HashRange) -> BTreeMap<&[u8], Span> {
+    let own = table.rows().filter(|row| hashes.contains(table.hash.hash(row.key)));
+    own.inspect(|row| assert_eq!(table.get(row.key), Some(row.span))).map(|row| (row.key, row.span)).collect()
+}
+
+/// Hands some hashes on, while `write` changes the parent between the first pieces.
+fn hand_on(
+    parent: &mut KeyTable,
+    child: &mut KeyTable,
+    (hashes, max_bytes): (HashRange, usize),
+    write: impl Fn(&mut KeyTable, u64),
+) {
+    parent.note_changes(true);
+    let (handover, mut reached) = (Handover::begin(parent, hashes), 0);
+    for step in 0.. {
+        if step < 20 {
+            write(parent, step);
         }
-        let (mut reached, mut sent) = (0, 0);
-        while let Some((_, length)) = table.rows_in(reached..base).next() {
-            (reached, sent) = (reached + length, sent + 1);
+        let piece = handover.piece(reached, max_bytes, parent);
+        child.inherit(&piece.encoded);
+        if std::mem::replace(&mut reached, piece.to) == piece.to && step >= 20 {
+            break;
         }
-        assert_eq!((reached, sent), (base, count));
     }
+    assert_eq!((handover.base_bytes_from(reached), handover.changes_from(reached, parent).len()), (0, 0));
+}
+
+#[test]
+fn a_child_gets_just_its_keys_though_buckets_split_and_widen_on_the_way() {
+    let (left, right) = HashRange::ALL.split_at(KeyHash(u64::MAX / 3)).unwrap();
+    for stream in [(left, 5000), (right, 50_000), (right, 100_000), (HashRange::ALL, 1 << 20)] {
+        let (mut parent, mut child) = (fleet(0..20_000), KeyTable::default());
+        // The second stream is a new leader's.
+        for from in [20_000, 40_000] {
+            hand_on(&mut parent, &mut child, stream, |parent, step| {
+                let new = (from + step * 1000..).take(1000).map(|it| row(&van(it), 1, 0));
+                let old = (0..3).map(|it| row(&van(step * 7 + it), from << (step / 18 * 30), 0));
+                parent.inherit(&piece_of(&Vec::from_iter(new.chain(old).flatten())));
+            });
+            assert!(contents(&child, HashRange::ALL) == contents(&parent, stream.0));
+        }
+    }
+}
+
+#[test]
+fn a_split_hands_on_all_but_one_bucket_whole_and_a_merge_leaves_no_scraps() {
+    let mut table = fleet(0..20_000);
+    let all = table.encoded();
+    for day in 1..200 {
+        let halves = <[_; 2]>::from(HashRange::ALL.split_at(KeyHash(u64::MAX / 200 * day)).unwrap());
+        let mut merged = KeyTable::default();
+        for hashes in halves {
+            let mut child = KeyTable::default();
+            hand_on(&mut table, &mut child, (hashes, 128 << 10), |_, _| {});
+            child.join_small_buckets();
+            let is_inherited = |it: &&Bucket| {
+                table
+                    .buckets
+                    .iter()
+                    .any(|own| own.rows.iter().map(|it| it.1.key).eq(it.rows.iter().map(|it| it.1.key)))
+            };
+            assert!(child.buckets.iter().filter(is_inherited).count() + 1 >= child.buckets.len());
+            hand_on(&mut child, &mut merged, (hashes, 128 << 10), |_, _| {});
+        }
+        merged.join_small_buckets();
+        table = merged;
+    }
+    assert_eq!((table.len(), table.encoded_bytes()), (20_000, all.len()));
+    assert!(table.buckets.len() <= 4 * all.len() / (64 << 10));
+}
+
+#[test]
+fn a_late_copy_of_a_bucket_takes_no_row_back() {
+    let (mut parent, mut child) = (KeyTable::default(), KeyTable::default());
+    let pieces = [1, 2].map(|key_seq| {
+        save(&mut parent, 0, "van-7", key_seq);
+        Handover::begin(&parent, HashRange::ALL).piece(0, 100, &parent).encoded
+    });
+    pieces.iter().rev().for_each(|piece| child.inherit(piece));
+    assert_eq!(child.get(b"van-7"), saved(1..=2));
+}
+
+#[test]
+fn a_replica_that_has_restarted_seals_the_same_file() {
+    let (mut parent, mut table) = (fleet(0..20_000), KeyTable::default());
+    let hashes = HashRange::ALL.slices(5).nth(2).unwrap();
+    // Its buckets are all empty at the first snapshot, and their bounds still count.
+    table.inherit_bucket(HashRange::only(hashes.middle()), Default::default());
+    let restart = |table: &KeyTable| codec::decode::<KeyTable>(&codec::encode(table)).unwrap();
+    let mut restarted = restart(&table);
+    for table in [&mut table, &mut restarted] {
+        hand_on(&mut parent, table, (hashes, 5000), |_, _| {});
+    }
+    restarted = restart(&restarted);
+    for table in [&mut table, &mut restarted] {
+        table.inherit(&piece_of(&fleet(20_000..40_000).encoded()));
+    }
+    assert!(table.buckets.len() > 10 && table.into_encoded() == restarted.into_encoded());
+}
+
+#[test]
+fn an_older_releases_entries_leave_the_rows_in_the_order_of_their_keys() {
+    let (rows, mut table) =
+        (Vec::from_iter((0..10_000).flat_map(|it| row(&van(it), 1, 0))), KeyTable::default());
+    table.inherit(&rows);
+    let mut child = KeyTable::default();
+    hand_on(&mut table, &mut child, (HashRange::ALL, 1 << 20), |_, _| {});
+    assert!(child.buckets.len() > 4 && contents(&child, HashRange::ALL) == contents(&table, HashRange::ALL));
+    assert!(table.into_encoded() == rows);
+}
+
+#[test]
+fn a_bucket_that_has_stayed_full_is_tried_again_only_once_it_has_doubled() {
+    let mut table = KeyTable::default();
+    table.inherit(&fleet(0..100_000).encoded());
+    let bytes = table.encoded_bytes();
+    table.split_if_full(0, bytes - 34);
+    assert_eq!(table.buckets.len(), 1);
+    table.split_if_full(0, bytes / 2);
+    assert_eq!(table.buckets.len(), 2);
 }
 
 #[test]
@@ -241,20 +353,16 @@ fn a_row_that_has_moved_keeps_its_place_in_the_sealed_file() {
 }
 
 #[test]
-fn a_row_is_advanced_in_place_only_by_its_own_keys_next_number() {
-    let mut table = KeyTable::default();
-    save(&mut table, 0, "van-7", 5);
-    save(&mut table, 0, "van-8", u32::MAX.into());
-    save(&mut table, 0, "van-9", 1 << 40);
-    let (digest, wide) = (READING.value_digest(), table.pages.rows().last().unwrap().0);
-    for (place, own, last) in [(0, "van-7", 5), (wide, "van-9", 1 << 40)] {
-        // The index may give the row of another key whose hash is alike.
-        for (key, step, second) in [("van-1", 1, 0), ("van-", 1, 0), (own, 2, 0), (own, 1, 1)] {
-            assert!(!table.pages.advance(place, (key.as_bytes(), last + step, digest), second));
-        }
-        assert!(table.pages.advance(place, (own.as_bytes(), last + 1, 77), 0));
-        assert_eq!(table.get(own.as_bytes()), Some(Span { digest: Some(77), ..Span::from(last..=last + 1) }));
+fn a_row_is_advanced_in_place_only_by_its_next_number() {
+    for last in [5, 1 << 40] {
+        let mut table = KeyTable::default();
+        save(&mut table, 0, "van-7", last);
+        let rows = &mut table.buckets[0].rows;
+        assert!(!rows.advance(0, (last + 2, 77), 0) && !rows.advance(0, (last + 1, 77), 1));
+        assert!(rows.advance(0, (last + 1, 77), 0));
+        assert_eq!(table.get(b"van-7"), Some(Span { digest: Some(77), ..Span::from(last..=last + 1) }));
     }
-    save(&mut table, 0, "van-8", 1 << 32);
+    let mut table = KeyTable::default();
+    [u32::MAX.into(), 1 << 32].into_iter().for_each(|key_seq| save(&mut table, 0, "van-8", key_seq));
     assert_eq!(table.get(b"van-8"), saved(u32::MAX.into()..=1 << 32));
 }

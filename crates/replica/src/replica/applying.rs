@@ -29,6 +29,8 @@ pub(super) struct Applying<'a> {
     pub phase_may_have_changed: bool,
     /// What replaying them would cost beyond their stored size.
     pub key_work: u64,
+    /// The size of those that hand on a parent's tables. They cost no more to replay than a snapshot does to load.
+    pub inherited_bytes: u64,
 }
 
 impl<'a> Applying<'a> {
@@ -45,6 +47,7 @@ impl<'a> Applying<'a> {
             unpacked_bytes: 0,
             phase_may_have_changed: false,
             key_work: 0,
+            inherited_bytes: 0,
         }
     }
 
@@ -55,7 +58,10 @@ impl<'a> Applying<'a> {
             return 0;
         };
         let unpacked_before = self.unpacked_bytes;
-        let command = Command::decode(command).expect(UNREADABLE);
+        let (command_bytes, command) = (command.len(), Command::decode(command).expect(UNREADABLE));
+        if matches!(command, Command::Inherit(_)) {
+            self.inherited_bytes += command_bytes as u64;
+        }
         self.phase_may_have_changed |= !command.is_append();
         let own = self.appender.as_mut().and_then(|appender| appender.take_block(position));
         let block = own.or_else(|| committed_block(stored));

@@ -220,8 +220,9 @@ impl Replica {
         let appender = self.lead.as_mut().map(|lead| &mut lead.appender);
         let mut applying = Applying::new((self.spec.id, &mut self.state), appender, effects);
         self.group.carry_on(around, |committed| applying.take_in(committed));
-        let Applying { phase_may_have_changed, key_work, .. } = applying;
+        let Applying { phase_may_have_changed, key_work, inherited_bytes, .. } = applying;
         self.group.count_work(key_work);
+        self.group.count_as_snapshot(inherited_bytes);
         if phase_may_have_changed {
             self.is_settled = false;
             self.group.announce_commit();

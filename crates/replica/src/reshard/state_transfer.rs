@@ -18,10 +18,11 @@ use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use tidelog_consensus::Round;
-use tidelog_protocol::{FastSet, HashRange, Instant, Intent, NodeId, PartitionId, marks};
+use tidelog_protocol::{HashRange, Instant, Intent, NodeId, PartitionId, marks};
 
 use super::{Signal, Turn};
 use crate::Effect;
+use crate::keys::Handover;
 use crate::piece::{Piece, Reach, Source};
 use crate::receipts;
 use crate::slots::{SlotTable, old_batches};
@@ -48,8 +49,6 @@ const ROW_BYTES: usize = 32;
 pub(super) struct StateTransfer {
     intent: Intent,
     source: Source,
-    /// The key table's base is measured in places, and the slot table's in rows.
-    keys: Baseline,
     slots: Baseline,
     /// The serials of the receipts that there were. Later ones follow them, and none changes.
     receipts: Range<u64>,
@@ -61,7 +60,7 @@ pub(super) struct StateTransfer {
     gentle_until: Instant,
 }
 
-/// One table's size, and the number of its changes that had been noted, when the stream began.
+/// The slot table's rows, and the number of its changes that had been noted, when the stream began.
 struct Baseline {
     base: usize,
     earlier_changes: usize,
@@ -79,6 +78,7 @@ impl Baseline {
 struct Recipient {
     id: PartitionId,
     range: HashRange,
+    keys: Handover,
     /// How much of the stream it has committed.
     reached: Reach,
     /// Who answered the last piece. The first goes to every replica, and so does any that is sent again.
@@ -135,9 +135,11 @@ impl Recipient {
 
 impl StateTransfer {
     pub fn begin(intent: &Intent, turn: &mut Turn<'_>) -> Self {
+        let (keys, slots) = (&turn.state.keys, &turn.state.slots);
         let recipient = |child: &tidelog_protocol::Child| Recipient {
             id: child.id,
             range: child.range,
+            keys: Handover::begin(keys, child.range.intersection(turn.spec.range).unwrap_or(child.range)),
             reached: Reach::default(),
             leader: None,
             in_flight: None,
@@ -149,11 +151,9 @@ impl StateTransfer {
             left_before_bytes: 0,
             brake: None,
         };
-        let (keys, slots) = (&turn.state.keys, &turn.state.slots);
         Self {
             intent: intent.clone(),
             source: Source(turn.spec.id, turn.term),
-            keys: Baseline { base: keys.end(), earlier_changes: keys.changes().len() },
             slots: Baseline { base: slots.row_count(), earlier_changes: slots.changes().len() },
             receipts: turn.state.receipts.serials(),
             recipients: intent.children.iter().map(recipient).collect(),
@@ -325,7 +325,7 @@ impl StateTransfer {
         let recipient = self.recipients.iter().find(|recipient| recipient.id == child)?;
         // Once the base is across, the rest is no more than was written since the last piece.
         let base = Reach {
-            keys: self.keys.base as u64,
+            keys: recipient.keys.end_of_base(),
             slots: self.slots.base as u64,
             receipts: self.receipts.end - self.receipts.start,
         };
@@ -344,19 +344,14 @@ impl StateTransfer {
     /// On a busy partition, more rows change while a piece travels than a small last piece holds. It then gets a large one.
     fn keeps_up(&self, recipient: &Recipient, turn: &Turn<'_>) -> bool {
         let (keys, most_bytes) = (&turn.state.keys, turn.tuning.piece_bytes * 3 / 2);
-        let (base, changes) = self.keys.left(recipient.reached.keys, keys.changes());
         recipient.has_caught_up
-            && base.is_empty()
+            && recipient.reached.keys >= recipient.keys.end_of_base()
             && self.left_bytes(recipient, turn) <= most_bytes
-            && FastSet::from_iter(changes)
-                .iter()
-                .filter_map(|place| Some(keys.row_at(**place)?.bytes()))
-                .sum::<usize>()
-                <= most_bytes
+            && recipient.keys.changed_bytes_from(recipient.reached.keys, keys) <= most_bytes
     }
 
     fn left_bytes(&self, recipient: &Recipient, turn: &Turn<'_>) -> usize {
-        let (base, changes) = self.keys.left(recipient.reached.keys, turn.state.keys.changes());
+        let changes = recipient.keys.changes_from(recipient.reached.keys, &turn.state.keys);
         let (slots_base, slots_changes) =
             self.slots.left(recipient.reached.slots, turn.state.slots.changes());
         // Repeats are counted, or to work them off would be no progress. But one piece takes all that a small table has.
@@ -364,7 +359,7 @@ impl StateTransfer {
         let most_bytes = if table_bytes <= turn.tuning.piece_bytes { table_bytes } else { usize::MAX };
         let changed_key_bytes = most_bytes.min(changes.len() * keys.mean_row_bytes().max(ROW_BYTES));
         let changed_rows = slots_changes.len().min(turn.state.slots.row_count());
-        keys.encoded_bytes_in(base.len())
+        recipient.keys.base_bytes_from(recipient.reached.keys)
             + changed_key_bytes
             + slots_base.len() * SlotTable::ROW_BYTES
             + changed_rows * ROW_BYTES
@@ -377,30 +372,12 @@ impl StateTransfer {
     }
 
     fn piece(&self, recipient: &Recipient, max_bytes: usize, turn: &Turn<'_>) -> Piece {
-        let (keys, slots) = (&turn.state.keys, &turn.state.slots);
-        let (base, changes) = self.keys.left(recipient.reached.keys, keys.changes());
-        let base = keys.rows_in(base);
-        // A busy key's row changes with every record, and is sent once.
-        let mut sent = FastSet::default();
-        let changes =
-            changes.iter().map(|place| (sent.insert(*place).then(|| keys.row_at(*place)).flatten(), 1));
-        let (mut rows, mut to, mut scanned_bytes) = (Vec::new(), recipient.reached, 0);
-        for (row, length) in base.chain(changes) {
-            if let Some(row) = row {
-                if scanned_bytes >= max_bytes {
-                    break;
-                }
-                if recipient.range.contains(turn.spec.hash.hash(row.key)) {
-                    row.write(&mut rows);
-                }
-                scanned_bytes += row.bytes();
-            }
-            to.keys += length as u64;
-        }
+        let keys = recipient.keys.piece(recipient.reached.keys, max_bytes, &turn.state.keys);
+        let (slots, mut to) = (&turn.state.slots, Reach { keys: keys.to, ..recipient.reached });
 
         // A busy producer's row changes with every batch, and is sent once.
         let (left, changes) = self.slots.left(recipient.reached.slots, slots.changes());
-        let (room, mut places) = (max_bytes.saturating_sub(scanned_bytes), BTreeSet::new());
+        let (room, mut places) = (max_bytes.saturating_sub(keys.bytes), BTreeSet::new());
         let changed = changes.iter().map(|place| *place as usize);
         for place in left.chain(changed) {
             if places.len() * SlotTable::ROW_BYTES >= room {
@@ -426,7 +403,7 @@ impl StateTransfer {
                 turn.state.unreceipted.write_doubts(turn.tuning.piece_bytes / 2, &mut receipts);
             }
         }
-        let rows = Piece::rows_with(&receipts, rows);
+        let rows = Piece::rows_with(&receipts, keys.encoded);
         Piece { source: self.source, from: recipient.reached, to, rows, slot_rows }
     }
 }
