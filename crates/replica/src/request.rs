@@ -186,4 +186,8 @@ pub enum Effect {
     SignalAll(StreamId, RangeMap<bool>, Signal),
     /// Tell the controller how an intent ended.
     Outcome(IntentId, Decision),
+    /// It has a piece of its key table for this reshard, and is to be advanced once it [may send](crate::Outlook::has_pace) that.
+    WantsPace(IntentId),
+    /// It has sent one of this size.
+    UsedPace(usize),
 }

@@ -64,6 +64,8 @@ pub struct Tuning {
     pub snapshot_after_bytes: u64,
     /// How much of a key table is sent to a child at a time.
     pub piece_bytes: usize,
+    /// How much of its key tables a node sends in a second, while no write waits for them. Each node takes in about three times as much.
+    pub piece_bytes_per_s: usize,
     /// A partition whose key table is this large refuses new keys. The table's places and its snapshot's size are
     /// 32 bits wide, and must also hold a merge of two such tables and the keys that were in flight.
     pub max_key_table_bytes: usize,
@@ -76,6 +78,7 @@ impl Default for Tuning {
         Self {
             snapshot_after_bytes: 4 << 20,
             piece_bytes: 512 << 10,
+            piece_bytes_per_s: 32 << 20,
             max_key_table_bytes: 1 << 30,
             least_producer_life: PRODUCER_LIFE,
         }
@@ -128,6 +131,8 @@ pub struct Outlook<'a> {
     pub room_for_receipts: Option<usize>,
     /// How much the node's disk has room for. An entry may be larger, if there is any.
     pub room_bytes: usize,
+    /// It may send one piece of its key table that could wait.
+    pub has_pace: bool,
     /// It has lately kept records waiting.
     pub is_disk_busy: bool,
     /// So much of what the lightest callers have waiting needs no room.

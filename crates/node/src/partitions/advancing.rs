@@ -45,6 +45,7 @@ impl Partitions {
         let (now, mut replayed_bytes) = (cx.now.instant, 0);
         self.share_out_room(map, cx);
         self.replicas.mind_timers(now);
+        self.piece_pace.call_next(now).into_iter().for_each(|id| _ = self.replicas.touch(id));
         let mut packing = Packing::default();
         for id in std::mem::take(&mut self.replicas.ready) {
             // One that has been given room in this turn may be listed twice.
@@ -153,6 +154,7 @@ impl Partitions {
         let outlook = outlook(map, &self.tables, cx.time_of_day(map), replica);
         let outlook = Outlook {
             room_bytes,
+            has_pace: self.piece_pace.allows(now, id),
             is_disk_busy: cx.pace.is_busy(now),
             light_bytes: cx.pace.light_bytes_among(now, replicas.awaiting_room.len()),
             target_wait: cx.pace.target_wait(),
@@ -262,6 +264,10 @@ impl Partitions {
                     let open = map.open_partitions(stream);
                     open.filter(|it| hashes.ranges_within(it.range).next().is_some())
                         .for_each(|it| signals::send(it.id, None, &signal, map, cx))
+                }
+                Effect::WantsPace(intent) => self.piece_pace.on_wanted(intent, id),
+                Effect::UsedPace(bytes) => {
+                    self.piece_pace.on_used(cx.now.instant, bytes, self.tuning.piece_bytes_per_s)
                 }
                 Effect::Outcome(intent, decision) => {
                     cx.ask_controller(ControllerRequest::Outcome(intent, decision))

@@ -6,6 +6,7 @@ mod commit_waits;
 mod compacting;
 mod files;
 mod marks;
+mod piece_pace;
 mod receipts;
 mod reconcile;
 mod recovery;
@@ -64,6 +65,7 @@ pub(crate) struct Partitions {
     handed_on: LeftBehind,
     reopened: Reopened,
     tables: Tables,
+    piece_pace: piece_pace::PiecePace,
     pub sizes: sizes::Sizes,
     commit_waits: CommitWaits,
     marking: marks::Marking,
@@ -111,6 +113,7 @@ impl Partitions {
             handed_on: LeftBehind::load(left_behind::HANDED_ON, store),
             reopened: Reopened::load(store),
             tables,
+            piece_pace: Default::default(),
             sizes: Default::default(),
             commit_waits,
             marking: Default::default(),
@@ -163,7 +166,7 @@ impl Partitions {
 
     /// When a replica next has work.
     pub fn wake_at(&self, now: Instant) -> Instant {
-        self.replicas.wake_at(now).min(self.heirs.wake_at())
+        self.replicas.wake_at(now).min(self.heirs.wake_at()).min(self.piece_pace.wake_at().max(now))
     }
 
     pub fn feeds(&self) -> &Feeds {

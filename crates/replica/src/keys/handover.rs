@@ -60,6 +60,11 @@ impl Handover {
         Self { hashes, base, base_bytes, earlier_changes: table.changes().len() }
     }
 
+    /// Only while none of it has been sent.
+    pub fn begin_again(&mut self, table: &KeyTable) {
+        *self = Self::begin(table, self.hashes);
+    }
+
     pub fn end_of_base(&self) -> u64 {
         self.base.last().map_or(0, |it| it.end as u64)
     }

@@ -77,12 +77,7 @@ impl Resharding {
                 {
                     state_transfer.on_inherited(child, reached, leader, turn);
                     if state_transfer.has_progressed(turn) {
-                        match state_transfer.intent() {
-                            intent if intent.coordinator == turn.spec.id => {
-                                self.coordinator.on_progress(turn.now, intent.id)
-                            }
-                            intent => turn.signal(intent, intent.coordinator, Signal::Progress(intent.id)),
-                        }
+                        report_progress(state_transfer.intent(), &mut self.coordinator, turn);
                     }
                 }
             }
@@ -152,7 +147,11 @@ impl Resharding {
         if self.state_transfer.is_none() && !self.holds_writes(turn.group) {
             self.state_transfer = intent.map(|intent| StateTransfer::begin(intent, turn));
         }
-        self.state_transfer.iter_mut().for_each(|state_transfer| state_transfer.advance(turn));
+        if let Some(state_transfer) = &mut self.state_transfer
+            && state_transfer.advance(turn)
+        {
+            report_progress(state_transfer.intent(), &mut self.coordinator, turn);
+        }
     }
 
     /// An aborted intent stays in the map for as long as the metadata group is away, and needs no more of it.
@@ -174,5 +173,14 @@ impl Resharding {
             .min(self.participant.wake_at())
             .min(state_transfer)
             .min(self.expiry.wake_at())
+    }
+}
+
+/// Keeps the coordinator from giving up on a parent whose tables are on their way.
+fn report_progress(intent: &Intent, coordinator: &mut AsCoordinator, turn: &mut Turn<'_>) {
+    if intent.coordinator == turn.spec.id {
+        coordinator.on_progress(turn.now, intent.id);
+    } else {
+        turn.signal(intent, intent.coordinator, Signal::Progress(intent.id));
     }
 }

@@ -8,8 +8,7 @@
 //! streams can overlap, and any one that is complete is enough. The seal of a large table carries the last pieces,
 //! since a new stream would then hold writes up.
 //!
-//! A piece costs the loops that take it in milliseconds, for which every partition there waits. So a stream begins *gently*, with small
-//! pieces and rests between them, and most tables are across before that ends.
+//! Nobody waits for the bulk of a key table, so it goes at its node's [pace](Effect::WantsPace), and other reshards' may go first.
 //!
 //! Writes may change rows faster than pieces carry them. They are then slowed to half that rate, so the stream always ends.
 
@@ -18,21 +17,19 @@ use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use tidelog_consensus::Round;
+use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::{HashRange, Instant, Intent, NodeId, PartitionId, marks};
 
+use super::coordinator::FIRST_REPEAT;
 use super::{Signal, Turn};
-use crate::Effect;
 use crate::keys::Handover;
 use crate::piece::{Piece, Reach, Source};
 use crate::receipts;
 use crate::slots::{SlotTable, old_batches};
+use crate::{Effect, Phase};
 
 /// How long a piece may go unanswered, at least and at most. In between, it gets twice what the last one took.
 const PATIENCE: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration::from_millis(1600);
-/// For so long after a stream begins, its pieces are no larger than this, and are sent no more often than this.
-const GENTLE_FOR: Duration = Duration::from_millis(750);
-const GENTLE_PIECE_BYTES: usize = 128 << 10;
-const BETWEEN_GENTLE_PIECES: Duration = Duration::from_millis(10);
 /// A last piece may hold this share of what a full one does. Any more is sent ahead.
 const LAST_PIECE_SHARE: usize = 8;
 /// A table of more pieces than this would take too long to send again after its seal.
@@ -49,6 +46,7 @@ const ROW_BYTES: usize = 32;
 pub(super) struct StateTransfer {
     intent: Intent,
     source: Source,
+    began: Instant,
     slots: Baseline,
     /// The serials of the receipts that there were. Later ones follow them, and none changes.
     receipts: Range<u64>,
@@ -57,7 +55,8 @@ pub(super) struct StateTransfer {
     round: Round,
     /// The least that the slowest child has ever lacked.
     least_left_bytes: usize,
-    gentle_until: Instant,
+    /// Set while it waits for its node's pace: when it next says so to the coordinator.
+    excuse_at: Option<Instant>,
 }
 
 /// The slot table's rows, and the number of its changes that had been noted, when the stream began.
@@ -81,15 +80,14 @@ struct Recipient {
     keys: Handover,
     /// How much of the stream it has committed.
     reached: Reach,
-    /// Who answered the last piece. The first goes to every replica, and so does any that is sent again.
+    /// Who answered the last piece. One goes to every replica if there is none, or it is sent again.
     leader: Option<NodeId>,
     /// When the piece that is on its way was first sent, and when it will be again.
     in_flight: Option<(Instant, Instant)>,
     last_piece_took: Duration,
-    /// Its next piece waits until then.
-    rests_until: Option<Instant>,
-    /// The latest piece was a gentle one, so it shows nothing of what full ones can carry.
-    was_gentle: bool,
+    has_been_sent_any: bool,
+    /// When it is next asked who leads it.
+    seeks_at: Option<Instant>,
     /// The latest piece had all that there was when it was sent.
     was_sent_all: bool,
     /// It has committed such a piece. What it lacks was written while that travelled, and will never be less.
@@ -121,7 +119,7 @@ impl Brake {
 impl Recipient {
     /// When it is next sent a piece, unless that may be at once.
     fn send_at(&self) -> Option<Instant> {
-        self.in_flight.map(|(_, resend_at)| resend_at).or(self.rests_until)
+        self.in_flight.map(|(_, resend_at)| resend_at)
     }
 
     /// A piece is large. On a busy cluster, one that is sent again too soon only slows the first down.
@@ -129,7 +127,7 @@ impl Recipient {
         let first_at = self.in_flight.map_or(now, |(first_at, _)| first_at);
         let patience =
             (self.last_piece_took * 2).max(now - first_at).clamp(*PATIENCE.start(), *PATIENCE.end());
-        self.in_flight = Some((first_at, now + patience));
+        (self.in_flight, self.has_been_sent_any) = (Some((first_at, now + patience)), true);
     }
 }
 
@@ -144,8 +142,8 @@ impl StateTransfer {
             leader: None,
             in_flight: None,
             last_piece_took: Duration::ZERO,
-            rests_until: None,
-            was_gentle: false,
+            has_been_sent_any: false,
+            seeks_at: None,
             was_sent_all: false,
             has_caught_up: false,
             left_before_bytes: 0,
@@ -153,17 +151,14 @@ impl StateTransfer {
         };
         Self {
             intent: intent.clone(),
+            began: turn.now,
             source: Source(turn.spec.id, turn.term),
             slots: Baseline { base: slots.row_count(), earlier_changes: slots.changes().len() },
             receipts: turn.state.receipts.serials(),
             recipients: intent.children.iter().map(recipient).collect(),
             round: turn.group.confirm_leadership(),
             least_left_bytes: turn.state.heritable_bytes() + receipt_bytes(turn.state.receipts.serials()),
-            gentle_until: if turn.tuning.piece_bytes > GENTLE_PIECE_BYTES {
-                turn.now + GENTLE_FOR
-            } else {
-                turn.now
-            },
+            excuse_at: None,
         }
     }
 
@@ -176,6 +171,9 @@ impl StateTransfer {
     }
 
     pub fn on_inherited(&mut self, child: PartitionId, reached: Reach, leader: NodeId, turn: &Turn<'_>) {
+        for sought in self.recipients.iter_mut().filter(|it| it.id == child && !it.has_been_sent_any) {
+            sought.leader = Some(leader);
+        }
         if let Some(place) = self.recipients.iter().position(|it| it.id == child && reached > it.reached) {
             let left_bytes = self.left_bytes(&self.recipients[place], turn);
             let (recipient, now) = (&mut self.recipients[place], turn.now);
@@ -183,24 +181,7 @@ impl StateTransfer {
                 recipient.in_flight.take().map_or(Duration::ZERO, |(first_at, _)| now - first_at);
             (recipient.reached, recipient.leader) = (reached, Some(leader));
             recipient.has_caught_up |= recipient.was_sent_all;
-            if recipient.was_gentle {
-                self.rest_or_hurry(place, turn);
-            } else {
-                self.mind_brake(place, left_bytes, turn);
-            }
-        }
-    }
-
-    /// A child has committed a gentle piece. Those end early if writes undo half of their work.
-    fn rest_or_hurry(&mut self, place: usize, turn: &Turn<'_>) {
-        let left_bytes = self.left_bytes(&self.recipients[place], turn);
-        let recipient = &mut self.recipients[place];
-        if left_bytes + GENTLE_PIECE_BYTES / 2 > recipient.left_before_bytes {
-            self.gentle_until = turn.now;
-        } else {
-            marks::reached("a key table's pieces were spaced out");
-            recipient.rests_until =
-                Some(turn.now + BETWEEN_GENTLE_PIECES.saturating_sub(recipient.last_piece_took));
+            self.mind_brake(place, left_bytes, turn);
         }
     }
 
@@ -246,42 +227,91 @@ impl StateTransfer {
         self.recipients.retain(|recipient| recipient.id != child);
     }
 
-    /// Sends each child its next piece, unless what is left would fit in the last.
-    pub fn advance(&mut self, turn: &mut Turn<'_>) {
+    /// Sends each child its next piece, unless what is left would fit in the last. Says whether it is time to tell the
+    /// coordinator that it only waits for its node's pace.
+    pub fn advance(&mut self, turn: &mut Turn<'_>) -> bool {
+        let (mut has_pace, mut is_waiting) = (turn.outlook.has_pace, false);
         for place in 0..self.recipients.len() {
-            self.recipients[place].rests_until.take_if(|until| turn.now >= *until);
+            self.recipients[place].seeks_at.take_if(|at| turn.now >= *at);
             let recipient = &self.recipients[place];
             if self.has_nearly_all(recipient, turn) || turn.state.last_pieces.contains_key(&recipient.id) {
                 self.recipients[place].in_flight = None;
-            } else if recipient.send_at().is_none_or(|at| turn.now >= at) {
-                marks::reached("key table sent ahead of the seal");
-                let left_bytes = self.left_bytes(recipient, turn);
-                // Writes are slowed for as long as there is a brake, and wait for what is beyond its limit. So pieces then carry more.
-                let is_gentle = turn.now < self.gentle_until;
-                let piece_bytes = if is_gentle { GENTLE_PIECE_BYTES } else { turn.tuning.piece_bytes };
-                let excess_bytes = recipient
-                    .brake
-                    .map_or(0, |it| piece_bytes + left_bytes.saturating_sub(it.most_left_bytes));
-                let piece = self.piece(
-                    recipient,
-                    (piece_bytes + excess_bytes).min(piece_bytes * LARGEST_PIECE),
-                    turn,
-                );
-                let (recipient, signal) =
-                    (&mut self.recipients[place], Signal::TransferState(self.intent.clone(), piece));
-                match recipient.leader.take() {
-                    Some(leader) => {
-                        turn.effects.push(Effect::Signal(recipient.id, Some(vec![leader]), signal))
-                    }
-                    None => turn.signal(&self.intent, recipient.id, signal),
-                }
-                if recipient.in_flight.is_none() {
-                    (recipient.left_before_bytes, recipient.was_gentle) = (left_bytes, is_gentle);
-                }
-                recipient.on_sent(turn.now);
-                recipient.was_sent_all = left_bytes <= piece_bytes;
+            } else if recipient.send_at().is_some_and(|at| turn.now < at) {
+            } else if !self.can_wait(recipient, turn) {
+                self.send_piece(place, turn);
+            } else if recipient.leader.is_none() {
+                self.seek_leader(place, turn);
+            } else if std::mem::take(&mut has_pace) {
+                let bytes = self.send_piece(place, turn);
+                turn.effects.push(Effect::UsedPace(bytes));
+            } else {
+                is_waiting = true;
             }
         }
+        if !is_waiting {
+            self.excuse_at = None;
+            return false;
+        }
+        marks::reached("a key table's pieces were spaced out");
+        turn.effects.push(Effect::WantsPace(self.intent.id));
+        let is_due = self.excuse_at.is_none_or(|at| turn.now >= at);
+        if is_due {
+            self.excuse_at = Some(turn.now + RETRY);
+        }
+        is_due
+    }
+
+    /// Whether its next piece holds no writes up, and what is left would not grow faster than it shrinks.
+    fn can_wait(&self, recipient: &Recipient, turn: &Turn<'_>) -> bool {
+        let base_bytes = recipient.keys.base_bytes_from(recipient.reached.keys);
+        let is_mostly_base =
+            !recipient.has_been_sent_any || 2 * base_bytes > self.left_bytes(recipient, turn);
+        let do_writes_flow = turn.state.phase == Phase::Open && !turn.outlook.awaits_migration;
+        base_bytes > 0
+            && is_mostly_base
+            && do_writes_flow
+            && recipient.brake.is_none()
+            && recipient.in_flight.is_none()
+    }
+
+    /// A large piece would go to every replica, and most likely before any leads. So an empty one goes first.
+    fn seek_leader(&mut self, place: usize, turn: &mut Turn<'_>) {
+        let recipient = &mut self.recipients[place];
+        if recipient.seeks_at.is_none() {
+            let (from, to, rows, slot_rows) = Default::default();
+            let piece = Piece { source: self.source, from, to, rows, slot_rows };
+            turn.signal(&self.intent, recipient.id, Signal::TransferState(self.intent.clone(), piece));
+            recipient.seeks_at = Some(turn.now + (turn.now - self.began).clamp(FIRST_REPEAT, RETRY));
+        }
+    }
+
+    /// Gives the size of its keys and receipts.
+    fn send_piece(&mut self, place: usize, turn: &mut Turn<'_>) -> usize {
+        marks::reached("key table sent ahead of the seal");
+        if !self.recipients[place].has_been_sent_any {
+            // What has changed while it waited is then in the base.
+            self.recipients[place].keys.begin_again(&turn.state.keys);
+            self.least_left_bytes = usize::MAX;
+        }
+        let (recipient, piece_bytes) = (&self.recipients[place], turn.tuning.piece_bytes);
+        let left_bytes = self.left_bytes(recipient, turn);
+        // Writes are slowed for as long as there is a brake, and wait for what is beyond its limit. So pieces then carry more.
+        let excess_bytes =
+            recipient.brake.map_or(0, |it| piece_bytes + left_bytes.saturating_sub(it.most_left_bytes));
+        let piece =
+            self.piece(recipient, (piece_bytes + excess_bytes).min(piece_bytes * LARGEST_PIECE), turn);
+        let (recipient, bytes) = (&mut self.recipients[place], piece.rows.len());
+        let signal = Signal::TransferState(self.intent.clone(), piece);
+        match recipient.leader.take() {
+            Some(leader) => turn.effects.push(Effect::Signal(recipient.id, Some(vec![leader]), signal)),
+            None => turn.signal(&self.intent, recipient.id, signal),
+        }
+        if recipient.in_flight.is_none() {
+            recipient.left_before_bytes = left_bytes;
+        }
+        recipient.on_sent(turn.now);
+        recipient.was_sent_all = left_bytes <= piece_bytes;
+        bytes
     }
 
     /// Whether it is closer to its end than at any earlier call. One that writes outrun is not, and so is given up.
@@ -334,7 +364,8 @@ impl StateTransfer {
     }
 
     pub fn wake_at(&self) -> Instant {
-        self.recipients.iter().filter_map(Recipient::send_at).min().unwrap_or(Instant::NEVER)
+        let resends = self.recipients.iter().filter_map(|it| it.send_at().or(it.seeks_at));
+        resends.chain(self.excuse_at).min().unwrap_or(Instant::NEVER)
     }
 
     fn has_nearly_all(&self, recipient: &Recipient, turn: &Turn<'_>) -> bool {

@@ -42,6 +42,30 @@ fn a_table_of_the_usual_pieces_size_is_sent_in_small_ones_and_none_of_its_keys_i
     });
 }
 
+/// Each takes a second at that pace, and an attempt that gets no further is given up after two and a half.
+#[test]
+fn a_nodes_tables_go_at_its_pace_and_no_reshard_is_given_up_while_it_waits_for_that() {
+    let scenario = Scenario::of(3, 18).with_nodes(|node| {
+        (node.tuning.piece_bytes, node.tuning.piece_bytes_per_s) = (1024, 5000);
+    });
+    scenario.on_seeds(3).reaches("a key table's pieces were spaced out").play(|s| {
+        save_keys(s, 4000, 0);
+        let (began, id) = (s.now(), tidelog_protocol::PartitionId);
+        let mut reshards = Vec::from_iter((1..=16).map(|it| s.split(id(it))));
+        reshards.push(s.merge(id(17), id(18)));
+        for van in 0..40 {
+            let write = s.send(numbered(van, 1));
+            s.saved(write);
+            s.expect(Promise::Overload, s.wait_of(write) < Some(ms(500)), "a write waits for the pace");
+            s.wait(ms(100));
+        }
+        let are_done = reshards.iter().all(|it| it.has_reached(Step::Published, s));
+        s.expect(Promise::Overload, !are_done || s.now() - began > secs(5), "the tables went faster");
+        reshards.iter().for_each(|it| _ = s.succeeds(it));
+        save_keys(s, 4000, 0);
+    });
+}
+
 /// Has several pieces' worth of rows change in the time of each commit, until `is_over`.
 fn outrun_the_pieces(s: &mut Stage, is_over: impl Fn(&World) -> bool) -> Vec<WriteId> {
     let mut writes = Vec::new();
