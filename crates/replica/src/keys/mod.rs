@@ -21,7 +21,7 @@ mod verdicts;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tidelog_block::Block;
-use tidelog_protocol::{HashFunction, KeyHash, KeyedHasher, Offset, Records, SavedOf, Timestamp};
+use tidelog_protocol::{HashFunction, KeyHash, KeyedHasher, Offset, Records, SavedOf, Timestamp, prefetch};
 
 pub(crate) use self::ahead::KeysAhead;
 use self::bucket::Bucket;
@@ -129,6 +129,7 @@ impl KeyTable {
     #[inline]
     fn warm_batch<'a>(&self, keys: impl Iterator<Item = Key<'a>> + Clone) {
         let buckets = Batch::from_iter(keys.clone().map(|key| &self.buckets[self.position(key.hash)]));
+        buckets.iter().for_each(|bucket| prefetch(*bucket));
         keys.clone().zip(&buckets).for_each(|(key, bucket)| bucket.warm_index(key));
         keys.zip(&buckets).for_each(|(key, bucket)| bucket.warm_row(key));
     }

@@ -108,9 +108,19 @@ impl Rows {
 
     /// Appends them as a sealed file has them.
     pub fn write(&self, out: &mut Vec<u8>) {
-        match self.is_wide {
-            true => out.extend_from_slice(&self.bytes),
-            false => self.iter().for_each(|(_, row)| row.write(out)),
+        if self.is_wide {
+            return out.extend_from_slice(&self.bytes);
+        }
+        let mut rest = &self.bytes[..];
+        while let Some((narrow, _)) = rest.split_first_chunk::<NARROW_BYTES>() {
+            let [front_and_last @ .., date, head_low, head_high] = *narrow;
+            let mut wide = [0; HEADER_BYTES - size_of::<u16>()];
+            wide[..front_and_last.len()].copy_from_slice(&front_and_last);
+            *wide.last_chunk_mut().expect("it ends with the second") = self.second(date).to_le_bytes();
+            let end = NARROW_BYTES + usize::from(u16::from_le_bytes([head_low, head_high]) & LENGTH);
+            out.extend_from_slice(&wide);
+            out.extend_from_slice(&rest[NARROW_BYTES - size_of::<u16>()..end]);
+            rest = &rest[end..];
         }
     }
 

@@ -61,8 +61,37 @@ fn a_nodes_tables_go_at_its_pace_and_no_reshard_is_given_up_while_it_waits_for_t
         }
         let are_done = reshards.iter().all(|it| it.has_reached(Step::Published, s));
         s.expect(Promise::Overload, !are_done || s.now() - began > secs(5), "the tables went faster");
-        reshards.iter().for_each(|it| _ = s.succeeds(it));
+        reshards.iter().for_each(|it| s.succeeds(it));
         save_keys(s, 4000, 0);
+    });
+}
+
+/// The tables, the pieces and the pace are a 200th of a fleet's, and a byte costs the nodes 200 times as much.
+/// Without the pace, one write in ten waits for 19 to 31 ms.
+#[test]
+fn writes_hardly_wait_while_every_partition_splits_on_nodes_that_pay_for_each_byte() {
+    const KEYS: u32 = 20_000;
+    let scenario = Scenario::of(3, 32).with_nodes(|node| {
+        (node.tuning, node.storage) = Default::default();
+        node.tuning.piece_bytes /= 200;
+        node.tuning.piece_bytes_per_s /= 200;
+    });
+    scenario.on_seeds(2).play(|s| {
+        save_keys(s, KEYS, 0);
+        s.nodes().for_each(|node| s.starve(node, std::time::Duration::from_nanos(1400)));
+        let splits = Vec::from_iter((1..=32).map(|it| s.split(tidelog_protocol::PartitionId(it))));
+        let mut writes = Vec::new();
+        while writes.len() < 2000 && !splits.iter().all(|it| it.has_reached(Step::Published, s)) {
+            writes.push(s.send(numbered(writes.len() as u32, 1)));
+            s.wait(ms(5));
+        }
+        splits.iter().for_each(|it| s.succeeds(it));
+        writes.iter().for_each(|write| _ = s.saved(*write));
+        let mut waits = Vec::from_iter(writes.iter().filter_map(|write| s.wait_of(*write)));
+        waits.sort();
+        let wait = waits[waits.len() * 9 / 10];
+        s.expect(Promise::Overload, wait <= ms(14), format_args!("one write in ten waits for {wait:?}"));
+        s.nodes().for_each(|node| s.starve(node, Default::default()));
     });
 }
 
@@ -235,7 +264,7 @@ fn a_child_stops_answering_while_writes_wait_for_its_pieces() {
     scenario.reaches("writes outran a key table's pieces").play(|s| {
         save_keys(s, 1000, 0);
         s.slow_all_disks(ms(50));
-        let (roll, cut_at) = (s.roll(P1), s.now() + secs(1));
+        let (roll, cut_at) = (s.roll(P1), s.now() + ms(700));
         s.assume_apart(P1, roll.child());
         let writes = outrun_the_pieces(s, |world| world.now() >= cut_at);
         let answers = s.hold(signals!(Inherited));
