@@ -200,7 +200,8 @@ impl Reading {
             return Ok(0);
         }
         if let Some((run, bytes)) = self.runs.copies.read(disk, key, self.query.range)? {
-            (self.walked_bytes, self.has_followed) = (self.walked_bytes + run.bytes.len(), true);
+            (self.walked_bytes, self.has_followed) =
+                (self.walked_bytes + run.bytes.len().max(bytes as usize), true);
             self.add_records((&run.records(self.query.range), &run.table), end);
             return Ok(bytes);
         }

@@ -1,10 +1,10 @@
 //! A *run*: the records of some consecutive blocks, unpacked into the encoding that pages have.
 //!
-//! Sorted by hash, it is what an object's chunk is packed from and unpacks to, and what narrow readers of a file share.
+//! Sorted by hash, it is what an object's chunk unpacks to, and what narrow readers of a file share.
 
 use tidelog_block::{Block, RowTable};
 use tidelog_protocol::codec::Malformed;
-use tidelog_protocol::{HashRange, KeyHash, Offset, Timestamp};
+use tidelog_protocol::{HashRange, KeyHash, Offset, Record, Timestamp};
 
 use crate::segment::{Stored, by_offset};
 
@@ -31,23 +31,18 @@ impl Place {
     fn order(&self) -> u128 {
         u128::from(self.hash.0) << 64 | u128::from(self.offset)
     }
-
-    pub fn bytes(&self) -> usize {
-        (self.end - self.start) as usize
-    }
 }
 
 impl Run {
     pub fn add(&mut self, block: &Block<&[u8]>) -> Result<(), Malformed> {
-        block.walk(
-            |_| true,
-            |saved| {
-                let (hash, offset, saved_at) = (saved.record.hash, saved.offset, saved.saved_at);
-                let start = self.bytes.len() as u32;
-                saved.record.encode_into(&mut self.bytes);
-                self.places.push(Place { hash, offset, saved_at, start, end: self.bytes.len() as u32 });
-            },
-        )
+        block.walk(|_| true, |saved| self.push(saved.offset, saved.saved_at, &saved.record))
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, offset: Offset, saved_at: Timestamp, record: &Record<'_>) {
+        let start = self.bytes.len() as u32;
+        record.encode_into(&mut self.bytes);
+        self.places.push(Place { hash: record.hash, offset, saved_at, start, end: self.bytes.len() as u32 });
     }
 
     pub fn sort_by_hash(&mut self) {

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidelog_protocol::{FastMap, HashRange, PartitionId, marks};
 
-use crate::object::{self, PackedIndex};
+use crate::object::{self, PackedIndex, Rows};
 use crate::region::Region;
 use crate::run::Run;
 use crate::shared_runs::Key;
@@ -85,7 +85,7 @@ impl SortedCopies {
             if bytes * WIDE_DIVISOR > index.bytes_after() {
                 return Ok(None);
             }
-            if let Ok(run) = index.unpack(frames, &disk.read(*name, at, bytes as usize)?) {
+            if let Ok(run) = index.unpack(frames, &disk.read(*name, at, bytes as usize)?, range) {
                 marks::reached("storage: a narrow reader used a sorted copy");
                 return Ok(Some((run, u64::from(region.bytes) + bytes)));
             }
@@ -105,7 +105,8 @@ impl SortedCopies {
 
     /// `run` is all of the chunk, sorted by hash.
     pub fn make(&self, disk: &dyn Disk, key: Key, run: &Run) -> Result<(), Fatal> {
-        let (bytes, index_bytes) = object::pack(run, &Default::default(), 0, &mut Default::default());
+        let Ok(mut rows) = Rows::of(run) else { return Ok(()) };
+        let (bytes, index_bytes) = object::pack(&mut rows, &Default::default(), 0);
         let (name, at) = self.lock().take_room(key, bytes.len() as u64);
         match disk.write(*name, at, &bytes) {
             Ok(()) => {}

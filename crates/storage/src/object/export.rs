@@ -6,12 +6,11 @@ use bytes::Bytes;
 use tidelog_block::Block;
 use tidelog_protocol::{Digest, Ending, HashRange, Partition, PartitionId, ProducerId, StreamId, Version};
 
-use super::frame::Packer;
 use super::old::OldForm;
 use super::packed::{self, TopicTable};
-use super::summary::{Contents, Summary};
+use super::rows::Rows;
+use super::summary::Summary;
 use crate::region::{Chunk, Head, Region};
-use crate::run::Run;
 use crate::segment::{Footer, KEY_BYTES_A_PIECE, LastResort, Pieces, SegmentFile};
 use crate::{Entry, Unavailable, piece};
 
@@ -35,7 +34,7 @@ pub struct Export {
     blocks: VecDeque<Bytes>,
     /// That of the blocks which are.
     digest: Digest,
-    packer: Packer,
+    rows: Rows,
     summaries: Vec<Summary>,
     /// Zero until the footer has been made.
     footer_bytes: u32,
@@ -44,7 +43,7 @@ pub struct Export {
 impl Export {
     fn new(footer: Footer, entries: Source<Vec<Entry>>, chunk_bytes: usize) -> Self {
         let (producers, keys) = (Box::new(std::iter::empty()), Box::new(std::iter::empty()));
-        let (old_form, blocks, digest, packer, summaries, footer_bytes) = Default::default();
+        let (old_form, blocks, digest, rows, summaries, footer_bytes) = Default::default();
         Self {
             footer,
             entries,
@@ -54,7 +53,7 @@ impl Export {
             old_form,
             blocks,
             digest,
-            packer,
+            rows,
             summaries,
             footer_bytes,
         }
@@ -179,21 +178,21 @@ impl Export {
         if let Some(form) = self.old_form {
             return form.next_chunk(&mut self.footer, &mut self.entries, self.chunk_bytes);
         }
-        let (mut run, mut topic, mut end_offset) = (Run::default(), TopicTable::default(), None);
-        run.bytes.reserve_exact(self.footer.ending.bytes.min(self.chunk_bytes as u64) as usize / 8 * 9);
-        while run.bytes.len() < self.chunk_bytes
-            && run.places.len() + topic.batches() < CHUNK_RECORDS
+        let (mut topic, mut end_offset) = (TopicTable::default(), None);
+        self.rows.reserve(self.footer.ending.bytes.min(self.chunk_bytes as u64) as usize / 8 * 9);
+        while self.rows.contents().plain_bytes < self.chunk_bytes as u64
+            && self.rows.places().len() + topic.batches() < CHUNK_RECORDS
             && let Some(bytes) = self.next_block()?
         {
             let block = Block::parse(&bytes[..]).or(Err(Unavailable))?;
-            run.add(&block).or(Err(Unavailable))?;
+            self.rows.add(&block).or(Err(Unavailable))?;
             block.header().inspect(|header| topic.add(header));
             end_offset = Some(block.end_offset());
         }
         let Some(end_offset) = end_offset else { return Ok(None) };
-        let (at, contents, partitioner) = (self.footer.at(), Contents::of(&run), topic.partitioner_of(&run));
-        run.sort_by_hash();
-        let (out, index_bytes) = packed::pack(&run, &topic, self.footer.id.seed(at), &mut self.packer);
+        let (at, contents, partitioner) =
+            (self.footer.at(), self.rows.contents(), topic.partitioner_of(&self.rows));
+        let (out, index_bytes) = packed::pack(&mut self.rows, &topic, self.footer.id.seed(at));
         self.summaries.push(Summary::new(&out[..index_bytes as usize], contents, partitioner));
         self.footer.chunks.push(Chunk {
             region: Region::of(at, &out),

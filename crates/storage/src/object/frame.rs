@@ -1,21 +1,18 @@
 //! A frame of an object: records that are neighbours by hash, which can be checked and unpacked alone.
-//!
-//! ```text
-//! count | each record's offset and time | the records, compressed unless that gains little
-//! ```
-//!
-//! A hash does not compress. So in a compressed frame each is XORed with a guess at it, which mostly leaves zeros.
 
 use serde::{Deserialize, Serialize};
-use tidelog_block::{MAX_FRAME_BYTES, Sampling};
-use tidelog_protocol::codec::{self, Malformed};
-use tidelog_protocol::{HashFunction, KeyHash, Offset, Record, Slots, Timestamp, compression, prefetch};
+use tidelog_block::MAX_FRAME_BYTES;
+use tidelog_protocol::codec::Malformed;
+use tidelog_protocol::{HashFunction, HashRange, KeyHash, Offset, Record, Slots, Timestamp};
 
+use super::columns::{Columns, Form, Writer};
+use super::legacy;
+use super::rows::Rows;
 use crate::piece;
 use crate::run::{Place, Run};
 
-/// Neighbours by hash lie anywhere in a run, so each is asked of memory this many records before it is copied.
-const PREFETCH_AHEAD: usize = 8;
+/// One frame in so many is packed in both forms, and the next ones take the smaller.
+const COMPARED_ONE_IN: usize = 32;
 
 /// A line of a chunk's index.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -23,7 +20,7 @@ pub struct Frame {
     /// The top 32 bits of its first hash, less those of the frame before.
     pub hash_step: u32,
     pub bytes: u32,
-    /// What its records unpack to, or zero if they are not compressed.
+    /// What its records unpack to. In a legacy frame that is not compressed, it is zero.
     unpacked_bytes: u32,
     checksum: [u8; piece::CHECKSUM_BYTES],
 }
@@ -31,23 +28,20 @@ pub struct Frame {
 /// What all of a chunk's frames count from.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Base {
-    offset: Offset,
+    pub offset: Offset,
     saved_at: Timestamp,
     /// The chunk's mean. A time is stored as its distance from this steady pace, which is short.
     ms_per_65536_offsets: u64,
     pub slots: Option<Slots>,
 }
 
-/// Packs the frames of one object.
+/// Packs the frames of one chunk.
+#[derive(Default)]
 pub struct Packer {
-    sampling: Sampling,
-    plain: Vec<u8>,
-}
-
-impl Default for Packer {
-    fn default() -> Self {
-        Self { sampling: Sampling::ZSTD_ONLY, plain: Vec::new() }
-    }
+    writer: Writer,
+    /// The form that was smaller, and for how many more frames that holds.
+    choice: Option<(Form, usize)>,
+    pub has_used_columns: bool,
 }
 
 impl Base {
@@ -61,13 +55,14 @@ impl Base {
     }
 
     #[inline]
-    fn usual_time(&self, distance: u64) -> u64 {
+    pub fn usual_time(&self, offset: Offset) -> u64 {
+        let distance = offset.wrapping_sub(self.offset);
         self.saved_at.0.wrapping_add(distance.wrapping_mul(self.ms_per_65536_offsets) >> 16)
     }
 
     /// The likeliest hash of a record, given the hash and the key of the one before it in the frame.
     #[inline]
-    fn usual_hash(&self, key: &[u8], before: (KeyHash, &[u8])) -> u64 {
+    pub fn usual_hash(&self, key: &[u8], before: (KeyHash, &[u8])) -> u64 {
         match self.slots {
             _ if key == before.1 => before.0.0,
             Some(slots) => slots.place(slots.of_hash(before.0), key).0,
@@ -77,49 +72,39 @@ impl Base {
 }
 
 impl Packer {
-    /// Appends a frame of these records of `run` to `out`.
-    pub fn pack(&mut self, base: &Base, run: &Run, places: &[Place], out: &mut Vec<u8>) -> Frame {
-        let (start, plain_bytes) = (out.len(), places.iter().map(Place::bytes).sum());
-        codec::put_varint(places.len() as u64, out);
-        for place in places {
-            let distance = place.offset.wrapping_sub(base.offset);
-            let lateness = place.saved_at.0.wrapping_sub(base.usual_time(distance)).cast_signed();
-            codec::encode_into(&(distance, lateness), out);
-        }
-        let has_shrunk = self.sampling.should_try(plain_bytes) && {
-            self.gather(base, run, places);
-            compression::compress_sampled(&self.plain, &mut self.sampling, out)
-        };
-        if !has_shrunk {
-            records(run, places).for_each(|record| out.extend_from_slice(record));
+    /// That which the next frame is likely to have.
+    pub fn form(&self) -> Form {
+        self.choice.map_or(Form::Columns, |(form, _)| form)
+    }
+
+    /// Appends a frame of these records to `out`. With their plain values they take `plain_bytes`.
+    pub fn pack(
+        &mut self,
+        chunk: (&Base, &Rows),
+        places: &[Place],
+        plain_bytes: usize,
+        out: &mut Vec<u8>,
+    ) -> Frame {
+        let start = out.len();
+        match &mut self.choice {
+            Some((form, frames @ 1..)) => {
+                *frames -= 1;
+                self.writer.write(chunk, places, *form, out);
+            }
+            // Values such as logs have shapes, and yet zstd may make less of them whole.
+            _ if self.writer.write(chunk, places, Form::Columns, out) => {
+                let middle = out.len();
+                self.writer.write(chunk, places, Form::Plain, out);
+                let form = if middle - start <= out.len() - middle { Form::Columns } else { Form::Plain };
+                out.drain(if form == Form::Columns { middle..out.len() } else { start..middle });
+                self.has_used_columns |= form == Form::Columns;
+                self.choice = Some((form, COMPARED_ONE_IN - 1));
+            }
+            _ => {}
         }
         let (bytes, checksum) = ((out.len() - start) as u32, piece::checksum(&out[start..], 0));
-        Frame {
-            hash_step: 0,
-            bytes,
-            unpacked_bytes: if has_shrunk { plain_bytes as u32 } else { 0 },
-            checksum,
-        }
+        Frame { hash_step: 0, bytes, unpacked_bytes: plain_bytes as u32, checksum }
     }
-
-    fn gather(&mut self, base: &Base, run: &Run, places: &[Place]) {
-        self.plain.clear();
-        let mut before = (KeyHash(0), &[][..]);
-        for (encoded, &Place { hash, .. }) in records(run, places).zip(places) {
-            let key = Record::take(&mut &*encoded).map_or(&[][..], |(record, _)| record.key);
-            let start = self.plain.len();
-            self.plain.extend_from_slice(encoded);
-            Record::set_hash(&mut self.plain[start..], KeyHash(hash.0 ^ base.usual_hash(key, before)));
-            before = (hash, key);
-        }
-    }
-}
-
-fn records<'a>(run: &'a Run, places: &[Place]) -> impl Iterator<Item = &'a [u8]> {
-    places.iter().enumerate().map(|(number, place)| {
-        places.get(number + PREFETCH_AHEAD).inspect(|later| prefetch(run.encoded(later)));
-        run.encoded(place)
-    })
 }
 
 impl Frame {
@@ -128,39 +113,37 @@ impl Frame {
         self.bytes.max(self.unpacked_bytes) as usize
     }
 
-    /// Checks its `stored` bytes, and adds their records to `run`. It never unpacks more than the index says.
-    pub fn unpack(&self, base: &Base, stored: &[u8], run: &mut Run) -> Result<(), Malformed> {
-        if piece::checksum(stored, 0) != self.checksum || self.plain_bytes() > MAX_FRAME_BYTES {
-            return Err(Malformed);
-        }
-        let (mut rest, first, start) = (stored, run.places.len(), run.bytes.len());
-        for _ in 0..codec::take_varint(&mut rest)? {
-            let (distance, lateness) = codec::take_steps(&mut rest)?;
-            let saved_at = Timestamp(base.usual_time(distance).wrapping_add_signed(lateness));
-            run.places.push(Place { offset: base.offset.wrapping_add(distance), saved_at, ..Place::NONE });
-        }
-        if self.unpacked_bytes == 0 {
-            run.bytes.extend_from_slice(rest);
-        } else if compression::decompress(rest, self.unpacked_bytes as usize, &mut run.bytes)?
-            != self.unpacked_bytes as usize
-        {
-            return Err(Malformed);
-        }
-        let (mut rest, mut before) = (&run.bytes[start..], (KeyHash(0), &[][..]));
-        for place in &mut run.places[first..] {
-            place.start = (run.bytes.len() - rest.len()) as u32;
-            let (Record { hash, key, .. }, _) = Record::take(&mut rest)?;
-            place.end = (run.bytes.len() - rest.len()) as u32;
-            place.hash =
-                KeyHash(hash.0 ^ if self.unpacked_bytes == 0 { 0 } else { base.usual_hash(key, before) });
-            before = (place.hash, key);
-        }
-        if !rest.is_empty() {
-            return Err(Malformed);
-        }
-        for place in &run.places[first..] {
-            Record::set_hash(&mut run.bytes[place.start as usize..], place.hash);
-        }
-        Ok(())
+    fn check(&self, stored: &[u8]) -> Result<(), Malformed> {
+        let is_sound = piece::checksum(stored, 0) == self.checksum && self.plain_bytes() <= MAX_FRAME_BYTES;
+        if is_sound { Ok(()) } else { Err(Malformed) }
+    }
+
+    /// Checks its `stored` bytes, and adds their records of `range` to `run`. It never unpacks more than the index says.
+    pub fn unpack(
+        &self,
+        base: &Base,
+        stored: &[u8],
+        range: HashRange,
+        run: &mut Run,
+    ) -> Result<(), Malformed> {
+        self.check(stored)?;
+        let (end, mut printed) = (run.bytes.len() + self.unpacked_bytes as usize, Vec::new());
+        Columns::parse(base, stored, self.unpacked_bytes as usize)?.walk(range, |saved, row| {
+            let mut record: Record<'_> = saved.record;
+            if let Some((shape, cells)) = row {
+                printed.clear();
+                shape.print_cells(record.key, cells, &mut printed);
+                record.value = &printed;
+            }
+            run.push(saved.offset, saved.saved_at, &record);
+            if record.is_within_limits() && run.bytes.len() <= end { Ok(()) } else { Err(Malformed) }
+        })?;
+        if range != HashRange::ALL || run.bytes.len() == end { Ok(()) } else { Err(Malformed) }
+    }
+
+    /// The same for all the records of a legacy frame.
+    pub fn unpack_legacy(&self, base: &Base, stored: &[u8], run: &mut Run) -> Result<(), Malformed> {
+        self.check(stored)?;
+        legacy::unpack(base, stored, self.unpacked_bytes as usize, run)
     }
 }

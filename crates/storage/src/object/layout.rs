@@ -184,9 +184,9 @@ impl Layout {
         else {
             return Err(Malformed);
         };
-        let run = index.unpack(index.all(), frames)?;
+        let run = index.unpack(index.all(), frames, HashRange::ALL)?;
         let is_whole = self.is_chunk(chunk, bytes)
-            && Contents::of(&run) == summary.contents
+            && Contents::of(&run)? == summary.contents
             && run.places.iter().all(|it| offsets.contains(&it.offset))
             && index.leads_to_all_of(&run, frames);
         if is_whole { Ok(self.footer.ending.digest) } else { Err(Malformed) }
@@ -264,7 +264,7 @@ impl Selection {
         let run;
         let records = match &self.index {
             AnyIndex::Packed(index) => {
-                run = index.unpack(self.numbers.clone(), bytes)?;
+                run = index.unpack(self.numbers.clone(), bytes, self.range)?;
                 run.records(self.range)
             }
             AnyIndex::Old(index) => {

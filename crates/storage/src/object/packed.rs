@@ -14,16 +14,21 @@ use tidelog_block::{BatchKind, Header, MAX_BLOCK_BYTES, Producer};
 use tidelog_protocol::codec::{self, Malformed};
 use tidelog_protocol::{HashFunction, HashRange, KeyHash, Offset, PartitionId, Partitioner, Record, Slots};
 
+use super::columns::Form;
 use super::frame::{Base, Frame, Packer};
+use super::legacy;
+use super::rows::Rows;
 use crate::piece::{self, CHECKSUM_BYTES};
 use crate::region::Chunk;
 use crate::run::Run;
 use crate::segment::Pieces;
 
 /// An index begins with this, so that one can be found without a footer.
-const MARK: [u8; 4] = *b"\xfftlo";
-/// Larger frames pack little better.
+const MARK: [u8; 4] = *b"\xfftlc";
+/// A frame's records take this much with their rows. Larger frames pack little better.
 const MOST_FRAME_BYTES: usize = 32 << 10;
+/// And this much with their plain values, which a narrow reader must have room for.
+const MOST_PRINTED_FRAME_BYTES: usize = 96 << 10;
 /// A reader of one key fetches the index and a frame. The sum is about least when a frame is stored in this many times
 /// the square root of the run's size.
 const FRAME_FACTOR: usize = 5;
@@ -79,13 +84,13 @@ impl TopicTable {
         }
     }
 
-    /// A partitioner that gives each key of `run` the hash that it has.
-    pub fn partitioner_of(&self, run: &Run) -> Option<Partitioner> {
+    /// A partitioner that gives each key of `rows` the hash that it has.
+    pub fn partitioner_of(&self, rows: &Rows) -> Option<Partitioner> {
         let slots = self.slots?;
         Partitioner::ALL.into_iter().find(|partitioner| {
             let function = HashFunction::Slots(slots.with(*partitioner));
-            let is_at_home = |(it, _): (Record, _)| it.key.is_empty() || it.hash == function.hash(it.key);
-            run.places.iter().all(|place| Record::take(&mut run.encoded(place)).is_ok_and(is_at_home))
+            let is_at_home = |it: Record| it.key.is_empty() || it.hash == function.hash(it.key);
+            rows.places().iter().all(|place| is_at_home(rows.record(place).record))
         })
     }
 
@@ -94,22 +99,30 @@ impl TopicTable {
     }
 }
 
-/// The bytes of a chunk, and the size of its index, whose checksum has this `seed`. The run must be sorted by hash.
-pub fn pack(run: &Run, topic: &TopicTable, seed: u64, packer: &mut Packer) -> (Vec<u8>, u32) {
-    let base = Base::of(&run.places, topic.slots);
-    let (stored_bytes, mut rest) = (FRAME_FACTOR * run.bytes.len().isqrt(), &run.places[..]);
-    let (mut out, mut frames, mut hash, mut plain_bytes) = (Vec::new(), Vec::new(), 0, stored_bytes);
+/// The bytes of a chunk, and the size of its index, whose checksum has this `seed`. It sorts the rows, and then clears them.
+pub fn pack(rows: &mut Rows, topic: &TopicTable, seed: u64) -> (Vec<u8>, u32) {
+    rows.sort_by_hash();
+    let (base, mut packer) = (Base::of(rows.places(), topic.slots), Packer::default());
+    let (stored_bytes, mut rest) =
+        (FRAME_FACTOR * rows.contents().plain_bytes.isqrt() as usize, rows.places());
+    let (mut out, mut frames, mut hash, mut wanted_bytes) = (Vec::new(), Vec::new(), 0, stored_bytes);
     while let Some(first) = rest.first() {
-        let (mut count, mut bytes) = (0, 0);
-        while let Some(place) = rest.get(count).filter(|_| bytes < plain_bytes.clamp(1, MOST_FRAME_BYTES)) {
-            (count, bytes) = (count + 1, bytes + place.bytes());
+        let (mut count, mut bytes, mut plain_bytes) = (0, 0, 0);
+        for (cut, plain) in rows.sizes(rest) {
+            bytes += if packer.form() == Form::Plain { plain } else { cut };
+            (count, plain_bytes) = (count + 1, plain_bytes + plain);
+            if bytes >= wanted_bytes.min(MOST_FRAME_BYTES) || plain_bytes >= MOST_PRINTED_FRAME_BYTES {
+                break;
+            }
         }
-        let mut frame = packer.pack(&base, run, &rest[..count], &mut out);
+        let mut frame = packer.pack((&base, &*rows), &rest[..count], plain_bytes, &mut out);
         frame.hash_step = top_of(first.hash) - std::mem::replace(&mut hash, top_of(first.hash));
         // The next is likely to shrink as this one has.
-        (rest, plain_bytes) = (&rest[count..], stored_bytes * bytes / frame.bytes as usize);
+        bytes = if packer.form() == Form::Plain { plain_bytes } else { bytes };
+        (rest, wanted_bytes) = (&rest[count..], stored_bytes * bytes / frame.bytes as usize);
         frames.push(frame);
     }
+    rows.clear(packer.has_used_columns);
     let frames_bytes = out.len();
     if topic.slots.is_some() {
         codec::encode_into(topic, &mut out);
@@ -130,14 +143,14 @@ pub fn is_packed(chunk: &Chunk) -> bool {
 pub fn unpack(partition: PartitionId, chunk: &Chunk, bytes: &[u8]) -> Option<Result<Run, Malformed>> {
     is_packed(chunk).then(|| {
         let (index, size) = PackedIndex::at(bytes, partition.seed(chunk.region.at)).ok_or(Malformed)?;
-        index.unpack(index.all(), &bytes[size..])
+        index.unpack(index.all(), &bytes[size..], HashRange::ALL)
     })
 }
 
 impl PackedIndex {
     /// The intact index that `bytes` begin with, and its size.
     pub fn at(bytes: &[u8], seed: u64) -> Option<(Self, usize)> {
-        let mut rest = Some(bytes).filter(|it| it.starts_with(&MARK))?;
+        let mut rest = Some(bytes).filter(|it| it.starts_with(&MARK) || it.starts_with(&legacy::MARK))?;
         let index: Self = codec::take(&mut rest).ok()?;
         let size = bytes.len() - rest.len() + CHECKSUM_BYTES;
         piece::open(bytes.get(..size)?, seed).ok()?;
@@ -174,13 +187,16 @@ impl PackedIndex {
         self.bytes(self.all()) + u64::from(self.topic_table_bytes)
     }
 
-    /// The records of some frames, which lie end to end in `bytes`.
-    pub fn unpack(&self, frames: Range<usize>, mut bytes: &[u8]) -> Result<Run, Malformed> {
+    /// The records of some frames, which lie end to end in `bytes`. Those outside `range` may be left out.
+    pub fn unpack(&self, frames: Range<usize>, mut bytes: &[u8], range: HashRange) -> Result<Run, Malformed> {
         let mut run = Run::default();
         run.bytes.reserve_exact(self.plain_bytes(frames.clone()));
         for frame in &self.frames[frames] {
             let stored = bytes.split_off(..frame.bytes as usize).ok_or(Malformed)?;
-            frame.unpack(&self.base, stored, &mut run)?;
+            match self.mark {
+                MARK => frame.unpack(&self.base, stored, range, &mut run)?,
+                _ => frame.unpack_legacy(&self.base, stored, &mut run)?,
+            }
         }
         Ok(run)
     }
@@ -190,7 +206,7 @@ impl PackedIndex {
         let stored = self.frames.iter().map_while(|frame| bytes.split_off(..frame.bytes as usize));
         stored
             .enumerate()
-            .filter_map(|(number, stored)| self.unpack(number..number + 1, stored).ok())
+            .filter_map(|(number, stored)| self.unpack(number..number + 1, stored, HashRange::ALL).ok())
             .collect()
     }
 

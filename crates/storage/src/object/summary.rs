@@ -8,11 +8,11 @@
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::codec::{self, Malformed};
-use tidelog_protocol::{HashRange, Partitioner, Record, Sieve, Timestamp};
+use tidelog_protocol::{HashRange, Partitioner, Record, SavedRecord, Sieve, Timestamp};
 use twox_hash::XxHash3_64;
 
 use crate::piece;
-use crate::run::Run;
+use crate::run::{Place, Run};
 use crate::segment::{Footer, Pieces};
 
 const TRAILER_BYTES: usize = 16;
@@ -40,21 +40,32 @@ pub struct Contents {
     created: (Timestamp, Timestamp),
 }
 
-impl Contents {
-    pub fn of(run: &Run) -> Self {
-        let (count, plain_bytes) = (run.places.len() as u64, run.bytes.len() as u64);
+impl Default for Contents {
+    fn default() -> Self {
         let none = (Timestamp(u64::MAX), Timestamp(0));
-        let mut contents = Self { digest: 0, count, plain_bytes, saved: none, created: none };
-        let widened = |(first, last): (Timestamp, Timestamp), time| (first.min(time), last.max(time));
-        for place in &run.places {
-            let encoded = run.encoded(place);
-            let words = [XxHash3_64::oneshot(encoded), place.offset, place.saved_at.0].map(u64::to_le_bytes);
-            let created_at = Record::take(&mut &*encoded).ok().and_then(|(record, _)| record.created_at);
-            contents.digest = contents.digest.wrapping_add(XxHash3_64::oneshot(words.as_flattened()));
-            contents.saved = widened(contents.saved, place.saved_at);
-            contents.created = widened(contents.created, created_at.unwrap_or(place.saved_at));
+        Self { digest: 0, count: 0, plain_bytes: 0, saved: none, created: none }
+    }
+}
+
+impl Contents {
+    pub fn of(run: &Run) -> Result<Self, Malformed> {
+        let mut contents = Self::default();
+        for place @ &Place { offset, saved_at, .. } in &run.places {
+            let (record, encoded) = Record::take(&mut run.encoded(place))?;
+            contents.add(&SavedRecord { offset, saved_at, record }, encoded);
         }
-        contents
+        Ok(contents)
+    }
+
+    /// Adds a record that has this encoding.
+    #[inline(always)]
+    pub fn add(&mut self, SavedRecord { offset, saved_at, record }: &SavedRecord<'_>, encoded: &[u8]) {
+        let widened = |(first, last): (Timestamp, Timestamp), time| (first.min(time), last.max(time));
+        let words = [XxHash3_64::oneshot(encoded), *offset, saved_at.0].map(u64::to_le_bytes);
+        self.digest = self.digest.wrapping_add(XxHash3_64::oneshot(words.as_flattened()));
+        (self.count, self.plain_bytes) = (self.count + 1, self.plain_bytes + encoded.len() as u64);
+        self.saved = widened(self.saved, *saved_at);
+        self.created = widened(self.created, record.created_at.unwrap_or(*saved_at));
     }
 }
 

@@ -7,8 +7,8 @@ use rand::{Rng, SeedableRng};
 use tidelog_block::{Block, pack_records};
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::{
-    BlockWriter, Digest, HashFunction, HashRange, KeyHash, Page, PartitionId, Partitioner, Random, Record,
-    Slots, Timestamp,
+    BlockWriter, Digest, HashFunction, HashRange, HeaderBuf, Headers, KeyHash, Numbering, Page, PartitionId,
+    Partitioner, Random, Record, Slots, Timestamp, TransactionId, TransactionPart,
 };
 
 use super::*;
@@ -70,6 +70,70 @@ fn varied_blocks(seed: u64, count: usize) -> Vec<Bytes> {
     (0..count).map(block).collect()
 }
 
+/// A van's reading, in which `noise` moves every sensor.
+fn reading(van: u64, seq: u64, time: u64, noise: &mut Random) -> (String, String) {
+    let key = format!("{:012x}", van.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 16);
+    let (lat, lon) =
+        (van * 7919 % 1_000_000 + seq * 40 + noise.random_range(0..8), van * 104_729 % 1_000_000 + seq);
+    let (ts, kmh, rpm) = (
+        time - noise.random_range(0..3) * 1000,
+        f64::from(noise.random_range(-5..60)) / 10.0,
+        noise.random_range(900..1000),
+    );
+    let value = format!(
+        r#"{{"van":"{key}","seq":{seq},"ts":{ts},"lat":51.{lat:06},"lon":-6.{lon:06},"kmh":{kmh},"rpm":{rpm}}}"#
+    );
+    (key, value)
+}
+
+/// Blocks of readings in several shapes, with odd values, headers, kept readings and jumps among them. In a topic some are of
+/// transactions.
+fn blocks_of_readings(seed: u64, count: u64) -> Vec<Bytes> {
+    let (random, slots) =
+        (&mut Random::seed_from_u64(seed), Slots::new(seed as u32 % 2, Partitioner::Murmur2));
+    let mut headers = HeaderBuf::default();
+    headers.push(b"unit", Some(b"km"));
+    let block = |number: u64| {
+        let (offsets, saved_at) = (number * 40..number * 40 + 40, Timestamp(1_800_000_000_000 + number * 16));
+        let readings = Vec::from_iter(offsets.clone().map(|offset| {
+            let (key, value) = reading(random.random_range(0..30), offset, saved_at.0, random);
+            let name = ["ann", "", "b\\\"ob"][random.random_range(0..3)];
+            let value = match random.random_range(0..20) {
+                0 => String::new(),
+                1 => format!("odd {offset} {}", "x".repeat(random.random_range(0..9))),
+                2..8 => format!(
+                    r#"{{"driver":"{name}","at":"2027-01-10T07:00:{:02}Z","on":{},"x":{}}}"#,
+                    offset % 60,
+                    name == "ann",
+                    random.random::<f64>()
+                ),
+                _ => value,
+            };
+            (key, value, random.random_range(0..12))
+        }));
+        let records = offsets.clone().zip(&readings).map(|(offset, (key, value, kind))| {
+            let hash =
+                slots.map_or(HashFunction::Xxh3.hash(key.as_bytes()), |it| it.place(0, key.as_bytes()));
+            Record {
+                key_seq: (*kind > 2).then_some(offset),
+                jumps: *kind == 3,
+                numbering: if *kind == 4 { Numbering::KEPT } else { Numbering::PLAIN },
+                null_value: value.is_empty() && kind % 2 == 0,
+                created_at: (kind % 3 == 0).then_some(Timestamp(saved_at.0 - kind)),
+                headers: if kind % 5 == 0 { headers.as_headers() } else { Headers::NONE },
+                slot_offset: slots.map(|_| offset + 1000),
+                ..Record::new(hash, key.as_bytes(), value.as_bytes())
+            }
+        });
+        if slots.is_none() || number % 3 > 0 {
+            return pack_records(offsets.start, saved_at, slots, records);
+        }
+        let transaction = Some(TransactionPart::new(TransactionId(number), None));
+        flat(offsets.start, saved_at, records.map(|it| Record { transaction, ..it }))
+    };
+    (0..count).map(block).collect()
+}
+
 fn cut(object: &[u8], span: Range<u64>) -> &[u8] {
     &object[span.start as usize..span.end as usize]
 }
@@ -101,9 +165,11 @@ fn assert_same(pages: &[Page], blocks: &[Bytes], range: HashRange) {
 
 #[test]
 fn every_reader_gets_its_records_with_their_own_offsets_and_times() {
-    for seed in 0..30 {
-        let blocks = varied_blocks(seed, 20);
-        let object = object(&blocks, 1000 << (seed % 7));
+    let varied = (0..30).map(|seed| (varied_blocks(seed, 20), 1000 << (seed % 7)));
+    for (blocks, chunk_bytes) in
+        varied.chain((0..10).map(|seed| (blocks_of_readings(seed, 60), 1000 << seed)))
+    {
+        let object = object(&blocks, chunk_bytes);
         assert_eq!(prove(&object), Ok(digest_of(&blocks)));
         let first = Block::parse(&blocks[0]).unwrap();
         let keys = first.records().unwrap().into_iter().map(|it| HashRange::only(it.record.hash));
@@ -119,10 +185,33 @@ fn an_object_of_cluster_version_4_stays_readable() {
     assert!(prove(include_bytes!("sample.bin")).is_ok_and(|digest| digest != Digest::default()));
 }
 
+/// The same of one in columns, with several shapes and plain values.
+#[test]
+fn an_object_of_cluster_version_6_stays_readable() {
+    assert!(prove(include_bytes!("sample-6.bin")).is_ok_and(|digest| digest != Digest::default()));
+}
+
+#[test]
+fn readings_take_little_more_than_what_changes_in_them() {
+    let (random, mut plain_bytes) = (&mut Random::seed_from_u64(1), 0);
+    let block = |number: u64| {
+        let saved_at = Timestamp(1_800_000_000_000 + number * 16);
+        let readings = Vec::from_iter(
+            (number * 100..).take(100).map(|it| reading(it % 4000, it / 4000, saved_at.0, random)),
+        );
+        plain_bytes += readings.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>();
+        let records = readings.iter().map(|(key, value)| {
+            Record::new(HashFunction::Xxh3.hash(key.as_bytes()), key.as_bytes(), value.as_bytes())
+        });
+        pack_records(number * 100, saved_at, None, records)
+    };
+    let object = object(&Vec::from_iter((0..200).map(block)), 16 << 20);
+    assert!(object.len() < plain_bytes / 12, "{} bytes of {plain_bytes}", object.len());
+}
+
 #[test]
 fn any_changed_byte_is_noticed_and_gives_no_wrong_record() {
-    for seed in 0..3 {
-        let blocks = varied_blocks(seed, 3);
+    for blocks in (0..3).map(|seed| varied_blocks(seed, 3)).chain([blocks_of_readings(0, 1)]) {
         let sound = object(&blocks, 3000);
         for at in 0..sound.len() {
             let mut object = sound.clone();
@@ -133,6 +222,30 @@ fn any_changed_byte_is_noticed_and_gives_no_wrong_record() {
             }
         }
     }
+}
+
+/// A fault of the codec would be under every checksum. Here the frames are sound, and are of other values.
+#[test]
+fn frames_that_print_other_values_under_good_checksums_prove_nothing() {
+    let blocks = blocks_of_readings(0, 3);
+    let sound = object(&blocks, 1 << 20);
+    let layout = Layout::parse(ID, &sound).unwrap();
+    let with_contents = |contents| {
+        let mut object = sound[..layout.footer().at() as usize].to_vec();
+        let summary = Summary::new(cut(&sound, layout.index_span(0)), contents, None);
+        Summary::encode_all(&[summary], layout.footer(), &mut object);
+        layout.footer().encode_into(&ID, &mut object);
+        prove(&object)
+    };
+    let contents_with = |change: fn(&mut u8)| {
+        let mut run = crate::run::Run::default();
+        blocks.iter().for_each(|it| run.add(&Block::parse(&it[..]).unwrap()).unwrap());
+        let digit = run.bytes.windows(6).position(|it| it == b"\"rpm\":").unwrap() + 6;
+        change(&mut run.bytes[digit]);
+        super::summary::Contents::of(&run).unwrap()
+    };
+    assert_eq!(with_contents(contents_with(|_| {})), Ok(digest_of(&blocks)));
+    assert_eq!(with_contents(contents_with(|digit| *digit -= 1)), Err(Malformed));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use crate::reads::{Part, Source};
 use crate::{Bucket, Error, Options, Stored};
 
 /// Readings unpack to about this many times their size.
-const USUAL_RATIO: usize = 4;
+const USUAL_RATIO: usize = 10;
 
 /// An object's word on its keys.
 #[derive(Debug)]
