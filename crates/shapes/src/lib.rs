@@ -26,4 +26,4 @@ mod table;
 pub use cutter::Cutter;
 pub use row::{Cell, Cells, Row};
 pub use shape::{BadShape, MAX_SHAPE_BYTES, Shape};
-pub use table::{MAX_SHAPES, Renumbering, Table};
+pub use table::{MAX_SHAPES, Table};

@@ -114,7 +114,7 @@ impl Step {
     }
 }
 
-pub(crate) fn fingerprint(bytes: &[u8]) -> u32 {
+fn fingerprint(bytes: &[u8]) -> u32 {
     let mix = |state: u64, word: u64| (state.rotate_left(23) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     let (words, rest) = bytes.as_chunks();
     let words = words.iter().map(|it| u64::from_le_bytes(*it)).chain(rest.iter().map(|it| u64::from(*it)));

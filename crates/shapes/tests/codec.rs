@@ -5,7 +5,7 @@ use std::fmt::Write;
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tidelog_shapes::{BadShape, Cutter, MAX_SHAPES, Renumbering, Row, Shape, Table};
+use tidelog_shapes::{BadShape, Cutter, MAX_SHAPES, Row, Shape, Table};
 
 fn print(shape: &Shape, key: &[u8], row: &[u8]) -> Vec<u8> {
     let mut value = vec![7];
@@ -153,24 +153,17 @@ fn numbered_shape(number: usize) -> Shape {
 }
 
 #[test]
-fn tables_merge_only_the_shapes_that_are_used() {
-    let (mut ours, mut theirs, mut renumbering) =
-        (Table::default(), Table::default(), Renumbering::default());
+fn a_table_has_each_shape_once_and_is_bounded() {
+    let mut ours = Table::default();
     assert_eq!([1, 2, 1].map(|it| ours.add(&numbered_shape(it))), [Some(0), Some(1), Some(0)]);
-    (2..6).for_each(|it| _ = theirs.add(&numbered_shape(it)));
-    let places = [3, 0, 3, 4].map(|old| renumbering.place(&theirs, old, &mut ours));
-    assert_eq!(
-        (places, ours.len(), ours.get(2)),
-        ([Some(2), Some(1), Some(2), None], 3, Some(&numbered_shape(5)))
-    );
-
+    assert_eq!((ours.get(1), ours.place_of(&numbered_shape(3))), (Some(&numbered_shape(2)), None));
     (0..MAX_SHAPES).for_each(|it| _ = ours.add(&numbered_shape(it)).unwrap());
     assert_eq!(ours.add(&numbered_shape(MAX_SHAPES)), None);
     let mut bytes = Vec::new();
     ours.put(&mut bytes);
     bytes.push(7);
     let mut rest = &bytes[..];
-    assert_eq!((Table::take_like(&mut rest, &theirs), rest), (Ok(ours), &[7][..]));
+    assert_eq!((Table::take(&mut rest), rest), (Ok(ours), &[7][..]));
     assert!((0..200).all(|end| Table::take(&mut &bytes[..end]) == Err(BadShape)));
     bytes[0] += 4;
     bytes.splice(bytes.len() - 1.., [5, 0, 0]);

@@ -2,7 +2,7 @@
 
 use tidelog_block::Block;
 use tidelog_protocol::codec::Malformed;
-use tidelog_protocol::{Record, SavedRecord, prefetch};
+use tidelog_protocol::{Record, SavedPackedRecord, SavedRecord, marks, prefetch};
 use tidelog_shapes::{Cutter, Shape, Table};
 
 use super::summary::Contents;
@@ -10,14 +10,12 @@ use crate::run::{Place, Run};
 
 /// Neighbours by hash lie anywhere, so each is asked of memory this many records before it is read.
 const PREFETCH_AHEAD: usize = 8;
-/// Before each record: the place of its shape, and its size with its plain value.
-const HEAD_BYTES: usize = size_of::<u16>() + size_of::<u32>();
 /// Of values whose rows end up in no column, only one chunk in so many is cut.
 const CUT_ONE_IN_IF_FUTILE: u8 = 8;
 const NO_SHAPE: u16 = u16::MAX;
 
 pub struct Rows {
-    /// Each record follows its head, and has its row as its value if it has a shape.
+    /// Each record follows its shape's place and its plain size, in two bytes and four. If it has a shape, its value is its row.
     run: Run,
     shapes: Table,
     /// Of the records with their plain values, so that whoever checks it checks the cutting too.
@@ -57,7 +55,10 @@ impl Rows {
     pub fn of(run: &Run) -> Result<Self, Malformed> {
         let mut rows = Self::default();
         for place @ &Place { offset, saved_at, .. } in &run.places {
-            rows.push(&SavedRecord { offset, saved_at, record: Record::take(&mut run.encoded(place))?.0 });
+            rows.push(
+                &SavedRecord { offset, saved_at, record: Record::take(&mut run.encoded(place))?.0 },
+                None,
+            );
         }
         Ok(rows)
     }
@@ -73,34 +74,61 @@ impl Rows {
     }
 
     pub fn add(&mut self, block: &Block<&[u8]>) -> Result<(), Malformed> {
-        let mut are_sound = true;
-        block.walk(
-            |_| true,
-            |saved| if saved.record.is_within_limits() { self.push(&saved) } else { are_sound = false },
-        )?;
+        let (mut are_sound, mut printed) = (true, Vec::new());
+        let push = |SavedPackedRecord { offset, saved_at, record }: SavedPackedRecord<'_>| {
+            let (value, mut row) = (record.value, record.value.row());
+            printed.clear();
+            row.inspect(|(shape, row)| shape.print(record.key, row, &mut printed));
+            // A producer may state any size for its row, and columns hold none.
+            if row.take_if(|(_, row)| printed.len() != value.len() || row.len() > value.len()).is_some() {
+                printed.clear();
+                value.print(record.key, &mut printed);
+            }
+            let record =
+                record.with_value(if value.row().is_some() { &printed } else { value.stored_bytes() });
+            are_sound &= record.is_within_limits();
+            if are_sound {
+                self.push(&SavedRecord { offset, saved_at, record }, row);
+            }
+        };
+        block.walk_packed(|_| true, push)?;
         if are_sound { Ok(()) } else { Err(Malformed) }
     }
 
+    /// Adds a record that has its plain value, and may have `come` with a row that prints that.
     #[inline]
-    fn push(&mut self, saved @ SavedRecord { offset, saved_at, record }: &SavedRecord<'_>) {
+    fn push(
+        &mut self,
+        saved @ SavedRecord { offset, saved_at, record }: &SavedRecord<'_>,
+        come: Option<(&Shape, &[u8])>,
+    ) {
         self.encoded.clear();
         record.encode_into(&mut self.encoded);
         self.contents.add(saved, &self.encoded);
-        self.row.clear();
-        let cut = (self.futile_chunks == 0).then(|| self.cutter.cut(record.key, record.value, &mut self.row));
-        let shape = cut.flatten().and_then(|shape| {
-            let place = self.shapes.add(shape)?;
-            if usize::from(place) == self.cells.len() {
-                self.cells.push(shape.cells().count());
+        // Each producer may have a narrower shape of its own, too rare for columns. So only those that this cutter makes are taken.
+        let cut = match come.and_then(|(shape, row)| Some((self.shapes.place_of(shape)?, row))) {
+            Some(cut) => {
+                marks::reached("storage: an object took a row from its block");
+                Some(cut)
             }
-            // A reader allows a frame one cell for each of its plain bytes.
-            (self.cells[usize::from(place)] <= record.value.len()).then_some(place)
-        });
+            None if self.futile_chunks > 0 => None,
+            None => {
+                self.row.clear();
+                let place = self
+                    .cutter
+                    .cut(record.key, record.value, &mut self.row)
+                    .and_then(|it| self.shapes.add(it));
+                self.cells.extend(self.shapes.iter().skip(self.cells.len()).map(|it| it.cells().count()));
+                place.map(|place| (place, &self.row[..]))
+            }
+        };
+        // A reader allows a frame one cell for each of its plain bytes.
+        let cut = cut.filter(|(place, _)| self.cells[usize::from(*place)] <= record.value.len());
         let (bytes, start) = (&mut self.run.bytes, self.run.places.last().map_or(0, |it| it.end));
-        bytes.extend(shape.unwrap_or(NO_SHAPE).to_le_bytes());
+        bytes.extend(cut.map_or(NO_SHAPE, |(place, _)| place).to_le_bytes());
         bytes.extend((self.encoded.len() as u32).to_le_bytes());
-        match shape {
-            Some(_) => Record { value: &self.row, ..*record }.encode_into(bytes),
+        match cut {
+            Some((_, row)) => Record { value: row, ..*record }.encode_into(bytes),
             None => bytes.extend_from_slice(&self.encoded),
         }
         self.run.places.push(Place {

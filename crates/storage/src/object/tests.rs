@@ -4,12 +4,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
-use tidelog_block::{Block, pack_records};
+use tidelog_block::{Block, Draft, Packer, pack_records};
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::{
     BlockWriter, Digest, HashFunction, HashRange, HeaderBuf, Headers, KeyHash, Numbering, Page, PartitionId,
-    Partitioner, Random, Record, Slots, Timestamp, TransactionId, TransactionPart,
+    Partitioner, Random, Record, SavedOf, Slots, Timestamp, TransactionId, TransactionPart, Value, marks,
 };
+use tidelog_shapes::Cutter;
 
 use super::*;
 
@@ -125,13 +126,32 @@ fn blocks_of_readings(seed: u64, count: u64) -> Vec<Bytes> {
                 ..Record::new(hash, key.as_bytes(), value.as_bytes())
             }
         });
-        if slots.is_none() || number % 3 > 0 {
+        if slots.is_none() || !number.is_multiple_of(3) {
             return pack_records(offsets.start, saved_at, slots, records);
         }
         let transaction = Some(TransactionPart::new(TransactionId(number), None));
         flat(offsets.start, saved_at, records.map(|it| Record { transaction, ..it }))
     };
     (0..count).map(block).collect()
+}
+
+/// The same records as producers send them that have each begun to cut with the block. One row in seven has a false size.
+fn with_rows(block: &Bytes) -> Bytes {
+    let (block, mut cutter) = (Block::parse(block).unwrap(), Cutter::without_trials());
+    let records = block.records().unwrap();
+    let rows = Vec::from_iter(records.iter().map(|SavedOf { record, .. }| {
+        let mut row = Vec::new();
+        cutter.cut(record.key, record.value, &mut row).cloned().map(|shape| (shape, row))
+    }));
+    let mut draft = Draft::new(records[0].offset, records[0].saved_at, None);
+    for (&SavedOf { offset, saved_at, record }, row) in records.iter().zip(&rows) {
+        let false_value = &[0; 999][..(record.value.len() + offset as usize % 3).saturating_sub(1)];
+        let stated = if offset % 7 == 0 { record.with_value(false_value) } else { record };
+        let value = row.as_ref().and_then(|(shape, row)| Value::cut_from(&stated, shape, row));
+        let record = record.with_value(value.unwrap_or(record.value.into()));
+        draft.push(&SavedOf { offset, saved_at, record }).unwrap();
+    }
+    Packer::default().block(draft, &mut Default::default()).bytes().clone()
 }
 
 fn cut(object: &[u8], span: Range<u64>) -> &[u8] {
@@ -177,6 +197,15 @@ fn every_reader_gets_its_records_with_their_own_offsets_and_times() {
             assert_same(&read(&object, range).unwrap().0, &blocks, range);
         }
     }
+}
+
+#[test]
+fn rows_from_blocks_give_the_values_that_their_blocks_do() {
+    let blocks = Vec::from_iter(blocks_of_readings(0, 60).iter().map(with_rows));
+    let (object, marks) = marks::watch(|| object(&blocks, 1 << 20));
+    assert_eq!(prove(&object), Ok(digest_of(&blocks)));
+    assert_same(&read(&object, HashRange::ALL).unwrap().0, &blocks, HashRange::ALL);
+    assert!(marks.contains_key("storage: an object took a row from its block"));
 }
 
 /// It is of a topic, and its records' digest shows that they are decoded as they were encoded.

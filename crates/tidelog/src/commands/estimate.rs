@@ -9,7 +9,8 @@ use bytes::Bytes;
 use serde::Serialize;
 use tidelog_block::{Draft, Packer, Sampling};
 use tidelog_ingest::Form;
-use tidelog_protocol::{HashFunction, Offset, Record, Records, SavedRecord, Timestamp};
+use tidelog_protocol::{HashFunction, Offset, Record, Records, SavedOf, Timestamp, Value};
+use tidelog_shapes::Cutter;
 use tidelog_storage::Export;
 
 use crate::output;
@@ -70,6 +71,7 @@ pub fn run(Args { partitions, block_records, form, json }: Args) -> Result<()> {
     let mut partitions = Vec::from_iter((0..partitions).map(|_| Partition::default()));
     let (mut runs, mut sizes, mut held_bytes) =
         (tidelog_ingest::read_stdin(form, false), Sizes::default(), 0);
+    let mut cutter = Cutter::default();
     while let Some(run) = runs.blocking_recv() {
         for (number, line) in run? {
             let line = line.and_then(|it| it.flaw().cloned().map_or(Ok(it), Err));
@@ -95,31 +97,36 @@ pub fn run(Args { partitions, block_records, form, json }: Args) -> Result<()> {
             record.encode_into(&mut partition.waiting);
             partition.waiting_count += 1;
             if partition.waiting_count >= block_records || partition.waiting.len() >= MOST_BLOCK_BYTES {
-                held_bytes += partition.end_block();
+                held_bytes += partition.end_block(&mut cutter);
             }
             if held_bytes >= MOST_HELD_BYTES {
                 held_bytes = 0;
-                partitions.iter_mut().for_each(|it| it.roll(&mut sizes));
+                partitions.iter_mut().for_each(|it| it.roll(&mut cutter, &mut sizes));
             }
         }
     }
-    partitions.iter_mut().for_each(|it| it.roll(&mut sizes));
+    partitions.iter_mut().for_each(|it| it.roll(&mut cutter, &mut sizes));
     ensure!(sizes.records > 0, "the input has no records");
     if json { output::line(serde_json::to_string(&sizes)?) } else { sizes.print() }
 }
 
 impl Partition {
     /// Gives the memory that the block takes.
-    fn end_block(&mut self) -> usize {
+    fn end_block(&mut self, cutter: &mut Cutter) -> usize {
         if std::mem::take(&mut self.waiting_count) == 0 {
             return 0;
         }
         let saved_at = Timestamp(self.saved_at.0 + BLOCK_INTERVAL_MS);
+        let cut = |(record, _): (Record<'_>, _)| {
+            let mut row = Vec::new();
+            cutter.cut(record.key, record.value, &mut row).cloned().map(|shape| (shape, row))
+        };
+        let rows = Vec::from_iter(Records(&self.waiting).sound().map(cut));
         let mut draft = Draft::new(self.next_offset, saved_at, None);
-        for (record, _) in Records(&self.waiting).sound() {
-            draft
-                .push(&SavedRecord { offset: self.next_offset, saved_at, record })
-                .expect("they fit a block");
+        for ((record, _), row) in Records(&self.waiting).sound().zip(&rows) {
+            let value = row.as_ref().and_then(|(shape, row)| Value::cut_from(&record, shape, row));
+            let record = record.with_value(value.unwrap_or(record.value.into()));
+            draft.push(&SavedOf { offset: self.next_offset, saved_at, record }).expect("they fit a block");
             self.next_offset += 1;
         }
         let block = Packer::default().block(draft, &mut self.sampling).bytes().clone();
@@ -130,8 +137,8 @@ impl Partition {
         bytes
     }
 
-    fn roll(&mut self, sizes: &mut Sizes) {
-        self.end_block();
+    fn roll(&mut self, cutter: &mut Cutter, sizes: &mut Sizes) {
+        self.end_block(cutter);
         let blocks = std::mem::take(&mut self.blocks);
         sizes.block_bytes += blocks.iter().map(|it| it.len() as u64).sum::<u64>();
         if !blocks.is_empty() {
