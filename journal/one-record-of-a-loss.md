@@ -37,10 +37,10 @@ They replay by appending too. Where an older version meant something else, that 
 
 ## The comparison
 
-Commit COMPARED has both the list and the former facts, and debug builds compare them after every change of every node's map, and after each restore. They agreed at the first run, in 341 scenarios of losses, moves, transactions and migrations from recorded disks. The next commit deleted the former facts.
+Commit 7a3843e3 has both the list and the former facts, and debug builds compare them after every change of every node's map, and after each restore. They agreed at the first run, in 341 scenarios of losses, moves, transactions and migrations from recorded disks. The next commit deleted the former facts.
 One thing was changed to agree. A restore dated its tears by the old cluster's version, and now goes by the new one's. No coordinator can tell, since all of theirs begin above that fence.
 
-The change adds about 500 lines of product code, where the estimate had been 1,000 fewer. The facts themselves were small. Most of what knows about losses is the work of surviving one, and that stays.
+The change adds about 680 lines of product code, where the estimate had been 1,000 fewer. The facts themselves were small. Most of what knows about losses is the work of surviving one, and that stays.
 
 ## What it found
 
@@ -63,3 +63,9 @@ A wrong guess: removing a file from a copy of each folder was meant to play a gi
 - Whether an heir is *lossless*, and its waivers, are still the heir's own state. They decide what is appended, and so cannot be derived from it.
 - Partitions and coordinators keep their own consequences in their own logs, such as a slot's jumps. The list says when they must act.
 - No command prints the list.
+
+## Through the real gateway
+
+`tidelog-sim --mileage` sends numbered readings through Kafka's protocol, with retention, compaction, a move or a backup. 300 seeds of its final form found nothing.
+In 1,000 seeds of its first form, four never became healthy, since its operator gave up only one node's writes after a backup. They pass now that it asks for each node's.
+That form also missed a rule that was taken out on purpose, since it told the vans of the loss at once. They now find out by being refused, and the second seed shows the missing rule.

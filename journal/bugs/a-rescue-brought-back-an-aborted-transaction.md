@@ -41,9 +41,15 @@ These were found by trying to prove that the guess was harmless.
 |---|---|---|
 | Two transactions were open, and a record may be of either. It named the first, which may commit while the second aborts | It is left out of the draft, and only set aside | `a_record_that_may_be_of_either_of_two_transactions_is_only_set_aside` |
 | A parent's table stood in for a lost one. The table of an ordinary seal has no producers' rows, so only the transaction's first record was found | All that follows the first is in doubt | `a_table_without_rows_leaves_all_after_a_transactions_first_record_in_doubt` |
-| No table between the partition and the loss was left, as after most restores | The later generation's own table stands in | `a_rescue_goes_by_the_later_generations_own_table_if_it_has_no_other` |
+| No table between the partition and the loss was left, as after most restores | The later generation's own table stands in. [That is not enough](#the-fallback-is-not-enough) | none shows that it helps |
 
 The lines that are left out wait in memory until the draft is whole. They are at most the records of transactions that were open together.
+
+## The fallback is not enough
+
+Its first scenario passed without it too. That put copied folders back, which is a move, and the partition that the move sealed had a readable table.
+With no table left, `known_issue_a_rescue_goes_by_the_later_generations_own_table_if_it_has_no_other` gets an aborted record, with the fallback or without.
+A `segment_bytes` of 1, meant to keep the partition from absorbing its child, changed nothing in the run. So first check whether it absorbs all the same, and then what its own table has.
 
 ## What stays
 

@@ -5,7 +5,8 @@ use std::ops::Range;
 use tidelog_sim::random::Search;
 use tidelog_sim::watched;
 
-const USUAL: Search = Search { going_back: false, exactly_once: false, gateways: false, plain: false };
+const USUAL: Search =
+    Search { going_back: false, exactly_once: false, gateways: false, mileage: false, plain: false };
 const GATEWAYS: Search = Search { gateways: true, ..USUAL };
 
 fn play_all(seeds: Range<u64>, search: Search) {
@@ -32,6 +33,11 @@ fn the_real_gateways_keep_every_promise() {
             }
         });
     }
+}
+
+#[test]
+fn numbered_readings_through_kafka_outlast_retention_compaction_and_disasters() {
+    play_all(0..16, Search { mileage: true, ..USUAL });
 }
 
 #[test]

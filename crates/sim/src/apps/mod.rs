@@ -28,6 +28,8 @@ use crate::{Checked, Host, require};
 pub const READINGS: &str = "readings";
 /// The topic that transactions write to.
 pub const INVOICES: &str = "invoices";
+/// The topic of numbered readings.
+pub const MILEAGE: &str = "mileage";
 /// The stream of Kinesis's clients.
 pub const DELIVERIES: &str = "deliveries";
 /// The group that all members join.
@@ -67,6 +69,13 @@ pub enum Program {
     KinesisProducer,
     /// Reads every shard, each after its parents.
     KinesisConsumer,
+    /// Passes on any van's numbered readings to [`MILEAGE`], and many that are saved already.
+    VanGateway {
+        /// Whether it has a producer id.
+        is_idempotent: bool,
+    },
+    /// Reads those, and begins again at the earliest if retention overtakes it.
+    VanConsumer,
     /// Reads all that the others have written or committed, once.
     Auditor,
     /// Adds resends and reshards to [`INVOICES`], and at last compares what every kind of reader gets of it. No auditor can follow it.
@@ -101,7 +110,7 @@ impl Habits {
 
 impl Program {
     pub(crate) fn only_reads(self) -> bool {
-        matches!(self, Self::Consumer(_) | Self::KinesisConsumer | Self::Auditor)
+        matches!(self, Self::Consumer(_) | Self::KinesisConsumer | Self::VanConsumer | Self::Auditor)
     }
 }
 
@@ -129,6 +138,8 @@ pub(crate) async fn run(app: App, program: Program) {
         Program::ForbiddenReader => kafka::read_without_the_right(&app).await,
         Program::KinesisProducer => kinesis::produce(&app).await,
         Program::KinesisConsumer => kinesis::consume(&app).await,
+        Program::VanGateway { is_idempotent } => kafka::pass_readings_on(&app, is_idempotent).await,
+        Program::VanConsumer => kafka::read_mileage(&app).await,
         Program::Auditor => audit(&app).await,
         Program::Comparer => comparer::compare(&app).await,
     };
@@ -141,7 +152,7 @@ async fn audit(app: &App) -> Checked {
         (Vec::from_iter(observed.slots.keys().copied()), observed.shards.is_used())
     };
     for topic in topics {
-        kafka::consume(app, topic).await?;
+        if topic == MILEAGE { kafka::read_mileage(app).await? } else { kafka::consume(app, topic).await? }
     }
     kafka::audit_offsets(app).await?;
     if has_kinesis { kinesis::consume(app).await } else { Ok(()) }

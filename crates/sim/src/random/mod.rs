@@ -16,6 +16,7 @@
 //! Either may have transactions and compaction besides, which [`exactly_once`] adds.
 //!
 //! A third, [`gateways`], has only clients of the real Kafka and Kinesis gateways.
+//! A fourth, [`mileage`], sends numbered readings through those, with retention, compaction and a disaster.
 //!
 //! Each seed leaves out a random part of the features and faults. A run that has a little of everything
 //! seldom gets deep into anything.
@@ -33,6 +34,7 @@ mod kafka_group;
 mod lasting;
 mod lost_disks;
 mod majorities;
+mod mileage;
 mod nemesis;
 mod reshaping;
 mod rivals;

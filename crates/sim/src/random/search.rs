@@ -4,7 +4,7 @@ use rand::{Rng, SeedableRng};
 use tidelog_protocol::Random;
 use tidelog_protocol::thresholds::Thresholds;
 
-use super::{Summary, gateways, going_back};
+use super::{Summary, gateways, going_back, mileage};
 use crate::dice::Dice;
 use crate::{Checked, Setup};
 
@@ -20,6 +20,9 @@ pub struct Search {
     /// Have only clients of the real Kafka and Kinesis gateways.
     #[arg(long, conflicts_with_all = ["going_back", "exactly_once"])]
     pub gateways: bool,
+    /// Send numbered readings through the real Kafka gateway, with retention, compaction, moves and backups.
+    #[arg(long, conflicts_with_all = ["going_back", "exactly_once", "gateways"])]
+    pub mileage: bool,
     /// Leave out busy nodes, rolling upgrades and the other parts that docs/simulator.md lists for this flag.
     #[arg(long)]
     pub plain: bool,
@@ -30,6 +33,7 @@ impl Search {
     pub fn play(self, seed: u64) -> Checked<Summary> {
         match self {
             Self { gateways: true, .. } => gateways::run(seed, self),
+            Self { mileage: true, .. } => mileage::run(seed, self),
             Self { going_back: true, .. } => going_back::run(seed, self),
             _ => super::run(seed, self),
         }
@@ -41,6 +45,7 @@ impl Search {
             (self.going_back, " --going-back"),
             (self.exactly_once, " --exactly-once"),
             (self.gateways, " --gateways"),
+            (self.mileage, " --mileage"),
             (self.plain, " --plain"),
         ];
         let flags = String::from_iter(flags.into_iter().filter_map(|(is_on, flag)| is_on.then_some(flag)));

@@ -11,6 +11,7 @@ use kafka_protocol::records::{
 use tidelog_protocol::{Partitioner, Slots};
 
 use super::{Answer, answer, topic_name};
+use crate::check::apps::mileage::Reading;
 use crate::check::apps::records::RecordId;
 
 /// Where a batch's header has its length, its attributes, and its last offset less its first.
@@ -34,6 +35,8 @@ pub(super) enum Keys {
     AtHome(i32),
     /// Its own partitioner is another.
     Astray,
+    /// Each record is a van's [`Reading`], with its number and its predecessor in headers.
+    Numbered,
 }
 
 #[derive(Clone, Debug)]
@@ -56,7 +59,7 @@ impl Batch {
     }
 
     fn encode(&self, keys: Keys, is_transactional: bool) -> Bytes {
-        let (identity, key) = (self.identity.unwrap_or(Identity::NONE), keys.in_slot(self.slot));
+        let identity = self.identity.unwrap_or(Identity::NONE);
         let first_sequence = if self.identity.is_some() { self.sequence } else { -1 };
         let record = |(index, &(id, timestamp)): (i32, &(RecordId, i64))| Record {
             transactional: is_transactional,
@@ -69,9 +72,9 @@ impl Batch {
             offset: index.into(),
             sequence: first_sequence + index,
             timestamp,
-            key: key.clone(),
+            key: keys.of(id, self.slot),
             value: Some(value_of(id).into()),
-            headers: Default::default(),
+            headers: keys.headers(id).map(|(name, value)| (super::name(name), Some(value.into()))).collect(),
         };
         let (records, mut bytes) =
             (Vec::from_iter((0..).zip(&self.records).map(record)), bytes::BytesMut::new());
@@ -82,7 +85,7 @@ impl Batch {
 }
 
 impl Keys {
-    fn in_slot(self, slot: i32) -> Option<Bytes> {
+    fn of(self, id: RecordId, slot: i32) -> Option<Bytes> {
         let mut keys = (0..).map(|van| Bytes::from(format!("van-{van}")));
         match self {
             Self::None => None,
@@ -91,7 +94,16 @@ impl Keys {
                 keys.find(|key| slots.of_key(key) == slot as u32)
             }
             Self::Astray => Some(format!("stray-{slot}").into()),
+            Self::Numbered => Some(Reading::of(id).key().into()),
         }
+    }
+
+    fn headers(self, id: RecordId) -> impl Iterator<Item = (&'static str, String)> {
+        let headers = |number: usize| {
+            let predecessor = if number == 1 { "none".into() } else { (number - 1).to_string() };
+            [("key_seq", number.to_string()), ("key_seq_after", predecessor)]
+        };
+        matches!(self, Self::Numbered).then(|| headers(Reading::of(id).number)).into_iter().flatten()
     }
 }
 

@@ -16,11 +16,11 @@ use crate::check::apps::records::RecordId;
 use crate::dice::{Dice, ms};
 use crate::{Checked, broken, require};
 
-const EARLIEST: i64 = -2;
-const LATEST: i64 = -1;
+pub(super) const EARLIEST: i64 = -2;
+pub(super) const LATEST: i64 = -1;
 const READ_COMMITTED: i8 = 1;
-const LONGEST_WAIT_MS: i32 = 500;
-const MOST_BYTES: i32 = 1 << 20;
+pub(super) const LONGEST_WAIT_MS: i32 = 500;
+pub(super) const MOST_BYTES: i32 = 1 << 20;
 
 pub(crate) async fn consume(app: &App, topic: &'static str) -> Checked {
     let (mut route, mut random) = (Route::to_topic(app, topic), ambient::generator());
@@ -101,7 +101,7 @@ async fn ends(route: &mut Route<'_>, topic: &'static str) -> Checked<Vec<i64>> {
     Ok(ends)
 }
 
-async fn list_offsets(route: &mut Route<'_>, topic: &'static str, mark: i64) -> Checked<Vec<i64>> {
+pub(super) async fn list_offsets(route: &mut Route<'_>, topic: &'static str, mark: i64) -> Checked<Vec<i64>> {
     let slot = |index| ListOffsetsPartition::default().with_partition_index(index).with_timestamp(mark);
     let slots = (0..route.app.observed().slots[topic]).map(slot).collect();
     let topics = vec![ListOffsetsTopic::default().with_name(topic_name(topic)).with_partitions(slots)];

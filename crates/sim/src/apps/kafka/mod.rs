@@ -6,6 +6,7 @@ mod intruders;
 mod libraries;
 mod link;
 mod member;
+mod mileage;
 mod producer;
 mod route;
 mod transactor;
@@ -21,6 +22,7 @@ pub(super) use self::intruders::{read_without_the_right, write_without_the_right
 pub use self::libraries::Library;
 pub use self::member::KafkaProtocol;
 pub(super) use self::member::take_part;
+pub(super) use self::mileage::{pass_readings_on, read_mileage};
 pub(super) use self::producer::produce;
 use self::route::Route;
 pub(super) use self::transactor::transact;

@@ -90,7 +90,7 @@ pub(crate) async fn produce(app: &App, is_idempotent: bool) -> Checked {
     .await
 }
 
-async fn identify(route: &mut Route<'_>) -> Checked<Identity> {
+pub(super) async fn identify(route: &mut Route<'_>) -> Checked<Identity> {
     let request =
         InitProducerIdRequest::default().with_transactional_id(None).with_transaction_timeout_ms(60_000);
     match route.insist(&request, |it| it.error_code).await? {

@@ -6,10 +6,12 @@
 //! | a transaction's records and offset all count, or none does | [`transactions`] |
 //! | no acknowledged commit is undone, and no two members commit one offset | [`commits`] |
 //! | a Kinesis call stores each record once, in its key's order, and a throttled one never | [`shards`] |
+//! | a van's numbered readings come once and in order, through retention, compaction and losses | [`mileage`] |
 //!
 //! Each program also fails on an error that it has no cause to get.
 
 pub(crate) mod commits;
+pub(crate) mod mileage;
 pub(crate) mod records;
 pub(crate) mod shards;
 mod transactions;
@@ -20,6 +22,7 @@ use std::ops::Range;
 use tidelog_protocol::CredentialId;
 
 use self::commits::KafkaCommits;
+use self::mileage::Mileage;
 use self::records::{RecordId, Records, Slot};
 use self::shards::Shards;
 use self::transactions::Transactions;
@@ -39,6 +42,7 @@ pub(crate) struct Observed {
     /// How often each static member has joined without an id, in any of its lives, and has had no final answer.
     pub unanswered_first_joins: BTreeMap<Host, i32>,
     pub shards: Shards,
+    pub mileage: Mileage,
     /// The credentials that the operator has asked to have revoked.
     pub revoked: BTreeSet<CredentialId>,
     /// Faults have ended, and so have the programs' mishaps.
@@ -152,6 +156,6 @@ impl Observed {
 
     /// How many records the programs have sent.
     pub fn writes(&self) -> usize {
-        self.records.len() + self.shards.len()
+        self.records.len() + self.shards.len() + self.mileage.len()
     }
 }
