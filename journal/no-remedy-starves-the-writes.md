@@ -51,7 +51,16 @@ An invited pool waits until the other node has answered, sends nothing until its
 
 Only a node with 4 to 64 writers sheds any. Without that bound, a flood by many small gateways had 68 of them dial, to no gain. A node that is far fuller than the rest is still quarantined first.
 
-Not confirmed on real processes.
+### On real processes
+
+Four survivors shared one core, at 90,000 records a second. The program had the changes as switches, without the 30 s of grace, and a queue kept its precedence for one turn only. The runs took turns, and every record was right.
+
+| | backlog, s | longest ack, s | p99 while repairs are due, ms |
+|---|---|---|---|
+| off | 0.6, 3.8 | 1.7, 9.6 | 1,155, 6,554 |
+| on | 0.4, 0.5 | 2.0, 1.8 | 313, 971 |
+
+That fits the simulator and proves little: the generator itself was up to 2.5 s late, and no run with the changes had a backlog of a second. `short-after-a-lost-zone.toml` is the workload to repeat on a quiet machine.
 
 ## A slow zone
 
