@@ -320,6 +320,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Comparing every answer with Apache Kafka's](comparing-with-kafka.md)
 - [The dashboard keeps the lineage in the browser](dashboard.md)
 - [A group's lag in seconds comes from its oldest record](lag-in-seconds.md)
+- [Reading a little: one header, and a key's latest records](reading-a-little.md)
 
 ## Testing
 

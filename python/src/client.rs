@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use tidelog_client::protocol::{HashRange, KeyHash, Timestamp};
-use tidelog_client::{ClientOptions, Credentials, Error, Filter, GroupOptions, PoolOptions, ReaderOptions};
+use tidelog_client::{
+    ClientOptions, Credentials, Error, Filter, GroupOptions, PoolOptions, ReaderOptions, WantedHeader,
+};
 
 use crate::admin::Admin;
 use crate::call::Call;
@@ -57,12 +59,14 @@ impl Client {
         hashes: (u64, u64),
         until_end: bool,
         wanted: (Option<Vec<u8>>, Option<u64>, Option<u64>, bool),
+        header: Option<(Vec<u8>, Vec<u8>)>,
     ) -> PyResult<Call> {
         let range = HashRange::try_from((KeyHash(hashes.0), KeyHash(hashes.1)));
         let (range, client) = (range.map_err(|bad| PyValueError::new_err(bad.to_string()))?, self.0.clone());
         let (key, since, until, by_record_time) = wanted;
         let filter = Filter {
             key,
+            header: header.map(|(name, value)| WantedHeader::new(name, value)),
             from: since.map(Timestamp).or(start.time()),
             until: until.map(Timestamp),
             by_record_time,
@@ -75,12 +79,21 @@ impl Client {
         }))
     }
 
-    fn join(&self, stream: String, group: String, start: Place, until_end: bool, auto_commit: bool) -> Call {
+    fn join(
+        &self,
+        stream: String,
+        group: String,
+        start: Place,
+        until_end: bool,
+        auto_commit: bool,
+        header: Option<(Vec<u8>, Vec<u8>)>,
+    ) -> Call {
+        let header = header.map(|(name, value)| WantedHeader::new(name, value));
         let (label, client) = (format!("python {}", std::process::id()), self.0.clone());
         Call::new(async move {
             let start = start.find_for_group(&client, &stream, &group).await?;
             let options = GroupOptions { start, until_end, auto_commit, label, ..Default::default() };
-            in_time(&client, client.join(&stream, &group, options)).await.map(Member::new)
+            in_time(&client, client.filtered_join(&stream, &group, options, header)).await.map(Member::new)
         })
     }
 }

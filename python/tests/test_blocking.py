@@ -121,6 +121,18 @@ def test_one_key_is_read_over_a_span_of_time(client, stream):
         client.reader(stream, key="van-3", start=checkpoint)
 
 
+def test_readers_and_members_can_want_one_header(client: tidelog.Client, stream: str) -> None:
+    with client.producer(stream) as producer:
+        for number, kind in enumerate(["fault", "position", "", "fault"]):
+            producer.send("van-7", str(number), headers={"kind": kind})
+    with client.reader(stream, header=("kind", "fault"), until_end=True) as reader:
+        assert numbers_by_van(reader) == {b"van-7": [0, 3]}
+    with client.join(stream, "alerts", header=(b"kind", b""), until_end=True) as member:
+        assert numbers_by_van(member) == {b"van-7": [2]}
+    with pytest.raises(ValueError, match="a name and a value"):
+        client.reader(stream, header="k=")
+
+
 @pytest.mark.parametrize("start", ["latest", datetime(2026, 1, 2)])
 def test_since_does_not_override_a_start(client: tidelog.Client, stream: str, start: str | datetime) -> None:
     with pytest.raises(ValueError, match="not both"):

@@ -159,6 +159,14 @@ def as_filter(
     return None if key is None else as_bytes(key), first, end, by_record_time
 
 
+def as_header(header: tuple[bytes | str, bytes | str] | None) -> tuple[bytes, bytes] | None:
+    if header is None:
+        return None
+    if isinstance(header, (str, bytes)) or len(header) != 2:
+        raise ValueError("give `header` as a name and a value")
+    return as_bytes(header[0]), as_bytes(header[1])
+
+
 def as_place(start: str | datetime) -> str | int:
     if isinstance(start, datetime):
         return _as_ms(start)

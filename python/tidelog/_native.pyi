@@ -33,9 +33,16 @@ class Client:
         hashes: tuple[int, int],
         until_end: bool,
         wanted: tuple[bytes | None, int | None, int | None, bool],
+        header: tuple[bytes, bytes] | None,
     ) -> Call[Reader]: ...
     def join(
-        self, stream: str, group: str, start: str | int, until_end: bool, auto_commit: bool
+        self,
+        stream: str,
+        group: str,
+        start: str | int,
+        until_end: bool,
+        auto_commit: bool,
+        header: tuple[bytes, bytes] | None,
     ) -> Call[Member]: ...
 
 class Admin:

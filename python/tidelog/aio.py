@@ -24,6 +24,7 @@ from ._common import (
     as_event,
     as_filter,
     as_group,
+    as_header,
     as_headers,
     as_place,
     as_records,
@@ -111,10 +112,15 @@ class Client(ClientBase):
         since: datetime | None = None,
         until: datetime | None = None,
         by_record_time: bool = False,
+        header: tuple[bytes | str, bytes | str] | None = None,
     ) -> Reader:
         """Start reading the keys in `hashes`, at "earliest", "latest", a time or a checkpoint of those."""
         wanted = as_filter(key, hashes, start, since, until, by_record_time)
-        return Reader(await finish(self._native.reader(stream, as_place(start), hashes, until_end, wanted)))
+        return Reader(
+            await finish(
+                self._native.reader(stream, as_place(start), hashes, until_end, wanted, as_header(header))
+            )
+        )
 
     async def join(
         self,
@@ -124,10 +130,13 @@ class Client(ClientBase):
         start: str | datetime = "earliest",
         until_end: bool = False,
         auto_commit: bool = True,
+        header: tuple[bytes | str, bytes | str] | None = None,
     ) -> GroupMember:
         """Share a stream with the other members of `group`. `start` applies only if the group is new."""
         return GroupMember(
-            await finish(self._native.join(stream, group, as_place(start), until_end, auto_commit))
+            await finish(
+                self._native.join(stream, group, as_place(start), until_end, auto_commit, as_header(header))
+            )
         )
 
 

@@ -21,6 +21,7 @@ from ._common import (
     as_event,
     as_filter,
     as_group,
+    as_header,
     as_headers,
     as_place,
     as_records,
@@ -107,15 +108,19 @@ class Client(ClientBase):
         since: datetime | None = None,
         until: datetime | None = None,
         by_record_time: bool = False,
+        header: tuple[bytes | str, bytes | str] | None = None,
     ) -> Reader:
         """Start reading the keys in `hashes`, at "earliest", "latest", a time or a checkpoint of those.
 
         With `until_end`, the reader stops once it has handed out all that was saved before this call.
         With `key` it hands out only that key's records, and with `since` or `until` only those of that
         span of time: when they were saved, or with `by_record_time` the timestamps of Kafka's producers.
+        With `header`, a name and a value, it hands out only the records that have it.
         """
         wanted = as_filter(key, hashes, start, since, until, by_record_time)
-        return Reader(self._native.reader(stream, as_place(start), hashes, until_end, wanted).wait())
+        return Reader(
+            self._native.reader(stream, as_place(start), hashes, until_end, wanted, as_header(header)).wait()
+        )
 
     def join(
         self,
@@ -125,13 +130,18 @@ class Client(ClientBase):
         start: str | datetime = "earliest",
         until_end: bool = False,
         auto_commit: bool = True,
+        header: tuple[bytes | str, bytes | str] | None = None,
     ) -> GroupMember:
         """Share a stream with the other members of `group`. `start` applies only if the group is new.
 
         With `auto_commit`, each read says that all earlier records are processed and may be committed.
-        Without it, nothing but `commit` does.
+        Without it, nothing but `commit` does. With `header` it commits past the records that lack it.
         """
-        return GroupMember(self._native.join(stream, group, as_place(start), until_end, auto_commit).wait())
+        return GroupMember(
+            self._native.join(
+                stream, group, as_place(start), until_end, auto_commit, as_header(header)
+            ).wait()
+        )
 
 
 class Delivery:

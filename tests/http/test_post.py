@@ -94,7 +94,11 @@ def test_a_wrong_method_is_told_why(nodes: Nodes) -> None:
     with contextlib.closing(http.client.HTTPConnection(nodes.nodes[0]["http"], timeout=60)) as connection:
         connection.request("PUT", "/streams/any/records")
         answer = connection.getresponse()
-        assert (answer.status, answer.getheader("allow"), b"Allow" in answer.read()) == (405, "POST", True)
+        assert (answer.status, answer.getheader("allow"), b"Allow" in answer.read()) == (
+            405,
+            "POST,GET,HEAD",
+            True,
+        )
 
 
 def test_a_request_that_is_turned_away_or_cut_short_stores_nothing(nodes: Nodes, name: str) -> None:

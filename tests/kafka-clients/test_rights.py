@@ -142,7 +142,9 @@ class Subject:
     def http(self, call: str, login: Login) -> bool:
         url = f"{self.nodes.url()}{call.format(stream=self.name)}"
         proof = {"Authorization": "Basic " + base64.b64encode(":".join(login).encode()).decode()}
-        if "{stream}" in call:
+        if "?" in call:
+            request = urllib.request.Request(url, None, proof)
+        elif "{stream}" in call:
             request = urllib.request.Request(
                 url, b'{"key":"van","value":"1"}', proof | {"Content-Type": "application/json"}
             )
@@ -263,7 +265,9 @@ def test_every_call_has_a_row(node: SecuredNodes) -> None:
         node.kinesis(0, node.admin).describe_limits()
     assert set(calls_of("Kinesis")) == set(str(refusal.value).partition("It serves ")[2].split(", "))
     sources = "".join(it.read_text() for it in ROOT.glob("crates/*/src/**/*.rs"))
-    assert set(calls_of("HTTP")) == set(re.findall(r'\.route\("(/[^"]+)"', sources))
+    assert {it.partition("?")[0] for it in calls_of("HTTP")} == set(
+        re.findall(r'\.route\("(/[^"]+)"', sources)
+    )
 
 
 @pytest.mark.parametrize("protocol", ["Kafka", "Kinesis", "HTTP", "native"])
@@ -280,7 +284,7 @@ def test_every_call_takes_the_right_of_its_row(node: SecuredNodes, protocol: str
             if allowed != ALLOWED[TABLE[protocol, call]]:
                 wrong.append(f"{call} is allowed to {sorted(allowed)}")
             if protocol != "native" and call not in LISTINGS:
-                words = call.format(stream=subject.name)
+                words = call.format(stream=subject.name).partition("?")[0]
                 refused |= {(login[0], words) for name, login in logins.items() if name not in allowed}
     assert not wrong, "\n".join(wrong)
 

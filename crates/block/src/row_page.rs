@@ -36,7 +36,7 @@ pub struct RowPageWriter {
 }
 
 /// What a reader is sent.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Found {
     /// Plain records.
     Page(Page),

@@ -27,6 +27,7 @@ mod groups;
 mod init;
 mod kafka_backlog;
 mod kafka_groups;
+mod latest;
 mod member;
 mod old_keys;
 mod pool;
@@ -56,7 +57,7 @@ pub use kafka_backlog::{KafkaGroup, KafkaMember};
 pub use machine::{
     AppendError, BatchSender, EndsTicket, Fetch, FetchError, Fetched, Filter, Found, Full, GroupEvent,
     GroupOptions, Mark, Misnumbered, PoolOptions, PoolStats, ProducerHandle, ReaderOptions, Records,
-    SlotBatch, Start, TooLarge, Voids, Waiting,
+    SlotBatch, Start, TooLarge, Voids, Waiting, WantedHeader,
 };
 pub use member::GroupMember;
 pub use pool::ProducerPool;

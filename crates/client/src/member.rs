@@ -40,7 +40,20 @@ pub struct GroupMember {
 impl Client {
     /// Joins `group`, and makes it if need be. The member has connections of its own.
     pub async fn join(&self, stream: &str, group: &str, options: GroupOptions) -> Result<GroupMember, Error> {
-        let driver = Driver::spawn(self, Member::new(self.endpoints(), stream, group, options));
+        self.filtered_join(stream, group, options, None).await
+    }
+
+    /// The same, for a member that is given only the records with `header`. It commits past the others, so **all of a group's
+    /// members should want the same**.
+    pub async fn filtered_join(
+        &self,
+        stream: &str,
+        group: &str,
+        options: GroupOptions,
+        header: Option<crate::WantedHeader>,
+    ) -> Result<GroupMember, Error> {
+        let driver =
+            Driver::spawn(self, Member::new(self.endpoints(), stream, group, options).filtering(header));
         let stream = driver.poll(|member, _| member.joined().map_ok(Stream::clone), |_, _| false).await?;
         Ok(GroupMember { driver, stream, call_timeout: self.options().call_timeout, has_left: false })
     }

@@ -70,7 +70,7 @@ use clients::greetings::Greeting;
 use clients::kafkajs::contests::Contests;
 use clients::state::ClientState;
 use clients::table::Software;
-pub use clients::table::{USERS_OF_CRC32, USERS_OF_MURMUR2};
+pub use clients::table::{USERS_OF_CRC32, USERS_OF_FNV1A, USERS_OF_MURMUR2};
 use context::Connection;
 use fetch::readers::ReaderRooms;
 use fetch::state::FetchState;

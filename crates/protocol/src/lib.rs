@@ -84,7 +84,7 @@ pub use record::{
 };
 pub use settings::MAX_PARTITIONS;
 pub use shapes::Shapes;
-pub use sieve::{KeyPlaces, Sieve};
+pub use sieve::{HeaderDigest, KeyPlaces, Sieve};
 pub use slots::{LastLoss, Partitioner, Slots};
 pub use stream::{AddedSettings, Autoscale, Compaction, Retention, Stream, StreamSettings};
 pub use stream_changes::{NameInMap, StreamChanges};

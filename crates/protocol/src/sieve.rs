@@ -2,16 +2,18 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HashFunction, HashRange, KeyHash, Partitioner, SavedOf, Slots, Timestamp};
+use crate::{HashFunction, HashRange, Headers, KeyHash, Partitioner, SavedOf, Slots, Timestamp};
 
-/// A node may leave out the records that this rules out. It does so only where an index makes that cheap, so the reader
-/// must still filter what it gets.
+/// A node may leave out the records that this rules out. It does not always, and it goes by digests, so the reader must still
+/// filter what it gets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sieve {
     /// It wants only one key.
     pub key: Option<KeyPlaces>,
     /// It wants only producers' times from the first on, and before the second. A record without one counts with its saved time.
     pub created: Option<(Timestamp, Timestamp)>,
+    /// It wants only records with this header. No index knows of those, so a node looks at each record.
+    pub header: Option<HeaderDigest>,
 }
 
 impl Sieve {
@@ -36,6 +38,23 @@ impl Sieve {
         self.created
             .is_none_or(|(from, until)| (from..until).contains(&record.created_at.unwrap_or(*saved_at)))
             && self.key.is_none_or(|key| key.digest == HashFunction::Xxh3.hash(record.key))
+            && self.header.is_none_or(|header| header.is_among(record.headers))
+    }
+}
+
+/// A header's name and value, in a fixed size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeaderDigest(KeyHash, KeyHash);
+
+impl HeaderDigest {
+    /// That of a header with a value.
+    pub fn of(name: &[u8], value: &[u8]) -> Self {
+        Self(HashFunction::Xxh3.hash(name), HashFunction::Xxh3.hash(value))
+    }
+
+    fn is_among(self, headers: Headers<'_>) -> bool {
+        let is = |digest, bytes| digest == HashFunction::Xxh3.hash(bytes);
+        headers.iter().any(|it| is(self.0, it.name) && it.value.is_some_and(|value| is(self.1, value)))
     }
 }
 

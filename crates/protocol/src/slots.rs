@@ -17,11 +17,13 @@ pub enum Partitioner {
     Murmur2,
     /// CRC-32, the default of some clients. docs/kafka.md says which.
     Crc32,
+    /// FNV-1a of 32 bits, taken as a signed number without its sign. docs/kafka.md says whose default it is.
+    Fnv1a,
 }
 
 impl Partitioner {
     /// In the order of their numbers.
-    pub const ALL: [Self; 2] = [Self::Murmur2, Self::Crc32];
+    pub const ALL: [Self; 3] = [Self::Murmur2, Self::Crc32, Self::Fnv1a];
 }
 
 /// A topic's slots. They are fixed when it is made.
@@ -88,6 +90,10 @@ impl Slots {
         let number = match self.partitioner {
             Partitioner::Murmur2 => murmur2::murmur2(key, murmur2::KAFKA_SEED) & 0x7fff_ffff,
             Partitioner::Crc32 => crc_fast::crc32_iso_hdlc(key),
+            Partitioner::Fnv1a => {
+                let step = |hash: u32, byte: &u8| (hash ^ u32::from(*byte)).wrapping_mul(0x0100_0193);
+                key.iter().fold(0x811c_9dc5, step).cast_signed().unsigned_abs()
+            }
         };
         number % self.count
     }
@@ -160,6 +166,9 @@ mod tests {
         assert_eq!([&b"21"[..], b"foobar", b"abc"].map(|key| murmur2.of_key(key)), [340, 166, 107]);
         // The check value of CRC-32 is 3421780262.
         assert_eq!(Slots::new(1000, Partitioner::Crc32).unwrap().of_key(b"123456789"), 262);
+        // The published hashes of these are 0xe40c292c and 0xbf9cf968, which are -468965076 and -1080231576.
+        let fnv1a = Slots::new(1000, Partitioner::Fnv1a).unwrap();
+        assert_eq!([&b"a"[..], b"foobar"].map(|key| fnv1a.of_key(key)), [76, 576]);
     }
 
     #[test]

@@ -113,7 +113,8 @@ fn a_sieve_loses_no_record_that_passes_it_and_spares_most_of_a_file() {
             _ => {}
         }
         settle(&mut store);
-        let times = |from, until| Sieve { key: None, created: Some((Timestamp(from), Timestamp(until))) };
+        let times =
+            |from, until| Sieve { created: Some((Timestamp(from), Timestamp(until))), ..Sieve::default() };
         for (van, range) in
             (0..20).flat_map(|van| HashRange::ALL.slices(2).chain([HashRange::ALL]).map(move |it| (van, it)))
         {
@@ -121,7 +122,7 @@ fn a_sieve_loses_no_record_that_passes_it_and_spares_most_of_a_file() {
                 Some(KeyPlaces::of(format!("van-{van}").as_bytes(), Some(slots()))),
                 random.random_range(0..5000),
             );
-            for sieve in [times(from, from + 300), Sieve { key, created: None }] {
+            for sieve in [times(from, from + 300), Sieve { key, ..Sieve::default() }] {
                 expect_all_that_pass(&mut store, &entries, range, sieve, 1 << random.random_range(4..16));
             }
         }

@@ -93,7 +93,7 @@ impl Place {
     pub fn start_with(&self, filter: &Filter) -> Result<Start> {
         Ok(match (self.checkpoint.as_ref().map(|token| filter.bare(token)), self.from) {
             (Some(None), _) => bail!(
-                "the checkpoint covers only one key's records, or some times: resume with the same --key, --from, --until and --by-record-time"
+                "the checkpoint covers only one key's records, or some times: resume with the same --key, --header, --from, --until and --by-record-time"
             ),
             (Some(Some(token)), _) => Start::Checkpoint(token.parse()?),
             (None, Origin::Latest) => Start::Latest,

@@ -20,7 +20,7 @@ pub use endpoints::{Answer, Endpoints, Score};
 pub(crate) use endpoints::{OnWarning, SharedHome};
 pub use member::{GroupEvent, GroupOptions, Member};
 pub use pool::{Full, Pool, PoolOptions, PoolStats, ProducerHandle};
-pub use read::{Filter, Gap, Reader, ReaderOptions, Records, Start, Waiting};
+pub use read::{Filter, Gap, Reader, ReaderOptions, Records, Start, Waiting, WantedHeader};
 pub(crate) use read::{Overdated, Seal};
 pub(crate) use read::{Resolver, Search, Seeker};
 pub use screen::{Doubt, Reached, Screen};

@@ -38,6 +38,28 @@ pub fn json_record(lines: &Lines<impl BufRead>) -> Line {
     }
 }
 
+/// Each line is a value of `key`. An empty one is passed over, unless each is owed an answer.
+pub fn read_values(
+    input: impl BufRead,
+    key: &str,
+    answers_each_line: bool,
+    sink: &mut impl Sink,
+) -> Result<()> {
+    let mut lines = Lines::new(input, !answers_each_line);
+    while let Some(number) = lines.advance()? {
+        let line = lines.line();
+        ensure!(is_text(line), "line {} {NOT_TEXT}", number + 1);
+        if lines.is_too_long() {
+            sink.take(number, || Err(TOO_LONG.into()));
+        } else if !line.trim_ascii().is_empty() {
+            sink.take(number, || Ok(Record { key: key.into(), value: line.into(), ..Record::default() }));
+        } else if answers_each_line {
+            sink.take(number, || Err("the line is empty".into()));
+        }
+    }
+    Ok(())
+}
+
 /// Each line is JSON, or a key and a value. Whatever suggests that the whole input is of another form is an error.
 pub fn read_json_or_text(
     input: impl BufRead,

@@ -22,7 +22,7 @@ use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::os::fd::AsFd;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::builder::NonEmptyStringValueParser;
 use tidelog_client::{Receipt, Write};
 use tidelog_protocol::{HeaderBuf, KeyHash, Predecessor, Timestamp, TransactionPart};
@@ -97,20 +97,34 @@ pub type Run = Vec<(u64, Line)>;
 #[allow(missing_docs, reason = "it would replace the command's own help")]
 pub struct Form {
     /// Read CSV with a header. Each row is a record, whose value is the row as a JSON object
-    #[arg(long, requires = "key_column")]
+    #[arg(long, requires = "keyed")]
     csv: bool,
     /// The CSV column that has the key. It implies --csv
-    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    #[arg(long, value_name = "NAME", group = "keyed", value_parser = NonEmptyStringValueParser::new())]
     key_column: Option<String>,
+    /// Give every record this key. Each line is then a value, as it is written, or with --csv each row is
+    #[arg(long, group = "keyed", value_parser = NonEmptyStringValueParser::new())]
+    key: Option<String>,
     /// Store only this CSV column as the value
-    #[arg(long, value_name = "NAME", requires = "key_column", value_parser = NonEmptyStringValueParser::new())]
+    #[arg(long, value_name = "NAME", requires = "keyed", value_parser = NonEmptyStringValueParser::new())]
     value_column: Option<String>,
     /// The CSV column that has each record's key_seq, so that a file can safely be sent again
-    #[arg(long, value_name = "NAME", requires = "key_column", value_parser = NonEmptyStringValueParser::new())]
+    #[arg(long, value_name = "NAME", requires = "keyed", value_parser = NonEmptyStringValueParser::new())]
     key_seq_column: Option<String>,
     /// What ends a plain line's key, or a CSV field: `tab`, `space` or one character [default: found from the input]
     #[arg(long, value_name = "CHARACTER", value_parser = delimiter)]
     delimiter: Option<u8>,
+}
+
+impl Form {
+    /// A column that the header must have.
+    fn named_column(&self) -> Option<&str> {
+        self.key_column.as_deref().or(self.value_column.as_deref()).or(self.key_seq_column.as_deref())
+    }
+
+    fn is_table(&self) -> bool {
+        self.csv || self.named_column().is_some()
+    }
 }
 
 fn delimiter(word: &str) -> Result<u8, &'static str> {
@@ -198,7 +212,7 @@ struct Parser {
 impl Parser {
     /// Looks for faults of form, and leaves `file` where it was.
     fn check(&self, file: &mut (impl Read + Seek)) -> Result<()> {
-        if !self.answers_each_line || self.form.key_column.is_some() {
+        if !self.answers_each_line || self.form.is_table() || self.form.key.is_some() {
             let start = file.stream_position()?;
             self.parse(&mut *file, &mut Discard).context(NOTHING_STORED)?;
             self.shapes.judge(true).context(NOTHING_STORED)?;
@@ -229,8 +243,10 @@ impl Parser {
 
     fn parse(&self, input: impl Read, sink: &mut impl Sink) -> Result<()> {
         let text = Decoded::new(BufReader::with_capacity(READ_BYTES, input));
-        match &self.form.key_column {
-            Some(key_column) => table::read(text, key_column, &self.form, sink),
+        match &self.form.key {
+            _ if self.form.is_table() => table::read(text, &self.form, sink),
+            Some(_) if self.form.delimiter.is_some() => bail!("with --key, a --delimiter needs --csv"),
+            Some(key) => lines::read_values(text, key, self.answers_each_line, sink),
             None if self.answers_each_line => lines::read_json(text, sink),
             None => lines::read_json_or_text(text, self.form.delimiter, &self.shapes, sink),
         }

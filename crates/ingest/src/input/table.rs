@@ -16,19 +16,24 @@ const MAX_TITLE_LINES: u64 = 20;
 /// What spreadsheets call a row of sums, which would count every record twice.
 const TOTALS: [&str; 4] = ["total", "totals", "subtotal", "grand total"];
 
+enum Key {
+    Column(usize),
+    OfAll(String),
+}
+
 /// The header's names, and the places of the columns that were asked for.
 struct Columns {
     names: Vec<String>,
-    key: usize,
+    key: Key,
     value: Option<usize>,
     key_seq: Option<usize>,
     /// The header has spaces around its names, so those around values are layout too.
     is_padded: bool,
 }
 
-pub fn read(input: impl BufRead, key_column: &str, form: &Form, sink: &mut impl Sink) -> Result<()> {
+pub fn read(input: impl BufRead, form: &Form, sink: &mut impl Sink) -> Result<()> {
     let mut lines = Lines::new(input, true);
-    let Some(delimiter) = find_header(&mut lines, key_column, form.delimiter)? else { return Ok(()) };
+    let Some(delimiter) = find_header(&mut lines, form)? else { return Ok(()) };
     let ends_in_lf = lines.ends_in_lf();
     // The last row may lack its line end.
     let input = CheckedQuotes::new(lines.into_rest().chain(&b"\n"[..]), delimiter).take(0);
@@ -60,7 +65,7 @@ pub fn read(input: impl BufRead, key_column: &str, form: &Form, sink: &mut impl 
         }
         ensure!(is_text(row.as_slice()), "{} {NOT_TEXT}", place());
         match &columns {
-            None => columns = Some(Columns::new(&row, key_column, form).with_context(place)?),
+            None => columns = Some(Columns::new(&row, form).with_context(place)?),
             Some(columns) if columns.has_no_record(&row) => {}
             Some(columns) => {
                 let key_seq = columns.check(&row).with_context(place)?;
@@ -83,31 +88,46 @@ fn is_named(field: &[u8], name: &str) -> bool {
     text.chars().flat_map(char::to_lowercase).eq(name.chars().flat_map(char::to_lowercase))
 }
 
-/// Moves to the first line that has the key's column, and gives its delimiter. An empty input has none.
-fn find_header(lines: &mut Lines<impl BufRead>, key_column: &str, given: Option<u8>) -> Result<Option<u8>> {
+/// Moves to the first line that has a column which was asked for, or several if none was, and gives its delimiter. An empty input has none.
+fn find_header(lines: &mut Lines<impl BufRead>, form: &Form) -> Result<Option<u8>> {
+    let (named, given) = (form.named_column(), form.delimiter);
     let (delimiters, mut first) = (if given.is_some() { given.as_slice() } else { DELIMITERS }, None);
     while let Some(number @ ..=MAX_TITLE_LINES) = lines.advance()? {
         let line = lines.line();
         ensure!(is_text(line), "line {} {NOT_TEXT}", number + 1);
         ensure!(!lines.is_too_long(), "line {} is over 8 MiB", number + 1);
+        let mut widest = (1, None);
         for &delimiter in delimiters {
             let row = parser(delimiter).from_reader(line).into_byte_records().next().transpose()?;
-            if row.iter().flatten().any(|field| is_named(field, key_column)) {
+            if named.is_some_and(|name| row.iter().flatten().any(|field| is_named(field, name))) {
                 return Ok(Some(delimiter));
             }
+            let names = row.iter().flatten().filter(|it| !it.trim_ascii().is_empty()).count();
+            if named.is_none() && names > widest.0 {
+                widest = (names, Some(delimiter));
+            }
+        }
+        if widest.1.is_some() {
+            return Ok(widest.1);
         }
         if first.is_none() && !line.trim_ascii().is_empty() {
             first = Some(String::from_utf8_lossy(line).into_owned());
         }
     }
     let Some(first) = first else { return Ok(None) };
-    bail!(
-        "no header has a column `{key_column}`: check --key-column and --delimiter. The input begins `{first:.200}`"
-    )
+    match named {
+        Some(name) => bail!(
+            "no header has a column `{name}`: check {} and --delimiter. The input begins `{first:.200}`",
+            if form.key.is_some() { "its name" } else { "--key-column" }
+        ),
+        None => bail!(
+            "no header has two columns: give --delimiter or --value-column. The input begins `{first:.200}`"
+        ),
+    }
 }
 
 impl Columns {
-    fn new(header: &ByteRecord, key_column: &str, form: &Form) -> Result<Self> {
+    fn new(header: &ByteRecord, form: &Form) -> Result<Self> {
         let names =
             Vec::from_iter(header.iter().map(|it| String::from_utf8_lossy(it.trim_ascii()).into_owned()));
         let mut seen = std::collections::BTreeSet::new();
@@ -121,7 +141,10 @@ impl Columns {
             })
         };
         Ok(Self {
-            key: find(key_column)?,
+            key: match &form.key_column {
+                Some(name) => Key::Column(find(name)?),
+                None => Key::OfAll(form.key.clone().context("give --key-column or --key")?),
+            },
             value: form.value_column.as_deref().map(find).transpose()?,
             key_seq: form.key_seq_column.as_deref().map(find).transpose()?,
             is_padded: header.iter().any(|it| it != it.trim_ascii()),
@@ -168,12 +191,15 @@ impl Columns {
 
     /// Demands that a row's key is not something else that stands in its column.
     fn check_key(&self, row: &ByteRecord) -> Result<()> {
-        let (key, key_name) = (row[self.key].trim_ascii(), &self.names[self.key]);
+        let is_total =
+            |field: &[u8]| TOTALS.iter().any(|it| is_named(field.strip_suffix(b":").unwrap_or(field), it));
+        let Key::Column(column) = self.key else {
+            ensure!(!is_total(row[0].trim_ascii()), "this looks like a row of totals: take it out");
+            return Ok(());
+        };
+        let (key, key_name) = (row[column].trim_ascii(), &self.names[column]);
         ensure!(!key.is_empty(), "the key, `{key_name}`, is empty");
-        ensure!(
-            !TOTALS.iter().any(|total| is_named(key.strip_suffix(b":").unwrap_or(key), total)),
-            "this looks like a row of totals: take it out, or give such a key as JSON"
-        );
+        ensure!(!is_total(key), "this looks like a row of totals: take it out, or give such a key as JSON");
         let is_a_name =
             |field: &[u8]| self.names.iter().any(|name| !name.is_empty() && is_named(field, name));
         let is_header = is_a_name(key)
@@ -184,7 +210,7 @@ impl Columns {
             "this looks like a header with other columns than the first: send each table by itself, and take out a title that names `{key_name}`"
         );
         ensure!(
-            row[self.key].starts_with(b"\"") || !key.starts_with(b"\""),
+            row[column].starts_with(b"\"") || !key.starts_with(b"\""),
             "the key has a space before its quote, so the quotes would be part of it: take out either"
         );
         Ok(())
@@ -202,6 +228,10 @@ impl Columns {
             json
         };
         let value = self.value.map_or_else(whole_row, |column| field(column).into());
-        Record { key: row[self.key].trim_ascii().into(), value, ..Record::default() }
+        let key = match &self.key {
+            Key::Column(column) => row[*column].trim_ascii(),
+            Key::OfAll(key) => key.as_bytes(),
+        };
+        Record { key: key.into(), value, ..Record::default() }
     }
 }

@@ -336,3 +336,14 @@ fn a_file_is_judged_by_all_its_lines_and_only_once() {
     assert_eq!(saved(rows.repeat(READ_BYTES / 8) + &notes.repeat(READ_BYTES / 4)), Ok(3 * READ_BYTES / 8));
     assert_eq!(saved(rows.into()), Ok(1));
 }
+
+#[test]
+fn a_whole_file_can_have_one_key() {
+    let keyed = |csv| Parser { form: Form { csv, key: Some("van-7".into()), ..Form::default() }, ..plain() };
+    let of = |value: &str| Ok(Record { key: "van-7".into(), value: value.into(), ..Record::default() });
+    assert_eq!(lines(b"$GPRMC,1 2\r\n\r\n{\"km\": 4}", keyed(false)), [of("$GPRMC,1 2"), of("{\"km\": 4}")]);
+    let table = b"Logger 3\ntime;km, total;fuel\n9:00;4,5;7\ntime;km, total;fuel\n";
+    assert_eq!(lines(table, keyed(true)), [of(r#"{"time":"9:00","km, total":"4,5","fuel":"7"}"#)]);
+    assert_refused(&b"time,km\n9:00,4\nTotal,4\n"[..], keyed(true), "totals");
+    assert_refused(&b"km\n4\n"[..], keyed(true), "two columns");
+}

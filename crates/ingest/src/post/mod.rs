@@ -7,12 +7,12 @@ mod bodies;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::{Path, Query, Request, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use axum::routing::post;
-use axum::{Extension, Router};
+use axum::routing::{MethodRouter, post};
 use serde::Deserialize;
 use tidelog_client::{
     BeginWrite, Client, ClientOptions, Deputy, Error, IsDeleted, PoolOptions, Producer, ProducersByStream,
@@ -53,9 +53,7 @@ struct Options {
     deadline: Option<f64>,
 }
 
-/// Serves through `client`. Each request needs a [`BeginWrite`] as an extension. Given a node's identity, it also needs
-/// a [`Credential`] that the server has checked.
-pub fn routes(client: &Client, identity: Option<&NodeIdentity>, memory_bytes: usize) -> Router {
+pub fn method(client: &Client, identity: Option<&NodeIdentity>, memory_bytes: usize) -> MethodRouter {
     let pool = PoolOptions { buffer_bytes: memory_bytes / 8, ..PoolOptions::default() };
     let client =
         client.with(ClientOptions { call_timeout: USUAL_DEADLINE, pool, ..ClientOptions::default() });
@@ -65,7 +63,7 @@ pub fn routes(client: &Client, identity: Option<&NodeIdentity>, memory_bytes: us
         writing: Shares::of(pool.buffer_bytes),
         writing_little: Shares::of(pool.buffer_bytes / 16),
     };
-    Router::new().route("/streams/{stream}/records", post(serve)).with_state(Arc::new(service))
+    post(serve).with_state(Arc::new(service))
 }
 
 async fn serve(
@@ -164,12 +162,15 @@ async fn reserve<K: Ord + Clone>(
 }
 
 fn rejection(error: Error) -> Rejection {
-    let status = match error {
+    reject(status_of(&error), error)
+}
+
+pub fn status_of(error: &Error) -> StatusCode {
+    match error {
         Error::Refused(Refusal::Denied(_)) => StatusCode::FORBIDDEN,
         Error::Refused(Refusal::UnknownStream(_) | Refusal::Invalid(_)) => StatusCode::NOT_FOUND,
         _ => StatusCode::SERVICE_UNAVAILABLE,
-    };
-    reject(status, error)
+    }
 }
 
 fn too_large() -> Rejection {

@@ -9,6 +9,8 @@ use tidelog_protocol::wire::{Habit, Habits};
 pub const USERS_OF_MURMUR2: &str = "As Java's client, franz-go and KafkaJS do";
 /// Likewise.
 pub const USERS_OF_CRC32: &str = "As librdkafka does by default";
+/// Likewise.
+pub const USERS_OF_FNV1A: &str = "As Sarama does";
 
 /// A client library.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -108,7 +108,9 @@ impl<'a> Fresh<'a> {
             && !self.is_spent(net)
         {
             let order = subscriber.order(net);
-            let sent_bytes = if let Some(framed) = prepared.take(&order) {
+            let sent_bytes = if subscriber.wants_a_header() {
+                self.send_first_records(now, self.unsent(&order)[0].0, subscriber, &mut scratch.packing, net)?
+            } else if let Some(framed) = prepared.take(&order) {
                 marks::reached("a parcel was made ahead");
                 subscriber.send_framed(now, framed, net)
             } else if let Some(filled) = self.fill(&order, scratch)? {
@@ -181,7 +183,11 @@ impl<'a> Fresh<'a> {
     ) -> Result<usize, Malformed> {
         self.scans.update(|scans| scans + block.count() * SCANS_A_SORT);
         let (mut page, mut next) = (subscriber.begin_page(), block.end_offset());
+        let sieve = subscriber.sieve().filter(|_| subscriber.wants_a_header());
         for saved in block.read_packed(subscriber.range, subscriber.next)? {
+            if sieve.is_some_and(|it| !it.passes(&saved)) {
+                continue;
+            }
             page.push(&saved);
             if page.plain_bytes() >= subscriber.allowance(net.pressure()) {
                 marks::reached("reader ran out of credit");

@@ -214,6 +214,25 @@ impl Subscriber {
         self.sieve.as_deref().copied().filter(|_| !self.check.is_pending())
     }
 
+    /// Whether it wants only the records with some header. It is then sent pages of those, and no slices of blocks.
+    pub fn wants_a_header(&self) -> bool {
+        self.sieve.as_ref().is_some_and(|it| it.header.is_some())
+    }
+
+    /// Leaves out what lacks its header. Pages from the object store are shared among readers, and come whole.
+    fn sifted(&self, found: &Found) -> Option<Found> {
+        let sieve = self.sieve().filter(|it| it.header.is_some())?;
+        let page = found.clone().opened().ok()?;
+        let mut wanted = PageWriter::new(page.from, 0);
+        for saved in page.iter() {
+            let saved = saved.ok()?;
+            if sieve.passes(&saved) {
+                wanted.push_saved(&saved);
+            }
+        }
+        Some(Found::Page(wanted.finish(page.next)))
+    }
+
     /// The first offset that the log must have before there is anything to do for it.
     pub fn first_needed(&self) -> Offset {
         self.check.wanted().map_or(self.next, |(_, offset)| offset)
@@ -260,6 +279,7 @@ impl Subscriber {
         if !self.end_read(offsets.start, net) {
             return 0;
         }
+        let found = self.sifted(&found).unwrap_or(found);
         self.send_found(now, (found, self.date_at(offsets.end)), packing, net)
     }
 

@@ -125,9 +125,8 @@ impl Store {
     ) {
         let query = Query { range, from, max_bytes };
         let mut reading = Reading::new(partition, query, self.shelf.runs.clone());
-        let is_of_one_key = sieve.is_some_and(|it| it.key.is_some());
-        (reading.sieve, reading.parcel) =
-            (sieve, PassingOn::up_to(if is_of_one_key { 0 } else { most_credit }));
+        let is_of_few = sieve.is_some_and(|it| it.key.is_some() || it.header.is_some());
+        (reading.sieve, reading.parcel) = (sieve, PassingOn::up_to(if is_of_few { 0 } else { most_credit }));
         reading.keeps_rows = true;
         self.begin_reading(ticket, partition, reading);
     }

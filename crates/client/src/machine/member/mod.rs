@@ -21,7 +21,7 @@ pub use options::{GroupEvent, GroupOptions};
 use session::Session;
 
 use super::read::Opening;
-use super::{Endpoints, Gap, Waiting};
+use super::{Endpoints, Gap, Waiting, WantedHeader};
 use crate::Error;
 
 /// The state machine of a [`GroupMember`](crate::GroupMember). Poll it after each turn, and give it a
@@ -31,6 +31,7 @@ pub struct Member {
     endpoints: Endpoints,
     group: String,
     options: GroupOptions,
+    header: Option<WantedHeader>,
     opening: Opening,
     session: Option<Session>,
     left_unopened: bool,
@@ -45,11 +46,18 @@ impl Member {
             endpoints,
             group: group.into(),
             options,
+            header: None,
             opening,
             session: None,
             left_unopened: false,
             failure: None,
         }
+    }
+
+    /// The same, handing out only the records that have `header`. Its commits go past the others.
+    #[must_use]
+    pub fn filtering(self, header: Option<WantedHeader>) -> Self {
+        Self { header, ..self }
     }
 
     /// The stream, once the group has let it in.
@@ -168,8 +176,8 @@ impl Member {
         if self.session.is_none()
             && let Some(bounds) = self.opening.advance(now, &mut self.endpoints)?
         {
-            self.session =
-                Some(Session::new(now, bounds, &self.group, self.options.clone(), &mut self.endpoints));
+            let session = Session::new(now, bounds, &self.group, self.options.clone(), &mut self.endpoints);
+            self.session = Some(session.filtering(self.header.take()));
         }
         let due = match &mut self.session {
             Some(session) => session.turn(now, &mut self.endpoints, net)?,

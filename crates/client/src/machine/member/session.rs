@@ -7,7 +7,7 @@ use std::task::Poll;
 
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::GroupKey;
-use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, PartitionId, RangeMap, Stream, marks};
+use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, PartitionId, RangeMap, Sieve, Stream, marks};
 
 use super::creation::Creation;
 use super::finish::Finish;
@@ -18,7 +18,7 @@ use super::progress::{OwnerChange, Progress};
 use super::{GroupEvent, GroupOptions};
 use crate::Error;
 use crate::machine::read::{Bounds, Walk};
-use crate::machine::{Endpoints, Start};
+use crate::machine::{Endpoints, Start, WantedHeader};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stay {
@@ -40,6 +40,7 @@ pub(super) struct Session {
     pub confirmed: RangeMap<Offset>,
     key: GroupKey,
     options: GroupOptions,
+    header: Option<WantedHeader>,
     progress: Progress,
     pace: Pace,
     /// The event that the application has been shown and has yet to take.
@@ -96,7 +97,13 @@ impl Session {
             finish: options.until_end.then(|| Finish::new(bounds.end)),
             stream: bounds.stream,
             options,
+            header: None,
         }
+    }
+
+    pub fn filtering(self, header: Option<WantedHeader>) -> Self {
+        let walk = self.walk.sifting(WantedHeader::narrow(header.as_ref(), Sieve::default()));
+        Self { walk, header, ..self }
     }
 
     pub fn prefetch(&self) {
@@ -339,7 +346,10 @@ impl Session {
         }
         while !self.is_at_end() {
             let skipped = &self.membership.assignment()?.skipped;
-            let records = self.walk.poll_up_to(self.pace.records())?.without(skipped);
+            let mut records = self.walk.poll_up_to(self.pace.records())?.without(skipped);
+            if let Some(header) = &self.header {
+                records = records.only(|saved| header.is_on(saved));
+            }
             if !records.is_empty() {
                 return Some(GroupEvent::Records(records));
             }

@@ -36,7 +36,7 @@ use std::task::Poll;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::{Checkpoint, FastSet, HashRange, Instant, Now, Offset, PartitionId, RangeMap, Stream};
 
-pub use filter::Filter;
+pub use filter::{Filter, WantedHeader};
 pub use gaps::Gap;
 pub(crate) use opening::{Bounds, Opening};
 pub use options::{ReaderOptions, Start, Waiting};
@@ -187,7 +187,7 @@ impl Reader {
             && let Some(bounds) = self.opening.advance(now, &mut self.endpoints)?
         {
             let mut walk = Walk::new(&bounds.stream, self.options.eager, self.options.buffer_bytes)
-                .sifting(self.filter.sieve(&bounds.stream))
+                .sifting(WantedHeader::narrow(self.filter.header.as_ref(), self.filter.sieve(&bounds.stream)))
                 .screening(&bounds.stream, self.options.shows_kept)
                 .checking_ends()
                 .noting_gaps();

@@ -140,7 +140,13 @@ impl Records {
         pieces
     }
 
-    pub(super) fn bytes(&self) -> usize {
+    /// The last `most` of them, each by itself.
+    pub(crate) fn last_singly(&self, most: usize) -> Vec<Self> {
+        let first = self.iter().nth(self.len.saturating_sub(most));
+        first.map_or_else(Vec::new, |first| self.only_from(first.offset, |_| true).pieces(1))
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
         self.pages().map(|page| page.bytes.len()).sum()
     }
 
@@ -161,7 +167,7 @@ impl Records {
         if has_any { self.only(|saved| !skipped.contains(&RecordId::of(saved))) } else { self }
     }
 
-    pub(super) fn only(self, is_wanted: impl Fn(&SavedRecord<'_>) -> bool) -> Self {
+    pub(crate) fn only(self, is_wanted: impl Fn(&SavedRecord<'_>) -> bool) -> Self {
         self.only_from(self.page.from, is_wanted)
     }
 

@@ -218,7 +218,7 @@ impl Search {
     pub fn sieve(&self) -> Sieve {
         match self.mark {
             Mark::Time(time) if self.is_sifting => {
-                Sieve { key: None, created: Some((time, Timestamp(u64::MAX))) }
+                Sieve { created: Some((time, Timestamp(u64::MAX))), ..Sieve::default() }
             }
             _ => Sieve::default(),
         }

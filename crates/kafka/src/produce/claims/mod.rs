@@ -229,6 +229,7 @@ fn refusal(topic: &Topic) -> Error {
     let advice = match topic.slots.partitioner() {
         Partitioner::Murmur2 => "murmur2, as Java does (partitioner=murmur2_random in librdkafka)",
         Partitioner::Crc32 => "CRC32, as librdkafka does by default",
+        Partitioner::Fnv1a => "FNV-1a (partitioner=fnv1a_random in librdkafka)",
     };
     let why = "native producers put a key of this batch in another partition, or have too many keys to tell, or \
         the topic has yet to be read again after a loss (see `tidelog status`)";

@@ -257,7 +257,7 @@ impl Placer {
 
 pub(super) const NOT_FOR_NATIVE_PRODUCERS: &str = "a Kafka producer has put this key in another slot than the topic's \
     partitioner does, or has put too many there to tell, so this write could leave a key in two slots and in no order: \
-    write through Kafka as it does, or make a topic with its --partitioner (murmur2 or crc32)";
+    write through Kafka as it does, or make a topic with its --partitioner (murmur2, crc32 or fnv1a)";
 
 pub(super) const MAY_BE_FORGOTTEN: &str = "a forced seal or a restore may have made this topic forget that a Kafka \
     producer has put this key in another slot: try again once a node has read the topic, as `tidelog status` shows";

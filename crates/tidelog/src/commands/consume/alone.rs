@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
-use tidelog_client::{Client, Filter, ReaderOptions};
+use anyhow::{Result, ensure};
+use tidelog_client::{Client, Filter, ReaderOptions, Start};
 use tidelog_protocol::{Anchor, HashRange};
 
 use super::lines::Lines;
@@ -12,11 +12,16 @@ use crate::interrupt::Interrupt;
 use crate::output;
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(400);
+/// The last records are held until it is known that they are the last.
+const MOST_HELD_BYTES: usize = 1 << 30;
 
 pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Interrupt) -> Result<()> {
     let key = args.key.clone().map(String::into_bytes);
-    let filter =
-        Filter { key, from: args.place.time(), until: args.until, by_record_time: args.by_record_time };
+    let (header, from) = (args.header.clone(), args.place.time());
+    let filter = Filter { key, header, from, until: args.until, by_record_time: args.by_record_time };
+    if let Some(count) = args.last {
+        return print_last(args, (&filter, count as usize), client, lines, interrupt).await;
+    }
     let options = ReaderOptions {
         range: args.range.unwrap_or(HashRange::ALL),
         start: args.place.start_with(&filter)?,
@@ -75,4 +80,29 @@ pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Int
         }
     }
     Ok(lines.finish(reader.checkpoint()).await?)
+}
+
+async fn print_last(
+    args: &Args,
+    (filter, count): (&Filter, usize),
+    client: &Client,
+    mut lines: Lines,
+    interrupt: &Interrupt,
+) -> Result<()> {
+    ensure!(
+        args.place.start_with(filter)? != Start::Latest,
+        "--last looks back, so it cannot begin --from latest"
+    );
+    let finding = async || {
+        let found = client.last_records(&args.stream, filter, count, MOST_HELD_BYTES).await?;
+        Ok((found, client.admin().stream(&args.stream).await?))
+    };
+    if let Some((found, stream)) = open(finding, client, interrupt).await? {
+        lines.all_may_jump.follow(client, &stream);
+        for records in &found {
+            records.iter().for_each(|saved| lines.record(records, saved));
+        }
+        lines.flush(interrupt).await?;
+    }
+    Ok(())
 }

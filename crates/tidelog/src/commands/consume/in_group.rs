@@ -30,7 +30,7 @@ pub async fn run(
             auto_commit: false,
             ..Default::default()
         };
-        Ok(client.join(&args.stream, group, options).await?)
+        Ok(client.filtered_join(&args.stream, group, options, args.header.clone()).await?)
     };
     let Some(mut member) = open(joining, client, interrupt).await? else {
         return Ok(());

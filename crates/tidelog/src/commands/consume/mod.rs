@@ -9,7 +9,7 @@ mod unread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tidelog_client::{Client, Error};
+use tidelog_client::{Client, Error, WantedHeader};
 use tidelog_protocol::{HashRange, Timestamp};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
@@ -18,7 +18,6 @@ use crate::output;
 use crate::place::{Place, moment};
 use crate::session::Session;
 use lines::Lines;
-pub(super) use lines::RecordLine;
 
 /// How often it says what it is waiting for, when that is more than new records.
 const WAIT_NOTE_INTERVAL: Duration = Duration::from_secs(5);
@@ -35,6 +34,13 @@ pub struct Args {
     /// Read only this key's records
     #[arg(long, conflicts_with = "range")]
     key: Option<String>,
+    /// Read only the records that have this header. The nodes leave the others out
+    #[arg(long, value_name = "NAME=VALUE")]
+    header: Option<WantedHeader>,
+    /// Print only the key's last N records, and then exit
+    #[arg(long, value_name = "N", requires = "key", conflicts_with_all = ["checkpoint", "max_records", "by_record_time", "group"],
+        value_parser = clap::value_parser!(u32).range(1..))]
+    last: Option<u32>,
     /// Print only records from before this time, and then exit. It is a time as for --from
     #[arg(long, value_name = "TIME", value_parser = moment)]
     until: Option<Timestamp>,
@@ -74,7 +80,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     outcome.or_else(|error| if output::is_closed(&error) { Ok(()) } else { Err(error) })?;
     // Success is a script's only sign that it has had everything.
-    let has_end = args.until_end || args.until.is_some();
+    let has_end = args.until_end || args.until.is_some() || args.last.is_some();
     ensure!(!(has_end && interrupt.is_raised()), "interrupted before the end");
     Ok(())
 }

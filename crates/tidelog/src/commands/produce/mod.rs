@@ -48,7 +48,7 @@ impl Token {
 
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = r#"Each line is {"key": "van-7", "value": "text"}, and may add "key_seq": N, "key_seq_after": N or "none", and "headers": [{"name": "unit", "value": "km"}]. For bytes that are not text, give "key_base64" or "value_base64". Without --json, a line may also be just a key, a space and a value, and the input may be a JSON array or indented JSON. For CSV, say --csv --key-column NAME."#
+    after_help = r#"Each line is {"key": "van-7", "value": "text"}, and may add "key_seq": N, "key_seq_after": N or "none", and "headers": [{"name": "unit", "value": "km"}]. For bytes that are not text, give "key_base64" or "value_base64". Without --json, a line may also be just a key, a space and a value, and the input may be a JSON array or indented JSON. For CSV, say --csv --key-column NAME. To give a whole file one key, say --key KEY."#
 )]
 pub struct Args {
     /// The stream's name

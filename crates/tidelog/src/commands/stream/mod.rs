@@ -97,6 +97,8 @@ enum SlotHash {
     Murmur2,
     #[value(help = tidelog_kafka::USERS_OF_CRC32)]
     Crc32,
+    #[value(help = tidelog_kafka::USERS_OF_FNV1A)]
+    Fnv1a,
 }
 
 pub async fn run(Args { action, session }: Args) -> Result<()> {
@@ -116,6 +118,7 @@ pub async fn run(Args { action, session }: Args) -> Result<()> {
             let partitioner = match partitioner {
                 SlotHash::Murmur2 => Partitioner::Murmur2,
                 SlotHash::Crc32 => Partitioner::Crc32,
+                SlotHash::Fnv1a => Partitioner::Fnv1a,
             };
             let hash = match (slots.and_then(|count| Slots::new(count, partitioner)), hash) {
                 (Some(slots), _) => HashFunction::Slots(slots),

@@ -132,36 +132,37 @@ pub fn for_scripts(stream: &Stream) -> Value {
         kafka_configs: _,
     } = &stream.settings;
     json!({
-        "name": stream.name,
-        "hash": match stream.hash {
-            HashFunction::Xxh3 => "xxh3",
-            HashFunction::Md5 => "md5",
-            HashFunction::Slots(slots) => match slots.partitioner() {
-                Partitioner::Murmur2 => "murmur2",
-                Partitioner::Crc32 => "crc32",
+            "name": stream.name,
+            "hash": match stream.hash {
+                HashFunction::Xxh3 => "xxh3",
+                HashFunction::Md5 => "md5",
+                HashFunction::Slots(slots) => match slots.partitioner() {
+                    Partitioner::Murmur2 => "murmur2",
+                    Partitioner::Crc32 => "crc32",
+    Partitioner::Fnv1a => "fnv1a",
+                },
             },
-        },
-        "slots": stream.hash.slots().map(Slots::count),
-        "created_at_ms": stream.created_at,
-        "replicas": replicas,
-        "autoscale": autoscale.map(|scale| json!({
-            "min": scale.min,
-            "max": scale.max,
-            "records_per_s": scale.records_per_s,
-            "bytes_per_s": scale.bytes_per_s,
-            "merge_delay_seconds": scale.merge_delay.as_secs_f64(),
-        })),
-        "retention": {"seconds": retention.age.map(|age| age.as_secs_f64()), "bytes": retention.bytes},
-        "retains_stored_bytes": retains_stored_bytes,
-        "roll_bytes": roll_bytes,
-        "roll_age_seconds": roll_age.map(|age| age.as_secs_f64()),
-        "local_retention_seconds": local_retention.as_secs_f64(),
-        "key_expiry_seconds": key_expiry.map(|age| age.as_secs_f64()),
-        "key_seq_header": stream.settings.has_key_seq_header(),
-        "key_seq_wait_seconds": key_seq_wait.map(|wait| wait.as_secs_f64()),
-        "compaction": added.compaction.is_on,
-        "tags": tags,
-    })
+            "slots": stream.hash.slots().map(Slots::count),
+            "created_at_ms": stream.created_at,
+            "replicas": replicas,
+            "autoscale": autoscale.map(|scale| json!({
+                "min": scale.min,
+                "max": scale.max,
+                "records_per_s": scale.records_per_s,
+                "bytes_per_s": scale.bytes_per_s,
+                "merge_delay_seconds": scale.merge_delay.as_secs_f64(),
+            })),
+            "retention": {"seconds": retention.age.map(|age| age.as_secs_f64()), "bytes": retention.bytes},
+            "retains_stored_bytes": retains_stored_bytes,
+            "roll_bytes": roll_bytes,
+            "roll_age_seconds": roll_age.map(|age| age.as_secs_f64()),
+            "local_retention_seconds": local_retention.as_secs_f64(),
+            "key_expiry_seconds": key_expiry.map(|age| age.as_secs_f64()),
+            "key_seq_header": stream.settings.has_key_seq_header(),
+            "key_seq_wait_seconds": key_seq_wait.map(|wait| wait.as_secs_f64()),
+            "compaction": added.compaction.is_on,
+            "tags": tags,
+        })
 }
 
 /// The row that goes under [`HEADER`].

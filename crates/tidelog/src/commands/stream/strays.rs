@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use tidelog_client::{Client, Filter, ReaderOptions};
+use tidelog_ingest::RecordLine;
 use tidelog_ingest::{Comparison, Finding, Reading};
 use tidelog_protocol::{HashRange, Timestamp};
 
-use crate::commands::consume::RecordLine;
 use crate::{output, place};
 
 /// Once the lines of kept readings take this much, they are compared and printed.

@@ -68,6 +68,7 @@ fn invent((key, version): (i16, i16), oddness: f64, random: &mut Random) -> Inve
         OffsetCommitRequest OffsetFetchRequest OffsetDeleteRequest ListGroupsRequest DescribeGroupsRequest DeleteGroupsRequest
         AddPartitionsToTxnRequest AddOffsetsToTxnRequest EndTxnRequest TxnOffsetCommitRequest
         ListTransactionsRequest DescribeTransactionsRequest DescribeProducersRequest
+        DescribeAclsRequest CreateAclsRequest DeleteAclsRequest
     }
     inventor
 }
