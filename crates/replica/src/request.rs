@@ -188,6 +188,6 @@ pub enum Effect {
     Outcome(IntentId, Decision),
     /// It has a piece of its key table for this reshard, and is to be advanced once it [may send](crate::Outlook::has_pace) that.
     WantsPace(IntentId),
-    /// It has sent one of this size.
+    /// It has sent a piece of this size, whether or not that could wait.
     UsedPace(usize),
 }

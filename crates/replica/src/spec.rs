@@ -64,7 +64,7 @@ pub struct Tuning {
     pub snapshot_after_bytes: u64,
     /// How much of a key table is sent to a child at a time.
     pub piece_bytes: usize,
-    /// How much of its key tables a node sends in a second, while no write waits for them. Each node takes in about three times as much.
+    /// How much of its key tables an idle node sends in a second, while no write waits for them. Nodes take in three times as much.
     pub piece_bytes_per_s: usize,
     /// A partition whose key table is this large refuses new keys. The table's places and its snapshot's size are
     /// 32 bits wide, and must also hold a merge of two such tables and the keys that were in flight.
@@ -78,7 +78,7 @@ impl Default for Tuning {
         Self {
             snapshot_after_bytes: 4 << 20,
             piece_bytes: 512 << 10,
-            piece_bytes_per_s: 32 << 20,
+            piece_bytes_per_s: 64 << 20,
             max_key_table_bytes: 1 << 30,
             least_producer_life: PRODUCER_LIFE,
         }

@@ -138,6 +138,7 @@ impl Node {
             self.load.take_busy_percent(interval),
             self.admission.take_was_behind() || self.cx.pace.is_behind(self.cx.now.instant),
         );
+        self.partitions.piece_pace.on_busy(busy_percent);
         let outliers = self.cx.peers.take_outliers(self.map.map());
         let mut laggards = std::mem::take(&mut self.laggards);
         let lagging = laggards.find(&self.groups().collect::<Vec<_>>(), &self.cx);

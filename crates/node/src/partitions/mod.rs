@@ -65,7 +65,7 @@ pub(crate) struct Partitions {
     handed_on: LeftBehind,
     reopened: Reopened,
     tables: Tables,
-    piece_pace: piece_pace::PiecePace,
+    pub piece_pace: piece_pace::PiecePace,
     pub sizes: sizes::Sizes,
     commit_waits: CommitWaits,
     marking: marks::Marking,

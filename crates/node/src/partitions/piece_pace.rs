@@ -1,17 +1,24 @@
 //! The pace at which a node sends its key tables to their children.
 //!
 //! A steep morning splits every partition at once. All their pieces together would fill the loops, the links and the disks that
-//! writes need. So they share one rate, and the oldest reshard goes first: the fewer are under way, the fewer rows change on the
-//! way, and the fewer tables are held twice.
+//! writes need. So they share one rate, which follows the loop's spare time. The oldest reshard goes first: the fewer are under way,
+//! the fewer rows change on the way, and the fewer tables are held twice.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidelog_protocol::{Instant, IntentId, PartitionId};
 
+/// A full loop still sends at this part of the rate, or no repair would end.
+const LEAST_PERCENT: u64 = 12;
+/// Pieces that could not wait hold the others up for no longer than this.
+const MOST_DEBT: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
-pub(super) struct PiecePace {
+pub(crate) struct PiecePace {
     next_at: Instant,
+    /// How busy the loop has lately been. It rises at once, and falls by halves.
+    busy_percent: u8,
     waiting: BTreeSet<(IntentId, PartitionId)>,
     /// The one that may send in this turn. It asks again if it has more.
     called: Option<PartitionId>,
@@ -32,8 +39,15 @@ impl PiecePace {
         self.waiting.insert((intent, id));
     }
 
+    /// An idle loop sends `bytes_per_s`.
     pub fn on_used(&mut self, now: Instant, bytes: usize, bytes_per_s: usize) {
-        self.next_at = now + Duration::from_micros(bytes as u64 * 1_000_000 / bytes_per_s as u64);
+        let percent = LEAST_PERCENT.max(100_u8.saturating_sub(self.busy_percent).into());
+        let time = Duration::from_micros(bytes as u64 * 100_000_000 / percent / bytes_per_s as u64);
+        self.next_at = self.next_at.clamp(now, now + MOST_DEBT) + time;
+    }
+
+    pub fn on_busy(&mut self, percent: u8) {
+        self.busy_percent = percent.max(percent.midpoint(self.busy_percent));
     }
 
     pub fn wake_at(&self) -> Instant {
@@ -52,4 +66,16 @@ fn the_oldest_reshard_goes_first_and_one_that_has_ended_holds_nobody_up() {
     assert_eq!(pace.call_next(later), Some(old));
     assert_eq!([old, young, new].map(|id| pace.allows(later, id)), [true, false, false]);
     assert_eq!((pace.call_next(later), pace.wake_at()), (Some(young), Instant::NEVER));
+}
+
+#[test]
+fn the_rate_follows_the_loops_spare_time_and_never_stops() {
+    let mut pace = PiecePace::default();
+    let waits_ms = [0, 50, 100, 0].map(|percent| {
+        let now = pace.next_at;
+        pace.on_busy(percent);
+        pace.on_used(now, 120, 1000);
+        (pace.next_at - now).as_millis()
+    });
+    assert_eq!(waits_ms, [120, 240, 1000, 240]);
 }

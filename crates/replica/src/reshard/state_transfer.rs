@@ -30,6 +30,8 @@ use crate::{Effect, Phase};
 
 /// How long a piece may go unanswered, at least and at most. In between, it gets twice what the last one took.
 const PATIENCE: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration::from_millis(1600);
+/// The least for one that no write waits for. A busy child would otherwise get it again, at all its replicas.
+const PATIENCE_AT_THE_PACE: Duration = Duration::from_millis(800);
 /// A last piece may hold this share of what a full one does. Any more is sent ahead.
 const LAST_PIECE_SHARE: usize = 8;
 /// A table of more pieces than this would take too long to send again after its seal.
@@ -123,10 +125,9 @@ impl Recipient {
     }
 
     /// A piece is large. On a busy cluster, one that is sent again too soon only slows the first down.
-    fn on_sent(&mut self, now: Instant) {
+    fn on_sent(&mut self, now: Instant, least_patience: Duration) {
         let first_at = self.in_flight.map_or(now, |(first_at, _)| first_at);
-        let patience =
-            (self.last_piece_took * 2).max(now - first_at).clamp(*PATIENCE.start(), *PATIENCE.end());
+        let patience = (self.last_piece_took * 2).max(now - first_at).clamp(least_patience, *PATIENCE.end());
         (self.in_flight, self.has_been_sent_any) = (Some((first_at, now + patience)), true);
     }
 }
@@ -238,12 +239,11 @@ impl StateTransfer {
                 self.recipients[place].in_flight = None;
             } else if recipient.send_at().is_some_and(|at| turn.now < at) {
             } else if !self.can_wait(recipient, turn) {
-                self.send_piece(place, turn);
+                self.send_piece(place, *PATIENCE.start(), turn);
             } else if recipient.leader.is_none() {
                 self.seek_leader(place, turn);
             } else if std::mem::take(&mut has_pace) {
-                let bytes = self.send_piece(place, turn);
-                turn.effects.push(Effect::UsedPace(bytes));
+                self.send_piece(place, PATIENCE_AT_THE_PACE, turn);
             } else {
                 is_waiting = true;
             }
@@ -285,8 +285,7 @@ impl StateTransfer {
         }
     }
 
-    /// Gives the size of its keys and receipts.
-    fn send_piece(&mut self, place: usize, turn: &mut Turn<'_>) -> usize {
+    fn send_piece(&mut self, place: usize, least_patience: Duration, turn: &mut Turn<'_>) {
         marks::reached("key table sent ahead of the seal");
         if !self.recipients[place].has_been_sent_any {
             // What has changed while it waited is then in the base.
@@ -300,7 +299,8 @@ impl StateTransfer {
             recipient.brake.map_or(0, |it| piece_bytes + left_bytes.saturating_sub(it.most_left_bytes));
         let piece =
             self.piece(recipient, (piece_bytes + excess_bytes).min(piece_bytes * LARGEST_PIECE), turn);
-        let (recipient, bytes) = (&mut self.recipients[place], piece.rows.len());
+        turn.effects.push(Effect::UsedPace(piece.rows.len()));
+        let recipient = &mut self.recipients[place];
         let signal = Signal::TransferState(self.intent.clone(), piece);
         match recipient.leader.take() {
             Some(leader) => turn.effects.push(Effect::Signal(recipient.id, Some(vec![leader]), signal)),
@@ -309,9 +309,8 @@ impl StateTransfer {
         if recipient.in_flight.is_none() {
             recipient.left_before_bytes = left_bytes;
         }
-        recipient.on_sent(turn.now);
+        recipient.on_sent(turn.now, least_patience);
         recipient.was_sent_all = left_bytes <= piece_bytes;
-        bytes
     }
 
     /// Whether it is closer to its end than at any earlier call. One that writes outrun is not, and so is given up.
