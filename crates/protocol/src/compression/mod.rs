@@ -1,8 +1,7 @@
 //! Compression, for blocks and for whatever crosses a link.
 //!
-//! The packed form is one frame of zstd or of the *stencil* codec, which takes a third of the time where it suits the records.
-//! Either begins with its own mark, and states the unpacked size. No frame depends on another, and the result depends only on the
-//! input and the [`Sampling`].
+//! The packed form is one frame of zstd, which states the unpacked size. No frame depends on another. Older releases also stored
+//! frames of the *stencil* codec, which have their own mark.
 
 pub mod padded;
 
@@ -36,13 +35,6 @@ pub fn compress(plain: &[u8], sampling: &mut Sampling, out: &mut Vec<u8>) -> boo
 /// The same, for a caller to whom [`Sampling::should_try`] has already said yes.
 pub fn compress_sampled(plain: &[u8], sampling: &mut Sampling, out: &mut Vec<u8>) -> bool {
     let start = out.len();
-    if sampling.keeps_to_stencil(plain.len()) {
-        stencil::encode(plain, out);
-        if sampling.on_stencilled(plain.len(), out.len() - start) {
-            return true;
-        }
-        out.truncate(start);
-    }
     let mut room = room_in(out, zstd_safe::compress_bound(plain.len()));
     let packed_bytes = COMPRESSOR
         .with_borrow_mut(|zstd| zstd.compress(&mut room, plain, LEVEL))
@@ -50,11 +42,6 @@ pub fn compress_sampled(plain: &[u8], sampling: &mut Sampling, out: &mut Vec<u8>
     let has_shrunk = sampling.on_tried(plain.len(), packed_bytes);
     if !has_shrunk {
         out.truncate(start);
-    } else if sampling.should_compare(plain.len()) {
-        stencil::encode(plain, out);
-        let middle = start + packed_bytes;
-        let is_chosen = sampling.on_compared(plain.len(), packed_bytes, out.len() - middle);
-        out.drain(if is_chosen { start..middle } else { middle..out.len() });
     }
     has_shrunk
 }
@@ -134,30 +121,6 @@ mod tests {
         crate::Random::seed_from_u64(1).fill_bytes(&mut plain);
         assert!(!compress(&plain, &mut Sampling::default(), &mut out));
         assert_eq!(out, [1]);
-    }
-
-    #[test]
-    fn the_quicker_codec_is_used_only_while_it_packs_nearly_as_well() {
-        let (mut random, mut sampling) = (crate::Random::seed_from_u64(1), Sampling::default());
-        let mut stencils_in = |sampling: &mut Sampling, record: fn(u64) -> String| {
-            let is_stencil = |_: &u32| {
-                let (plain, mut packed, mut out) =
-                    (String::from_iter((0..50).map(|_| record(random.next_u64()))), vec![1], Vec::new());
-                assert!(compress(plain.as_bytes(), sampling, &mut packed));
-                assert_eq!(
-                    (decompress(&packed[1..], plain.len(), &mut out), out),
-                    (Ok(plain.len()), plain.into())
-                );
-                stencil::is_marked(&packed[1..])
-            };
-            (0..200).filter(is_stencil).count()
-        };
-        let reading = |n| format!(r#"{{"van":"{:012x}","rpm":{},"kmh":{}}}"#, n >> 16, n % 3001, n % 127);
-        let words = |n| format!("{n:064b}").replace('0', "no ").replace('1', "yes ");
-        assert_eq!(stencils_in(&mut sampling, reading), 200);
-        assert!(stencils_in(&mut sampling, words) <= 64);
-        assert_eq!(stencils_in(&mut sampling, words), 0);
-        assert_eq!(stencils_in(&mut Sampling::ZSTD_ONLY.clone(), reading), 0);
     }
 
     #[test]

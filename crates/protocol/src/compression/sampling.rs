@@ -1,15 +1,9 @@
-//! Whether a frame is worth compressing, and with which codec.
+//! Whether a frame is worth compressing.
 
 /// Less than this is one small record, which shrinks by less than zstd adds.
 const LEAST_BYTES: usize = 256;
 /// Of values that do not shrink, about one byte in so many is tried.
 const MOST_SKIPPED: usize = 64;
-/// Of values that do, about one byte in so many is packed with both codecs.
-const COMPARED_ONE_IN: usize = 64;
-/// Bytes cost more than time. So the stencil codec's frame may be larger than zstd's by only one part in so many.
-const TOLERATED_PARTS: usize = 8;
-/// The stencil codec takes six times a frame's size while it packs.
-const MOST_STENCIL_BYTES: usize = 512 << 10;
 
 /// How the values of one partition, link or connection have compressed of late.
 /// After each frame that did not shrink, twice as much goes untried.
@@ -17,16 +11,9 @@ const MOST_STENCIL_BYTES: usize = 512 << 10;
 pub struct Sampling {
     skipped_per_byte: usize,
     bytes_to_skip: usize,
-    /// The stencil codec did well enough when the two were last compared.
-    prefers_stencil: bool,
-    bytes_to_comparison: u64,
 }
 
 impl Sampling {
-    /// For frames that other programs may have to read.
-    pub const ZSTD_ONLY: Self =
-        Self { skipped_per_byte: 0, bytes_to_skip: 0, prefers_stencil: false, bytes_to_comparison: u64::MAX };
-
     /// Whether to compress the next frame, which has this size. Ask once for each frame.
     pub fn should_try(&mut self, plain_bytes: usize) -> bool {
         let is_due = self.bytes_to_skip == 0;
@@ -36,46 +23,12 @@ impl Sampling {
 
     /// Says whether to keep the compressed form. It must save an eighth, since every reader pays to unpack it.
     pub fn on_tried(&mut self, plain_bytes: usize, packed_bytes: usize) -> bool {
-        let has_shrunk = has_shrunk(plain_bytes, packed_bytes);
+        let has_shrunk = packed_bytes <= plain_bytes - plain_bytes / 8;
         self.skipped_per_byte =
             if has_shrunk { 0 } else { (2 * self.skipped_per_byte).clamp(1, MOST_SKIPPED) };
         self.bytes_to_skip = self.skipped_per_byte.saturating_sub(1) * plain_bytes;
         has_shrunk
     }
-
-    /// Whether to begin with the stencil codec. Ask once for each frame that is tried.
-    pub(super) fn keeps_to_stencil(&mut self, plain_bytes: usize) -> bool {
-        self.bytes_to_comparison = self.bytes_to_comparison.saturating_sub(plain_bytes as u64);
-        self.prefers_stencil && self.bytes_to_comparison > 0 && plain_bytes <= MOST_STENCIL_BYTES
-    }
-
-    /// Says whether to keep that form, without trying zstd.
-    pub(super) fn on_stencilled(&mut self, plain_bytes: usize, packed_bytes: usize) -> bool {
-        self.prefers_stencil = has_shrunk(plain_bytes, packed_bytes);
-        self.prefers_stencil && self.on_tried(plain_bytes, packed_bytes)
-    }
-
-    /// Whether to try the stencil codec on a frame that zstd has shrunk.
-    pub(super) fn should_compare(&self, plain_bytes: usize) -> bool {
-        self.bytes_to_comparison == 0 && plain_bytes <= MOST_STENCIL_BYTES
-    }
-
-    /// Says whether to keep the stencil codec's form.
-    pub(super) fn on_compared(
-        &mut self,
-        plain_bytes: usize,
-        zstd_bytes: usize,
-        stencil_bytes: usize,
-    ) -> bool {
-        self.bytes_to_comparison = (COMPARED_ONE_IN * plain_bytes) as u64;
-        self.prefers_stencil = has_shrunk(plain_bytes, stencil_bytes)
-            && stencil_bytes <= zstd_bytes + zstd_bytes / TOLERATED_PARTS;
-        self.prefers_stencil
-    }
-}
-
-fn has_shrunk(plain_bytes: usize, packed_bytes: usize) -> bool {
-    packed_bytes <= plain_bytes - plain_bytes / 8
 }
 
 #[cfg(test)]

@@ -270,7 +270,7 @@ fn weigh_slots(page: &Page, slots: Slots) -> BTreeMap<u32, u64> {
         [record.key, record.value].into_iter().chain(headers).for_each(|it| plain.extend_from_slice(it));
     }
     let weigh = |(slot, (count, plain)): (u32, (u64, Vec<u8>))| {
-        let (mut sampling, mut packed) = (Sampling::ZSTD_ONLY, Vec::new());
+        let (mut sampling, mut packed) = (Sampling::default(), Vec::new());
         let has_shrunk = compression::compress(&plain, &mut sampling, &mut packed);
         (slot, count + if has_shrunk { packed.len() } else { plain.len() } as u64)
     };

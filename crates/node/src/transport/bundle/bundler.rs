@@ -83,7 +83,7 @@ impl Bundler {
 
     /// Gives the sealed bundles to `post`, in order. Returns the size of their writes.
     pub fn collect(&mut self, mut post: impl FnMut(&Bytes)) -> usize {
-        // All began with the same knowledge, and the last is a scrap. Counted by that, a comparison of codecs would stay due for the full ones.
+        // All began with the same knowledge, and the last is a scrap. So the first tells most.
         let mut learnt = None;
         for Sealed { bundle, sampling, spare } in self.sealed.drain(..).map(Task::join) {
             post(&bundle);

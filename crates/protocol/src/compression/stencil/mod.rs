@@ -1,8 +1,7 @@
-//! The *stencil* codec, for records that a program has written from one template.
+//! The decoder of the *stencil* codec, with which older releases packed records that were written from one template.
 //!
-//! Such records differ only in their fields' values. A general compressor loses its match at every field, and searches for the
-//! next one byte by byte. This one keeps its place in an earlier record, the *reference*, and steps over the field there too.
-//! It has no entropy coder: decimal and hexadecimal digits take four bits each, and other bytes take eight.
+//! It keeps its place in an earlier record, the *reference*, and copies from there all but the fields' values. Decimal and
+//! hexadecimal digits take four bits each, and other bytes take eight.
 //!
 //! ```text
 //! mark: 4 bytes | unpacked size | decimal digits: length, bytes | hexadecimal digits: length, bytes | steps: length, bytes
@@ -12,13 +11,11 @@
 //! those. docs/block-format.md specifies the bytes.
 
 mod decode;
-mod encode;
 mod runs;
 #[cfg(test)]
 mod tests;
 
 pub(super) use decode::decode;
-pub(super) use encode::encode;
 
 use crate::codec::{Malformed, take_field, take_varint};
 
@@ -27,7 +24,7 @@ const MARK: [u8; 4] = *b"tls\x83";
 
 /// So many bytes are compared or copied at once. The reference is always at least this far back, so no copy overlaps itself.
 const WIDTH: usize = 16;
-/// The last step may pass the end of the text. Both directions have this much room there, which also serves loads and stores.
+/// The last step may pass the end of the text. There is this much room there, which also serves loads and stores.
 pub(super) const SLACK: usize = 6 * WIDTH;
 
 /// Up to here, a step's kind is a count of decimal digits. The reference skips its own number.

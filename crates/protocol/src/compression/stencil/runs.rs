@@ -17,12 +17,6 @@ impl Window {
         Self(u8x16::from_array(*bytes))
     }
 
-    /// A bit for each byte that `other` has too.
-    #[inline(always)]
-    pub fn equal_bits(self, other: Self) -> u32 {
-        self.0.simd_eq(other.0).to_bitmask()
-    }
-
     /// How many decimal digits it begins with.
     #[inline(always)]
     pub fn decimal_run(self) -> usize {
@@ -33,12 +27,6 @@ impl Window {
     #[inline(always)]
     pub fn decimal_bits(self) -> u32 {
         self.bits_within(FIRST_DECIMAL, b'9')
-    }
-
-    /// How many lower-case hexadecimal digits it begins with.
-    #[inline(always)]
-    pub fn hex_run(self) -> usize {
-        (self.bits_within(b'0', b'9') | self.bits_within(b'a', b'f')).trailing_ones() as usize
     }
 
     /// The length of the varint that it begins with, or else its own.

@@ -45,7 +45,7 @@ impl Default for Writer {
     fn default() -> Self {
         let (frames, guesses, common, group, parts, numbers, errors, keys, text, columns, printed) =
             Default::default();
-        let samplings = [Sampling::ZSTD_ONLY; _];
+        let samplings = [Sampling::default(); _];
         Self {
             frames,
             guesses,
