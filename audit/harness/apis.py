@@ -27,8 +27,11 @@ LIBRARIES = ("cli", "rust", "blocking", "asyncio")
 
 
 def value_of(mark, size):
-    """The mark is there twice, since the edge of a sector may cut one."""
-    return random.Random(mark).randbytes(size // 2).hex() + f"mark-{mark:07}" * 2
+    """The mark is there twice, since the edge of a sector may cut one.
+
+    No two values have the same text around their numbers, so none is packed into a row, where its mark could not be seen."""
+    noise = random.Random(mark).randbytes(max(size // 2, 4)).hex().translate(str.maketrans("0123456789abcdef", "ghijklmnopqrstuv"))
+    return noise + f"mark-{mark:07}" * 2
 
 
 class EveryApi:

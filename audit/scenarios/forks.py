@@ -16,9 +16,14 @@ from .settings import _produce
 LOST = 100
 
 
+def _only_copy(n: int) -> str:
+    """It has no digits, which would be packed into a row and could not be seen in a file."""
+    return "ONLY-COPY-" + f"{n:03}".translate(str.maketrans("0123456789", "ghijklmnop"))
+
+
 def _has_them(node):
     found = b"".join(unpacked(name, content) for name, content in disks.copy(node.dir).items())
-    return all(b"ONLY-COPY-%03d" % n in found for n in range(LOST))
+    return all(_only_copy(n).encode() in found for n in range(LOST))
 
 
 def _fork(s, meanwhile):
@@ -31,7 +36,7 @@ def _fork(s, meanwhile):
     s.cluster.kill(c)
     time.sleep(4)
     remembered, image = memory.copy(b), disks.copy(b.dir)
-    reply = _produce(s, side.name, *({"key": "van-7", "value": f"ONLY-COPY-{n:03}" * 2} for n in range(LOST)))
+    reply = _produce(s, side.name, *({"key": "van-7", "value": _only_copy(n) * 2} for n in range(LOST)))
     assert reply.out.count('"saved"') == LOST, reply
     time.sleep(3)
     s.cluster.kill(a, b)
