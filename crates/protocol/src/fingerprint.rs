@@ -45,6 +45,17 @@ pub struct Fingerprints {
 impl Fingerprints {
     /// Takes in the next record.
     pub fn add(&mut self, record: &Record<'_>) {
+        self.add_without_time(record);
+        self.add_time(record.created_at);
+    }
+
+    /// Takes in only the next record's time.
+    pub fn add_time(&mut self, created_at: Option<Timestamp>) {
+        self.times.update(time_of(created_at));
+    }
+
+    /// Takes in all of it but that.
+    pub fn add_without_time(&mut self, record: &Record<'_>) {
         let parts = [record.key, record.value, record.headers.encoded()];
         let nulls = u32::from(record.null_key) | u32::from(record.null_value) << 1;
         let flags = nulls | u32::from(record.key_seq.is_some()) << 2;
@@ -52,14 +63,23 @@ impl Fingerprints {
         self.records.update([key, value, headers, flags].map(u32::to_le_bytes).as_flattened());
         parts.into_iter().for_each(|part| self.records.update(part));
         record.key_seq.into_iter().for_each(|it| self.records.update(it.to_le_bytes()));
-        self.times.update(time_of(record));
     }
 
     /// One for a record together with its time.
     pub fn of_one(record: &Record<'_>) -> Fingerprint {
         let mut prints = Self::default();
         prints.add(record);
-        Fingerprint::finish(prints.records.chain_update(time_of(record)))
+        Fingerprint::finish(prints.records.chain_update(time_of(record.created_at)))
+    }
+
+    /// That of the records alone.
+    pub fn of_records(self) -> Fingerprint {
+        Fingerprint::finish(self.records)
+    }
+
+    /// That of their times alone.
+    pub fn of_times(self) -> Fingerprint {
+        Fingerprint::finish(self.times)
     }
 
     /// That of the records, and that of their times.
@@ -68,8 +88,8 @@ impl Fingerprints {
     }
 }
 
-fn time_of(record: &Record<'_>) -> [u8; 8] {
-    record.created_at.map_or(u64::MAX, |Timestamp(ms)| ms).to_le_bytes()
+fn time_of(created_at: Option<Timestamp>) -> [u8; 8] {
+    created_at.map_or(u64::MAX, |Timestamp(ms)| ms).to_le_bytes()
 }
 
 #[cfg(test)]

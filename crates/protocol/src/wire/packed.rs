@@ -6,7 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_shapes::Cutter;
 
-use super::{Batch, Batches, ClientFrame};
+use super::{
+    Batch, BatchNumbering, Batches, ClientFrame, Prints, Sequence, SlotAppend, SlotHeader, SlotTask,
+};
 use crate::codec::{self, Malformed, put_varint};
 use crate::compression::{Sampling, padded};
 use crate::{FastMap, MAX_PACKED_VALUE_BYTES, Records, Shape, Shapes, StreamId, Value, frame};
@@ -70,6 +72,20 @@ impl Cutters {
     }
 }
 
+/// The numbering of a batch that is about to lose its plain values. A slot knows an issued producer's retries by those.
+#[inline]
+fn with_prints(batch: &Batch<'_>) -> BatchNumbering {
+    match batch.slot() {
+        Some(SlotHeader { owner, task: SlotTask::Append(append) })
+            if Sequence::of(batch.producer, append.producer_epoch, batch.first_seq).is_issued() =>
+        {
+            let prints = Some(Prints::of(batch.packed_records(), append.caution));
+            SlotHeader { owner, task: SlotTask::Append(SlotAppend { prints, ..append }) }.into()
+        }
+        _ => batch.numbering,
+    }
+}
+
 /// A frame of batches that is built where it will be sent from.
 #[derive(Debug)]
 pub struct BatchesFrame {
@@ -106,7 +122,8 @@ impl BatchesFrame {
                 return batch.encode_into(&mut self.bytes);
             }
             crate::marks::reached("a batch's values were packed");
-            Batch { records, shapes: &self.shapes, ..*batch }.encode_into(&mut self.bytes);
+            Batch { records, shapes: &self.shapes, numbering: with_prints(batch), ..*batch }
+                .encode_into(&mut self.bytes);
             self.plain_bytes += batch.records.len() - records.len();
             records.clear();
             records.shrink_to(MOST_KEPT_BYTES);

@@ -4,8 +4,8 @@
 //! repeat must have the same records as its original.
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::{Caution, Habit, Look};
-use tidelog_protocol::{Fingerprint, Fingerprints, Record, Records};
+use tidelog_protocol::wire::{Caution, Habit, Prints};
+use tidelog_protocol::{Fingerprint, Fingerprints, PackedRecords, Record};
 
 use super::sums::{SummedCheck, Sums};
 
@@ -25,7 +25,7 @@ pub(super) struct Contents {
     pub records: Fingerprint,
     pub times: Fingerprint,
     /// The [mark](mark_of) of its last record. If it names its [request](Caution::request), that instead:
-    /// such a producer begins no epoch. In a transaction, or if its producer restamps retries, [that of its first](first_mark_of).
+    /// such a producer begins no epoch. In a transaction, or if its producer restamps retries, [that of its first](Prints::mark).
     pub last_record: u64,
     /// The lowest of its records' times, and how far above that the highest is.
     pub earliest_ms: u64,
@@ -33,23 +33,24 @@ pub(super) struct Contents {
 }
 
 impl Contents {
+    /// Of plain records.
     pub fn of(records: &[u8], caution: Caution) -> Self {
-        let (mut prints, mut last, mut earliest_ms, mut latest_ms) =
-            (Fingerprints::default(), None, u64::MAX, 0);
-        for (record, _) in Records(records).flatten() {
-            prints.add(&record);
+        Self::with_prints(PackedRecords::new(records, &[]), None, caution)
+    }
+
+    /// No value is looked at if its `prints` have come with it.
+    pub fn with_prints(records: PackedRecords<'_>, prints: Option<Prints>, caution: Caution) -> Self {
+        let prints = prints.unwrap_or_else(|| Prints::of(records.clone(), caution));
+        let (mut times, mut earliest_ms, mut latest_ms) = (Fingerprints::default(), u64::MAX, 0);
+        for (record, _) in records.sound() {
+            times.add_time(record.created_at);
             let ms = record.created_at.unwrap_or_default().0;
-            (earliest_ms, latest_ms, last) = (earliest_ms.min(ms), latest_ms.max(ms), Some(record));
+            (earliest_ms, latest_ms) = (earliest_ms.min(ms), latest_ms.max(ms));
         }
-        let last_record = match caution.request {
-            _ if caution.is_transactional => first_mark_of(records),
-            Some(request) => request.into(),
-            None if caution.habits.has(Habit::RestampsRetries) => first_mark_of(records),
-            None => last.map_or(0, |it| mark_of(&it)),
-        };
-        let (prints, times) = prints.finish();
+        let request = caution.request.filter(|_| !caution.is_transactional);
+        let last_record = request.map_or(u64::from_le_bytes(prints.mark), u64::from);
         let span_ms = latest_ms.saturating_sub(earliest_ms).try_into().unwrap_or(u32::MAX);
-        Self { records: prints, times, last_record, earliest_ms, span_ms }
+        Self { records: prints.records, times: times.of_times(), last_record, earliest_ms, span_ms }
     }
 
     /// As much of it as a row keeps. A batch must be cut down in the same way before it is compared with a row's.
@@ -83,11 +84,6 @@ pub(super) fn mark_of(record: &Record<'_>) -> u64 {
 
 pub(super) fn kept_mark(mark: u64) -> u64 {
     low_bytes(mark.into(), KEPT_MARK_BYTES) as u64
-}
-
-/// Stands for a batch's first record, whatever its time. A restamped retry may also be cut anew.
-fn first_mark_of(records: &[u8]) -> u64 {
-    Records(records).flatten().next().map_or(0, |(it, _)| Look::mark_of(&it))
 }
 
 /// How a stored batch is known again.

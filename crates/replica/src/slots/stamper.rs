@@ -184,13 +184,16 @@ impl Stamper {
         let (row_key, draft, caution) =
             ((slot as u16, sequence.producer, owner), drafting.number, append.caution);
         // A gateway never uses its own numbers twice.
-        let plain = if sequence.is_issued() { batch.packed_records().printed() } else { Default::default() };
-        let contents = if sequence.is_issued() { Contents::of(&plain, caution) } else { Contents::default() };
+        let contents = match sequence.is_issued() {
+            true => Contents::with_prints(batch.packed_records(), append.prints, caution),
+            false => Contents::default(),
+        };
         let mut claim = Claim {
             sequence,
             count,
             follows: batch.unsettled > 0,
-            records: &plain,
+            records: batch.records,
+            shapes: batch.shapes,
             contents,
             caution,
             copies_from: first_record.map_or(0, |first| first.unwrap_or(u64::MAX)),

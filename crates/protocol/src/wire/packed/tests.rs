@@ -1,6 +1,6 @@
 use super::*;
 use crate::net::ConnId;
-use crate::wire::{BatchNumbering, Rows, Tag, Writes};
+use crate::wire::{Rows, Tag, Writes};
 use crate::{HashFunction, PackedRecords, PartitionId, ProducerId, Record};
 
 fn batch(records: &[u8]) -> Batch<'_> {
@@ -147,4 +147,17 @@ fn a_batch_that_came_without_a_table_cannot_name_another_clients_shapes() {
     let records = with_field(&[0, 0]);
     let writes = Writes { rows: Rows { shapes, saved_bytes: 0 }, ..Writes::one(ConnId(1), &batch(&records)) };
     assert_eq!(writes.iter().next().unwrap().1.packed_records().next(), Some(Err(Malformed)));
+}
+
+#[test]
+fn an_issued_producers_rows_come_with_the_prints_of_their_plain_values() {
+    let (records, caution) = (readings("metres", 40), Default::default());
+    let plain = Batch { numbering: SlotAppend::default().into(), ..batch(&records) };
+    let mut frame = BatchesFrame::with_capacity(0);
+    frame.add(&plain, &mut Cutters::default());
+    let batches = batches_in(&frame.finish()[frame::HEADER_BYTES..]).unwrap();
+    let (packed, _) = batches.iter().next().unwrap().unwrap();
+    let prints = Prints::of(plain.packed_records(), caution);
+    assert_eq!(packed.numbering, SlotAppend { prints: Some(prints), ..SlotAppend::default() }.into());
+    assert_eq!(Prints::of(packed.packed_records(), caution), prints);
 }

@@ -57,6 +57,8 @@ pub struct SlotAppend {
     pub claimed_in: Option<u64>,
     /// The last moment at which the batch may be appended, if it has no producer id and its client may go on elsewhere.
     pub lease: Option<crate::wire::LeaderTime>,
+    /// Those of its records, if it has rows and a producer id. Otherwise the leader works out any that it needs.
+    pub prints: Option<super::Prints>,
 }
 
 /// A request to a slot's leader that stores no record.
@@ -88,6 +90,7 @@ mod tests {
             has_unclaimed_keys: true,
             claimed_in: Some(0),
             lease: Some(Default::default()),
+            prints: Some(Default::default()),
         };
         let call = SlotHeader::of_call(7, SlotCall::Look(u64::MAX, Look::Begin(1))).owned_by(CredentialId(1));
         let sent = [BatchNumbering::NATIVE, append.into(), call.into()].map(|numbering| Batch {

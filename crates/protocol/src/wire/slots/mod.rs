@@ -7,6 +7,7 @@ mod habits;
 mod header;
 mod ledger;
 mod looks;
+mod prints;
 mod sequence;
 
 pub use caution::*;
@@ -16,4 +17,5 @@ pub use habits::*;
 pub use header::*;
 pub use ledger::*;
 pub use looks::*;
+pub use prints::*;
 pub use sequence::*;

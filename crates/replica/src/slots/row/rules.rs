@@ -4,7 +4,7 @@
 //! true of both. Each exception rests on a [`Habit`] of the producer.
 
 use tidelog_protocol::wire::{AckStatus, Caution, Habit, Sequence, Times};
-use tidelog_protocol::{Records, marks};
+use tidelog_protocol::{PackedRecord, PackedRecords, Shape, marks};
 
 use super::{Row, Standing, Stored};
 use crate::slots::checks::{Contents, Proof, kept_mark, mark_of};
@@ -38,6 +38,7 @@ pub(in crate::slots) struct Claim<'a> {
     /// Its sender has an earlier batch of this producer that is not known to be stored.
     pub follows: bool,
     pub records: &'a [u8],
+    pub shapes: &'a [Shape],
     pub contents: Contents,
     pub caution: Caution,
     /// A stored batch is its copy only from this slot offset on. Those below are of transactions that have ended.
@@ -96,8 +97,11 @@ impl Claim<'_> {
         if !self.sequence.is_issued() || is_next && row.set_aside().is_empty() {
             return None;
         }
-        let records = &other_form(self.records)?;
-        let other = Claim { records, contents: Contents::of(records, self.caution), ..*self };
+        // Only a batch that may be a retry gets this far, and only one that may have numbers is printed.
+        let may_be_numbered = |(it, _): (PackedRecord<'_>, _)| it.key_seq.is_some() || !it.headers.is_empty();
+        self.packed_records().sound().any(may_be_numbered).then_some(())?;
+        let records = &other_form(&self.packed_records().printed())?;
+        let other = Claim { records, shapes: &[], contents: Contents::of(records, self.caution), ..*self };
         let is_known = |verdict: &Verdict| {
             use Decision::{AppendAfter, Renumber, Repeat};
             matches!(verdict, Ok(Repeat(_) | Renumber(_) | AppendAfter(_)) | Err(AckStatus::MayBeStored))
@@ -105,6 +109,10 @@ impl Claim<'_> {
         // Some doubts do not go by the records, and say nothing of their form.
         let own = self.judge(Some(row), 0);
         Some(other.judge(Some(row), 0)).filter(|it| is_known(it) && !is_known(&own))
+    }
+
+    fn packed_records(&self) -> PackedRecords<'_> {
+        PackedRecords::new(self.records, self.shapes)
     }
 
     /// Whether it may be a retry of a batch in `row`, which is its producer's under another credential. Anybody can name any
@@ -217,8 +225,8 @@ impl Claim<'_> {
             _ => None,
         };
         let unheard = Vec::from_iter(unheard.filter_map(with_contents));
-        let ends = (1..).zip(Records(self.records).flatten()).filter_map(|(count, (record, _))| {
-            let mark = (!unheard.is_empty()).then(|| kept_mark(mark_of(&record)))?;
+        let ends = (1..).zip(self.packed_records().sound()).filter_map(|(count, (record, _))| {
+            let mark = (!unheard.is_empty()).then(|| kept_mark(record.with_plain(mark_of)))?;
             Some((count, unheard.iter().find(|(_, it)| it.last_record == mark)?.0))
         });
         let may_hold_it = |(batch, contents): &(&Stored, Contents)| {
@@ -304,7 +312,7 @@ impl Claim<'_> {
             _ if batch.count() != self.count => (false, false),
             Proof::Numbers => (true, true),
             Proof::Sums(theirs) => {
-                let ours = Sums::of(self.records);
+                let ours = Sums::of(&self.packed_records().printed());
                 (ours.all == theirs.all, ours.times == theirs.times)
             }
             Proof::Contents(theirs) => {

@@ -13,6 +13,7 @@ const BEHIND: Result<Decision, AckStatus> = Err(AckStatus::Behind);
 fn claim(epoch: u16, first: u32, count: u32) -> Claim<'static> {
     let (records, contents, caution) = Default::default();
     Claim {
+        shapes: &[],
         copies_from: 0,
         sequence: Sequence { producer: 7, epoch, first },
         count,
