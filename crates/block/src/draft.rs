@@ -51,7 +51,6 @@ pub struct Draft<'a> {
 pub(crate) struct Entry<'a> {
     pub hash: KeyHash,
     pub front: Range<u32>,
-    pub key: &'a [u8],
     pub value: Value<'a>,
     pub has_key_seq: bool,
     /// That of its shape in the block's table, once it is known that its row stays one.
@@ -214,12 +213,11 @@ impl<'a> Draft<'a> {
 
     #[inline]
     fn put_front<'r>(&mut self, base: &Base, saved: &SavedOf<'r, impl AnyValue<'r>>) -> Entry<'r> {
-        let (RecordOf { hash, key, value, key_seq, .. }, start) = (saved.record, self.fronts.len() as u32);
+        let (RecordOf { hash, value, key_seq, .. }, start) = (saved.record, self.fronts.len() as u32);
         base.put_front(saved, &mut self.fronts);
         Entry {
             hash,
             front: start..self.fronts.len() as u32,
-            key,
             value: value.into(),
             has_key_seq: key_seq.is_some(),
             place: None,

@@ -201,7 +201,7 @@ impl Packer {
                 Some(place) => record::put_with_row(front, entry.value, place, plain),
                 None => {
                     plain.extend_from_slice(front);
-                    entry.value.print(entry.key, plain);
+                    entry.value.print(entry.value.row().map_or(&[], |_| record::key_in(front)), plain);
                 }
             }
         }

@@ -144,6 +144,20 @@ impl Base {
     }
 }
 
+/// The key among what [`Base::put_front`] has made of a record.
+#[cold]
+pub(crate) fn key_in(front: &[u8]) -> &[u8] {
+    let key = |(flags, mut rest): (&u8, _)| {
+        take_varint(&mut rest).ok()?;
+        rest = rest.get(if flags & HAS_HASH != 0 { size_of::<KeyHash>() } else { 0 }..)?;
+        for _ in 0..(flags & (HAS_KEY_SEQ | HAS_SAVED_AT | HAS_CREATED_AT)).count_ones() {
+            take_varint(&mut rest).ok()?;
+        }
+        take_field(&mut rest).ok()
+    };
+    front.split_first().and_then(key).expect("a draft has just written it")
+}
+
 /// Appends a record with its row, whose shape is at `place`. `front` is what [`Base::put_front`] has made of it.
 #[inline(always)]
 pub(crate) fn put_with_row(front: &[u8], value: Value<'_>, place: u8, out: &mut Vec<u8>) {

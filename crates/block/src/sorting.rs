@@ -59,7 +59,7 @@ mod tests {
         fn it_is_a_stable_sort_however_the_hashes_are_spread(hashes in prop::collection::vec((any::<u64>(), 0..64u32), 0..200), least_shift in 0..64u32, is_even: bool) {
             let hashes = hashes.into_iter().map(|(bits, shift)| KeyHash(bits >> u32::max(least_shift, if is_even { 0 } else { shift })));
             let mut expected = Vec::from_iter(hashes.zip(0u32..));
-            let entry = |&(hash, at): &(KeyHash, u32)| Entry { hash, front: at..at + 1, key: &[], value: [].as_slice().into(), has_key_seq: false, place: None };
+            let entry = |&(hash, at): &(KeyHash, u32)| Entry { hash, front: at..at + 1, value: [].as_slice().into(), has_key_seq: false, place: None };
             let sorted = by_hash(&Vec::from_iter(expected.iter().map(entry)));
             expected.sort_unstable();
             prop_assert_eq!(sorted, Vec::from_iter(expected.iter().map(|(_, index)| *index)));

@@ -50,6 +50,7 @@ pub fn plain_records(sent: &[Sent], slots: Option<Slots>) -> Vec<SavedRecord<'_>
             key_seq: (offset % 3 > 0).then_some(offset),
             numbering: if offset % 3 == 2 { Numbering::KEPT } else { Numbering::PLAIN },
             slot_offset: slots.map(|_| offset),
+            created_at: (offset % 2 == 0).then_some(Timestamp(offset)),
             ..Record::new(hash.hash(key), key, value)
         };
         records.push(SavedRecord { offset, saved_at: NOW, record });
@@ -89,7 +90,8 @@ proptest! {
         is_topic: bool,
     ) {
         let (sent, slots) = (readings(count, templates, &mut Random::seed_from_u64(seed)), Slots::new(3, Partitioner::Murmur2).filter(|_| is_topic));
-        let records = plain_records(&sent, slots);
+        let mut records = plain_records(&sent, slots);
+        records.iter_mut().step_by(5).for_each(|it| it.record.hash.0 ^= 1);
         let (made, plain) = (block_of(&sent, &records, slots, frame_bytes), block_of(&[], &records, slots, frame_bytes));
         prop_assert!(has_rows(&made) || count < 8 * templates);
         let header = Header::verify(made.bytes()).unwrap();
@@ -167,7 +169,8 @@ fn a_stored_block_of_rows_keeps_its_meaning() {
     // Copies of one reading compress.
     let copied = sent.iter().find(|it| it.row.is_some()).unwrap().clone();
     sent.extend(std::iter::repeat_n(copied, 200));
-    let records = plain_records(&sent, None);
+    let mut records = plain_records(&sent, None);
+    records.iter_mut().for_each(|it| it.record.created_at = None);
     let block = Block::parse(&include_bytes!("rows.block")[..]).unwrap();
     let codecs = Vec::from_iter(block.header().unwrap().frames.iter().map(|it| it.codec));
     assert!(codecs.contains(&Codec::Rows) && codecs.contains(&Codec::ZstdRows));

@@ -167,7 +167,8 @@ impl Model {
         let (first_offset, mut next_seq) = (self.partitions[&id].next_offset, first_seq);
         let earlier = self.partitions[&id].unsaved_of(batch.producer);
         let mut skipped = Vec::from_iter(earlier.iter().map(|it| (it.start, Skip::Unsaved { end: it.end })));
-        for record in Records(batch.records).skip((first_seq - batch.first_seq) as usize) {
+        let records = batch.packed_records().printed();
+        for record in Records(&records).skip((first_seq - batch.first_seq) as usize) {
             skipped.extend(self.store(id, record.unwrap().0).err().map(|skip| (next_seq, skip)));
             if skipped.last().is_some_and(|(seq, skip)| *seq == next_seq && !skip.is_saved()) {
                 self.partitions.get_mut(&id).unwrap().unsaved.push((batch.producer, next_seq));
