@@ -205,7 +205,8 @@ impl Packer {
                 }
             }
         }
-        let has_shrunk = is_tried && compression::compress_sampled(&gathered, out.sampling, out.bytes);
+        let has_shrunk = is_tried
+            && compression::compress_rows(&gathered, tally.plain_bytes - row_bytes, out.sampling, out.bytes);
         if !has_shrunk {
             out.bytes.extend_from_slice(&std::mem::take(&mut gathered));
         }

@@ -50,7 +50,6 @@ pub fn plain_records(sent: &[Sent], slots: Option<Slots>) -> Vec<SavedRecord<'_>
             key_seq: (offset % 3 > 0).then_some(offset),
             numbering: if offset % 3 == 2 { Numbering::KEPT } else { Numbering::PLAIN },
             slot_offset: slots.map(|_| offset),
-            created_at: (offset % 2 == 0).then_some(Timestamp(offset)),
             ..Record::new(hash.hash(key), key, value)
         };
         records.push(SavedRecord { offset, saved_at: NOW, record });
@@ -91,6 +90,7 @@ proptest! {
     ) {
         let (sent, slots) = (readings(count, templates, &mut Random::seed_from_u64(seed)), Slots::new(3, Partitioner::Murmur2).filter(|_| is_topic));
         let mut records = plain_records(&sent, slots);
+        records.iter_mut().step_by(2).for_each(|it| it.record.created_at = Some(Timestamp(it.offset)));
         records.iter_mut().step_by(5).for_each(|it| it.record.hash.0 ^= 1);
         let (made, plain) = (block_of(&sent, &records, slots, frame_bytes), block_of(&[], &records, slots, frame_bytes));
         prop_assert!(has_rows(&made) || count < 8 * templates);
@@ -119,18 +119,28 @@ prop_assert_eq!(&unpacker.read(&header, made.bytes(), HashRange::ALL, 0).unwrap(
 }
 
 #[test]
-fn rows_take_less_than_zstd_and_a_follower_reads_their_numbers_where_they_lie() {
+fn rows_are_not_compressed_again_and_a_follower_reads_their_numbers_where_they_lie() {
     let sent = readings(130, 1, &mut Random::seed_from_u64(1));
     let records = plain_records(&sent, None);
-    let [with_rows, plain] =
-        [&sent[..], &[]].map(|it| block_of(it, &records, None, Packer::USUAL_FRAME_BYTES));
-    assert!(with_rows.bytes().len() < plain.bytes().len());
+    let with_rows = block_of(&sent, &records, None, Packer::USUAL_FRAME_BYTES);
+    assert!(with_rows.bytes().len() < with_rows.record_bytes() / 2);
     let received = Block::parse(with_rows.bytes()).unwrap();
     received
         .walk_packed(|it| it.has_key_seqs, |it| _ = it.record.key_seq.map(|_| it.record.value_digest()))
         .unwrap();
-    assert!(received.header().unwrap().frames.iter().all(|it| it.codec.has_rows()));
-    assert!(received.unpacked_bytes() < received.record_bytes() / 2);
+    assert!(received.header().unwrap().frames.iter().all(|it| it.codec == Codec::Rows));
+    assert_eq!(received.unpacked_bytes(), 0);
+}
+
+#[test]
+fn rows_that_repeat_each_other_are_compressed() {
+    let sent = vec![readings(1, 1, &mut Random::seed_from_u64(1)).remove(0); 130];
+    let records = plain_records(&sent, None);
+    let block = Block::parse(block_of(&sent, &records, None, 1 << 20).bytes().clone()).unwrap();
+    assert_eq!(
+        (block.header().unwrap().frames[0].codec, block.records().unwrap()),
+        (Codec::ZstdRows, records)
+    );
 }
 
 #[test]
@@ -169,8 +179,7 @@ fn a_stored_block_of_rows_keeps_its_meaning() {
     // Copies of one reading compress.
     let copied = sent.iter().find(|it| it.row.is_some()).unwrap().clone();
     sent.extend(std::iter::repeat_n(copied, 200));
-    let mut records = plain_records(&sent, None);
-    records.iter_mut().for_each(|it| it.record.created_at = None);
+    let records = plain_records(&sent, None);
     let block = Block::parse(&include_bytes!("rows.block")[..]).unwrap();
     let codecs = Vec::from_iter(block.header().unwrap().frames.iter().map(|it| it.codec));
     assert!(codecs.contains(&Codec::Rows) && codecs.contains(&Codec::ZstdRows));

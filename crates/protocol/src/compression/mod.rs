@@ -34,12 +34,18 @@ pub fn compress(plain: &[u8], sampling: &mut Sampling, out: &mut Vec<u8>) -> boo
 
 /// The same, for a caller to whom [`Sampling::should_try`] has already said yes.
 pub fn compress_sampled(plain: &[u8], sampling: &mut Sampling, out: &mut Vec<u8>) -> bool {
+    compress_rows(plain, 0, sampling, out)
+}
+
+/// The same for records whose rows have saved so many bytes already. They must shrink by as much as they would have had to
+/// with plain values, which rows do only if they repeat each other.
+pub fn compress_rows(plain: &[u8], saved_bytes: usize, sampling: &mut Sampling, out: &mut Vec<u8>) -> bool {
     let start = out.len();
     let mut room = room_in(out, zstd_safe::compress_bound(plain.len()));
     let packed_bytes = COMPRESSOR
         .with_borrow_mut(|zstd| zstd.compress(&mut room, plain, LEVEL))
         .expect("there is room for the worst case");
-    let has_shrunk = sampling.on_tried(plain.len(), packed_bytes);
+    let has_shrunk = sampling.on_tried(plain.len(), packed_bytes + saved_bytes / 8);
     if !has_shrunk {
         out.truncate(start);
     }

@@ -15,8 +15,13 @@ pub const MOST_RATIO: usize = 16;
 
 /// As [`super::compress_sampled`].
 pub fn compress_sampled(plain: &[u8], sampling: &mut Sampling, out: &mut Vec<u8>) -> bool {
+    compress_rows(plain, 0, sampling, out)
+}
+
+/// As [`super::compress_rows`].
+pub fn compress_rows(plain: &[u8], saved_bytes: usize, sampling: &mut Sampling, out: &mut Vec<u8>) -> bool {
     let start = out.len();
-    let has_shrunk = super::compress_sampled(plain, sampling, out);
+    let has_shrunk = super::compress_rows(plain, saved_bytes, sampling, out);
     let lacking_bytes = plain.len().div_ceil(MOST_RATIO).saturating_sub(out.len() - start);
     if has_shrunk && lacking_bytes > 0 {
         out.splice(start..start, std::iter::repeat_n(0, lacking_bytes));

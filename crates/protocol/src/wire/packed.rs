@@ -148,7 +148,13 @@ impl BatchesFrame {
         let start = self.seal();
         let (batches, mut packed) = (&self.bytes[start + frame::HEADER_BYTES + 1..], Vec::new());
         if sampling.is_some_and(|it| {
-            it.should_try(batches.len()) && padded::compress_sampled(batches, it, &mut packed)
+            it.should_try(batches.len())
+                && padded::compress_rows(
+                    batches,
+                    self.plain_bytes.saturating_sub(batches.len()),
+                    it,
+                    &mut packed,
+                )
         }) {
             frame::write_with(out, |body| {
                 body.push(PRODUCE_PACKED);

@@ -91,13 +91,15 @@ impl Sample {
         let mut table = Vec::new();
         self.shapes.put(&mut table);
         self.rows > 0
-            && stored_bytes(&self.cut) + stored_bytes(&table) + self.rows * ROW_OVERHEAD_BYTES
-                < stored_bytes(&self.plain)
+            && stored_bytes(&self.cut, self.plain.len())
+                + stored_bytes(&table, table.len())
+                + self.rows * ROW_OVERHEAD_BYTES
+                < stored_bytes(&self.plain, self.plain.len())
     }
 }
 
-/// As in a block, which is compressed only if that saves an eighth.
-fn stored_bytes(bytes: &[u8]) -> usize {
+/// As in a block, which is compressed only if that saves an eighth of its size with plain values.
+fn stored_bytes(bytes: &[u8], plain_bytes: usize) -> usize {
     let packed = zstd::bulk::compress(bytes, 1).expect("any bytes can be compressed").len();
-    if packed <= bytes.len() - bytes.len() / 8 { packed } else { bytes.len() }
+    if packed + plain_bytes / 8 <= bytes.len() { packed } else { bytes.len() }
 }

@@ -41,6 +41,8 @@ struct Columns {
     shapes: Vec<Shape>,
     /// That of the last writes.
     table: Shapes,
+    /// By all the rows.
+    saved_bytes: usize,
     sender: Sender,
     stream_and_epoch: Option<(StreamId, u64)>,
 }
@@ -73,12 +75,14 @@ impl Columns {
         }
         if !shapes.is_empty() {
             put_varint(*saved_bytes as u64, &mut self.heads);
+            self.saved_bytes += saved_bytes;
         }
     }
 
     fn finish(&mut self, writes_bytes: usize, sampling: Option<&mut Sampling>) -> Bytes {
-        let is_compressed = sampling
-            .is_some_and(|sampling| padded::compress_sampled(&self.bodies, sampling, &mut self.packed));
+        let is_compressed = sampling.is_some_and(|sampling| {
+            padded::compress_rows(&self.bodies, self.saved_bytes, sampling, &mut self.packed)
+        });
         if is_compressed {
             tidelog_protocol::marks::reached("a bundle was compressed");
         }
@@ -90,7 +94,7 @@ impl Columns {
             column.clear();
             column.shrink_to(2 * FULL_BYTES.get());
         }
-        (self.shapes, self.table) = Default::default();
+        (self.shapes, self.table, self.saved_bytes) = Default::default();
         self.sources.clear();
         self.sources.shrink_to(FULL_BYTES.get() / size_of::<Source>() / 4);
         (self.sender, self.stream_and_epoch) = (None, None);
