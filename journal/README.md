@@ -97,6 +97,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [The key table, and how children inherit it](key-table.md)
   - [Smaller key tables](smaller-key-tables.md)
   - [Splits that carry key tables](splits-with-key-tables.md)
+  - [Key tables in buckets, sent at a pace](key-tables-in-buckets.md)
 - [Fixed limits that a month of load, or a large `--memory`, would pass](fixed-limits.md)
 - [Fifty thousand producers in one process](producer-pool.md)
 - [One congestion window](one-congestion-window.md)

@@ -172,7 +172,7 @@ impl StateTransfer {
     }
 
     pub fn on_inherited(&mut self, child: PartitionId, reached: Reach, leader: NodeId, turn: &Turn<'_>) {
-        for sought in self.recipients.iter_mut().filter(|it| it.id == child && !it.has_been_sent_any) {
+        for sought in self.recipients.iter_mut().filter(|it| it.id == child && it.in_flight.is_none()) {
             sought.leader = Some(leader);
         }
         if let Some(place) = self.recipients.iter().position(|it| it.id == child && reached > it.reached) {
