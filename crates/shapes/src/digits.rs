@@ -14,6 +14,16 @@ pub(crate) const TENS: [u64; 20] = {
     tens
 };
 
+/// The four digits of each number below 10^4, as values.
+pub(crate) static FOURS: [u32; 10_000] = {
+    let (mut all, mut it) = ([0; 10_000], 0);
+    while it < 10_000 {
+        all[it as usize] = (it / 1000) | (it / 100 % 10) << 8 | (it / 10 % 10) << 16 | (it % 10) << 24;
+        it += 1;
+    }
+    all
+};
+
 /// How many digits a word of text begins with.
 #[inline(always)]
 pub(crate) fn leading(text: u64) -> usize {
@@ -34,11 +44,7 @@ pub(crate) fn value(text: u64, count: usize) -> u64 {
 /// The eight digits of a number below 10^8, as values and not yet as text.
 #[inline(always)]
 pub(crate) fn spread(number: u64) -> u64 {
-    let fours = (number / 10_000) | (number % 10_000) << 32;
-    let hundreds = (fours * 10_486) >> 20 & 0x0000_007f_0000_007f;
-    let pairs = hundreds | (fours - 100 * hundreds) << 16;
-    let tens = (pairs * 103) >> 10 & 0x000f_000f_000f_000f;
-    tens | (pairs - 10 * tens) << 8
+    u64::from(FOURS[(number / 10_000) as usize]) | u64::from(FOURS[(number % 10_000) as usize]) << 32
 }
 
 #[test]

@@ -155,7 +155,9 @@ fn write(room: &mut Room, at: usize, word: u64) {
 #[inline(always)]
 fn decimal(signed: u64, places: usize, room: &mut Room) -> usize {
     let (size, mut at) = (signed >> 1, (signed & 1) as usize);
-    if size >= TENS[16] || places >= 8 {
+    if size < TENS[4] && places < 4 {
+        return short_decimal(digits::FOURS[size as usize], at, places, room);
+    } else if size >= TENS[16] || places >= 8 {
         return any_decimal(signed, digits_of(signed, places), places, room);
     }
     room[0] = b'-';
@@ -174,6 +176,17 @@ fn decimal(signed: u64, places: usize, room: &mut Room) -> usize {
     at += 8 - zeros;
     // The point takes the place of the digit before it, in a word that is written one byte later.
     write(room, at - places, (low >> (56 - 8 * places)) & !0xff | u64::from(b'.'));
+    at + usize::from(places > 0)
+}
+
+/// Most of a reading's numbers have four digits or fewer. With their sign and point they fit one word.
+#[inline(always)]
+fn short_decimal(four: u32, sign: usize, places: usize, room: &mut Room) -> usize {
+    let zeros = (four | 1 << (24 - 8 * places)).trailing_zeros() as usize / 8;
+    let (text, at) = (u64::from(four | each(b'0') as u32), sign + 4 - zeros);
+    room[0] = b'-';
+    write(room, sign, text >> (8 * zeros));
+    write(room, at - places, (text >> (24 - 8 * places)) & !0xff | u64::from(b'.'));
     at + usize::from(places > 0)
 }
 
