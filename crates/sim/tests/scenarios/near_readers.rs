@@ -280,3 +280,19 @@ fn history_comes_from_the_readers_zone() {
         });
     }
 }
+
+#[test]
+fn a_reader_comes_back_soon_to_a_node_that_was_slow_for_a_moment_and_not_before_it_is_well() {
+    for slow_for in [secs(4), secs(25)] {
+        three_zones().variant(format!("{slow_for:?}")).reaches(CAME_BACK).play(|s| {
+            let (_, near) = beside_a_follower(s);
+            let reader = settled_reader(s, near);
+            s.stall_disk(near, slow_for);
+            is_delivered_within(s, reader, WITH_A_MOVE);
+            stays_prompt(s, reader, slow_for);
+            let is_well = s.comes_true(secs(120), |world| world.map().slow().is_empty());
+            s.assume(is_well);
+            comes_home(s, near);
+        });
+    }
+}

@@ -22,6 +22,7 @@ const MAX_CONTACTS: usize = 16;
 /// After this many tries the seeds get theirs, however many other nodes have been named.
 const CONTACTS_A_LAP: usize = MAX_CONTACTS;
 const LONGEST_LAP: usize = 2 * CONTACTS_A_LAP;
+const QUARANTINE_MEMORY: std::time::Duration = FAILURE_MEMORY.saturating_mul(6);
 
 /// What a client thinks of a node, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -88,10 +89,20 @@ impl Directory {
         self.score(later, address) == Score::Suspect
     }
 
+    /// Whether it is good, or has not said that it is slow for as long as a failure is remembered.
+    pub fn may_have_recovered(&self, now: Instant, address: &Address) -> bool {
+        self.score(now, address) != Score::Suspect
+            && self.score(now + (QUARANTINE_MEMORY - FAILURE_MEMORY), address) == Score::Good
+    }
+
+    pub fn pardon(&mut self, address: &Address) {
+        self.scores.remove(address);
+    }
+
     pub fn demote(&mut self, now: Instant, address: &Address, score: Score) {
         self.scores.retain(|_, (_, until)| now < *until);
         if score >= self.score(now, address) {
-            let memory = if score == Score::Quarantined { FAILURE_MEMORY * 6 } else { FAILURE_MEMORY };
+            let memory = if score == Score::Quarantined { QUARANTINE_MEMORY } else { FAILURE_MEMORY };
             self.scores.insert(address.clone(), (score, now + memory));
         }
     }

@@ -25,6 +25,16 @@ impl Endpoints {
         self.directory.demote(now, address, Score::Suspect);
     }
 
+    /// Whether the node at `address` is worth a trial. One that is still slow says so again during that.
+    pub(crate) fn may_have_recovered(&self, now: Instant, address: &Address) -> bool {
+        self.directory.may_have_recovered(now, address)
+    }
+
+    /// It has passed one.
+    pub(crate) fn pardon(&mut self, address: &Address) {
+        self.directory.pardon(address);
+    }
+
     /// The connection for reads from `address`, if there is one.
     pub fn read_conn(&self, address: &Address) -> Option<ConnId> {
         self.links.find(address, Purpose::Reads).map(|link| link.conn)

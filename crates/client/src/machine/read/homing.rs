@@ -1,7 +1,7 @@
 //! Bringing a tail back to the reader's own zone.
 //!
 //! A holder there is first put on trial, with a subscription that asks for nothing. If it neither ends that nor says that it is
-//! behind, the feed moves. The feed reads on meanwhile, so a holder that is still unwell costs the reader no wait.
+//! behind or slow, the feed moves. The feed reads on meanwhile, so a holder that is still unwell costs the reader no wait.
 
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ use crate::machine::Score;
 
 /// A holder finds that it is behind, and a client that a holder is silent, in less than this.
 const TRIAL_TIME: Duration = REQUEST_TIMEOUT;
+/// A node that is slow tells its clients so every second.
+const TRIAL_TIME_IF_SLOW: Duration = RECENT;
 const BETWEEN_TRIALS: Duration = RECENT;
 
 #[derive(Debug, Default)]
@@ -60,17 +62,23 @@ impl Homing {
         }
         self.due = *now + BETWEEN_TRIALS;
         let is_fit =
-            |it: &&Holder| endpoints.is_near(&it.zone) && endpoints.score(*now, &it.address) == Score::Good;
+            |it: &&Holder| endpoints.is_near(&it.zone) && endpoints.may_have_recovered(*now, &it.address);
         let mut fit = known.holders.iter().filter(is_fit);
         if let Some((id, node)) = self.trial {
             let has_passed = subscriptions.leg_of(id).is_some();
             self.end_trial(subscriptions);
-            return fit.find(|holder| has_passed && holder.id == node);
+            let passed = fit.find(|holder| has_passed && holder.id == node);
+            return passed.inspect(|holder| endpoints.pardon(&holder.address));
         }
-        let holder = fit.next()?;
+        let holder = fit.min_by_key(|it| endpoints.score(*now, &it.address))?;
+        let time = if endpoints.score(*now, &holder.address) == Score::Good {
+            TRIAL_TIME
+        } else {
+            TRIAL_TIME_IF_SLOW
+        };
         let conn = endpoints.acquire(*now, &holder.address, *net);
         let id = subscriptions.open(conn, (known.stream, leg), (Offset::MAX, Anchor::NONE), 0, *net);
-        (self.trial, self.due) = (Some((id, holder.id)), *now + TRIAL_TIME + endpoints.slack(*now, conn));
+        (self.trial, self.due) = (Some((id, holder.id)), *now + time + endpoints.slack(*now, conn));
         None
     }
 }
