@@ -135,6 +135,13 @@ impl<'a, V: AnyValue<'a>> RecordOf<'a, V> {
         }
     }
 
+    /// Whether its key, and its value and headers, are short enough.
+    #[inline]
+    pub fn is_within_limits(&self) -> bool {
+        self.key.len() <= max_key_bytes(self.key_seq)
+            && self.value.into().len() + self.headers.encoded().len() <= MAX_VALUE_BYTES
+    }
+
     /// The same record with another value.
     #[inline(always)]
     pub fn with_value<W>(&self, value: W) -> RecordOf<'a, W> {
@@ -199,13 +206,6 @@ impl<'a> Record<'a> {
             slot_offset: None,
             transaction: None,
         }
-    }
-
-    /// Whether its key, and its value and headers, are short enough.
-    #[inline]
-    pub fn is_within_limits(&self) -> bool {
-        self.key.len() <= max_key_bytes(self.key_seq)
-            && self.value.len() + self.headers.encoded().len() <= MAX_VALUE_BYTES
     }
 
     /// Decodes the `key_seq` at the front of `bytes`, if one `is_there`, and whether it jumps.

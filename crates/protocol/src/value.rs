@@ -64,6 +64,13 @@ impl<'a> Value<'a> {
         })
     }
 
+    /// The value that `row` prints with this `key`, for a reader, which needs no digest. There is none if it is too long.
+    #[inline]
+    pub fn of_row(key: &[u8], shape: &'a Shape, row: &'a [u8]) -> Option<Self> {
+        let plain_bytes = Some(shape.plain_bytes(key, row)).filter(|it| *it <= MAX_PACKED_VALUE_BYTES)?;
+        Some(Self { bytes: row, shape: Some(shape), place: 0, plain_bytes: plain_bytes as u16, digest: 0 })
+    }
+
     /// Its plain size.
     #[inline(always)]
     pub fn len(&self) -> usize {

@@ -201,7 +201,7 @@ impl Reading {
         }
         if let Some((run, bytes)) = self.runs.copies.read(disk, key, self.query.range)? {
             (self.walked_bytes, self.has_followed) =
-                (self.walked_bytes + run.bytes.len().max(bytes as usize), true);
+                (self.walked_bytes + run.plain_bytes().max(bytes as usize), true);
             self.add_records((&run.records(self.query.range), &run.table), end);
             return Ok(bytes);
         }
@@ -367,11 +367,13 @@ fn bytes_to_walk(block: &Block<&[u8]>, range: HashRange) -> usize {
 
 fn run_of(blocks: &[Bytes]) -> Result<Run, Malformed> {
     let blocks = parse(blocks)?;
-    let mut run = Run {
-        bytes: Vec::with_capacity(blocks.iter().map(bytes_in_a_run).sum()),
-        places: Vec::with_capacity(blocks.iter().map(Block::count).sum()),
-        table: RowTable::NONE,
+    let mut run = Run::keeping_rows();
+    let stored_bytes = |block: &Block<&[u8]>| {
+        let frames = block.header().into_iter().flat_map(|it| &it.frames);
+        bytes_in_a_run(block) - frames.map(|it| it.plain_bytes - it.row_bytes).sum::<usize>()
     };
+    run.bytes.reserve_exact(blocks.iter().map(stored_bytes).sum());
+    run.places.reserve_exact(blocks.iter().map(Block::count).sum());
     blocks.into_iter().try_for_each(|block| run.add(&block))?;
     run.sort_by_hash();
     Ok(run)

@@ -4,7 +4,7 @@
 
 use tidelog_block::{Block, RowTable};
 use tidelog_protocol::codec::Malformed;
-use tidelog_protocol::{HashRange, KeyHash, Offset, Record, Timestamp};
+use tidelog_protocol::{AnyValue, HashRange, KeyHash, Offset, RecordOf, Timestamp};
 
 use crate::segment::{Stored, by_offset};
 
@@ -12,7 +12,10 @@ use crate::segment::{Stored, by_offset};
 pub struct Run {
     pub bytes: Vec<u8>,
     pub places: Vec<Place>,
+    /// It is for readers, so rows stay rows. Those need its `table`.
+    pub keeps_rows: bool,
     pub table: RowTable,
+    saved_bytes: usize,
 }
 
 /// One record, and where it is in its run's bytes.
@@ -34,15 +37,36 @@ impl Place {
 }
 
 impl Run {
+    pub fn keeping_rows() -> Self {
+        Self { keeps_rows: true, ..Self::default() }
+    }
+
     pub fn add(&mut self, block: &Block<&[u8]>) -> Result<(), Malformed> {
-        block.walk(|_| true, |saved| self.push(saved.offset, saved.saved_at, &saved.record))
+        if self.keeps_rows {
+            return block.walk_packed(|_| true, |it| self.push(it.offset, it.saved_at, &it.record));
+        }
+        block.walk(|_| true, |it| self.push(it.offset, it.saved_at, &it.record))
     }
 
     #[inline(always)]
-    pub fn push(&mut self, offset: Offset, saved_at: Timestamp, record: &Record<'_>) {
+    pub fn push<'a>(
+        &mut self,
+        offset: Offset,
+        saved_at: Timestamp,
+        record: &RecordOf<'a, impl AnyValue<'a>>,
+    ) {
         let start = self.bytes.len() as u32;
-        record.encode_into(&mut self.bytes);
+        if self.keeps_rows {
+            self.saved_bytes += self.table.encode(&record.as_packed(), &mut self.bytes);
+        } else {
+            record.encode_into(&mut self.bytes);
+        }
         self.places.push(Place { hash: record.hash, offset, saved_at, start, end: self.bytes.len() as u32 });
+    }
+
+    /// Its records' size with plain values.
+    pub fn plain_bytes(&self) -> usize {
+        self.bytes.len() + self.saved_bytes
     }
 
     pub fn sort_by_hash(&mut self) {

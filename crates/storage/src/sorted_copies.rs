@@ -85,7 +85,9 @@ impl SortedCopies {
             if bytes * WIDE_DIVISOR > index.bytes_after() {
                 return Ok(None);
             }
-            if let Ok(run) = index.unpack(frames, &disk.read(*name, at, bytes as usize)?, range) {
+            if let Ok(run) =
+                index.unpack_into(Run::keeping_rows(), frames, &disk.read(*name, at, bytes as usize)?, range)
+            {
                 marks::reached("storage: a narrow reader used a sorted copy");
                 return Ok(Some((run, u64::from(region.bytes) + bytes)));
             }

@@ -1,6 +1,7 @@
 //! The requests that compaction makes: it reads one generation of a partition, and uploads the next.
 
 use bytes::Bytes;
+use tidelog_block::RowPage;
 use tidelog_control::{Attempt, Object};
 use tidelog_protocol::{Ending, Offset, Page, PageWriter, PartitionId};
 use tidelog_storage::{Export, TableKind, Unavailable};
@@ -21,7 +22,9 @@ pub(crate) async fn read_chunk(
         return Ok(vec![PageWriter::new(from, 0).finish(source.layout.ending().offset)]);
     };
     match source.pages(bucket, (chunk, source.layout.range()), (options.page_bytes, usize::MAX)).await? {
-        Part::Run(pages) => Ok(pages.into_iter().filter(|page| page.next > from).collect()),
+        Part::Run(pages) => {
+            Ok(pages.into_iter().filter(|page| page.offsets().end > from).map(RowPage::printed).collect())
+        }
         _ => unreachable!("there is room for any run"),
     }
 }

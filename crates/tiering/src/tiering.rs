@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidelog_block::RowPage;
 use tidelog_control::{
     Archival, Attempt, Change, Map, MapPage, OUTVOTED_ON_THE_STORE, Object, PartitionReport, RoundId,
     RoundStep,
@@ -66,7 +67,7 @@ impl Default for Options {
 #[derive(Debug)]
 pub enum Event {
     /// The answer to [`Ask::Records`], with its ticket.
-    Read(u64, Result<Page, Error>),
+    Read(u64, Result<RowPage, Error>),
     /// The answer to [`Ask::Count`], with its ticket.
     Counted(u64, Result<tidelog_protocol::wire::Decided, Error>),
     /// The answer to [`Tiering::fetch_keys`], with its ticket.

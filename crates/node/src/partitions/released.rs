@@ -1,10 +1,10 @@
 //! Partitions that no node holds any more. Any node answers for them, from the object store.
 
-use tidelog_block::Found;
+use tidelog_block::RowPage;
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::{Push, Refusal, Succession};
-use tidelog_protocol::{Instant, Offset, Page, Partition, PartitionId, marks};
+use tidelog_protocol::{Instant, Offset, Partition, PartitionId, marks};
 use tidelog_replica::Supply;
 use tidelog_tiering::{Error, Name, Stored, Tiering};
 
@@ -77,7 +77,7 @@ impl Partitions {
         &mut self,
         now: Instant,
         ticket: u64,
-        page: Result<Page, Error>,
+        page: Result<RowPage, Error>,
         map: &Map,
         net: &mut dyn Network,
     ) {
@@ -88,6 +88,6 @@ impl Partitions {
                 .filter(|it| !is_replaced(it, map))
                 .map_or(Push::Elsewhere, |it| Push::BadObject(it.into()))
         };
-        self.feeds.on_read(now, ticket, page.map(Found::Page).map_err(farewell), net);
+        self.feeds.on_read(now, ticket, page.map(RowPage::into_found).map_err(farewell), net);
     }
 }

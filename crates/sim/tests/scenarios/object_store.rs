@@ -402,3 +402,27 @@ fn a_reader_on_a_narrow_link_does_not_ask_again_for_pages_that_are_on_their_way(
         s.set_conditions(Conditions::FAIR);
     });
 }
+
+#[test]
+fn wide_and_narrow_readers_of_objects_print_their_own_rows() {
+    let scenario = archiving(3, 1).with_rows().with_nodes(|it| it.tiering.chunk_bytes = 1 << 20);
+    scenario
+        .reaches("storage: an object's cells became a row")
+        .reaches("a reader printed a page of rows")
+        .play(|s| {
+            let writes = Vec::from_iter((0..600).map(|number| (Van(number % 40), s.send(Van(number % 40)))));
+            writes.iter().for_each(|(_, write)| _ = s.saved(*write));
+            s.rolled(P1);
+            until_released(s, P1);
+            for range in
+                [HashRange::ALL, HashRange::ALL.split_at(tidelog_protocol::KeyHash(u64::MAX / 5)).unwrap().0]
+            {
+                let reader =
+                    s.read(ReaderOptions { range, buffer_bytes: 4 << 10, ..ReaderOptions::default() });
+                writes
+                    .iter()
+                    .filter(|(van, _)| range.contains(van.hash()))
+                    .for_each(|(_, it)| s.delivered(reader, *it));
+            }
+        });
+}

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use tidelog_block::MAX_FRAME_BYTES;
 use tidelog_protocol::codec::Malformed;
-use tidelog_protocol::{HashFunction, HashRange, KeyHash, Offset, Record, Slots, Timestamp};
+use tidelog_protocol::{
+    HashFunction, HashRange, KeyHash, Offset, SavedRecord, Slots, Timestamp, Value, marks,
+};
 
 use super::columns::{Columns, Form, Writer};
 use super::legacy;
@@ -127,18 +129,40 @@ impl Frame {
         run: &mut Run,
     ) -> Result<(), Malformed> {
         self.check(stored)?;
-        let (end, mut printed) = (run.bytes.len() + self.unpacked_bytes as usize, Vec::new());
-        Columns::parse(base, stored, self.unpacked_bytes as usize)?.walk(range, |saved, row| {
-            let mut record: Record<'_> = saved.record;
-            if let Some((shape, cells)) = row {
+        let (start, most_bytes) = (run.plain_bytes(), self.unpacked_bytes as usize);
+        // A table may lengthen a record by a byte or two.
+        let end = start + if run.keeps_rows { most_bytes + most_bytes / 4 } else { most_bytes };
+        let (mut printed, mut row) = (Vec::new(), Vec::new());
+        Columns::parse(base, stored, most_bytes)?.walk(
+            range,
+            |SavedRecord { offset, saved_at, record }, cut| {
+                let mut value = Value::from(record.value);
                 printed.clear();
-                shape.print_cells(record.key, cells, &mut printed);
-                record.value = &printed;
-            }
-            run.push(saved.offset, saved.saved_at, &record);
-            if record.is_within_limits() && run.bytes.len() <= end { Ok(()) } else { Err(Malformed) }
-        })?;
-        if range != HashRange::ALL || run.bytes.len() == end { Ok(()) } else { Err(Malformed) }
+                match cut {
+                    Some((shape, mut cells)) if run.keeps_rows && !record.null_value => {
+                        marks::reached("storage: an object's cells became a row");
+                        row.clear();
+                        shape.cells().for_each(|cell| cell.copy(&mut cells, &mut row));
+                        let is_shorter = |it: &Value<'_>| it.saved_bytes(record.key_seq.is_some()) > 0;
+                        value =
+                            Value::of_row(record.key, shape, &row).filter(is_shorter).unwrap_or_else(|| {
+                                shape.print(record.key, &row, &mut printed);
+                                Value::from(&printed[..])
+                            });
+                    }
+                    Some((shape, cells)) => {
+                        shape.print_cells(record.key, cells, &mut printed);
+                        value = Value::from(&printed[..]);
+                    }
+                    None => {}
+                }
+                let record = record.with_value(value);
+                run.push(offset, saved_at, &record);
+                if record.is_within_limits() && run.plain_bytes() <= end { Ok(()) } else { Err(Malformed) }
+            },
+        )?;
+        let is_all = range != HashRange::ALL || run.plain_bytes() >= start + most_bytes;
+        if is_all { Ok(()) } else { Err(Malformed) }
     }
 
     /// The same for all the records of a legacy frame.

@@ -3,16 +3,16 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use tidelog_block::{RowPage, RowPageWriter};
 use tidelog_protocol::codec::{self, Malformed};
-use tidelog_protocol::{
-    Digest, Ending, HashRange, Offset, Page, PageWriter, PartitionId, ProducerId, Sieve, prefetch,
-};
+use tidelog_protocol::{Digest, Ending, HashRange, Offset, PartitionId, ProducerId, Sieve, prefetch};
 
 use super::packed::{self, PackedIndex};
 use super::summary::{Contents, Summary};
 use super::ties::Ties;
 use crate::piece::{self, CHECKSUM_BYTES};
 use crate::region::Region;
+use crate::run::Run;
 use crate::segment::{Footer, Index, Pieces, Stored, TableKind, by_offset};
 use crate::store::count_in;
 
@@ -259,12 +259,12 @@ impl Layout {
 }
 
 impl Selection {
-    /// Their records in offset order, in pages of about `page_bytes` that cover the whole chunk.
-    pub fn pages(&self, bytes: &[u8], page_bytes: usize) -> Result<Vec<Page>, Malformed> {
-        let run;
+    /// Their records in offset order, in pages of about `page_bytes` with plain values, which cover the whole chunk.
+    pub fn pages(&self, bytes: &[u8], page_bytes: usize) -> Result<Vec<RowPage>, Malformed> {
+        let mut run = Run::keeping_rows();
         let records = match &self.index {
             AnyIndex::Packed(index) => {
-                run = index.unpack(self.numbers.clone(), bytes, self.range)?;
+                run = index.unpack_into(run, self.numbers.clone(), bytes, self.range)?;
                 run.records(self.range)
             }
             AnyIndex::Old(index) => {
@@ -275,14 +275,15 @@ impl Selection {
             }
         };
         let wanted_bytes: usize = records.iter().map(|it: &Stored| it.encoded.len() + STEPS_BYTES).sum();
-        let begin = |from| PageWriter::new(from, wanted_bytes.min(page_bytes + page_bytes / 32));
+        let stored_bytes = page_bytes / (run.plain_bytes() / run.bytes.len().max(1)).max(1);
+        let begin = |from| RowPageWriter::new(from, wanted_bytes.min(stored_bytes + stored_bytes / 32));
         let (mut pages, mut page) = (Vec::new(), begin(self.offsets.start));
         for (place, record) in records.iter().enumerate() {
             records.get(place + PREFETCH_AHEAD).inspect(|later| prefetch(later.encoded));
-            if page.bytes() >= page_bytes {
+            if page.plain_bytes() >= page_bytes {
                 pages.push(std::mem::replace(&mut page, begin(record.offset)).finish(record.offset));
             }
-            page.push(record.offset, record.saved_at, record.encoded);
+            page.push_encoded(record.offset, record.saved_at, (record.encoded, &run.table));
         }
         pages.push(page.finish(self.offsets.end));
         Ok(pages)

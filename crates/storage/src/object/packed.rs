@@ -188,8 +188,18 @@ impl PackedIndex {
     }
 
     /// The records of some frames, which lie end to end in `bytes`. Those outside `range` may be left out.
-    pub fn unpack(&self, frames: Range<usize>, mut bytes: &[u8], range: HashRange) -> Result<Run, Malformed> {
-        let mut run = Run::default();
+    pub fn unpack(&self, frames: Range<usize>, bytes: &[u8], range: HashRange) -> Result<Run, Malformed> {
+        self.unpack_into(Run::default(), frames, bytes, range)
+    }
+
+    /// The same, in a `run` that may keep rows.
+    pub fn unpack_into(
+        &self,
+        mut run: Run,
+        frames: Range<usize>,
+        mut bytes: &[u8],
+        range: HashRange,
+    ) -> Result<Run, Malformed> {
         run.bytes.reserve_exact(self.plain_bytes(frames.clone()));
         for frame in &self.frames[frames] {
             let stored = bytes.split_off(..frame.bytes as usize).ok_or(Malformed)?;

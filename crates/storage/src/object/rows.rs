@@ -55,10 +55,8 @@ impl Rows {
     pub fn of(run: &Run) -> Result<Self, Malformed> {
         let mut rows = Self::default();
         for place @ &Place { offset, saved_at, .. } in &run.places {
-            rows.push(
-                &SavedRecord { offset, saved_at, record: Record::take(&mut run.encoded(place))?.0 },
-                None,
-            );
+            let record = run.table.decode(Record::take(&mut run.encoded(place))?.0)?;
+            record.with_plain(|&record| rows.push(&SavedRecord { offset, saved_at, record }, None));
         }
         Ok(rows)
     }

@@ -165,7 +165,7 @@ fn read(object: &[u8], range: HashRange) -> Result<(Vec<Page>, usize), Malformed
         let index = cut(object, layout.index_span(chunk));
         let selection = layout.select(chunk, index, range)?;
         let frames = cut(object, selection.span.clone());
-        pages.extend(selection.pages(frames, 1000)?);
+        pages.extend(selection.pages(frames, 1000)?.into_iter().map(tidelog_block::RowPage::printed));
         fetched += index.len() + frames.len();
     }
     Ok((pages, fetched))

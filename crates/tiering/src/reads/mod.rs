@@ -12,9 +12,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidelog_block::RowPage;
 use tidelog_control::Attempt;
 use tidelog_protocol::{
-    HashRange, Headroom, Instant, Offset, Page, PageWriter, PartitionId, ProducerId, Sieve, marks,
+    HashRange, Headroom, Instant, Offset, PageWriter, PartitionId, ProducerId, Sieve, marks,
 };
 use tidelog_storage::Cache;
 
@@ -61,7 +62,7 @@ pub(crate) type Fetched = (Stored, Key, Result<Part, Error>);
 
 pub(crate) enum Part {
     Footer(Arc<Source>),
-    Run(Vec<Page>),
+    Run(Vec<RowPage>),
     /// The run has this many bytes, which is more than there is room for. A busy key may be all of its chunk,
     /// and any reader needs all of a chunk from before version 3.
     Larger(usize),
@@ -81,7 +82,7 @@ pub(crate) struct Reads {
     producers: Cache<Key, Bytes>,
     runs: Runs,
     /// Runs of one hash that were read from the middle. A seek by time bisects each a dozen times.
-    probed: Cache<Key, Vec<Page>>,
+    probed: Cache<Key, Vec<RowPage>>,
     /// The sizes of some runs that are far more than their share of the hashes.
     large_runs: Cache<Key, usize>,
     /// What is being fetched, and who is waiting for it.
@@ -196,7 +197,7 @@ impl Reads {
             };
             match self.answer(now, (&mut question, was_blocked), jobs) {
                 Ok(event) => {
-                    sent_bytes += if let Event::Read(_, Ok(page)) = &event { page.bytes.len() } else { 0 };
+                    sent_bytes += if let Event::Read(_, Ok(page)) = &event { page.plain_bytes() } else { 0 };
                     events.push_back(event);
                 }
                 Err(_) if let Some(error) = &self.failure => events.push_back(question.fail(error.clone())),
@@ -270,13 +271,13 @@ impl Reads {
         (range, from, max_bytes): (HashRange, Offset, usize),
         sieve: Sieve,
         jobs: &mut Jobs<Fetched>,
-    ) -> Result<Page, Wait> {
+    ) -> Result<RowPage, Wait> {
         let (mut chunks, layout) = (source.layout.sift(from, range, sieve), &source.layout);
         let Some((chunk, range)) = chunks.next() else {
-            return Ok(PageWriter::new(from, 0).finish(from.max(layout.ending().offset)));
+            return Ok(PageWriter::new(from, 0).finish(from.max(layout.ending().offset)).into());
         };
         if chunk > layout.chunks_from(from).start {
-            return Ok(PageWriter::new(from, 0).finish(layout.offsets(chunk).start));
+            return Ok(PageWriter::new(from, 0).finish(layout.offsets(chunk).start).into());
         }
         let key = Key::Run(upload, chunk, range);
         if !self.runs.has(&key) {
@@ -368,13 +369,13 @@ impl Question {
         self.source.as_ref().is_some_and(|source| source.is_in_memory())
     }
 
-    fn is_answered_by(&self, key: Key, pages: &[Page]) -> bool {
+    fn is_answered_by(&self, key: Key, pages: &[RowPage]) -> bool {
         let (Ask::Records(range, from, _) | Ask::Sifted(range, from, ..)) = self.ask else { return false };
         matches!(key, Key::Run(upload, _, its) if (upload, its) == (self.stored.upload(), range))
             && pages
                 .first()
                 .zip(pages.last())
-                .is_some_and(|(first, last)| (first.from..last.next).contains(&from))
+                .is_some_and(|(first, last)| (first.offsets().start..last.offsets().end).contains(&from))
     }
 
     fn count_in(&self, piece: &[u8]) -> Event {

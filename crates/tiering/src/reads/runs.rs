@@ -7,9 +7,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidelog_block::RowPage;
 use tidelog_control::Attempt;
 use tidelog_protocol::timing::{BACKOFF, REQUEST_TIMEOUT};
-use tidelog_protocol::{HashRange, Instant, Offset, Page, PartitionId, marks};
+use tidelog_protocol::{HashRange, Instant, Offset, PartitionId, marks};
 
 use super::Key;
 
@@ -34,7 +35,7 @@ pub(super) struct Runs {
 
 struct Run {
     /// None until it has been fetched.
-    pages: Vec<Page>,
+    pages: Vec<RowPage>,
     bytes: usize,
     kept_until: Instant,
     /// However slow its reader, it does not make way until then for a run that nobody is waiting for.
@@ -102,10 +103,10 @@ impl Runs {
         Ok(())
     }
 
-    pub fn fill(&mut self, now: Instant, key: Key, pages: Vec<Page>) {
+    pub fn fill(&mut self, now: Instant, key: Key, pages: Vec<RowPage>) {
         let is_abandoned = self.runs.get(&key).is_some_and(|run| run.is_abandoned);
         self.remove(&key);
-        let bytes = pages.iter().map(|page| size_of::<(Key, Run)>() + page.bytes.len()).sum();
+        let bytes = pages.iter().map(|page| size_of::<(Key, Run)>() + page.bytes()).sum();
         self.bytes += bytes;
         let kept_until = if is_abandoned { now } else { now + KEPT_FOR };
         self.runs
@@ -135,24 +136,28 @@ impl Runs {
     }
 
     /// Gives its pages, and their size.
-    pub fn remove(&mut self, key: &Key) -> (Vec<Page>, usize) {
+    pub fn remove(&mut self, key: &Key) -> (Vec<RowPage>, usize) {
         let (pages, bytes) = self.runs.remove(key).map(|run| (run.pages, run.bytes)).unwrap_or_default();
         self.bytes -= bytes;
         (pages, bytes)
     }
 
     /// The records from `from` on, up to the one that reaches `max_bytes`, and whether they are the run's last.
-    pub fn read(&mut self, now: Instant, key: &Key, from: Offset, max_bytes: usize) -> Option<(Page, bool)> {
+    pub fn read(
+        &mut self,
+        now: Instant,
+        key: &Key,
+        from: Offset,
+        max_bytes: usize,
+    ) -> Option<(RowPage, bool)> {
         let run = self.runs.get_mut(key)?;
         run.is_abandoned = false;
-        let whole = run.pages.get(run.pages.partition_point(|page| page.next <= from))?;
-        let page = if whole.from == from && whole.bytes.len() <= max_bytes {
-            whole.clone()
-        } else {
-            whole.part(from, max_bytes)
-        };
-        let is_last = run.pages.last().is_some_and(|last| last.next == page.next);
-        let earned = Duration::from_micros(page.bytes.len() as u64 * 1000 / LEAST_BYTES_PER_MS);
+        let page = run
+            .pages
+            .get(run.pages.partition_point(|page| page.offsets().end <= from))?
+            .part(from, max_bytes);
+        let is_last = run.pages.last().is_some_and(|last| last.offsets().end == page.offsets().end);
+        let earned = Duration::from_micros(page.plain_bytes() as u64 * 1000 / LEAST_BYTES_PER_MS);
         let paid_until = if run.is_begun { run.kept_until.max(now) } else { now + BACKOFF };
         run.kept_until = if is_last { now } else { (paid_until + earned).min(now + KEPT_FOR) };
         (run.is_begun, run.in_use_until) = (!is_last, if is_last { now } else { now + KEPT_FOR });
@@ -162,6 +167,8 @@ impl Runs {
 
 #[cfg(test)]
 mod tests {
+    use tidelog_protocol::Page;
+
     use super::*;
 
     const PAGE_BYTES: usize = 1000;
@@ -175,7 +182,7 @@ mod tests {
         let at = |ms: u64| Instant(0) + Duration::from_millis(ms);
         let mut runs = Runs::new(200 * PAGE_BYTES);
         let page = |from| Page { from, next: from + 1, bytes: vec![0; PAGE_BYTES].into(), ..Page::default() };
-        runs.fill(at(0), run_of(1), (0..100).map(page).collect());
+        runs.fill(at(0), run_of(1), (0..100).map(page).map(RowPage::from).collect());
         for step in 0..20 {
             assert!(runs.read(at(step * 100), &run_of(1), step, PAGE_BYTES).is_some(), "it is fetched again");
             for need in [Need::Next, Need::Later] {

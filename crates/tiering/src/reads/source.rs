@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use tidelog_block::RowPage;
 use tidelog_control::{Map, Object, Standing};
-use tidelog_protocol::{Digest, HashRange, Page, PartitionId};
+use tidelog_protocol::{Digest, HashRange, PartitionId};
 use tidelog_storage::{Layout, Selection};
 
 use super::{Part, Upload};
@@ -135,7 +136,7 @@ impl Source {
         &self,
         (chunk, range): (usize, HashRange),
         page_bytes: usize,
-    ) -> Option<Vec<Page>> {
+    ) -> Option<Vec<RowPage>> {
         let within = |span: Range<u64>| self.whole.as_ref()?.get(span.start as usize..span.end as usize);
         let selection = self.select((chunk, range), within(self.layout.index_span(chunk))?).ok()?;
         let bytes = within(selection.span.clone())?;

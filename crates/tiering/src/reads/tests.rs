@@ -8,8 +8,8 @@ use futures_util::FutureExt;
 use rand::{Rng, SeedableRng};
 use tidelog_control::{Attempt, Object};
 use tidelog_protocol::{
-    BlockWriter, Digest, Ending, KeyHash, LogId, LogPosition, Partition, Random, Record, StreamId, Timestamp,
-    Version,
+    BlockWriter, Digest, Ending, KeyHash, LogId, LogPosition, Page, Partition, Random, Record, StreamId,
+    Timestamp, Version,
 };
 use tidelog_storage::{Entry, MemoryDisk, Store};
 
@@ -131,7 +131,7 @@ fn answer(reads: &mut Reads, stored: Stored, contents: &[&Bytes]) -> Result<Page
             reads.finish(now, key, result, &mut events);
         }
     }
-    let page = |event| if let Event::Read(0, page) = event { Some(page) } else { None };
+    let page = |event| if let Event::Read(0, page) = event { Some(page.map(RowPage::printed)) } else { None };
     events.into_iter().find_map(page).expect("it is answered")
 }
 
@@ -218,7 +218,7 @@ fn readers_of_several_uploads_get_every_record_whatever_the_order_of_their_fetch
             for event in events.drain(..) {
                 let Event::Read(reader, page) = event else { unreachable!() };
                 idle.push(reader as usize);
-                let Ok(page) = page else { continue };
+                let Ok(page) = page.map(RowPage::printed) else { continue };
                 let count = &mut counts[reader as usize];
                 for record in page.iter() {
                     assert_eq!(record.unwrap().offset, *count, "seed {seed}");

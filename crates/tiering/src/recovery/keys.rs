@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use tidelog_block::RowPage;
 use tidelog_protocol::{HashRange, Page};
 
 use crate::reads::{Part, Source};
@@ -37,6 +38,7 @@ impl Keys {
         else {
             unreachable!("there is room for any run");
         };
+        let pages = pages.into_iter().map(RowPage::printed).collect();
         Ok(Self::Records(pages, Some(chunk + 1).filter(|next| chunks.contains(next))))
     }
 
