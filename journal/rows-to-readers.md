@@ -30,3 +30,40 @@ The danger is a node that thinks a slot holds one shape while its reader has ano
 
 Credit, quotas and page limits count plain sizes, which each row states. A reader adds those up before it prints anything, and refuses a parcel that exceeds its credit. A row cannot fail to print, so none can stop a group.
 An older release could flag a value as null and still store it, which is how a row is flagged. A page of rows escapes such a value with a place that no shape has.
+
+## What it gave
+
+A tenth of the real peak, with `values = "json"`: three nodes in three zones, 300,000 readings a second and 200 members. It had four cores of a very busy machine, so no build kept up, and only the bytes mean anything. Each is one run, and no record was wrong.
+
+| for each byte saved | on links | across zones |
+|---|---|---|
+| before rows | 4.04 | 0.84 |
+| rows in blocks, printed by nodes | 4.15 | 0.64 |
+| **rows in parcels** | **1.81** | 0.64 |
+
+With twelve nodes more writes take a hop to their leader, so the real peak's figure is higher.
+
+## The readers' own cost
+
+This is one profile of that last run, in milliseconds of the generator's 16,100, for about 8.5 million deliveries.
+
+| | |
+|---|--:|
+| printing rows | 2,070 |
+| opening parcels: decoding, hashing keys and ordering | 830 |
+| the benchmark's checks of each record | about 1,400 |
+| checking the page again, which was the suspect | 80 |
+
+So printing was the gap, at 240 ns a reading. It is bound by instructions, about 60 for each of 15 numbers, and most numbers have four digits or fewer. These are medians for a real reading, timed alternately with the old code in one program:
+
+| | before | after |
+|---|--:|--:|
+| a short path for four digits, by multiplication | 210 | 184 |
+| **that, and a table of all 10,000 groups of four** | 195 | **148** |
+
+The table takes 40 KB, of which small numbers touch little. It was timed alone, and may gain less beside a reader's other work.
+
+## History
+
+Shared runs, sorted copies and objects keep rows too. An object's cells are copied into a row and measured, in place of being printed. That saves the node little time, and the reader then prints, so the two together work more.
+It is for the link and the cache, which by arithmetic take a little over a quarter of the bytes. A Kafka consumer of history pays both, on the node.
