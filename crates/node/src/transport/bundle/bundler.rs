@@ -59,7 +59,7 @@ impl Bundler {
             return false;
         }
         self.open.push((sender, writes.clone()));
-        self.open_bytes += bytes;
+        self.open_bytes += bytes + writes.rows.shapes.bytes();
         if self.open_bytes >= FULL_BYTES.get() {
             self.seal();
         }

@@ -87,6 +87,31 @@ fn a_peer_gets_the_writes_that_were_put_in() {
     });
 }
 
+/// A table can be far larger than the rows that use it, and a peer refuses a bundle that opens to too much.
+#[test]
+fn rows_arrive_with_their_shapes_however_large_those_are() {
+    let message = |number: u64| {
+        let text = format!("{:0255}", number / 2);
+        let step = [&[u8::MAX], text.as_bytes(), &[0]].concat();
+        let (shapes, value) = (&[tidelog_protocol::Shape::parse(&step.repeat(7)).unwrap()], text.repeat(7));
+        let (record, mut records) =
+            (Record::new(HashFunction::Xxh3.hash(b""), b"", value.as_bytes()), Vec::new());
+        let row = tidelog_protocol::Value::cut_from(&record, &shapes[0], &[]).unwrap();
+        record.with_value(row).encode_into(&mut records);
+        let one = Writes::one(ConnId(1), &Batch { records: &records, shapes, ..batch(number) });
+        PeerMessage::DirectWrites(one)
+    };
+    let (messages, mut bundler, mut got) =
+        (Vec::from_iter((0..3000).map(message)), bundler(false), Vec::new());
+    assert!(messages.iter().all(|it| bundler.add(it)));
+    bundler.seal();
+    bundler.collect(|bundle| {
+        assert!(bundle.len() < 2 * bundler::FULL_BYTES.get());
+        open(bundle, |message| got.push(message)).unwrap();
+    });
+    assert!(codec::encode(&got) == codec::encode(&messages));
+}
+
 proptest! {
     #[test]
     fn a_garbled_bundle_gives_whole_batches_or_nothing(sent in vec(message(), 1..5), at: prop::sample::Index, byte: u8) {
