@@ -152,6 +152,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [The block: sorted, framed and compressed once](the-block.md)
 - [The leader packs the block, and old partitions roll](the-leader-packs-the-block.md)
 - [A quicker codec for templated records](the-stencil-codec.md)
+- [Rows on the write path: packed once, by the client's library](rows-on-the-write-path.md)
 - [One way to the disk](one-way-to-the-disk.md)
 - [A partition's file of packed blocks](chunks-of-packed-blocks.md)
 - [Transactions over partitions that move](transactions.md)
