@@ -69,7 +69,7 @@ pub enum Program {
     KinesisProducer,
     /// Reads every shard, each after its parents.
     KinesisConsumer,
-    /// Passes on any van's numbered readings to [`MILEAGE`], and many that are saved already.
+    /// Passes on any van's numbered readings to the mileage topic, and many that are saved already.
     VanGateway {
         /// Whether it has a producer id.
         is_idempotent: bool,
