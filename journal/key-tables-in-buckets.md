@@ -50,7 +50,7 @@ By themselves, on 1.6 million keys that went from 16 partitions to 64 with hardl
 
 We tried fixed rates on a 32-core virtual machine, four clusters side by side. The nodes' cores were full in every run, with `key_seq` or without. Each figure is one run's reshard wait p99, in ms.
 
-| MiB a second for each node | 4 million keys | 40 million | partitions of those, 20 s after the ramp began |
+| MiB a second for each node | 4 million keys | 40 million | partitions of those, 22 s after the ramp began |
 |---|---|---|---|
 | no `key_seq` | 45, 46, 70, 82, 104 | | |
 | 8 | 137, 144, 159 | 176, 446 | about 50 |
@@ -65,13 +65,14 @@ So buckets alone did not mend the large case, and the pace does most of that. Pi
 We suspect pieces that were sent again after 200 ms, to every replica and outside the pace. Those now count, and a piece that nobody waits for gets 800 ms.
 
 The rate is now 64 MiB a second times the loop's spare time, and at least an eighth of that. An idle node repairs quickly, and a full one splits slowly. That costs little, since a split adds no capacity to a full loop.
+**That rule has not been timed on real processes.** A full loop sends about 8 MiB a second, so that row is our best guess: 4 million keys miss the 100 ms, and 40 million meet the 250 in one run of two. No ack of those five runs took a second after the ramp began.
 A piece does not wait if writes are stopped or slowed for it, or if more has changed than is left of the table.
 
 In the simulator, with a cost for each byte, one write in ten waits 9.5 ms while 32 partitions split, and 19 to 31 ms without the pace.
 
 ## The steady cost
 
-In a profile of 120,000 numbered records a second on 100 partitions, the table took 7 to 8% of a node's time. Three quarters of that is spent at the prefetches themselves, so it is the walks of the page tables for two random places, on each replica.
+In a profile of 120,000 numbered records a second on 100 partitions, the table took 7 to 8% of a node's time. In another, two thirds of its time was spent at the prefetches themselves, so it is the walks of the page tables for two random places, on each replica.
 A bucket adds a third place, its own fields, which took about a tenth of the table's time. Those are now prefetched too, which we have not timed. The leader's own entries in flight share the table's hash, where each had hashed every key again.
 
 One place for each key would need rows of a fixed size, or buckets of one page, whose list would then be the miss. Neither was built.
