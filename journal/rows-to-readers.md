@@ -66,4 +66,11 @@ The table takes 40 KB, of which small numbers touch little. It was timed alone, 
 ## History
 
 Shared runs, sorted copies and objects keep rows too. An object's cells are copied into a row and measured, in place of being printed. That saves the node little time, and the reader then prints, so the two together work more.
-It is for the link and the cache, which by arithmetic take a little over a quarter of the bytes. A Kafka consumer of history pays both, on the node.
+It is for the link and the cache, which take a little over a quarter of the bytes. A Kafka consumer of history pays both, on the node.
+
+Sixty-four narrow readers replayed 2 million readings from three nodes. Each cell is one run on four cores of a very busy machine, as the build before rows and columns, and then this one. So it does not time this change by itself. No record was wrong.
+
+| from | bytes on links, as a share of before | nodes' CPU-seconds | generator's |
+|---|--:|---|---|
+| the nodes' files | 0.29 | 12.8, then 8.4 | 1.7, then 1.9 |
+| objects | 0.27 | 5.5, then 5.8 | 1.7, then 2.2 |

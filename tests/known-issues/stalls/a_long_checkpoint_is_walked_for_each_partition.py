@@ -5,6 +5,7 @@ The same question is asked before and after 400 rolls. This compares the node's 
 machine changes little.
 """
 
+import re
 import socket
 import struct
 from pathlib import Path
@@ -12,8 +13,9 @@ from pathlib import Path
 from local_cluster import Cluster, crc32c, need, run
 
 RUNS, ROLLS, QUESTIONS = 100_000, 400, 40
+DRAFT = re.findall(r"Self\((\d+)\)", (Path(__file__).parents[3] / "crates/protocol/src/draft.rs").read_text())[0]
 #: The protocol's version, the draft, and the role of a client.
-GREETING = b"TIDE\4\1\0"
+GREETING = b"TIDE\4" + bytes([int(DRAFT), 0])
 CALL, REPLY, OK = b"\1\1", b"\2\1", b"\0"
 RESOLVE, LINEAGE = b"\1", b"\3"
 
