@@ -194,6 +194,21 @@ fn a_topic_is_compacted_across_splits_merges_and_rolls() {
 }
 
 #[test]
+fn a_topic_is_compacted_from_objects_in_columns() {
+    crate::object_store::in_columns(cluster(4)).play(|s| {
+        let topic = Topic::start(s, Compaction { is_on: false, ..EAGER });
+        topic.run(s, secs(3));
+        for partition in topic.open(s) {
+            s.change(AdminChange::Reshard(TOPIC.into(), wire::Reshard::Split(partition, None)));
+        }
+        topic.run(s, secs(3));
+        topic.configure(s, |it| it.added.compaction.is_on = true);
+        topic.run(s, secs(12));
+        topic.comes_clean(s);
+    });
+}
+
+#[test]
 fn a_topic_with_a_retention_keeps_a_few_placeholders_that_no_reader_meets() {
     for (scenario, copies) in [(cluster(3), 3), (cluster(3).with_store(), 1)] {
         scenario.play(|s| {

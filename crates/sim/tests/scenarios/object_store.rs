@@ -19,6 +19,14 @@ pub fn archiving(nodes: usize, partitions: u32) -> Scenario {
     })
 }
 
+/// Has values packed into rows, and chunks so long that those become columns.
+pub fn in_columns(scenario: Scenario) -> Scenario {
+    let scenario = scenario.with_store().with_rows().with_nodes(|it| it.tiering.chunk_bytes = 16 << 10);
+    scenario
+        .reaches("storage: a frame had a shape's columns")
+        .reaches("storage: an object took a row from its block")
+}
+
 pub fn until_released(s: &mut Stage, id: PartitionId) {
     s.until(format_args!("p{id} is released"), |world| world.is_released(id));
 }

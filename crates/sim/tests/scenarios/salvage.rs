@@ -542,6 +542,27 @@ fn an_object_from_before_the_upgrade_is_made_again_by_a_salvage() {
     });
 }
 
+/// One partition is archived by its node, and then mended by a salvage. Its children are only salvaged.
+#[test]
+fn objects_in_columns_are_mended_salvaged_and_restored() {
+    crate::object_store::in_columns(disaster(3, 1)).with_stream(|it| it.local_retention = secs(3600)).play(
+        |s| {
+            s.start_traffic();
+            s.wait(secs(2));
+            let split = s.split(P1);
+            s.succeeds(&split);
+            s.until("the parent is archived", |it| it.map().is_archived(P1));
+            s.wait(secs(1));
+            cut_all_power(s);
+            let name = s.object_of(P1).unwrap();
+            s.replace_object(&name, None);
+            s.nodes().for_each(|node| _ = s.salvage(node).unwrap());
+            restore_everything(s);
+            s.expect(Promise::Saved, s.object_of(P1) == Some(name), "the same file has made another object");
+        },
+    );
+}
+
 /// Longer chunks make another object of the same file, as a later release's format does.
 #[test]
 fn an_object_that_cannot_be_made_again_is_salvaged_under_a_new_name() {

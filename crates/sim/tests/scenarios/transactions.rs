@@ -228,6 +228,22 @@ fn readers_find_the_aborts_that_no_ledger_lists_any_more_in_the_object_store() {
 }
 
 #[test]
+fn markers_and_aborted_records_are_read_from_objects_in_columns() {
+    crate::object_store::in_columns(Scenario::of(3, 1))
+        .reaches("a reader was served from the object store")
+        .play(|s| {
+            let first = s.transactions_topic((2, 1))[0];
+            s.add_transactor(BRISK);
+            s.commit_transactions(40);
+            let second = s.rolled(first);
+            s.commit_transactions(40);
+            s.rolled(second);
+            crate::object_store::until_released(s, second);
+            s.add_committed_readers(SMALL_BUFFER_BYTES);
+        });
+}
+
+#[test]
 fn a_forced_seal_stops_every_reader_until_it_is_accepted_and_then_holds_none_up() {
     Scenario::of(7, 1).losing_records().play(|s| {
         let partition = s.transactions_topic((2, 1))[0];

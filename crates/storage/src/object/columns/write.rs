@@ -2,7 +2,7 @@
 
 use tidelog_block::Sampling;
 use tidelog_protocol::codec::{self, put_varint};
-use tidelog_protocol::{FastMap, KeyHash, Record, compression};
+use tidelog_protocol::{FastMap, KeyHash, Record, compression, marks};
 use tidelog_shapes::{Cell, Cells, Row, Table};
 
 use super::numbers::{Guesses, Parts};
@@ -89,6 +89,7 @@ impl Writer {
         let odd_hashes = self.put_keys(base, &records);
         self.put_common(base);
         for (number, shape) in (1..).zip(&shapes) {
+            marks::reached("storage: a frame had a shape's columns");
             self.group.gather(&self.common, number);
             self.put_group(*shape, rows, &records);
         }
