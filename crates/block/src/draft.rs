@@ -27,7 +27,7 @@ pub enum Refusal {
 }
 
 /// A block that has yet to be packed. It borrows the values, so that they are not copied until they are in order.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Draft<'a> {
     pub(crate) offsets: Range<Offset>,
     pub(crate) saved: TimeSpan,
@@ -47,7 +47,7 @@ pub struct Draft<'a> {
     next_record: Offset,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Entry<'a> {
     pub hash: KeyHash,
     pub front: Range<u32>,

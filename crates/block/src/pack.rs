@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use smallvec::SmallVec;
+use tidelog_protocol::compression::RowForm;
 use tidelog_protocol::{
     KeyHash, Offset, Record, SavedRecord, Shapes, Slots, Timestamp, codec, compression, marks, prefetch,
 };
@@ -41,6 +42,7 @@ pub fn pack_records<'a>(
 struct Output<'a> {
     fronts: &'a [u8],
     has_rows: bool,
+    form: RowForm,
     sampling: &'a mut Sampling,
     index: SmallVec<[Frame; 4]>,
     unpacked: Unpacked,
@@ -68,9 +70,25 @@ impl Packer {
     }
 
     /// Makes the block. That keeps its frames as they were before compression, so reading it unpacks nothing.
-    pub fn block(&mut self, mut draft: Draft<'_>, sampling: &mut Sampling) -> Block {
-        let may_keep_rows = draft.has_rows && !draft.has_false_nulls;
-        let shapes = if may_keep_rows { table::merge(&mut draft.records) } else { Shapes::default() };
+    pub fn block(&mut self, draft: Draft<'_>, sampling: &mut Sampling) -> Block {
+        if !draft.has_rows || draft.has_false_nulls {
+            return self.block_as(draft, RowForm::Plain, sampling);
+        }
+        match sampling.rows.next_form() {
+            Some(RowForm::Rows) => self.block_as(draft, RowForm::Rows, sampling),
+            // These were chosen because they shrink, whatever has been seen of others.
+            Some(form) => self.block_as(draft, form, &mut Sampling::default()),
+            None => sampling.rows.compare(|form| {
+                let block = self.block_as(draft.clone(), form, &mut Sampling::default());
+                let bytes = block.bytes().len();
+                (block, bytes)
+            }),
+        }
+    }
+
+    fn block_as(&mut self, mut draft: Draft<'_>, form: RowForm, sampling: &mut Sampling) -> Block {
+        let shapes =
+            if form != RowForm::Plain { table::merge(&mut draft.records) } else { Shapes::default() };
         let saved_bytes =
             if shapes.is_empty() { 0 } else { draft.records.iter().map(Entry::saved_bytes).sum() };
         let row_bytes = draft.total.plain_bytes - saved_bytes;
@@ -81,7 +99,7 @@ impl Packer {
         // The end has room for the header while it is made, and for what zstd asks beyond a frame's size.
         let mut buffer = Vec::with_capacity(2 * room + row_bytes + row_bytes / 256);
         buffer.resize(room, 0);
-        let (header, unpacked) = self.pack_frames(draft, shapes, sampling, &mut buffer);
+        let (header, unpacked) = self.pack_frames(draft, (shapes, form), sampling, &mut buffer);
         let end = buffer.len();
         header.put(&mut buffer);
         let start = room.checked_sub(buffer.len() - end).expect("no header is larger than its bound");
@@ -98,7 +116,7 @@ impl Packer {
     fn pack_frames(
         &mut self,
         draft: Draft<'_>,
-        shapes: Shapes,
+        (shapes, form): (Shapes, RowForm),
         sampling: &mut Sampling,
         frames: &mut Vec<u8>,
     ) -> (Header, Unpacked) {
@@ -110,6 +128,7 @@ impl Packer {
         let mut out = Output {
             fronts: &fronts,
             has_rows: !shapes.is_empty(),
+            form,
             sampling,
             index,
             unpacked: Unpacked::new(),
@@ -205,8 +224,9 @@ impl Packer {
                 }
             }
         }
-        let has_shrunk = is_tried
-            && compression::compress_rows(&gathered, tally.plain_bytes - row_bytes, out.sampling, out.bytes);
+        let saved_bytes = if out.form == RowForm::Rows { tally.plain_bytes - row_bytes } else { 0 };
+        let has_shrunk =
+            is_tried && compression::compress_rows(&gathered, saved_bytes, out.sampling, out.bytes);
         if !has_shrunk {
             out.bytes.extend_from_slice(&std::mem::take(&mut gathered));
         }

@@ -35,7 +35,7 @@ impl PlacedBy {
 }
 
 /// Works out a draft's [`PlacedBy`].
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Placement {
     so_far: PlacedBy,
     judged: usize,

@@ -13,6 +13,8 @@ use crate::draft::Entry;
 
 /// Beside its own bytes, a shape costs its length. The first also costs the table's three fields.
 const SHAPE_OVERHEAD_BYTES: usize = 8;
+/// Two shapes that are longer than this would be a good part of a small block.
+const MOST_PLAIN_PAIR_BYTES: usize = 512;
 /// No table of sound shapes is larger.
 const MAX_BYTES: usize = 1 << 20;
 
@@ -52,8 +54,8 @@ pub(crate) fn put(shapes: &Shapes, out: &mut Vec<u8>) {
     let (mut plain, mut packed) = (Vec::with_capacity(most_bytes(shapes)), Vec::new());
     shapes.put(&mut plain);
     // Two shapes are mostly one template's forms. Every replica parses every header, and that is not worth a decompression.
-    let is_compressed =
-        shapes.len() > 2 && compression::compress(&plain, &mut Sampling::default(), &mut packed);
+    let is_compressed = (shapes.len() > 2 || shapes.len() == 2 && plain.len() > MOST_PLAIN_PAIR_BYTES)
+        && compression::compress(&plain, &mut Sampling::default(), &mut packed);
     let stored = if is_compressed { packed } else { plain };
     codec::encode_into(&(is_compressed, stored.len()), out);
     out.extend(stored);

@@ -63,6 +63,10 @@ pub fn block_of(
     slots: Option<Slots>,
     frame_bytes: usize,
 ) -> Block {
+    Packer::new(frame_bytes).block(draft_of(sent, records, slots), &mut Sampling::default())
+}
+
+fn draft_of<'a>(sent: &'a [Sent], records: &[SavedRecord<'a>], slots: Option<Slots>) -> Draft<'a> {
     let mut draft = Draft::new(0, NOW, slots);
     for (at, &SavedRecord { offset, saved_at, record }) in records.iter().enumerate() {
         let row = sent.get(at).and_then(|it| it.row.as_ref());
@@ -70,7 +74,7 @@ pub fn block_of(
             row.and_then(|(shape, row)| Value::cut_from(&record, shape, row)).unwrap_or(record.value.into());
         draft.push(&SavedOf { offset, saved_at, record: record.with_value(value) }).unwrap();
     }
-    Packer::new(frame_bytes).block(draft, &mut Sampling::default())
+    draft
 }
 
 pub fn has_rows(block: &Block) -> bool {
@@ -184,4 +188,20 @@ fn a_stored_block_of_rows_keeps_its_meaning() {
     let codecs = Vec::from_iter(block.header().unwrap().frames.iter().map(|it| it.codec));
     assert!(codecs.contains(&Codec::Rows) && codecs.contains(&Codec::ZstdRows));
     assert_eq!(block.records().unwrap(), records);
+}
+
+#[test]
+fn a_partition_keeps_rows_only_while_its_blocks_are_no_larger_with_them() {
+    let random = &mut Random::seed_from_u64(1);
+    let varied = readings(130, 1, random);
+    // zstd has one value, where rows have a shape and a row, and digests.
+    let repeated = vec![varied[0].clone(); 12];
+    let mut sampling = Sampling::default();
+    let mut blocks_with_rows = |sent: &[Sent]| {
+        let records = plain_records(sent, None);
+        (0..128)
+            .filter(|_| has_rows(&Packer::default().block(draft_of(sent, &records, None), &mut sampling)))
+            .count()
+    };
+    assert_eq!([&varied, &repeated, &repeated, &varied].map(|it| blocks_with_rows(it)), [128, 63, 0, 65]);
 }

@@ -15,7 +15,7 @@ use zstd::zstd_safe::{self, CCtx, DCtx};
 
 use crate::codec::Malformed;
 
-pub use sampling::Sampling;
+pub use sampling::{RowForm, RowSampling, Sampling};
 
 /// Higher levels give vans' readings nothing more.
 const LEVEL: i32 = 1;

@@ -9,8 +9,54 @@ const MOST_SKIPPED: usize = 64;
 /// After each frame that did not shrink, twice as much goes untried.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Sampling {
+    /// For a partition's blocks.
+    pub rows: RowSampling,
     skipped_per_byte: usize,
     bytes_to_skip: usize,
+}
+
+/// How a block stores the values that have come as rows. The first is the quickest to make and to read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum RowForm {
+    /// As rows, which are compressed only if they repeat each other.
+    #[default]
+    Rows,
+    /// As rows, which are compressed if that saves an eighth of them.
+    CompressedRows,
+    /// As plain values.
+    Plain,
+}
+
+/// The form that suits a partition's blocks. Each producer has judged only its own values, and a block may have few records of
+/// each shape, or few keys, or rows and plain values mixed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RowSampling {
+    blocks: u8,
+    form: RowForm,
+}
+
+impl RowSampling {
+    const COMPARED_ONE_IN: u8 = 64;
+    /// Rows spare a reader of a few keys the rest of a frame, so they may take one part in so many more.
+    const TOLERATED_PARTS: usize = 50;
+
+    /// That of the next block which has rows, or `None` if it is time to compare them. Ask once for each.
+    pub fn next_form(&mut self) -> Option<RowForm> {
+        self.blocks = (self.blocks + 1) % Self::COMPARED_ONE_IN;
+        (self.blocks > 0).then_some(self.form)
+    }
+
+    /// Gives the first form of a block that is nearly as small as the plain one, and keeps to that form.
+    pub fn compare<Block>(&mut self, mut pack: impl FnMut(RowForm) -> (Block, usize)) -> Block {
+        let (plain, plain_bytes) = pack(RowForm::Plain);
+        let chosen = [RowForm::Rows, RowForm::CompressedRows].into_iter().find_map(|form| {
+            let (block, bytes) = pack(form);
+            (bytes <= plain_bytes + plain_bytes / Self::TOLERATED_PARTS).then_some((form, block))
+        });
+        let (form, block) = chosen.unwrap_or((RowForm::Plain, plain));
+        self.form = form;
+        block
+    }
 }
 
 impl Sampling {

@@ -4,14 +4,17 @@ use crate::{Shape, Table};
 
 /// A cutter has most of its shapes after so many values.
 const VALUES_TO_LEARN: u32 = 32;
-const SAMPLE_VALUES: usize = 64;
+const SAMPLE_VALUES: usize = 60;
+/// A producer of few keys sees each again sooner than a partition does, which flatters zstd. So rows may take one part in so many
+/// more than plain values here, and the leader judges its own blocks.
+const TOLERATED_PARTS: usize = 5;
 /// About what a block compresses at a time.
 const MOST_SAMPLE_BYTES: usize = 32 << 10;
 const VALUES_AFTER_A_WIN: u32 = 1 << 14;
 /// It doubles with each loss in a row, up to 64 times this.
 const VALUES_AFTER_A_LOSS: u32 = 1 << 10;
-/// A record that has a row also has its value's size, and may have its digest.
-const ROW_OVERHEAD_BYTES: usize = 4;
+/// Beside its shape's place, a record that has a row has its value's size, and may have its digest.
+const ROW_OVERHEAD_BYTES: usize = 5;
 
 #[derive(Debug)]
 pub(super) struct Trial {
@@ -23,18 +26,15 @@ pub(super) struct Trial {
 #[derive(Debug)]
 enum Phase {
     Cutting { values_left: u32 },
-    Sampling(Box<Sample>),
+    Sampling(Vec<Sampled>),
     Resting { values_left: u32 },
 }
 
-/// The same records both ways.
-#[derive(Debug, Default)]
-struct Sample {
-    values: usize,
-    plain: Vec<u8>,
-    cut: Vec<u8>,
-    rows: usize,
-    shapes: Table,
+#[derive(Debug)]
+struct Sampled {
+    key: Vec<u8>,
+    value: Vec<u8>,
+    cut: Option<(Shape, Vec<u8>)>,
 }
 
 impl Default for Trial {
@@ -68,17 +68,18 @@ impl Trial {
     #[cold]
     fn sample(&mut self, key: &[u8], value: &[u8], cut: Option<(&Shape, &[u8])>) {
         let Phase::Sampling(sample) = &mut self.phase else {
-            return self.phase = Phase::Sampling(Box::default());
+            return self.phase = Phase::Sampling(Vec::new());
         };
-        let cut = cut.and_then(|(shape, row)| Some((sample.shapes.add(shape)?, row)));
-        sample.plain.extend([key, value].concat());
-        sample.cut.extend([key, cut.map_or(value, |(_, row)| row)].concat());
-        sample.cut.extend(cut.map(|(place, _)| place as u8));
-        (sample.values, sample.rows) = (sample.values + 1, sample.rows + usize::from(cut.is_some()));
-        if sample.values < SAMPLE_VALUES && sample.plain.len() < MOST_SAMPLE_BYTES {
+        sample.push(Sampled {
+            key: key.into(),
+            value: value.into(),
+            cut: cut.map(|(shape, row)| (shape.clone(), row.into())),
+        });
+        let bytes: usize = sample.iter().map(|it| it.key.len() + it.value.len()).sum();
+        if sample.len() < SAMPLE_VALUES && bytes < MOST_SAMPLE_BYTES {
             return;
         }
-        self.losses = if sample.do_rows_win() { 0 } else { self.losses.saturating_add(1) };
+        self.losses = if do_rows_win(sample) { 0 } else { self.losses.saturating_add(1) };
         self.phase = match self.losses {
             0 => Phase::Cutting { values_left: VALUES_AFTER_A_WIN },
             losses => Phase::Resting { values_left: VALUES_AFTER_A_LOSS << (losses - 1).min(6) },
@@ -86,20 +87,31 @@ impl Trial {
     }
 }
 
-impl Sample {
-    fn do_rows_win(&self) -> bool {
-        let mut table = Vec::new();
-        self.shapes.put(&mut table);
-        self.rows > 0
-            && stored_bytes(&self.cut, self.plain.len())
-                + stored_bytes(&table, table.len())
-                + self.rows * ROW_OVERHEAD_BYTES
-                < stored_bytes(&self.plain, self.plain.len())
+fn do_rows_win(sample: &[Sampled]) -> bool {
+    sample.iter().any(|it| it.cut.is_some()) && {
+        let plain_bytes = bytes_as_plain(sample);
+        bytes_as_rows(sample) < plain_bytes + plain_bytes / TOLERATED_PARTS
     }
 }
 
-/// As in a block, which is compressed only if that saves an eighth of its size with plain values.
-fn stored_bytes(bytes: &[u8], plain_bytes: usize) -> usize {
+fn bytes_as_plain(block: &[Sampled]) -> usize {
+    stored_bytes(&Vec::from_iter(block.iter().flat_map(|it| it.key.iter().chain(&it.value)).copied()))
+}
+
+fn bytes_as_rows(block: &[Sampled]) -> usize {
+    let (mut shapes, mut records, mut table, mut rows) = (Table::default(), Vec::new(), Vec::new(), 0);
+    for Sampled { key, value, cut } in block {
+        records.extend_from_slice(key);
+        records.extend(cut.as_ref().and_then(|(shape, _)| shapes.add(shape)).map(|place| place as u8));
+        records.extend_from_slice(cut.as_ref().map_or(value, |(_, row)| row));
+        rows += usize::from(cut.is_some());
+    }
+    shapes.put(&mut table);
+    stored_bytes(&records) + stored_bytes(&table) + rows * ROW_OVERHEAD_BYTES
+}
+
+/// As in a block, which is compressed only if that saves an eighth.
+fn stored_bytes(bytes: &[u8]) -> usize {
     let packed = zstd::bulk::compress(bytes, 1).expect("any bytes can be compressed").len();
-    if packed + plain_bytes / 8 <= bytes.len() { packed } else { bytes.len() }
+    if packed <= bytes.len() - bytes.len() / 8 { packed } else { bytes.len() }
 }
