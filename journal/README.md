@@ -153,6 +153,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [The leader packs the block, and old partitions roll](the-leader-packs-the-block.md)
 - [A quicker codec for templated records](the-stencil-codec.md)
 - [Rows on the write path: packed once, by the client's library](rows-on-the-write-path.md)
+- [Shapes and rows: a codec for one value](shapes-and-rows.md)
 - [One way to the disk](one-way-to-the-disk.md)
 - [A partition's file of packed blocks](chunks-of-packed-blocks.md)
 - [Transactions over partitions that move](transactions.md)
@@ -190,6 +191,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Pages: a map that does not grow with history](object-store/pages.md)
 - [Reading objects](object-store/reading.md)
 - [History that is compressed: objects, narrow readers and trips](packed-history.md)
+- [History in columns](history-in-columns.md)
 - [Finding a trip in the nodes' own files](finding-a-trip.md)
 - [Archiving without holding up writes](object-store/sharing-the-disk.md)
 - [A restore is a forced seal of all that the store lacks](object-store/restore.md)

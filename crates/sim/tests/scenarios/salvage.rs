@@ -556,7 +556,7 @@ fn objects_in_columns_are_mended_salvaged_and_restored() {
             cut_all_power(s);
             let name = s.object_of(P1).unwrap();
             s.replace_object(&name, None);
-            s.nodes().for_each(|node| _ = s.salvage(node).unwrap());
+            s.nodes().for_each(|node| s.salvage(node).unwrap());
             restore_everything(s);
             s.expect(Promise::Saved, s.object_of(P1) == Some(name), "the same file has made another object");
         },
