@@ -84,6 +84,28 @@ def test_each_ports_changes_are_there_by_the_time_that_they_are_answered(site: S
     assert not site.nodes.json("audit", "--until", "1h") and site.nodes.json("audit", "--from", "1h")
 
 
+def test_a_kinesis_change_that_fails_goes_by_its_own_name(site: Site) -> None:
+    kinesis = site.nodes.kinesis(1, site.nodes.issue("scaler", "--admin", "scaled*"))
+    site.nodes.tidelog("stream", "create", "scaled")
+    scaling = dict(TargetShardCount=2, ScalingType="UNIFORM_SCALING")
+    kinesis.update_shard_count(StreamName="scaled", **scaling)
+    with pytest.raises(ClientError, match="ResourceNotFound"):
+        kinesis.update_shard_count(StreamName="scaled-2", **scaling)
+    with pytest.raises(ClientError, match="ResourceNotFound"):
+        kinesis.delete_stream(StreamName="scaled-2")
+    found = entries(site, "scaler")
+    assert found[-3]["action"].startswith("split partition") and "deregister" not in str(found)
+    assert [(it["action"], it["outcome"], it["reason"]) for it in found[-2:]] == [
+        ("UpdateShardCount `scaled-2`", "failed", None),
+        ("DeleteStream `scaled-2`", "failed", None),
+    ]
+    arn = site.nodes.kinesis(1, site.nodes.admin).describe_stream_summary(StreamName="scaled")
+    with pytest.raises(ClientError, match="may not begin"):
+        kinesis.register_stream_consumer(
+            StreamARN=arn["StreamDescriptionSummary"]["StreamARN"], ConsumerName="__tidelog.End.1"
+        )
+
+
 def test_writes_and_another_credentials_group_are_refused_in_the_trail(site: Site) -> None:
     topic = site.create("guarded", 1)
     site.nodes.tidelog("consume", topic, "--group", "billing", "--until-end")

@@ -33,3 +33,10 @@ pub enum KinesisChange {
     /// Adds to [`KinesisState::edges`], unless an open partition begins at that hash already.
     SetEdge(KeyHash, u64),
 }
+
+impl KinesisChange {
+    /// No consumer can be registered by a name that begins so. A gateway removes such a one to settle something for all of a call's attempts.
+    pub const STAND_IN: &str = "__tidelog.";
+    /// This comes next if the call is refused, and then its operation and a dot.
+    pub const REFUSED: &str = "refused.";
+}

@@ -18,6 +18,8 @@ pub struct Action {
     pub words: String,
     /// How it is recorded.
     pub weight: Weight,
+    /// It only stands in for a call that a gateway turns down, so the reason for its own failure would mislead.
+    pub is_stand_in: bool,
 }
 
 /// How a change is recorded.
@@ -33,7 +35,14 @@ impl Action {
     /// `None` for a question, and for what producers and a group's members do. `name_of` gives a stream's name.
     pub fn of(request: &Request, name_of: impl Fn(StreamId) -> Option<String>) -> Option<Self> {
         let (words, nonce) = match request {
-            Request::Admin(AdminRequest::Change(nonce, change, _)) => (of_cluster(change)?, Some(*nonce)),
+            Request::Admin(AdminRequest::Change(nonce, change, _)) => match stand_in(change) {
+                Some((stream, rest)) => {
+                    let (operation, _) = rest.strip_prefix(KinesisChange::REFUSED)?.split_once('.')?;
+                    let words = format!("{} `{stream}`", &operation[..operation.floor_char_boundary(64)]);
+                    return Some(Self { words, weight: Weight::Grave(Some(*nonce)), is_stand_in: true });
+                }
+                None => (of_cluster(change)?, Some(*nonce)),
+            },
             Request::Group(request) => return of_group(request, name_of),
             Request::Bootstrap(it) if it.restore_from.is_some() => {
                 ("restore the cluster".into(), Some(Nonce(0)))
@@ -49,7 +58,17 @@ impl Action {
             Request::Reopen => ("reopen the cluster".into(), None),
             _ => return None,
         };
-        Some(Self { words, weight: Weight::Grave(nonce) })
+        Some(Self { words, weight: Weight::Grave(nonce), is_stand_in: false })
+    }
+}
+
+/// The stream and the rest of the name, if it removes a consumer that cannot exist.
+fn stand_in(change: &AdminChange) -> Option<(&str, &str)> {
+    match change {
+        AdminChange::KinesisOfThisStream(stream, _, KinesisChange::DeregisterConsumer(name)) => {
+            Some((stream, name.strip_prefix(KinesisChange::STAND_IN)?))
+        }
+        _ => None,
     }
 }
 
@@ -156,7 +175,7 @@ fn of_group(request: &GroupRequest, name_of: impl Fn(StreamId) -> Option<String>
             ),
             kafka_group::Action::Commit(None, _, offsets) => {
                 let words = format!("set the offsets of Kafka group `{name}` in {}", topics(offsets.keys()));
-                return Some(Action { words, weight: Weight::Routine });
+                return Some(Action { words, weight: Weight::Routine, is_stand_in: false });
             }
             _ => return None,
         },
@@ -165,7 +184,7 @@ fn of_group(request: &GroupRequest, name_of: impl Fn(StreamId) -> Option<String>
         }
         _ => return None,
     };
-    Some(Action { words, weight: Weight::Grave(nonce) })
+    Some(Action { words, weight: Weight::Grave(nonce), is_stand_in: false })
 }
 
 /// What a node's reply to a change says, and why. `None` if the caller is only to ask again.

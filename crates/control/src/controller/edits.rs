@@ -97,6 +97,10 @@ pub(super) fn edit(
                     "a consumer is named as a stream is".into()
                 })?;
             }
+            let is_reserved = matches!(&change, KinesisChange::RegisterConsumer(it) if it.starts_with(KinesisChange::STAND_IN));
+            require(!is_reserved, || {
+                format!("a consumer's name may not begin with `{}`", KinesisChange::STAND_IN)
+            })?;
             Ok(Edit::Kinesis(named(name)?.id, change, survey.time.latest))
         }
         AdminChange::IssueProducerIds(count) => Ok(Edit::IssueProducerIds(count)),

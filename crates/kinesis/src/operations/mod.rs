@@ -77,6 +77,7 @@ macro_rules! operations {
                 Kind::Validation.unless(is_real, "tidelog does not serve DryRun, and has done nothing")?;
                 match self {
                     $($(Self::$name(request) => {
+                        let context = Context { operation: stringify!($name), ..context };
                         if CHANGES.contains(&stringify!($name)) {
                             Box::pin(context.judge_lateness(stringify!($name))).await?;
                         }
@@ -158,6 +159,8 @@ impl Subject {
 pub(crate) struct Context {
     session: Arc<Session>,
     subject: Subject,
+    /// Its name, once it runs.
+    operation: &'static str,
     region: String,
     /// What an SDK's retries of it have in common.
     call: Option<CallId>,
@@ -186,6 +189,7 @@ impl Context {
         Self {
             session,
             subject,
+            operation: "",
             region: region.into(),
             call,
             attempt,
@@ -255,6 +259,11 @@ impl Context {
         self.call.unwrap_or_else(CallId::random).nonce(step)
     }
 
+    /// How the name of a stand-in for this call's refusal begins. The audit trail goes by it.
+    fn refusal_name(&self) -> String {
+        format!("{}{}{}.", KinesisChange::STAND_IN, KinesisChange::REFUSED, self.operation)
+    }
+
     /// Refuses one of the call's changes, for good: an earlier attempt that is still on its way will not make it either.
     /// If one has made it already, the call has succeeded. An error that the SDK retries is only passed on.
     async fn refuse(&self, step: u64, error: Error) -> Result<Done> {
@@ -262,7 +271,8 @@ impl Context {
             return Err(error);
         }
         // This takes the right to administer, and names neither a stream's id nor a consumer.
-        let (name, nobody) = (self.stream()?.into(), KinesisChange::DeregisterConsumer(String::new()));
+        let (name, nobody) =
+            (self.stream()?.into(), KinesisChange::DeregisterConsumer(self.refusal_name() + " "));
         let nothing = AdminChange::KinesisOfThisStream(name, StreamId(0), nobody);
         let mut nonce = self.nonce(step);
         loop {

@@ -106,7 +106,11 @@ impl Turns<'_> {
     /// A turn is a change that removes a consumer which does not exist. The metadata group gives every attempt the refusal
     /// of the first, which has that one's name in it.
     async fn take(&mut self, stream: StreamId, wanted: Turn) -> Result<Turn> {
-        let (prefix, own) = (|turn| format!("{turn:?}.{}.", stream.0), ambient::random::<u128>().to_string());
+        let (context, own) = (self.context, ambient::random::<u128>().to_string());
+        let prefix = |turn| match turn {
+            Turn::Refusal => format!("{}{}.", context.refusal_name(), stream.0),
+            Turn::Round | Turn::End => format!("{}{turn:?}.{}.", KinesisChange::STAND_IN, stream.0),
+        };
         loop {
             let (admin, nothing) =
                 (self.context.step(self.next), KinesisChange::DeregisterConsumer(prefix(wanted) + &own));

@@ -47,6 +47,7 @@ struct Attempt {
     change: Option<String>,
     at: Instant,
     is_with_node: bool,
+    is_stand_in: bool,
 }
 
 /// What waits for an entry to be saved.
@@ -151,7 +152,15 @@ impl Audit {
         self.bytes[usize::from(is_routine)] += frame.len();
         self.attempts[usize::from(is_routine)].insert(
             id,
-            Attempt { key: (conn, call), frame, event, change, at: now.instant, is_with_node: is_routine },
+            Attempt {
+                key: (conn, call),
+                frame,
+                event,
+                change,
+                at: now.instant,
+                is_with_node: is_routine,
+                is_stand_in: action.is_stand_in,
+            },
         );
     }
 
@@ -266,7 +275,8 @@ impl Audit {
         attempt: &Attempt,
         (outcome, reason): (Outcome, Option<String>),
     ) -> Option<Number> {
-        let event = Event { outcome, reason, ..attempt.event.clone() };
+        let event =
+            Event { outcome, reason: reason.filter(|_| !attempt.is_stand_in), ..attempt.event.clone() };
         let Some(change) = attempt.change.clone() else {
             self.trail.report(event);
             return None;
