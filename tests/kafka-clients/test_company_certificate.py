@@ -32,7 +32,9 @@ def certify(folder: Path, name: str, *more: object) -> None:
 def test_it_is_shown_and_renewed_and_a_bad_pair_changes_nothing(tmp_path: Path) -> None:
     certify(tmp_path, "company")
     signed = ["-CA", tmp_path / "company.pem", "-CAkey", tmp_path / "company.key"]
-    signed += ["-addext", "subjectAltName=IP:127.0.0.1", "-addext", "basicConstraints=CA:FALSE"]
+    signed += ["-addext", "basicConstraints=CA:FALSE"]
+    certify(tmp_path, "other", *signed, "-addext", "subjectAltName=DNS:other.example")
+    signed += ["-addext", "subjectAltName=IP:127.0.0.1"]
     for name, days in ("old", 2), ("new", 20):
         certify(tmp_path, name, *signed, "-days", days)
     chain, key = (shutil.copy(tmp_path / f"old.{it}", tmp_path / f"live.{it}") for it in ("pem", "key"))
@@ -77,6 +79,12 @@ def test_it_is_shown_and_renewed_and_a_bad_pair_changes_nothing(tmp_path: Path) 
             lambda: shown() == {"new"} and not metric("identity_file_rejected"), lambda: "it is not renewed"
         )
         assert metric("certificate_expiry_timestamp_seconds") > expiry + 17 * 86_400
+
+        for source, live in ("other.key", key), ("other.pem", chain):
+            shutil.copy(tmp_path / source, live)
+        log = Path(nodes.nodes[0]["log"])
+        wait_for(lambda: "does not name 127.0.0.1" in log.read_text(), lambda: "another host's is taken", 60)
+        assert shown() == {"new"}
 
         producer.produce(topic, "after", "van")
         assert producer.flush(60) == 0

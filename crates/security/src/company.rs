@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use rustls::ServerConfig;
-use rustls::pki_types::PrivateKeyDer;
+use rustls::client::verify_server_name;
 use rustls::pki_types::pem::PemObject;
-use rustls::server::NoClientAuth;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::{NoClientAuth, ParsedCertificate};
 
 use crate::replaceable::Replaceable;
 use crate::{Error, tls};
@@ -16,6 +17,7 @@ use crate::{Error, tls};
 #[derive(Clone)]
 pub struct CompanyCertificate {
     paths: Arc<[PathBuf; 2]>,
+    host: Option<Arc<str>>,
     pub(crate) settings: Replaceable<Settings>,
 }
 
@@ -27,10 +29,14 @@ pub(crate) struct Settings {
 }
 
 impl CompanyCertificate {
-    /// The `chain` begins with the node's own certificate, which must be valid now.
-    pub fn load(chain: PathBuf, key: PathBuf) -> Result<Self, Error> {
+    /// The `chain` begins with the node's own certificate, which must be valid now, and for the `host` to which clients are sent, if they are.
+    pub fn load(chain: PathBuf, key: PathBuf, host: Option<&str>) -> Result<Self, Error> {
         let paths = [chain, key];
-        Ok(Self { settings: Replaceable::new(Settings::new(&paths, read(&paths)?)?), paths: paths.into() })
+        Ok(Self {
+            settings: Replaceable::new(Settings::new(&paths, read(&paths)?, host)?),
+            host: host.map(Into::into),
+            paths: paths.into(),
+        })
     }
 
     /// Takes up what is in the files now, and says whether that was new. After an error nothing has changed.
@@ -39,7 +45,7 @@ impl CompanyCertificate {
         if texts == self.settings.get().texts {
             return Ok(false);
         }
-        self.settings.replace(Settings::new(&self.paths, texts)?);
+        self.settings.replace(Settings::new(&self.paths, texts, self.host.as_deref())?);
         Ok(true)
     }
 
@@ -55,14 +61,31 @@ fn read([chain, key]: &[PathBuf; 2]) -> Result<[String; 2], Error> {
     Ok([read(chain)?, read(key)?])
 }
 
+fn names(certificate: &CertificateDer<'_>, host: &str) -> bool {
+    let name = ServerName::try_from(host.trim_matches(['[', ']'])).ok();
+    ParsedCertificate::try_from(certificate)
+        .ok()
+        .zip(name)
+        .is_some_and(|(it, name)| verify_server_name(&it, &name).is_ok())
+}
+
 impl Settings {
-    fn new([chain_path, key_path]: &[PathBuf; 2], texts: [String; 2]) -> Result<Self, Error> {
+    fn new(
+        [chain_path, key_path]: &[PathBuf; 2],
+        texts: [String; 2],
+        host: Option<&str>,
+    ) -> Result<Self, Error> {
         let unfit = |why: &str| Error::Unfit(chain_path.clone(), why.into());
         let chain = tls::certificates(&texts[0]).unwrap_or_default();
         let own = chain.first().and_then(|it| x509_parser::parse_x509_certificate(it).ok());
         let (_, own) = own.ok_or_else(|| unfit("it is not a chain of certificates in PEM"))?;
         if !own.validity().is_valid() {
             return Err(unfit("its first certificate has expired, or is not valid yet"));
+        }
+        if let Some(host) = host.filter(|host| !names(&chain[0], host)) {
+            return Err(unfit(&format!(
+                "its first certificate does not name {host}, to which Kafka's clients are sent"
+            )));
         }
         let key = PrivateKeyDer::from_pem_slice(texts[1].as_bytes()).map_err(|_| {
             Error::Unfit(key_path.clone(), "it is not a private key in PEM, without a password".into())

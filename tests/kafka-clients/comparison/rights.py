@@ -82,14 +82,16 @@ def acls(side: Side) -> None:
             ask(label, side, it)
         ask("a consumer", side.another(user), acl())
         side.note("made", side.prepare("DescribeAcls", 3, lambda it: it["Resources"], **made))
-        return
-    side.prepare("CreateAcls", 3, Creations=[acl()])
-    side.prepare("DescribeAcls", 3, lambda it: it["Resources"], **made)
-    ask("a consumer", side.another(user), made)
-    ask("a literal", side, matching(f"{side.name}.", 3))
-    ask("another operation", side, made | dict(Operation=3))
-    ask("denials", side, made | dict(PermissionType=2))
-    ask("a match", side, matching(f"{side.name}.eu", 2))
+    else:
+        side.prepare("CreateAcls", 3, Creations=[acl()])
+        side.prepare("DescribeAcls", 3, lambda it: it["Resources"], **made)
+        ask("a consumer", side.another(user), made)
+        ask("a literal", side, matching(f"{side.name}.", 3))
+        ask("another operation", side, made | dict(Operation=3))
+        ask("denials", side, made | dict(PermissionType=2))
+        ask("a match", side, matching(f"{side.name}.eu", 2))
+    # Kafka has one user for all cases, and the others need it to write nowhere.
+    side.prepare("DeleteAcls", 3, Filters=[made, matching(side.name, 3)])
 
 
 @case(

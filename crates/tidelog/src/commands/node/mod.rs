@@ -153,8 +153,8 @@ pub fn run(mut args: Args) -> Result<()> {
     let own_names = args.http.iter().chain([&config.advertise]).map(|address| address.host().to_owned());
     let names = own_names.chain(args.http_names.clone()).collect();
     let options = Options {
+        security: args.security(config.kafka.as_ref())?,
         node: config,
-        security: args.security()?,
         trail: args.identity.is_some().then(Trail::default),
         dir: args.dir.expect("it is required unless there is an action"),
         run_dir: args.run_dir,
@@ -278,9 +278,11 @@ impl Args {
         Ok(config)
     }
 
-    fn security(&self) -> Result<Security> {
+    fn security(&self, kafka: Option<&Address>) -> Result<Security> {
         let files = self.client_certificate.clone().zip(self.client_key.clone());
-        let company = files.map(|(chain, key)| CompanyCertificate::load(chain, key)).transpose()?;
+        let company = files
+            .map(|(chain, key)| CompanyCertificate::load(chain, key, kafka.map(Address::host)))
+            .transpose()?;
         Ok(match &self.identity {
             Some(path) => Security::Tls(IdentityFile::open(path.clone(), company)?),
             None if self.insecure => Security::None,
