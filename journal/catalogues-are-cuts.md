@@ -68,4 +68,4 @@ A shard forgets a finished commit after 16,384 later aborts. If the partition wi
 | Take a forgotten transaction for committed | Forgotten aborts look the same, and their records would be billed |
 | A longer list | It only moves the bound |
 
-A commit enters the list once all its markers are saved. So a restore that has every log as of the catalogue's instant has those markers, and needs no list. That takes cuts that ship the logs too.
+A commit enters the list once all its markers are saved. So a restore that has every log as of the catalogue's instant has those markers, and needs no list. That takes [cuts that ship the logs too](shipping.md#restoring). The bound is left only for a restore that has no whole cut.

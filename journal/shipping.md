@@ -60,3 +60,20 @@ So a catalogue lists the tails that it waits for, as the map lists attempts.
 It checks each catalogue as it lands: that its pieces are committed entries, that the map and the shards were all in that state in one turn, that each log has what was committed by then, and that no kept marker commits what the shards lack.
 A ragged cut named a parent that it lacked, and not that parent's child, which had records. It now names both.
 An order that the network doubled was carried out twice. By then the node lacked one of the logs, so the second tail had the other pieces at other places, and overwrote the first. A node now takes each order once.
+
+## Restoring
+
+A replay is a salvage in which every entry is known to be committed. Each new node makes objects of its share of the logs, publishes a list of them, and decides nothing. The claim then finds those lists.
+So settling reshards, the fence, repeats and mixing with real folders are the old code, and a replay may be abandoned at any point.
+
+A log may go on past the instant. It is cut before the first marker that the cut's shards do not know to be a commit. Only then may a restore leave topics untorn.
+
+| the restore cannot say that its cut is whole if | since |
+|---|---|
+| folders were salvaged | they go past the instant by different amounts |
+| the old cluster wrote another catalogue meanwhile | the claim must follow the newest, and keep all that it has. Replaying again could go on for ever |
+| the store lacks the object of a sealed partition | the cut has no log of one that was uploaded |
+
+An earlier cut stands in for one with missing tails only if it keeps all that the later one would without its logs. Otherwise skipping would lose archived records, or bring back a revoked credential.
+
+The search found that a restored cluster swept an upload which was under way at the last cut, once the restore had kept that partition's start. Salvaged starts had the same hole, but were rare. Such an upload now stays.

@@ -1,5 +1,6 @@
 """Cuts, on a real S3 server that is 70 ms away, and has a slow tail and errors."""
 
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -8,7 +9,7 @@ from nodes import Nodes
 from s3 import BUCKET, S3
 from s3_proxy import Proxy, far_away
 from test_metrics import eventually, scrape
-from test_object_store import cluster, roll
+from test_object_store import cluster, read, roll
 
 
 @pytest.fixture(scope="module")
@@ -47,3 +48,18 @@ def test_tails_come_and_go_through_a_far_store_and_its_outage(s3: S3, tmp_path: 
 
         roll(nodes)
         eventually(lambda: not s3.names("tails/tails/"))
+
+
+def test_a_restore_through_a_far_store_has_the_open_partitions(s3: S3, tmp_path: Path) -> None:
+    url, readings = f"s3://{BUCKET}/lost", [(f"van-{n % 97}", str(n)) for n in range(1000)]
+    with shipping(tmp_path / "old", s3, "--object-store", url) as nodes:
+        nodes.tidelog("stream", "create", "s", "--partitions", 4)
+        for start in range(0, 1000, 200):
+            nodes.produce("s", readings[start : start + 200])
+            time.sleep(1)
+        time.sleep(2)
+        eventually(lambda: cut_age_ms(nodes) == 0)
+        for node in range(3):
+            nodes.kill(node)
+    with shipping(tmp_path / "new", s3, "--restore", url) as nodes:
+        assert sorted(read(nodes)) == sorted(readings)

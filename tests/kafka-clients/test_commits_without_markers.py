@@ -15,7 +15,7 @@ from nodes import Nodes
 from programs import read, wait_for
 from test_after_an_abort import Job, values
 from test_restored_offsets import has_offset, stage_offset
-from test_restores import archive, cluster
+from test_restores import archive, cluster, spoil_tails
 from test_transactions import begin
 
 THREE_CATALOGUES_S = 15
@@ -35,6 +35,7 @@ def test_a_restore_keeps_the_outcomes_whose_markers_were_not_archived(tmp_path: 
         del jobs
     # The first restore's markers are not archived either.
     for name in ("first", "second"):
+        spoil_tails(tmp_path / "store")
         with cluster(tmp_path / name, "--restore", store) as site:
             site.nodes.tidelog("stream", "accept-torn-transactions", topic)
             site.nodes.produce(topic, [("van", name)])

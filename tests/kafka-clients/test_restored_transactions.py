@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from test_restores import archive, cluster
+from test_restores import archive, cluster, spoil_tails
 from test_transactions import begin
 
 
@@ -18,6 +18,7 @@ def test_a_restore_lists_the_records_whose_marker_was_not_archived(tmp_path: Pat
         archive(site, topic)
         slow.commit_transaction(60)
         del slow
+    spoil_tails(tmp_path / "store")
     with cluster(tmp_path / "new", "--restore", store) as site:
         lost = site.nodes.json("init", "--restore", store)[0]["restored"]["lost"]
         assert min(it["from_offset"] for it in lost if it["stream"] == topic) == 1

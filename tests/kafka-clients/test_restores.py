@@ -32,6 +32,12 @@ def archive(site, topic):
     )
 
 
+def spoil_tails(store: Path) -> None:
+    """A restore then has no whole cut, and only the records that are in objects."""
+    for tail in store.glob("tails/*"):
+        tail.write_bytes(bytes(tail.stat().st_size))
+
+
 def test_a_topic_keeps_its_id_through_restores(tmp_path):
     """franz-go would commit nothing more, and librdkafka 2.6 read nothing."""
     store, known = f"file://{tmp_path}/store", {}

@@ -20,7 +20,7 @@ from by_hand import Connection, text
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
 from nodes import Nodes
 from programs import HERE, JAVA, TOOLS, Program, Site, read, wait_for
-from test_restores import archive, cluster
+from test_restores import archive, cluster, spoil_tails
 from upheaval import Traffic, check_exactly_once, reshard
 
 from cluster import PROGRAM
@@ -219,6 +219,23 @@ def next_error(consumer: Consumer) -> int | None:
     return None if message is None else message.error().code()
 
 
+def test_a_restore_from_a_whole_cut_has_all_of_a_transaction_or_none(tmp_path: Path) -> None:
+    store = f"file://{tmp_path}/store"
+    with cluster(tmp_path / "old", "--object-store", store) as site:
+        debits, credits = site.create("debits", 1), site.create("credits", 1)
+        producer = begin(site, debits, "debit")
+        producer.produce(credits, "credit", "van")
+        producer.commit_transaction(60)
+        unfinished = begin(site, credits, "unfinished", **{"transactional.id": "other"})
+        archive(site, debits)
+        del producer, unfinished
+    with cluster(tmp_path / "new", "--restore", store) as site:
+        site.nodes.produce(credits, [("van", "later")])
+        assert natively(site.nodes, debits) == [("van", "debit")]
+        expected = [("van", "credit"), ("van", "later")]
+        wait_for(lambda: natively(site.nodes, credits) == expected, lambda: natively(site.nodes, credits))
+
+
 def test_no_reader_gets_half_a_transaction_until_an_operator_accepts_that(tmp_path: Path) -> None:
     store = f"file://{tmp_path}/store"
     with cluster(tmp_path / "old", "--object-store", store) as site:
@@ -229,6 +246,7 @@ def test_no_reader_gets_half_a_transaction_until_an_operator_accepts_that(tmp_pa
         del producer
         assert natively(site.nodes, kept) == [("van", "debit")]
         archive(site, kept)
+    spoil_tails(tmp_path / "store")
     with cluster(tmp_path / "new", "--restore", store) as site:
         nodes = site.nodes
         with contextlib.closing(Consumer(site.settings() | {"group.id": kept})) as consumer:

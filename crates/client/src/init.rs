@@ -2,12 +2,14 @@
 //!
 //! Each of these may be done again. That changes nothing, but finishes the job if it was cut short.
 
+use rand::Rng;
 use tidelog_protocol::ClusterId;
 use tidelog_protocol::wire::{
-    AdminChange, Bootstrap, Identity, ObjectCheck, Refusal, Request, Response, RestoreOptions, Restored,
-    StorePlan,
+    AdminChange, Bootstrap, CutShare, Identity, Nonce, ObjectCheck, Refusal, Request, Response,
+    RestoreOptions, Restored, StorePlan,
 };
 
+use crate::client::fresh_random;
 use crate::machine::bootstrap_for;
 use crate::{Admin, Error};
 
@@ -43,7 +45,7 @@ impl Admin {
     }
 
     /// Makes a new cluster of empty nodes, with the streams, history, credentials and groups that the object store
-    /// at `url` has. The cluster that wrote them can then change nothing there. It says what was lost, unless it
+    /// at `url` has, as of its newest cut. The cluster that wrote them can then change nothing there. It says what was lost, unless it
     /// is repeated after an older build has written to the store.
     ///
     /// `options` may be just a [`RestoreAs`](tidelog_protocol::wire::RestoreAs). It is then refused, with nothing changed, if the
@@ -63,6 +65,14 @@ impl Admin {
                     "{url} has nothing to restore: these nodes claimed it when it was empty"
                 ))
             };
+            nodes
+                .replay_cut(StorePlan {
+                    url: url.into(),
+                    bootstrap: bootstrap.clone(),
+                    claim: false,
+                    restore,
+                })
+                .await?;
             Some(nodes.claim(url, &bootstrap, restore).await?.ok_or_else(is_empty)?)
         } else if bootstrap.restore_from.as_deref() == Some(url) {
             nodes.prepare(url, &bootstrap, restore, nodes.0.first().map(|node| (node, false))).await?
@@ -130,6 +140,37 @@ impl Nodes {
         self.0.iter().all(|(_, identity)| identity.bootstrap.is_some())
     }
 
+    /// Has all the nodes at once make objects of the logs of one cut, which the first of them chooses.
+    async fn replay_cut(&self, plan: StorePlan) -> Result<(), Error> {
+        let mut share = CutShare {
+            nonce: Nonce(fresh_random().random()),
+            index: 0,
+            of: self.0.len() as u32,
+            catalogue: None,
+        };
+        let mut busy = Vec::from_iter((0..).zip(&self.0));
+        while !busy.is_empty() {
+            let asked = if share.catalogue.is_some() { busy.len() } else { 1 };
+            for place in (0..asked).rev() {
+                let (index, (node, identity)) = busy[place];
+                let answer = node.call(Request::ReplayCut(plan.clone(), CutShare { index, ..share })).await;
+                let Response::ReplayCut(progress) =
+                    answer.map_err(|it| bad_store(it, identity, &plan.url))?
+                else {
+                    return Err(Error::Protocol);
+                };
+                share.catalogue = share.catalogue.or(progress.catalogue);
+                match share.catalogue {
+                    None if progress.is_over => return Ok(()),
+                    _ if progress.is_over => drop(busy.remove(place)),
+                    _ => {}
+                }
+            }
+            tokio::time::sleep(tidelog_protocol::timing::POLL).await;
+        }
+        Ok(())
+    }
+
     /// Has every node try the store, and only then the first claim it. Every other must then see that claim.
     async fn claim(
         &self,
@@ -173,14 +214,7 @@ impl Nodes {
             restored = match node.call(Request::PrepareStore(plan)).await {
                 Ok(Response::PrepareStore(restored)) => restored,
                 Ok(_) => return Err(Error::Protocol),
-                Err(Error::Refused(Refusal::Invalid(why))) => {
-                    return Err(Error::BadStore {
-                        node: identity.member.address.clone(),
-                        url: url.into(),
-                        why,
-                    });
-                }
-                Err(error) => return Err(error),
+                Err(error) => return Err(bad_store(error, identity, url)),
             };
         }
         Ok(restored)
@@ -192,5 +226,15 @@ impl Nodes {
             node.call(Request::Bootstrap(bootstrap.clone())).await?;
         }
         Ok(bootstrap)
+    }
+}
+
+/// Says which node has refused, if that is about the store.
+fn bad_store(error: Error, node: &Identity, url: &str) -> Error {
+    match error {
+        Error::Refused(Refusal::Invalid(why)) => {
+            Error::BadStore { node: node.member.address.clone(), url: url.into(), why }
+        }
+        error => error,
     }
 }

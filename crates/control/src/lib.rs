@@ -23,7 +23,7 @@ pub use map::{
     Ancestors, COORDINATOR_SHARDS, Map, NodeInfo, SlotSizes, Standing, StoredSize, Superseded, Testator,
 };
 pub use map::{
-    Attempt, Folder, Inheritance, JUMP, MapPage, Object, Paged, Pages, Salvaged, Unloaded, Upload,
+    Attempt, Folder, Inheritance, JUMP, MapPage, Object, Paged, Pages, Salvaged, Source, Unloaded, Upload,
 };
 pub use map::{Branch, Cause, History, Kinship, Point, leads_to};
 pub use map::{Discontinuity, Disruption, Fate, Feature, Place, StreamKind};

@@ -3,9 +3,9 @@
 //! No majority can say any more which entries were committed. One that the lost replicas acknowledged may
 //! look uncommitted here, so the whole log is read, and the controller says how much of it is kept.
 
-use tidelog_consensus::replay_uncommitted;
+use tidelog_consensus::{owners_entry, replay_uncommitted};
 use tidelog_protocol::{Ending, IntentId, LogId, LogPosition, Offset, Partition};
-use tidelog_storage::{Log, Store};
+use tidelog_storage::{Entry, Log, Store};
 
 use crate::Spec;
 use crate::state::{Phase, State};
@@ -22,6 +22,14 @@ impl SurvivingLog {
         let (mut state, log) = (State::new(spec), store.log(LogId::Partition(spec.id)));
         let position = replay_uncommitted(&log, last_index, |entry| state.take_in(entry));
         Self { state, position }
+    }
+
+    /// Replays a log's entries from its first on.
+    pub fn of_entries(spec: &Spec, entries: &[Entry]) -> Self {
+        let mut state = State::new(spec);
+        entries.iter().filter_map(owners_entry).for_each(|entry| state.take_in(entry));
+        let last = entries.last().map(|entry| LogPosition { term: entry.term, index: entry.index });
+        Self { state, position: last.unwrap_or_default() }
     }
 
     /// Reads what the last batches held, of producers that it has known only since before version 3.

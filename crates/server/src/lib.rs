@@ -53,9 +53,10 @@ pub use http::{BeginWrite, Routes};
 pub use identity_file::IdentityFile;
 pub use kafka::KafkaService;
 pub use migration::ReadTopic;
-pub use salvage::salvage;
+pub use salvage::{lost_records, salvage};
 pub use startup::run;
 pub use tidelog_node::{Config as NodeConfig, Suspended};
+pub use tidelog_node::{LostCounts, LostRecords};
 pub use workers::prepare_busy_threads_with;
 
 /// How a node is run.

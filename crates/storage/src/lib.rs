@@ -56,6 +56,7 @@ pub use ends::LogEnds;
 pub use entry::{Entry, HardState, Snapshot};
 pub use error::{Fatal, OpenError, Unavailable, WriteError};
 pub use lane::Lane;
+pub use lines::{LostLines, append_lost_lines};
 pub use log::{Absent, Log};
 pub use object::{Export, Layout, OldForm, Selection};
 pub use options::Options;

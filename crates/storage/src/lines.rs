@@ -1,5 +1,7 @@
 //! Records as the lines of JSON that `tidelog produce` reads.
 
+use std::ops::Range;
+
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use tidelog_block::Block;
@@ -19,6 +21,40 @@ pub fn append_lines_to_replay(partition: PartitionId, block: &[u8], out: &mut Ve
 /// The same for records that were most likely sent again and saved. No key has jumped over them, so the key table can tell.
 pub(crate) fn append_lines_to_resend(partition: PartitionId, block: &[u8], out: &mut Vec<u8>) -> u64 {
     append(partition, block, Use::Resend, out)
+}
+
+/// What [`append_lost_lines`] has found in a block.
+#[derive(Debug, Default)]
+pub struct LostLines {
+    /// How many it has added.
+    pub lines: u64,
+    /// How many records it has left out.
+    pub in_transactions: u64,
+    /// The offset after the block's last record.
+    pub end: Offset,
+}
+
+/// Adds a line to replay for each of the block's records at these offsets, unless it is of a transaction.
+pub fn append_lost_lines(
+    partition: PartitionId,
+    block: &[u8],
+    offsets: &Range<Offset>,
+    out: &mut Vec<u8>,
+) -> LostLines {
+    let mut found = LostLines::default();
+    let Ok(block) = Block::parse(block) else { return found };
+    for saved in block.records().unwrap_or_default().iter() {
+        found.end = saved.offset + 1;
+        match saved.record.transaction {
+            _ if !offsets.contains(&saved.offset) => {}
+            Some(it) => found.in_transactions += u64::from(it.outcome().is_none()),
+            None => {
+                out.extend_from_slice(line_to_replay(partition, saved).as_bytes());
+                found.lines += 1;
+            }
+        }
+    }
+    found
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -24,7 +24,8 @@ pub(crate) type Shards = BTreeMap<u32, (u64, Arc<Commits>)>;
 pub struct Catalogue {
     /// The cluster that has the store.
     pub cluster: ClusterId,
-    pub(crate) written_at: Timestamp,
+    /// The instant of its cut.
+    pub written_at: Timestamp,
     pub(crate) map_index: u64,
     pub(crate) map: Bytes,
     pub(crate) shards: Shards,
@@ -102,6 +103,11 @@ impl Catalogue {
     /// The commits of all its shards.
     pub fn commits(&self) -> Commits {
         self.shards.values().map(|(_, commits)| &**commits).collect()
+    }
+
+    /// The transactions that its shards had yet to decide.
+    pub fn undecided(&self) -> Vec<tidelog_protocol::TransactionRun> {
+        self.shards.values().flat_map(|(_, commits)| &commits.undecided).copied().collect()
     }
 
     /// The same catalogue, with another map.

@@ -8,14 +8,14 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use futures_util::future::join_all;
-use tidelog_control::{COORDINATOR_SHARDS, Folder, Map};
+use tidelog_control::{COORDINATOR_SHARDS, Folder, Map, Source};
 use tidelog_protocol::wire::{AfterGaps, Bootstrap, RestoreAs, RestoreOptions, Restored, StorePlan};
 use tidelog_protocol::{ClusterId, CredentialId, NodeId, Timestamp, marks};
 
 use crate::bucket::retried;
 use crate::catalogue::{self, Shards};
 use crate::name::DATA;
-use crate::recovery::{FindUndecided, Horizon, LostObjects, Undecided, choice, outcomes};
+use crate::recovery::{FindUndecided, Horizon, LostObjects, Undecided, choice, cuts, outcomes};
 use crate::wary::Wary;
 use crate::{Bucket, Catalogue, Error, Name, Options, Stored, fence, salvage};
 
@@ -141,23 +141,22 @@ async fn restore(
     }
     // This one clock dates the seals, and a slow one would make them look old.
     let now = now.max(old.written_at);
-    let mut map = salvage::newest_map(catalogued, &lists);
-    // Its claim would take the store from a cluster that may be running. As paths, URLs are equal whatever slashes they repeat.
-    if purpose == RestoreAs::Drill
-        && !map.is_a_drill()
-        && map.store_url().map(Path::new) == bootstrap.restore_from.as_deref().map(Path::new)
-    {
+    let (old, is_whole) = cuts::replayed(bucket, old, &mut lists).await?;
+    let mut map = salvage::newest_map(old.map()?, &lists);
+    if purpose == RestoreAs::Drill && is_the_real_store(&map, bootstrap) {
         return Err(Error::Failed(
             "it is the real cluster's own store, which a drill must not take: copy it to another URL, and restore that".into(),
         ));
     }
     let folders = salvage::folders_for(&map, &lists);
     let commits = outcomes::inherited_commits(&old, &mut map, &lists);
+    let replayed = BTreeSet::from_iter(lists.iter().filter(|it| it.cut.is_some()).map(|it| it.folder.node));
     drop(lists);
     map.adopt_replacements(&folders);
     map.forget_uploads(&lost.missing_uploads(bucket, &map).await?);
     let counts = |it: &&Folder| (it.is_intact || !it.logs.is_empty()) && !it.is_outdated(&map, &folders);
-    let salvaged_nodes = folders.iter().filter(counts).map(|it| it.node).collect::<BTreeSet<_>>().len();
+    let salvaged_nodes =
+        (&BTreeSet::from_iter(folders.iter().filter(counts).map(|it| it.node)) - &replayed).len();
 
     // The new cluster's shards start their logs afresh, and their first word must replace these.
     let shards: Shards = (0..COORDINATOR_SHARDS)
@@ -168,15 +167,42 @@ async fn restore(
         result => result.is_err(),
     };
     let horizons = Horizon::of(&map);
-    let (map, mut losses) = map.restored(bootstrap, (commits, &folders), now, chosen);
-    losses.extend(lost.find(bucket, &map).await?);
+    let source = match (salvaged_nodes, is_whole) {
+        (0, true) => Source::WholeCut,
+        (0, false) => Source::Store,
+        _ => Source::Folders,
+    };
+    let (map, mut losses) = map.restored(bootstrap, (commits, &folders, source), now, chosen);
+    let in_lost_objects = lost.find(bucket, &map).await?;
+    let is_whole_cut = map.is_restored_from_a_whole_cut() && in_lost_objects.is_empty();
+    losses.extend(in_lost_objects);
     losses.extend(undecided.find(bucket, &map).await);
     // What earlier restores lost is lost still.
     let earlier = old.restored.into_iter().flat_map(|restored| restored.losses);
     losses.extend(earlier.filter(|loss| map.stream_named(&loss.stream).is_some()));
-    let restored = Restored { cluster: old.cluster, catalogued_at: old.written_at, salvaged_nodes, losses };
+    let restored = Restored {
+        cluster: old.cluster,
+        catalogued_at: old.written_at,
+        salvaged_nodes,
+        losses,
+        is_whole_cut,
+    };
     let claim = Catalogue::new(bootstrap.cluster, now, &map, shards);
     Ok((Catalogue { restored: Some(restored), ..claim }, horizons(&map), has_a_choice))
+}
+
+/// A drill's claim would take it from a cluster that may be running. As paths, URLs are equal whatever slashes they repeat.
+fn is_the_real_store(map: &Map, bootstrap: &Bootstrap) -> bool {
+    !map.is_a_drill() && map.store_url().map(Path::new) == bootstrap.restore_from.as_deref().map(Path::new)
+}
+
+/// Whether a claim of the store whose newest catalogue has `map` could succeed. One that could not must write nothing there.
+pub(crate) fn may_restore(plan: &StorePlan, map: &Map, options: &Options) -> bool {
+    let is_refused =
+        |it: RestoreOptions| it.purpose == RestoreAs::Drill && is_the_real_store(map, &plan.bootstrap);
+    plan.bootstrap.restore_from.as_ref() == Some(&plan.url)
+        && plan.restore.is_some_and(|it| !is_refused(it))
+        && (options.allows_restore || !map.is_revoked(CredentialId::FIRST))
 }
 
 /// Fails if the cluster that has written `ours` was restored for another purpose.
@@ -201,7 +227,7 @@ fn refuse_to_choose(
 ) -> Result<(), Error> {
     let restored = |after_gaps| {
         let chosen = RestoreOptions { purpose: RestoreAs::Real, after_gaps };
-        map.clone().restored(bootstrap, (Default::default(), folders), now, chosen).0
+        map.clone().restored(bootstrap, (Default::default(), folders, Source::Store), now, chosen).0
     };
     let at_stake = restored(AfterGaps::Keep).records_beyond(&restored(AfterGaps::Drop));
     let named =

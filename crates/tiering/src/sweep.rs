@@ -9,7 +9,8 @@
 //! While a sealed partition is kept, no object of it goes until another has been archived in its place, and is still there.
 //! The same goes for one that has been absorbed, whose place its absorber's object takes.
 //! If it was sealed by force with no records, an upload that was never reported may have the last copy of them. So only an
-//! object that is as small as its empty one goes, or one whose footer says that it has no records.
+//! object that is as small as its empty one goes, or one whose footer says that it has no records. Such an upload also stays if a
+//! restore has taken a salvaged object in its place.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -167,7 +168,9 @@ impl Sweep<'_> {
                     None => !self.awaits_its_absorber(id).await?,
                     Some(None) => false,
                     Some(Some((own, is_emptied))) => {
+                        let is_passed_over = |it: &Horizon| it.has_passed_over(attempt, own.attempt);
                         own.attempt != attempt
+                            && !(map.is_condemned(id) && self.horizons.iter().any(is_passed_over))
                             && !(is_emptied && self.may_have_records((id, name), own).await?)
                             && has(self.bucket, Name::Data(id, own.attempt)).await?
                     }

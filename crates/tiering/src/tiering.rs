@@ -11,7 +11,10 @@ use tidelog_control::{
     Archival, Attempt, Change, Map, MapPage, OUTVOTED_ON_THE_STORE, Object, PartitionReport, RoundId,
     RoundStep,
 };
-use tidelog_protocol::wire::{Bootstrap, Call, Commits, ObjectCheck, Refusal, Response, Restored, StorePlan};
+use tidelog_protocol::wire::{
+    Bootstrap, Call, Commits, CutProgress, CutShare, Nonce, ObjectCheck, Refusal, Response, Restored,
+    StorePlan,
+};
 use tidelog_protocol::{
     ClusterId, Ending, HashRange, Instant, NodeId, Now, Offset, Page, PartitionId, Timestamp,
 };
@@ -24,6 +27,7 @@ use crate::job::{Jobs, Work};
 use crate::pages::{Loaded, PageCache};
 use crate::reads::{Fetched, Key, Reads};
 use crate::recovery::check::{Check, Checked};
+use crate::recovery::replay::{self, Replay, ReplayLog};
 use crate::recovery::{Turns, other_generations};
 use crate::rewrites::{Rewrites, Rewritten, Verdict};
 use crate::second_look::{self, Look, MAX_LOOKS};
@@ -113,6 +117,8 @@ enum Outcome {
     /// Of the cataloguer of this tenure.
     Led(Tenure, cataloguer::Outcome),
     Prepared(Call, Result<Option<Restored>, Error>),
+    /// Of the replay with this nonce.
+    Replayed(Nonce, replay::Step),
     Checked(Checked),
     LookedForFence(fence::Looked),
     /// Gives a [`Pending`] its result.
@@ -140,6 +146,7 @@ pub struct Tiering {
     /// It has led, and most voters did not find its catalogues. This lasts until it finds that it shares a leader's store.
     outvoted: Option<Error>,
     is_preparing: bool,
+    replay: Option<Replay>,
     check: Option<Check>,
     /// How many of the leader's questions it is working on.
     looks: usize,
@@ -174,6 +181,7 @@ impl Tiering {
             refusal: None,
             outvoted: None,
             is_preparing: false,
+            replay: None,
             check: None,
             looks: 0,
             jobs: Jobs::new(Arc::default()),
@@ -205,6 +213,20 @@ impl Tiering {
             });
             job.aim_at(&url);
         }
+    }
+
+    /// Begins this node's share of a restore from a cut, unless it has, and says how far it has got. `draw` is any random number.
+    pub fn replay_cut(
+        &mut self,
+        wish @ (_, CutShare { nonce, .. }): (StorePlan, CutShare),
+        draw: u64,
+        replay_log: ReplayLog,
+    ) -> Result<CutProgress, Refusal> {
+        self.replay.take_if(|it| it.nonce != nonce);
+        let begin = |jobs: &mut _| Replay::begin(wish, (draw, self.options, replay_log), jobs);
+        let replay =
+            self.replay.get_or_insert_with(|| self.jobs.lend(move |it| Outcome::Replayed(nonce, it), begin));
+        replay.progress().map_err(|error| Refusal::Invalid(error.to_string()))
     }
 
     /// Begins to read every object back, unless it has, and says how far it has got. It `retries` those that were not whole.
@@ -554,6 +576,11 @@ impl Tiering {
                 self.watch.finish(began_at);
                 self.events.extend(fence.map(Event::Fenced));
             }
+            Outcome::Replayed(nonce, step) => {
+                if let Some(replay) = self.replay.as_mut().filter(|it| it.nonce == nonce) {
+                    self.jobs.lend(move |it| Outcome::Replayed(nonce, it), |jobs| replay.finish(step, jobs));
+                }
+            }
             Outcome::Checked(checked) => self.check.as_mut().expect("a check is kept").finish(checked),
             Outcome::Settled(settle, bad) => {
                 bad.into_iter().for_each(|it| self.bad_objects.note(it, now + self.period));
@@ -579,6 +606,7 @@ impl Tiering {
         (leading, is_real, keeping): (Option<u64>, bool, Option<Archival>),
         store: &Store,
     ) -> Instant {
+        self.replay = None;
         if let Some(url) = map.store_url().filter(|_| self.jobs.url.is_empty()) {
             self.jobs.url = url.into();
         }

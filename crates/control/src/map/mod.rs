@@ -69,8 +69,8 @@ pub use pages::{MapPage, Paged, Pages, Unloaded};
 use recovery::Forcing;
 pub(crate) use recovery::meet_every_majority;
 pub use recovery::{
-    Ancestors, Branch, Cause, Folder, History, Inheritance, JUMP, Kinship, Point, Salvaged, Superseded,
-    Testator, leads_to,
+    Ancestors, Branch, Cause, Folder, History, Inheritance, JUMP, Kinship, Point, Salvaged, Source,
+    Superseded, Testator, leads_to,
 };
 use recovery::{Discontinuities, Effects, Heirs, KeptEndings, KeptTerms, RestoredFrom, Takeover};
 pub use recovery::{Discontinuity, Disruption, Fate, Feature, Place, StreamKind};

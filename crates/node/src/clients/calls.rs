@@ -18,6 +18,7 @@ use crate::bootstrap;
 use crate::context::{Context, Effect};
 use crate::lookup::{Lookup, look_up};
 use crate::message::ControllerRequest;
+use crate::recovery::remains::replay_log;
 use crate::recovery::suspicion::registered_at;
 
 fn identify(call: CallId, identity: Identity, map: &Map) -> Response {
@@ -53,6 +54,14 @@ impl Clients {
             }
             Request::PrepareStore(plan) => {
                 cx.tiering.prepare(cx.now, (cx.me, map), call, plan, first_undecided)
+            }
+            Request::ReplayCut(..) if cx.peers.transport().bootstrap.is_some() => {
+                cx.reply(call, Err(Refusal::Invalid("this node is in a cluster already".into())))
+            }
+            Request::ReplayCut(plan, share) => {
+                let progress =
+                    cx.tiering.replay_cut((plan, share), rand::Rng::random(&mut cx.random), replay_log);
+                cx.reply(call, progress.map(Response::ReplayCut))
             }
             _ if cx.peers.transport().bootstrap.is_none() => cx.reply(call, Err(Refusal::NoCluster)),
             // The node has answered these itself.

@@ -18,7 +18,7 @@ pub struct CutBounds<'a> {
 impl<'a> CutBounds<'a> {
     /// `map` is the catalogue's.
     pub fn of(catalogue: &Catalogue, map: &'a Map) -> Self {
-        let mut undecided = catalogue.commits().undecided;
+        let mut undecided = catalogue.undecided();
         for shard in 0..COORDINATOR_SHARDS {
             // A shard that has never answered has decided nothing, for all that the cut knows.
             if undecided.iter().all(|run| run.first.shard() != shard) {

@@ -10,6 +10,7 @@ pub(crate) mod departure;
 pub(crate) mod doubt;
 pub(crate) mod identity;
 pub(crate) mod left_behind;
+pub(crate) mod lost_records;
 pub(crate) mod notices;
 pub(crate) mod remains;
 pub(crate) mod reopened;

@@ -12,7 +12,7 @@ use tidelog_control::{Attempt, COORDINATOR_SHARDS, Folder, Map, Remains, Round, 
 use tidelog_protocol::codec::stored;
 use tidelog_protocol::wire::Commits;
 use tidelog_protocol::{ClusterId, Ending, LogId, LogPosition, Partition, PartitionId, Random};
-use tidelog_replica::{Spec, SurvivingLog};
+use tidelog_replica::SurvivingLog;
 use tidelog_storage::{
     Accepted, AcceptedByShards, Disk, Export, FileName, OldForm, OpenError, Store, WriteError,
 };
@@ -21,7 +21,7 @@ use tidelog_tiering::{Bucket, Catalogue, salvage, verify};
 use crate::Config;
 use crate::map_copy::MapCopy;
 use crate::metadata::Metadata;
-use crate::recovery::remains::remains_of;
+use crate::recovery::remains::{outline, remains_of};
 use crate::recovery::salvage_marker::Marker;
 use crate::recovery::suspicion;
 use crate::shard_state::ShardState;
@@ -107,6 +107,10 @@ impl Salvage {
             may_claim: false,
             is_old: config.suspect_disk,
         })
+    }
+
+    pub(super) fn into_parts(self) -> (Store, Map) {
+        (self.store, self.map)
     }
 
     /// Settles which store it is for. Only a store that the operator has `named` may be an empty one.
@@ -196,6 +200,7 @@ impl Salvage {
                     map: self.map.clone(),
                     folder,
                     proposed: None,
+                    cut: None,
                 };
                 salvage::publish(bucket, (self.cluster, attempt), &list).await?;
             }
@@ -299,6 +304,7 @@ impl Salvage {
             map: self.map.clone(),
             folder,
             proposed: self.proposed.clone(),
+            cut: None,
         };
         salvage::publish(bucket, (self.cluster, self.attempt), &list).await?;
         Ok(list.folder)
@@ -356,13 +362,7 @@ impl Salvage {
     /// What the folder has of a partition that the store lacks, with its log cut at `last_index`.
     fn read(&mut self, id: PartitionId, last_index: u64) -> Option<(Salvaged, Option<Export>)> {
         let map = &self.map;
-        let (partition, opens_at) = match map.standing(id) {
-            Standing::Reserved(intent, _) => (intent.offspring(0).find(|child| child.id == id)?, None),
-            Standing::Open(it) | Standing::Sealed(it) if map.object(id).is_none() => {
-                (it.clone(), map.was_born_open(it).then_some(it.start))
-            }
-            _ => return None,
-        };
+        let (partition, spec) = outline(id, map).filter(|_| map.object(id).is_none())?;
         if let Some(ending) = partition.ending
             && let export = self.export(id, ending)
             && (export.is_some() || self.store.has_sealed(id))
@@ -371,21 +371,6 @@ impl Salvage {
         }
         let store = &mut self.store;
         let log = store.has_log(LogId::Partition(id)).then(|| store.log(LogId::Partition(id)))?;
-        let Partition { stream, range, .. } = partition;
-        let (hash, (replicas, forgotten_producers, last_loss)) =
-            (map.stream(stream)?.hash, Default::default());
-        let spec = Spec {
-            id,
-            cluster: map.bootstrap()?.cluster,
-            stream,
-            range,
-            hash,
-            replicas,
-            opens_at,
-            forgotten_producers,
-            last_loss,
-            heir: None,
-        };
         store.try_everything(id);
         let survivor = SurvivingLog::read(&spec, u64::MAX, store);
         let mut remains = remains_of(id, &survivor);

@@ -215,8 +215,9 @@ impl Gate {
         refusals.extend(quota.and_then(|it| it.notice()));
         refusals.iter().for_each(|refusal| net.send(conn, refusal));
         if let Some(ClientFrame::Call(call, request)) = &allowed
-            && let Request::Bootstrap(bootstrap) | Request::PrepareStore(StorePlan { bootstrap, .. }) =
-                request
+            && let Request::Bootstrap(bootstrap)
+            | Request::PrepareStore(StorePlan { bootstrap, .. })
+            | Request::ReplayCut(StorePlan { bootstrap, .. }, _) = request
             && self.node.map().bootstrap().is_none()
             && let Err(why) = self.node.may_found(now.instant, bootstrap, net)
         {

@@ -266,7 +266,7 @@ impl<'a> Bearer<'a> {
                 if may_write { Ok(()) } else { self.on_name(Right::Produce, None) }
             }
             // There is no map to go by. The gate asks the node whether there could be one.
-            Request::Bootstrap(_) | Request::PrepareStore(_)
+            Request::Bootstrap(_) | Request::PrepareStore(_) | Request::ReplayCut(..)
                 if self.map.bootstrap().is_none() && self.id == CredentialId::FIRST =>
             {
                 Ok(())
@@ -277,7 +277,7 @@ impl<'a> Bearer<'a> {
             Request::Waits | Request::GiveUp(_) | Request::Reopen | Request::CheckObjects { .. } => {
                 self.on_name(Right::Admin, None)
             }
-            Request::Admin(_) | Request::Bootstrap(_) | Request::PrepareStore(_) => {
+            Request::Admin(_) | Request::Bootstrap(_) | Request::PrepareStore(_) | Request::ReplayCut(..) => {
                 self.on_name(Right::Admin, None)
             }
         }

@@ -171,6 +171,8 @@ pub enum Request {
     Reopen,
     /// Whether compaction has ever rewritten any of this topic, from the metadata group.
     HasBeenCompacted(crate::StreamId),
+    /// Has a node that is about to be restored begin its share of a cut's logs, unless it has, and asks how far it has got.
+    ReplayCut(StorePlan, super::CutShare),
 }
 
 /// What [`Request::FindReceipts`] looks for, and where.
@@ -285,6 +287,8 @@ pub enum Response {
     CheckObjects(super::ObjectCheck),
     /// Whether it has.
     HasBeenCompacted(bool),
+    /// How far it has got.
+    ReplayCut(super::CutProgress),
 }
 
 impl Response {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Bootstrap;
+use super::{Bootstrap, Nonce};
 use crate::{ClusterId, HashRange, Numbered, Offset, Timestamp};
 
 /// Asks a node whether a cluster could use an object store. Only nodes have the store's credentials.
@@ -16,6 +16,28 @@ pub struct StorePlan {
     pub claim: bool,
     /// What the operator has chosen, if the cluster is to be restored from that store.
     pub restore: Option<RestoreOptions>,
+}
+
+/// One new node's part in making objects of a cut's logs, which a restore then finds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CutShare {
+    /// The same in each call about one try.
+    pub nonce: Nonce,
+    /// The node's place among them.
+    pub index: u32,
+    /// How many nodes share the work.
+    pub of: u32,
+    /// The number of the catalogue that the first node has chosen. That one is given none.
+    pub catalogue: Option<u64>,
+}
+
+/// How far a node has got with its [`CutShare`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CutProgress {
+    /// The number of the catalogue, once it has read that.
+    pub catalogue: Option<u64>,
+    /// All is in the store, or there was nothing to do.
+    pub is_over: bool,
 }
 
 /// What an operator says of a restore. Neither choice can be taken back.
@@ -48,12 +70,15 @@ impl From<RestoreAs> for RestoreOptions {
 pub struct Restored {
     /// The cluster that had it.
     pub cluster: ClusterId,
-    /// When that cluster last wrote its catalogue. Changes to streams, credentials and groups since then are lost.
+    /// The instant of the cut that it goes on from. Changes to streams, credentials and groups since then are lost.
     pub catalogued_at: Timestamp,
     /// How many nodes' folders had been salvaged.
     pub salvaged_nodes: usize,
     /// Where each stream's history breaks off.
     pub losses: Vec<Loss>,
+    /// It has every record that was saved by that instant, and just the transactions that had committed by then.
+    #[number(1)]
+    pub is_whole_cut: bool,
 }
 
 /// A cluster that a restored one descends from.

@@ -5,12 +5,12 @@
 //! 3. What a restore keeps of a log has no commit that the cut's shards lack, and still has every record from before the instant.
 //! 4. The store has every tail that the newest cut names, and none has been written twice.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_block::Block;
 use tidelog_control::{Map, Standing};
 use tidelog_node::CutBounds;
-use tidelog_protocol::{Digest, Ending, LogId, LogPosition, Offset, Outcome, PartitionId, marks};
+use tidelog_protocol::{Digest, Ending, LogId, LogPosition, Offset, Outcome, PartitionId, Timestamp, marks};
 use tidelog_storage::Entry;
 use tidelog_tiering::{Catalogue, Name, Piece, TailId};
 
@@ -30,9 +30,21 @@ pub(crate) struct Cuts {
     maps: Vec<(Turn, u64)>,
     /// The same for each coordinator shard.
     shards: BTreeMap<u32, Vec<(Turn, u64)>>,
+    /// A turn by which each transaction was known to have committed.
+    committed: BTreeMap<usize, Turn>,
+    /// By the times of the whole cuts.
+    pub owed: BTreeMap<Timestamp, Owed>,
     /// The store's version at the last look, and the newest catalogue then, with the objects that its logs need.
     seen: u64,
     newest: Option<(u64, Vec<String>)>,
+}
+
+/// What a restore from a whole cut must have.
+pub(crate) struct Owed {
+    /// Each partition's, below this offset.
+    pub records: BTreeMap<PartitionId, Offset>,
+    /// By their numbers.
+    pub transactions: BTreeSet<usize>,
 }
 
 impl Cuts {
@@ -90,10 +102,14 @@ impl Cuts {
 impl Checker {
     /// Call this after each turn of a node, once its replicas have been seen.
     pub fn check_cuts(&mut self, store: &State) -> Checked {
-        let is_excused = self.stored.is_excused || self.stored.awaits_claim || self.is_rival;
-        if std::mem::replace(&mut self.cuts.seen, store.version) == store.version || is_excused {
+        if std::mem::replace(&mut self.cuts.seen, store.version) == store.version
+            || self.is_excused_from_cuts()
+        {
             return Ok(());
         }
+        self.transactions
+            .committed()
+            .for_each(|it| _ = self.cuts.committed.entry(it).or_insert(self.cuts.turn));
         if self.stored.newest_number() != self.cuts.newest.as_ref().map(|(number, _)| *number)
             && let Ok(Some((number, catalogue))) = at_once(Catalogue::newest(&Snapshot(&store.objects)))
         {
@@ -113,7 +129,25 @@ impl Checker {
         Ok(())
     }
 
-    fn check_cut(&self, number: u64, (catalogue, map): (&Catalogue, Map), objects: &Objects) -> Checked {
+    /// One may have landed since any node's turn.
+    pub fn check_last_cut(&mut self, objects: &Objects) -> Checked {
+        let Ok(Some((number, cut))) = at_once(Catalogue::newest(&Snapshot(objects))) else { return Ok(()) };
+        let is_new = self.cuts.newest.as_ref().is_some_and(|(checked, _)| *checked < number);
+        match cut
+            .map()
+            .ok()
+            .filter(|map| is_new && !self.is_excused_from_cuts() && self.lineage.map.follows(map))
+        {
+            Some(map) => self.check_cut(number, (&cut, map), objects),
+            None => Ok(()),
+        }
+    }
+
+    fn is_excused_from_cuts(&self) -> bool {
+        self.stored.is_excused || self.stored.awaits_claim || self.is_rival
+    }
+
+    fn check_cut(&mut self, number: u64, (catalogue, map): (&Catalogue, Map), objects: &Objects) -> Checked {
         let manifest = &catalogue.manifest;
         let mut pieces =
             at_once(manifest.pieces(&Snapshot(objects), |_| true)).expect("a snapshot never fails");
@@ -133,6 +167,17 @@ impl Checker {
             "sim: a ragged cut was checked"
         });
         let (instant, bounds) = (self.cuts.instant(number, catalogue, &map)?, CutBounds::of(catalogue, &map));
+        if catalogue.is_whole() {
+            let records = self
+                .cuts
+                .extents
+                .keys()
+                .filter_map(|id| Some((*id, self.cuts.extent_at(*id, instant)?)))
+                .collect();
+            let transactions =
+                self.cuts.committed.iter().filter(|(_, turn)| **turn < instant).map(|(it, _)| *it).collect();
+            self.cuts.owed.insert(catalogue.written_at, Owed { records, transactions });
+        }
         for id in self.cuts.extents.keys().copied().filter(|id| !manifest.behind.contains(id)) {
             let due = match map.standing(id) {
                 _ if map.object(id).is_some() || map.is_archived(id) || map.generation(id).is_some() => None,

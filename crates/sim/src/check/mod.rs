@@ -37,6 +37,7 @@ use tidelog_protocol::wire::Restored;
 use tidelog_protocol::{FastMap, Instant, LogId, NodeId, StreamId};
 
 pub(crate) use self::checkpoints::Sink;
+pub(crate) use self::cuts::Owed;
 pub(crate) use self::lineage::{Fate, Lineage};
 pub(crate) use self::topic::{BatchId, FAR_AHEAD, Reading, value_of};
 use crate::objects::Objects;

@@ -106,6 +106,14 @@ impl Stored {
             {
                 false
             }
+            // A restore may have kept only the start of what was being uploaded.
+            Some(Name::Data(id, attempt))
+                if let Ok(Some((_, Some(own)))) = map.recall(id, &mut pages)
+                    && later.iter().any(|it| attempt.0 < *it.start() && *it.start() < own.attempt.0)
+                    && map.is_condemned(id) =>
+            {
+                false
+            }
             Some(name @ Name::Data(id, _)) if is_trimmed(id) && !self.verified.contains(&name) => false,
             Some(Name::Data(id, attempt)) if later.iter().any(|it| it.contains(&attempt.0)) => {
                 has_deleted(id)

@@ -285,8 +285,11 @@ impl Checker {
 
     /// Or it is the first record after a sealed partition that was given up alone.
     fn is_gap(&self, slot: u32, from: u64, to: u64) -> bool {
-        let is_given_up = |it: &Partition| {
-            self.lineage.is_emptied(it.id)
+        let is_given_up = |it: &Partition, child: &Partition| {
+            // A restore may have kept its start.
+            let is_short =
+                self.lineage.was_forced(it.id) && it.ending.is_some_and(|end| end.offset < child.start);
+            (self.lineage.is_emptied(it.id) || is_short)
                 && it.range.overlaps(self.topic.slots().range(slot))
                 && !self.topic.without_gaps.contains(&it.id)
         };
@@ -294,7 +297,7 @@ impl Checker {
             let mut parents = it.parents.iter().filter_map(|id| self.lineage.get(*id));
             !self.lineage.is_emptied(it.id)
                 && self.lineage.awaits_seal(it)
-                && parents.any(|parent| is_given_up(&parent.partition))
+                && parents.any(|parent| is_given_up(&parent.partition, it))
         };
         self.chain_of(slot).map(|it| &it.partition).filter(follows_a_gap).any(|child| {
             let mut around = self.topic.records.range((slot, from.saturating_sub(1))..=(slot, to));

@@ -48,7 +48,11 @@ pub(super) fn strike(
     let nodes = random.one_of([1, 3, 3, 5]);
     // It draws no number, so that each seed's storm stays as it was.
     let accepts_gaps = old.checker.lineage.iter().count().is_multiple_of(3);
-    let mut heir = old.restore_beside_with(nodes, |heir| _ = accepts_gaps.then(|| heir.accept_gaps()))?;
+    let lacks_tails = old.checker.lineage.iter().count().is_multiple_of(5);
+    let mut heir = old.restore_beside_with(nodes, |heir| {
+        accepts_gaps.then(|| heir.accept_gaps());
+        lacks_tails.then(|| heir.do_without_tails());
+    })?;
     let ends_at = heir.now() + random.up_to(secs(5));
     while !is_salvaged && heir.now() < ends_at {
         heir.step(workload.next_at().max(heir.now()).min(ends_at))?;

@@ -42,6 +42,10 @@ impl World {
         let mut bootstrap = bootstrap_for(&identities).expect("none of them is in a cluster");
         let is_restore = self.predecessor.is_some();
         bootstrap.restore_from = is_restore.then(|| URL.into());
+        if is_restore && self.replays_the_cut {
+            self.replay_cut(&bootstrap, nodes)?;
+            self.connect_operator(Some(bootstrap_nodes - 1));
+        }
         if self.setup.store.is_some() {
             self.claim_store(&bootstrap)?;
         }

@@ -66,6 +66,8 @@ pub struct World {
     pub(crate) predecessor: Option<Box<World>>,
     /// Whether the restore from that one may leave gaps.
     after_gaps: tidelog_protocol::wire::AfterGaps,
+    /// Whether it is to have the shipped logs.
+    replays_the_cut: bool,
     /// Some machine has been given a disk from a backup.
     has_old_disk: bool,
     /// The incarnations that the operator has given up.
@@ -104,6 +106,7 @@ impl World {
             objects,
             predecessor: None,
             after_gaps: tidelog_protocol::wire::AfterGaps::Refuse,
+            replays_the_cut: true,
             has_old_disk: false,
             given_up: Vec::new(),
             turns,

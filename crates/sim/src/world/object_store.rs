@@ -21,7 +21,7 @@ use crate::{Checked, broken};
 
 pub(super) const URL: &str = "sim://store";
 /// An operator runs `tidelog init` again if the store has failed it.
-const CLAIM_TRIES: usize = 50;
+pub(super) const CLAIM_TRIES: usize = 50;
 
 /// One process's jobs, by when each can go on. They end with it, wherever they have got to.
 #[derive(Default)]

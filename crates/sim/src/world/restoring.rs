@@ -3,7 +3,7 @@
 //! The new cluster is a world of its own, with the old one running on inside it. Its history has the old one's
 //! writes, with no answers. So the usual checks hold for whatever it delivers, and those here say what it must.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -12,16 +12,19 @@ use tidelog_client::machine::PoolOptions;
 use tidelog_control::{Map, Standing};
 use tidelog_node::{Salvage, SalvageError, SalvageReport};
 use tidelog_protocol::net::Network;
-use tidelog_protocol::wire::{AdminChange, AfterGaps, Request, Restored, StorePlan};
+use tidelog_protocol::wire::{
+    AdminChange, AfterGaps, Bootstrap, CutShare, Nonce, Request, Response, RestoreAs, RestoreOptions,
+    Restored, StorePlan,
+};
 use tidelog_protocol::{Checkpoint, HashRange, Instant, PartitionId, Stream, marks};
 use tidelog_storage::MemoryDisk;
 use tidelog_tiering::{Bucket, Catalogue, Name, salvage};
 
 use super::cluster::RECOVERY_TIME;
-use super::object_store::URL;
+use super::object_store::{CLAIM_TRIES, URL};
 use super::server::Server;
 use super::{Restoration, Setup, World};
-use crate::check::{Fate, Lineage};
+use crate::check::{Fate, Lineage, Owed};
 use crate::net::Closing;
 use crate::objects::{Objects, Service, Snapshot, at_once};
 use crate::{Checked, Host, Place, Progress, Van, WriteId, broken, require};
@@ -115,6 +118,7 @@ impl World {
 
     /// The same, on machines that `prepare` may give faults first.
     pub fn restore_beside_with(mut self, nodes: usize, prepare: impl FnOnce(&mut Self)) -> Checked<Self> {
+        self.checker.check_last_cut(&self.objects.state().objects)?;
         let mut heir = Self::new(self.setup.clone(), self.random.random());
         heir.objects = self.objects.clone();
         heir.setup.store.get_or_insert(Service::GOOD);
@@ -126,6 +130,37 @@ impl World {
         Ok(heir)
     }
 
+    /// This cluster's restore gets nothing of the shipped logs, as if the store had lost their tails.
+    pub fn do_without_tails(&mut self) {
+        self.replays_the_cut = false;
+    }
+
+    /// Has each of the first `nodes` replay its share of a cut, as `tidelog init --restore` does.
+    pub(super) fn replay_cut(&mut self, bootstrap: &Bootstrap, nodes: usize) -> Checked {
+        let restore = Some(RestoreOptions { purpose: RestoreAs::Real, after_gaps: self.after_gaps });
+        let plan = StorePlan { url: URL.into(), bootstrap: bootstrap.clone(), claim: false, restore };
+        'tries: for _ in 0..CLAIM_TRIES {
+            let mut share =
+                CutShare { nonce: Nonce(self.random.random()), index: 0, of: nodes as u32, catalogue: None };
+            let mut busy = VecDeque::from_iter(0..nodes);
+            while let Some(node) = busy.pop_front() {
+                self.connect_operator(Some(node));
+                let request = Request::ReplayCut(plan.clone(), CutShare { index: node as u32, ..share });
+                let Ok(Response::ReplayCut(progress)) = self.ask(request)? else { continue 'tries };
+                share.catalogue = share.catalogue.or(progress.catalogue);
+                match (share.catalogue, progress.is_over) {
+                    (None, true) => return Ok(()),
+                    (None, false) => busy.push_front(node),
+                    (Some(_), false) => busy.push_back(node),
+                    (Some(_), true) => continue,
+                }
+                self.run_for(Duration::from_millis(10))?;
+            }
+            return Ok(());
+        }
+        broken!(Recovery, "the cut is never replayed")
+    }
+
     /// The operator who restores this cluster says `--accept-gaps`.
     pub fn accept_gaps(&mut self) {
         self.after_gaps = AfterGaps::Keep;
@@ -134,6 +169,12 @@ impl World {
     /// Whether its restore was refused until the operator said `--drop-after-gaps`.
     pub fn had_to_choose(&self) -> bool {
         self.after_gaps == AfterGaps::Drop
+    }
+
+    /// What the old cluster had saved by the instant of the cut, if the restore says that it has all of that.
+    pub(super) fn owed_by_cut(&self) -> Option<&Owed> {
+        let at = self.restored().filter(|it| it.is_whole_cut)?.catalogued_at;
+        self.predecessor.as_ref()?.checker.cuts.owed.get(&at)
     }
 
     /// What the last restore said.
@@ -343,6 +384,15 @@ impl World {
             broken_off
                 .extend((!(self.after_gaps == AfterGaps::Keep && was_sealed && is_cut_off)).then_some(van));
             let has_expired = old.checker.lineage.has_expired(place.partition);
+            let was_cut =
+                self.owed_by_cut().is_some_and(|it| it.records.get(&place.partition) > Some(&place.offset));
+            let was_lost =
+                old.checker.lineage.was_forced(place.partition) || old.checker.written_off.contains(&id);
+            require!(
+                Saved,
+                has_expired || was_lost || !was_cut,
+                "{id} was at {place} before the cut, and is not restored"
+            );
             require!(Saved, has_expired || !due(place.partition), "{id} was at {place}, and is not restored");
             let losses = restored.losses.iter().filter(|loss| loss.stream == stream.name);
             let mut losses = losses.filter(|loss| !loss.has_majority || old.has_old_disk);

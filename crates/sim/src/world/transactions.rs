@@ -102,15 +102,21 @@ impl World {
         }
     }
 
-    /// In a restored cluster, says whether it has the old one's topic. Its readers are then owed all that the old one committed.
+    /// In a restored cluster, says whether it has the old one's topic. Its readers are then owed all that the old one committed,
+    /// or had by the instant of a whole cut.
     pub fn inherit_transactions(&mut self) -> bool {
         let old = self.old().checker.transactions.clone();
         let is_restored = old.topic.as_ref().is_some_and(|it| self.map().stream(it.id).is_some());
         if is_restored {
             let was_torn = self.checker.transactions.was_torn;
             self.checker.transactions = Transactions { was_torn, refusals: 0, ..old };
-            // A map from before the first transaction has none of their records.
-            if !was_torn {
+            if self.restored().is_some_and(|it| it.is_whole_cut) && self.map().knows_of_transactions(None) {
+                // Any later one may be there or not, but not in part.
+                let owed = self.owed_by_cut().map(|it| it.transactions.clone()).unwrap_or_default();
+                let all = self.checker.transactions.all.iter_mut().enumerate();
+                all.for_each(|(number, it)| it.is_committed &= owed.contains(&number));
+            } else if !was_torn {
+                // A map from before the first transaction has none of their records.
                 self.checker.transactions.all.fill(Default::default());
             }
         }

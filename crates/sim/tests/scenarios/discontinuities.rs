@@ -50,6 +50,8 @@ mishaps! {
     Fork => fn a_fork_meets_every_feature(),
     /// The store has the parent, and not the child.
     Restore => fn a_restore_meets_every_feature(),
+    /// The store has the parent, and the child's log in a cut.
+    Cut => fn a_restore_from_a_cut_meets_every_feature(),
     /// Every folder is salvaged.
     Salvage => fn a_salvage_meets_every_feature(),
     /// The same, but the heir goes on without the child's tables.
@@ -68,6 +70,7 @@ fn played_by(cause: &Disruption) -> Option<Mishap> {
         Disruption::ClusterWentBack => Some(Backup),
         Disruption::ClusterForked => Some(Fork),
         Disruption::Restore(_) | Disruption::ClusterRestored => Some(Restore),
+        Disruption::RestoreFromACut(_) | Disruption::ClusterRestoredFromACut => Some(Cut),
         Disruption::Salvage(_) => Some(Salvage),
         Disruption::Waiver(_) => Some(Waiver),
         Disruption::GiveUp(_) => Some(GiveUp),
@@ -102,7 +105,7 @@ fn keys(s: &mut Stage, mishap: Mishap) {
     mishap.follows(s, STREAM, |s| _ = s.save(numbered(1, numbers.next().unwrap())));
     let (resend, skip) = match mishap {
         Move | Salvage => ("repeat", "refused"),
-        ForcedSeal | Backup | Fork | Restore | Waiver => ("repeat", "stored"),
+        ForcedSeal | Backup | Fork | Restore | Cut | Waiver => ("repeat", "stored"),
         GiveUp | Rescue => ("unknown", "refused"),
     };
     expect_outcome(s, numbered(1, 1), resend);
@@ -121,7 +124,7 @@ fn producers(s: &mut Stage, mishap: Mishap) {
     });
     let doubts_retries = match mishap {
         Move | Salvage | GiveUp | Rescue => false,
-        ForcedSeal | Backup | Fork | Restore | Waiver => true,
+        ForcedSeal | Backup | Fork | Restore | Cut | Waiver => true,
     };
     let loss = s.map().last_loss(stream(s, STREAM).id, HashRange::ALL);
     let knows_the_producer = loss.iter().all(|(_, it)| it.last_producer > 0);
@@ -141,7 +144,7 @@ fn producers(s: &mut Stage, mishap: Mishap) {
 fn transactions(s: &mut Stage, mishap: Mishap) {
     transact_through(s, mishap);
     let is_torn = match mishap {
-        Move => false,
+        Move | Cut => false,
         ForcedSeal | Backup | Fork | Restore | Salvage | Waiver | GiveUp | Rescue => true,
     };
     s.add_committed_readers(1 << 20);
@@ -156,7 +159,7 @@ fn compaction(s: &mut Stage, mishap: Mishap) {
     let parent = transact_through(s, mishap);
     let may_lack_markers = match mishap {
         Move | Salvage => false,
-        ForcedSeal | Backup | Fork | Restore | Waiver | GiveUp | Rescue => true,
+        ForcedSeal | Backup | Fork | Restore | Cut | Waiver | GiveUp | Rescue => true,
     };
     let topic = stream(s, World::TRANSACTIONS).id;
     let below = s.map().markers_lost_below(topic, [(parent, HashRange::ALL, 1)].into_iter());
@@ -182,7 +185,7 @@ fn groups(s: &mut Stage, mishap: Mishap) {
     });
     let new_groups_wait = match mishap {
         ForcedSeal | Move | GiveUp | Rescue => false,
-        Backup | Fork | Restore | Salvage | Waiver => true,
+        Backup | Fork | Restore | Cut | Salvage | Waiver => true,
     };
     for expected in [new_groups_wait, false] {
         let request = Request::HasLatelyLostGroups(stream(s, STREAM).id);
@@ -213,7 +216,7 @@ fn checkpoints(s: &mut Stage, mishap: Mishap) {
     }
     // A reader is told of every jump, since it cannot tell which have lost nothing.
     let gaps = match mishap {
-        ForcedSeal | Move | Backup | Fork | Restore | Salvage | Waiver | GiveUp | Rescue => 1..=2,
+        ForcedSeal | Move | Backup | Fork | Restore | Cut | Salvage | Waiver | GiveUp | Rescue => 1..=2,
     };
     let told = s.gaps_passed_by(late);
     s.expect(Promise::Checkpoints, gaps.contains(&told.len()), format_args!("a reader is told of {told:?}"));
@@ -222,7 +225,7 @@ fn checkpoints(s: &mut Stage, mishap: Mishap) {
 impl Mishap {
     fn makes_a_new_cluster(self) -> bool {
         match self {
-            Restore | Salvage | Waiver => true,
+            Restore | Cut | Salvage | Waiver => true,
             ForcedSeal | Move | Backup | Fork | GiveUp | Rescue => false,
         }
     }
@@ -277,12 +280,17 @@ impl Mishap {
                 s.give_up(leader).unwrap().unwrap();
                 s.wait(secs(5));
             }
-            Restore | Salvage | Waiver => {
+            Restore | Cut | Salvage | Waiver => {
                 s.until("it is archived", |it| it.map().is_archived(parent));
                 s.wait(secs(1));
                 s.nodes().for_each(|node| s.cut_power(node));
-                s.nodes().filter(|_| self != Restore).for_each(|node| s.salvage(node).unwrap());
-                if self == Waiver { waive_tables(s, name, child) } else { s.restore_beside(3) }
+                let is_salvaged = matches!(self, Salvage | Waiver);
+                s.nodes().filter(|_| is_salvaged).for_each(|node| s.salvage(node).unwrap());
+                match self {
+                    Waiver => waive_tables(s, name, child),
+                    Restore => s.restore_beside_with(3, World::do_without_tails),
+                    _ => s.restore_beside(3),
+                }
             }
             GiveUp => {
                 s.allow_damage();

@@ -118,7 +118,8 @@ fn an_object_that_a_restore_has_left_outlasts_a_deletion_on_request_until_retent
             for other in s.copy_store().keys().chain(before.keys()).filter(|it| **it != name) {
                 s.replace_object(other, before.get(other).map(|it| it.to_vec()));
             }
-            restore(s);
+            s.restore_beside_with(3, World::do_without_tails);
+            s.write_through(0);
             expect_end(s, P1, 0);
             let (heir, offset) = next_place(s);
             s.rolled(heir);

@@ -319,7 +319,7 @@ fn a_restore_keeps_a_prefix_if_a_child_was_uploaded_before_a_parent_whose_holder
         s.assume(s.object_of(P1).is_none());
         s.nodes().for_each(|node| s.cut_power(node));
         s.set_store(Service::GOOD);
-        s.restore_beside(3);
+        s.restore_beside_with(3, World::do_without_tails);
         s.expect(Promise::Order, s.object_of(child).is_none(), "it follows a gap");
         s.review_restore(|_| false);
     });

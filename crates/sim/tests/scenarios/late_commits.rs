@@ -32,7 +32,7 @@ fn restore_after_a_late_commit(settings: &StreamSettings, loses_the_slot_first: 
         s.assume(!s.map().is_archived(child));
         s.nodes().for_each(|node| s.cut_power(node));
 
-        s.restore_beside(3);
+        s.restore_beside_with(3, World::do_without_tails);
         s.inherit_transactions();
         s.expect(Promise::Scenario, s.transactions_committed() == 1, "no reader is owed the commit");
         // Asked for in this way, it excuses no reader.

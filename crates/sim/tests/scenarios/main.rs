@@ -97,6 +97,7 @@ mod quiet_partitions;
 mod readers;
 mod receipts;
 mod relays;
+mod restored_cuts;
 mod restores;
 mod reused_offsets;
 mod salvage;

@@ -305,7 +305,7 @@ fn a_restore_that_has_only_one_of_two_slots_stops_every_reader_until_it_is_accep
         crate::object_store::until_released(s, kept);
         s.nodes().for_each(|node| s.kill(node));
 
-        s.restore_beside(3);
+        s.restore_beside_with(3, World::do_without_tails);
         s.inherit_transactions();
         s.add_committed_readers(SMALL_BUFFER_BYTES);
         s.all_readers_are_refused(2);
@@ -499,7 +499,10 @@ fn a_restore_goes_on_though_the_store_will_not_give_a_ledger() {
         s.until("it is archived", |it| it.map().is_archived(id));
         s.nodes().for_each(|node| s.cut_power(node));
         let name = s.object_of(id);
-        s.restore_beside_with(3, |new| new.fail_reads_of(name));
+        s.restore_beside_with(3, |new| {
+            new.do_without_tails();
+            new.fail_reads_of(name);
+        });
         let is_listed =
             s.restored().unwrap().losses.iter().any(|it| it.stream == World::TRANSACTIONS && it.from == 0);
         s.expect(Promise::Saved, is_listed, "its records may be undecided, and are not listed");

@@ -189,7 +189,7 @@ async fn list_damaged_objects(session: &Session, losses: &mut Vec<Loss>) -> Resu
 }
 
 fn for_scripts(
-    Restored { cluster, catalogued_at, salvaged_nodes, losses }: &Restored,
+    Restored { cluster, catalogued_at, salvaged_nodes, losses, is_whole_cut }: &Restored,
     has_read_all: bool,
 ) -> Value {
     let loss = |Loss { stream, range, from, since, .. }: &Loss| {
@@ -199,6 +199,7 @@ fn for_scripts(
     json!({
         "cluster": cluster.to_string(),
         "catalogued_at_ms": catalogued_at,
+        "is_whole_cut": is_whole_cut,
         "salvaged_nodes": salvaged_nodes,
         "has_read_all_objects": has_read_all,
         "lost": losses.iter().filter(|it| !it.has_majority).map(loss).collect::<Value>(),
@@ -207,13 +208,18 @@ fn for_scripts(
 }
 
 fn print_for_people(
-    Restored { cluster, catalogued_at, salvaged_nodes, losses }: &Restored,
+    Restored { cluster, catalogued_at, salvaged_nodes, losses, is_whole_cut }: &Restored,
     has_read_all: bool,
 ) -> Result<()> {
     let (at, salvaged) = (output::time(*catalogued_at), format!("{salvaged_nodes} salvaged folder(s)"));
     output::line(match (catalogued_at.0, salvaged_nodes) {
         (0, _) => format!("It is restored from {salvaged} of cluster {cluster}."),
-        (_, 0) => format!("It is restored from cluster {cluster}'s catalogue of {at}."),
+        _ if *is_whole_cut => format!(
+            "It is restored from cluster {cluster}'s cut of {at}. It has every record that was saved by then, and no transaction is torn."
+        ),
+        (_, 0) => format!(
+            "It is restored from cluster {cluster}'s catalogue of {at}. That is no whole cut, so earlier records may be lost too."
+        ),
         _ => format!("It is restored from cluster {cluster}'s catalogue of {at}, and from {salvaged}."),
     })?;
     output::line(

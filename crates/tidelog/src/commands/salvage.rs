@@ -1,9 +1,11 @@
 //! `tidelog salvage`
 
+use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
+use tidelog_server::{LostCounts, LostRecords};
 
 use crate::{output, units};
 
@@ -23,12 +25,66 @@ pub struct Args {
     /// The folders are from a backup or a snapshot, so they may lack saved records and count towards no majority
     #[arg(long)]
     restored: bool,
+    /// After a restore: upload nothing, and count the records that these folders have and the cluster with this store lacks
+    #[arg(long, value_name = "URL", value_parser = units::store_url, conflicts_with_all = ["object_store", "restored"])]
+    after: Option<String>,
+    /// Print those of this stream, as lines for `tidelog produce`
+    #[arg(long, value_name = "NAME", requires = "after", conflicts_with = "json")]
+    stream: Option<String>,
     /// Print JSON
     #[arg(long)]
     json: bool,
 }
 
-pub fn run(Args { dirs, object_store, restored, json }: Args) -> Result<()> {
+pub fn run(Args { dirs, object_store, restored, after, stream, json }: Args) -> Result<()> {
+    let Some(url) = after else { return upload(dirs, object_store, restored, json) };
+    let lost = tidelog_server::lost_records(&dirs, &url)?;
+    match stream {
+        Some(stream) => print_lost(&lost, &stream),
+        None => count_lost(&lost, json),
+    }
+}
+
+fn print_lost(lost: &LostRecords, stream: &str) -> Result<()> {
+    let names = output::list(lost.streams());
+    ensure!(
+        lost.streams().any(|it| it == stream),
+        "the folders know no stream `{stream}`: they have {names}"
+    );
+    let mut out = std::io::stdout().lock();
+    let LostCounts { in_transactions, incomplete, .. } = lost.read(stream, |lines| out.write_all(lines))?;
+    out.flush()?;
+    if in_transactions > 0 {
+        output::note(format_args!("{} of transactions left out.", output::count(in_transactions, "record")));
+    }
+    ensure!(
+        incomplete.is_empty(),
+        "all that these folders have is printed, but they lack some records of these partitions, so add other folders: {}",
+        output::list(incomplete)
+    );
+    Ok(())
+}
+
+fn count_lost(lost: &LostRecords, json: bool) -> Result<()> {
+    let count = |stream| lost.read(stream, |_| anyhow::Ok(())).map(|counts| (stream, counts));
+    let streams = lost.streams().map(count).collect::<Result<Vec<_>>>()?;
+    if json {
+        return streams.into_iter().try_for_each(|(stream, LostCounts { records, in_transactions, incomplete })| {
+            output::line(json!({
+                "stream": stream, "records": records, "in_transactions": in_transactions, "incomplete": incomplete,
+            }))
+        });
+    }
+    let row = |(stream, it): (_, LostCounts)| {
+        format!("{stream}\t{}\t{}\t{}", it.records, it.in_transactions, output::list(it.incomplete))
+    };
+    output::table(
+        "STREAM\tRECORDS\tIN TRANSACTIONS\tPARTITIONS THAT OTHER FOLDERS HAVE",
+        streams.into_iter().map(row),
+    )
+}
+
+fn upload(dirs: Vec<PathBuf>, object_store: Option<String>, restored: bool, json: bool) -> Result<()> {
     let mut lacks_room = false;
     for dir in dirs {
         let (url, report) = tidelog_server::salvage(&dir, object_store.as_deref(), restored)?;

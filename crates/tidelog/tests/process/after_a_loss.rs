@@ -27,6 +27,7 @@ fn with_a_jump() -> (TestCluster, TestCluster, PathBuf) {
     old.until_archived();
     old.tidelog("produce s").input(readings(3..5)).succeeds();
     old.kill(0).unwrap();
+    crate::object_store::spoil_tails(&store);
     let mut new = TestCluster::planned(1);
     new.up_with(&["--restore".into(), format!("file://{}", store.display())]).unwrap();
     new.tidelog("produce s").input(readings(5..6)).fails(1, "expected 3");

@@ -57,7 +57,9 @@ fn a_replaced_cluster_sends_its_clients_to_the_restored_one_until_it_is_reopened
     for number in 21..29 {
         old.tidelog(&format!("produce s {both}")).input(numbered(number)).succeeds();
     }
-    assert_eq!(new.read_numbers(None).0, Vec::from_iter((0..10).chain(20..29)));
+    // A cut may have had the old cluster's last two.
+    let numbers = new.read_numbers(None).0.into_iter().filter(|it| !(10..12).contains(it));
+    assert_eq!(Vec::from_iter(numbers), Vec::from_iter((0..10).chain(20..29)));
     let id = |cluster: &TestCluster, flags: &str| {
         cluster.tidelog(&format!("status --json {flags}")).json()["id"].clone()
     };

@@ -31,6 +31,7 @@ mod object_store;
 mod old_disks;
 mod outages;
 mod records;
+mod regions;
 mod scaling;
 mod security;
 mod settings;

@@ -17,6 +17,14 @@ pub fn archiving(nodes: usize, flags: &str) -> (TestCluster, PathBuf) {
     (cluster, store)
 }
 
+/// A restore then has only what is in objects, however lately the stopped cluster made a cut.
+pub fn spoil_tails(store: &std::path::Path) {
+    for tail in fs::read_dir(store.join("tails")).into_iter().flatten() {
+        let tail = tail.unwrap();
+        fs::write(tail.path(), vec![0; tail.metadata().unwrap().len() as usize]).unwrap();
+    }
+}
+
 /// A new cluster from `store`, and what the restore said.
 fn restored(store: &std::path::Path) -> (TestCluster, Value) {
     let mut cluster = TestCluster::planned(3);
@@ -352,11 +360,14 @@ fn a_restore_keeps_checkpoints_and_groups_and_fences_the_old_cluster() {
     });
 
     new.save_numbers(2000..2100);
-    let from = |first| Vec::from_iter((first..1000).chain(2000..2100));
-    assert_eq!(new.read_numbers(None).0, from(0));
+    let all = new.read_numbers(None).0;
+    // A cut may have had some of the last.
+    let in_the_cut = all.iter().copied().filter(|it| (1000..1100).contains(it));
+    let from = |first| Vec::from_iter((first..1000).chain(in_the_cut.clone()).chain(2000..2100));
+    assert_eq!(all, from(0));
     assert_eq!(new.read_numbers(Some(&early)).0, from(500));
-    assert_eq!(new.read_numbers(Some(&late)).0, from(1000));
-    assert_eq!(new.read_in_group(600), from(500));
+    assert_eq!(new.read_numbers(Some(&late)).0, Vec::from_iter(2000..2100));
+    assert_eq!(new.read_in_group(from(500).len()), from(500));
     new.expect_healthy();
 }
 

@@ -61,6 +61,7 @@ async fn only_a_consumer_that_has_missed_records_is_out_of_range_after_a_restore
     // These are lost, though a consumer may have read them.
     save(&old, 2);
     old.kill_all().unwrap();
+    crate::object_store::spoil_tails(&old.folder().join("store"));
     new.up_with(&["--restore".into(), url]).unwrap();
 
     // A child must know of the jump too.

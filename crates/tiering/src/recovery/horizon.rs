@@ -98,6 +98,12 @@ impl Horizon {
         })
     }
 
+    /// Whether this upload of the old cluster's was under way, and the restore took a salvaged object, which may be only its start.
+    pub fn has_passed_over(self, upload: Attempt, own: Attempt) -> bool {
+        let last = self.last_attempt.0;
+        upload.0 <= last && (last + JUMP / 4..last + JUMP).contains(&own.0)
+    }
+
     /// Whether the old cluster wrote this object later, for a partition that is unknown or `is_kept` still.
     pub fn is_before(self, (id, attempt): (PartitionId, Attempt), is_kept: bool) -> bool {
         let is_unknown = match self.unknown {

@@ -3,6 +3,8 @@
 //! | part | does |
 //! |---|---|
 //! | [`salvage`] | uploads what a stopped node holds |
+//! | [`cuts`] | chooses the cut that a restore goes on from |
+//! | [`replay`] | makes objects of that cut's logs, on each new node |
 //! | [`lost_objects`] | lists the records that a restored map has and the store lacks |
 //! | [`choice`] | notes what a restore did with the records after a gap |
 //! | [`horizon`] | keeps the sweep from objects that a restored map does not know |
@@ -12,11 +14,13 @@
 
 pub(crate) mod check;
 pub(crate) mod choice;
+pub(crate) mod cuts;
 mod horizon;
 mod keys;
 mod lost_objects;
 pub(crate) mod other_generations;
 pub(crate) mod outcomes;
+pub(crate) mod replay;
 pub mod salvage;
 mod undecided;
 

@@ -3,8 +3,9 @@
 //! Each folder is salvaged by itself, and nothing is decided here. The restore takes the newest of the nodes' maps,
 //! and [the best log](Map::restored) of each partition.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidelog_control::{Attempt, Folder, JUMP, Kinship, Map, Object};
 use tidelog_protocol::wire::{Commits, StagedCommit};
@@ -33,6 +34,19 @@ pub struct List {
     /// What its logs say of transactions.
     #[number(2)]
     pub untold: Untold,
+    /// Set if it is of no folder, but of some of a cut's logs.
+    #[number(3)]
+    pub cut: Option<Replayed>,
+}
+
+/// Which logs of which cut a new node has replayed.
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
+pub struct Replayed {
+    /// The number of its catalogue, and how that begins.
+    pub(crate) catalogue: u64,
+    pub(crate) heading: Vec<u8>,
+    /// Those of which it has had every piece.
+    pub(crate) complete: BTreeSet<PartitionId>,
 }
 
 /// By coordinator shard.
@@ -219,12 +233,12 @@ pub(crate) fn folders_for(map: &Map, lists: &[List]) -> Vec<Folder> {
 
 /// All that has been salvaged of a cluster.
 pub async fn lists(bucket: &dyn Bucket, cluster: ClusterId) -> Result<Vec<List>, Error> {
-    let mut lists = Vec::new();
-    for name in
-        retried(|| bucket.list_all(SALVAGE)).await?.iter().filter_map(|name| Name::parse_finished(name))
-    {
-        if matches!(name, Name::Salvage(of, ..) if of == cluster) {
-            lists.push(retried(|| read(bucket, name)).await?);
+    let (names, mut lists) = (retried(|| bucket.list_all(SALVAGE)).await?, Vec::new());
+    let names = names.iter().filter_map(|name| Name::parse_finished(name));
+    let ours = Vec::from_iter(names.filter(|name| matches!(name, Name::Salvage(of, ..) if *of == cluster)));
+    for batch in ours.chunks(crate::sizes::AT_ONCE) {
+        for list in join_all(batch.iter().map(|name| retried(|| read(bucket, *name)))).await {
+            lists.push(list?);
         }
     }
     Ok(lists)

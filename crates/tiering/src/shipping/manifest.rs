@@ -87,6 +87,11 @@ impl Manifest {
         self.logs.iter().map(|(id, log)| (*id, log.end))
     }
 
+    /// What a log's pieces take up.
+    pub(crate) fn bytes_of(&self, id: PartitionId) -> u64 {
+        self.logs.get(&id).map_or(0, |log| log.bytes)
+    }
+
     /// The objects that its logs need.
     pub fn objects(&self) -> impl Iterator<Item = TailId> {
         let in_folios = self.folios.iter().flat_map(|it| it.tails.iter().copied().chain([it.id]));

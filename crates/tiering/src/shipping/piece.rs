@@ -4,15 +4,18 @@
 //! the size of the entries: 4 | a postcard list of entries, as the log has them | CRC-32C of that list: 4
 //! ```
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{Digest, PartitionId, codec};
 use tidelog_storage::Entry;
 
 use super::TailId;
 use crate::bucket::retried;
+use crate::sizes::AT_ONCE;
 use crate::{Bucket, Error, Name};
 
 const WORD_BYTES: usize = size_of::<u32>();
@@ -36,6 +39,31 @@ impl Piece {
         let is_right = |entries: &Vec<Entry>| entries.iter().map(|it| it.index).eq(self.indexes.clone());
         unframe(&bytes).filter(is_right).ok_or(name.damaged())
     }
+}
+
+/// A log from its first entry on, as far as these pieces lead without a gap. They must be in the order of their first indexes.
+pub(crate) async fn read_log(bucket: &dyn Bucket, pieces: &[(TailId, Piece)]) -> Result<Vec<Entry>, Error> {
+    // One slow request holds up only the few that follow it in its own lane.
+    let lane = async |lane: usize| {
+        let mut read = Vec::new();
+        for (place, (tail, piece)) in pieces.iter().enumerate().skip(lane).step_by(AT_ONCE) {
+            match piece.read(bucket, *tail).await {
+                Err(error) if error.bad_object().is_some() => {
+                    tracing::warn!(%error, "a cut lacks a piece of a log")
+                }
+                entries => read.push((place, entries?)),
+            }
+        }
+        Ok(read)
+    };
+    let lanes = join_all((0..AT_ONCE).map(lane)).await.into_iter().collect::<Result<Vec<_>, Error>>()?;
+    let mut log = Vec::<Entry>::new();
+    for entry in BTreeMap::from_iter(lanes.into_iter().flatten()).into_values().flatten() {
+        if entry.index == log.len() as u64 + 1 {
+            log.push(entry);
+        }
+    }
+    Ok(log)
 }
 
 pub(super) fn frame(entries: &[Entry]) -> Bytes {

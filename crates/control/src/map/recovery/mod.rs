@@ -32,7 +32,7 @@ pub(super) use forebears::Drill;
 pub(super) use heirs::Heirs;
 pub use history::{Branch, Cause, History, Kinship, Point};
 pub(super) use restore::RestoredFrom;
-pub use restore::{Inheritance, JUMP};
+pub use restore::{Inheritance, JUMP, Source};
 pub use salvage::{Folder, Salvaged};
 pub use tails::leads_to;
 pub(crate) use tails::meet_every_majority;

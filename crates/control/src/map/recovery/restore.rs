@@ -19,7 +19,7 @@ use tidelog_protocol::{Ending, Intent, Member, NodeId, Numbered, PartitionId, Ti
 use super::salvage::{Completeness, Folder, Salvage, Salvaged};
 use crate::Applied;
 use crate::map::reshard::participants;
-use crate::map::{Disruption, Entry, Fate, Map, Object, Standing};
+use crate::map::{Disruption, Entry, Fate, Map, Object, Place, Standing};
 
 /// More than a cluster uses of any of those in years.
 pub const JUMP: u64 = 1 << 40;
@@ -45,6 +45,18 @@ fn stored_start(entry: &Entry, logs: &[&Salvaged]) -> Option<(Ending, Object)> {
     starts.max_by_key(|(ending, _)| ending.offset)
 }
 
+/// What a restore has the records from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Source {
+    /// The archive, and perhaps parts of the shipped logs.
+    #[default]
+    Store,
+    /// The archive, and all the logs of a whole cut.
+    WholeCut,
+    /// Nodes' folders too.
+    Folders,
+}
+
 /// A map that has been restored: its last partition and attempt, and the children of the reshards that were rolled back.
 pub type RestoredFrom = (PartitionId, crate::map::Attempt, Vec<PartitionId>);
 
@@ -53,12 +65,19 @@ impl Map {
     pub fn restored(
         mut self,
         bootstrap: &Bootstrap,
-        (commits, folders): (Commits, &[Folder]),
+        (commits, folders, source): (Commits, &[Folder], Source),
         at: Timestamp,
         RestoreOptions { purpose, after_gaps }: RestoreOptions,
     ) -> (Self, Vec<Loss>) {
         let applied = &mut Applied::default();
         let (salvage, intents) = (Salvage::new(&self, folders), self.intents().cloned().collect::<Vec<_>>());
+        let (of_the_cluster, of_an_heir): (_, fn(Place) -> Disruption) = match source {
+            Source::WholeCut if self.has_every_sealed_partition(&salvage) => {
+                (Disruption::ClusterRestoredFromACut, Disruption::RestoreFromACut)
+            }
+            Source::WholeCut | Source::Store => (Disruption::ClusterRestored, Disruption::Restore),
+            Source::Folders => (Disruption::ClusterRestored, Disruption::Salvage),
+        };
         for intent in &intents {
             let best = participants(intent).filter_map(|id| salvage.logs(id).pop());
             self.settle(intent, &best.map(|it| it.remains).collect::<Vec<_>>(), at, applied);
@@ -73,7 +92,7 @@ impl Map {
         self.forget_the_old_cluster(bootstrap, purpose);
         // Only now has it the new cluster's version.
         if self.has_safeguards() {
-            self.note_discontinuity(Disruption::ClusterRestored, Fate::InDoubt, at);
+            self.note_discontinuity(of_the_cluster, Fate::InDoubt, at);
         }
         gaps.into_iter().for_each(|id| self.note_gap(id, Disruption::GiveUp));
         self.inheritance =
@@ -99,8 +118,7 @@ impl Map {
         let after_older_losses: Vec<_> = open.filter(|it| self.inherits_a_loss(it)).map(|it| it.id).collect();
         self.heirs.lossless = self.all_open().filter(is_lossless).map(|it| it.partition.id).collect();
         let heirs: Vec<_> = self.all_open().map(|it| it.partition.id).collect();
-        let cause = if folders.is_empty() { Disruption::Restore } else { Disruption::Salvage };
-        heirs.into_iter().for_each(|heir| self.note_heir(heir, cause));
+        heirs.into_iter().for_each(|heir| self.note_heir(heir, of_an_heir));
         // Those losses have been noted.
         self.heirs.lossless.retain(|heir| !after_older_losses.contains(heir));
         self.archive.unarchived.clear();
@@ -111,6 +129,21 @@ impl Map {
             *rolled_back = dropped;
         }
         (self, losses)
+    }
+
+    /// A cut has no log of one that was uploaded, and the store may have lost that object.
+    fn has_every_sealed_partition(&self, salvage: &Salvage<'_>) -> bool {
+        let has_records =
+            |it: &&Entry| it.partition.ending.is_some_and(|end| end.offset > it.partition.start);
+        let mut unarchived =
+            self.partitions.values().map(Box::as_ref).filter(|it| !it.is_archived).filter(has_records);
+        unarchived.all(|it| stored(it, &salvage.logs(it.partition.id)).is_some())
+    }
+
+    /// Whether the latest discontinuity is a restore that has kept all that the cluster had at one instant.
+    pub fn is_restored_from_a_whole_cut(&self) -> bool {
+        let last = self.discontinuities().next_back().map(|it| &it.cause);
+        matches!(last, Some(Disruption::ClusterRestoredFromACut | Disruption::RestoreFromACut(_)))
     }
 
     /// How many more records each stream has than in another restore of the same map, if it has any.

@@ -37,6 +37,7 @@ fn map() -> Map {
 /// Each folder of three voters is intact or not, and has such a log of every shard.
 fn restore(catalogued: &Commits, silent: &[u32], folders: &[(bool, Unfinished)], mut map: Map) -> Commits {
     let list = |(node, (is_intact, log)): (u64, (bool, Unfinished))| List {
+        cut: None,
         map: map.clone(),
         folder: Folder {
             node: NodeId(node),

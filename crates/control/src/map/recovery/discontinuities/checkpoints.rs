@@ -20,7 +20,12 @@ pub(in crate::map) struct Checkpoints {
 impl Checkpoints {
     pub(super) fn on_discontinuity(&mut self, it: &Discontinuity) {
         match &it.cause {
-            ForcedSeal(place) | Move(place) | Restore(place) | Salvage(place) | Waiver(place) => {
+            ForcedSeal(place)
+            | Move(place)
+            | Restore(place)
+            | RestoreFromACut(place)
+            | Salvage(place)
+            | Waiver(place) => {
                 self.with_lossy_jumps.extend((it.records != Fate::Intact).then_some(place.stream));
             }
             GiveUp(place) | Rescue(place) => {
@@ -29,7 +34,12 @@ impl Checkpoints {
             // That release had no compaction, so nothing of its has been emptied.
             UnguardedSeal(_) => {}
             // Each partition that may have gone back is then sealed, and has an entry of its own.
-            ClusterRestored | ClusterWentBack | ClusterForked | ClusterMoved | ClusterMovedUndated => {}
+            ClusterRestored
+            | ClusterRestoredFromACut
+            | ClusterWentBack
+            | ClusterForked
+            | ClusterMoved
+            | ClusterMovedUndated => {}
         }
     }
 

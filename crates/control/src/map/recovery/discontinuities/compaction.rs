@@ -19,7 +19,12 @@ pub(in crate::map) struct Compaction {
 impl Compaction {
     pub(super) fn on_discontinuity(&mut self, it: &Discontinuity) {
         match &it.cause {
-            ForcedSeal(place) | Move(place) | Restore(place) | Salvage(place) | Waiver(place) => {
+            ForcedSeal(place)
+            | Move(place)
+            | Restore(place)
+            | RestoreFromACut(place)
+            | Salvage(place)
+            | Waiver(place) => {
                 if it.records != Fate::Intact {
                     self.markers_lost_below
                         .entry(place.stream)
@@ -36,7 +41,12 @@ impl Compaction {
             // That release had no transactions.
             UnguardedSeal(_) => {}
             // A coordinator that has lost a transaction aborts it, which writes its markers.
-            ClusterRestored | ClusterWentBack | ClusterForked | ClusterMoved | ClusterMovedUndated => {}
+            ClusterRestored
+            | ClusterRestoredFromACut
+            | ClusterWentBack
+            | ClusterForked
+            | ClusterMoved
+            | ClusterMovedUndated => {}
         }
     }
 

@@ -19,14 +19,16 @@ pub(in crate::map) struct Groups {
 impl Groups {
     pub(super) fn on_discontinuity(&mut self, it: &Discontinuity) {
         match &it.cause {
-            ClusterRestored | ClusterWentBack => (self.lost_at, self.doubted_by) = (Some(it.at), it.number),
+            ClusterRestored | ClusterRestoredFromACut | ClusterWentBack => {
+                (self.lost_at, self.doubted_by) = (Some(it.at), it.number)
+            }
             // No operator has agreed to a loss, so it only renews the doubt of an earlier one.
             ClusterForked => (self.lost_at, self.doubted_by) = (self.lost_at.and(Some(it.at)), it.number),
             ClusterMovedUndated => self.lost_at = self.lost_at.and(Some(it.at)),
             ClusterMoved => {}
             // A commit stays valid, since no offset is used twice.
-            ForcedSeal(_) | Move(_) | Restore(_) | Salvage(_) | Waiver(_) | GiveUp(_) | Rescue(_)
-            | UnguardedSeal(_) => {}
+            ForcedSeal(_) | Move(_) | Restore(_) | RestoreFromACut(_) | Salvage(_) | Waiver(_)
+            | GiveUp(_) | Rescue(_) | UnguardedSeal(_) => {}
         }
     }
 }

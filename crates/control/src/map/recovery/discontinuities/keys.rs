@@ -21,7 +21,12 @@ pub(in crate::map) struct Keys {
 impl Keys {
     pub(super) fn on_discontinuity(&mut self, it: &Discontinuity) {
         match &it.cause {
-            ForcedSeal(place) | Move(place) | Restore(place) | Salvage(place) | Waiver(place) => {
+            ForcedSeal(place)
+            | Move(place)
+            | Restore(place)
+            | RestoreFromACut(place)
+            | Salvage(place)
+            | Waiver(place) => {
                 if it.records != Fate::Intact {
                     self.undercounted.entry(place.stream).or_default().set(place.hashes, true);
                     let epoch = self.claims_lost_in.entry(place.stream).or_default();
@@ -37,7 +42,12 @@ impl Keys {
             // Its successor began with no keys, and took any number as a key's first.
             UnguardedSeal(_) => {}
             // Each partition that may have gone back is then sealed, and has an entry of its own.
-            ClusterRestored | ClusterWentBack | ClusterForked | ClusterMoved | ClusterMovedUndated => {}
+            ClusterRestored
+            | ClusterRestoredFromACut
+            | ClusterWentBack
+            | ClusterForked
+            | ClusterMoved
+            | ClusterMovedUndated => {}
         }
     }
 

@@ -84,6 +84,10 @@ pub enum Disruption {
     ClusterMoved,
     /// The same before cluster version 5, which made an earlier loss look recent.
     ClusterMovedUndated,
+    /// A restore from a whole cut has opened an heir.
+    RestoreFromACut(Place),
+    /// The cluster was restored with all that it had at one instant. Each of its heirs has an entry too.
+    ClusterRestoredFromACut,
 }
 
 /// What has become of the records at a [`Discontinuity`].
@@ -132,12 +136,14 @@ impl Disruption {
             Self::ForcedSeal(place)
             | Self::Move(place)
             | Self::Restore(place)
+            | Self::RestoreFromACut(place)
             | Self::Salvage(place)
             | Self::Waiver(place)
             | Self::GiveUp(place)
             | Self::Rescue(place)
             | Self::UnguardedSeal(place) => Some(place),
             Self::ClusterRestored
+            | Self::ClusterRestoredFromACut
             | Self::ClusterWentBack
             | Self::ClusterForked
             | Self::ClusterMoved

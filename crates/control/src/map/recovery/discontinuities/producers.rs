@@ -21,7 +21,7 @@ pub(in crate::map) struct Producers {
 impl Producers {
     pub(super) fn on_discontinuity(&mut self, it: &Discontinuity) {
         match &it.cause {
-            ForcedSeal(place) | Move(place) | Restore(place) | Salvage(place) => {
+            ForcedSeal(place) | Move(place) | Restore(place) | RestoreFromACut(place) | Salvage(place) => {
                 self.forget_rows(it, place);
                 self.doubt_retries(it, place);
             }
@@ -33,7 +33,12 @@ impl Producers {
                 self.cut_through.entry(place.stream).or_default().raise(place.hashes, place.partition.0);
             }
             // The ids jump with the map's other counters.
-            ClusterRestored | ClusterWentBack | ClusterForked | ClusterMoved | ClusterMovedUndated => {}
+            ClusterRestored
+            | ClusterRestoredFromACut
+            | ClusterWentBack
+            | ClusterForked
+            | ClusterMoved
+            | ClusterMovedUndated => {}
         }
     }
 

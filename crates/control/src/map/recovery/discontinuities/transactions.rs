@@ -41,6 +41,8 @@ impl Transactions {
             }
             // Any records that are in doubt are an earlier loss's, which an operator may have accepted.
             Move(place) | UnguardedSeal(place) => self.last_heir = place.partition.max(self.last_heir),
+            // A cut has all of a committed transaction or no decision on it, and then the coordinator aborts what there is.
+            RestoreFromACut(place) => self.last_heir = place.partition.max(self.last_heir),
             Waiver(place) => self.tear(it, place),
             GiveUp(place) | Rescue(place) => {
                 self.tear(it, place);
@@ -52,7 +54,7 @@ impl Transactions {
             ClusterRestored | ClusterWentBack | ClusterForked => {
                 (self.all_torn_by, self.fence) = (it.number, it.fence.max(self.fence));
             }
-            ClusterMoved | ClusterMovedUndated => {}
+            ClusterRestoredFromACut | ClusterMoved | ClusterMovedUndated => {}
         }
     }
 

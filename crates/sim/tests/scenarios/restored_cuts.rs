@@ -1,0 +1,279 @@
+//! Restores from cuts. The review of each checks that it has every record, and every commit, from before the cut's instant.
+
+use tidelog_protocol::wire::{self, AdminChange};
+use tidelog_protocol::{PartitionId, StreamSettings};
+use tidelog_sim::{Service, Transacting};
+use tidelog_tiering::Name;
+
+use crate::heirs::{expect_outcome, numbered};
+use crate::script::*;
+use crate::shipping::{FAR, JOB, requests_for_marks, shipping, until_cut};
+
+fn lose_the_region(s: &mut Stage) {
+    s.nodes().for_each(|node| s.cut_power(node));
+    s.wait(secs(1));
+}
+
+#[track_caller]
+fn restore(s: &mut Stage, is_whole: bool) {
+    s.restore_beside(3);
+    let said = s.restored().unwrap().is_whole_cut;
+    s.expect(Promise::Saved, said == is_whole, format_args!("it says that its cut is whole: {said}"));
+}
+
+/// The objects of the newest cut's logs, the oldest first.
+fn tails(world: &World) -> Vec<String> {
+    world.newest_catalogue().unwrap().manifest.objects().map(|id| Name::Tail(id).to_string()).collect()
+}
+
+fn begin_transactions(s: &mut Stage) -> PartitionId {
+    s.create_transactions_topic((4, 2), StreamSettings::default()).unwrap();
+    ["a", "b", "c"].into_iter().for_each(|id| _ = s.add_transactor(Transacting { id, ..JOB }));
+    s.until("some have committed", |it| it.transactions_committed() > 5);
+    let topic = s.map().stream_named(World::TRANSACTIONS).unwrap().id;
+    s.map().open_partitions(topic).next().unwrap().id
+}
+
+/// No operator says a word, and each reader must get to the end with all of a transaction or none.
+fn expect_whole_transactions(s: &mut Stage) {
+    s.inherit_transactions();
+    s.add_committed_readers(1 << 20);
+    let before = s.transactions_committed();
+    s.expect(Promise::Saved, before > 0, "no transaction is owed");
+    s.add_transactor(Transacting { id: "later", ..JOB });
+    s.until("a transaction commits", |it| it.transactions_committed() > before + 2);
+    s.expect(Promise::Saved, s.map().torn_topics().next().is_none(), "a topic is torn");
+    s.finish_topic_clients().unwrap();
+}
+
+#[test]
+fn a_restore_has_what_open_partitions_had_by_the_cut() {
+    for (name, service) in [("near", Service::GOOD), ("far", FAR)] {
+        shipping(3, 4).losing_records().variant(format!("a {name} store")).play(|s| {
+            s.set_store(service);
+            (0..20).for_each(|_| s.save_everywhere());
+            until_cut(s);
+            lose_the_region(s);
+            restore(s, true);
+            s.review_restore(|_| true);
+        });
+    }
+}
+
+#[test]
+fn a_sender_that_sends_its_last_records_again_has_each_stored_once() {
+    shipping(3, 1).losing_records().play(|s| {
+        (1..=2).for_each(|number| _ = s.save(numbered(1, number)));
+        until_cut(s);
+        s.set_store(Service::DOWN);
+        s.save(numbered(1, 3));
+        lose_the_region(s);
+        s.set_store(Service::GOOD);
+        restore(s, true);
+        s.write_through(0);
+        expect_outcome(s, numbered(1, 2), "repeat");
+        expect_outcome(s, numbered(1, 3), "stored");
+    });
+}
+
+#[test]
+fn a_region_is_lost_at_every_step_of_a_merge() {
+    for pause in 0..12 {
+        shipping(5, 2).losing_records().on_busy_nodes().variant(format!("after {pause} steps")).play(|s| {
+            s.start_traffic();
+            until_cut(s);
+            s.merge(P1, P2);
+            s.wait(ms(6 * pause));
+            lose_the_region(s);
+            restore(s, true);
+            s.review_restore(|_| false);
+        });
+    }
+}
+
+#[test]
+fn a_restore_keeps_the_records_of_a_child_that_the_cuts_map_has_only_reserved() {
+    shipping(7, 2).losing_records().play(|s| {
+        s.assume_apart(P1, METADATA);
+        s.start_traffic();
+        s.hold(outcomes());
+        let merge = s.merge(P1, P2);
+        s.reach(&merge, Step::Sealed);
+        s.save_everywhere();
+        until_cut(s);
+        s.assume(s.map().intent(merge.0.id).is_some());
+        lose_the_region(s);
+        restore(s, true);
+        let has_it = s.map().object(merge.child()).is_some();
+        s.expect(Promise::Saved, has_it, "the child's records are left out");
+        s.review_restore(|_| false);
+    });
+}
+
+#[test]
+fn no_transaction_is_torn_though_the_logs_went_on_past_the_cuts_instant() {
+    let scenario = shipping(5, 1).losing_records().on_seeds(8);
+    scenario.reaches("sim: a cut's log went on past what the cut knew").play(|s| {
+        let open = begin_transactions(s);
+        s.change(AdminChange::Reshard(World::TRANSACTIONS.into(), wire::Reshard::Roll(open)));
+        s.wait(secs(1));
+        let asked = s.hold(requests_for_marks());
+        s.wait(ms(200));
+        let last = s.last_catalogue();
+        s.release(asked);
+        s.until("the cut is written", |it| it.last_catalogue() > last);
+        lose_the_region(s);
+        restore(s, true);
+        expect_whole_transactions(s);
+    });
+}
+
+#[test]
+fn a_restore_from_a_ragged_cut_has_the_other_logs_and_tears_topics() {
+    shipping(7, 4).losing_records().reaches("sim: a ragged cut was checked").play(|s| {
+        begin_transactions(s);
+        s.save_everywhere();
+        until_cut(s);
+        s.hold(raft(P1));
+        s.save(s.van_in(P2));
+        s.until("a cut is ragged", |it| it.newest_catalogue().unwrap().manifest.behind.contains(&P1));
+        lose_the_region(s);
+        restore(s, false);
+        s.expect(Promise::Saved, s.map().torn_topics().next().is_some(), "no topic is torn");
+        s.review_restore(|_| true);
+    });
+}
+
+/// As in a replica of the bucket, which gets objects in any order.
+#[test]
+fn a_restore_skips_a_cut_whose_tails_are_missing() {
+    shipping(3, 2).losing_records().reaches("a restore skipped a cut whose tails were missing").play(|s| {
+        begin_transactions(s);
+        s.start_traffic();
+        until_cut(s);
+        s.wait(ms(300));
+        lose_the_region(s);
+        s.allow_damage();
+        let newest = tails(s).pop().unwrap();
+        s.replace_object(&newest, None);
+        restore(s, true);
+        expect_whole_transactions(s);
+        s.review_restore(|_| false);
+    });
+}
+
+#[test]
+fn a_log_ends_before_a_tail_that_is_missing_or_damaged_and_the_restore_says_so() {
+    for is_missing in [true, false] {
+        shipping(3, 1).losing_records().variant(format!("it is missing: {is_missing}")).play(|s| {
+            for _ in 0..30 {
+                s.save(Van(1));
+                s.wait(ms(100));
+            }
+            until_cut(s);
+            lose_the_region(s);
+            s.allow_damage();
+            let name = tails(s)[3].clone();
+            let bytes = s.replace_object(&name, None);
+            s.replace_object(&name, (!is_missing).then(|| vec![7; bytes.len()]));
+            restore(s, false);
+            let from = s.restored().unwrap().losses[0].from;
+            s.expect(Promise::Saved, (1..30).contains(&from), format_args!("it has lost all from {from}"));
+            s.review_restore(|_| false);
+        });
+    }
+}
+
+/// After an outage its log is left to its upload.
+#[test]
+fn a_cut_is_not_whole_without_the_object_of_a_sealed_partition() {
+    shipping(3, 1).losing_records().play(|s| {
+        let open = s.create_transactions_topic((1, 1), StreamSettings::default()).unwrap()[0];
+        s.set_store(Service::DOWN);
+        let job = s.add_transactor(JOB);
+        s.until("some have committed", |it| it.transactions_committed() > 2);
+        s.pause(job);
+        s.administer(AdminChange::Reshard(World::TRANSACTIONS.into(), wire::Reshard::Roll(open)));
+        s.wait(secs(70));
+        s.set_store(Service::GOOD);
+        let has_it = |it: &World| it.newest_catalogue().unwrap().map().unwrap().object(open).is_some();
+        let is_named = s.comes_true(secs(70), has_it);
+        s.expect(Promise::Recovery, is_named, "no cut names its object");
+        s.nodes().for_each(|node| s.cut_power(node));
+        let cut = s.newest_catalogue().unwrap();
+        let is_staged =
+            cut.is_whole() && !cut.map().unwrap().is_archived(open) && cut.manifest.end(open).is_none();
+        s.expect(Promise::Scenario, is_staged, "the cut is ragged, or has its log");
+        s.allow_damage();
+        let name = s.object_of(open).unwrap();
+        s.replace_object(&name, None);
+        s.restore_beside_with(3, World::accept_gaps);
+        let is_told = !s.restored().unwrap().is_whole_cut && s.map().torn_topics().next().is_some();
+        s.expect(Promise::Saved, is_told, "it says that no transaction is torn");
+    });
+}
+
+#[test]
+fn a_restore_beside_a_cluster_that_goes_on_shipping_has_all_that_was_cut_before() {
+    shipping(3, 2).losing_records().with_nodes(|it| it.control.ship_every = secs(1)).play(|s| {
+        s.start_traffic();
+        s.wait(secs(3));
+        until_cut(s);
+        s.restore_beside(3);
+        let is_kept = s.restored().unwrap().losses.iter().all(|it| it.from > 0);
+        s.expect(Promise::Saved, is_kept, "it has nothing of the logs");
+        s.review_restore(|_| false);
+    });
+}
+
+#[test]
+fn one_salvaged_folder_adds_to_the_cut() {
+    shipping(7, 4).losing_records().play(|s| {
+        s.save_everywhere();
+        until_cut(s);
+        s.set_store(Service::DOWN);
+        s.save_everywhere();
+        let node = s.leader(P1);
+        s.wait(ms(500));
+        lose_the_region(s);
+        s.set_store(Service::GOOD);
+        s.salvage(node).unwrap();
+        restore(s, false);
+        let is_kept = s.restored().unwrap().losses.iter().all(|it| it.from > 0);
+        s.expect(Promise::Saved, is_kept, "the cut's logs are left out");
+        s.review_restore(|id| id == P1);
+    });
+}
+
+#[test]
+fn an_upload_that_no_cut_names_outlasts_a_restore_that_has_only_its_start() {
+    shipping(3, 1).losing_records().play(|s| {
+        s.save(Van(1));
+        until_cut(s);
+        let first = tails(s);
+        s.hold_store_requests("data/", secs(3));
+        s.save(Van(1));
+        s.rolled(P1);
+        s.until("it is uploaded", |it| !it.objects_in("data/").is_empty());
+        lose_the_region(s);
+        s.set_store(Service::GOOD);
+        s.allow_damage();
+        let upload = s.objects_in("data/").remove(0);
+        for name in tails(s).iter().filter(|it| !first.contains(it)) {
+            let bytes = s.replace_object(name, None);
+            s.replace_object(name, Some(vec![7; bytes.len()]));
+        }
+        restore(s, false);
+        s.expect(
+            Promise::Scenario,
+            s.object_of(P1).is_some_and(|it| it != upload),
+            "it has not kept a start",
+        );
+        s.wait(secs(30));
+        s.expect(
+            Promise::Saved,
+            s.objects_in("data/").contains(&upload),
+            "the last copy of a record is deleted",
+        );
+    });
+}
