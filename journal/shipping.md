@@ -49,6 +49,7 @@ At the peak, 256 logs gain a piece each second for ten minutes. That is 150,000 
 
 Blanking a deleted stream's pieces in place would pass every shared tail through one node, and a late write could bring them back. A tail for each stream would cost a thousand streams 2,400 PUTs a second.
 Instead the *other* logs in those tails are shipped again from their starts, two tails at a time, while cuts go on. The same step frees tails that a quiet log pins, once they are four times what is needed, so it adds at most a third to the traffic.
+Retention does not start that step, since a stream that expires all the time would have its neighbours shipped again all the time. It needs a bound on how often.
 
 ## A tail that is slower than a cut
 
