@@ -16,7 +16,7 @@ from urllib.parse import urlencode
 
 import pytest
 import yaml
-from nodes import Nodes
+from nodes import Nodes, SecuredNodes
 from test_metrics import TOP, eventually
 
 from cluster import PROGRAM
@@ -109,10 +109,21 @@ def test_the_manifests_pods_form_a_cluster_and_one_can_be_replaced(tmp_path: Pat
 
 
 @pytest.mark.skipif(not shutil.which("prometheus"), reason="Grafana's queries need prometheus")
-def test_every_query_of_the_grafana_dashboard_has_an_answer(nodes: Nodes, name: str, tmp_path: Path) -> None:
-    nodes.tidelog("stream", "create", name)
-    nodes.tidelog("group", "reset", name, "billing", "--from", "earliest")
-    job = {"job_name": "tidelog", "static_configs": [{"targets": [node["http"] for node in nodes.nodes]}]}
+def test_every_query_of_the_grafana_dashboard_has_an_answer(
+    secured: SecuredNodes, name: str, tmp_path: Path
+) -> None:
+    secured.tidelog("stream", "create", name)
+    secured.tidelog("group", "reset", name, "billing", "--from", "earliest")
+    secured.issue("fleet", "--produce", name, "--consume", name)
+    fleet = ["--credentials", secured.secrets / "fleet.toml"]
+    username, password = secured.issue("grafana", "--monitor")
+    job = {
+        "job_name": "tidelog",
+        "scheme": "https",
+        "tls_config": {"ca_file": secured.authority},
+        "basic_auth": {"username": username, "password": password},
+        "static_configs": [{"targets": [node["http"] for node in secured.nodes]}],
+    }
     settings = {"global": {"scrape_interval": "1s"}, "scrape_configs": [job]}
     (tmp_path / "prometheus.yml").write_text(json.dumps(settings))
     address = f"127.0.0.1:{free_ports(1)[0]}"
@@ -134,5 +145,6 @@ def test_every_query_of_the_grafana_dashboard_has_an_answer(nodes: Nodes, name: 
         deadline = time.monotonic() + 90
         while unanswered := [query for query in unanswered if not is_answered(query)]:
             assert time.monotonic() < deadline, unanswered
-            nodes.produce(name, [("van-7", "reading")])
+            secured.tidelog("produce", name, *fleet, input="van-7 reading\n")
+            secured.tidelog("consume", name, "--until-end", *fleet)
             time.sleep(0.5)
