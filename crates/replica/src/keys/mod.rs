@@ -9,7 +9,6 @@ mod bucket;
 mod buckets;
 mod delivery;
 mod handover;
-mod legacy;
 mod row;
 mod rows;
 mod rule;

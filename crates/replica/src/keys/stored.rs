@@ -8,6 +8,8 @@
 //!
 //! The clock is kept since, after an expiry, no row shows it, and every replica must stamp alike.
 
+mod legacy;
+
 use std::fmt;
 
 use bytes::Bytes;
@@ -15,8 +17,8 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidelog_protocol::KeyHash;
 
+use super::KeyTable;
 use super::rows::Rows;
-use super::{KeyTable, legacy};
 
 /// No row is as short as these.
 const BUCKETS_FOLLOW: &[u8] = &[2];

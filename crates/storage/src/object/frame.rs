@@ -1,5 +1,7 @@
 //! A frame of an object: records that are neighbours by hash, which can be checked and unpacked alone.
 
+mod legacy;
+
 use serde::{Deserialize, Serialize};
 use tidelog_block::MAX_FRAME_BYTES;
 use tidelog_protocol::codec::Malformed;
@@ -8,7 +10,6 @@ use tidelog_protocol::{
 };
 
 use super::columns::{Columns, Form, Writer};
-use super::legacy;
 use super::rows::Rows;
 use crate::piece;
 use crate::run::{Place, Run};
@@ -170,4 +171,9 @@ impl Frame {
         self.check(stored)?;
         legacy::unpack(base, stored, self.unpacked_bytes as usize, run)
     }
+}
+
+/// Whether these bytes begin as the index of a chunk of legacy frames does.
+pub fn is_legacy_index(bytes: &[u8]) -> bool {
+    bytes.starts_with(&legacy::MARK)
 }

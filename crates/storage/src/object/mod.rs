@@ -10,7 +10,6 @@ mod columns;
 mod export;
 mod frame;
 mod layout;
-mod legacy;
 mod old;
 mod packed;
 mod rows;

@@ -16,7 +16,6 @@ use tidelog_protocol::{HashFunction, HashRange, KeyHash, Offset, PartitionId, Pa
 
 use super::columns::Form;
 use super::frame::{Base, Frame, Packer};
-use super::legacy;
 use super::rows::Rows;
 use crate::piece::{self, CHECKSUM_BYTES};
 use crate::region::Chunk;
@@ -150,7 +149,7 @@ pub fn unpack(partition: PartitionId, chunk: &Chunk, bytes: &[u8]) -> Option<Res
 impl PackedIndex {
     /// The intact index that `bytes` begin with, and its size.
     pub fn at(bytes: &[u8], seed: u64) -> Option<(Self, usize)> {
-        let mut rest = Some(bytes).filter(|it| it.starts_with(&MARK) || it.starts_with(&legacy::MARK))?;
+        let mut rest = Some(bytes).filter(|it| it.starts_with(&MARK) || super::frame::is_legacy_index(it))?;
         let index: Self = codec::take(&mut rest).ok()?;
         let size = bytes.len() - rest.len() + CHECKSUM_BYTES;
         piece::open(bytes.get(..size)?, seed).ok()?;

@@ -12,8 +12,8 @@
 use bytes::Buf;
 use tidelog_protocol::FastSet;
 
-use super::rows::Rows;
-use super::{Row, Span};
+use crate::keys::rows::Rows;
+use crate::keys::{Row, Span};
 
 /// A row's *place* is its page's number times this, plus where it begins in that page.
 const PAGE_BYTES: usize = 16 << 10;

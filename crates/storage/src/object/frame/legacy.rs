@@ -9,7 +9,7 @@
 use tidelog_protocol::codec::{self, Malformed};
 use tidelog_protocol::{KeyHash, Record, Timestamp, compression};
 
-use super::frame::Base;
+use super::Base;
 use crate::run::{Place, Run};
 
 /// The index of a chunk of such frames begins with this.
