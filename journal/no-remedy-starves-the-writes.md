@@ -50,6 +50,7 @@ Three tenths and all of it gave 10.0 and 8.7 s, where one tenth gave 8.3. A wind
 An invited pool waits until the other node has answered, sends nothing until its acks have come, and only then hangs up. So it has nothing to ask about or send again. It pauses for one round trip and a dial. A client that returns to its zone now does the same.
 
 Only a node with 4 to 64 writers sheds any. Without that bound, a flood by many small gateways had 68 of them dial, to no gain. A node that is far fuller than the rest is still quarantined first.
+Nor does one shed just after a turn of over 400 ms. Large records filled every loop alike, and the rule for counts then moved a writer for nothing.
 
 ### On real processes
 

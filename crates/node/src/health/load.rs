@@ -14,6 +14,8 @@ use tidelog_protocol::timing::{BACKOFF, RECENT};
 pub const LONG_TURN: Duration = Duration::from_millis(50);
 /// A turn begins no more handshakes, so a storm of dials does not hold up those who are connected.
 pub const HANDSHAKES_PER_TURN: usize = 8;
+/// No number of writers makes a turn this long, since the read budget shrinks first. One piece of work does, such as a large record.
+const STALL: Duration = LONG_TURN.saturating_mul(8);
 const MOST_HALVINGS: u32 = 5;
 /// Most of this many ticks must be late for an overload, so a pause counts for nothing, however long it is.
 const LATEST_TICKS: usize = 9;
@@ -39,6 +41,8 @@ pub(crate) struct Load {
     /// It outlasts the long turns a little: what queued up meanwhile has yet to be answered.
     overloaded_until: Instant,
     turn_ended_at: Instant,
+    /// Until then its busy time may be a [stall's](STALL).
+    stall_counts_until: Instant,
     busy: Duration,
     /// For the ticks of the last few seconds, newest first: when each came, and how long it was kept waiting.
     ticks: VecDeque<(Instant, Duration)>,
@@ -49,6 +53,9 @@ impl Load {
     /// The turn that began at `began` took this long. Returns whether the node is short of time.
     pub fn on_turn(&mut self, began: Instant, took: Duration) -> bool {
         (self.turn_ended_at, self.busy) = (began + took, self.busy + took);
+        if took >= STALL {
+            self.stall_counts_until = self.turn_ended_at + RECENT;
+        }
         let halvings = &mut self.read_budget.halvings;
         if took >= LONG_TURN {
             *halvings = MOST_HALVINGS.min(*halvings + 1);
@@ -82,6 +89,11 @@ impl Load {
     /// How much of the `interval` since the last call went on turns.
     pub fn take_busy_percent(&mut self, interval: Duration) -> u8 {
         (100.0 * std::mem::take(&mut self.busy).div_duration_f64(interval)).min(100.0) as u8
+    }
+
+    /// If so, a full loop says nothing of its writers, who would meet the same work at any node.
+    pub fn has_just_stalled(&self, now: Instant) -> bool {
+        now < self.stall_counts_until
     }
 
     pub fn is_overloaded(&self, now: Instant) -> bool {

@@ -78,6 +78,7 @@ impl Node {
                 self.cx.peers.post(from, PeerMessage::Clock(number, self.cx.now.wall))
             }
             PeerMessage::Clock(number, shown) => self.on_clock(from, number, shown),
+            PeerMessage::Offers(_) if self.load.has_just_stalled(self.cx.now.instant) => {}
             PeerMessage::Offers(offers) => self.clients.on_offers(offers, self.map.map(), &mut self.cx),
             PeerMessage::ZoneCounts(counts) => self.clients.on_zone_counts(counts),
             PeerMessage::KafkaZone(message) => {
