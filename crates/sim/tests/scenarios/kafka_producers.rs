@@ -181,7 +181,7 @@ fn a_batch_that_has_lost_its_numbers_is_known_to_a_leader_with_another_clock() {
 #[should_panic(expected = "a slot has had no turn")]
 fn known_issue_one_slot_waits_for_over_five_seconds_while_full_leaders_serve_the_others() {
     let scenario = Scenario::of(3, 3).with_slots(9).with_nodes(|it| it.memory_bytes = 128 << 10);
-    scenario.on_seeds(10).play(|s| {
+    scenario.on_seeds(40).play(|s| {
         s.slow_all_disks(ms(60));
         s.add_slot_producer(Sending { timeout: secs(30), pause: ms(3), padding_bytes: 20, ..STEADY });
         for _ in 0..30 {
