@@ -20,7 +20,6 @@ use tidelog_consensus::Round;
 use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::{HashRange, Instant, Intent, NodeId, PartitionId, marks};
 
-use super::coordinator::FIRST_REPEAT;
 use super::{Signal, Turn};
 use crate::keys::Handover;
 use crate::piece::{Piece, Reach, Source};
@@ -32,6 +31,8 @@ use crate::{Effect, Phase};
 const PATIENCE: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration::from_millis(1600);
 /// The least for one that no write waits for. A busy child would otherwise get it again, at all its replicas.
 const PATIENCE_AT_THE_PACE: Duration = Duration::from_millis(800);
+/// A child that has not said who leads it is asked again in this part of a stream, ever less often. Then all its replicas get a piece.
+const SEEKING: Range<Duration> = Duration::from_millis(20)..Duration::from_millis(500);
 /// A last piece may hold this share of what a full one does. Any more is sent ahead.
 const LAST_PIECE_SHARE: usize = 8;
 /// A table of more pieces than this would take too long to send again after its seal.
@@ -240,7 +241,7 @@ impl StateTransfer {
             } else if recipient.send_at().is_some_and(|at| turn.now < at) {
             } else if !self.can_wait(recipient, turn) {
                 self.send_piece(place, *PATIENCE.start(), turn);
-            } else if recipient.leader.is_none() {
+            } else if recipient.leader.is_none() && turn.now - self.began < SEEKING.end {
                 self.seek_leader(place, turn);
             } else if std::mem::take(&mut has_pace) {
                 self.send_piece(place, PATIENCE_AT_THE_PACE, turn);
@@ -281,7 +282,7 @@ impl StateTransfer {
             let (from, to, rows, slot_rows) = Default::default();
             let piece = Piece { source: self.source, from, to, rows, slot_rows };
             turn.signal(&self.intent, recipient.id, Signal::TransferState(self.intent.clone(), piece));
-            recipient.seeks_at = Some(turn.now + (turn.now - self.began).clamp(FIRST_REPEAT, RETRY));
+            recipient.seeks_at = Some(turn.now + SEEKING.start.max((turn.now - self.began) * 5));
         }
     }
 
