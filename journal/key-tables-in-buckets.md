@@ -65,8 +65,19 @@ So buckets alone did not mend the large case, and the pace does most of that. Pi
 We suspect pieces that were sent again after 200 ms, to every replica and outside the pace. Those now count, and a piece that nobody waits for gets 800 ms.
 
 The rate is now 64 MiB a second times the loop's spare time, and at least an eighth of that. An idle node repairs quickly, and a full one splits slowly. That costs little, since a split adds no capacity to a full loop.
-**That rule has not been timed on real processes.** A full loop sends about 8 MiB a second, so that row is our best guess: 4 million keys miss the 100 ms, and 40 million meet the 250 in one run of two. No ack of those five runs took a second after the ramp began.
+
+| with that rule, two or three clusters side by side | reshard wait p99, ms | longest ack from the ramp on, s |
+|---|---|---|
+| no `key_seq` | 54 | 0.13 |
+| 4 million keys | 135, 199, 260, **2,802, 3,031** | 0.3, 0.4, 0.6, **5.6, 5.4** |
+| 40 million | 148, 176, 181, **3,932, 10,093** | 0.4, 0.5, 0.6, **5.9, 15.9** |
+
+**Both aims are missed:** 4 million keys in every run, and 40 million in two of five. All four bad runs were of the machine's first round, as the earlier collapse was, and its 40 million had already waited seconds in the fill, before any split.
+So we suspect the first touch of a new virtual machine's memory, but have not shown it. That round had no run without `key_seq`. In the good runs with 40 million keys the stream had only 71 to 84 of its 200 partitions 22 s after the ramp began.
+
 A piece does not wait if writes are stopped or slowed for it, or if more has changed than is left of the table.
+
+An empty piece asks who leads a child. Asking every 50 ms flooded a child whose answers were held up. Asking three times in all began a merge on slow disks later, and a scenario's write then waited 5.2 s, where 5 are allowed. So the coordinator asks often until the child has said that it has a leader, and then once more.
 
 In the simulator, with a cost for each byte, one write in ten waits 9.5 ms while 32 partitions split, and 19 to 31 ms without the pace.
 

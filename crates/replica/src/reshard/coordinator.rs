@@ -19,7 +19,7 @@ const PREPARING_TIME: Duration = Duration::from_millis(2500);
 const ROLL_CALLS: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(10);
 /// The children's replicas hear of the intent at about the same time as the coordinator, so the first
 /// `Prepare` usually finds no leader yet. It is repeated sooner at first.
-const FIRST_REPEAT: Duration = Duration::from_millis(5);
+pub(super) const FIRST_REPEAT: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(super) struct AsCoordinator {

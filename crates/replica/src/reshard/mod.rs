@@ -82,7 +82,10 @@ impl Resharding {
                 }
             }
             Signal::Open(intent, endings, last_pieces) => self.child.on_open(intent, endings, last_pieces),
-            Signal::Prepared(intent, from) => self.coordinator.on_prepared(intent, from),
+            Signal::Prepared(intent, from) => {
+                self.coordinator.on_prepared(intent, from);
+                self.state_transfer.iter_mut().for_each(|it| it.on_prepared(turn.now, from));
+            }
             Signal::Progress(intent) => self.coordinator.on_progress(turn.now, intent),
             Signal::Frozen(intent, ending, piece) => self.coordinator.on_frozen(intent, (ending, piece)),
             Signal::Opened(intent, child) => {

@@ -20,6 +20,7 @@ use tidelog_consensus::Round;
 use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::{HashRange, Instant, Intent, NodeId, PartitionId, marks};
 
+use super::coordinator::FIRST_REPEAT;
 use super::{Signal, Turn};
 use crate::keys::Handover;
 use crate::piece::{Piece, Reach, Source};
@@ -31,8 +32,8 @@ use crate::{Effect, Phase};
 const PATIENCE: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration::from_millis(1600);
 /// The least for one that no write waits for. A busy child would otherwise get it again, at all its replicas.
 const PATIENCE_AT_THE_PACE: Duration = Duration::from_millis(800);
-/// A child that has not said who leads it is asked again in this part of a stream, ever less often. Then all its replicas get a piece.
-const SEEKING: Range<Duration> = Duration::from_millis(20)..Duration::from_millis(500);
+/// A child that has a leader gets so long to say who that is. Then all its replicas are sent the piece.
+const PATIENCE_FOR_A_NAME: Duration = Duration::from_millis(500);
 /// A last piece may hold this share of what a full one does. Any more is sent ahead.
 const LAST_PIECE_SHARE: usize = 8;
 /// A table of more pieces than this would take too long to send again after its seal.
@@ -91,6 +92,7 @@ struct Recipient {
     has_been_sent_any: bool,
     /// When it is next asked who leads it.
     seeks_at: Option<Instant>,
+    seeks_until: Instant,
     /// The latest piece had all that there was when it was sent.
     was_sent_all: bool,
     /// It has committed such a piece. What it lacks was written while that travelled, and will never be less.
@@ -146,6 +148,7 @@ impl StateTransfer {
             last_piece_took: Duration::ZERO,
             has_been_sent_any: false,
             seeks_at: None,
+            seeks_until: Instant::NEVER,
             was_sent_all: false,
             has_caught_up: false,
             left_before_bytes: 0,
@@ -170,6 +173,13 @@ impl StateTransfer {
 
     pub fn is_from(&self, source: Source) -> bool {
         self.source == source
+    }
+
+    /// The child has a leader, so it is asked only once more who that is.
+    pub fn on_prepared(&mut self, now: Instant, child: PartitionId) {
+        for it in self.recipients.iter_mut().filter(|it| it.id == child && it.seeks_until == Instant::NEVER) {
+            (it.seeks_at, it.seeks_until) = (None, now + PATIENCE_FOR_A_NAME);
+        }
     }
 
     pub fn on_inherited(&mut self, child: PartitionId, reached: Reach, leader: NodeId, turn: &Turn<'_>) {
@@ -241,7 +251,7 @@ impl StateTransfer {
             } else if recipient.send_at().is_some_and(|at| turn.now < at) {
             } else if !self.can_wait(recipient, turn) {
                 self.send_piece(place, *PATIENCE.start(), turn);
-            } else if recipient.leader.is_none() && turn.now - self.began < SEEKING.end {
+            } else if recipient.leader.is_none() && recipient.seeks_until > turn.now {
                 self.seek_leader(place, turn);
             } else if std::mem::take(&mut has_pace) {
                 self.send_piece(place, PATIENCE_AT_THE_PACE, turn);
@@ -282,7 +292,9 @@ impl StateTransfer {
             let (from, to, rows, slot_rows) = Default::default();
             let piece = Piece { source: self.source, from, to, rows, slot_rows };
             turn.signal(&self.intent, recipient.id, Signal::TransferState(self.intent.clone(), piece));
-            recipient.seeks_at = Some(turn.now + SEEKING.start.max((turn.now - self.began) * 5));
+            let again_at = turn.now + (turn.now - self.began).clamp(FIRST_REPEAT, RETRY);
+            let is_last = recipient.seeks_until != Instant::NEVER;
+            recipient.seeks_at = Some(if is_last { recipient.seeks_until } else { again_at });
         }
     }
 
