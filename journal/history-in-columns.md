@@ -52,6 +52,10 @@ A reading now takes 22 bytes. By arithmetic its key, offset and time are about f
 
 **Logs first took up to 15% more than before.** I had sized frames by the square root of the chunk's *rows*, so a small chunk got frames half as large, and zstd had less to match. They are sized by the plain bytes again.
 
+**One van of a small topic took 913 KB, where its test allows 75.** An object of up to 256 KiB is fetched whole, and columns had brought objects of 10,000 records below that line. My measure of one key had looked only inside a chunk.
+A reader of one key, or of a span of producers' times, now fetches one whole only if it also has no more than 5,041 offsets, which is what readings came to under zstd, or if it is under 64 KiB. So it makes about the requests that it made before: three for such an object, and not one.
+A lower line for every object would have added requests for values that do not pack, and for wide readers.
+
 **Cutting doubles the time for logs, and gains nothing.** So if no frame of a chunk has kept its columns, the next seven chunks are not cut. That was not timed.
 
 **Deleting the old writer would have broken salvage.** It mended a lost object by making the very same one under the same name, which no build can now do for release 0.3's. And an object now depends on how values are cut, which may change in any release.

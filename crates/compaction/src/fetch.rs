@@ -29,7 +29,7 @@ impl Read {
     }
 
     fn of_object(want: Want, around: &mut Surroundings<'_>) -> Option<Self> {
-        let stored = |id, digest| Some(Stored { id, object: around.map.object(id)?, digest });
+        let stored = |id, digest| Some(Stored { id, object: around.map.object(id)?, digest, offsets: None });
         Some(match want {
             Want::Records(id, ending, from) => {
                 Self::Chunk(around.tiering.read_chunk(stored(id, ending.digest)?, from))

@@ -140,9 +140,8 @@ pub(crate) async fn verify_records(
     object: Object,
     ending: Ending,
 ) -> Result<Source, Error> {
-    let source =
-        Source::open(bucket, Stored { id, object, digest: ending.digest }, Options::default().small_bytes)
-            .await?;
+    let stored = Stored { id, object, digest: ending.digest, offsets: None };
+    let source = Source::open(bucket, stored, Options::default().small_bytes).await?;
     let (layout, mut digest) = (&source.layout, Digest::default());
     for chunk in layout.chunks_from(0) {
         let bytes = source.get(bucket, layout.chunk_span(chunk)).await?;

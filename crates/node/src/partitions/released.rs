@@ -21,7 +21,9 @@ pub(super) fn is_released(id: PartitionId, map: &Map) -> bool {
 /// The partition's object, unless the page that names it is not at hand, or a restore has lost its records.
 pub(super) fn object(id: PartitionId, map: &Map, tiering: &mut Tiering) -> Option<Stored> {
     let (partition, object) = map.recall(id, &mut tiering.pages()).ok()??;
-    Some(Stored { id, object: object?, digest: partition.ending?.digest })
+    let ending = partition.ending?;
+    let offsets = Some(ending.offset.saturating_sub(partition.start));
+    Some(Stored { id, object: object?, digest: ending.digest, offsets })
 }
 
 /// The partitions whose objects this node has found missing or damaged.

@@ -45,6 +45,19 @@ pub enum Ask {
     Count(ProducerId),
 }
 
+impl Ask {
+    /// Whether it is for one key, or for a span of producers' times, which an object's indexes lead to.
+    fn is_for_a_few(self) -> bool {
+        match self {
+            Self::Records(range, ..) => range.width() == 1,
+            Self::Sifted(range, .., sieve) => {
+                range.width() == 1 || sieve.key.is_some() || sieve.created.is_some()
+            }
+            Self::Count(_) => false,
+        }
+    }
+}
+
 /// An object that was lost is uploaded again as another, whose chunks may end elsewhere. So nothing is kept by partition alone.
 type Upload = (PartitionId, Attempt);
 
@@ -229,12 +242,16 @@ impl Reads {
         let (ticket, stored, upload) = (question.ticket, question.stored, question.stored.upload());
         let Some(source) = question.source.clone().or_else(|| self.sources.get(upload)) else {
             let (key, small_bytes) = (Key::Footer(upload), self.options.small_bytes);
+            let is_small = match question.ask.is_for_a_few() {
+                true => stored.is_small_for_a_few(small_bytes),
+                false => stored.object.bytes <= small_bytes,
+            };
             // It comes whole, and would stay in memory for as long as the question then waited for room.
-            if stored.object.bytes <= small_bytes && !was_blocked && !self.blocked.is_empty() {
+            if is_small && !was_blocked && !self.blocked.is_empty() {
                 return Err(Wait::Room(Instant::NEVER));
             }
             return Err(self.fetch((stored, key), jobs, async move |bucket| {
-                Ok(Part::Footer(Arc::new(Source::open(&*bucket, stored, small_bytes).await?)))
+                Ok(Part::Footer(Arc::new(Source::open_as(&*bucket, stored, small_bytes, is_small).await?)))
             }));
         };
         question.source = Some(source.clone());

@@ -13,6 +13,8 @@ use crate::{Bucket, Error, Name};
 
 /// The most that is unpacked on the node's loop, beyond what is stored.
 const INFLATED_AT_ONCE_BYTES: usize = 32 << 10;
+/// An object whose records are stored in fewer bytes each is dense: it has far more in it than its size suggests.
+const DENSE_RECORD_BYTES: u64 = 52;
 
 /// A partition's object, as the map has it.
 #[derive(Clone, Copy, Debug)]
@@ -23,6 +25,8 @@ pub struct Stored {
     pub object: Object,
     /// What they come to. An object with any other digest has been overwritten.
     pub digest: Digest,
+    /// How many offsets it covers, for a reader that may want few of them.
+    pub offsets: Option<u64>,
 }
 
 impl Stored {
@@ -34,10 +38,16 @@ impl Stored {
         (self.id, self.object.attempt)
     }
 
+    /// Whether it is worth fetching whole for a few of its records. A dense one is only if it is far below `small_bytes`.
+    pub(crate) fn is_small_for_a_few(&self, small_bytes: u64) -> bool {
+        let is_short = self.offsets.is_none_or(|it| it <= small_bytes / DENSE_RECORD_BYTES);
+        self.object.bytes <= if is_short { small_bytes } else { small_bytes / 4 }
+    }
+
     /// That of a partition which is not paged.
     pub(crate) fn in_map(map: &Map, id: PartitionId) -> Option<Self> {
         let Standing::Sealed(partition) = map.standing(id) else { return None };
-        Some(Self { id, object: map.object(id)?, digest: partition.ending?.digest })
+        Some(Self { id, object: map.object(id)?, digest: partition.ending?.digest, offsets: None })
     }
 }
 
@@ -52,12 +62,18 @@ pub(crate) struct Source {
 }
 
 impl Source {
-    pub async fn open(
+    pub async fn open(bucket: &dyn Bucket, stored: Stored, small_bytes: u64) -> Result<Self, Error> {
+        Self::open_as(bucket, stored, small_bytes, stored.object.bytes <= small_bytes).await
+    }
+
+    /// Fetches all of it if it `is_small`, and otherwise its footer.
+    pub async fn open_as(
         bucket: &dyn Bucket,
-        stored @ Stored { id, object, digest }: Stored,
+        stored @ Stored { id, object, digest, .. }: Stored,
         small_bytes: u64,
+        is_small: bool,
     ) -> Result<Self, Error> {
-        let (name, is_small) = (Name::Data(id, object.attempt), object.bytes <= small_bytes);
+        let name = Name::Data(id, object.attempt);
         let from = if is_small { 0 } else { object.bytes.saturating_sub(object.footer_bytes.into()) };
         let end = get(bucket, name, from..object.bytes).await?;
         let layout =

@@ -76,7 +76,10 @@ fn object_in_chunks(
     let mut export = store.export(ID, chunk_bytes).unwrap()().unwrap();
     let content = export.by_ref().flat_map(Result::unwrap).collect();
     let (bytes, footer_bytes) = export.sizes();
-    (Stored { id: ID, object: Object { attempt: Attempt(1), bytes, footer_bytes }, digest }, content)
+    (
+        Stored { id: ID, object: Object { attempt: Attempt(1), bytes, footer_bytes }, digest, offsets: None },
+        content,
+    )
 }
 
 /// It has one object, whose bytes change from one request to the next. The last of them stay.

@@ -110,7 +110,7 @@ mod tests {
         );
         let object = Object { attempt: Attempt(1), bytes: 1 << 30, footer_bytes: 100 };
         for id in 0..100 {
-            let stored = Stored { id: PartitionId(id), object, digest: Default::default() };
+            let stored = Stored { id: PartitionId(id), object, digest: Default::default(), offsets: None };
             tiering.fetch_keys(id, (stored, Some((0, HashRange::ALL))), "", ClusterId(1));
         }
         tiering.take_jobs(&mut jobs);

@@ -287,7 +287,7 @@ impl Gathering {
         {
             *last_ticket += 1;
             reading.ticket = Some(*last_ticket);
-            let stored = Stored { id: part.ancestor, object, digest: ending.digest };
+            let stored = Stored { id: part.ancestor, object, digest: ending.digest, offsets: None };
             let range = it.hashes.ranges().reduce(|a, b| HashRange::new(a.first(), b.last()).unwrap_or(a));
             let chunk = reading.records.as_ref().map(|(chunk, _)| *chunk).zip(range);
             cx.tiering.fetch_keys(*last_ticket, (stored, chunk), url, bootstrap.cluster);
