@@ -17,6 +17,8 @@ A trail must survive a node's loss, hold no secret, and be neither flooded nor f
 
 No stored format changed. Replication, repair, retention by age, archiving and restores come with the stream. It costs one partition, and two commits in each change.
 
+Its replicas were first raised by each node's keeper, which looked every 30 s. A tester grew a cluster from one node, saw it healthy with one copy of the trail, and lost the trail with that node. Looking more often would only have shortened that time. The controller now raises the setting in the tick after the voters change, and the same rule keeps `status` from saying healthy until then.
+
 ## Who writes it
 
 Every port's changes reach the gate as native calls, so that is the one place that records them, and a new call cannot be forgotten: its words are an exhaustive `match`.

@@ -159,7 +159,7 @@ def test_failed_logins_on_every_port_are_there_without_their_secrets(site: Site)
 
 def test_nobody_alters_it_and_only_those_who_are_given_it_read_it(site: Site) -> None:
     site.nodes.issue("everything", "--produce", "*", "--consume", "*", "--admin", "**")
-    site.nodes.issue("siem", "--consume", "@audit", "--produce", "@audit")
+    site.nodes.issue("siem", "--consume", "@audit", "--produce", "*")
     for holder in "admin", "everything", "siem":
         forger = [site.nodes.secrets / f"{holder}.toml"]
         with pytest.raises(Exception, match="exit status"):

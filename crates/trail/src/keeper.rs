@@ -74,22 +74,16 @@ async fn open(client: &Client, admin: &Admin, retention: Option<Duration>) -> Re
     client.producer(AUDIT_STREAM).await
 }
 
-/// A cluster that began with one node may have grown.
 async fn configure(admin: &Admin, retention: Option<Duration>) -> Result<(), Error> {
     let old = admin.stream(AUDIT_STREAM).await?.settings;
-    let replicas = if usize::from(old.replicas) < MOST_REPLICAS {
-        replicas(admin).await?.max(old.replicas)
-    } else {
-        old.replicas
-    };
     let retention = Retention { age: retention.or(old.retention.age), bytes: None };
-    if (replicas, retention) == (old.replicas, old.retention) {
+    if retention == old.retention {
         return Ok(());
     }
-    admin.amend_stream(AUDIT_STREAM, |old| Ok(StreamSettings { replicas, retention, ..old })).await
+    admin.amend_stream(AUDIT_STREAM, |old| Ok(StreamSettings { retention, ..old })).await
 }
 
-/// As many as the map has, so that the trail keeps no node from being drained.
+/// As many as the map has, so that the trail keeps no node from being drained. The controller adds more as the cluster grows.
 async fn replicas(admin: &Admin) -> Result<u8, Error> {
     Ok(admin.status().await?.voters.len().clamp(1, MOST_REPLICAS) as u8)
 }

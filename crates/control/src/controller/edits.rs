@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use tidelog_protocol::wire::{AdminChange, Refusal, Reshard};
 use tidelog_protocol::{
-    Address, KinesisChange, MAX_PARTITIONS, Member, Stream, StreamId, StreamSettings, Version,
+    AUDIT_STREAM, Address, Grant, KinesisChange, MAX_PARTITIONS, Member, Right, RightsChange, Stream,
+    StreamId, StreamSettings, Version,
 };
 
 use super::placement::{IDLE_WEIGHT, Placer};
@@ -85,9 +86,14 @@ pub(super) fn edit(
             recovery.edit(survey, placer, (&name, id, Some((&consent, old_commits))))
         }
         AdminChange::RemoveNode(address) => remove_node(survey, &address),
-        AdminChange::Issue(credential) => Ok(Edit::Issue(credential)),
+        AdminChange::Issue(credential) => check_grants(&credential.grants).map(|()| Edit::Issue(credential)),
         AdminChange::ChangeQuota(id, change) => Ok(Edit::ChangeQuota(id, change)),
-        AdminChange::ChangeRights(id, change) => Ok(Edit::ChangeRights(id, change)),
+        AdminChange::ChangeRights(id, change) => {
+            if let RightsChange::Grant(rights) = &change {
+                check_grants(&rights.grants)?;
+            }
+            Ok(Edit::ChangeRights(id, change))
+        }
         AdminChange::Revoke(id) => Ok(Edit::Revoke(id)),
         AdminChange::Kinesis(name, change) => {
             if let KinesisChange::RegisterConsumer(consumer) | KinesisChange::DeregisterConsumer(consumer) =
@@ -185,9 +191,19 @@ fn check_drain(survey: &Survey, node: &NodeInfo) -> Result<(), Refusal> {
     })
 }
 
+/// A right that would open nothing is a mistake.
+fn check_grants(grants: &[Grant]) -> Result<(), Refusal> {
+    let writes_the_trail = |it: &Grant| {
+        it.stream.as_deref() == Some(AUDIT_STREAM) && matches!(it.right, Right::Produce | Right::Create)
+    };
+    require(!grants.iter().any(writes_the_trail), || {
+        format!("only the nodes write `{AUDIT_STREAM}`: a credential can be given the right to consume it")
+    })
+}
+
 fn check_new_stream(map: &Map, name: &str, partitions: u32) -> Result<(), Refusal> {
     // A secured node's gate lets only nodes ask for that name.
-    if name != tidelog_protocol::AUDIT_STREAM {
+    if name != AUDIT_STREAM {
         Stream::check_name(name).map_err(|rule| Refusal::Invalid(rule.into()))?;
     }
     if map.stream_named(name).is_some() {

@@ -14,6 +14,7 @@
 //! | [`balance`] | replicas and leaders spread evenly |
 //! | [`copies`] | every sealed file at its full count and [`spread`] out, by the [`census`] |
 //! | [`voters`] | live voters in the metadata group and the coordinator shards |
+//! | [`trail`] | the audit trail on as many nodes as vote |
 //! | [`archiving`] | sealed files in the object store, and in time only there |
 //! | [`backlog`] | quiet partitions sealed, so that they reach that store too |
 //! | [`ageing`] | elapsed time counted, so that no wall clock can hurry a deletion |
@@ -57,6 +58,7 @@ mod spread;
 mod status;
 mod stopping;
 mod survey;
+mod trail;
 mod transactions;
 mod voters;
 mod weight;
@@ -396,6 +398,7 @@ impl Controller {
             orders.push(Order::TransferLeader { log: LogId::Metadata, from: self.liveness.me, to });
         }
         let mut changes = voters::changes(&survey);
+        changes.extend(trail::change(map));
         changes.extend(self.steady_clock.change(&survey));
         self.census.update(&survey);
         changes.extend(self.copier.changes(&survey, &mut self.census));

@@ -146,6 +146,7 @@ pub(super) fn problems(survey: &Survey, census: &Census, recovery: &Recovery) ->
         }
     }
     problems.extend(voters::problems(survey));
+    problems.extend(super::trail::problem(map));
     // It was placed while a zone was away or slow, and rolls once that zone's nodes are steady.
     let usable = survey.candidates(Fitness::Slow);
     let needlessly_shared = |replicas: &[NodeId]| {

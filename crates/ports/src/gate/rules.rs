@@ -253,7 +253,7 @@ impl<'a> Bearer<'a> {
                 _,
             )) => self.on_name(Right::Consume, Some(name)),
             Request::Admin(AdminRequest::Change(_, AdminChange::CreateStream { name, .. }, _)) => {
-                self.on_name(Right::Create, Some(name)).or_else(|_| self.on_name(Right::Admin, Some(name)))
+                self.on_name(Right::Create, Some(name))
             }
             Request::Admin(AdminRequest::Change(_, change, _))
                 if let Some(name) = stream_changed_by(change) =>
