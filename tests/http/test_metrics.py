@@ -122,12 +122,12 @@ def test_a_groups_age_outlasts_a_split_and_a_death_and_ends_with_its_commit(tmp_
 
 def test_bytes_are_counted_for_each_credential_and_a_team_sees_only_its_own(secured, name) -> None:
     secured.tidelog("stream", "create", name, "--partitions", 2)
-    writer, reader = secured.issue("writer", "--produce", name), secured.issue("reader", "--consume", name)
+    writer, reader = secured.issue("sender", "--produce", name), secured.issue("biller", "--consume", name)
     monitor = secured.issue("counter", "--monitor")
     lines = "".join(f"van-{n} {os.urandom(500).hex()}\n" for n in range(100))
-    secured.tidelog("produce", name, "--credentials", secured.secrets / "writer.toml", input=lines)
+    secured.tidelog("produce", name, "--credentials", secured.secrets / "sender.toml", input=lines)
     secured.kinesis(1, writer).put_record(StreamName=name, PartitionKey="van", Data=os.urandom(100_000))
-    secured.tidelog("consume", name, "--until-end", "--credentials", secured.secrets / "reader.toml")
+    secured.tidelog("consume", name, "--until-end", "--credentials", secured.secrets / "biller.toml")
 
     def total(viewer, way, holder):
         series = rf'^tidelog_credential_{way}_bytes_total{{credential="\w+",id="{holder[0]}"}} (\d+)$'
