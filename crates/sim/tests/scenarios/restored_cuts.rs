@@ -3,11 +3,10 @@
 use tidelog_protocol::wire::{self, AdminChange};
 use tidelog_protocol::{PartitionId, StreamSettings};
 use tidelog_sim::{Service, Transacting};
-use tidelog_tiering::Name;
 
 use crate::heirs::{expect_outcome, numbered};
 use crate::script::*;
-use crate::shipping::{FAR, JOB, requests_for_marks, shipping, until_cut};
+use crate::shipping::{FAR, JOB, named_tails, requests_for_marks, shipping, until_cut};
 
 fn lose_the_region(s: &mut Stage) {
     s.nodes().for_each(|node| s.cut_power(node));
@@ -19,11 +18,6 @@ fn restore(s: &mut Stage, is_whole: bool) {
     s.restore_beside(3);
     let said = s.restored().unwrap().is_whole_cut;
     s.expect(Promise::Saved, said == is_whole, format_args!("it says that its cut is whole: {said}"));
-}
-
-/// The objects of the newest cut's logs, the oldest first.
-fn tails(world: &World) -> Vec<String> {
-    world.newest_catalogue().unwrap().manifest.objects().map(|id| Name::Tail(id).to_string()).collect()
 }
 
 fn begin_transactions(s: &mut Stage) -> PartitionId {
@@ -154,7 +148,7 @@ fn a_restore_skips_a_cut_whose_tails_are_missing() {
         s.wait(ms(300));
         lose_the_region(s);
         s.allow_damage();
-        let newest = tails(s).pop().unwrap();
+        let newest = named_tails(s).pop().unwrap();
         s.replace_object(&newest, None);
         restore(s, true);
         expect_whole_transactions(s);
@@ -173,7 +167,7 @@ fn a_log_ends_before_a_tail_that_is_missing_or_damaged_and_the_restore_says_so()
             until_cut(s);
             lose_the_region(s);
             s.allow_damage();
-            let name = tails(s)[3].clone();
+            let name = named_tails(s)[3].clone();
             let bytes = s.replace_object(&name, None);
             s.replace_object(&name, (!is_missing).then(|| vec![7; bytes.len()]));
             restore(s, false);
@@ -250,7 +244,7 @@ fn an_upload_that_no_cut_names_outlasts_a_restore_that_has_only_its_start() {
     shipping(3, 1).losing_records().play(|s| {
         s.save(Van(1));
         until_cut(s);
-        let first = tails(s);
+        let first = named_tails(s);
         s.hold_store_requests("data/", secs(3));
         s.save(Van(1));
         s.rolled(P1);
@@ -259,7 +253,7 @@ fn an_upload_that_no_cut_names_outlasts_a_restore_that_has_only_its_start() {
         s.set_store(Service::GOOD);
         s.allow_damage();
         let upload = s.objects_in("data/").remove(0);
-        for name in tails(s).iter().filter(|it| !first.contains(it)) {
+        for name in named_tails(s).iter().filter(|it| !first.contains(it)) {
             let bytes = s.replace_object(name, None);
             s.replace_object(name, Some(vec![7; bytes.len()]));
         }

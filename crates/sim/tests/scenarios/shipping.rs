@@ -5,7 +5,7 @@ use tidelog_node::Gist;
 use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, Request, Response};
 use tidelog_protocol::{PartitionId, StreamSettings, wire};
 use tidelog_sim::{Service, Transacting};
-use tidelog_tiering::{Catalogue, Shipping};
+use tidelog_tiering::{Catalogue, Name, Shipping};
 
 use crate::script::*;
 
@@ -32,6 +32,11 @@ pub fn requests_for_marks() -> Mail {
 
 fn newest(world: &World) -> Catalogue {
     world.newest_catalogue().expect("the store has been claimed")
+}
+
+/// The objects of the newest cut's logs, the oldest first.
+pub fn named_tails(world: &World) -> Vec<String> {
+    newest(world).manifest.objects().map(|id| Name::Tail(id).to_string()).collect()
 }
 
 /// Runs until a whole cut has all that has been saved so far. The one that is under way may be of an earlier instant.
@@ -197,10 +202,17 @@ fn a_deposed_leaders_cut_lands_while_its_successor_is_shipping() {
         s.isolate(old);
         s.save(s.van_in(P1));
         s.until("its cut lands", |it| it.last_catalogue() > last);
+        // It has stepped down by now, so this is the sweep of one that has yet to notice.
+        let named = named_tails(s);
+        let unnamed = s.objects_in("tails/").into_iter().filter(|it| !named.contains(it));
+        unnamed.for_each(|name| drop(s.replace_object(&name, None)));
         s.wait(ms(300));
         s.release(marks);
-        s.wait(secs(10));
-        s.expect(Promise::Recovery, s.last_catalogue() > last + 1, "its successor writes no cut");
+        let goes_on = s.comes_true(secs(10), |it| it.last_catalogue() > last + 1);
+        s.expect(Promise::Recovery, goes_on, "its successor writes no cut");
+        let tails = s.objects_in("tails/");
+        let has_them = named_tails(s).iter().all(|it| tails.contains(it));
+        s.expect(Promise::Saved, has_them, "its successor's cut names a tail that has been swept");
     });
 }
 
@@ -212,7 +224,8 @@ fn a_cut_goes_on_without_a_partition_that_has_no_majority_and_names_it() {
         let lost = s.hold(raft(P1));
         let van = s.van_in(P2);
         s.save(van);
-        s.until("a cut is ragged", |it| newest(it).manifest.behind.contains(&P1));
+        let is_named = s.comes_true(secs(20), |it| newest(it).manifest.behind.contains(&P1));
+        s.expect(Promise::Saved, is_named, "no cut says that it lacks the partition");
         s.save(van);
         let end = newest(s).manifest.end(P2);
         let goes_on = s.comes_true(ms(900), |it| newest(it).manifest.end(P2) != end);
