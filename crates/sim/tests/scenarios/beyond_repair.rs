@@ -3,7 +3,7 @@
 use tidelog_client::Error;
 use tidelog_control::Standing;
 use tidelog_protocol::wire::{Act, AdminChange, AdminRequest, Request};
-use tidelog_sim::{Progress, WriteId};
+use tidelog_sim::{Progress, Values, WriteId};
 use tidelog_storage::FileName;
 
 use crate::consent::is_refused;
@@ -34,8 +34,10 @@ fn fill_and_seal(s: &mut Stage) -> Vec<WriteId> {
 
 /// Zeroes some bytes, so many hundredths of the way through.
 fn blot(file: &mut [u8], percent: usize) {
-    let at = (file.len() - 64) * percent / 100;
-    file[at..at + 64].fill(0);
+    // Rows are so short that 64 bytes may hit only a chunk's tables, which a node makes again by itself.
+    let bytes = if Values::current() == Values::Mixed { 200 } else { 64 };
+    let at = (file.len() - bytes) * percent / 100;
+    file[at..at + bytes].fill(0);
 }
 
 /// Restarts every node with its sealed file damaged.

@@ -167,7 +167,7 @@ fn a_node_recovers_before_it_checks_its_files_unless_that_takes_long() {
 #[test]
 fn a_node_checks_its_files_slowly_while_its_syncs_are_slow() {
     for (sync_ms, is_slowed) in [(30, false), (70, true)] {
-        let scenario = Scenario::of(3, 1).with_nodes(|node| {
+        let scenario = Scenario::of(3, 1).with_padding().with_nodes(|node| {
             node.storage = Default::default();
             node.archive.scrub_bytes_per_s = 1 << 10;
         });
@@ -295,7 +295,7 @@ fn a_sole_replica_finds_the_chunks_whose_stubs_it_has_lost() {
 #[test]
 fn each_replica_loses_another_compressed_block_of_one_chunk_and_then_its_power() {
     const ZSTD_MAGIC: &[u8] = b"\x28\xb5\x2f\xfd";
-    let scenario = Scenario::of(3, 1).with_nodes(|node| {
+    let scenario = Scenario::of(3, 1).with_padding().with_nodes(|node| {
         node.storage.least_shared_percent = 0;
         (node.storage.chunk_bytes, node.storage.large_entry_bytes) = (64 << 10, 32 << 10);
     });

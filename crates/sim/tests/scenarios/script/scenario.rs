@@ -123,6 +123,12 @@ impl Scenario {
         self
     }
 
+    /// For a script that needs its values' padding, which rows lack. It holds even if `ROWS` is set.
+    pub fn with_padding(mut self) -> Self {
+        self.values = Values::Binary;
+        self
+    }
+
     /// Gives the cluster an object store that works.
     pub fn with_store(mut self) -> Self {
         self.setup.store = Some(Service::GOOD);
