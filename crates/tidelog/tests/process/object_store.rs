@@ -562,6 +562,10 @@ fn go_back_twice(earlier: &[&str]) {
         next += 1;
         member.printed().any(|(_, line)| line["value"].is_string()).then_some(())
     });
+    // One that has committed nothing cannot say where its lost group was, and stops with an error.
+    eventually("it commits", || {
+        (cluster.tidelog("group describe s g --json").json()["lag"] == 0).then_some(())
+    });
     std::thread::sleep(std::time::Duration::from_secs(1));
     member.signal(Signal::STOP);
     go_back(&mut cluster);
