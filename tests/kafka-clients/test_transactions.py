@@ -5,6 +5,7 @@ transaction, aborts every fourth, and prints `committed` or `aborted`. It exits 
 """
 
 import contextlib
+import shutil
 import struct
 import subprocess
 import sys
@@ -20,6 +21,7 @@ from by_hand import Connection, text
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
 from nodes import Nodes
 from programs import HERE, JAVA, TOOLS, Program, Site, read, wait_for
+from test_failover import paused
 from test_restores import archive, cluster, spoil_tails
 from upheaval import Traffic, check_exactly_once, reshard
 
@@ -234,6 +236,30 @@ def test_a_restore_from_a_whole_cut_has_all_of_a_transaction_or_none(tmp_path: P
         assert natively(site.nodes, debits) == [("van", "debit")]
         expected = [("van", "credit"), ("van", "later")]
         wait_for(lambda: natively(site.nodes, credits) == expected, lambda: natively(site.nodes, credits))
+
+
+def test_a_lost_transaction_is_salvaged_or_left_out_only_as_the_operator_says(tmp_path: Path) -> None:
+    store = f"file://{tmp_path}/store"
+    with cluster(tmp_path / "old", "--object-store", store) as site:
+        topic = site.create("debits", 1)
+        archive(site, topic)
+        begin(site, topic, "undone").abort_transaction(60)
+        begin(site, topic, "debit").commit_transaction(60)
+        time.sleep(1)
+        with paused(*site.nodes.nodes):
+            folders = [shutil.copytree(it["dir"], tmp_path / str(n)) for n, it in enumerate(site.nodes.nodes)]
+    spoil_tails(tmp_path / "store")
+    with cluster(tmp_path / "new", "--restore", store) as site:
+        salvage = ["salvage", *folders, "--after", store, "--stream", topic]
+        with pytest.raises(subprocess.CalledProcessError):
+            site.nodes.tidelog(*salvage)
+        assert not site.nodes.tidelog(*salvage, "--transactions", "skip")
+        site.nodes.tidelog("produce", topic, input=site.nodes.tidelog(*salvage, "--transactions", "print"))
+        if "accept-torn-transactions" in str(site.nodes.json("status")):
+            site.nodes.tidelog("stream", "accept-torn-transactions", topic)
+        wait_for(
+            lambda: natively(site.nodes, topic) == [("van", "debit")], lambda: natively(site.nodes, topic)
+        )
 
 
 def test_no_reader_gets_half_a_transaction_until_an_operator_accepts_that(tmp_path: Path) -> None:

@@ -26,19 +26,19 @@ pub(crate) fn append_lines_to_resend(partition: PartitionId, block: &[u8], out: 
 /// What [`append_lost_lines`] has found in a block.
 #[derive(Debug, Default)]
 pub struct LostLines {
-    /// How many it has added.
+    /// How many records are of no transaction.
     pub lines: u64,
-    /// How many records it has left out.
+    /// How many are of one.
     pub in_transactions: u64,
     /// The offset after the block's last record.
     pub end: Offset,
 }
 
-/// Adds a line to replay for each of the block's records at these offsets, unless it is of a transaction.
+/// Adds a line to replay for each of the block's records at these offsets. Transactions' records and markers get one only if asked.
 pub fn append_lost_lines(
     partition: PartitionId,
     block: &[u8],
-    offsets: &Range<Offset>,
+    (offsets, with_transactions): (&Range<Offset>, bool),
     out: &mut Vec<u8>,
 ) -> LostLines {
     let mut found = LostLines::default();
@@ -48,10 +48,10 @@ pub fn append_lost_lines(
         match saved.record.transaction {
             _ if !offsets.contains(&saved.offset) => {}
             Some(it) => found.in_transactions += u64::from(it.outcome().is_none()),
-            None => {
-                out.extend_from_slice(line_to_replay(partition, saved).as_bytes());
-                found.lines += 1;
-            }
+            None => found.lines += 1,
+        }
+        if offsets.contains(&saved.offset) && (with_transactions || saved.record.transaction.is_none()) {
+            out.extend_from_slice(line_to_replay(partition, saved).as_bytes());
         }
     }
     found

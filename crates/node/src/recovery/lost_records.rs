@@ -35,9 +35,9 @@ struct Rest {
 /// How much of a stream the folders have and the restored cluster lacks.
 #[derive(Debug, Default)]
 pub struct LostCounts {
-    /// Those that are given as lines.
+    /// Those that are of no transaction.
     pub records: u64,
-    /// These are left out, since the restore has aborted the rest of their transactions, and their jobs write them again.
+    /// Only the operator knows whether a job has written these again.
     pub in_transactions: u64,
     /// The partitions that these folders lack, or have only a part of.
     pub incomplete: Vec<PartitionId>,
@@ -95,7 +95,7 @@ impl LostRecords {
     /// Gives `write` a stream's lines for `tidelog produce`, some at a time. This blocks.
     pub fn read<E>(
         &self,
-        stream: &str,
+        (stream, with_transactions): (&str, bool),
         mut write: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<LostCounts, E> {
         let (mut counts, mut lines) = (LostCounts::default(), Vec::new());
@@ -111,7 +111,7 @@ impl LostRecords {
                 };
                 let offsets: Range<Offset> = from..end.unwrap_or(Offset::MAX);
                 for entry in entries {
-                    let lost = append_lost_lines(id, &entry.block, &offsets, &mut lines);
+                    let lost = append_lost_lines(id, &entry.block, (&offsets, with_transactions), &mut lines);
                     counts.records += lost.lines;
                     counts.in_transactions += lost.in_transactions;
                     reached = lost.end.max(reached);

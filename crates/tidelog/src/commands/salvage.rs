@@ -31,32 +31,50 @@ pub struct Args {
     /// Print those of this stream, as lines for `tidelog produce`
     #[arg(long, value_name = "NAME", requires = "after", conflicts_with = "json")]
     stream: Option<String>,
+    /// What to do with its records of Kafka's transactions. It must be given if there are any
+    #[arg(long, value_name = "WHAT", requires = "stream")]
+    transactions: Option<Transactions>,
     /// Print JSON
     #[arg(long)]
     json: bool,
 }
 
-pub fn run(Args { dirs, object_store, restored, after, stream, json }: Args) -> Result<()> {
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+enum Transactions {
+    /// Print them with their markers, so that `produce` stores those that committed
+    Print,
+    /// Leave them out, since a job has written them again
+    Skip,
+}
+
+pub fn run(Args { dirs, object_store, restored, after, stream, transactions, json }: Args) -> Result<()> {
     let Some(url) = after else { return upload(dirs, object_store, restored, json) };
     let lost = tidelog_server::lost_records(&dirs, &url)?;
     match stream {
-        Some(stream) => print_lost(&lost, &stream),
+        Some(stream) => print_lost(&lost, &stream, transactions),
         None => count_lost(&lost, json),
     }
 }
 
-fn print_lost(lost: &LostRecords, stream: &str) -> Result<()> {
+fn print_lost(lost: &LostRecords, stream: &str, transactions: Option<Transactions>) -> Result<()> {
     let names = output::list(lost.streams());
     ensure!(
         lost.streams().any(|it| it == stream),
         "the folders know no stream `{stream}`: they have {names}"
     );
     let mut out = std::io::stdout().lock();
-    let LostCounts { in_transactions, incomplete, .. } = lost.read(stream, |lines| out.write_all(lines))?;
-    out.flush()?;
-    if in_transactions > 0 {
-        output::note(format_args!("{} of transactions left out.", output::count(in_transactions, "record")));
+    if transactions.is_none() {
+        let LostCounts { in_transactions, .. } = lost.read((stream, false), |_| anyhow::Ok(()))?;
+        ensure!(
+            in_transactions == 0,
+            "`{stream}` has lost {} of transactions. Give `--transactions skip` if a job has written them again, which only a \
+             restore from a whole cut makes sure of, or else `--transactions print`",
+            output::count(in_transactions, "record")
+        );
     }
+    let wanted = (stream, transactions == Some(Transactions::Print));
+    let LostCounts { incomplete, .. } = lost.read(wanted, |lines| out.write_all(lines))?;
+    out.flush()?;
     ensure!(
         incomplete.is_empty(),
         "all that these folders have is printed, but they lack some records of these partitions, so add other folders: {}",
@@ -66,7 +84,7 @@ fn print_lost(lost: &LostRecords, stream: &str) -> Result<()> {
 }
 
 fn count_lost(lost: &LostRecords, json: bool) -> Result<()> {
-    let count = |stream| lost.read(stream, |_| anyhow::Ok(())).map(|counts| (stream, counts));
+    let count = |stream| lost.read((stream, false), |_| anyhow::Ok(())).map(|counts| (stream, counts));
     let streams = lost.streams().map(count).collect::<Result<Vec<_>>>()?;
     if json {
         return streams.into_iter().try_for_each(|(stream, LostCounts { records, in_transactions, incomplete })| {
