@@ -17,6 +17,18 @@ shrink to a quarter. So callers wait, or get the errors that they got at those l
 **On the way.** With the heap held to 140 MiB, the process still peaked at 235 to 265, and the new test failed once in six runs. The allocator keeps what is freed for a second. A thread now has it give that back while headroom is short.
 That did nothing at first, since mimalloc ignores a thread that has never allocated. The peak is now 190 to 208 MiB.
 
+**Later it crept up,** and reached 261 MiB in one run. The heap grows until callers are closed, the allocator has a fifth more, and the test build's own pages had become 44 MiB, where 32 were allowed for all that is outside the heap. Each row adds to those above that were kept.
+
+| at `--memory 256MiB` | peaks, MiB | kept |
+|---|---|---|
+| as it was | 239, 240, 242, 261 | |
+| allow 48 MiB outside the heap | 239, 239, 248 | yes |
+| charge 1,100 bytes for a Kafka reader's slot, and not 700, since cursors had grown | 234 to 249, in eight runs | no |
+| the thread that gives memory back runs on small nodes too | 221 to 242, in twelve | yes |
+| no huge pages; quicker purging | 219 to 255; 217 to 243 | no |
+
+Leaving out the flood's wide fetches gave 214, and its Kinesis writes 218, in one run each. What grows once the limits are at their least was not traced.
+
 **Tests.** `a_node_that_is_flooded_through_every_port_at_once_stays_within_its_memory`, `leaders_stop_sooner_while_other_things_fill_the_memory_but_go_on`, `limits_shrink_as_the_heap_fills_but_never_to_nothing`.
 
 **Cost.** An atomic addition for each allocation and each release, which was not timed. A node whose heap is over three eighths full is slower for everybody, whoever filled it. One that has to close Kafka

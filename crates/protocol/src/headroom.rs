@@ -6,7 +6,7 @@
 /// A limit shrinks in so many steps, and never below one of them. What is left keeps every kind of work going.
 const STEPS: usize = 16;
 /// The program, its stacks and the disk's buffers.
-const OUTSIDE_THE_HEAP_BYTES: usize = 32 << 20;
+const OUTSIDE_THE_HEAP_BYTES: usize = 48 << 20;
 /// A node needs most of this beside its tables, with no callers at all.
 const LEAST_RESERVE_BYTES: usize = 32 << 20;
 
@@ -68,17 +68,17 @@ mod tests {
     #[test]
     fn limits_shrink_as_the_heap_fills_but_never_to_nothing() {
         let at = |mib: usize| Headroom::of(mib << 20, 512 << 20);
-        assert_eq!([0, 180, 240, 300, 999].map(|mib| at(mib).of_limit(1600)), [1600, 1600, 800, 100, 100]);
-        assert_eq!([0, 240, 999].map(|mib| at(mib).charge_for(100)), [100, 200, 1600]);
-        assert_eq!([at(360), at(361)], [Headroom::LEAST, Headroom::OVERDRAWN]);
+        assert_eq!([0, 174, 232, 290, 999].map(|mib| at(mib).of_limit(1600)), [1600, 1600, 800, 100, 100]);
+        assert_eq!([0, 232, 999].map(|mib| at(mib).charge_for(100)), [100, 200, 1600]);
+        assert_eq!([at(348), at(349)], [Headroom::LEAST, Headroom::OVERDRAWN]);
     }
 
     #[test]
     fn what_a_node_must_keep_does_not_shut_callers_out() {
         let beside =
             |kept: usize, mib: usize| Headroom::for_callers((kept + mib) << 20, kept << 20, 512 << 20);
-        assert_eq!([200, 999].map(|kept| beside(kept, 60).of_limit(16)), [9, 9]);
-        assert_eq!([beside(999, 200), beside(0, 361)], [Headroom::OVERDRAWN; 2]);
+        assert_eq!([200, 999].map(|kept| beside(kept, 60).of_limit(16)), [8, 8]);
+        assert_eq!([beside(999, 200), beside(0, 349)], [Headroom::OVERDRAWN; 2]);
     }
 
     /// Keys may have half of a node, and the allocator keeps a third more than callers use.
@@ -90,7 +90,7 @@ mod tests {
             };
             let most = (0..memory).find(is_closed).unwrap();
             assert!(most >= memory / 6, "callers have only {most} MiB of {memory}");
-            assert!(kept + most / 3 * 4 + 32 < memory, "callers take {most} MiB beside {kept}, of {memory}");
+            assert!(kept + most / 3 * 4 + 48 < memory, "callers take {most} MiB beside {kept}, of {memory}");
         }
     }
 }

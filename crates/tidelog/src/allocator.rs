@@ -92,11 +92,12 @@ pub fn fit_to(memory_bytes: usize) {
     allow_arenas(true);
     if memory_bytes < ROOMY_BYTES {
         // SAFETY: it only stores a number, which no other thread is reading.
-        return unsafe { mi_option_set(PURGE_DELAY_MS, 10) };
+        unsafe { mi_option_set(PURGE_DELAY_MS, 10) };
+    } else {
+        #[cfg(target_os = "linux")]
+        begin_with_huge_pages(memory_bytes / 4);
+        tidelog_server::prepare_busy_threads_with(recent::keep_on_this_thread);
     }
-    #[cfg(target_os = "linux")]
-    begin_with_huge_pages(memory_bytes / 4);
-    tidelog_server::prepare_busy_threads_with(recent::keep_on_this_thread);
     std::thread::spawn(|| {
         // It does nothing for a thread that has never allocated.
         std::hint::black_box(Box::new(0));
