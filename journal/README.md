@@ -285,7 +285,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [96 servers, and the real day](a-hundred-machines.md)
 - [The real day, again](the-real-day-again.md)
 - [The real day on twelve machines](twelve-machines.md), and [where its time goes](where-the-time-goes.md)
-- [Values for the benchmark](values-for-the-benchmark.md), and a profile of the loop before packing
+- [Values for the benchmark](values-for-the-benchmark.md), and the real peak before and after packing
 - [What the heap itself costs a node](the-heaps-cost.md)
 - [What a request through the Kafka port costs](the-kafka-ports-cost.md)
 - [Pipes, and connections that have gone cold](pipes-and-cold-connections.md)

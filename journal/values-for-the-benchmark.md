@@ -31,3 +31,32 @@ Commit 7f0ee24d has the new values and the old data path. One profile of it, at 
 
 **We had expected more from moving sockets off the loop.** On loopback that can free a sixth of it at most, since large sends are on other threads already. Most is bookkeeping for each batch. A real link may differ.
 The benchmark's own code is 17% of its producers' time and 6% of its readers'. The rest is the client library and the kernel.
+
+## Rows, columns and buckets against the base
+
+7f0ee24d and 196ec1c2 took turns on a quiet 32-core AMD EPYC, with real disks. Each cell has three runs, and no record was wrong. **The host starved the base's first,** and disturbed the new build's last a little.
+
+```sh
+tidelog bench workloads/real-peak.toml --set fleet.values=json    # and with --set fleet.key_seq=true
+tidelog bench workloads/day.toml --set 'phase.*.seconds=6'
+```
+
+| | base | new | target |
+|---|---|---|---|
+| **real peak:** million saved a second | 1.73 / 2.40 / 2.36 | 2.70 / 2.61 / 2.31 | 3 |
+| thousand records a server CPU-second | 116 / 138 / 135 | 196 / 184 / 172 | 300 |
+| bytes on links | 4.23 / 4.29 / 4.34 | 2.08 / 2.09 / 2.04 | 2.2 |
+| across zones | 0.86 / 0.82 / 0.82 | 0.77 / 0.78 / 0.76 | 0.78 |
+| delivery p99, s | 11.7 / 4.5 / 5.1 | 2.6 / 2.7 / 4.5 | 0.05 |
+| **with `key_seq`:** million saved a second | 0.41 / 1.80 / 1.82 | 1.95 / 2.13 / 1.91 | 3 |
+| thousand records a server CPU-second | 56 / 110 / 107 | 136 / 142 / 132 | 300 |
+| bytes on links | 3.95 / 4.26 / 4.28 | 2.21 / 2.24 / 2.19 | 2.2 |
+| across zones | 1.40 / 0.93 / 0.89 | 0.87 / 0.85 / 0.85 | 0.78 |
+| delivery p99, s | 20.1 / 8.1 / 10.0 | 6.1 / 4.8 / 8.7 | 0.05 |
+| **random values, a short day:** thousand records a CPU-second | 34.3 / 34.9 / 32.0 | 34.3 / 33.3 / 32.5 | no worse |
+| the peak's delivery p99, ms | 36 / 37 / 38 | 37 / 37 / 37 | no worse |
+
+The short day missed its bound on the number of partitions in all six runs, probably since its phases were so short.
+
+**The links are halved, and nodes save 1.35 times as much for their time. One machine still falls behind.** The rate rose by only a tenth, so the nodes now take about 14 of the 32 cores.
+The generator probably has the rest, since it now cuts each value once and prints it three times. That is inferred: no profile was taken. So profile the generator first, and then lighten the batches.

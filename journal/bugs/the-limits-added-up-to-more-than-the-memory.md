@@ -17,7 +17,7 @@ shrink to a quarter. So callers wait, or get the errors that they got at those l
 **On the way.** With the heap held to 140 MiB, the process still peaked at 235 to 265, and the new test failed once in six runs. The allocator keeps what is freed for a second. A thread now has it give that back while headroom is short.
 That did nothing at first, since mimalloc ignores a thread that has never allocated. The peak is now 190 to 208 MiB.
 
-**Later it crept up,** and reached 261 MiB in one run. The heap grows until callers are closed, the allocator has a fifth more, and the test build's own pages had become 44 MiB, where 32 were allowed for all that is outside the heap. Each row adds to those above that were kept.
+**Later it crept up,** and reached 261 MiB in one run. It is older than rows: 23683108 peaks at 225 to 248, in six runs. The heap grows until callers are closed, the allocator has a fifth more, and the test build's own pages had become 44 MiB, where 32 were allowed for all that is outside the heap. Each row adds to those above that were kept.
 
 | at `--memory 256MiB` | peaks, MiB | kept |
 |---|---|---|
