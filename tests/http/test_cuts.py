@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 from nodes import Nodes
 from s3 import BUCKET, S3
-from s3_proxy import Proxy, far_away
+from s3_proxy import Fault, Proxy, every_write_fails_first, far_away
 from test_metrics import eventually, scrape
 from test_object_store import cluster, read, roll
 
@@ -62,4 +62,20 @@ def test_a_restore_through_a_far_store_has_the_open_partitions(s3: S3, tmp_path:
         for node in range(3):
             nodes.kill(node)
     with shipping(tmp_path / "new", s3, "--restore", url) as nodes:
+        assert sorted(read(nodes)) == sorted(readings)
+
+
+def test_a_restore_outlasts_conflicts_at_each_of_its_uploads(s3: S3, tmp_path: Path) -> None:
+    url, readings = f"s3://{BUCKET}/conflicts", [(f"van-{n}", str(n)) for n in range(100)]
+    with cluster(tmp_path / "old", Proxy(s3), "--object-store", url) as nodes:
+        nodes.tidelog("stream", "create", "s")
+        nodes.produce("s", readings)
+        time.sleep(2)
+        eventually(lambda: s3.names("conflicts/tails/") and cut_age_ms(nodes) == 0)
+        for node in range(3):
+            nodes.kill(node)
+    proxy = Proxy(s3)
+    conflict = every_write_fails_first(Fault(409, "AnyOtherCode"), 1)
+    proxy.fails = lambda method, path: conflict(method, path) if "/data/" in path else None
+    with cluster(tmp_path / "new", proxy, "--restore", url) as nodes:
         assert sorted(read(nodes)) == sorted(readings)
