@@ -80,7 +80,7 @@ def test_a_chain_of_three_clients_copies_each_record_once(site: Site) -> None:
         return site.start(target, *COPIERS[target], site.bootstrap, source, target)
 
     def restart(link: int) -> None:
-        assert all("aborted" in it.lines() for it in copiers[link:])
+        wait_for(lambda: all("aborted" in it.lines() for it in copiers[link:]), copiers[link].complaint)
         copiers[link].end()
         copiers[link] = start(link)
 
