@@ -23,7 +23,7 @@ use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
-use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
+use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode};
 use tidelog_tiering::{Bucket, Cursor, Error, Listed, Parts};
 use tokio::io::AsyncWriteExt;
 
@@ -145,25 +145,6 @@ impl Store {
         Ok(())
     }
 
-    /// Writes an object that fits one request. It has no condition, so what the library calls "exists" is some 409, and passes.
-    async fn put(&self, name: &str, payload: PutPayload) -> Result<(), Error> {
-        let (objects, path, size) = (self.objects()?, Path::from(name), payload.content_length() as u64);
-        for _ in 0..CONFLICT_TRIES {
-            match self.request(name, size, objects.put(&path, payload.clone())).await {
-                Err(Error::Taken(_)) => continue,
-                answer => _ = answer?,
-            }
-            self.counters.uploaded_bytes.fetch_add(size, Ordering::Relaxed);
-            return Ok(());
-        }
-        Err(self.keeps_conflicting(name))
-    }
-
-    fn keeps_conflicting(&self, name: &str) -> Error {
-        self.counters.failures.fetch_add(1, Ordering::Relaxed);
-        Error::Failed(format!("it keeps answering that writing {name} conflicts with another request"))
-    }
-
     async fn write_file(&self, dir: &std::path::Path, name: &str, parts: Parts<'_>) -> Result<(), Error> {
         let mut upload = self.request(name, 0, folder::Upload::begin(dir, name)).await?;
         for part in parts {
@@ -215,15 +196,6 @@ impl Bucket for Store {
             return self.write_file(dir, name, parts).await;
         }
         let part_bytes = part_bytes(expected_bytes);
-        let (mut first, mut bytes) = (Vec::new(), 0);
-        while bytes < part_bytes {
-            let Some(part) = parts.next().transpose()? else {
-                return self.put(name, PutPayload::from_iter(first)).await;
-            };
-            bytes += part.len() as u64;
-            first.push(part);
-        }
-        let parts = &mut first.into_iter().map(Ok).chain(parts);
         let writer = BufWriter::with_capacity(objects.clone(), name.into(), part_bytes as usize);
         let mut writer = writer.with_max_concurrency(1);
         let written = self.write(name, &mut writer, part_bytes, parts).await;
@@ -258,7 +230,8 @@ impl Bucket for Store {
             self.counters.uploaded_bytes.fetch_add(size, Ordering::Relaxed);
             return Ok(());
         }
-        Err(self.keeps_conflicting(name))
+        self.counters.failures.fetch_add(1, Ordering::Relaxed);
+        Err(Error::Failed(format!("it keeps answering that writing {name} conflicts with another request")))
     }
 
     fn lacks_versions(&self) -> bool {

@@ -128,6 +128,7 @@ impl Service {
     /// Any answer but an object's own bytes is read whole, so that one which is cut short is repeated too.
     async fn exchange(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_download = request.method() == Method::GET && request.uri().query().is_none();
+        let is_conditional = request.headers().contains_key(reqwest::header::IF_NONE_MATCH);
         let answer = self.client.execute(request).await?;
         self.has_answered.store(true, Ordering::Relaxed);
         if is_download && answer.status().is_success() {
@@ -137,7 +138,9 @@ impl Service {
         let body = body.bytes().await?;
         let text = String::from_utf8_lossy(&body);
         let code = between(&text, "<Code>", "</Code>");
-        if code.is_some_and(|it| PASSING_CODES.contains(&it)) {
+        // The library takes any 409 for "exists", which only a conditional write can be told. A HEAD's has no code.
+        let is_conflict = head.status == StatusCode::CONFLICT && !is_conditional;
+        if is_conflict || code.is_some_and(|it| PASSING_CODES.contains(&it)) {
             head.status = StatusCode::SERVICE_UNAVAILABLE;
         }
         if head.status.is_server_error()
