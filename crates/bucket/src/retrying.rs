@@ -4,7 +4,7 @@
 //! broken connection. This layer beneath it also reads the error's code, as AWS's SDKs do. Every request here is safe to
 //! repeat: a conditional write may then find its own object, which its caller knows by its bytes.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -31,6 +31,8 @@ const PASSING_CODES: [&str; 10] = [
     "Throttling",
     "ThrottlingException",
 ];
+/// An address that takes connections may hang up so often before its first answer, and still be the store's.
+const FIRST_HANG_UPS: u32 = 3;
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 /// Who uses a store, which decides how long a request is repeated.
@@ -83,7 +85,12 @@ pub(crate) struct Retrying {
 impl HttpConnector for Retrying {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let client = ReqwestConnector::default().connect(options)?;
-        Ok(HttpClient::new(Service { client, rules: self.clone(), has_answered: AtomicBool::new(false) }))
+        Ok(HttpClient::new(Service {
+            client,
+            rules: self.clone(),
+            has_answered: AtomicBool::new(false),
+            hang_ups: AtomicU32::new(0),
+        }))
     }
 }
 
@@ -93,6 +100,7 @@ struct Service {
     rules: Retrying,
     /// An address that has never answered is probably wrong, so that is reported at once.
     has_answered: AtomicBool,
+    hang_ups: AtomicU32,
 }
 
 #[async_trait]
@@ -114,8 +122,11 @@ impl HttpService for Service {
                 (HttpError::new(HttpErrorKind::Timeout, silence), *user == User::Command)
             }
         };
+        let has_hung_up = matches!(error.kind(), HttpErrorKind::Request | HttpErrorKind::Interrupted);
+        let may_be_the_store = self.has_answered.load(Ordering::Relaxed)
+            || has_hung_up && self.hang_ups.fetch_add(1, Ordering::Relaxed) < FIRST_HANG_UPS;
         // The first kind is always repeated, and the second never.
-        if may_pass && self.has_answered.load(Ordering::Relaxed) {
+        if may_pass && may_be_the_store {
             setback.replace(Some(format!("cannot be reached ({})", crate::root_of(&error))));
             Err(HttpError::new(HttpErrorKind::Request, error))
         } else {
