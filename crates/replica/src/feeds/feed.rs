@@ -168,6 +168,11 @@ impl Feed {
             subscriber.check.on_log(&offsets, self.tail, may_grow);
             subscriber.confirm_anchor(net);
         }
+        // Its replica may commit, or replay its log, while the node must not serve it.
+        if matches!(supply, Supply::Absent | Supply::Torn) {
+            self.preparing.take().into_iter().for_each(|task| _ = task.join());
+            self.fresh.clear();
+        }
         self.push_fresh(now, scratch, net);
 
         let (mut again_at, mut ended) = (Instant::NEVER, Vec::new());
@@ -273,7 +278,7 @@ fn catch_up(
 #[cfg(test)]
 mod tests {
     use tidelog_protocol::net::ConnId;
-    use tidelog_protocol::wire::{Subscription, SubscriptionId, Succession};
+    use tidelog_protocol::wire::{NodeFrame, Subscription, SubscriptionId, Succession};
     use tidelog_protocol::{Address, KeyHash, PartitionId, Record, Timestamp};
 
     use super::super::tests::{block_of, noise};
@@ -336,6 +341,29 @@ mod tests {
         assert_eq!(reads_after(&[open(100_000)]).history.len(), 1);
         assert_eq!(reads_after(&[open(100)]).live.len(), 1);
         assert_eq!(reads_after(&[open(0), open(100_000)]).live.len(), 1);
+    }
+
+    #[test]
+    fn a_block_that_is_committed_while_its_partition_is_withheld_is_not_pushed() {
+        for (supply, farewell) in [(Supply::Torn, Push::Torn), (Supply::Absent, Push::Elsewhere)] {
+            let (mut feed, mut net, now) = (Feed::new(None), Deaf::default(), Instant(0));
+            let (id, partition, range) = (SubscriptionId(1), PartitionId(1), HashRange::ALL);
+            let wanted = Subscription {
+                id,
+                partition,
+                range,
+                from: 0,
+                credit: 999,
+                anchor: Anchor::NONE,
+                sieve: None,
+            };
+            feed.add(Subscriber::new(now, ConnId(1), &wanted));
+            feed.on_committed(block_of((1, 0), [Record::new(KeyHash(1), b"", b"torn")]));
+            feed.serve(now, &supply, (&mut Reads::default(), &mut Scratch::default()), &mut net);
+            let mut expected = Deaf::default();
+            (&mut expected as &mut dyn Network).send(ConnId(1), &NodeFrame::Push(id, farewell));
+            assert_eq!(net.0, expected.0);
+        }
     }
 
     /// How much is queued for 20,000 subscriptions with nested ranges, when one record of 1 MiB is committed.
