@@ -52,5 +52,13 @@ This was tested in the controller's closed loop, whose nodes finish nothing whil
 ## A third form of receipt
 
 From commit bfbccf96, `test_no_retry_of_an_sdk_is_stored_twice` found 9 of 184 records stored twice. The builds of version 3 before commit 1485dfaf hashed a record's place into its receipt, and later ones combine the two by exclusive or.
-So such a build's shards have the receipts, and a retry asks for others. `receipts::adopt_known` could ask for this form too. But a gateway does not know which build came before it, so every retry in the half hour after any start would pay another round trip, for builds that were never released.
-A fix should have the map say that the last migration was from version 3, and ask only then.
+So such a build's shards have the receipts, and a retry asks for others. Since their tables were not empty, they were spared [release 0.2's doubt](bugs/the-migration-doubled-kinesis-retries.md).
+
+| option | why, or why not |
+|---|---|
+| The gateway asks for this form too | It does not know which build came before it, so every retry in the half hour after any start would pay another round trip |
+| The same, only if the map says that it migrated from version 3 | It was the plan, and would answer such a retry as saved. But those builds also dropped receipts without a trace, so a retry whose receipt had made way would still be stored twice |
+| **Doubt what any build before release 0.3 has stored, whatever its table holds** | Chosen. It deletes a condition, and covers both. A retry with the present form is still recognised first |
+
+The cost is release 0.2's: such a retry fails as in doubt, and in a young or idle shard so do all retries for 15 minutes. No release is of version 3.
+The test is `a_retry_of_what_an_early_build_of_version_3_stored_is_not_stored_again`, on a folder that commit bfbccf96 wrote.

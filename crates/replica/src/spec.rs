@@ -113,7 +113,7 @@ pub struct Outlook<'a> {
     pub is_unread: bool,
     /// It is an older release's and must roll, or its topic must be read. It takes nothing but the claims of the node that reads.
     pub awaits_migration: bool,
-    /// A release that kept no receipts has planned it.
+    /// A build that kept no receipts, or perhaps others than a retry now has, has planned it.
     pub predates_receipts: bool,
     /// Its topic's [starts](tidelog_protocol::Stream::slot_start).
     pub slot_starts: Option<&'a std::collections::BTreeMap<u32, u64>>,

@@ -220,10 +220,10 @@ impl State {
         self.bytes > 0 && !self.is_packed
     }
 
-    /// Whether release 0.2, which kept no receipts, may have stored a record whose retry is yet to come here. An empty partition
-    /// cannot tell by itself that it `was_planned_by_it`, and then only its parents can have such a record.
-    pub fn may_predate_receipts(&self, was_planned_by_it: bool) -> bool {
-        (self.has_flat_blocks() || was_planned_by_it && self.start > 0) && self.receipts.serials().is_empty()
+    /// Whether a build before release 0.3 may have stored a record whose retry is yet to come here. Any receipts that it kept may be
+    /// of another form. An empty partition cannot tell by itself that it `was_planned_by_one`, and then only its parents can have such a record.
+    pub fn may_predate_receipts(&self, was_planned_by_one: bool) -> bool {
+        self.has_flat_blocks() || was_planned_by_one && self.start > 0
     }
 
     fn from_snapshot(mut bytes: &[u8]) -> Self {

@@ -75,7 +75,12 @@ impl Map {
         partition <= self.last_migration.last_partition
     }
 
-    /// Whether that was release 0.2 or earlier, which kept no receipts, and no note of the children that a forced seal dropped.
+    /// Whether that build may have kept no receipts, as release 0.2 did, or others than a retry now has, as early ones of version 3 did.
+    pub fn predates_receipts(&self, partition: PartitionId) -> bool {
+        self.must_roll(partition) && self.last_migration.from < Version::FOURTH
+    }
+
+    /// Whether it was release 0.2 or earlier, which kept no note of the children that a forced seal dropped.
     pub fn is_of_release_0_2(&self, partition: PartitionId) -> bool {
         self.must_roll(partition) && self.last_migration.from < Version::SAFEGUARDS
     }

@@ -293,7 +293,7 @@ fn outlook<'a>(map: &'a Map, tables: &Tables, time: Option<TimeOfDay>, replica: 
         forgotten_writers: map.forgotten_writers(replica.spec().stream, replica.spec().range),
         is_unread: map.may_be_unread(replica.spec().stream),
         awaits_migration: map.awaits_migration(replica.spec().stream) || map.must_roll(replica.spec().id),
-        predates_receipts: map.is_of_release_0_2(replica.spec().id),
+        predates_receipts: map.predates_receipts(replica.spec().id),
         slot_starts: stream.map(|stream| &stream.settings.added.slot_starts),
         map_index: map.index(),
         epoch: map.epoch(replica.spec().stream),

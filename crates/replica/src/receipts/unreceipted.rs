@@ -1,4 +1,5 @@
-//! The last records that release 0.2 stored. It kept no receipts, so only their contents tell a retry of one from a new record.
+//! The last records that a build before release 0.3 stored. It kept no receipts, or perhaps others than a retry now has, so only
+//! their contents tell a retry of one from a new record.
 
 use std::time::Duration;
 

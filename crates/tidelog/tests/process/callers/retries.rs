@@ -4,6 +4,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use super::crowds::{start, two_topics};
+use crate::slot_claims::{Sample, start_and_read};
 use crate::support::{PATIENCE, eventually, exchange};
 
 const NOT_STORED: &str = "ProvisionedThroughputExceeded";
@@ -55,4 +56,18 @@ fn a_retry_whose_first_attempt_went_to_another_node_is_left_in_doubt() {
     // Those that were let in are answered after 20 s.
     let first = answers.recv().unwrap();
     assert!(first.contains("InternalFailure") && !first.contains(NOT_STORED), "{first}");
+}
+
+/// That build's receipts have another form.
+#[test]
+fn a_retry_of_what_an_early_build_of_version_3_stored_is_not_stored_again() {
+    let Sample { mut cluster, number: call, .. } = Sample::named("early-receipt");
+    start_and_read(&mut cluster);
+    let body = r#"{"StreamName": "s", "Records": [{"PartitionKey": "van", "Data": "b2xk"}]}"#;
+    let retry = head(call as usize, 2, body.len()) + body;
+    let answer = eventually("its shard has judged it", || {
+        let is_judged = |it: &String| it.contains("SequenceNumber") || it.contains("the shard cannot tell");
+        Some(exchange(&cluster.nodes()[0].http, retry.as_bytes())).filter(is_judged)
+    });
+    assert_eq!(cluster.tidelog("consume s --until-end").succeeds(), "van\told", "{answer}");
 }
