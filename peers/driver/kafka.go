@@ -84,7 +84,11 @@ func (k *kafkaBackend) addConsumer(member int) {
 	)
 	go func() {
 		for {
-			consumer.PollFetches(ctx).EachRecord(func(record *kgo.Record) { delivered(member, record.Value) })
+			consumer.PollFetches(ctx).EachRecord(func(record *kgo.Record) {
+				// A wrong record spoils every figure of the run.
+				check(checkRecord(record.Key, record.Value))
+				delivered(member, record.Value)
+			})
 		}
 	}()
 }

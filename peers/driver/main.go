@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -44,6 +45,7 @@ func main() {
 		fillWithReadings(noise)
 	}
 	keySeqs = make([]uint32, *clients*keysPerClient)
+	keySeqsRead = make([]atomic.Uint32, len(keySeqs))
 
 	disk := probeDisk()
 	b := connect()
