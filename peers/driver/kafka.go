@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -59,6 +60,9 @@ func (k *kafkaBackend) createTopic() {
 		}
 	}
 	settings := map[string]*string{"min.insync.replicas": kadm.StringPtr("2")}
+	if *numbered {
+		settings["tidelog.key.seq.header"] = kadm.StringPtr("true")
+	}
 	must(k.admin.CreateTopic(ctx, int32(*parts), 3, settings, k.topic))
 	for {
 		time.Sleep(200 * time.Millisecond)
@@ -123,7 +127,11 @@ func dialKafka(options ...kgo.Opt) *kgo.Client {
 }
 
 func (k *kafkaBackend) send(client int, key, value []byte) {
-	k.producers[client].Produce(ctx, &kgo.Record{Key: key, Value: value}, k.promises[client])
+	record := &kgo.Record{Key: key, Value: value}
+	if *numbered {
+		record.Headers = []kgo.RecordHeader{{Key: "key_seq", Value: strconv.AppendUint(nil, uint64(keySeqOf(value)), 10)}}
+	}
+	k.producers[client].Produce(ctx, record, k.promises[client])
 }
 
 func (k *kafkaBackend) close() {

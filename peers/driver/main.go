@@ -21,6 +21,7 @@ var (
 	linger    = flag.Duration("linger", 0, "Kafka's linger")
 	fetchWait = flag.Duration("fetchwait", 0, "if set, a Kafka consumer's fetch gathers records for this long, which is 10ms or more")
 	readings  = flag.Bool("readings", false, "values are a van's JSON and not noise, and Kafka's producers compress them with zstd")
+	numbered  = flag.Bool("numbered", false, "as -readings, but a value is nothing but JSON, and has a key_seq header. Only tidelog takes its topic")
 	window    = flag.Int("window", 50000, "the most unacknowledged records of one client")
 	plan      = flag.String("steps", "", "a comma-separated list of RATE, max or search:RATE. Each takes 3 s, or as in max@5s")
 	limitMs   = flag.Float64("p99", 50, "a search keeps the deliveries' p99 under so many ms")
@@ -40,6 +41,7 @@ func main() {
 	// Collect rarely, so that the driver adds little to the tail.
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(8 << 30)
+	*readings = *readings || *numbered
 	crand.Read(noise)
 	if *readings {
 		fillWithReadings(noise)

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -35,48 +34,53 @@ func fillWithReadings(values []byte) {
 	}
 }
 
-// newRecord makes the next record of one of the client's keys. A value holds the intended time of sending (8 bytes),
-// the key's number (4), the record's number within its key (4), its step (1), and then noise.
+// newRecord makes the next record of one of the client's keys. A value's head has the intended time of sending,
+// the key's number, the record's number within its key, and its step.
 func newRecord(client, stepID int, intendedNs int64) (key, value []byte) {
 	number := client*keysPerClient + rand.IntN(keysPerClient)
 	keySeqs[number]++
-	record := make([]byte, recordBytes)
-	key, value = record[:keyBytes], record[keyBytes:]
-
+	head, body := blankHead(), bodyOf(uint32(number), keySeqs[number])
+	record := make([]byte, keyBytes, keyBytes+len(head)+len(body))
+	key, value = record, append(append(record, head...), body...)[keyBytes:]
 	spellKey(key, uint32(number))
-	copy(value, noiseOf(uint32(number), keySeqs[number]))
-	binary.LittleEndian.PutUint64(value, uint64(intendedNs))
-	binary.LittleEndian.PutUint32(value[8:], uint32(number))
-	binary.LittleEndian.PutUint32(value[12:], keySeqs[number])
-	value[16] = byte(stepID)
+	intendedNsField.put(value, uint64(intendedNs))
+	numberField.put(value, uint64(number))
+	keySeqField.put(value, uint64(keySeqs[number]))
+	stepField.put(value, uint64(stepID))
 	return key, value
 }
 
-func spellKey(key []byte, number uint32) {
-	prefix := copy(key, "van")
-	for i, rest := keyBytes-1, number; i >= prefix; i, rest = i-1, rest/10 {
-		key[i] = byte('0' + rest%10)
+func spellKey(key []byte, number uint32) { putDigits(key[copy(key, "van"):], uint64(number)) }
+
+func blankHead() string {
+	if *numbered {
+		return textHead
 	}
+	return textHead[:headBytes]
 }
 
-// noiseOf gives the same for the same record, so that its reader can check it.
-func noiseOf(number, keySeq uint32) []byte {
+// bodyOf gives what follows a value's head. It is the same for the same record, so that its reader can check it.
+func bodyOf(number, keySeq uint32) []byte {
 	start := int(rand.NewPCG(uint64(number), uint64(keySeq)).Uint64() % uint64(len(noise)-valueBytes))
 	if *readings {
 		start -= start % valueBytes
 	}
-	return noise[start : start+valueBytes]
+	body := noise[start+headBytes : start+valueBytes]
+	if *numbered {
+		return body[1 : bytes.IndexByte(body, '}')+1]
+	}
+	return body
 }
 
 // checkRecord says what is wrong with a record that has been read, unless it is whole and its key's next.
 func checkRecord(key, value []byte) error {
-	if len(value) != valueBytes || int(numberOf(value)) >= len(keySeqsRead) || steps[stepOf(value)].Load() == nil {
+	if len(value) < len(textHead) || int(numberOf(value)) >= len(keySeqsRead) || steps[stepOf(value)].Load() == nil {
 		return fmt.Errorf("nobody sent %q to %q", value, key)
 	}
 	var sentKey [keyBytes]byte
 	number, keySeq := numberOf(value), keySeqOf(value)
 	spellKey(sentKey[:], number)
-	if !bytes.Equal(key, sentKey[:]) || !bytes.Equal(value[headBytes:], noiseOf(number, keySeq)[headBytes:]) {
+	if !bytes.Equal(key, sentKey[:]) || !bytes.Equal(value[len(blankHead()):], bodyOf(number, keySeq)) {
 		return fmt.Errorf("nobody sent %q to %q", value, key)
 	}
 	if last := keySeqsRead[number].Swap(keySeq); keySeq != last+1 {
@@ -85,7 +89,48 @@ func checkRecord(key, value []byte) error {
 	return nil
 }
 
-func intendedNsOf(value []byte) int64 { return int64(binary.LittleEndian.Uint64(value)) }
-func numberOf(value []byte) uint32    { return binary.LittleEndian.Uint32(value[8:]) }
-func keySeqOf(value []byte) uint32    { return binary.LittleEndian.Uint32(value[12:]) }
-func stepOf(value []byte) int         { return int(value[16]) }
+// A field is a number in a value's head. In a numbered reading it is in decimal digits, behind a 1 that keeps its width.
+type field struct{ at, bytes, textAt, digits int }
+
+const textHead = `{"at":10000000000000,"van":10000000,"n":10000000,"step":1000,`
+
+var (
+	intendedNsField = field{0, 8, 7, 13}
+	numberField     = field{8, 4, 28, 7}
+	keySeqField     = field{12, 4, 41, 7}
+	stepField       = field{16, 1, 57, 3}
+)
+
+func (f field) put(value []byte, number uint64) {
+	if *numbered {
+		putDigits(value[f.textAt:][:f.digits], number)
+		return
+	}
+	for i := range f.bytes {
+		value[f.at+i] = byte(number >> (8 * i))
+	}
+}
+
+func (f field) of(value []byte) (number uint64) {
+	if *numbered {
+		for _, digit := range value[f.textAt:][:f.digits] {
+			number = 10*number + uint64(digit-'0')
+		}
+		return number
+	}
+	for i := range f.bytes {
+		number |= uint64(value[f.at+i]) << (8 * i)
+	}
+	return number
+}
+
+func putDigits(digits []byte, number uint64) {
+	for i := len(digits) - 1; i >= 0; i, number = i-1, number/10 {
+		digits[i] = byte('0' + number%10)
+	}
+}
+
+func intendedNsOf(value []byte) int64 { return int64(intendedNsField.of(value)) }
+func numberOf(value []byte) uint32    { return uint32(numberField.of(value)) }
+func keySeqOf(value []byte) uint32    { return uint32(keySeqField.of(value)) }
+func stepOf(value []byte) int         { return int(uint8(stepField.of(value))) }
