@@ -41,18 +41,32 @@ These were found by trying to prove that the guess was harmless.
 |---|---|---|
 | Two transactions were open, and a record may be of either. It named the first, which may commit while the second aborts | It is left out of the draft, and only set aside | `a_record_that_may_be_of_either_of_two_transactions_is_only_set_aside` |
 | A parent's table stood in for a lost one. The table of an ordinary seal has no producers' rows, so only the transaction's first record was found | All that follows the first is in doubt | `a_table_without_rows_leaves_all_after_a_transactions_first_record_in_doubt` |
-| No table between the partition and the loss was left, as after most restores | The later generation's own table stands in. [That is not enough](#the-fallback-is-not-enough) | none shows that it helps |
+| No table between the partition and the loss was left, as after most restores | The later generation's own table stands in. [That was not enough](#the-fallback-was-not-enough) | `a_rescue_goes_by_the_later_generations_own_table_if_it_has_no_other` |
 
 The lines that are left out wait in memory until the draft is whole. They are at most the records of transactions that were open together.
 
-## The fallback is not enough
+## The fallback was not enough
 
 Its first scenario passed without it too. That put copied folders back, which is a move, and the partition that the move sealed had a readable table.
-With no table left, `known_issue_a_rescue_goes_by_the_later_generations_own_table_if_it_has_no_other` gets an aborted record, with the fallback or without.
-A `segment_bytes` of 1, meant to keep the partition from absorbing its child, changed nothing in the run. So first check whether it absorbs all the same, and then what its own table has.
+With no table left, readers got an aborted record, with the fallback or without. The test showed the first of two causes.
+
+1. The fallback waited for a table that *could not be read*. A partition that has been given up has a blank table, which its holders make afresh. That reads well, and names no transaction. A first fix looked for a table of no bytes, and changed nothing. Nor did it start if the next partition was still open, or was itself the heir of the loss.
+2. A partition that has absorbed its child has that one's table, from after the commit. This was the suspect, but the test's partition had absorbed nothing.
+
+So the rule is turned round. A rescue now needs, for each hash, a table that *vouches*: that of a later partition from before the next loss, which has been neither given up nor rescued.
+Without one it takes the file's own table, if the file ends no later than the partition. Otherwise it refuses that file, and the node's log says why.
+
+| for a file that has absorbed later partitions | |
+|---|---|
+| set all its Kafka records aside, and keep the native ones | The lines wait in memory, which is then the whole partition, and none can name its transaction |
+| go by the commit markers in the absorbed part | They say that a transaction ended, and not which records were its own. They also expire |
+| **refuse it** | Chosen. The orphan stays for `tidelog dump`, and the operator can still put the earlier file back |
+
+The fallback stays, since it is exact wherever nothing was absorbed, and it lets an earlier generation be rescued as before.
+**Test:** `a_rescue_refuses_a_later_generation_if_no_table_says_which_transactions_were_open`.
 
 ## What stays
 
 Write `T` for a batch of the open transaction, and `a` for another producer's. `TTaTTTTTaaaaa` and `TaTTTTTTaaaaa` leave the same tables, as `two_orders_of_the_same_batches_leave_the_same_tables` checks.
 Once the lost history has committed and compacted them, they can leave the same file too. So no rescue can say whose the second record is.
-An absorber has only its last member's table. If no other is left, a transaction that ended inside it leaves the same file as a plain producer would.
+An absorber has only its last member's table. If no other is left, a transaction that ended inside it leaves the same file as a plain producer would, which is why that file is refused.

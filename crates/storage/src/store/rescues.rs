@@ -122,8 +122,13 @@ impl Rescue {
         DraftWriter::new(file, &self.partition, ending, self.slots, page_bytes.min(BLOCK_BYTES))
     }
 
-    /// The files that have the longest start between them, in order.
-    fn best_sources(&self, disk: &Arc<dyn Disk>, real: Ending) -> Result<Vec<Source>, WriteError> {
+    /// The files that have the longest start between them, in order, of those whose records `undecided` can judge.
+    fn best_sources(
+        &self,
+        disk: &Arc<dyn Disk>,
+        real: Ending,
+        undecided: &mut Undecided,
+    ) -> Result<Vec<Source>, WriteError> {
         let mut found = Vec::new();
         for name in disk.list()? {
             let id = match name {
@@ -148,7 +153,15 @@ impl Rescue {
             let rank = |it: &Source| (it.end, it.footer.ending == real, it.footer.ending.bytes);
             let next = found.iter().enumerate().filter(|(_, it)| (it.footer.start..it.end).contains(&from));
             let Some((place, _)) = next.max_by_key(|(_, it)| rank(it)) else { return Ok(chosen) };
-            from = found[place].end;
+            let source @ Source { file, footer, .. } = &found[place];
+            if footer.ending != real && undecided.needs_own_table() {
+                let table = read_table(file, &footer.keys)?.concat();
+                if !undecided.add_own_table(table, footer.ending.offset, &self.partition) {
+                    found.swap_remove(place);
+                    continue;
+                }
+            }
+            from = source.end;
             chosen.push(found.swap_remove(place));
         }
     }
@@ -160,16 +173,13 @@ impl Rescue {
         page_bytes: usize,
     ) -> Result<Option<Rescued>, WriteError> {
         let Some(real) = self.partition.ending else { return Ok(None) };
-        let sources = self.best_sources(disk, real)?;
+        let mut undecided = self.undecided.clone();
+        let sources = self.best_sources(disk, real, &mut undecided)?;
         let Some((first, last)) = sources.first().zip(sources.last()) else { return Ok(None) };
         let Ending { last_saved_at, .. } = if last.end < real.offset { last.footer.ending } else { real };
         let ending = Ending { offset: last.end, last_saved_at, kept_tail: 0, ..real };
         let mut writer = self.writer(draft, ending, page_bytes);
         let (mut from, runs) = (self.partition.start, SharedRuns::new(page_bytes));
-        let mut undecided = self.undecided.clone();
-        if undecided.needs_own_table() {
-            undecided.add_own_table(read_table(&last.file, &last.footer.keys)?.concat());
-        }
         for Source { file, footer, end } in &sources {
             while from < *end {
                 let query = Query { range: HashRange::ALL, from, max_bytes: page_bytes };

@@ -3,14 +3,14 @@
 //! Compaction makes a committed transaction's records plain. If it committed only in a history that the cluster has left, they must
 //! name it again, so that readers go by how it ends in this one. A record does not name its producer, so some are in doubt, and those
 //! are set aside. No reader may get an aborted record. So one that may be of an open transaction names it, and one that may be
-//! of either of two is left out.
+//! of either of two is left out. A file is not used at all unless some table says which transactions were open.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
 use tidelog_protocol::{
-    Offset, PartitionId, RangeMap, SavedRecord, Slots, TransactionId, TransactionPart, marks,
+    Offset, Partition, PartitionId, RangeMap, SavedRecord, Slots, TransactionId, TransactionPart, marks,
 };
 
 use crate::lines::line_to_replay;
@@ -23,7 +23,7 @@ pub struct Undecided {
     spans: BTreeMap<u32, Vec<Span>>,
     /// This history has compacted each hash below this offset, so whatever is plain there is rightly so.
     clean_below: RangeMap<Offset>,
-    /// Set if no table from between the partition and some loss can be read.
+    /// Set if no table from between the partition and the next loss can be read.
     spans_of_own_table: Option<SpansOf>,
     doubtful: Doubtful,
 }
@@ -83,7 +83,7 @@ impl Undecided {
         self.spans.entry(slot).or_default().push((offsets, author));
     }
 
-    /// No table from between the partition and some loss can be read, so the later generation's own must stand in.
+    /// No table from between the partition and the next loss can be read, so each file's own must stand in.
     pub fn fall_back_on_own_table(&mut self, spans_of: SpansOf) {
         self.spans_of_own_table = Some(spans_of);
     }
@@ -93,10 +93,23 @@ impl Undecided {
         self.spans_of_own_table.is_some()
     }
 
-    /// Takes in the key table of the later generation, if it needs that.
-    pub fn add_own_table(&mut self, table: Vec<u8>) {
-        let spans = self.spans_of_own_table.take().and_then(|spans_of| spans_of(table.into()));
-        spans.into_iter().flatten().for_each(|(slot, offsets, author)| self.add(slot, offsets, author));
+    /// Takes in the key table of a file that ends at `end`, if it needs that, and says whether the file's records can be judged.
+    ///
+    /// A file that goes on past the partition has absorbed later ones, and has only the last one's table. A transaction that
+    /// has committed in between has left no trace there.
+    pub fn add_own_table(&mut self, table: Vec<u8>, end: Offset, partition: &Partition) -> bool {
+        let Some(spans_of) = self.spans_of_own_table else { return true };
+        let is_of_use = !table.is_empty() && partition.ending.is_some_and(|real| end <= real.offset);
+        let Some(spans) = is_of_use.then(|| spans_of(table.into())).flatten() else {
+            marks::reached("a rescue could not judge another generation's records");
+            tracing::warn!(
+                id = %partition.id,
+                "another generation is not rescued, since no key table says which of its records' transactions have committed here"
+            );
+            return false;
+        };
+        spans.into_iter().for_each(|(slot, offsets, author)| self.add(slot, offsets, author));
+        true
     }
 
     /// The records that [`restore`](Self::restore) could not be sure of.

@@ -36,9 +36,13 @@ pub(crate) async fn rescue(
         Err(error) if error.bad_object().is_some() => false,
         read => read.map(|()| true)?,
     };
+    let its_ending = source.layout.ending();
+    let own_table = if has_keys { own_table } else { Vec::new() };
+    if its_ending != real && !undecided.add_own_table(own_table, its_ending.offset, &rescue.partition) {
+        return Ok(None);
+    }
     let unwritten = |error: WriteError| Error::Failed(format!("a draft cannot be written: {error:?}"));
     let (mut writer, mut from) = (rescue.writer(file, real, options.page_bytes), rescue.partition.start);
-    undecided.add_own_table(own_table);
     while from < real.offset {
         for page in read_chunk(bucket, stored, from, options).await? {
             for saved in page.iter().flatten().filter(|it| (from..real.offset).contains(&it.offset)) {

@@ -6,7 +6,7 @@
 //! A forced seal then makes one of the drafts the partition's next generation, and the other holders copy that.
 //!
 //! A later generation may have a transaction's records as plain ones, though it was open where the cluster went on after a loss.
-//! So a rescue first reads the tables of the partitions that ended there.
+//! So a rescue first reads the tables of the later partitions. Any from before the loss names all that can have been open there.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,7 +14,7 @@ use bytes::Bytes;
 use tidelog_compaction::Compactor;
 use tidelog_control::{Holding, Map, Standing};
 use tidelog_protocol::timing::RECENT;
-use tidelog_protocol::{Ending, Instant, Partition, PartitionId};
+use tidelog_protocol::{Ending, HashRange, Instant, Partition, PartitionId, RangeMap};
 use tidelog_replica::undecided_spans;
 use tidelog_storage::{DraftFile, Pending, Rescue, Rescued, Undecided};
 
@@ -48,50 +48,56 @@ enum Stage {
 /// A rescue that is learning which transactions were open at the losses since.
 struct Ledgers {
     rescue: Rescue,
-    unread: BTreeSet<PartitionId>,
-    /// With that partition's parents.
-    table: Option<(Pending<Bytes>, Vec<PartitionId>)>,
+    /// The later partitions, each with those of the rescued hashes that have had no loss by its end.
+    unread: BTreeMap<PartitionId, Vec<HashRange>>,
+    table: Option<(Pending<Bytes>, Vec<HashRange>)>,
+    /// The hashes whose records could be of a transaction that no table so far would name.
+    is_unknown: RangeMap<bool>,
 }
 
 impl Ledgers {
     fn new(rescue: Rescue, map: &Map) -> Self {
-        let Partition { stream, range, ref children, .. } = rescue.partition;
-        let mut later =
-            BTreeSet::from_iter(children.iter().filter(|_| map.knows_of_transactions(Some(stream))));
-        let mut unread = BTreeSet::new();
-        while let Some(id) = later.pop_first() {
-            if let Standing::Sealed(it) = map.standing(*id)
-                && it.range.overlaps(range)
-            {
-                unread.extend(map.has_heirs(it).then_some(it.id));
+        let Partition { stream, range, ref children, ending, .. } = rescue.partition;
+        let (mut unread, mut is_unknown) = (BTreeMap::new(), RangeMap::default());
+        if map.knows_of_transactions(Some(stream)) {
+            let clean_below = map.clean_below(stream).map_or(0, |it| it.lowest(range));
+            // One from before objects had tables is from before transactions too.
+            let may_have_any = !map.may_lack_tables(rescue.partition.id);
+            is_unknown.set(range, may_have_any && ending.is_some_and(|it| clean_below < it.offset));
+            let (mut later, mut has_had_a_loss) = (BTreeSet::from_iter(children), RangeMap::filled(false));
+            while let Some(id) = later.pop_first() {
+                let Standing::Sealed(it) = map.standing(*id) else { continue };
+                let Some(shared) = it.range.intersection(range) else { continue };
+                has_had_a_loss.update(shared, |has| *has |= map.was_born_open(it));
+                // One that has been given up has a blank table, and one that has been rescued may have a later generation's.
+                let is_given_up = it.ending.is_none_or(|ending| ending.position.index == 0);
+                let has_its_table = !is_given_up && !map.may_have_lost_its_tables(it.id);
+                let vouched = has_had_a_loss.within(shared).filter(|(_, has)| !**has && has_its_table);
+                unread.insert(it.id, vouched.map(|(hashes, _)| hashes).collect());
                 later.extend(&it.children);
             }
         }
-        Self { rescue, unread, table: None }
+        Self { rescue, unread, table: None, is_unknown }
     }
 
-    /// Says whether it has read them all. The parents stand in for a partition whose table is lost.
+    /// Says whether it has read them all.
     fn advance(&mut self, map: &Map, compactor: &mut Compactor, cx: &Context) -> bool {
-        if let Some((table, parents)) = &self.table {
+        if let Some((table, vouched)) = &self.table {
             let Some(table) = table.take() else { return false };
-            match table.ok().and_then(undecided_spans) {
-                Some(spans) => spans
-                    .into_iter()
-                    .for_each(|(slot, offsets, author)| self.rescue.undecided.add(slot, offsets, author)),
-                None => {
-                    if parents.contains(&self.rescue.partition.id) {
-                        self.rescue.undecided.fall_back_on_own_table(undecided_spans);
-                    }
-                    self.unread.extend(parents.iter().filter(|it| **it > self.rescue.partition.id));
+            if let Some(spans) = table.ok().and_then(undecided_spans) {
+                vouched.iter().for_each(|hashes| self.is_unknown.set(*hashes, false));
+                for (slot, offsets, author) in spans {
+                    self.rescue.undecided.add(slot, offsets, author);
                 }
             }
         }
-        self.table = std::iter::from_fn(|| self.unread.pop_last()).find_map(|id| match map.standing(id) {
-            Standing::Sealed(it) if it.range.overlaps(self.rescue.partition.range) => {
-                Some((compactor.read_keys((id, it.ending?), cx.me), it.parents.clone()))
-            }
-            _ => None,
+        self.table = std::iter::from_fn(|| self.unread.pop_last()).find_map(|(id, vouched)| {
+            let Standing::Sealed(it) = map.standing(id) else { return None };
+            Some((compactor.read_keys((id, it.ending?), cx.me), vouched))
         });
+        if self.table.is_none() && self.is_unknown.iter().any(|(_, is)| *is) {
+            self.rescue.undecided.fall_back_on_own_table(undecided_spans);
+        }
         self.table.is_none()
     }
 }

@@ -6,7 +6,9 @@ use tidelog_protocol::{Compaction, Instant, PartitionId, StreamSettings};
 use tidelog_sim::Transacting;
 use tidelog_storage::{Disk, FileName, MemoryDisk, Orphaned};
 
-use super::{OFF, RESCUED, compact, end, expect_all_rescued, keep_what_is_left, roll_all, sealed, written};
+use super::{
+    OFF, RESCUED, ask_to_keep, compact, end, expect_all_rescued, keep_what_is_left, roll_all, sealed, written,
+};
 use crate::compaction::{EAGER, TOPIC, Topic, cluster};
 use crate::histories::{back_up, put_back};
 use crate::script::*;
@@ -300,80 +302,124 @@ fn rescue_from_later_objects(first: fn(&mut Stage, PartitionId)) {
     });
 }
 
+const GIVEN_BACK: &str = "a rescued record got its transaction back";
+
 #[test]
 fn a_rescue_gives_readers_no_transaction_that_committed_only_in_the_lost_history() {
-    rescue_a_transaction_of_the_lost_history(EAGER, |_, _| {});
+    cluster(3).losing_records().reaches(GIVEN_BACK).play(|s| {
+        let lost = LostCommit::stage(s, false);
+        lost.rescue_and_read(s, lost.whole);
+    });
 }
 
 #[test]
-#[should_panic(expected = "of uncommitted transaction 0 was read")]
-fn known_issue_a_rescue_goes_by_the_later_generations_own_table_if_it_has_no_other() {
-    // It asks that nothing be absorbed, since an absorber has only its last member's table.
-    rescue_a_transaction_of_the_lost_history(Compaction { segment_bytes: 1, ..EAGER }, |s, child| {
+fn a_rescue_goes_by_the_later_generations_own_table_if_it_has_no_other() {
+    cluster(3).losing_records().reaches(GIVEN_BACK).play(|s| {
+        let lost = LostCommit::stage(s, false);
+        lost.lose_the_child(s);
+        lost.rescue_and_read(s, lost.whole);
+    });
+}
+
+#[test]
+fn a_rescue_refuses_a_later_generation_if_no_table_says_which_transactions_were_open() {
+    cluster(3).losing_records().reaches("a rescue could not judge another generation's records").play(|s| {
+        let lost = LostCommit::stage(s, true);
+        lost.lose_the_child(s);
+        lost.rescue_and_read(s, 0);
+        let orphan = FileName::Orphan(Orphaned::Sealed, lost.id.0, 0);
+        let is_kept = s.nodes().any(|node| s.back_up(node).size(orphan).unwrap() > 0);
+        s.expect(Promise::Saved, is_kept, "the file that was refused is gone");
+    });
+}
+
+/// The cluster has gone back to where a transaction was open. A partition with records of it has only a later generation.
+struct LostCommit {
+    id: PartitionId,
+    whole: u64,
+    /// It was open in the backup.
+    child: PartitionId,
+}
+
+impl LostCommit {
+    const JOB: Transacting = Transacting {
+        id: "job",
+        pause: ms(200),
+        timeout: secs(600),
+        aborts: 0.0,
+        stalls: 0.0,
+        value_bytes: 8,
+    };
+
+    fn stage(s: &mut Stage, is_absorbed: bool) -> Self {
+        let mut settings = StreamSettings::default();
+        let id = s.create_transactions_topic((2, 1), settings.clone()).unwrap()[0];
+        let reshard =
+            |s: &mut Stage, how| s.administer(AdminChange::Reshard(World::TRANSACTIONS.into(), how));
+        let job = s.add_transactor(Self::JOB);
+        s.until("it has written", |it| it.has_undecided_records());
+        s.pause(job);
+        s.assume(s.transactions_committed() == 0);
+        reshard(s, Reshard::Roll(id));
+        s.wait(secs(3));
+        let (backups, whole, child) = (back_up(s), end(s, id), sealed(s, id).children[0]);
+
+        s.resume(job);
+        s.finish_topic_clients().unwrap();
+        s.assume(s.transactions_committed() == 1);
+        reshard(s, Reshard::Roll(child));
+        s.wait(secs(if is_absorbed { 5 } else { 0 }));
+        settings.added.compaction = EAGER;
+        s.administer(AdminChange::ConfigureStream(World::TRANSACTIONS.into(), settings));
+        s.until("it is compacted", |it| it.map().generation(id).is_some());
+        s.wait(secs(1));
+        s.assume(is_absorbed == (s.map().standing(child) == Standing::Gone));
+
+        let later = back_up(s);
+        later.iter().for_each(|disk| disk.remove(FileName::Sealed(child)).unwrap());
+        mix(s, &backups, &later);
+        Self { id, whole, child }
+    }
+
+    fn lose_the_child(&self, s: &mut Stage) {
         s.nodes().for_each(|node| s.stop(node));
         for node in s.nodes() {
             let folder = s.back_up(node);
-            folder.remove(FileName::Sealed(child)).unwrap();
+            folder.remove(FileName::Sealed(self.child)).unwrap();
             folder.sync_folder().unwrap();
             s.restore(node, &folder, Restoration::Rebooted);
             s.start(node);
         }
         s.wait(secs(20));
-        // The holders look for other generations of it only while an operator asks.
-        while sealed(s, child).ending.is_some_and(|it| it.position.index > 0) {
-            s.change(AdminChange::ForceSeal(World::TRANSACTIONS.into(), child));
-            s.wait(secs(2));
-            s.expect(Promise::Scenario, s.now() < Instant(0) + secs(120), "it cannot be given up");
-        }
-    });
-}
+        give_up(s, self.child);
+    }
 
-/// Before the rescue, `mishap` befalls the partition that was open in the backup.
-fn rescue_a_transaction_of_the_lost_history(
-    compaction: Compaction,
-    mishap: impl Fn(&mut Stage, PartitionId),
-) {
-    cluster(3).losing_records().reaches("a rescued record got its transaction back").play(|s| {
-        let mut settings = StreamSettings::default();
-        let id = s.create_transactions_topic((2, 1), settings.clone()).unwrap()[0];
-        let roll = |s: &mut Stage, id| {
-            s.administer(AdminChange::Reshard(World::TRANSACTIONS.into(), Reshard::Roll(id)))
-        };
-        let (pause, timeout) = (ms(200), secs(600));
-        let conduct = Transacting { id: "job", pause, timeout, aborts: 0.0, stalls: 0.0, value_bytes: 8 };
-        let job = s.add_transactor(conduct);
-        s.until("it has written", |it| it.has_undecided_records());
-        s.pause(job);
-        s.assume(s.transactions_committed() == 0);
-        roll(s, id);
-        s.wait(secs(3));
-        let (backups, whole) = (back_up(s), end(s, id));
-
-        s.resume(job);
-        s.finish_topic_clients().unwrap();
-        s.assume(s.transactions_committed() == 1);
-        let open = s.map().open_partitions(sealed(s, id).stream).next().unwrap().id;
-        roll(s, open);
-        settings.added.compaction = compaction;
-        s.administer(AdminChange::ConfigureStream(World::TRANSACTIONS.into(), settings));
-        s.until("it is compacted", |it| it.map().generation(id).is_some());
-        s.wait(secs(1));
-
-        let later = back_up(s);
-        later.iter().for_each(|disk| disk.remove(FileName::Sealed(open)).unwrap());
-        mix(s, &backups, &later);
-        mishap(s, open);
-
+    fn rescue_and_read(&self, s: &mut Stage, kept: u64) {
         s.undo_all_commits();
-        s.add_transactor(conduct);
+        s.add_transactor(Self::JOB);
         s.accept_torn_transactions();
-        keep_what_is_left(s, &[id]);
-        s.expect(Promise::Saved, end(s, id) == whole, "it is not rescued");
+        ask_to_keep(s, &[self.id]);
+        if kept == 0 {
+            give_up(s, self.id);
+        }
+        s.accept_torn_transactions();
+        s.until_healthy();
+        s.expect(Promise::Saved, end(s, self.id) == kept, format_args!("it ends at {}", end(s, self.id)));
         s.accept_torn_transactions();
         s.wait(secs(1));
         s.add_committed_readers(1 << 20);
         s.finish_topic_clients().unwrap();
-    });
+    }
+}
+
+/// The holders look for other generations of it only while an operator asks.
+fn give_up(s: &mut Stage, id: PartitionId) {
+    let deadline = s.now() + secs(60);
+    while sealed(s, id).ending.is_some_and(|it| it.position.index > 0) {
+        s.change(AdminChange::ForceSeal(World::TRANSACTIONS.into(), id));
+        s.wait(secs(2));
+        s.expect(Promise::Scenario, s.now() < deadline, "it cannot be given up");
+    }
 }
 
 #[test]
