@@ -99,3 +99,13 @@ Twelve would need fewer bytes: a machine sends about four for each that it saves
 **[The fixes](bugs/a-lost-zone-filled-one-loop.md) did not mend twelve machines.** In the second run nobody was quarantined, so that was not the whole cause.
 The last run has the same rate for each machine, and passes. So it is not the rate alone: its nodes each have half as many partitions, pools and readers.
 We suspect that one loop is still full, and keeps its leads. Sampling every loop through the loss would show that, and is the next thing to do.
+
+## The fourth questions
+
+Records now travel as rows, which halves the links' bytes, and nodes ship their logs to the store. One 32-core machine is full at 2.6 million a second with its generator, so it cannot show:
+
+9. Do twelve machines now carry the real day, with `key_seq`, an object store and default cuts? With one node on each, or two?
+10. If not, what gives out on a real link: the loop, the cores or the link? Sockets are only a sixth of the loop on loopback.
+11. Do the other eight keep up when a zone is cut off?
+
+The smallest cluster for this has the twelve, one machine for the store, and twelve for the load. Eight were too few for the load before, and sixteen enough, with twice the bytes.
