@@ -109,3 +109,20 @@ Records now travel as rows, which halves the links' bytes, and nodes ship their 
 11. Do the other eight keep up when a zone is cut off?
 
 The smallest cluster for this has the twelve, one machine for the store, and twelve for the load. Eight were too few for the load before, and sixteen enough, with twice the bytes.
+
+These runs are of `f153ae9a`, without link-time optimisation, with `values = "json"` and `key_seq`. Each is one run, and none had a wrong record. The store was MinIO on one machine.
+**The hosts were busy.** They withheld 15 to 20% of the mean server, and up to 65% of the worst. A model of the data path, which does nothing but move and check records, had 322 / 3,701 ms at 3 million a second on them, in one run.
+
+| the real day | store | saved at the peak | the peak's p50 / p99 | reshard wait p99 | withheld from the worst machine | rolls that the controller ordered |
+|---|---|---|---|---|---|---|
+| one node a machine | yes | 1,500,000 | 26 / 43 s | 60 s | 30 to 50% | 522 |
+| two, with a short evening | no | **3,000,000** | 95 / 261 ms | 252 ms | 25 to 45% | none |
+| the same | yes | 2,290,000 | 6.3 / 19 s | 17 s | 45 to 65% | 813 |
+
+- **The links are no longer the limit.** A machine sent 132 MB/s at the full rate, and two fifths of its cores were idle. Its busier loop was 84% busy.
+- **Counts cost more here than on loopback.** At 17,000 records a second a node's loop was 42% busy, and at 125,000 it was full. A batch held 1.6 records.
+- **We first blamed the store for the third row.** It took the nodes' other threads from 4 to 7% of a machine, and left the loops alone. But a run with one node each and no store collapsed in the same way, at 2 million a second.
+- **Each collapse began with a remedy.** One starved machine was quarantined, and its replicas were rolled away. The full cluster then released it, and rolled them back for balance. That went round twenty times in 100 s, while loops were 75% busy and saved half of what they could.
+  The controller also ordered 170 merges in the backlog, since it went by what was saved.
+
+A zone was cut off at 3 million a second, with two nodes each and no store. That cluster was already 8 s behind after such a quarantine, so the run says nothing of the wait. **The other eight machines saved 3,006,000 a second,** while all 256 partitions rolled.
