@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
+import tempfile
 import time
 from pathlib import Path
 
@@ -27,6 +28,32 @@ def wait_until(condition, what, seconds=90):
         time.sleep(0.02)
 
 
+def freeze(*pids: int) -> None:
+    """Until one thread has had a core on which to take SIGSTOP, the others run on."""
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    for pid in pids:
+        while not _is_stopped(pid):
+            time.sleep(0.0005)
+
+
+def _is_stopped(pid: int) -> bool:
+    """Or has ended. Once one thread has stopped, no other leaves the kernel."""
+    states = set()
+    for thread in Path(f"/proc/{pid}/task").glob("*/stat"):
+        with contextlib.suppress(OSError):
+            states.add(thread.read_text().rpartition(")")[2].split()[0])
+    return "T" in states or states <= {"Z"}
+
+
+def delete_all_but_logs(folder: Path) -> None:
+    """What the nodes and their clients have printed goes beside the folder, in case a test has failed."""
+    kept = Path(tempfile.mkdtemp(prefix=f"{folder.name}-logs-", dir=folder.parent))
+    for log in [*folder.rglob("*.log"), *folder.glob("*.out")]:
+        log.rename(kept / log.name)
+    shutil.rmtree(folder)
+
+
 class Cluster:
     def __init__(self, folder, *node_flags):
         self.folder, self.node_flags = folder, node_flags
@@ -42,12 +69,11 @@ class Cluster:
     def down(self):
         subprocess.run([PROGRAM, "cluster", "down", "--dir", self.folder], check=True, timeout=120)
         self.leases.close()
-        shutil.rmtree(self.folder)
+        delete_all_but_logs(self.folder)
 
     @contextlib.contextmanager
     def paused(self):
-        for pid in self.pids:
-            os.kill(pid, signal.SIGSTOP)
+        freeze(*self.pids)
         try:
             yield
         finally:

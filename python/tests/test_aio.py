@@ -165,7 +165,6 @@ def test_a_member_can_be_abandoned_during_another_tasks_commit(stream: str, clus
         member = await client.join(stream, "billing", auto_commit=False)
         await anext(member)
         with cluster.paused():
-            await asyncio.sleep(0.2)  # A signal takes a moment to stop every thread.
             await let_it_wait(commit := asyncio.create_task(member.commit()))
             member.abandon()
             with pytest.raises(tidelog.Closed):

@@ -166,6 +166,8 @@ def test_a_producer_that_is_dropped_with_records_on_their_way_warns(cluster, cli
 
 
 def test_a_leave_that_timed_out_can_be_waited_for_again(cluster, stream):
+    # The last test's pause may have left its coordinator to be elected.
+    tidelog.Client(timeout=60).join(stream, "g").leave()
     member = tidelog.Client(timeout=3).join(stream, "g")
     with cluster.paused():
         for _ in range(2):

@@ -2,8 +2,8 @@
 
 import json
 import os
+import re
 import select
-import shutil
 import signal
 import socket
 import subprocess
@@ -12,8 +12,10 @@ import boto3
 import tomllib
 from botocore.config import Config
 
-from cluster import PROGRAM, wait_until
+from cluster import PROGRAM, delete_all_but_logs, wait_until
 from ports import Leases
+
+ROLLED = re.compile(r"partition (\d+) is sealed, and its keys went on to (\d+)")
 
 
 class Nodes:
@@ -25,7 +27,7 @@ class Nodes:
         self.folder, self.node_flags, self.environment = (
             folder,
             [],
-            os.environ | {"TIDELOG_RESTORE_AS": "real"},
+            os.environ | {"TIDELOG_RESTORE_AS": "real", "TIDELOG_TIMEOUT": "60"},
         )
         self.up_flags, self.count = [], 3
         self.dying: list[int] = []
@@ -38,7 +40,7 @@ class Nodes:
     def __exit__(self, *_):
         self.tidelog("cluster", "down", "--dir", self.folder / "data")
         self.leases.close()
-        shutil.rmtree(self.folder)
+        delete_all_but_logs(self.folder)
 
     def peak_mib(self, node: int = 0) -> int:
         """The most memory that a node has had."""
@@ -79,6 +81,31 @@ class Nodes:
         """The number of the node that leads the stream's only partition."""
         (partition,) = self.led_partitions(stream)
         return [node["listen"] for node in self.nodes].index(partition["leader"])
+
+    def reshard(self, verb: str, stream: str, *partitions: int) -> list[int]:
+        """Splits, merges or rolls, and gives the children.
+
+        At any time the controller may roll a partition by itself, for retention or to leave a node that the
+        machine has slowed. That does for a roll, and a split or a merge takes the child in its place.
+        """
+        parents, children = [int(it) for it in partitions], []
+
+        def is_done() -> bool:
+            command = [PROGRAM, "partition", verb, stream, *map(str, parents), "--json"]
+            ran = subprocess.run(command, env=self.environment, stdout=subprocess.PIPE, timeout=120)
+            answer = json.loads(ran.stdout)
+            if answer["outcome"] == "done":
+                children.extend(answer["children"])
+            elif rolled := ROLLED.fullmatch(answer["reason"]):
+                parent, child = map(int, rolled.groups())
+                parents[parents.index(parent)] = child
+                children.extend([child] if verb == "roll" else [])
+            elif answer["outcome"] != "rolled_back" and "being resharded" not in answer["reason"]:
+                ran.check_returncode()
+            return bool(children)
+
+        wait_until(is_done, f"the {verb} of {partitions} is done")
+        return children
 
     def kill(self, node):
         self.dying.append(os.pidfd_open(self.nodes[node]["pid"]))

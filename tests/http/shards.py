@@ -1,9 +1,12 @@
 """What any Kinesis program does with shards."""
 
 import contextlib
+from collections.abc import Callable
 
 import pytest
 from botocore.exceptions import ClientError
+
+from cluster import wait_until
 
 
 @contextlib.contextmanager
@@ -41,15 +44,31 @@ def ids(shards):
     return [shard["ShardId"] for shard in shards]
 
 
+def insist(reshard: Callable[..., object], **request: str) -> None:
+    """A reshard is rolled back if the machine holds a node up for long. An SDK would retry that."""
+
+    def is_done() -> bool:
+        try:
+            reshard(**request)
+        except ClientError as error:
+            if "it was rolled back" in str(error):
+                return False
+            raise
+        return True
+
+    wait_until(is_done, "it is not rolled back")
+
+
 def split(kinesis, stream, shard):
     middle = (sum(bounds(shard)) + 1) // 2
-    kinesis.split_shard(StreamName=stream, ShardToSplit=shard["ShardId"], NewStartingHashKey=str(middle))
+    insist(
+        kinesis.split_shard, StreamName=stream, ShardToSplit=shard["ShardId"], NewStartingHashKey=str(middle)
+    )
 
 
 def merge(kinesis, stream, one, other):
-    kinesis.merge_shards(
-        StreamName=stream, ShardToMerge=one["ShardId"], AdjacentShardToMerge=other["ShardId"]
-    )
+    shards = dict(ShardToMerge=one["ShardId"], AdjacentShardToMerge=other["ShardId"])
+    insist(kinesis.merge_shards, StreamName=stream, **shards)
 
 
 def iterator(kinesis, stream, shard_id, kind="TRIM_HORIZON", **options):

@@ -92,7 +92,7 @@ def test_it_resumes_after_kills_and_reshards(nodes: Nodes, name: str, tmp_path: 
             finally:
                 export.kill()
         first = nodes.json("stream", "describe", name)[0]["partitions"][0]["id"]
-        nodes.tidelog("partition", "split", name, first)
+        nodes.reshard("split", name, first)
     nodes.tidelog("export", name, "--to", tmp_path)
     assert_has_readings(tmp_path, range(1, 13))
     assert nodes.json("export", name, "--to", tmp_path) == [{"records": 0, "files": 0}]

@@ -78,7 +78,7 @@ def test_a_subscription_follows_its_shard_to_the_end(nodes, kinesis, name, arn):
     )
     assert data(next(again)) == [b"new"]
 
-    nodes.tidelog("partition", "roll", name, nodes.json("stream", "describe", name)[0]["partitions"][0]["id"])
+    nodes.reshard("roll", name, nodes.json("stream", "describe", name)[0]["partitions"][0]["id"])
     *_, last = events
     assert "ContinuationSequenceNumber" not in last
     # The KCL insists that an only child has two parents.

@@ -10,7 +10,7 @@ from botocore.exceptions import ClientError
 from nodes import Nodes
 from shards import Consumer, as_one_call, bounds, ids, iterator, listed, merge, open_shards, refused, split
 
-from cluster import wait_until
+from cluster import freeze, wait_until
 
 
 def partitions(nodes, stream, *flags):
@@ -19,7 +19,7 @@ def partitions(nodes, stream, *flags):
 
 def roll_all(nodes, stream):
     for each in partitions(nodes, stream):
-        nodes.tidelog("partition", "roll", stream, each["id"])
+        nodes.reshard("roll", stream, each["id"])
 
 
 def children(kinesis, stream, shard):
@@ -35,7 +35,7 @@ def test_no_shard_is_listed_before_one_with_a_lower_id(tmp_path):
         held = next(n for n, it in enumerate(holders) if it != addresses[leader])
         free = next(n for n, it in enumerate(holders) if it != holders[held])
         shards, paused = open_shards(kinesis, "s"), nodes.nodes[addresses.index(holders[held])]["pid"]
-        os.kill(paused, signal.SIGSTOP)
+        freeze(paused)
         try:
             early = threads.submit(
                 split, nodes.kinesis(leader, retries={"total_max_attempts": 5}), "s", shards[held]
@@ -116,7 +116,7 @@ def test_a_restore_stops_no_consumer_and_doubles_no_retry(tmp_path):
         roll_all(nodes, "s")
         wait_until(lambda: partitions(nodes, "s", "--lineage")[0]["archived"], "it is in the store")
         for node in nodes.nodes:
-            os.kill(node["pid"], signal.SIGSTOP)
+            freeze(node["pid"])
         shutil.copytree(store, backup)
         for node in nodes.nodes:
             os.kill(node["pid"], signal.SIGCONT)

@@ -18,7 +18,7 @@ from nodes import Nodes, SecuredNodes
 from shards import as_one_call, iterator
 from test_kinesis_neighbours import aggregate
 
-from cluster import wait_until
+from cluster import freeze, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -33,9 +33,11 @@ def values(nodes, stream):
 
 
 def signal_all(nodes, which, but):
-    for number, node in enumerate(nodes.nodes):
-        if number != but:
-            os.kill(node["pid"], which)
+    for pid in (node["pid"] for number, node in enumerate(nodes.nodes) if number != but):
+        if which == signal.SIGSTOP:
+            freeze(pid)
+        else:
+            os.kill(pid, which)
 
 
 def test_a_call_whose_answer_is_lost_is_stored_once(nodes, stream):
@@ -145,7 +147,7 @@ def test_a_record_gets_its_own_sequence_number_though_its_receipt_has_left_the_t
     with ThreadPoolExecutor() as pool:
         putting = pool.submit(writer.put_records, StreamName=name, Records=records)
         time.sleep(0.3)
-        os.kill(own.nodes[leader]["pid"], signal.SIGSTOP)
+        freeze(own.nodes[leader]["pid"])
         for delay in delays:
             delay.unlink()
         try:

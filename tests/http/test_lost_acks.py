@@ -59,7 +59,7 @@ def test_stored_lines_are_called_saved_though_their_key_has_jumped_since(tmp_pat
 def test_lines_before_a_jump_are_called_saved_after_a_split(tmp_path: Path) -> None:
     def split(nodes: Nodes) -> None:
         nodes.up()
-        nodes.tidelog("partition", "split", "s", nodes.led_partitions("s")[0]["id"])
+        nodes.reshard("split", "s", nodes.led_partitions("s")[0]["id"])
 
     assert copy_through_a_kill(tmp_path, split) == {"saved": len(NUMBERS)}
 

@@ -75,7 +75,7 @@ def test_one_node_tells_of_a_groups_lag_and_a_streams_rate(nodes, kinesis):
 def test_they_follow_a_split_and_a_death(tmp_path):
     with Nodes(tmp_path) as nodes:
         nodes.tidelog("stream", "create", "s", "--partitions", 1)
-        nodes.tidelog("partition", "split", "s", 1)
+        nodes.reshard("split", "s", 1)
         eventually(lambda: scrape(nodes)["tidelog_open_partitions"] == [2, 2, 2])
         assert scrape(nodes)["tidelog_reshards_total"] == [1, 1, 1]
         eventually(lambda: scrape(nodes).get("tidelog_cluster_problems") == [0])
@@ -108,7 +108,7 @@ def test_a_groups_age_outlasts_a_split_and_a_death_and_ends_with_its_commit(tmp_
         before = time.time()
         nodes.produce("s", [("van", "old")])
         after = time.time()
-        nodes.tidelog("partition", "split", "s", 1)
+        nodes.reshard("split", "s", 1)
         leader = scrape(nodes)["tidelog_controller"].index(1)
         nodes.kill(leader)
         nodes.produce("s", [("van", "new")])

@@ -50,7 +50,7 @@ def sealed(nodes):
 
 def roll(nodes):
     for partition in nodes.json("stream", "describe", "s")[0]["partitions"]:
-        nodes.tidelog("partition", "roll", "s", partition["id"])
+        nodes.reshard("roll", "s", partition["id"])
 
 
 def warnings(nodes):

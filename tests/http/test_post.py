@@ -20,7 +20,7 @@ from typing import Any
 import pytest
 from nodes import Nodes, SecuredNodes
 
-from cluster import PROGRAM, wait_until
+from cluster import PROGRAM, freeze, wait_until
 
 
 def post(
@@ -145,7 +145,7 @@ def test_resends_through_any_node_are_stored_once_across_a_split_and_a_kill(tmp_
         for number in range(40):
             copies = [threads.submit(post, nodes, "vans", readings(range(50), number), n) for n in range(3)]
             if number == 10:
-                nodes.tidelog("partition", "split", "vans", first)
+                nodes.reshard("split", "vans", first)
             if number == 20:
                 nodes.kill(0)
             assert [copy.result()[0] for copy in copies[1:]] == [200, 200]
@@ -159,7 +159,7 @@ def test_without_a_majority_lines_end_at_their_deadline_and_memory_is_bounded(tm
         nodes.tidelog("stream", "create", "vans")
         assert post(nodes, "vans", readings([0], 0))[0] == 200
         for node in nodes.nodes[1:]:
-            os.kill(node["pid"], signal.SIGSTOP)
+            freeze(node["pid"])
         try:
             bodies = [readings([van], 0, padding=1_000_000) for van in range(1, 41)]
             results = list(threads.map(lambda body: post(nodes, "vans", body, query="?deadline=5"), bodies))
@@ -285,7 +285,7 @@ def paused_node_of(nodes: Nodes, client_pid: int) -> Iterator[None]:
     sockets = subprocess.check_output(["ss", "-tnpH"], text=True).splitlines()
     used = {it.split()[4] for it in sockets if f"pid={client_pid}," in it}
     entry = max(nodes.nodes, key=lambda it: it["listen"] in used)
-    os.kill(entry["pid"], signal.SIGSTOP)
+    freeze(entry["pid"])
     try:
         yield
     finally:
@@ -308,7 +308,7 @@ def test_an_idle_producer_saves_what_it_sends_to_a_paused_node(tmp_path: Path) -
 
             first = oldest()
             send()
-            nodes.tidelog("partition", "split", "s", first)
+            nodes.reshard("split", "s", first)
             wait_until(lambda: oldest() != first, "it has expired")
             nodes.tidelog("stream", "configure", "s", "--retention", "1h")
             # Its holders answer for it a little longer.
@@ -334,8 +334,8 @@ def test_a_producer_that_has_missed_many_reshards_outlasts_a_pause(tmp_path: Pat
 
             first = last = send("van")["partition"]
             for _ in range(70):
-                children = nodes.json("partition", "split", "s", last)[0]["children"]
-                (last,) = nodes.json("partition", "merge", "s", *children)[0]["children"]
+                children = nodes.reshard("split", "s", last)
+                (last,) = nodes.reshard("merge", "s", *children)
             wait_until(lambda: not is_kept(first), "it has expired")
             nodes.tidelog("stream", "configure", "s", "--retention", "1h")
             # Its holders answer for it a little longer.

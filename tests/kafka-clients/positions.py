@@ -138,17 +138,17 @@ class Topic:
 
     def roll(self, read: Callable[[], None]) -> None:
         for partition in self.partitions():
-            self.site.nodes.tidelog("partition", "roll", self.name, partition)
+            self.site.nodes.reshard("roll", self.name, partition)
         read()
 
     def split(self, read: Callable[[], None]) -> None:
         for partition in self.partitions():
-            self.site.nodes.tidelog("partition", "split", self.name, partition)
+            self.site.nodes.reshard("split", self.name, partition)
         read()
 
     def merge(self, read: Callable[[], None]) -> None:
         while len(partitions := self.partitions()) > 1:
-            self.site.nodes.tidelog("partition", "merge", self.name, *partitions[:2])
+            self.site.nodes.reshard("merge", self.name, *partitions[:2])
         read()
 
     def expire(self, read: Callable[[], None]) -> None:

@@ -2,14 +2,13 @@
 
 import itertools
 import json
-import os
-import signal
 import subprocess
 
 import pytest
 from by_hand import Connection, batch
 from confluent_kafka import Consumer, Producer, TopicPartition
 from programs import Site, wait_for
+from test_failover import paused
 
 INVALID_TIMESTAMP, DUPLICATE_SEQUENCE_NUMBER, NOT_ENOUGH_REPLICAS = 32, 46, 19
 UNKNOWN_SERVER_ERROR, TOPIC_AUTHORIZATION_FAILED = -1, 29
@@ -130,16 +129,19 @@ def test_a_revocation_denies_no_batch_that_is_stored(secured_site: Site) -> None
     connection = Connection(nodes, (holder + 1) % 3, writer)
     producer = connection.producer_id()
     assert connection.produce(topic, batch("first", producer, 0)) == (0, 0)
-    os.kill(nodes.nodes[holder]["pid"], signal.SIGSTOP)
-    try:
-        connection.begin_produce(topic, batch("on its way", producer, 1))
+    awake = ["--cluster", nodes.nodes[(holder + 1) % 3]["listen"]]
+
+    def is_revoked() -> bool:
+        """The frozen node never confirms it. If it led the metadata group, a try may do nothing."""
         with pytest.raises(subprocess.CalledProcessError):
-            nodes.tidelog("credential", "revoke", writer[0], "--timeout", "1s")
-        listed = nodes.json("credential", "list")
-        assert [it["revoked"] for it in listed if it["id"] == writer[0]] == [True]
+            nodes.tidelog("credential", "revoke", writer[0], "--timeout", "1s", *awake)
+        listed = nodes.json("credential", "list", *awake)
+        return [it["revoked"] for it in listed if it["id"] == writer[0]] == [True]
+
+    with paused(nodes.nodes[holder]):
+        connection.begin_produce(topic, batch("on its way", producer, 1))
+        wait_for(is_revoked, lambda: "it is not revoked")
         error, _ = connection.produced()
-    finally:
-        os.kill(nodes.nodes[holder]["pid"], signal.SIGCONT)
     nodes.tidelog("produce", topic, input="van last\n")
     assert error != TOPIC_AUTHORIZATION_FAILED or "on its way" not in values(secured_site, topic)
 
@@ -159,7 +161,7 @@ def test_a_key_that_librdkafka_has_placed_is_found_and_not_put_in_a_second_slot(
     topic = site.create("theirs", 64)
     assert write_by_crc32(site, topic) == [None] * len(VANS)
     partition = site.nodes.json("stream", "describe", topic)[0]["partitions"][0]["id"]
-    site.nodes.tidelog("partition", "split", topic, partition)
+    site.nodes.reshard("split", topic, partition)
     lines = "".join(json.dumps({"key": van, "value": "native"}) + "\n" for van in VANS * 500)
     answers = site.nodes.json("produce", topic, input=lines)
     assert len(answers) == 500 * len(VANS) and all("--partitioner" in str(it) for it in answers)
@@ -204,4 +206,4 @@ def test_a_group_is_listed_once_whichever_addresses_a_client_comes_from(site):
             yield sum(Connection(site.nodes, n, source=it).count_groups() for n, it in enumerate(sources))
 
     # Nodes that take each other for slow disagree for a moment.
-    wait_for(lambda: set(counts()) == {1}, lambda: list(counts()), 30)
+    wait_for(lambda: set(counts()) == {1}, lambda: list(counts()))

@@ -198,7 +198,7 @@ def test_a_flood_is_counted_and_the_trail_outlasts_each_node_and_a_restore(archi
 
     before = nodes.json("audit")
     last = nodes.led_partitions("@audit")[0]["id"]
-    nodes.tidelog("partition", "roll", "@audit", last)
+    nodes.reshard("roll", "@audit", last)
 
     def is_archived() -> bool:
         partitions = nodes.json("stream", "describe", "@audit", "--lineage")[0]["partitions"]

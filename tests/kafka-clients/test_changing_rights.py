@@ -79,7 +79,7 @@ def test_no_record_that_is_denied_is_stored_while_rights_and_partitions_change(s
             site.nodes.tidelog("credential", verb, login[0], "--produce", topic)
             seen = len(outcomes)
             wait_for(lambda it=awaited, at=seen: it in list(outcomes.values())[at:], lambda: "no change")
-            site.nodes.tidelog("partition", "roll", topic, site.nodes.led_partitions(topic)[0]["id"])
+            site.nodes.reshard("roll", topic, site.nodes.led_partitions(topic)[0]["id"])
     finally:
         is_over.set()
         writer.join()
@@ -127,9 +127,10 @@ def test_a_bad_change_changes_nothing_and_a_withdrawal_names_a_node_that_has_not
     assert "lacks the right" in tidelog_as(site, "fixed", "credential", "grant", user, "--admin", "*").stderr
     assert rights_of(site, "fixed") == {"consume:fleet.*", "consume:trips"}
 
+    awake = ["--cluster", site.nodes.nodes[0]["listen"]]
     with paused(site.nodes.nodes[2]):
-        site.nodes.tidelog("credential", "grant", user, "--produce", "trips", "--timeout", 60)
-        words = ["credential", "withdraw", user, "--consume", "trips", "--timeout", "8"]
+        site.nodes.tidelog("credential", "grant", user, "--produce", "trips", *awake)
+        words = ["credential", "withdraw", user, "--consume", "trips", "--timeout", "8", *awake]
         refusal: subprocess.CompletedProcess[str] = tidelog_as(site, "admin", *words)
     assert refusal.returncode and site.nodes.nodes[2]["listen"] in refusal.stderr
     assert rights_of(site, "fixed") == {"consume:fleet.*", "produce:trips"}

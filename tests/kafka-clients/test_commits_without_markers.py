@@ -1,9 +1,7 @@
 """A transaction has committed, and a restore gets its records without its marker."""
 
-import os
 import select
 import shutil
-import signal
 import struct
 import subprocess
 import time
@@ -17,6 +15,8 @@ from test_after_an_abort import Job, values
 from test_restored_offsets import has_offset, stage_offset
 from test_restores import archive, cluster, spoil_tails
 from test_transactions import begin
+
+from cluster import freeze
 
 THREE_CATALOGUES_S = 15
 
@@ -80,7 +80,7 @@ def salvage_untold_commits(
         if with_offsets:
             for name in jobs:
                 stage_offset(site, topic, name, jobs[name])
-        os.kill(nodes.nodes[holder]["pid"], signal.SIGSTOP)
+        freeze(nodes.nodes[holder]["pid"])
         committed = "abcdefg"
         for name in committed:
             jobs[name].commit_transaction(60)
@@ -169,7 +169,7 @@ def test_a_salvage_keeps_no_commit_that_only_a_deposed_leader_has(tmp_path: Path
             assert job.coordinator.ask(25, 0, job.speaker + text("tell-tale"))[-2:] == b"\0\0"
             assert job.send(job.coordinator, "unconfirmed", 0, timestamp=None) == 0
         for node in {0, 1, 2} - {leader}:
-            os.kill(nodes.nodes[node]["pid"], signal.SIGSTOP)
+            freeze(nodes.nodes[node]["pid"])
         # It puts these in the logs of the shards that it leads. Nothing tells when it has.
         for job in jobs:
             job.coordinator.send(26, 0, job.speaker + pack("?", True))

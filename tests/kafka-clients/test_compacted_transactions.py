@@ -11,7 +11,7 @@ def test_a_tombstone_goes_though_its_marker_is_in_the_next_partition(site: Site)
 
     def roll() -> None:
         for partition in site.nodes.led_partitions(topic):
-            site.nodes.tidelog("partition", "roll", topic, partition["id"])
+            site.nodes.reshard("roll", topic, partition["id"])
 
     producer = Producer(site.settings() | {"transactional.id": topic})
     producer.init_transactions(60)

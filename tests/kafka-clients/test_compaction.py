@@ -109,9 +109,9 @@ def test_only_each_keys_latest_value_is_left_though_nodes_are_killed(
         for victims in [0], [1], [2], [0, 1, 2]:
             stop.wait(4)
             ids = [it["id"] for it in nodes.json("stream", "describe", "positions")[0]["partitions"]]
-            # A roll may get there first. Autoscaling splits again what is merged.
+            # Autoscaling may get there first, and splits again what is merged.
             with contextlib.suppress(subprocess.CalledProcessError):
-                nodes.tidelog("partition", "merge", "positions", *ids[victims[0] :][:2])
+                nodes.reshard("merge", "positions", *ids[victims[0] :][:2])
             for node in victims:
                 nodes.kill(node)
             wait_for(lambda them=victims: not any(map(nodes.is_listening, them)), lambda: "they live")

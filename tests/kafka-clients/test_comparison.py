@@ -165,7 +165,7 @@ def test_a_topic_takes_all_that_kafka_lists_by_default_and_reads_it_back(kafka: 
     configs |= of_kafka_3 | {"message.timestamp.difference.max.ms": str(2**63 - 1)}
     with Side(System(ports_of(nodes)), name="moving-in") as ours:
         ours.topic(4, configs=configs)
-        nodes.tidelog("partition", "roll", ours.name, nodes.led_partitions(ours.name)[0]["id"])
+        nodes.reshard("roll", ours.name, nodes.led_partitions(ours.name)[0]["id"])
         assert len(configs) > 30 and configs_of(ours, only_set=True) == configs
         nodes.tidelog("stream", "configure", ours.name, "--retention", "1h")
         assert configs_of(ours, only_set=True) == configs | {"retention.ms": "3600000"}

@@ -64,7 +64,10 @@ class Day:
         return self.nodes.json("stream", "describe", TOPIC)[0]["partitions"]
 
     def wait_for_partitions(self, is_enough):
-        wait_for(lambda: is_enough(len(self.partitions())), self.partitions)
+        def complaint():
+            return f"{len(self.partitions())} are open, and {self.nodes.tidelog('status')}"
+
+        wait_for(lambda: is_enough(len(self.partitions())), complaint)
 
     def wait_for_progress(self):
         for program in (self.writers | self.readers).values():

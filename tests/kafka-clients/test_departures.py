@@ -95,7 +95,7 @@ def test_a_client_that_was_led_to_one_node_is_soon_made_to_ask_again(site):
         return struct.unpack_from(">h", connection.receive(), 14 + len(topic))[0]
 
     error()
-    wait_for(lambda: len(connection.leaders(topic, 12)) == 1, lambda: "it is not led", 30)
+    wait_for(lambda: len(connection.leaders(topic, 12)) == 1, lambda: "it is not led")
     wait_for(lambda: error() == NOT_LEADER_OR_FOLLOWER, lambda: "it is not prompted", 30)
 
 
@@ -109,10 +109,10 @@ def test_a_consumer_that_is_led_to_one_node_is_shown_only_that_and_its_coordinat
     def shown_by(node: int) -> int:
         connection = Connection(site.nodes, node).name_library(library)
         connection.fetch(topic, 0, 0)
-        wait_for(lambda: len(connection.leaders(topic, 12)) == 1, lambda: "it is not led", 30)
+        wait_for(lambda: len(connection.leaders(topic, 12)) == 1, lambda: "it is not led")
         return struct.unpack_from(">ii", connection.ask(3, 7, array([text(topic)]) + b"\0"))[1]
 
-    wait_for(lambda: sorted(map(shown_by, range(3))) == shown, lambda: "it is shown others", 30)
+    wait_for(lambda: sorted(map(shown_by, range(3))) == shown, lambda: "it is shown others")
 
 
 def test_a_node_that_has_lost_all_the_others_still_lists_them_until_it_hangs_up(site: Site) -> None:

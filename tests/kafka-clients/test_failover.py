@@ -11,6 +11,8 @@ import pytest
 from nodes import Nodes
 from programs import Site, read, wait_for
 
+from cluster import freeze
+
 
 @pytest.fixture
 def site(tmp_path_factory, tmp_path):
@@ -20,8 +22,7 @@ def site(tmp_path_factory, tmp_path):
 
 @contextlib.contextmanager
 def paused(*nodes):
-    for node in nodes:
-        os.kill(node["pid"], signal.SIGSTOP)
+    freeze(*(node["pid"] for node in nodes))
     try:
         yield
     finally:

@@ -40,7 +40,7 @@ def test_the_replay_of_a_dump_has_only_committed_records(tmp_path: Path) -> None
         # The next to start waits until every marker is written.
         Producer(site.settings() | {"transactional.id": "billing"}).init_transactions(60)
         (partition,) = nodes.led_partitions(topic)
-        nodes.tidelog("partition", "roll", topic, partition["id"])
+        nodes.reshard("roll", topic, partition["id"])
 
         def objects() -> list[Path]:
             return [it for it in tmp_path.glob(f"store/data/{partition['id']:020}-*") if "#" not in it.name]

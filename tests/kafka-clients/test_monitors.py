@@ -62,7 +62,7 @@ def test_one_stuck_slot_shows_by_the_age_of_its_first_committed_record(site: Sit
         producer.flush(60)
         end(60)
     after = time.time()
-    site.nodes.tidelog("partition", "split", topic, site.nodes.led_partitions(topic)[0]["id"])
+    site.nodes.reshard("split", topic, site.nodes.led_partitions(topic)[0]["id"])
     with contextlib.closing(Consumer(site.settings() | {"group.id": "billing", "log_level": 0})) as billing:
         slots = [TopicPartition(topic, slot, 4 if slot else 0) for slot in range(64)]
         billing.commit(offsets=slots, asynchronous=False)

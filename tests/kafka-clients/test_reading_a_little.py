@@ -112,7 +112,7 @@ def test_little_is_sent_through_reshards_aborts_a_failure_the_object_store_and_a
     assert consume(site, topic, *FAULT, "--until-end", "--group", "live") == []
     assert sent_for(site, check) < 42_000 * PADDING / 5
     for partition in nodes.led_partitions(topic):
-        nodes.tidelog("partition", "roll", topic, partition["id"])
+        nodes.reshard("roll", topic, partition["id"])
     wait_for(is_released, lambda: "the nodes still have it")
     assert sent_for(site, check) < 42_000 * PADDING / 5
 

@@ -35,7 +35,7 @@ def numbered(numbers):
 
 def roll(site, topic):
     partition = site.nodes.json("stream", "describe", topic)[0]["partitions"][0]["id"]
-    site.nodes.tidelog("partition", "roll", topic, partition)
+    site.nodes.reshard("roll", topic, partition)
 
 
 def test_headers_timestamps_and_nulls_are_kept(site):

@@ -26,7 +26,7 @@ def archive(site, topic):
         return site.nodes.json("stream", "describe", topic, *flags)[0]["partitions"]
 
     for partition in partitions():
-        site.nodes.tidelog("partition", "roll", topic, partition["id"])
+        site.nodes.reshard("roll", topic, partition["id"])
     wait_for(
         lambda: all(it["archived"] for it in partitions("--lineage") if it["state"] == "sealed"), partitions
     )

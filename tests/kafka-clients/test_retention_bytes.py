@@ -19,7 +19,9 @@ RECORDS = 1000
 
 def write_and_roll(site: Site, topic: str, slot: int = 0) -> None:
     """That takes over a quarter of the limit once compressed, and over twice the limit before."""
-    producer = Producer(site.settings() | {"enable.idempotence": True, "linger.ms": 100})
+    # The controller rolls the partition too, as soon as it has records, and must not part them.
+    one_batch = {"linger.ms": 60_000, "batch.size": 2_000_000, "message.max.bytes": 2_000_000}
+    producer = Producer(site.settings() | {"enable.idempotence": True} | one_batch)
     for number in range(RECORDS):
         producer.produce(topic, os.urandom(NOISE) + b"." * 9 * NOISE, f"van-{number}", slot)
     assert producer.flush(60) == 0

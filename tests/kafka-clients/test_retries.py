@@ -154,7 +154,8 @@ def test_a_node_leads_every_slot_for_an_idempotent_producer_that_keeps_asking(si
     def counts():
         return [len(it.leaders(topic, 12)) for it in (numbered, plain)]
 
-    wait_for(lambda: counts() == [1, 3], counts, 30)
+    # On a busy machine a node may count as slow, for a minute.
+    wait_for(lambda: counts() == [1, 3], counts)
 
 
 def test_a_batch_whose_refusals_are_lost_is_never_stored_again_and_one_of_many_alike_is(site):

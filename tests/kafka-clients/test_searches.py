@@ -46,7 +46,7 @@ def test_a_seek_by_time_finds_a_lone_record_from_the_future(site):
             batch(["reading"] * 999),
         ]:
             write(site, topic, 0, records)
-        site.nodes.tidelog("partition", "roll", topic, holder_of(site, topic)[0]["id"])
+        site.nodes.reshard("roll", topic, holder_of(site, topic)[0]["id"])
     found = [Connection(site.nodes).offsets(topic, [0], it + late) for it in times for late in (0, 1)]
     assert found == [[(0, it)] for it in (2000, 5000, 5000, -1)]
 
@@ -81,7 +81,7 @@ def jumped(nodes):
         nodes.tidelog("stream", "create", topic, "--slots", 1, "--replicas", 1)
         nodes.produce(topic, [("van", "reading")] * 3)
         (first,) = nodes.json("stream", "describe", topic)[0]["partitions"]
-        nodes.tidelog("partition", "roll", topic, first["id"])
+        nodes.reshard("roll", topic, first["id"])
         (partition,) = nodes.json("stream", "describe", topic)[0]["partitions"]
         nodes.kill([it["listen"] for it in nodes.nodes].index(partition["replicas"][0]))
         wait_for(lambda it=partition: not is_listening(it["replicas"][0]), lambda: "it is still dying")

@@ -40,7 +40,7 @@ def lineage(site: Site, topic: str) -> list[int]:
 
 
 def roll(site: Site, topic: str) -> None:
-    site.nodes.tidelog("partition", "roll", topic, lineage(site, topic)[-1])
+    site.nodes.reshard("roll", topic, lineage(site, topic)[-1])
 
 
 def purge(site: Site, topic: str, offset: int, slot: int = 0) -> int:
@@ -107,9 +107,9 @@ def test_no_place_expires_with_a_partition_that_compaction_has_emptied(site: Sit
     (*_, last) = site.nodes.json("consume", topic, "--until-end")
     (first,) = lineage(site, topic)
     write_vans(site, topic, "old")
-    site.nodes.tidelog("partition", "split", topic, first)
+    site.nodes.reshard("split", topic, first)
     write_vans(site, topic, "new")
-    site.nodes.tidelog("partition", "merge", topic, *lineage(site, topic)[-2:])
+    site.nodes.reshard("merge", topic, *lineage(site, topic)[-2:])
     wait_for(lambda: "old" not in site.nodes.tidelog("consume", topic, "--until-end"), lambda: "it is kept")
     configure(site, topic, {"cleanup.policy": "compact,delete", "retention.ms": "86400000"})
     assert (purge(site, topic, 1), purge(site, topic, 4, slot=1)) == (1, 4)
@@ -135,11 +135,11 @@ def test_no_place_expires_when_an_emptied_partition_goes_with_another_slots_reco
     write_vans(site, topic, "old")
     # With native offsets that are hardly above the slot's, a search would not meet the floor.
     produce(site, topic, [{"key": "van-0", "value": "old", "partition": 0}] * 8)
-    site.nodes.tidelog("partition", "split", topic, first)
+    site.nodes.reshard("split", topic, first)
     write_vans(site, topic, "new")
     produce(site, topic, [{"key": "large", "value": os.urandom(18000).hex(), "partition": 1}])
     for child in lineage(site, topic)[-2:]:
-        site.nodes.tidelog("partition", "roll", topic, child)
+        site.nodes.reshard("roll", topic, child)
     wait_for(lambda: "old" not in site.nodes.tidelog("consume", topic, "--until-end"), lambda: "it is kept")
     resume = [*read_slot_1, "--checkpoint", last["checkpoint"]]
     assert "new" in site.nodes.tidelog(*resume)
@@ -269,7 +269,7 @@ def test_a_native_checkpoint_has_expired_only_if_it_has_missed_a_record(
     write(counts=missed)
     roll(site, topic)
     write(counts=False)
-    site.nodes.tidelog("partition", "split", topic, last_old := lineage(site, topic)[-1])
+    site.nodes.reshard("split", topic, last_old := lineage(site, topic)[-1])
     site.nodes.tidelog("stream", "configure", topic, "--retention", "1s")
     wait_for(lambda: lineage(site, topic)[0] > last_old, lambda: "it is kept")
     site.nodes.tidelog("stream", "configure", topic, "--retention", "1d")

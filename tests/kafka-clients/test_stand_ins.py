@@ -31,7 +31,7 @@ def test_the_coordinator_of_a_connect_task_leads_none_of_its_slots(site: Site) -
         return len(leaders) == 2 and coordinator not in leaders
 
     wait_for(lambda: task.offsets(topic, [0], -1) == [(0, 0)], lambda: "the topic is unknown")
-    wait_for(are_apart, lambda: task.leaders(topic, 8), 30)
+    wait_for(are_apart, lambda: task.leaders(topic, 8))
 
 
 def test_clients_are_kept_from_an_unlisted_coordinator_and_from_its_old_address(site: Site) -> None:

@@ -84,8 +84,20 @@ def test_a_chain_of_three_clients_copies_each_record_once(site: Site) -> None:
         copiers[link].end()
         copiers[link] = start(link)
 
+    def describe(link: int) -> str:
+        copier, (source, target) = copiers[link], topics[link : link + 2]
+        rounds = copier.output.read_text().split()
+        stands = f"its exit code is {copier.process.poll()}, and its last of {len(rounds)} are {rounds[-4:]}"
+        stored = f"{len(natively(site.nodes, target))} of {len(natively(site.nodes, source))} are copied"
+        return f"---- {target}: {stands}. {stored}{copier.complaint()}"
+
     copiers = [start(link) for link in range(3)]
-    live_through_faults(site, topics, restart)
+    try:
+        live_through_faults(site, topics, restart)
+    except AssertionError:
+        print(*map(describe, range(3)), *site.tool("TransactionsCommand", "list"), sep="\n")
+        print(site.nodes.tidelog("group", "list"), site.nodes.json("status")[0]["problems"])
+        raise
 
 
 def test_streams_counts_each_record_once(site: Site) -> None:
@@ -98,7 +110,7 @@ def test_streams_counts_each_record_once(site: Site) -> None:
         for own in site.nodes.json("stream", "list"):
             if own["name"].startswith("from-streams-"):
                 ids = [it["id"] for it in site.nodes.json("stream", "describe", own["name"])[0]["partitions"]]
-                site.nodes.tidelog("partition", "merge", own["name"], *ids[:2])
+                site.nodes.reshard("merge", own["name"], *ids[:2])
         workers.pop(0).end()
         workers.append(start(2 + run))
 

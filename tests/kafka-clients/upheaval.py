@@ -41,8 +41,8 @@ def reshard(nodes, topic):
     def partitions():
         return [it["id"] for it in nodes.json("stream", "describe", topic)[0]["partitions"]]
 
-    nodes.tidelog("partition", "split", topic, partitions()[0])
-    nodes.tidelog("partition", "merge", topic, *partitions()[-2:])
+    nodes.reshard("split", topic, partitions()[0])
+    nodes.reshard("merge", topic, *partitions()[-2:])
 
 
 def kill_each_node(nodes, topic):

@@ -119,7 +119,7 @@ class Site:
 
     def roll(self, place):
         partitions = self.nodes.json("stream", "describe", STREAM)[0]["partitions"]
-        self.nodes.tidelog("partition", "roll", STREAM, partitions[place]["id"])
+        self.nodes.reshard("roll", STREAM, partitions[place]["id"])
 
     def reshard(self):
         """Each kind of reshard, and then each kind again on a child of another kind."""

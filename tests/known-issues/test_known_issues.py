@@ -37,7 +37,7 @@ def test_the_bug_is_gone(issue):
     name, *arguments = issue["script"].split()
     program = Path(os.environ["TIDELOG_PROGRAM"])
     # Those about storage need a real disk.
-    with tempfile.TemporaryDirectory(dir=None if name.startswith("storage/") else "/dev/shm") as scratch:
+    with tempfile.TemporaryDirectory(dir="/var/tmp" if name.startswith("storage/") else "/dev/shm") as scratch:
         env = os.environ | {"TIDELOG": str(program), "TMPDIR": scratch, "PATH": f"{program.parent}:{os.environ['PATH']}"}
         env |= {"PYTHONPATH": f"{HERE}:{HERE.parents[1]}/python/tests", "AWS_EC2_METADATA_DISABLED": "true"}
         del env["TIDELOG_PROGRAM"]

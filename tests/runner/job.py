@@ -11,6 +11,8 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from pathlib import Path
 
+from scratch import Scratch
+
 ROOT = Path(__file__).resolve().parents[2]
 #: Tests have limits of their own. This one only ends a hang, with the test's name and output.
 TIME_LIMIT_S = 1500
@@ -40,6 +42,8 @@ class Job:
     part: str = ""
     folder: Path = ROOT
     environment: Mapping[str, str] = field(default_factory=lambda: os.environ)
+    #: Those that test clients have no use for one.
+    needs_a_disk: bool = True
 
     @property
     def title(self) -> str:
@@ -59,10 +63,11 @@ class Running:
 
     def __init__(self, job: Job, cores: list[int]) -> None:
         self.job, self._began, self._output = job, time.monotonic(), tempfile.TemporaryFile()
+        self._scratch = Scratch(job.needs_a_disk)
         self._process = subprocess.Popen(
             job.command,
             cwd=job.folder,
-            env=job.environment,
+            env={**job.environment, "TMPDIR": str(self._scratch.folder)},
             stdin=subprocess.DEVNULL,
             stdout=self._output,
             stderr=subprocess.STDOUT,
@@ -82,7 +87,11 @@ class Running:
             output.seek(0)
             printed = output.read().decode(errors="replace")
         took = Cost(seconds, (usage.ru_utime + usage.ru_stime) / seconds)
-        return Result(self.job, self._process.returncode == 0, took, printed)
+        if has_passed := self._process.returncode == 0:
+            self._scratch.delete()
+        else:
+            printed += self._scratch.keep()
+        return Result(self.job, has_passed, took, printed)
 
     def signal(self, number: signal.Signals) -> None:
         with suppress(ProcessLookupError):

@@ -33,6 +33,8 @@ ON_FLAT_BLOCKS = {
 }
 #: A file's tests share a cluster, so a file is only cut into parts when it takes longer than this.
 LONGEST_PART_S = 120
+#: The tests of each of these judge one long run, which every part would repeat.
+NEVER_CUT = {"tests/kafka-clients/test_day.py", "tests/kinesis-clients/test_clients.py"}
 
 Times = dict[str, Cost]
 
@@ -82,6 +84,7 @@ def _python_tests(ids: Path, times: Times) -> Iterator[Job]:
     for file, tests in files.items():
         whole = times.get(file, UNLISTED[Kind.PROCESSES])
         parts = min(len(tests), math.ceil(whole.seconds / LONGEST_PART_S)) or 1
+        parts = 1 if file in NEVER_CUT else parts
         for part in range(parts):
             yield Job(
                 file,
@@ -90,4 +93,5 @@ def _python_tests(ids: Path, times: Times) -> Iterator[Job]:
                 replace(whole, seconds=whole.seconds / parts),
                 part=f"({part + 1} of {parts})" if parts > 1 else "",
                 environment=environment,
+                needs_a_disk=False,
             )

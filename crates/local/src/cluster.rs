@@ -211,9 +211,13 @@ impl Cluster {
         process.signal(signal).with_context(|| format!("cannot signal node {n}"))
     }
 
-    /// Freezes node `n` with SIGSTOP.
+    /// Freezes node `n` with SIGSTOP, and waits until it has stopped.
     pub fn pause(&mut self, n: usize) -> Result<()> {
-        self.signal(n, Signal::STOP)
+        self.signal(n, Signal::STOP)?;
+        while self.pid(n).is_some_and(process::runs_on) {
+            std::thread::sleep(Duration::from_micros(500));
+        }
+        Ok(())
     }
 
     /// Wakes node `n` with SIGCONT.

@@ -68,6 +68,14 @@ impl Process {
     }
 }
 
+/// Whether none of its threads has stopped. Until one has had a core on which to take SIGSTOP, the others run on. Only Linux says.
+pub(crate) fn runs_on(pid: u32) -> bool {
+    let is_stopped = |thread: fs::DirEntry| {
+        fs::read_to_string(thread.path().join("status")).is_ok_and(|status| status.contains("State:\tT"))
+    };
+    fs::read_dir(format!("/proc/{pid}/task")).is_ok_and(|threads| !threads.flatten().any(is_stopped))
+}
+
 /// A child inherits the cores of the thread that spawns it, so it is pinned from its first instruction.
 fn spawn_on(cpus: &[usize], mut command: Command) -> io::Result<Child> {
     if cpus.is_empty() {

@@ -13,7 +13,7 @@ use tidelog_protocol::{Checkpoint, HashFunction};
 
 use crate::object_store::archiving;
 use crate::stale_entry::proxy;
-use crate::support::{Ran, TestCluster, eventually, numbered, tidelog};
+use crate::support::{Ran, TestCluster, numbered, tidelog};
 
 fn copy(from: &Path, name: &str) -> PathBuf {
     let to = from.with_file_name(name);
@@ -182,8 +182,7 @@ fn after_two_backups_from(
             copy(backup, &format!("node-{node}"));
             cluster.start(node).unwrap();
         }
-        let give_up = format!("node give-up {} --accept-loss", cluster.nodes()[0].address());
-        eventually("it goes on", || (cluster.tidelog(&give_up).run().code == Some(0)).then_some(()));
+        cluster.give_up_lost_writes();
         cluster.save_numbers(numbers);
         cluster.tidelog(&format!("consume s --json --until-end {flags}")).run()
     };

@@ -36,7 +36,11 @@ fn restored(store: &std::path::Path) -> (TestCluster, Value) {
 impl TestCluster {
     pub fn roll_all(&self) {
         for partition in self.open() {
-            self.reshard(&format!("roll s {}", partition["id"]));
+            // The controller may be rolling it too, and a roll can be rolled back.
+            eventually("it is sealed", || {
+                let is_done = self.reshard(&format!("roll s {}", partition["id"]))["outcome"] == "done";
+                (is_done || self.open().iter().all(|it| it["id"] != partition["id"])).then_some(())
+            });
         }
     }
 
@@ -543,8 +547,7 @@ fn go_back_twice(earlier: &[&str]) {
         cluster.kill_all().unwrap();
         copy(&backups, &folders);
         (0..3).for_each(|node| cluster.start(node).unwrap());
-        let give_up = format!("node give-up {} --accept-loss", cluster.nodes()[0].address());
-        eventually("it goes on", || (cluster.tidelog(&give_up).run().code == Some(0)).then_some(()));
+        cluster.give_up_lost_writes();
     };
     back_up(&mut cluster);
     cluster.save_numbers(0..10);

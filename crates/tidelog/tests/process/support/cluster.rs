@@ -67,6 +67,15 @@ impl TestCluster {
         answer
     }
 
+    /// Goes on from backups of all the folders. That takes the name of a node that has written since, which any one may not have.
+    pub fn give_up_lost_writes(&self) {
+        let mut nodes = self.nodes().iter().cycle();
+        eventually("it goes on", || {
+            let give_up = format!("node give-up {} --accept-loss", nodes.next()?.address());
+            (self.tidelog(&give_up).run().code == Some(0)).then_some(())
+        });
+    }
+
     pub fn node_named(&self, address: &Value) -> Option<usize> {
         self.node_at(address.as_str()?)
     }
@@ -119,6 +128,8 @@ impl Drop for TestCluster {
             for (n, node) in self.nodes().iter().enumerate() {
                 eprintln!("--- node {n} at {}\n{}", node.listen, node.log_tail(40));
             }
+            self.folder.disable_cleanup(true);
+            eprintln!("Its logs and other files are kept in {}", self.folder().display());
         } else if let Some(log) =
             (0..self.nodes().len()).map(|n| self.log(n)).find(|log| log.contains("panicked"))
         {
