@@ -17,12 +17,14 @@ const INTERVALS_OF_DOUBT: u8 = 4;
 pub(super) struct Senders {
     /// When the interval begins that each has promised a burst in. One that has died is waited for only once.
     promises: FastMap<NodeId, u64>,
+    /// Nothing is waited for from the intervals that began by then.
+    waited_through_us: u64,
     doubt_left: u8,
 }
 
 impl Senders {
-    pub fn begin_interval(&mut self, began_us: u64) {
-        self.promises.retain(|_, promised_us| *promised_us >= began_us);
+    pub fn begin_interval(&mut self) {
+        self.promises.retain(|_, promised_us| *promised_us > self.waited_through_us);
         self.doubt_left = self.doubt_left.saturating_sub(1);
     }
 
@@ -34,9 +36,16 @@ impl Senders {
         self.promises.extend(next_us.map(|next_us| (from, next_us)));
     }
 
-    /// How many bursts of the interval at `began_us` are promised and have not ended.
-    pub fn awaited(&self, began_us: u64) -> usize {
-        self.promises.values().filter(|promised_us| **promised_us == began_us).count()
+    /// Whether a burst of the interval at `began_us`, or of one before it, is promised and has not ended.
+    pub fn are_awaited(&self, began_us: u64) -> bool {
+        self.promises
+            .values()
+            .any(|promised_us| *promised_us > self.waited_through_us && *promised_us <= began_us)
+    }
+
+    /// The step that waited for the bursts of the interval at `began_us` has ended.
+    pub fn stop_waiting(&mut self, began_us: u64) {
+        self.waited_through_us = began_us;
     }
 
     /// Whether bursts may come that nobody has promised.

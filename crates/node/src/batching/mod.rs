@@ -10,6 +10,8 @@ mod clock;
 mod demand;
 mod intake;
 mod owed;
+mod pass;
+mod saving;
 mod schedule;
 mod slab;
 mod stretch;
@@ -33,7 +35,9 @@ pub(crate) use self::answers::MAX_BACKLOG_BYTES;
 use self::demand::Demand;
 use self::intake::Intake;
 use self::owed::Owed;
-use self::schedule::{Schedule, Setting, Step};
+use self::pass::Step;
+use self::saving::Uncommitted;
+use self::schedule::{Schedule, Setting};
 use crate::Config;
 use crate::message::{Burst, BurstEnd};
 
@@ -122,8 +126,13 @@ pub(crate) struct Batcher {
     proposal_bytes: usize,
     /// How many went together last time.
     usual_proposals: usize,
-    /// The partitions that were last given proposals together, and have yet to commit them.
-    uncommitted: Vec<PartitionId>,
+    uncommitted: Uncommitted,
+    /// A pass has ended its wait for requests in this turn.
+    has_gathered: bool,
+    /// The same for the other leaders' entries.
+    has_all_entries: bool,
+    /// The same for the commits of its entries.
+    has_committed: bool,
     log_held_since: Option<Instant>,
     /// For each leg, the peers whose messages wait in the transport.
     links: [Batch<FastSet<NodeId>>; 2],
@@ -150,7 +159,10 @@ impl Batcher {
             proposals,
             proposal_bytes: 0,
             usual_proposals: 0,
-            uncommitted: Vec::new(),
+            uncommitted: Uncommitted::default(),
+            has_gathered: false,
+            has_all_entries: false,
+            has_committed: false,
             log_held_since: None,
             links,
             acked_peers,
@@ -193,6 +205,7 @@ impl Batcher {
         self.demand.count(self.now, readers);
         self.schedule.catch_up(self.now);
         self.set_time(self.now);
+        (self.has_gathered, self.has_all_entries) = (false, false);
         while let Some(step) = self.schedule.end_step(self.clients_read_at) {
             match step {
                 // They are due already, unless the clock has just been moved forward.
@@ -204,12 +217,13 @@ impl Batcher {
                 Step::Relaying => {
                     self.links[Leg::WithinCell as usize].due_at = self.now;
                     // If this node is the last, all wait for its writes. They leave before it makes its own entries.
-                    if self.schedule.has_promised() && !self.schedule.is_rushed() {
+                    if self.schedule.has_promised() {
                         return;
                     }
                 }
-                Step::Proposing => self.proposals.due_at = self.now,
-                Step::Logging | Step::Over => {}
+                Step::Proposing => (self.proposals.due_at, self.has_gathered) = (self.now, true),
+                Step::Logging => self.has_all_entries = true,
+                Step::Over => {}
             }
         }
     }
@@ -243,7 +257,7 @@ impl Batcher {
             if checked != Some((batch.stream, batch.epoch)) {
                 let Some(epoch) = epoch_of(batch.stream) else {
                     marks::reached("batch of another cluster's stream was dropped");
-                    self.owed.on_sent(self.now, &Writes::one(conn, &batch));
+                    self.owe(&[Writes::one(conn, &batch)]);
                     return Ok(count);
                 };
                 if batch.epoch < epoch && !batch.is_probe() && batch.slot().is_none() {
@@ -261,8 +275,14 @@ impl Batcher {
         if self.writes.is_empty() {
             self.writes_due_at = Instant::NEVER;
         }
-        writes.iter().for_each(|writes| self.owed.on_sent(self.now, writes));
+        self.owe(&writes);
         writes
+    }
+
+    fn owe(&mut self, writes: &[Writes]) {
+        let before = self.owed.len();
+        writes.iter().for_each(|writes| self.owed.on_sent(self.now, writes));
+        self.schedule.timer.on_sent(self.owed.len() - before);
     }
 
     /// Some partitions now have a reason not to wait.
@@ -316,10 +336,7 @@ impl Batcher {
         let proposals = self.proposals.take_if_due(self.now);
         if !proposals.is_empty() {
             self.usual_proposals = proposals.len();
-            self.uncommitted.clear();
-            self.uncommitted.extend(proposals.iter().map(PartitionRequest::partition));
-            self.uncommitted.sort_unstable();
-            self.uncommitted.dedup();
+            self.uncommitted.add(proposals.iter().map(PartitionRequest::partition));
         }
         proposals
     }
@@ -327,7 +344,7 @@ impl Batcher {
     /// Other nodes' requests are on their way until then, at the latest.
     pub fn requests_arrive_by(&self) -> Instant {
         let next_turn = self.now + Duration::from_micros(1);
-        if self.schedule.has_ended(Step::Proposing) {
+        if self.has_gathered || self.schedule.has_ended(Step::Proposing) {
             self.now
         } else {
             self.schedule.step_ends_at().max(next_turn)
@@ -336,14 +353,15 @@ impl Batcher {
 
     /// Whether the log's next write should wait for more of this interval's entries.
     pub fn holds_log(&mut self, unsynced_bytes: usize) -> bool {
-        let may_hold =
-            !self.schedule.has_ended(Step::Logging) && (1..FULL_LOG_BYTES).contains(&unsynced_bytes);
+        let may_hold = !self.has_all_entries
+            && self.schedule.expects_entries()
+            && (1..FULL_LOG_BYTES).contains(&unsynced_bytes);
         self.log_held_since = may_hold.then(|| self.log_held_since.unwrap_or(self.now));
         self.log_due() != Instant::NEVER
     }
 
     fn log_due(&self) -> Instant {
-        let due = self.log_held_since.map(|since| since + self.schedule.beat());
+        let due = self.log_held_since.map(|since| self.schedule.log_due(since));
         due.filter(|due| *due > self.now).unwrap_or(Instant::NEVER)
     }
 
@@ -381,20 +399,16 @@ impl Batcher {
         self.acked_peers.due_at = self.acked_peers.due_at.min(self.now + self.schedule.beat());
     }
 
-    /// Notes which of the partitions that were given proposals `has_committed` them. Returns whether the last just has, and
-    /// peers wait to hear of it.
-    pub fn follow_commits(&mut self, has_committed: impl Fn(PartitionId) -> bool) -> bool {
-        let was_waiting = !self.uncommitted.is_empty();
-        while self.uncommitted.pop_if(|id| has_committed(*id)).is_some() {}
-        was_waiting && self.uncommitted.is_empty() && self.schedule.has_promised()
+    /// Notes which of the partitions that were given proposals have committed them, by their entries `in_flight`. Returns whether
+    /// the last of some that went together just has, and peers wait to hear of it.
+    pub fn follow_commits(&mut self, in_flight: impl Fn(PartitionId) -> u64) -> bool {
+        self.has_committed = self.uncommitted.follow(in_flight);
+        self.has_committed && self.schedule.has_promised()
     }
 
     pub fn take_links(&mut self) -> impl Iterator<Item = NodeId> {
-        if self.uncommitted.is_empty() {
+        if std::mem::take(&mut self.has_committed) || self.uncommitted.is_empty() {
             self.acked_peers.release(self.now);
-            if self.owed.is_empty() {
-                self.schedule.on_all_saved();
-            }
         }
         let mut acked_peers = self.acked_peers.take_if_due(self.now);
         acked_peers.retain(|node| !self.links[Leg::WithinCell as usize].items.contains(node));
@@ -437,7 +451,10 @@ impl Batcher {
             self.answers.add_acks(&acks, self.schedule.answer_due());
         }
         let late_part = self.schedule.quiet_at()..self.schedule.ends_at();
-        if self.answers.wake_at() <= self.now && late_part.contains(&self.now) && !self.owed.is_empty() {
+        if self.schedule.follow_acks(self.owed.len(), self.uncommitted.is_empty()) {
+            self.answers.release(self.now);
+        } else if self.answers.wake_at() <= self.now && late_part.contains(&self.now) && !self.owed.is_empty()
+        {
             self.owed.conns().for_each(|conn| self.answers.defer(conn, late_part.end));
         }
         self.answers.send(self.now, (self.schedule.timetable(), routes_since), net)

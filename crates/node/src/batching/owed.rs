@@ -149,6 +149,11 @@ impl Owed {
         self.count == 0
     }
 
+    /// How many batches have no ack yet.
+    pub fn len(&self) -> usize {
+        self.count
+    }
+
     /// The connection of each batch that has no ack yet.
     pub fn conns(&self) -> impl Iterator<Item = ConnId> {
         self.accounts.values().flat_map(|account| &account.batches).map(|batch| batch.conn)

@@ -2,20 +2,22 @@
 //!
 //! Intervals begin at multiples of [a clock that the nodes share](super::clock). All entry nodes pass their clients'
 //! writes on at that moment, so each later step gets its work in one burst, and ends as soon as [all of that](super::bursts)
-//! has come. Timers only bound the wait for a peer that is late. Their unit is a *beat*, which is a fifth of the usual interval.
+//! has come. Timers only bound the wait for a peer that is late. Their unit is a *beat*, which is a fifth of the usual interval,
+//! and a wait for peers also gets a *hop*: the time that their bursts usually take to come.
 //!
 //! | what goes | when | at the latest |
 //! |---|---|---|
 //! | clients' writes and heartbeats, with the acks that wait for the same links | the clients have been read | after a beat |
-//! | the same, from relays to their own cells | the other cells' bursts have ended | after two more |
-//! | one entry for each partition | this cell's bursts have ended | after two more |
-//! | one write to the log | the other leaders' bursts have ended | after one more |
+//! | the same, from relays to their own cells | the other cells' bursts have ended | after two more, and a hop |
+//! | one entry for each partition | this cell's bursts have ended | after two more, and a hop |
+//! | one write to the log | the other leaders' bursts have ended | after one more, and a hop |
 //! | acks to entry nodes, and commit notices | the entries made here are committed | a beat after the first |
-//! | acks to clients | no client is owed any more | at 3/5 of the interval, or at its end if that client is owed more |
+//! | acks to clients | the interval's writes are saved | at 3/5 of the interval, or at its end if that client is owed more. After an interval, while passes overlap |
 //! | background disk jobs, and a second read of the clients | at 3/5 of the interval | |
 //!
-//! What comes after its step has ended goes at the next beat.
+//! What comes after its step has ended goes at the next beat. An interval begins on time, whatever steps the earlier ones' [passes](Pass) are in.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidelog_protocol::wire::Timetable;
@@ -24,6 +26,8 @@ use tidelog_protocol::{Instant, NodeId, Now};
 use super::Leg;
 use super::bursts::{Receivers, Senders};
 use super::clock::SharedClock;
+use super::pass::{Pass, Step};
+use super::saving::PassTimer;
 use super::stretch::Stretch;
 use crate::Config;
 use crate::message::{Burst, BurstEnd};
@@ -33,6 +37,10 @@ const QUIET_FIFTHS: u32 = 3;
 /// In a larger cluster each step has packets for ten peers or more. Too short a step makes some late, and each late one
 /// makes more, so an interval that is half as long again gives shorter waits.
 const MOST_NODES_AT_USUAL_INTERVAL: usize = 100;
+/// Peers that are further away than this are not worth waiting for.
+const LONGEST_HOP: Duration = Duration::from_millis(5);
+/// Each burst moves the hop so far towards its own time, so that settles at the median.
+const HOP_NUDGE: Duration = Duration::from_micros(25);
 
 /// What the schedule has to suit.
 #[derive(Clone, Copy, Debug)]
@@ -47,40 +55,6 @@ pub(super) struct Setting {
     pub polls_clients: bool,
 }
 
-/// What a node is waiting for, in the order of an interval.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Step {
-    Reading,
-    Relaying,
-    Proposing,
-    Logging,
-    Over,
-}
-
-impl Step {
-    fn next(self) -> Self {
-        match self {
-            Self::Reading => Self::Relaying,
-            Self::Relaying => Self::Proposing,
-            Self::Proposing => Self::Logging,
-            Self::Logging | Self::Over => Self::Over,
-        }
-    }
-
-    fn input(self) -> Option<Burst> {
-        match self {
-            Self::Relaying => Some(Burst::Relays),
-            Self::Proposing => Some(Burst::Leaders),
-            Self::Logging => Some(Burst::Followers),
-            Self::Reading | Self::Over => None,
-        }
-    }
-
-    fn most_beats(self) -> u32 {
-        if matches!(self, Self::Relaying | Self::Proposing) { 2 } else { 1 }
-    }
-}
-
 pub(super) struct Schedule {
     usual: Duration,
     /// So many busy connections call for the usual interval.
@@ -92,26 +66,20 @@ pub(super) struct Schedule {
     now: Instant,
     interval: Duration,
     beat: Duration,
-    /// The current interval, on the shared clock. The first of a new length is cut short.
-    span_us: std::ops::Range<u64>,
+    hop: Duration,
+    /// Oldest first, and none is in a later step than those before it. The last is the current interval's.
+    passes: VecDeque<Pass>,
     beat_after_last_turn: Instant,
-    step: Step,
-    step_began_at: Instant,
-    /// The steps before this have told peers of their ends.
-    untold_step: Step,
     /// Writes that are read in this interval's first step go with it.
     takes_writes: bool,
-    /// The last interval ended before its steps did, so this one's wait for nothing.
-    is_rushed: bool,
     /// No peer has said that its own interval ends at another time than this one.
     is_in_step: bool,
-    /// How long this interval's writes took to be saved, once they have been.
-    pass: Option<Duration>,
+    pub timer: PassTimer,
+    /// Writes have lately taken longer than an interval to be saved.
+    passes_overlap: bool,
     /// These have one element for each [`Burst`].
     senders: [Senders; 3],
     receivers: [Receivers; 3],
-    /// Until when each would have been waited for.
-    limits: [Instant; 3],
 }
 
 impl Schedule {
@@ -125,19 +93,20 @@ impl Schedule {
             now: now.instant,
             interval: Duration::ZERO,
             beat: Duration::ZERO,
-            span_us: 0..0,
+            hop: Duration::ZERO,
+            passes: [Pass::new(0..0, Step::Over, now.instant)].into(),
             beat_after_last_turn: Instant(0),
-            step: Step::Over,
-            step_began_at: now.instant,
-            untold_step: Step::Over,
             takes_writes: false,
-            is_rushed: false,
             is_in_step: false,
-            pass: None,
+            timer: PassTimer::default(),
+            passes_overlap: false,
             senders: Default::default(),
             receivers: Default::default(),
-            limits: [Instant::NEVER; 3],
         }
+    }
+
+    fn current(&self) -> &Pass {
+        self.passes.back().expect("the current interval's pass is kept")
     }
 
     pub fn advance(&mut self, now: Instant, setting: impl FnOnce() -> Setting) {
@@ -159,13 +128,18 @@ impl Schedule {
         let (reading_us, was_batching) = (self.clock.reading_at(self.now), !self.interval.is_zero());
         (self.interval, self.beat) = self.lengths_for(setting);
         let Some(into_interval_us) = reading_us.checked_rem(self.interval.as_micros() as u64) else {
-            (self.interval, self.span_us) = (Duration::ZERO, reading_us..reading_us);
-            (self.step, self.untold_step) = (Step::Over, Step::Over);
+            self.passes.clear();
+            self.passes.push_back(Pass::new(reading_us..reading_us, Step::Over, self.now));
+            (self.interval, self.passes_overlap) = (Duration::ZERO, false);
+            if was_batching {
+                (self.timer, self.senders) = Default::default();
+            }
             return self.stretch.decline();
         };
-        let aligned_us = reading_us - into_interval_us;
-        let follows_on = was_batching && aligned_us <= self.span_us.end;
-        let pass = self.pass.take().unwrap_or_else(|| self.ends_at() - self.began_at());
+        let (aligned_us, ended_us) = (reading_us - into_interval_us, self.current().span_us.end);
+        let follows_on = was_batching && aligned_us <= ended_us;
+        let began_us = if follows_on { ended_us } else { aligned_us };
+        let pass = self.timer.begin_interval(self.clock.instant_of(began_us));
         let is_busy = self.has_promised();
         if setting.hops > 1 || !is_busy {
             self.stretch.decline();
@@ -175,13 +149,12 @@ impl Schedule {
         if !(follows_on || is_busy && was_batching) {
             self.receivers = Default::default();
         }
-        let began_us = if follows_on { self.span_us.end } else { aligned_us };
-        self.span_us = began_us..aligned_us.wrapping_add(self.interval.as_micros() as u64);
+        while self.passes.pop_front_if(|it| it.is_past(self.now)).is_some() {}
+        let span_us = began_us..aligned_us.wrapping_add(self.interval.as_micros() as u64);
+        self.passes.push_back(Pass::new(span_us, Step::Reading, self.now));
         self.takes_writes = setting.polls_clients || self.now < self.began_at() + self.beat;
-        (self.is_rushed, self.is_in_step) = (self.step != Step::Over, is_busy);
-        (self.step, self.untold_step, self.step_began_at) = (Step::Reading, Step::Reading, self.now);
-        self.limits = [Instant::NEVER; 3];
-        self.senders.iter_mut().for_each(|senders| senders.begin_interval(began_us));
+        (self.is_in_step, self.passes_overlap) = (is_busy, is_busy && pass > self.interval);
+        self.senders.iter_mut().for_each(Senders::begin_interval);
     }
 
     /// The interval and the beat. Intervals halve, so that nodes with different ones still send together. A node with few
@@ -202,90 +175,114 @@ impl Schedule {
     /// Whether a change to the `wanted` interval should wait for an interval that ends near a multiple of that. One that is cut
     /// short costs a pass, and pools hear of it too late to send for it.
     fn may_put_off(&self, wanted: Duration) -> bool {
-        let cut = Duration::from_micros(self.span_us.end.checked_rem(wanted.as_micros() as u64).unwrap_or(0));
+        let cut = self.current().span_us.end.checked_rem(wanted.as_micros() as u64).unwrap_or(0);
+        let cut = Duration::from_micros(cut);
         self.is_in_step && wanted.abs_diff(self.interval) <= self.usual / 4 && cut > self.usual / 8
     }
 
-    /// Ends the current step if it has nothing more to wait for, and says which that was. All that clients had sent by
+    /// Ends a step that has nothing more to wait for, and says which that was. All that clients had sent by
     /// `clients_read_at` has been read.
     pub fn end_step(&mut self, clients_read_at: Instant) -> Option<Step> {
-        let has_read = self.step == Step::Reading && clients_read_at >= self.began_at();
-        (has_read || self.now >= self.step_ends_at()).then(|| {
-            let ended = self.step;
-            (self.step, self.step_began_at) = (ended.next(), self.now);
-            if let Some(burst) = self.step.input() {
-                self.limits[burst as usize] = self.now + self.beat * self.step.most_beats();
-            }
-            ended
-        })
+        let (place, _) = self.leading_passes().find(|(_, pass)| {
+            pass.step == Step::Reading && clients_read_at >= self.clock.instant_of(pass.span_us.start)
+                || self.now >= self.deadline(pass)
+        })?;
+        let pass = &mut self.passes[place];
+        let ended = pass.step;
+        (pass.step, pass.step_began_at) = (ended.next(), self.now);
+        ended.input().inspect(|burst| self.senders[*burst as usize].stop_waiting(pass.span_us.start));
+        if let Some(burst) = pass.step.input() {
+            pass.limits[burst as usize] = self.now + self.beat * pass.step.most_beats() + self.hop;
+        }
+        Some(ended)
     }
 
-    /// When the current step ends, unless more bursts do first.
+    /// The first pass in each step, with its place. The others wait behind those.
+    fn leading_passes(&self) -> impl Iterator<Item = (usize, &Pass)> {
+        let mut ahead = Step::Over;
+        self.passes.iter().enumerate().filter(move |(_, it)| std::mem::replace(&mut ahead, it.step) > it.step)
+    }
+
+    /// When a pass's step ends, unless more bursts do first.
+    fn deadline(&self, pass: &Pass) -> Instant {
+        let Some(burst) = pass.step.input() else { return pass.step_began_at + self.beat };
+        let senders = &self.senders[burst as usize];
+        if senders.are_awaited(pass.span_us.start) {
+            return pass.limits[burst as usize];
+        }
+        // A second write to the log costs far less than a second entry.
+        let is_in_doubt = pass.step != Step::Logging && senders.expects_others();
+        pass.step_began_at + if is_in_doubt { self.beat } else { Duration::ZERO }
+    }
+
+    /// When the next step ends, unless more bursts do first.
     pub fn step_ends_at(&self) -> Instant {
-        let beats = match self.step {
-            Step::Over => return Instant::NEVER,
-            _ if self.is_rushed => 0,
-            step if step == Step::Reading || self.awaited() > 0 => step.most_beats(),
-            // A second write to the log costs far less than a second entry.
-            Step::Logging => 0,
-            step => step.input().is_some_and(|burst| self.senders[burst as usize].expects_others()).into(),
-        };
-        self.step_began_at + self.beat * beats
+        self.leading_passes().map(|(_, pass)| self.deadline(pass)).min().unwrap_or(Instant::NEVER)
     }
 
-    /// How many peers the current step waits for.
-    pub fn awaited(&self) -> usize {
-        self.step.input().map_or(0, |burst| self.senders[burst as usize].awaited(self.span_us.start))
-    }
-
-    pub fn is_rushed(&self) -> bool {
-        self.is_rushed
-    }
-
+    /// Whether every pass has.
     pub fn has_ended(&self, step: Step) -> bool {
-        self.step > step
+        self.current().step > step
+    }
+
+    /// Whether some pass has sent its writes, and waits for the other leaders' entries or soon will.
+    pub fn expects_entries(&self) -> bool {
+        self.passes.iter().any(|it| (Step::Relaying..Step::Over).contains(&it.step))
     }
 
     pub fn on_burst_end(&mut self, from: NodeId, end: BurstEnd) {
-        self.heard_us = self.heard_us.max(Some(end.began_us.wrapping_add(end.sent_after_us.into())));
+        let sent_us = end.began_us.wrapping_add(end.sent_after_us.into());
+        self.heard_us = self.heard_us.max(Some(sent_us));
         if self.interval.is_zero() {
             return;
         }
+        self.hop = match self.now - self.clock.instant_of(sent_us) > self.hop {
+            true => LONGEST_HOP.min(self.hop + HOP_NUDGE),
+            false => self.hop.saturating_sub(HOP_NUDGE),
+        };
         self.stretch.on_heard(self.now, from, end.wish);
-        if let Some(after_us) = end.again_after_us.filter(|_| self.span_us.contains(&end.began_us)) {
-            self.is_in_step &= end.began_us.wrapping_add(after_us.into()) == self.span_us.end;
+        let span_us = self.current().span_us.clone();
+        if let Some(after_us) = end.again_after_us.filter(|_| span_us.contains(&end.began_us)) {
+            self.is_in_step &= end.began_us.wrapping_add(after_us.into()) == span_us.end;
         }
         // A peer that is always too late, as one in a far zone may be, is not waited for.
-        let is_in_time = end.began_us > self.span_us.start
-            || end.began_us == self.span_us.start && self.now <= self.limits[end.burst as usize];
+        let is_its_pass = |it: &&Pass| it.span_us.start == end.began_us;
+        let is_in_time = end.began_us > span_us.start
+            || self
+                .passes
+                .iter()
+                .find(is_its_pass)
+                .is_some_and(|it| self.now <= it.limits[end.burst as usize]);
         let again_after_us = end.again_after_us.filter(|_| is_in_time);
         let next_us = again_after_us.map(|after_us| end.began_us.wrapping_add(after_us.into()));
         self.senders[end.burst as usize].on_ended(from, end.began_us, next_us);
     }
 
-    /// Something of this kind has been queued for a peer. It is part of the burst unless that has been ended.
+    /// Something of this kind has been queued for a peer. It is part of a burst unless the last has been ended.
     pub fn on_sent(&mut self, to: NodeId, burst: Burst) {
-        if self.untold_step.next().input().is_some_and(|untold| untold as usize <= burst as usize) {
+        if self.current().untold_step.next().input().is_some_and(|untold| untold as usize <= burst as usize) {
             self.receivers[burst as usize].on_sent(to);
         }
     }
 
     /// Calls `tell` with the ends of the bursts whose steps are over. Call it once those steps' messages are queued.
     pub fn end_bursts(&mut self, mut tell: impl FnMut(NodeId, BurstEnd)) {
-        while self.untold_step < self.step {
-            self.untold_step = self.untold_step.next();
-            let Some(burst) = self.untold_step.input() else { return };
-            let after_us = |reading_us: u64| reading_us.wrapping_sub(self.span_us.start) as u32;
-            self.receivers[burst as usize].end_burst(|to, is_promised| {
-                let end = BurstEnd {
-                    burst,
-                    began_us: self.span_us.start,
-                    sent_after_us: after_us(self.clock.reading_at(self.now)),
-                    again_after_us: is_promised.then(|| after_us(self.span_us.end)),
-                    wish: self.stretch.own(),
-                };
-                tell(to, end);
-            });
+        for Pass { span_us, step, untold_step, .. } in &mut self.passes {
+            while untold_step < step {
+                *untold_step = untold_step.next();
+                let Some(burst) = untold_step.input() else { break };
+                let after_us = |reading_us: u64| reading_us.wrapping_sub(span_us.start) as u32;
+                self.receivers[burst as usize].end_burst(|to, is_promised| {
+                    let end = BurstEnd {
+                        burst,
+                        began_us: span_us.start,
+                        sent_after_us: after_us(self.clock.reading_at(self.now)),
+                        again_after_us: is_promised.then(|| after_us(span_us.end)),
+                        wish: self.stretch.own(),
+                    };
+                    tell(to, end);
+                });
+            }
         }
     }
 
@@ -293,11 +290,12 @@ impl Schedule {
         self.stretch.on_turn_ended(took);
     }
 
-    /// All that this node has passed on or proposed is saved.
-    pub fn on_all_saved(&mut self) {
-        if self.pass.is_none() && self.has_ended(Step::Proposing) {
-            self.pass = Some(self.now - self.began_at());
-        }
+    /// So many batches are still `owed` an ack. Says whether an earlier interval's have just had their last.
+    pub fn follow_acks(&mut self, owed: usize, has_committed_all: bool) -> bool {
+        let unproposed = self.passes.iter().find(|it| it.step <= Step::Proposing);
+        let held_up = unproposed.or((!has_committed_all).then(|| self.current()));
+        let from = held_up.map_or(Instant::NEVER, |it| self.clock.instant_of(it.span_us.start));
+        self.timer.follow(self.now, owed, from)
     }
 
     /// When it needs a turn for its own sake.
@@ -331,7 +329,7 @@ impl Schedule {
 
     /// For a write from one of this node's own clients.
     pub fn write_due(&self) -> Instant {
-        if self.step == Step::Reading && self.takes_writes { self.now } else { self.ends_at() }
+        if self.current().step == Step::Reading && self.takes_writes { self.now } else { self.ends_at() }
     }
 
     /// For what leaves as `step` ends. Whoever holds it must let it go then, and so need not wait for this.
@@ -341,8 +339,13 @@ impl Schedule {
         match self.has_ended(step) {
             _ if self.interval.is_zero() => self.now,
             true if self.beat_after_last_turn < self.ends_at() => self.beat_after_last_turn,
-            _ => self.ends_at() + self.beat * 3,
+            _ => self.ends_at() + self.beat * 3 + self.hop * 2,
         }
+    }
+
+    /// For a write to the log that has been held `since` then.
+    pub fn log_due(&self, since: Instant) -> Instant {
+        since + self.beat + self.hop
     }
 
     /// For an ack that waits for a ride with the next requests on its link.
@@ -352,12 +355,16 @@ impl Schedule {
 
     /// For an answer to one of this node's own clients.
     pub fn answer_due(&self) -> Instant {
+        if self.passes_overlap { self.now + self.interval } else { self.next_quiet_or_end() }
+    }
+
+    fn next_quiet_or_end(&self) -> Instant {
         if self.now < self.quiet_at() { self.quiet_at() } else { self.ends_at() }
     }
 
     /// For the next read of busy clients.
     pub fn read_due(&self) -> Instant {
-        if self.step == Step::Reading { self.began_at() } else { self.answer_due() }
+        if self.current().step == Step::Reading { self.began_at() } else { self.next_quiet_or_end() }
     }
 
     /// Most of the interval's entries are saved by then.
@@ -372,10 +379,10 @@ impl Schedule {
     }
 
     pub fn ends_at(&self) -> Instant {
-        self.clock.instant_of(self.span_us.end)
+        self.clock.instant_of(self.current().span_us.end)
     }
 
     fn began_at(&self) -> Instant {
-        self.clock.instant_of(self.span_us.start)
+        self.clock.instant_of(self.current().span_us.start)
     }
 }

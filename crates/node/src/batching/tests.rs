@@ -322,7 +322,7 @@ fn a_direct_ack_waits_a_beat_at_most_for_the_other_commits_unless_others_wait_fo
         assert!(!others_wait || batcher.hold_link(PEER, Traffic::Ack(Leg::WithinCell)));
         let is_sent = |it: &mut Batcher| {
             let has_committed = it.now >= at(committed_at);
-            it.follow_commits(|_| has_committed);
+            it.follow_commits(|_| u64::from(!has_committed));
             it.take_links().count() == 1
         };
         assert_eq!(release_time(&mut batcher, is_sent), sent_at);

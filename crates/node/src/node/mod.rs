@@ -411,9 +411,8 @@ impl Node {
         self.may_be_recovering =
             self.may_be_recovering && Files::gives_way(&self.cx) && self.groups().any(Group::is_recovering);
         let gives_way = self.may_be_recovering;
-        let has_committed =
-            |id| self.partitions.replica(id).is_none_or(|it| it.group.entries_in_flight() == 0);
-        let owes_notices = self.batcher.follow_commits(has_committed);
+        let in_flight = |id| self.partitions.replica(id).map_or(0, |it| it.group.entries_in_flight());
+        let owes_notices = self.batcher.follow_commits(in_flight);
         let (cx, map) = (&mut self.cx, self.map.map());
         let wake_times = [
             self.shards.turn(self.batcher.requests_arrive_by(), map, cx),
