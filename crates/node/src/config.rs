@@ -31,9 +31,11 @@ pub struct Config {
     pub records_per_s: f64,
     /// How long a busy node's writes wait to be sent together. Longer saves CPU and packets, and zero serves each at once.
     pub batch_interval: Duration,
-    /// A crowd's interval is lengthened by up to three quarters, while that and the time to save its writes fit in this.
+    /// A crowd's interval is as long as fits in this, beside the time to save its writes.
     /// With zero it is never lengthened, not even for a node that is short of time.
     pub batch_budget: Duration,
+    /// No interval is shortened below this to fit the budget.
+    pub least_batch_interval: Duration,
     /// So many busy connections call for the whole interval. Half as many get half, and under a quarter get none.
     pub connections_for_batching: usize,
     /// How many more peers are as costly as a second hop for every request. It sets the number of cells.
@@ -71,6 +73,7 @@ impl Config {
             records_per_s: 28_000.0,
             batch_interval: Duration::from_millis(16),
             batch_budget: Duration::from_millis(36),
+            least_batch_interval: Duration::MAX,
             connections_for_batching: 160,
             hop_cost: 12,
             cipher: None,
@@ -82,6 +85,12 @@ impl Config {
             compaction: tidelog_compaction::Options::default(),
             control: Policy::default(),
         }
+    }
+
+    /// Has the interval follow the `wait` from a write to its delivery that the operator wants, while the loops have time.
+    pub fn aim_for_wait(&mut self, wait: Duration) {
+        // Where the wait is out of reach, a still shorter interval would gain little and cost much.
+        (self.batch_budget, self.least_batch_interval) = (wait, wait / 5);
     }
 
     /// What the map and the groups' limits go by. A node with less is too small for them to matter.

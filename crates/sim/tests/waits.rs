@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use tidelog_client::ReaderOptions;
+use tidelog_node::Config;
 use tidelog_protocol::wire::{AdminChange, Reshard};
 use tidelog_protocol::{Instant, LogId, PartitionId, Random, StreamSettings};
 use tidelog_sim::{Checked, Conditions, Host, Producer, Setup, Van, World, WriteId, ms, secs};
@@ -34,10 +35,23 @@ struct Machines {
     slow_disk: Duration,
     /// A partition splits so often.
     split_every: Option<Duration>,
+    /// Every frame takes about so long.
+    hop: Option<Duration>,
+    /// What their operator has set.
+    configure: Option<fn(&mut Config)>,
+    /// What a leader spends on a record, each of which stands for many.
+    per_record: Duration,
 }
 
-const APART: Machines =
-    Machines { are_apart: true, have_skewed_clocks: false, slow_disk: Duration::ZERO, split_every: None };
+const APART: Machines = Machines {
+    are_apart: true,
+    have_skewed_clocks: false,
+    slow_disk: Duration::ZERO,
+    split_every: None,
+    hop: None,
+    configure: None,
+    per_record: Duration::ZERO,
+};
 
 #[derive(Clone, Copy, Debug)]
 struct Figures {
@@ -63,8 +77,12 @@ impl Machines {
     fn start(self) -> Checked<Run> {
         let mut setup = Setup { zones: 3, client_zones: [0, 1, 2].map(Some).into(), ..Setup::default() };
         (setup.config.storage, setup.config.connections_for_batching) = (Default::default(), 0);
+        self.configure.inspect(|configure| configure(&mut setup.config));
         if self.are_apart {
             setup.conditions = Conditions { latency: ms(1) / 2, jitter: ms(2), ..Conditions::FAIR };
+        }
+        if let Some(latency) = self.hop {
+            setup.conditions = Conditions { latency, jitter: ms(3) / 10, ..Conditions::FAIR };
         }
         let (mut world, mut random) = (World::new(setup, 1), Random::seed_from_u64(1));
         for node in (0..NODES).filter(|_| self.have_skewed_clocks) {
@@ -81,6 +99,7 @@ impl Machines {
         let consumers = (0..3).map(&mut add_consumer).collect();
         world.run_for(secs(1))?;
         world.nodes().for_each(|node| world.starve_of_system_calls(node, SYSTEM_CALL));
+        world.nodes().for_each(|node| world.starve_as_leader(node, self.per_record));
         world.slow_disk(NODES - 1, self.slow_disk);
         Ok(Run { world, random, producers, consumers, sent_at: BTreeMap::new(), deliveries: Vec::new() })
     }
@@ -176,5 +195,28 @@ fn busy_producers_hear_of_a_split_without_a_redirect() -> Checked {
     let figures = Machines { split_every: Some(ms(500)), ..Machines::default() }.measure("splits")?;
     figures.expect(ms(35), 950, 12_500);
     assert!(figures.redirects <= 100, "{figures:.1?}");
+    Ok(())
+}
+
+#[test]
+fn a_short_interval_shortens_the_wait_though_hops_are_longer_than_its_steps() -> Checked {
+    let configure: fn(&mut Config) = |it| (it.batch_interval, it.batch_budget) = (ms(8), Duration::ZERO);
+    let machines = Machines { hop: Some(ms(2)), configure: Some(configure), ..Machines::default() };
+    machines.measure("8 ms, on hops of 2")?.expect(ms(24), 2450, 29_000);
+    Ok(())
+}
+
+#[test]
+fn idle_nodes_meet_the_wait_that_is_asked_for() -> Checked {
+    let machines = Machines { configure: Some(|it| it.aim_for_wait(ms(10))), ..Machines::default() };
+    machines.measure("a target of 10 ms")?.expect(ms(10), 2800, 30_000);
+    Ok(())
+}
+
+#[test]
+fn full_nodes_give_up_the_wait_that_is_asked_for() -> Checked {
+    let machines =
+        Machines { configure: Some(|it| it.aim_for_wait(ms(10))), per_record: ms(1), ..Machines::default() };
+    machines.measure("a target of 10 ms, on full loops")?.expect(ms(70), 1100, 13_500);
     Ok(())
 }

@@ -33,6 +33,12 @@ pub fn short_wait(text: &str) -> Result<Duration, &'static str> {
     wait.filter(|wait| *wait <= Duration::from_secs(1)).ok_or("give a time from 0s to 1s, such as 3ms")
 }
 
+/// The wait that a busy cluster aims for.
+pub fn target_wait(text: &str) -> Result<Duration, &'static str> {
+    let is_sane = |wait: &Duration| (Duration::from_millis(5)..=Duration::from_millis(200)).contains(wait);
+    humantime::parse_duration(text).ok().filter(is_sane).ok_or("give a time from 5ms to 200ms, such as 10ms")
+}
+
 /// How often a cut begins.
 pub fn shipping_period(text: &str) -> Result<Duration, &'static str> {
     let is_sane = |period: &Duration| (Duration::from_secs(1)..=Duration::from_hours(1)).contains(period);

@@ -16,7 +16,7 @@ use super::slab::Slab;
 
 /// This much for one partition fills a log entry, and gains nothing by waiting for more.
 const FULL_WRITES_BYTES: Threshold = Threshold::new("a partition's full intake", 256, 256 << 10);
-/// The same for all partitions together.
+/// The memory that all partitions' buffers may take. What is passed on early makes a second entry in every partition.
 const FULL_BYTES: Threshold = Threshold::new("a full intake", 512, 2 << 20);
 /// Room that a buffer does not use is counted nowhere.
 const MOST_USUAL_BYTES: usize = 8 << 10;
@@ -44,6 +44,10 @@ impl Buffer {
     /// With plain values.
     fn bytes(&self) -> usize {
         self.encoded.len() + self.rows.saved_bytes + self.probes.len()
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.encoded.len() + self.probes.len()
     }
 
     fn into_writes(self, partition: PartitionId) -> impl Iterator<Item = Writes> {
@@ -80,7 +84,7 @@ impl Intake {
             probes: BytesMut::new(),
             may_wait: may_wait(),
         });
-        let bytes_before = buffer.bytes();
+        let bytes_before = buffer.held_bytes();
         let part = if batch.is_probe() { &mut buffer.probes } else { &mut buffer.encoded };
         let (before, most_bytes) = (part.len(), Writes::MOST_CONN_BYTES + encoded.len());
         if part.capacity() - before < most_bytes {
@@ -90,7 +94,7 @@ impl Intake {
         Writes::append(conn, encoded, part);
         let records_at = part.len() - batch.records.len();
         buffer.rows.adopt(&batch, &mut part[records_at..]).inspect_err(|_| part.truncate(before))?;
-        self.bytes += buffer.bytes() - bytes_before;
+        self.bytes += buffer.held_bytes() - bytes_before;
         self.has_urgent |= !buffer.may_wait;
         if buffer.bytes() >= FULL_WRITES_BYTES.get() || buffer.rows.is_nearly_full() {
             self.close(batch.partition);
@@ -100,7 +104,7 @@ impl Intake {
 
     fn close(&mut self, partition: PartitionId) {
         if let Some(buffer) = self.buffers.swap_remove(&partition) {
-            self.bytes -= buffer.bytes();
+            self.bytes -= buffer.held_bytes();
             self.closed.extend(buffer.into_writes(partition));
         }
     }
@@ -131,7 +135,7 @@ impl Intake {
         if std::mem::take(&mut self.has_urgent) || takes_all {
             taken.reserve(if takes_all { self.buffers.len() } else { 0 });
             for (partition, buffer) in self.buffers.extract_if(.., |_, it| takes_all || !it.may_wait) {
-                self.bytes -= buffer.bytes();
+                self.bytes -= buffer.held_bytes();
                 taken.extend(buffer.into_writes(partition));
             }
         }

@@ -27,7 +27,7 @@ use tidelog_protocol::wire::{
     Batches, Call, GroupChange, GroupRequest, NodeFrame, Routes, WriteAcks, Writes,
 };
 use tidelog_protocol::{FastSet, Instant, NodeId, Now, PartitionId, StreamId, codec, marks};
-use tidelog_replica::PartitionRequest;
+use tidelog_replica::{PartitionRequest, Task};
 use tidelog_storage::Job;
 
 use self::answers::Answers;
@@ -317,7 +317,9 @@ impl Batcher {
         let Some(held) = self.proposals.hold(self.now, self.schedule.due_with(Step::Proposing)) else {
             return Some(request);
         };
-        self.proposal_bytes = request.bytes() + if held.is_empty() { 0 } else { self.proposal_bytes };
+        let saved_bytes = if let Task::Write(writes) = &request.task { writes.rows.saved_bytes } else { 0 };
+        self.proposal_bytes =
+            request.bytes() - saved_bytes + if held.is_empty() { 0 } else { self.proposal_bytes };
         held.reserve(self.usual_proposals.saturating_sub(held.len()));
         held.push(request);
         None

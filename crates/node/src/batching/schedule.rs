@@ -3,19 +3,19 @@
 //! Intervals begin at multiples of [a clock that the nodes share](super::clock). All entry nodes pass their clients'
 //! writes on at that moment, so each later step gets its work in one burst, and ends as soon as [all of that](super::bursts)
 //! has come. Timers only bound the wait for a peer that is late. Their unit is a *beat*, which is a fifth of the usual interval,
-//! and a wait for peers also gets a *hop*: the time that their bursts usually take to come.
+//! and a wait for peers gets at least a beat and a *hop*: the time that their bursts usually take to come.
 //!
 //! | what goes | when | at the latest |
 //! |---|---|---|
 //! | clients' writes and heartbeats, with the acks that wait for the same links | the clients have been read | after a beat |
-//! | the same, from relays to their own cells | the other cells' bursts have ended | after two more, and a hop |
-//! | one entry for each partition | this cell's bursts have ended | after two more, and a hop |
-//! | one write to the log | the other leaders' bursts have ended | after one more, and a hop |
+//! | the same, from relays to their own cells | the other cells' bursts have ended | after two more |
+//! | one entry for each partition | this cell's bursts have ended | after two more |
+//! | one write to the log | the other leaders' bursts have ended | after one more |
 //! | acks to entry nodes, and commit notices | the entries made here are committed | a beat after the first |
 //! | acks to clients | the interval's writes are saved | at 3/5 of the interval, or at its end if that client is owed more. After an interval, while passes overlap |
 //! | background disk jobs, and a second read of the clients | at 3/5 of the interval | |
 //!
-//! What comes after its step has ended goes at the next beat. An interval begins on time, whatever steps the earlier ones' [passes](Pass) are in.
+//! What comes after its step has ended goes at the next beat, or in overload with the next interval. An interval begins on time, whatever steps the earlier ones' [passes](Pass) are in.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -63,6 +63,8 @@ pub(super) struct Schedule {
     /// The latest time that a peer has given since the last turn.
     heard_us: Option<u64>,
     stretch: Stretch,
+    /// Most of the cluster's loops are full.
+    is_overloaded: bool,
     now: Instant,
     interval: Duration,
     beat: Duration,
@@ -89,7 +91,9 @@ impl Schedule {
             full_connections: config.connections_for_batching,
             clock: SharedClock::new(now),
             heard_us: None,
-            stretch: Stretch::new(config.batch_interval, config.batch_budget),
+            stretch: Stretch::new(config.batch_interval, config.batch_budget)
+                .down_to(config.least_batch_interval),
+            is_overloaded: false,
             now: now.instant,
             interval: Duration::ZERO,
             beat: Duration::ZERO,
@@ -141,10 +145,11 @@ impl Schedule {
         let began_us = if follows_on { ended_us } else { aligned_us };
         let pass = self.timer.begin_interval(self.clock.instant_of(began_us));
         let is_busy = self.has_promised();
-        if setting.hops > 1 || !is_busy {
-            self.stretch.decline();
+        if is_busy {
+            // Behind relays acks wait for rides, so passes cannot be timed. Nor does each node hear every wish.
+            self.stretch.on_pass(pass, setting.hops == 1 && setting.connections >= self.full_connections);
         } else {
-            self.stretch.on_pass(pass, setting.connections >= self.full_connections);
+            self.stretch.decline();
         }
         if !(follows_on || is_busy && was_batching) {
             self.receivers = Default::default();
@@ -168,8 +173,9 @@ impl Schedule {
         let Some(divisor) = divisor else { return (Duration::ZERO, Duration::ZERO) };
         let [interval, needed] = self.stretch.agreed(self.now, self.usual / divisor);
         let may_wait = needed <= self.interval && self.may_put_off(interval);
+        self.is_overloaded = self.stretch.is_overload(needed);
         // A full loop's steps take longer, so its peers must wait longer for them.
-        (if may_wait { self.interval } else { interval }, needed / BEATS)
+        (if may_wait { self.interval } else { interval }, needed.max(interval.min(self.usual)) / BEATS)
     }
 
     /// Whether a change to the `wanted` interval should wait for an interval that ends near a multiple of that. One that is cut
@@ -192,7 +198,8 @@ impl Schedule {
         (pass.step, pass.step_began_at) = (ended.next(), self.now);
         ended.input().inspect(|burst| self.senders[*burst as usize].stop_waiting(pass.span_us.start));
         if let Some(burst) = pass.step.input() {
-            pass.limits[burst as usize] = self.now + self.beat * pass.step.most_beats() + self.hop;
+            pass.limits[burst as usize] =
+                self.now + (self.beat * pass.step.most_beats()).max(self.beat + self.hop);
         }
         Some(ended)
     }
@@ -334,11 +341,13 @@ impl Schedule {
 
     /// For what leaves as `step` ends. Whoever holds it must let it go then, and so need not wait for this.
     ///
-    /// Each late burst causes more further on, so what is late shares the next beat.
+    /// Each late burst causes more further on, so what is late shares the next beat. In overload it waits for the next interval.
     pub fn due_with(&self, step: Step) -> Instant {
         match self.has_ended(step) {
             _ if self.interval.is_zero() => self.now,
-            true if self.beat_after_last_turn < self.ends_at() => self.beat_after_last_turn,
+            true if self.beat_after_last_turn < self.ends_at() && !self.is_overloaded => {
+                self.beat_after_last_turn
+            }
             _ => self.ends_at() + self.beat * 3 + self.hop * 2,
         }
     }

@@ -2,7 +2,6 @@ use tidelog_protocol::wire::{
     AckStatus, Batch as ClientBatch, CallId, GroupKey, Heartbeat, Routes, SlotCall, SlotHeader, Tenure,
 };
 use tidelog_protocol::{MemberId, StreamId, Timestamp};
-use tidelog_replica::Task;
 
 use super::*;
 use crate::message::IntervalWish;
@@ -242,6 +241,73 @@ fn a_full_loop_gets_a_longer_interval_unless_the_operator_has_set_one() {
 }
 
 #[test]
+fn only_an_overload_of_most_nodes_gets_the_longest_interval() {
+    let interval_with = |full_peers: u64| {
+        let mut stretch = stretch::Stretch::new(ms(16), ms(36));
+        for peer in 0..4 {
+            let needs = ms(if peer < full_peers { 48 } else { 16 });
+            stretch.on_heard(at(0), NodeId(peer), IntervalWish { needs, affords: ms(16) });
+        }
+        stretch.agreed(at(0), ms(16))[0].as_millis()
+    };
+    assert_eq!([0, 1, 2, 3].map(interval_with), [16, 28, 28, 48]);
+    assert_eq!([(16, 30, 36), (16, 99, 36)].map(interval_of_loop), [35, 48]);
+}
+
+#[test]
+fn in_overload_a_late_request_waits_for_the_next_interval() {
+    for (needs_ms, proposed_at) in [(20, 131), (40, 167)] {
+        let mut batcher = batcher(|it| (it.batch_interval, it.connections_for_batching) = (ms(20), 0));
+        set_time(&mut batcher, 107);
+        let wish = IntervalWish { needs: ms(needs_ms), affords: ms(20) };
+        for peer in [PEER, SECOND_PEER] {
+            batcher.on_burst_end(peer, BurstEnd { wish, ..end_of(Burst::Followers, 107) });
+        }
+        for millis in 108..=128 {
+            set_time(&mut batcher, millis);
+            batcher.take_proposals();
+        }
+        assert!(batcher.hold_proposal(write(ME)).is_none());
+        assert_eq!(release_time(&mut batcher, |it| !it.take_proposals().is_empty()), proposed_at);
+    }
+}
+
+#[test]
+fn a_target_wait_shortens_the_interval_until_the_loop_is_over_half_full() {
+    let interval_with = |(wait_ms, pass_ms, busy_ms): (u64, u64, u64)| {
+        let mut stretch = stretch::Stretch::new(ms(16), ms(wait_ms)).down_to(ms(wait_ms / 5));
+        for _ in 0..1000 {
+            stretch.on_turn_ended(ms(busy_ms));
+            stretch.on_pass(ms(pass_ms), true);
+        }
+        stretch.agreed(at(0), ms(16))[0].as_millis()
+    };
+    let cases = [(10, 3, 1), (10, 30, 0), (10, 3, 6), (10, 3, 16), (90, 10, 1)];
+    assert_eq!(cases.map(interval_with), [7, 2, 11, 24, 70]);
+}
+
+/// Its interval is 4 ms, and each of its peer's bursts takes longer than that to come.
+#[test]
+fn overlapping_passes_each_wait_for_their_own_bursts() {
+    let mut batcher = batcher(|it| {
+        (it.batch_interval, it.batch_budget, it.connections_for_batching) = (ms(4), Duration::ZERO, 0)
+    });
+    let (mut proposed, mut gathered) = (Vec::new(), Vec::new());
+    for millis in 7..1024 {
+        batcher.set_time(at(millis));
+        batcher.hold_proposal(write(ME));
+        if millis % 4 == 0 {
+            let end = BurstEnd { again_after_us: Some(4000), ..end_of(Burst::Leaders, millis - 5) };
+            batcher.on_burst_end(PEER, end);
+        }
+        set_time(&mut batcher, millis);
+        proposed.extend((!batcher.take_proposals().is_empty() && millis >= 1010).then_some(millis));
+        gathered.extend((batcher.requests_arrive_by() == at(millis) && millis >= 1010).then_some(millis));
+    }
+    assert_eq!([proposed, gathered], [[1012, 1016, 1020]; 2]);
+}
+
+#[test]
 fn a_full_loop_with_few_connections_gets_the_usual_interval_at_most() {
     let loops = [(4, 1, 36), (4, 3, 36), (8, 3, 36), (8, 6, 36), (8, 16, 36), (8, 6, 0)];
     assert_eq!(loops.map(interval_of_loop), [4, 8, 8, 16, 16, 8]);
@@ -266,6 +332,7 @@ fn no_interval_is_cut_much_short_while_they_lengthen() {
         for _ in 0..2 {
             starts_us.extend(set_time(&mut batcher, millis).iter().map(|(_, end)| end.began_us));
         }
+        send_answers(&mut batcher, &mut Recorder::default());
         batcher.take_links().count();
     }
     assert_eq!(batcher.interval(), ms(28));

@@ -122,6 +122,9 @@ impl Setup {
         if random.chance(0.3) {
             config.batch_interval = random.span(ms(1), ms(20));
             config.connections_for_batching = random.random_range(0..=20);
+            if config.connections_for_batching % 4 == 0 {
+                config.aim_for_wait(config.batch_interval.max(ms(5)));
+            }
         }
         if random.chance(0.3) {
             config.hop_cost = 0;

@@ -141,6 +141,7 @@ fn wrong_usage_exits_with_2_and_a_missing_cluster_with_1() {
         ("node --dir d --log verbose", "--log"),
         ("node --dir d --memory 512", "--memory"),
         ("node --dir d --batch-interval 10", "--batch-interval"),
+        ("node --dir d --target-wait 1ms", "--target-wait"),
         ("node --dir d --listen 0.0.0.0:7450 --insecure", "--advertise"),
     ] {
         assert!(tidelog(args).fails(2, words).stdout.is_empty());

@@ -71,9 +71,13 @@ pub struct Args {
     /// The records a second that the cluster should have one such node for. It sets `tidelog_wanted_nodes` [default: 28000]
     #[arg(long, env = "TIDELOG_NODE_RATE", value_name = "RECORDS", value_parser = units::rate)]
     node_rate: Option<f64>,
-    /// How long a busy node holds writes, to send them together. Longer saves CPU, and 0s sends each at once [default: 16ms, and up to 28ms while writes are saved quickly]
+    /// How long a busy node holds writes, to send them together. Longer saves CPU, and 0s sends each at once [default: automatic, from 16ms up]
     #[arg(long, env = "TIDELOG_BATCH_INTERVAL", value_name = "TIME", value_parser = units::short_wait)]
     batch_interval: Option<Duration>,
+    /// The p99 from a write to its delivery to aim for, from 5ms to 200ms. Shorter takes more CPU, and full nodes give way. Give every node the same [default: about 36ms]
+    #[arg(long, env = "TIDELOG_TARGET_WAIT", value_name = "TIME", value_parser = units::target_wait)]
+    #[arg(conflicts_with = "batch_interval")]
+    target_wait: Option<Duration>,
     /// How long the object store keeps an object that compaction has replaced, since a backup of the nodes may name it. Give
     /// every node the same [default: 7d]
     #[arg(long, env = "TIDELOG_BACKUP_WINDOW", value_name = "TIME", value_parser = units::age_or_zero)]
@@ -264,6 +268,7 @@ impl Args {
         if let Some(interval) = self.batch_interval {
             (config.batch_interval, config.batch_budget) = (interval, Duration::ZERO);
         }
+        self.target_wait.inspect(|wait| config.aim_for_wait(*wait));
         config.control.ship_every = self.ship_every.unwrap_or(config.control.ship_every);
         config.records_per_s = self.node_rate.unwrap_or(config.records_per_s);
         if self.write_twice {
