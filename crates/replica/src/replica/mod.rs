@@ -132,7 +132,11 @@ impl Replica {
         self.commit(around, effects);
         let gap = outlook.gaps.and_then(|gaps| Gap::before(&self.spec, gaps));
         // A frozen partition cannot note it. So it must thaw before it sends its table for any later intent.
-        let may_see = |intent: &&Intent| gap.is_none() || self.frozen_by().is_none_or(|id| id == intent.id);
+        // One that it has begun to send for is older than the gap, and must keep its stream: a term has only one.
+        let has_begun = |id| self.lead.as_ref().is_some_and(|lead| lead.resharding.transfers_state_for(id));
+        let may_see = |intent: &&Intent| {
+            gap.is_none() || self.frozen_by().is_none_or(|id| id == intent.id) || has_begun(intent.id)
+        };
         let outlook = Outlook { intent: outlook.intent.filter(may_see), ..outlook };
         let gap = gap.filter(|gap| self.state.has_yet_to_note(gap));
         self.lead.iter_mut().for_each(|lead| lead.is_noting_a_gap = gap.is_some());

@@ -15,7 +15,7 @@ mod state_transfer;
 
 use bytes::Bytes;
 use tidelog_consensus::Group;
-use tidelog_protocol::{Decision, Instant, Intent, PartitionId, codec};
+use tidelog_protocol::{Decision, Instant, Intent, IntentId, PartitionId, codec};
 
 use self::child::AsChild;
 use self::coordinator::AsCoordinator;
@@ -155,6 +155,10 @@ impl Resharding {
         {
             report_progress(state_transfer.intent(), &mut self.coordinator, turn);
         }
+    }
+
+    pub fn transfers_state_for(&self, intent: IntentId) -> bool {
+        self.state_transfer.as_ref().is_some_and(|it| it.intent().id == intent)
     }
 
     /// An aborted intent stays in the map for as long as the metadata group is away, and needs no more of it.

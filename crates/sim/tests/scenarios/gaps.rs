@@ -231,6 +231,35 @@ fn a_parent_that_is_frozen_for_an_old_merge_notes_a_gap_before_it_sends_its_tabl
     });
 }
 
+/// The child counts its progress for each parent's term, so a second stream in that term would skip what the first had sent.
+#[test]
+fn a_gap_does_not_make_a_frozen_parent_begin_its_table_again() {
+    in_small_pieces().play(|s| {
+        let [left, right] = lose_p1_and_split(s);
+        let (coordinator, participant) = (s.leader(left), s.leader(right));
+        s.assume(participant != coordinator && s.replicas_of(METADATA).all(|(node, _)| node != participant));
+        let signals = s.hold(signals!(Frozen | Decided));
+        let first = s.merge(left, right);
+        s.reach(&first, Step::Frozen);
+        let news = s.hold(map_news().to(participant));
+        s.rolls_back(&first);
+        let second = s.merge(left, right);
+        s.wait(ms(200));
+        let thaw = s.hold(acks(right));
+        s.lift(news);
+        s.wait(ms(150));
+        let progress = s.hold(signals!(Inherited));
+        s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
+        s.wait(ms(20));
+        [thaw, signals].into_iter().for_each(|trap| s.lift(trap));
+        let writes = Vec::from_iter((0..VANS).map(|van| s.send(numbered(van, 1))));
+        writes.into_iter().for_each(|write| _ = s.saved(write));
+        s.lift(progress);
+        s.succeeds(&second);
+        (0..VANS).for_each(|van| expect_outcome(s, numbered(van, 2), "stored"));
+    });
+}
+
 /// The command line waits on this answer alone.
 #[test]
 fn a_partition_whose_holder_has_just_gone_down_cannot_be_given_up_yet() {
