@@ -109,7 +109,7 @@ impl Bucket {
         let place = self.rows.put(old_place, row)?;
         if old_place.is_some() {
         } else if self.groups.len() < groups_for(self.rows.count()) || place >= self.place_mask {
-            self.index(self.rows.count() * 3 / 10 + 16, hasher);
+            self.index(self.rows.count() * 3 / 10 + (self.rows.count() / 4).min(16), hasher);
         } else {
             self.point(key.secret, place);
         }

@@ -48,6 +48,8 @@ impl KeyTable {
             new.push(bucket);
         }
         assert_eq!(new.len(), cuts.len() + 1, "there is a cut between any two buckets");
+        self.cuts.reserve_exact(new.len().saturating_sub(old.len()));
+        self.buckets.reserve_exact(new.len().saturating_sub(old.len()));
         self.cuts.splice(old.start..old.end - 1, cuts.iter().copied());
         self.buckets.splice(old, new).for_each(|bucket| self.size.remove(&bucket));
     }

@@ -168,7 +168,7 @@ impl Rows {
         }
         let (place, length) = (self.end(), header.len() + row.key.len());
         if self.bytes.capacity() < place + length {
-            self.bytes.reserve_exact(place / 16 + 8 * length);
+            self.bytes.reserve_exact(place / 16 + (self.count / 4).clamp(1, 8) * length);
         }
         self.bytes.extend_from_slice(header);
         self.bytes.extend_from_slice(row.key);

@@ -1,6 +1,7 @@
 use std::collections::BTreeMap;
 
 use tidelog_block::pack_records;
+use tidelog_protocol::thresholds::Thresholds;
 use tidelog_protocol::{HashRange, Numbering, Record, codec};
 
 use super::row::rows;
@@ -174,6 +175,18 @@ fn a_key_costs_its_length_and_24_bytes_at_every_size() {
         table.inherit(&piece_of(&row(key.as_bytes(), 4_000_000_000, 1_800_000_000 + count % 100)));
         assert!(count < 20_000 || table.memory_bytes() <= (16 + 24) * count as usize, "at {count} keys");
     }
+}
+
+/// The simulator expects a thousand keys to fit in 58 kB, however small it makes the buckets.
+#[test]
+fn the_room_that_a_bucket_keeps_for_more_keys_is_in_proportion_to_it() {
+    Thresholds::Least.use_on_this_thread();
+    let mut table = KeyTable::default();
+    for count in 1..=1000 {
+        save(&mut table, 0, &format!("van-{count:06}"), 1);
+        assert!(count < 50 || table.memory_bytes() <= 56 * count, "{} at {count} keys", table.memory_bytes());
+    }
+    Thresholds::Usual.use_on_this_thread();
 }
 
 /// Numbers outgrow 32 bits, and dates outnumber their codes.
