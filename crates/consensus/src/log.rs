@@ -14,7 +14,7 @@ use crate::Membership;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Command<'a> {
     /// The owner's own command.
-    Owner(&'a [u8]),
+    Owner(#[serde(with = "codec::byte_string")] &'a [u8]),
     /// The group's next membership.
     Members {
         next: Membership,

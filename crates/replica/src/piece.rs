@@ -16,6 +16,7 @@ pub struct Piece {
     pub(crate) from: Reach,
     pub(crate) to: Reach,
     /// The rows in that stretch whose keys are the child's. Any receipts [come first](Self::rows_with).
+    #[serde(with = "codec::shared")]
     pub(crate) rows: Bytes,
     pub(crate) slot_rows: SlotRows,
 }

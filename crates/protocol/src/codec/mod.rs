@@ -164,13 +164,15 @@ pub fn take_field<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
 }
 
 /// For `#[serde(with)]`: a vector of bytes as one byte string, and not byte by byte.
-pub(crate) mod byte_string {
+pub mod byte_string {
     use serde::{Deserialize, Deserializer, Serializer};
 
+    /// Writes them in one go.
     pub fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
         serializer.serialize_bytes(bytes)
     }
 
+    /// Reads them in one go.
     pub fn deserialize<'de, D: Deserializer<'de>, T: From<&'de [u8]>>(
         deserializer: D,
     ) -> Result<T, D::Error> {

@@ -10,7 +10,7 @@
 
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::prefetch;
+use tidelog_protocol::{codec, prefetch};
 
 use super::row::{HAS_DIGEST, HEADER_BYTES, LENGTH, UNDATED};
 use super::{Row, Span};
@@ -25,7 +25,7 @@ pub(super) struct Rows {
     /// Those of the dates from 1 on. Date 0 is second 0, which is all that a table has until it is swept.
     seconds: Vec<u32>,
     count: usize,
-    #[serde(with = "whole")]
+    #[serde(with = "codec::byte_string")]
     bytes: Vec<u8>,
 }
 
@@ -216,18 +216,5 @@ impl<'a> FromIterator<Row<'a>> for Rows {
         rows.into_iter().for_each(|row| this.push(row));
         this.bytes.shrink_to_fit();
         this
-    }
-}
-
-/// Bytes that are written and read in one go, where a plain list would go byte by byte.
-mod whole {
-    use serde::{Deserialize, Deserializer, Serializer};
-
-    pub fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(bytes)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
-        <&[u8]>::deserialize(deserializer).map(<[u8]>::to_vec)
     }
 }

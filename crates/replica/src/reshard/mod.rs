@@ -117,7 +117,10 @@ impl Resharding {
             && !self.holds_writes(turn.group)
             && let Some(command) = self.with_last_pieces(command, turn)
         {
-            self.proposed = turn.group.propose(&codec::encode::<Command>(&command), Bytes::new());
+            // It may hold a piece, which a vector that grew would copy again.
+            let mut encoded = Vec::with_capacity(codec::encoded_bytes(&command));
+            codec::encode_into::<Command>(&command, &mut encoded);
+            self.proposed = turn.group.propose(&encoded, Bytes::new());
         }
     }
 
