@@ -51,6 +51,10 @@ pub(crate) struct AfterALoss {
 }
 
 impl AfterALoss {
+    pub fn is_empty(&self) -> bool {
+        !self.has_lossy_hashes && self.replayed.is_empty()
+    }
+
     pub fn note(&mut self, offset: Offset, reading: Delivery) {
         self.has_lossy_hashes |= reading.follows_a_loss;
         self.replayed.extend(reading.is_replayed.then_some(offset));

@@ -51,6 +51,7 @@ pub(crate) struct Keys {
 impl Handover {
     /// The table must [note its changes](KeyTable::note_changes) from now on.
     pub fn begin(table: &KeyTable, hashes: HashRange) -> Self {
+        table.assert_caught_up();
         let (mut base, mut base_bytes, mut end) = (Vec::new(), 0, 0);
         for position in table.position(hashes.first())..=table.position(hashes.last()) {
             let (Bucket { rows, serial, .. }, start) = (&table.buckets[position], end);
@@ -162,6 +163,7 @@ pub(crate) fn piece_of(rows: &[u8]) -> Vec<u8> {
 impl KeyTable {
     /// Takes in a piece. Of two rows for a key the later wins, so order does not matter.
     pub fn inherit(&mut self, piece: &[u8]) {
+        self.catch_up();
         let Some(mut rest) = piece.strip_prefix(&BUCKETS_FOLLOW) else {
             return self.inherit_rows(rows(piece), Layout::InOneBucket);
         };

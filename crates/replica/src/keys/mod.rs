@@ -2,11 +2,13 @@
 //!
 //! A fleet has millions of keys and every replica holds its share. They are kept in small [buckets], each for a range of
 //! their stream's hashes. So a reshard [hands on](handover) whole buckets, and no insert works on more than one.
-//! A key costs its own length and at most 24 bytes, or 31 if some numbers need over 32 bits.
+//! A key costs its own length and at most 24 bytes, or 31 if some numbers need over 32 bits. A follower takes up to a
+//! sixteenth more, to [defer](deferred) readings.
 
 mod ahead;
 mod bucket;
 mod buckets;
+mod deferred;
 mod delivery;
 mod handover;
 mod row;
@@ -50,6 +52,9 @@ pub(crate) struct KeyTable {
     changes: Option<Vec<Place>>,
     /// How many records it has taken in since it was loaded.
     saved_count: u64,
+    may_defer: bool,
+    /// The latest readings, which no bucket and no size shows yet.
+    deferred: Vec<u8>,
 }
 
 /// Where a row is, unless its bucket has been replaced.
@@ -80,6 +85,8 @@ impl Default for KeyTable {
             clock,
             changes,
             saved_count,
+            may_defer: false,
+            deferred: Vec::new(),
         }
     }
 }
@@ -111,6 +118,7 @@ impl KeyTable {
 
     #[inline]
     fn numbers_of(&self, key: Key<'_>) -> Option<Span> {
+        self.assert_caught_up();
         let bucket = &self.buckets[self.position(key.hash)];
         Some(bucket.rows.row_at(bucket.find(key)?).span)
     }
@@ -137,12 +145,20 @@ impl KeyTable {
     /// It gives the offsets of the kept ones, in any order.
     pub fn add(&mut self, block: &Block, after_a_loss: Option<&AfterALoss>) -> Vec<Offset> {
         let (mut numbered, mut kept) = (Vec::new(), Vec::new());
+        let is_deferred = after_a_loss.is_some_and(AfterALoss::is_empty) && self.prepare_to_defer();
+        if !is_deferred {
+            self.catch_up();
+        }
         let walked = block.walk_packed(
             |frame| frame.has_key_seqs,
             |saved @ SavedOf { offset, record, .. }| {
                 if record.numbering.is_kept {
                     kept.push(offset);
                 } else if let Some(key_seq) = record.key_seq {
+                    self.saved_count += 1;
+                    if is_deferred {
+                        return self.defer((record.key, record.hash), key_seq, record.value_digest());
+                    }
                     if numbered.is_empty() {
                         numbered.reserve(block.count());
                     }
@@ -153,16 +169,17 @@ impl KeyTable {
         );
         walked.expect("a committed block is damaged");
         let layout = if after_a_loss.is_some() { Layout::InBuckets } else { Layout::InOneBucket };
-        for numbered in numbered.chunks(LOOKUPS_AT_ONCE) {
-            self.warm_batch(numbered.iter().map(|(key, _)| *key));
-            numbered.iter().for_each(|(key, reading)| self.save(*key, *reading, layout));
-        }
+        numbered.chunks(LOOKUPS_AT_ONCE).for_each(|readings| self.save_batch(readings, layout));
         kept
+    }
+
+    fn save_batch(&mut self, readings: &[(Key<'_>, Delivery)], layout: Layout) {
+        self.warm_batch(readings.iter().map(|(key, _)| *key));
+        readings.iter().for_each(|(key, reading)| self.save(*key, *reading, layout));
     }
 
     #[inline]
     fn save(&mut self, key: Key<'_>, reading: Delivery, layout: Layout) {
-        self.saved_count += 1;
         let position = self.position(key.hash);
         let bucket = &mut self.buckets[position];
         if let Some((at, digest)) = bucket.find(key).zip(reading.digest)
@@ -198,6 +215,7 @@ impl KeyTable {
 
     /// Gives a key these numbers, whatever it had, and a rank of at least this second.
     pub fn replace(&mut self, key: &[u8], span: Span, second: u32) {
+        self.catch_up();
         self.update(self.key(key), Layout::InBuckets, |old| {
             let saved_in_second = old.map_or(second, |old| old.saved_in_second.max(second));
             Row { key, span, saved_in_second, is_undated: true }
@@ -234,6 +252,8 @@ impl KeyTable {
 
     /// Dates the undated rows `now`, and forgets the keys that have been `silent_since` before then.
     pub fn sweep(&mut self, now: Timestamp, silent_since: Timestamp) {
+        self.catch_up();
+        self.deferred = Vec::new();
         self.clock = self.clock.max(second_of(now));
         for position in 0..self.buckets.len() {
             let dated = self.buckets[position].rows.iter().map(|(_, row)| {
@@ -248,6 +268,7 @@ impl KeyTable {
 
     /// Any of the numbers of the keys that are `affected` may be of a record that is lost.
     pub fn note_gap(&mut self, affected: impl Fn(&[u8]) -> bool) {
+        self.catch_up();
         for position in 0..self.buckets.len() {
             let rows = self.buckets[position].rows.clone();
             for (place, row) in rows.iter().filter(|(_, row)| affected(row.key)) {
@@ -284,6 +305,7 @@ impl KeyTable {
     }
 
     pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
+        self.assert_caught_up();
         self.buckets.iter().flat_map(|bucket| bucket.rows.iter()).map(|(_, row)| row)
     }
 
@@ -312,7 +334,8 @@ impl KeyTable {
     }
 
     /// It frees each bucket as it goes, since the table may be much of the node's memory.
-    pub fn into_encoded(self) -> Bytes {
+    pub fn into_encoded(mut self) -> Bytes {
+        self.catch_up();
         let mut encoded = Vec::with_capacity(self.encoded_bytes());
         self.buckets.into_iter().for_each(|bucket| bucket.rows.write(&mut encoded));
         encoded.into()
@@ -320,7 +343,7 @@ impl KeyTable {
 
     pub fn memory_bytes(&self) -> usize {
         let directory_bytes = self.cuts.capacity() * (size_of::<KeyHash>() + size_of::<Bucket>());
-        self.size.memory_bytes + directory_bytes + size_of_val(self.changes())
+        self.size.memory_bytes + directory_bytes + size_of_val(self.changes()) + self.deferred.capacity()
     }
 }
 

@@ -26,6 +26,7 @@ const PAGES_FOLLOW: &[u8] = &[1];
 
 impl Serialize for KeyTable {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.assert_caught_up();
         if self.is_empty() && self.cuts.is_empty() {
             return (self.clock, Bytes::new()).serialize(serializer);
         }

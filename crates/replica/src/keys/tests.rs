@@ -328,6 +328,40 @@ fn a_replica_that_has_restarted_seals_the_same_file() {
     assert!(table.buckets.len() > 10 && table.into_encoded() == restarted.into_encoded());
 }
 
+/// Keys are added, advance, jump and widen, between sweeps, a gap, entries after a loss and an older release's.
+#[test]
+fn a_follower_that_defers_its_readings_has_the_leaders_table() {
+    let (mut leader, mut follower, mut deferrals) = (KeyTable::default(), KeyTable::default(), 0);
+    follower.set_deferring(true);
+    let (mut numbers, mut lossy) = (BTreeMap::new(), AfterALoss::default());
+    lossy.note(0, Delivery { key_seq: 0, digest: None, follows_a_loss: true, is_replayed: false });
+    for step in 0..2000_u64 {
+        let keys = Vec::from_iter((0..50).map(|it| van((step * 50 + it).pow(2) % (100 + step * 10))));
+        let records = keys.iter().map(|key| {
+            let number = numbers.entry(key.clone()).or_insert(0_u64);
+            *number += [(1900, 1 << 32), (1000, 5)].iter().find(|it| it.0 == step).map_or(1, |it| it.1);
+            Record { key_seq: Some(*number), ..Record::new(leader.hash.hash(key), key, &keys[0]) }
+        });
+        let block = Block::parse(pack_records(0, Timestamp(0), None, Vec::from_iter(records))).unwrap();
+        for table in [&mut leader, &mut follower] {
+            match step % 500 {
+                100 => _ = table.add(&block, Some(&lossy)),
+                200 => _ = table.add(&block, None),
+                _ => _ = table.add(&block, Some(&AfterALoss::default())),
+            }
+            match step % 500 {
+                300 => table.sweep(Timestamp(step * 1000), Timestamp(step.saturating_sub(400) * 1000)),
+                400 => table.note_gap(|key| key.ends_with(b"7")),
+                _ => {}
+            }
+        }
+        deferrals += usize::from(!follower.deferred.is_empty());
+        assert!(follower.memory_bytes() <= leader.memory_bytes() * 5 / 4);
+    }
+    assert!(deferrals > 1000 && !follower.deferred.is_empty() && leader.deferred.is_empty());
+    assert!(follower.into_encoded() == leader.into_encoded());
+}
+
 #[test]
 fn an_older_releases_entries_leave_the_rows_in_the_order_of_their_keys() {
     let (rows, mut table) =

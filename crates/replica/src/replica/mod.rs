@@ -215,12 +215,14 @@ impl Replica {
         // No snapshot has the last pieces, and a sealed log has little more to replay.
         if self.state.last_pieces.is_empty() && self.group.is_due_a_snapshot(self.tuning.snapshot_after_bytes)
         {
+            self.state.keys.catch_up();
             self.group.save_snapshot(&Snapshot(&self.state));
         }
     }
 
     /// Moves the log on, applies what it commits, and answers whoever was waiting for that.
     fn commit(&mut self, around: &mut Surroundings<'_>, effects: &mut Vec<Effect>) {
+        self.state.keys.set_deferring(self.lead.is_none());
         let appender = self.lead.as_mut().map(|lead| &mut lead.appender);
         let mut applying = Applying::new((self.spec.id, &mut self.state), appender, effects);
         self.group.carry_on(around, |committed| applying.take_in(committed));
@@ -248,6 +250,7 @@ impl Replica {
         }
         if let (None, Some(term)) = (&self.lead, term) {
             tracing::debug!(partition = %self.spec.id, term, "leading");
+            self.state.keys.set_deferring(false);
             let appender = Appender::new(self.spec.id, term);
             let (resharding, askers, confirming) = Default::default();
             self.lead = Some(Lead {

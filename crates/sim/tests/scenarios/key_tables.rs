@@ -42,6 +42,21 @@ fn a_table_of_the_usual_pieces_size_is_sent_in_small_ones_and_none_of_its_keys_i
     });
 }
 
+#[test]
+fn a_follower_that_takes_the_lead_knows_the_readings_that_it_had_deferred() {
+    let scenario = Scenario::of(3, 1).with_nodes(|node| (node.tuning, node.storage) = Default::default());
+    scenario.on_seeds(2).reaches("a follower saved its deferred readings").play(|s| {
+        save_keys(s, 4000, 0);
+        save_keys(s, 50, 1);
+        s.wait(secs(1));
+        let leader = s.leader(P1);
+        s.cut_power(leader);
+        s.successor(P1, leader);
+        (0..50).for_each(|van| crate::heirs::expect_outcome(s, numbered(van, 1), "repeat"));
+        s.start(leader);
+    });
+}
+
 /// Each takes a second at that pace, and an attempt that gets no further is given up after two and a half.
 #[test]
 fn a_nodes_tables_go_at_its_pace_and_no_reshard_is_given_up_while_it_waits_for_that() {
