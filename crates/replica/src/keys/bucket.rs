@@ -93,7 +93,7 @@ impl Bucket {
     #[inline]
     pub fn find(&self, key: Key<'_>) -> Option<u32> {
         self.first_place(key.secret, |place| {
-            self.rows.key_at(place as usize).is_some_and(|it| it.0 == key.bytes)
+            self.rows.key_at(place as usize).is_some_and(|it| is_same(it.0, key.bytes))
         })
     }
 
@@ -180,4 +180,24 @@ impl Bucket {
 
 fn groups_for(count: usize) -> usize {
     (count + count.div_ceil(4)).div_ceil(SLOTS)
+}
+
+/// A usual key is two words, which are compared in less time than a call takes.
+#[inline(always)]
+fn is_same(a: &[u8], b: &[u8]) -> bool {
+    match a.len() {
+        length if length != b.len() => false,
+        8..=16 => a.first_chunk::<8>() == b.first_chunk() && a.last_chunk::<8>() == b.last_chunk(),
+        _ => a == b,
+    }
+}
+
+#[test]
+fn keys_differ_by_any_byte() {
+    for length in 0..40 {
+        let key = vec![7; length];
+        let changed = |at| [&key[..at], &[8], &key[at + 1..]].concat();
+        assert!(is_same(&key, &key.clone()) && !is_same(&key, &vec![7; length + 1]));
+        assert!((0..length).all(|at| !is_same(&key, &changed(at))));
+    }
 }

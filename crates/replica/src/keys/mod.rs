@@ -135,8 +135,11 @@ impl KeyTable {
     /// Nearly every lookup misses the cache twice. Begun together, the misses overlap.
     #[inline]
     fn warm_batch<'a>(&self, keys: impl Iterator<Item = Key<'a>> + Clone) {
-        let buckets = Batch::from_iter(keys.clone().map(|key| &self.buckets[self.position(key.hash)]));
-        buckets.iter().for_each(|bucket| prefetch(*bucket));
+        let mut buckets = [&self.buckets[0]; LOOKUPS_AT_ONCE];
+        for (key, bucket) in keys.clone().zip(&mut buckets) {
+            *bucket = &self.buckets[self.position(key.hash)];
+            prefetch(*bucket);
+        }
         keys.clone().zip(&buckets).for_each(|(key, bucket)| bucket.warm_index(key));
         keys.zip(&buckets).for_each(|(key, bucket)| bucket.warm_row(key));
     }
