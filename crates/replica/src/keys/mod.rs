@@ -22,6 +22,7 @@ mod verdicts;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tidelog_block::Block;
+use tidelog_protocol::thresholds::Threshold;
 use tidelog_protocol::{HashFunction, KeyHash, KeyedHasher, Offset, Records, SavedOf, Timestamp, prefetch};
 
 pub(crate) use self::ahead::KeysAhead;
@@ -35,6 +36,9 @@ pub(crate) use self::rule::Terms;
 pub use self::rule::Verdict;
 pub use self::verdicts::Verdicts;
 use crate::places::LOOKUPS_AT_ONCE;
+
+/// So many are worth forgetting, while no child has been sent any row.
+const MANY_CHANGES: Threshold = Threshold::new("changes that no child needs", 2, 1024);
 
 #[derive(Debug)]
 pub(crate) struct KeyTable {
@@ -293,6 +297,12 @@ impl KeyTable {
     /// Starts or stops noting which rows change.
     pub fn note_changes(&mut self, wanted: bool) {
         self.changes = wanted.then(|| self.changes.take().unwrap_or_default());
+    }
+
+    /// Forgets the changes if they are many, and says whether it has. Every handover must then begin again.
+    pub fn forget_many_changes(&mut self) -> bool {
+        let many = self.changes.as_mut().filter(|it| it.len() >= MANY_CHANGES.get());
+        many.map(Vec::clear).is_some()
     }
 
     /// The places of the rows that have changed, in order, with repeats.

@@ -153,6 +153,9 @@ impl Replica {
             let now = around.now.instant;
             let mut turn = Turn { now, spec, tuning, term: lead.term, state, outlook, group, effects };
             lead.resharding.advance(&mut turn);
+            if state.phase == Phase::Open {
+                lead.resharding.forget_needless_changes(&mut state.keys);
+            }
         }
         self.propose_starts(&outlook);
         let is_transferring =

@@ -22,6 +22,7 @@ use self::coordinator::AsCoordinator;
 use self::expiry::Expiry;
 use self::participant::AsParticipant;
 use self::state_transfer::StateTransfer;
+use crate::keys::KeyTable;
 use crate::state::{Command, State};
 use crate::{Effect, Outlook, Phase, Signal, Spec, Tuning};
 
@@ -158,6 +159,10 @@ impl Resharding {
         {
             report_progress(state_transfer.intent(), &mut self.coordinator, turn);
         }
+    }
+
+    pub fn forget_needless_changes(&mut self, keys: &mut KeyTable) {
+        self.state_transfer.iter_mut().for_each(|it| it.forget_needless_changes(keys));
     }
 
     pub fn transfers_state_for(&self, intent: IntentId) -> bool {

@@ -22,7 +22,7 @@ use tidelog_protocol::{HashRange, Instant, Intent, NodeId, PartitionId, marks};
 
 use super::coordinator::FIRST_REPEAT;
 use super::{Signal, Turn};
-use crate::keys::Handover;
+use crate::keys::{Handover, KeyTable};
 use crate::piece::{Piece, Reach, Source};
 use crate::receipts;
 use crate::slots::{SlotTable, old_batches};
@@ -173,6 +173,14 @@ impl StateTransfer {
 
     pub fn is_from(&self, source: Source) -> bool {
         self.source == source
+    }
+
+    /// Until it sends its first piece, it may as well begin later. So a long wait for the pace takes no memory.
+    pub fn forget_needless_changes(&mut self, keys: &mut KeyTable) {
+        if self.recipients.iter().all(|it| !it.has_been_sent_any) && keys.forget_many_changes() {
+            marks::reached("a key table's changes were forgotten before its first piece");
+            self.recipients.iter_mut().for_each(|it| it.keys.begin_again(keys));
+        }
     }
 
     /// The child has a leader, so it is asked only once more who that is.

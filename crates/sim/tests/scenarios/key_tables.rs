@@ -81,6 +81,20 @@ fn a_nodes_tables_go_at_its_pace_and_no_reshard_is_given_up_while_it_waits_for_t
     });
 }
 
+#[test]
+fn a_parent_that_has_sent_nothing_keeps_no_list_of_changes_and_loses_none() {
+    let scenario = Scenario::of(3, 1).with_nodes(|node| node.tuning.piece_bytes = 4096);
+    scenario.on_seeds(2).reaches("a key table's changes were forgotten before its first piece").play(|s| {
+        save_keys(s, 1500, 0);
+        let answers = s.hold(signals!(Inherited | Prepared));
+        let split = s.split(P1);
+        save_keys(s, 1500, 1);
+        s.lift(answers);
+        s.succeeds(&split);
+        (0..1500).step_by(7).for_each(|van| crate::heirs::expect_outcome(s, numbered(van, 1), "repeat"));
+    });
+}
+
 /// The tables, the pieces and the pace are a 200th of a fleet's, and a byte costs the nodes 200 times as much.
 /// Without the pace, one write in ten waits for 19 to 31 ms.
 #[test]
