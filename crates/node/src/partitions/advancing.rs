@@ -6,6 +6,7 @@ use tidelog_protocol::{Instant, Intent, PartitionId, TimeOfDay, marks, work};
 use tidelog_replica::{Advancing, Effect, Effects, Outlook, Replica, Signal};
 
 use super::Partitions;
+use super::piece_pace::Errand;
 use super::replicas::{Hosted, Visible};
 use super::tables::Tables;
 use crate::context::{self, Context};
@@ -254,6 +255,7 @@ impl Partitions {
                 }
                 Effect::Waited(wait) => {
                     self.commit_waits.record(wait);
+                    self.piece_pace.on_commit(cx.now.instant, wait);
                     self.files.archive.on_commit(wait);
                     self.feeds.on_commit_timed(cx.now.instant, wait);
                 }
@@ -265,9 +267,12 @@ impl Partitions {
                     open.filter(|it| hashes.ranges_within(it.range).next().is_some())
                         .for_each(|it| signals::send(it.id, None, &signal, map, cx))
                 }
-                Effect::WantsPace(intent) => self.piece_pace.on_wanted(intent, id),
+                Effect::WantsPace(intent) => {
+                    self.piece_pace.on_wanted(Errand::of(map.intent_of(id)), intent, id)
+                }
                 Effect::UsedPace(bytes) => {
-                    self.piece_pace.on_used(cx.now.instant, bytes, self.tuning.piece_bytes_per_s)
+                    let errand = Errand::of(map.intent_of(id));
+                    self.piece_pace.on_used(cx.now.instant, errand, bytes, self.tuning.piece_bytes_per_s)
                 }
                 Effect::Outcome(intent, decision) => {
                     cx.ask_controller(ControllerRequest::Outcome(intent, decision))
