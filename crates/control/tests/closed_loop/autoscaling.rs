@@ -278,6 +278,20 @@ fn a_cluster_that_saves_less_because_it_is_overloaded_merges_and_quarantines_not
     assert!(day.steady("really quieter", 60, 30_000.0).count < 40);
 }
 
+/// The cluster counts as overloaded for a while after each bout, but not until the next.
+#[test]
+fn a_lull_in_an_overload_merges_nothing() {
+    let mut day = Day::new(9, 4, 256, 1000.0, 1);
+    day.steady("before", 40, 100_000.0);
+    for _ in 0..6 {
+        for (seconds, is_overloaded) in [(1, true), (5, false)] {
+            day.cluster.nodes.iter_mut().for_each(|node| node.overloaded = is_overloaded);
+            assert_eq!(day.steady("bouts", seconds, 30_000.0).tally.merges, 0);
+        }
+    }
+    assert!(day.steady("really quieter", 60, 30_000.0).count < 40);
+}
+
 /// Placed by load alone, a node holds the next partition too for about half of its replicas.
 #[test]
 fn neighbours_share_their_nodes_and_loads_stay_even() {

@@ -73,15 +73,14 @@ impl<'a> Choice<'a> {
     pub fn wishes(mut self, trend: &mut Trend) -> Vec<Wish> {
         let load = self.worth * self.parts.iter().map(|part| part.load).sum::<f64>();
         // While some partition is silent, refuses keys or slows its producers, its load may be waiting rather than gone.
-        let is_heard = |part: &Part| {
-            self.survey.loads.get(part.partition.id).is_some_and(|load| {
-                self.survey.now - load.heard_at < self.survey.liveness.patience(self.survey.map)
-                    && !load.has_refused_keys
-            })
-        };
-        let may_merge = trend.is_warm(self.survey.now)
-            && !self.survey.liveness.quarantine.is_overloaded()
-            && self.parts.iter().all(is_heard);
+        let loads = || self.parts.iter().map(|part| self.survey.loads.get(part.partition.id));
+        let patience = self.survey.liveness.patience(self.survey.map);
+        let are_heard = loads().all(|load| load.is_some_and(|it| self.survey.now - it.heard_at < patience));
+        let are_held_back = self.survey.liveness.quarantine.is_overloaded()
+            || loads().flatten().any(|it| it.has_refused_keys);
+        let may_merge = trend.has_flowed_freely(self.survey.now, are_held_back)
+            && trend.is_warm(self.survey.now)
+            && are_heard;
         let wanted = trend.steer(self.survey.now, self.count, load).clamp(self.min, self.max);
         let kept = trend.peak(self.survey.now, wanted, self.hold);
         let crowded_out = self.split(wanted, load);

@@ -35,6 +35,8 @@ pub(super) struct Trend {
     records_per_s: f64,
     window_s: f64,
     motion: Motion,
+    /// Until then, what it saves has too lately been less than what is offered.
+    held_back_until: Instant,
     stalls: StallWatch,
     /// Recent counts that were wanted, each with the last time that it was. They fall from front to back.
     peaks: VecDeque<(usize, Instant)>,
@@ -56,8 +58,8 @@ struct Motion {
 
 impl Trend {
     pub fn new(now: Instant) -> Self {
-        let (total, records_per_s, window_s, motion, stalls, peaks) = Default::default();
-        Self { watched_since: now, total, records_per_s, window_s, motion, stalls, peaks }
+        let (total, records_per_s, window_s, motion, held_back_until, stalls, peaks) = Default::default();
+        Self { watched_since: now, total, records_per_s, window_s, motion, held_back_until, stalls, peaks }
     }
 
     pub fn observe(&mut self, total: f64, records_per_s: f64, elapsed_s: f64) {
@@ -85,6 +87,14 @@ impl Trend {
 
     pub fn is_warm(&self, now: Instant) -> bool {
         now - self.watched_since >= WARM_UP
+    }
+
+    /// Whether its writers have been left alone for as long as a fall in load takes to be noticed. They `are_held_back` now, or not.
+    pub fn has_flowed_freely(&mut self, now: Instant, are_held_back: bool) -> bool {
+        if are_held_back {
+            self.held_back_until = now + Autoscale::MIN_MERGE_DELAY;
+        }
+        now >= self.held_back_until
     }
 
     /// The standard deviation of `units`, averaged over `window_s`, if records arrive at random.
