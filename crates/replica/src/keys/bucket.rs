@@ -196,8 +196,8 @@ fn is_same(a: &[u8], b: &[u8]) -> bool {
 fn keys_differ_by_any_byte() {
     for length in 0..40 {
         let key = vec![7; length];
-        let changed = |at| [&key[..at], &[8], &key[at + 1..]].concat();
+        let other = |at| [&key[..at], &[8], &key[at + 1..]].concat();
         assert!(is_same(&key, &key.clone()) && !is_same(&key, &vec![7; length + 1]));
-        assert!((0..length).all(|at| !is_same(&key, &changed(at))));
+        assert!((0..length).all(|at| !is_same(&key, &other(at))));
     }
 }
