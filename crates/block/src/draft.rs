@@ -128,16 +128,19 @@ impl<'a> Draft<'a> {
     }
 
     /// The first offset that is not used up.
+    #[inline]
     pub fn next_offset(&self) -> Offset {
         self.offsets.end
     }
 
     /// The lowest offset that the next record may have. In a batch that has been begun, it is below [`next_offset`](Self::next_offset).
+    #[inline]
     pub fn next_record(&self) -> Offset {
         self.next_record
     }
 
     /// Uses up the offsets below `end`, as compaction must when it drops a block's last records.
+    #[inline]
     pub fn skip_to(&mut self, end: Offset) {
         self.offsets.end = self.offsets.end.max(end);
         self.next_record = self.next_record.max(end);
@@ -147,9 +150,24 @@ impl<'a> Draft<'a> {
     /// Otherwise it keeps its own, and shares a batch without a producer with its like.
     #[inline]
     pub fn push(&mut self, saved: &SavedOf<'a, impl AnyValue<'a>>) -> Result<(), Refusal> {
+        self.push_with(self.slots, saved)
+    }
+
+    /// The same for a draft that is not a topic's. It is always inlined, so that a leader's record stays in registers.
+    #[inline(always)]
+    pub fn push_without_slots(&mut self, saved: &SavedOf<'a, impl AnyValue<'a>>) -> Result<(), Refusal> {
+        if self.slots.is_some() { Err(Refusal::Misplaced) } else { self.push_with(None, saved) }
+    }
+
+    #[inline(always)]
+    fn push_with(
+        &mut self,
+        slots: Option<Slots>,
+        saved: &SavedOf<'a, impl AnyValue<'a>>,
+    ) -> Result<(), Refusal> {
         let SavedOf { offset, saved_at, ref record } = *saved;
         let follows = (self.next_record..Offset::MAX).contains(&offset) && saved_at >= self.saved.0;
-        let (base, home) = match (follows, self.slots, record.slot_offset) {
+        let (base, home) = match (follows, slots, record.slot_offset) {
             (true, None, None) => (Base::of_block(self.offsets.start, Offset::MAX, self.saved.0), None),
             (true, Some(slots), Some(slot_offset)) => {
                 let slot = slots.of_hash(record.hash);
@@ -171,7 +189,7 @@ impl<'a> Draft<'a> {
         self.has_rows |= entry.value.row().is_some();
         self.has_false_nulls |= record.null_value && !entry.value.is_empty();
         self.records.push(entry);
-        self.slots.inspect(|slots| self.placement.judge(record.key, record.hash, *slots));
+        slots.inspect(|slots| self.placement.judge(record.key, record.hash, *slots));
         self.saved.1 = self.saved.1.max(saved_at);
         self.created = Some(TimeSpan::with(self.created, record.created_at.unwrap_or(saved_at)));
         self.skip_to(offset + 1);
@@ -211,7 +229,7 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn put_front<'r>(&mut self, base: &Base, saved: &SavedOf<'r, impl AnyValue<'r>>) -> Entry<'r> {
         let (RecordOf { hash, value, key_seq, .. }, start) = (saved.record, self.fronts.len() as u32);
         base.put_front(saved, &mut self.fronts);

@@ -34,6 +34,7 @@ pub(crate) struct Base {
 }
 
 impl Base {
+    #[inline]
     pub fn of_block(offset: Offset, end: Offset, saved_at: Timestamp) -> Self {
         Self { offset, span: end - offset, saved_at, slot: None, transaction: None }
     }
@@ -57,13 +58,13 @@ impl Base {
     }
 
     /// A hash does not compress, so it is stored only if it is not this one, which is cheap to compute.
-    #[inline]
+    #[inline(always)]
     fn usual_hash(&self, key: &[u8]) -> KeyHash {
         self.slot.map_or_else(|| HashFunction::Xxh3.hash(key), |(slots, slot, _)| slots.place(slot, key))
     }
 
     /// Appends all of a record with a plain value but that value's bytes, which come last.
-    #[inline]
+    #[inline(always)]
     pub fn put_front<'a>(&self, saved: &SavedOf<'a, impl AnyValue<'a>>, out: &mut Vec<u8>) {
         let SavedOf { offset, saved_at, record } = saved;
         let hash = Some(record.hash).filter(|hash| *hash != self.usual_hash(record.key));

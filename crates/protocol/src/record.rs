@@ -30,6 +30,8 @@ const HAS_TIME_OR_HEADERS: u8 = 64;
 const HAS_SLOT_OFFSET: u8 = 128;
 /// In place of the headers' length, which cannot be this since a header takes two bytes.
 const TRANSACTION_FOLLOWS: u8 = 1;
+/// Nearly every record has no others.
+const USUAL_FLAGS: u8 = HAS_KEY_SEQ | EXPLICIT_HASH | NULL_VALUE;
 const FLAGS_AT: usize = size_of::<KeyHash>();
 
 /// The [receipts](Record::slot_offset) of one call differ only in their remainder by this.
@@ -250,9 +252,15 @@ impl<'a> Record<'a> {
     /// so that it can be passed on as it is.
     #[inline(always)]
     pub fn take(bytes: &mut &'a [u8]) -> Result<(Self, &'a [u8]), Malformed> {
+        Self::take_with::<{ u8::MAX }>(bytes)
+    }
+
+    /// The same for one that is known to have no other `FLAGS`.
+    #[inline(always)]
+    fn take_with<const FLAGS: u8>(bytes: &mut &'a [u8]) -> Result<(Self, &'a [u8]), Malformed> {
         let start = *bytes;
         let (hash, mut rest) = start.split_first_chunk().ok_or(Malformed)?;
-        let record = Self::take_after(KeyHash(u64::from_le_bytes(*hash)), &mut rest)?;
+        let record = Self::take_after_with::<FLAGS>(KeyHash(u64::from_le_bytes(*hash)), &mut rest)?;
         *bytes = rest;
         Ok((record, &start[..start.len() - rest.len()]))
     }
@@ -260,7 +268,13 @@ impl<'a> Record<'a> {
     /// The same for what follows a record's `hash`.
     #[inline(always)]
     pub fn take_after(hash: KeyHash, bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
-        let (&flags, mut rest) = bytes.split_first().ok_or(Malformed)?;
+        Self::take_after_with::<{ u8::MAX }>(hash, bytes)
+    }
+
+    #[inline(always)]
+    fn take_after_with<const FLAGS: u8>(hash: KeyHash, bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
+        let (flags, mut rest) = bytes.split_first().ok_or(Malformed)?;
+        let flags = flags & FLAGS;
         let (key_seq, jumps) = Self::take_key_seq(flags & HAS_KEY_SEQ != 0, &mut rest)?;
         let (mut numbering, mut explicit_hash) = (Numbering::PLAIN, flags & EXPLICIT_HASH != 0);
         if explicit_hash && key_seq.is_some() {
@@ -357,6 +371,30 @@ impl<'a> Records<'a> {
     #[inline]
     pub fn sound(self) -> impl Iterator<Item = (Record<'a>, &'a [u8])> {
         SoundRecords(self)
+    }
+
+    /// Gives each to `take`, with its encoding, until that fails or one is `malformed`.
+    ///
+    /// This is for a walk that is done for every record. Mark `take` as always inlined: it is then compiled a second time for
+    /// records that have none of the rare fields, and those stay in registers.
+    #[inline(always)]
+    pub fn try_each<E>(
+        mut self,
+        malformed: E,
+        mut take: impl FnMut(Record<'a>, &'a [u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        while !self.0.is_empty() {
+            if self.0.get(FLAGS_AT).is_some_and(|flags| flags & !USUAL_FLAGS == 0) {
+                let Ok((record, encoded)) = Record::take_with::<USUAL_FLAGS>(&mut self.0) else {
+                    return Err(malformed);
+                };
+                take(record, encoded)?;
+            } else {
+                let Ok((record, encoded)) = Record::take(&mut self.0) else { return Err(malformed) };
+                take(record, encoded)?;
+            }
+        }
+        Ok(())
     }
 }
 

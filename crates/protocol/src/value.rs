@@ -252,7 +252,39 @@ impl<'a> PackedRecords<'a> {
         SoundRecords(self)
     }
 
-    /// Those, encoded with their plain values.
+    /// Gives each to `take`, as [`Records::try_each`] does.
+    #[inline(always)]
+    pub fn try_each<E: Copy>(
+        self,
+        malformed: E,
+        mut take: impl FnMut(PackedRecord<'a>, usize) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.records.try_each(
+            malformed,
+            #[inline(always)]
+            |record, encoded| {
+                let Ok((record, bytes)) = Self::sized(record, encoded, self.shapes) else {
+                    return Err(malformed);
+                };
+                take(record, bytes)
+            },
+        )
+    }
+
+    #[inline(always)]
+    fn sized(
+        record: Record<'a>,
+        encoded: &[u8],
+        shapes: &'a [Shape],
+    ) -> Result<(PackedRecord<'a>, usize), Malformed> {
+        if !record.has_row() {
+            return Ok((record.as_packed(), encoded.len()));
+        }
+        let record = record.with_shapes(shapes)?;
+        Ok((record, encoded.len() + record.value.saved_bytes(record.key_seq.is_some())))
+    }
+
+    /// The sound ones, encoded with their plain values.
     pub fn printed(self) -> std::borrow::Cow<'a, [u8]> {
         if self.shapes.is_empty() {
             return self.records.0.into();
@@ -269,14 +301,7 @@ impl<'a> Iterator for PackedRecords<'a> {
     #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
         let Ok((record, encoded)) = self.records.next()? else { return Some(Err(Malformed)) };
-        if !record.has_row() {
-            return Some(Ok((record.as_packed(), encoded.len())));
-        }
-        let Ok(record) = record.with_shapes(self.shapes) else {
-            self.records.0 = &[];
-            return Some(Err(Malformed));
-        };
-        Some(Ok((record, encoded.len() + record.value.saved_bytes(record.key_seq.is_some()))))
+        Some(Self::sized(record, encoded, self.shapes).inspect_err(|_| self.records.0 = &[]))
     }
 }
 

@@ -20,14 +20,15 @@ use std::collections::{BTreeMap, VecDeque};
 use smallvec::SmallVec;
 use tidelog_block::Sampling;
 use tidelog_consensus::Surroundings;
-use tidelog_protocol::wire::{AckStatus, Batch, Caller, LeaderTime, Skip, WriteAcks, Writes};
+use tidelog_protocol::wire::{AckStatus, Caller, EncodedBatch, LeaderTime, Skip, WriteAcks, Writes};
 use tidelog_protocol::{
-    FastMap, Offset, PackedRecord, Record, Records, SavedOf, Timestamp, TransactionPart, marks,
+    FastMap, Offset, PackedRecord, PartitionId, Record, Records, SavedOf, SavedPackedRecord, Slots,
+    Timestamp, TransactionPart, marks,
 };
 
 use self::draft::Draft;
 use self::in_flight::{Finished, InFlight};
-use self::judging::{Judgement, Session};
+use self::judging::Session;
 use self::producers::Ahead;
 use self::put_backs::PutBacks;
 use crate::keys::KeysAhead;
@@ -80,7 +81,7 @@ pub(crate) struct Appender {
 }
 
 impl Appender {
-    pub fn new(partition: tidelog_protocol::PartitionId, term: u64) -> Self {
+    pub fn new(partition: PartitionId, term: u64) -> Self {
         Self { term_start: LeaderTime { partition, term, micros: 0 }, ..Self::default() }
     }
 
@@ -95,36 +96,48 @@ impl Appender {
         tidelog_protocol::warm(&writes.encoded);
         // It is filled in place, since moving it would copy several kilobytes.
         let mut batches = SmallVec::<[_; LOOKUPS_AT_ONCE]>::new();
-        for batch in writes.iter() {
-            batches.push(batch);
+        for (conn, batch) in writes.batches() {
+            batches.push((conn, batch, state.producers.begin_lookup(batch.producer)));
         }
-        state.producers.warm(batches.iter().map(|(_, batch)| batch.producer));
-        state.keys.warm(batches.iter().map(|(_, batch)| Records(batch.records)));
-        spec.hash.slots().inspect(|slots| state.slots.warm(*slots, batches.iter().map(|(_, batch)| batch)));
+        state.keys.warm(batches.iter().map(|(_, batch, _)| Records(batch.records)));
+        batches.iter_mut().for_each(|(.., lookup)| state.producers.go_on_with(lookup));
+        if let Some(slots) = spec.hash.slots() {
+            state.slots.warm(slots, batches.iter().map(|(_, batch, _)| batch.decoded()));
+        }
         let mut acks = WriteAcks::with_capacity(spec.id, batches.len());
         let mut refusals = WriteAcks::with_capacity(spec.id, 0);
-        for (conn, batch) in &batches {
-            match self.add_batch(draft, batch, (spec, state), around) {
-                Ok(status) => acks.push(*conn, batch.tag, status),
-                Err(status) => refusals.push(*conn, batch.tag, status),
-            }
+        for (conn, batch, lookup) in &batches {
+            let refusal = if batch.numbering.is_for_a_slot() {
+                let added = self.add_for_slot(draft, batch, (spec, state), around);
+                added.map(|status| acks.push(*conn, batch.tag, status)).err()
+            } else {
+                match self.judge_native(draft, (batch, *lookup), (spec, state), around) {
+                    Ok(session) => {
+                        let status = self.append_native(draft, batch, session, (spec, state), around);
+                        acks.push(*conn, batch.tag, status);
+                        continue;
+                    }
+                    Err(status) => Some(status),
+                }
+            };
+            refusal.into_iter().for_each(|status| refusals.push(*conn, batch.tag, status));
         }
         draft.acks.extend((!acks.is_empty()).then_some((caller, acks)));
         (!refusals.is_empty()).then_some(refusals)
     }
 
-    /// Gives the status that the batch will have once the draft has committed, or else its refusal.
-    fn add_batch<'a>(
+    /// Gives the status that a slot's batch will have once the draft has committed, or else its refusal.
+    #[inline(never)]
+    fn add_for_slot<'a>(
         &mut self,
         draft: &mut Draft<'a>,
-        batch: &Batch<'a>,
-        (spec, state): (&Spec, &State),
+        encoded: &EncodedBatch<'a>,
+        partition: (&Spec, &State),
         around: &mut Surroundings<'_>,
     ) -> Result<AckStatus, AckStatus> {
-        Ok(match self.judge_batch(draft, batch, (spec, state), around)? {
-            Judgement::Native(session) => self.append_native(draft, batch, session, (spec, state), around),
-            Judgement::Slot(placement) => self.append_to_slot(draft, batch, placement, (spec, state), around),
-        })
+        let batch = &encoded.decoded();
+        let placement = self.judge_for_slot(draft, (encoded, batch), partition, around)?;
+        Ok(self.append_to_slot(draft, batch, placement, partition, around))
     }
 
     /// Appends the records of a native batch from its session's next number on, and gives its ack.
@@ -132,34 +145,53 @@ impl Appender {
     fn append_native<'a>(
         &mut self,
         draft: &mut Draft<'a>,
-        batch: &Batch<'a>,
+        batch: &EncodedBatch<'a>,
         Session { expected_seq, row }: Session,
         (spec, state): (&Spec, &State),
         around: &mut Surroundings<'_>,
     ) -> AckStatus {
         let producer = batch.producer;
         let (first_offset, mut next_seq, mut skipped) = (draft.block.next_offset(), expected_seq, Vec::new());
-        for (seq, (record, sent_bytes)) in (batch.first_seq..).zip(batch.packed_records().sound()) {
-            if seq < expected_seq {
-                marks::reached("repeated record skipped");
-                continue;
-            }
-            next_seq = next_seq.max(seq + 1);
-            if let Some(receipt) = record.slot_offset {
-                let stored =
-                    self.push_once(draft, (&record, sent_bytes), (producer, receipt), (spec, state), around);
-                skipped.extend(stored.err().map(|skip| (seq, skip)));
-            } else if record.filler {
-                marks::reached("filler took a number");
-                skipped.push((seq, Skip::Filler));
-            } else if let Some(key_seq) = record.key_seq {
-                let skip =
-                    self.push_native_reading(draft, (&record, key_seq, sent_bytes), (spec, state), around);
-                skipped.extend(skip.map(|skip| (seq, skip)));
-            } else {
-                self.push(draft, (&record, sent_bytes), (spec, state), around);
-            }
-        }
+        let mut following_seq = batch.first_seq;
+        // What is not inlined is lent a copy, so that the record itself need not be in memory.
+        let walked = batch.packed_records().try_each(
+            (),
+            #[inline(always)]
+            |record, sent_bytes| {
+                let seq = following_seq;
+                following_seq += 1;
+                if seq < expected_seq {
+                    marks::reached("repeated record skipped");
+                    return Ok(());
+                }
+                next_seq = next_seq.max(seq + 1);
+                if let Some(receipt) = record.slot_offset {
+                    let stored = self.push_once(
+                        draft,
+                        (&{ record }, sent_bytes),
+                        (producer, receipt),
+                        (spec, state),
+                        around,
+                    );
+                    skipped.extend(stored.err().map(|skip| (seq, skip)));
+                } else if record.filler {
+                    marks::reached("filler took a number");
+                    skipped.push((seq, Skip::Filler));
+                } else if let Some(key_seq) = record.key_seq {
+                    let skip = self.push_native_reading(
+                        draft,
+                        (&{ record }, key_seq, sent_bytes),
+                        (spec, state),
+                        around,
+                    );
+                    skipped.extend(skip.map(|skip| (seq, skip)));
+                } else {
+                    self.push(draft, (&record, sent_bytes), (spec, state), around);
+                }
+                Ok(())
+            },
+        );
+        walked.expect("its records have been checked");
         let unsaved = self.unsaved.get_or_insert_with(|| state.producers.unsaved.clone());
         let answered_below = batch.expected_seq(0);
         let earlier = unsaved.skips(producer, answered_below);
@@ -198,22 +230,33 @@ impl Appender {
         around: &mut Surroundings<'_>,
     ) {
         let (offset, saved_at) = (draft.block.next_record(), draft.saved_at);
-        let mut saved = SavedOf { offset, saved_at, record: *record };
-        saved.record.slot_offset = spec.hash.slots().map(|slots| {
-            let slot = slots.of_hash(record.hash);
-            let slot_offset = self.stamper.stamp(slot, &state.slots);
-            // To a consumer a kept reading is a placeholder: it may begin a void, and ends none.
-            let part =
-                if record.numbering.is_kept { Record::placeholder(slots, slot).transaction } else { part };
-            self.tails.on_stored((slots, slot), (slot_offset, part), &state.slots);
-            self.tail.on_stored(spec.id, (offset, part), &state.slots);
-            if !record.numbering.is_kept {
-                self.postdates.on_stored(slot, &saved);
-            }
-            slot_offset
-        });
-        draft.block.push(&saved).expect(FITS);
+        let saved = SavedOf { offset, saved_at, record: PackedRecord { slot_offset: None, ..*record } };
+        match spec.hash.slots() {
+            None => draft.block.push_without_slots(&saved).expect(FITS),
+            Some(slots) => self.push_stamped(draft, (saved, part), (spec.id, slots, state)),
+        }
         draft.sent_bytes += sent_bytes;
         self.load.add(record.hash, sent_bytes, around.random);
+    }
+
+    #[inline(never)]
+    fn push_stamped<'a>(
+        &mut self,
+        draft: &mut Draft<'a>,
+        (mut saved, part): (SavedPackedRecord<'a>, Option<TransactionPart>),
+        (partition, slots, state): (PartitionId, Slots, &State),
+    ) {
+        let record = &saved.record;
+        let slot = slots.of_hash(record.hash);
+        let slot_offset = self.stamper.stamp(slot, &state.slots);
+        // To a consumer a kept reading is a placeholder: it may begin a void, and ends none.
+        let part = if record.numbering.is_kept { Record::placeholder(slots, slot).transaction } else { part };
+        self.tails.on_stored((slots, slot), (slot_offset, part), &state.slots);
+        self.tail.on_stored(partition, (saved.offset, part), &state.slots);
+        if !record.numbering.is_kept {
+            self.postdates.on_stored(slot, &saved);
+        }
+        saved.record.slot_offset = Some(slot_offset);
+        draft.block.push(&saved).expect(FITS);
     }
 }

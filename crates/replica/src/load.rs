@@ -21,6 +21,7 @@ pub struct Load {
 }
 
 impl Load {
+    #[inline]
     pub(crate) fn add(&mut self, hash: KeyHash, bytes: usize, random: &mut Random) {
         self.records += 1;
         self.bytes += bytes as u64;

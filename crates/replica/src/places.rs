@@ -41,11 +41,14 @@ impl Places {
     /// Starts loading what [`find`](Self::find) will read for each of these hashes, and has `warm_row` do so for its likely row.
     #[inline]
     pub fn warm(&self, hashes: &[u32], warm_row: impl Fn(u32)) {
-        hashes
-            .iter()
-            .filter_map(|hash| self.slots.get(self.home(*hash)))
-            .for_each(|slot| prefetch(&slot.hash));
+        hashes.iter().for_each(|hash| self.warm_slot(*hash));
         hashes.iter().filter_map(|hash| self.find(*hash, |_| true)).for_each(warm_row);
+    }
+
+    /// Starts loading what [`find`](Self::find) will read first.
+    #[inline]
+    pub fn warm_slot(&self, hash: u32) {
+        self.slots.get(self.home(hash)).inspect(|slot| prefetch(&slot.hash));
     }
 
     /// The place with this hash whose row `is_wanted`.

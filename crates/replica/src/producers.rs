@@ -33,6 +33,14 @@ pub(crate) struct Row {
     pub next_seq: u64,
 }
 
+/// A search of the table that is under way.
+#[derive(Clone, Copy)]
+pub(crate) struct Lookup {
+    hash: u32,
+    /// The first row that has this hash.
+    likely: Option<u32>,
+}
+
 /// The next numbers that one entry brings producers up to.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Advances {
@@ -49,9 +57,31 @@ impl ProducerTable {
         Some(Row { place, next_seq: self.rows[place as usize].1 })
     }
 
+    /// The first step of a lookup. Take each step for many producers before the next, and their misses of the cache overlap.
+    #[inline]
+    pub fn begin_lookup(&self, producer: ProducerId) -> Lookup {
+        let hash = self.index.hash(producer);
+        self.index.warm_slot(hash);
+        Lookup { hash, likely: None }
+    }
+
+    #[inline]
+    pub fn go_on_with(&self, lookup: &mut Lookup) {
+        lookup.likely = self.index.find(lookup.hash, |_| true);
+        lookup.likely.inspect(|place| prefetch(&self.rows[*place as usize]));
+    }
+
+    /// The last step. The table must not have changed since the second.
+    #[inline]
+    pub fn finish_lookup(&self, producer: ProducerId, lookup: Lookup) -> Option<Row> {
+        let place = lookup.likely?;
+        let (id, next_seq) = self.rows[place as usize];
+        if id == producer.0.to_le_bytes() { Some(Row { place, next_seq }) } else { self.get(producer) }
+    }
+
     /// Starts loading the rows of a few producers that are about to be looked up.
     #[inline]
-    pub fn warm(&self, producers: impl Iterator<Item = ProducerId>) {
+    fn warm(&self, producers: impl Iterator<Item = ProducerId>) {
         let hashes = SmallVec::<[_; LOOKUPS_AT_ONCE]>::from_iter(producers.map(|it| self.index.hash(it)));
         self.index.warm(&hashes, |place| prefetch(&self.rows[place as usize]));
     }
@@ -174,4 +204,14 @@ impl Advances {
     pub fn is_empty(&self) -> bool {
         self.known.is_empty() && self.new.is_empty()
     }
+}
+
+#[test]
+fn a_lookup_that_meets_another_producers_row_first_finds_its_own() {
+    let mut table = ProducerTable::default();
+    table.apply(Advances { known: Vec::new(), new: vec![(ProducerId(1), 10), (ProducerId(2), 20)] });
+    let mut of_the_first = table.begin_lookup(ProducerId(1));
+    table.go_on_with(&mut of_the_first);
+    let found = [1, 2, 3].map(|id| table.finish_lookup(ProducerId(id), of_the_first).map(|row| row.next_seq));
+    assert_eq!(found, [Some(10), Some(20), None]);
 }

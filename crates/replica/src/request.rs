@@ -106,7 +106,7 @@ impl PartitionRequest {
 
     /// How many batches it has, or one if it is a question.
     pub fn batches(&self) -> usize {
-        if let Task::Write(writes) = &self.task { writes.iter().count() } else { 1 }
+        if let Task::Write(writes) = &self.task { writes.batches().count() } else { 1 }
     }
 
     /// About how much memory it holds, or would with plain values.

@@ -87,15 +87,18 @@ impl Answers {
         self.due_at = self.due_at.min(deadline);
         let are_saved = acks.are_saved();
         let are_redirects = !are_saved && acks.kind().is_some_and(|status| status.is_redirect());
-        for (conn, ack) in acks.iter() {
-            let held = self.hold(conn, are_redirects);
-            held.gathering.owed = held.gathering.owed.saturating_sub(1);
-            // One that calls for action does not wait for the others.
-            if !are_saved {
-                held.call_for_action();
-            }
-            held.add_ack(&ack, acks.credit);
-        }
+        acks.for_each(
+            #[inline(always)]
+            |conn, ack| {
+                let held = self.hold(conn, are_redirects);
+                held.gathering.owed = held.gathering.owed.saturating_sub(1);
+                // One that calls for action does not wait for the others.
+                if !are_saved {
+                    held.call_for_action();
+                }
+                held.add_ack(&ack, acks.credit);
+            },
+        );
         are_redirects
     }
 
@@ -112,9 +115,11 @@ impl Answers {
         self.due_at = now;
     }
 
-    #[inline]
+    #[inline(always)]
     fn hold(&mut self, conn: ConnId, is_urgent: bool) -> &mut Held {
-        let held = self.held.entry(conn).or_default();
+        let at =
+            self.held.get_index_of(&conn).unwrap_or_else(|| self.held.insert_full(conn, Held::default()).0);
+        let held = &mut self.held[at];
         if is_urgent && !std::mem::replace(&mut held.is_urgent, true) {
             self.urgent.push(conn);
         }
@@ -183,17 +188,15 @@ impl Answers {
 }
 
 impl Held {
-    #[inline]
+    #[inline(always)]
     fn add_ack(&mut self, ack: &Ack, credit: Credit) {
         self.ack_count += 1;
-        if let Some(acks) = self.acks.last_mut().filter(|acks| acks.encoded.len() < FULL_FRAME_BYTES.get()) {
-            ack.encode_into(&mut acks.encoded);
-            acks.credit = acks.credit.min(credit);
-        } else {
-            let mut acks = Acks { encoded: Vec::with_capacity(USUAL_FRAME_BYTES), credit };
-            ack.encode_into(&mut acks.encoded);
-            self.acks.push(acks);
+        if self.acks.last().is_none_or(|acks| acks.encoded.len() >= FULL_FRAME_BYTES.get()) {
+            self.acks.push(Acks { encoded: Vec::with_capacity(USUAL_FRAME_BYTES), credit });
         }
+        let acks = self.acks.last_mut().expect("it has one with room");
+        ack.encode_into(&mut acks.encoded);
+        acks.credit = acks.credit.min(credit);
     }
 
     fn is_empty(&self) -> bool {

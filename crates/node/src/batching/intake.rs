@@ -9,7 +9,7 @@ use indexmap::IndexMap;
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::thresholds::Threshold;
-use tidelog_protocol::wire::{Batch, Rows, Writes};
+use tidelog_protocol::wire::{EncodedBatch, Rows, Writes};
 use tidelog_protocol::{KeyedHasher, PartitionId};
 
 use super::slab::Slab;
@@ -62,17 +62,17 @@ impl Buffer {
 
 impl Intake {
     /// Takes a batch and its encoding. `may_wait` is asked once for each buffer.
-    #[inline]
+    #[inline(always)]
     pub fn add(
         &mut self,
         conn: ConnId,
-        (batch, encoded): (Batch<'_>, &[u8]),
+        (batch, encoded): (EncodedBatch<'_>, &[u8]),
         may_wait: impl FnOnce() -> bool,
     ) -> Result<(), Malformed> {
         // A slot writer's questions keep their place among its batches.
-        if batch.is_probe() && batch.slot().is_some() {
+        if batch.is_probe() && batch.numbering.is_for_a_slot() {
             self.close(batch.partition);
-            self.closed.push(Writes::one(conn, &batch.probe()));
+            self.closed.push(Writes::one(conn, &batch.decoded().probe()));
             return Ok(());
         }
         if self.buffers.is_empty() {

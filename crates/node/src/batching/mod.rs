@@ -261,23 +261,25 @@ impl Batcher {
             }
             waits
         };
-        let mut checked = None;
-        Batches::walk(batches, shapes).try_fold(0, |count, batch| {
+        let (mut checked, mut count) = (None, 0);
+        for batch in Batches::walk(batches, shapes) {
             let (batch, encoded) = batch?;
             if checked != Some((batch.stream, batch.epoch)) {
                 let Some(epoch) = epoch_of(batch.stream) else {
                     marks::reached("batch of another cluster's stream was dropped");
-                    self.owe(&[Writes::one(conn, &batch)]);
-                    return Ok(count);
+                    self.owe(&[Writes::one(conn, &batch.decoded())]);
+                    continue;
                 };
-                if batch.epoch < epoch && !batch.is_probe() && batch.slot().is_none() {
+                if batch.epoch < epoch && !batch.is_probe() && !batch.numbering.is_for_a_slot() {
                     self.answers.on_old_epoch(conn, batch.stream, batch.epoch..epoch);
                 }
                 checked = Some((batch.stream, batch.epoch));
             }
-            self.writes.add(conn, (batch, encoded), || waits(batch.partition))?;
-            Ok(count + 1)
-        })
+            let partition = batch.partition;
+            self.writes.add(conn, (batch, encoded), || waits(partition))?;
+            count += 1;
+        }
+        Ok(count)
     }
 
     pub fn take_writes(&mut self) -> Vec<Writes> {

@@ -64,9 +64,16 @@ impl Owed {
     pub fn on_sent(&mut self, now: Instant, writes: &Writes) {
         writes.warm_heads();
         let batches = &mut self.accounts.entry(writes.partition).or_default().batches;
-        for (conn, batch) in writes.iter().filter(|(_, batch)| !batch.is_probe() && batch.slot().is_none()) {
-            batches.push_back(Unanswered { conn, tag: batch.tag, first_seq: batch.first_seq, sent_at: now });
-            self.count += 1;
+        for (conn, batch) in writes.batches() {
+            if !batch.is_probe() && !batch.numbering.is_for_a_slot() {
+                batches.push_back(Unanswered {
+                    conn,
+                    tag: batch.tag,
+                    first_seq: batch.first_seq,
+                    sent_at: now,
+                });
+                self.count += 1;
+            }
         }
         self.due = self.due.min(now + SUSPECT_AFTER);
     }
@@ -81,30 +88,29 @@ impl Owed {
             return;
         };
         let (before, mut sent_at, mut out_of_turn) = (account.batches.len(), None, Vec::new());
-        for (conn, ack) in acks.iter() {
-            let AckStatus::Committed { next_seq, .. } = ack.status else {
-                // One that was lost is saved only when it is sent again, and that is no round trip.
-                let was_lost =
-                    matches!(ack.status, AckStatus::OutOfOrder { .. } | AckStatus::Unleased { .. });
-                account.straggler.take_if(|it| was_lost && (it.conn, it.tag) == (conn, ack.tag));
-                out_of_turn.push(((conn, ack.tag), u64::MAX));
-                continue;
-            };
-            let is_answered =
-                |it: &mut Unanswered| (it.conn, it.tag) == (conn, ack.tag) && it.first_seq < next_seq;
-            if let Some(straggler) = account.straggler.take_if(is_answered) {
-                (self.round_trip, self.acked_at) = (self.round_trip.max(now - straggler.sent_at), now);
-            }
-            match account.batches.pop_front_if(is_answered) {
-                Some(oldest) => sent_at = Some(oldest.sent_at),
-                None => out_of_turn.push(((conn, ack.tag), next_seq)),
-            }
-        }
+        acks.for_each(
+            #[inline(always)]
+            |conn, ack| {
+                let AckStatus::Committed { next_seq, .. } = ack.status else {
+                    // One that was lost is saved only when it is sent again, and that is no round trip.
+                    let was_lost =
+                        matches!(ack.status, AckStatus::OutOfOrder { .. } | AckStatus::Unleased { .. });
+                    account.straggler.take_if(|it| was_lost && (it.conn, it.tag) == (conn, ack.tag));
+                    return out_of_turn.push(((conn, ack.tag), u64::MAX));
+                };
+                let is_answered =
+                    |it: &mut Unanswered| (it.conn, it.tag) == (conn, ack.tag) && it.first_seq < next_seq;
+                if let Some(straggler) = account.straggler.take_if(is_answered) {
+                    (self.round_trip, self.acked_at) = (self.round_trip.max(now - straggler.sent_at), now);
+                }
+                match account.batches.pop_front_if(is_answered) {
+                    Some(oldest) => sent_at = Some(oldest.sent_at),
+                    None => out_of_turn.push(((conn, ack.tag), next_seq)),
+                }
+            },
+        );
         if !out_of_turn.is_empty() {
-            let answered_below = FastMap::from_iter(out_of_turn);
-            account
-                .batches
-                .retain(|it| answered_below.get(&(it.conn, it.tag)).is_none_or(|seq| it.first_seq >= *seq));
+            account.settle_out_of_turn(out_of_turn);
         }
         self.count -= before - account.batches.len();
         if let Some(sent_at) = sent_at {
@@ -196,6 +202,27 @@ impl Owed {
 }
 
 impl Account {
+    /// A leader's backlog answers one connection at a time, so most batches are passed over by a bit for theirs.
+    fn settle_out_of_turn(&mut self, answers: Vec<((ConnId, Tag), u64)>) {
+        let bit = |conn: ConnId| 1u64.rotate_left(conn.0 as u32);
+        let conns = answers.iter().fold(0, |all, ((conn, _), _)| all | bit(*conn));
+        let answered_below = FastMap::from_iter(answers);
+        let is_owed = |it: &Unanswered| {
+            conns & bit(it.conn) == 0
+                || answered_below.get(&(it.conn, it.tag)).is_none_or(|seq| it.first_seq >= *seq)
+        };
+        // The answered are mostly among the oldest, so those before them move up, and the many behind stay where they are.
+        let Some(last) = self.batches.iter().rposition(|it| !is_owed(it)) else { return };
+        let mut gap_end = last + 1;
+        for at in (0..last).rev() {
+            if is_owed(&self.batches[at]) {
+                gap_end -= 1;
+                self.batches.swap(at, gap_end);
+            }
+        }
+        self.batches.drain(..gap_end);
+    }
+
     fn is_empty(&self) -> bool {
         self.batches.is_empty() && self.straggler.is_none()
     }
@@ -237,6 +264,14 @@ mod tests {
         [1, 3].into_iter().for_each(|conn| owed.on_acks(at(5), &saved(conn, 1)));
         assert_eq!([200, 250, 900].map(|ms| told_at(&mut owed, ms)), [vec![], vec![2], vec![]]);
         assert_eq!(owed.wake_at(), Instant::NEVER);
+    }
+
+    #[test]
+    fn acks_out_of_turn_leave_the_other_batches_owed_in_their_order() {
+        let mut owed = owing(&[(1, 0), (2, 0), (66, 0), (3, 0), (2, 1), (4, 0), (2, 2), (5, 0)]);
+        owed.on_acks(at(5), &saved(2, 2));
+        assert_eq!(told_at(&mut owed, 250), [1, 66, 3, 4, 2, 5]);
+        assert!(owed.is_empty());
     }
 
     #[test]

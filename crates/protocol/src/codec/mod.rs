@@ -95,12 +95,43 @@ fn put_long_varint(number: u64, out: &mut Vec<u8>) {
 
 /// Gives each of those bytes to `put`.
 #[inline]
-pub(crate) fn for_varint(mut number: u64, mut put: impl FnMut(u8)) {
+fn for_varint(mut number: u64, mut put: impl FnMut(u8)) {
     while number >= 0x80 {
         put(number as u8 | 0x80);
         number >>= 7;
     }
     put(number as u8);
+}
+
+/// A few varints on the stack, for a buffer that is slow to take them a byte at a time. They must fit `BYTES`, with one to spare
+/// after a short one.
+pub(crate) struct Varints<const BYTES: usize> {
+    bytes: [u8; BYTES],
+    len: usize,
+}
+
+impl<const BYTES: usize> Varints<BYTES> {
+    #[inline(always)]
+    pub fn new() -> Self {
+        Self { bytes: [0; BYTES], len: 0 }
+    }
+
+    #[inline(always)]
+    pub fn put(&mut self, number: u64) {
+        if number < 1 << 14 {
+            let is_long = number >= 0x80;
+            self.bytes[self.len..][..2]
+                .copy_from_slice(&[number as u8 | u8::from(is_long) << 7, (number >> 7) as u8]);
+            self.len += 1 + usize::from(is_long);
+        } else {
+            for_varint(number, |byte| (self.bytes[self.len], self.len) = (byte, self.len + 1));
+        }
+    }
+
+    #[inline(always)]
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes[..self.len]
+    }
 }
 
 /// The same as [`take`], for an integer.

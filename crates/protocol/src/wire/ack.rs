@@ -24,7 +24,7 @@ pub struct Ack {
 
 impl Ack {
     /// Appends the ack to `out`.
-    #[inline]
+    #[inline(always)]
     pub fn encode_into(&self, out: &mut Vec<u8>) {
         put_varint(self.tag.0.into(), out);
         put_varint(self.tag.1.into(), out);
@@ -32,7 +32,9 @@ impl Ack {
             && skipped.is_empty()
             && let Some(count) = next_seq.checked_sub(*first_seq).and_then(|count| count.checked_add(1))
         {
-            [count, *first_seq, *first_offset].into_iter().for_each(|number| put_varint(number, out));
+            put_varint(count, out);
+            put_varint(*first_seq, out);
+            put_varint(*first_offset, out);
         } else {
             codec::encode_into(&(0u8, &self.status), out);
         }

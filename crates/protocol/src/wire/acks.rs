@@ -4,12 +4,14 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{Ack, AckStatus, Credit, Tag, Writes};
-use crate::codec::{self, Malformed, byte_string, for_varint, take_scattered_varint, take_varint};
+use crate::codec::{self, Malformed, Varints, byte_string, take_scattered_varint, take_varint};
 use crate::net::ConnId;
 use crate::{Offset, PartitionId};
 
 /// What an ack for a few saved records takes in [`WriteAcks`].
 const USUAL_ACK_BYTES: usize = 12;
+/// Six varints.
+const MOST_NUMBERS_BYTES: usize = 60;
 
 /// Acks for one client, of any partitions, in the order in which the entry node got them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,23 +85,32 @@ impl WriteAcks {
     }
 
     /// Adds one.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, conn: ConnId, tag: Tag, status: AckStatus) {
-        let mut put = |number| for_varint(number, |byte| self.encoded.push(byte));
-        [conn.0, tag.0.into(), tag.1.into()].into_iter().for_each(&mut put);
+        let mut numbers = Varints::<MOST_NUMBERS_BYTES>::new();
+        numbers.put(conn.0);
+        numbers.put(tag.0.into());
+        numbers.put(tag.1.into());
         if let AckStatus::Committed { first_seq, next_seq, first_offset, ref skipped } = status
             && skipped.is_empty()
             && let Some(count) = next_seq.checked_sub(first_seq).filter(|count| *count <= u32::MAX.into())
         {
             let follows = self.next_offset.replace(first_offset.wrapping_add(count)) == Some(first_offset);
-            put(2 * count + 2 + u64::from(!follows));
-            put(first_seq);
+            numbers.put(2 * count + 2 + u64::from(!follows));
+            numbers.put(first_seq);
             if !follows {
-                put(first_offset);
+                numbers.put(first_offset);
             }
+            self.encoded.extend_from_slice(numbers.bytes());
         } else {
-            self.encoded.extend_from_slice(&codec::encode(&(0u8, status)));
+            self.push_unusual(numbers.bytes(), status);
         }
+    }
+
+    #[cold]
+    fn push_unusual(&mut self, address: &[u8], status: AckStatus) {
+        self.encoded.extend_from_slice(address);
+        self.encoded.extend_from_slice(&codec::encode(&(0u8, status)));
     }
 
     /// Whether there are none.
@@ -110,7 +121,27 @@ impl WriteAcks {
     /// Each ack, with its client's connection. Any from a malformed one on count as lost.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = (ConnId, Ack)> {
-        Relayed { rest: &self.encoded, next_offset: 0 }
+        let (mut rest, mut next_offset) = (&self.encoded[..], 0);
+        std::iter::from_fn(move || {
+            take_relayed(&mut rest, &mut next_offset, |conn, ack| (conn, ack))
+                .inspect_err(|_| rest = &[])
+                .ok()
+        })
+    }
+
+    /// The same, for a walk that is done for every ack. Mark `take` as always inlined, and the usual ack stays in registers.
+    #[inline(always)]
+    pub fn for_each(&self, mut take: impl FnMut(ConnId, Ack)) {
+        let (mut rest, mut next_offset) = (&self.encoded[..], 0);
+        #[allow(clippy::redundant_closure, reason = "a borrowed closure is not always inlined")]
+        while take_relayed(
+            &mut rest,
+            &mut next_offset,
+            #[inline(always)]
+            |conn, ack| take(conn, ack),
+        )
+        .is_ok()
+        {}
     }
 
     /// The status of the first. What is committed, what is refused and what is redirected never travel together.
@@ -120,42 +151,32 @@ impl WriteAcks {
 
     /// Whether they say that records are saved.
     pub fn are_saved(&self) -> bool {
-        matches!(self.kind(), Some(AckStatus::Committed { .. }))
-    }
-}
-
-/// It is always inlined, so that the usual ack stays in registers.
-struct Relayed<'a> {
-    rest: &'a [u8],
-    next_offset: Offset,
-}
-
-impl Iterator for Relayed<'_> {
-    type Item = (ConnId, Ack);
-
-    #[inline(always)]
-    fn next(&mut self) -> Option<Self::Item> {
-        let mut rest @ [_, ..] = std::mem::take(&mut self.rest) else { return None };
-        let ack = take_relayed(&mut rest, &mut self.next_offset).ok()?;
-        self.rest = rest;
-        Some(ack)
+        let is_saved = |_, ack: Ack| matches!(ack.status, AckStatus::Committed { .. });
+        take_relayed(&mut &self.encoded[..], &mut 0, is_saved) == Ok(true)
     }
 }
 
 #[inline(always)]
-fn take_relayed(bytes: &mut &[u8], next_offset: &mut Offset) -> Result<(ConnId, Ack), Malformed> {
+fn take_relayed<T>(
+    bytes: &mut &[u8],
+    next_offset: &mut Offset,
+    take: impl FnOnce(ConnId, Ack) -> T,
+) -> Result<T, Malformed> {
     let narrow = |number| u32::try_from(number).map_err(|_| Malformed);
     let conn = ConnId(take_varint(bytes)?);
     let tag = Tag(narrow(take_scattered_varint(bytes)?)?, narrow(take_scattered_varint(bytes)?)?);
     let Some(form) = take_varint(bytes)?.checked_sub(2) else {
-        return Ok((conn, Ack { tag, status: codec::take(bytes)? }));
+        let mut rest = *bytes;
+        let status = codec::take(&mut rest)?;
+        *bytes = rest;
+        return Ok(take(conn, Ack { tag, status }));
     };
     let (count, first_seq) = (form / 2, take_scattered_varint(bytes)?);
     let first_offset = if form % 2 == 0 { *next_offset } else { take_varint(bytes)? };
     let next_seq = first_seq.checked_add(count).ok_or(Malformed)?;
     *next_offset = first_offset.wrapping_add(count);
     let status = AckStatus::Committed { first_seq, next_seq, first_offset, skipped: Vec::new() };
-    Ok((conn, Ack { tag, status }))
+    Ok(take(conn, Ack { tag, status }))
 }
 
 #[cfg(test)]
@@ -195,7 +216,7 @@ mod tests {
         fn a_client_gets_the_acks_that_the_leader_made(made in vec((number(), any::<u32>(), status()), 0..9)) {
             let (mut relayed, mut acks) = (WriteAcks::with_capacity(PartitionId(1), 0), Acks::default());
             made.iter().for_each(|(conn, tag, status)| relayed.push(ConnId(*conn), Tag(*tag, 7), status.clone()));
-            relayed.iter().for_each(|(_, ack)| ack.encode_into(&mut acks.encoded));
+            relayed.for_each(|_, ack| ack.encode_into(&mut acks.encoded));
             let got = relayed.iter().zip(acks.iter()).map(|((conn, _), ack)| (conn.0, ack.tag.0, ack.status));
             prop_assert_eq!(got.collect::<Vec<_>>(), made);
         }

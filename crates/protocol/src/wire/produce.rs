@@ -4,14 +4,17 @@
 //! sends [`Batches`] for any partitions. Its entry node sorts those of all its clients into [`Writes`] for each
 //! partition, and a leader takes each of those whole.
 
-use bytes::{BufMut, Bytes, BytesMut};
+use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
-use super::{Lease, SlotHeader};
-use crate::codec::{self, Malformed, put_varint, take_field, take_scattered_varint, take_varint};
+use super::{AnyNumbering, BatchNumbering, EncodedNumbering, SlotHeader};
+use crate::codec::{self, Malformed, Varints, put_varint, take_field, take_scattered_varint, take_varint};
 use crate::frame::MAX_REQUEST_BYTES;
 use crate::net::ConnId;
 use crate::{PackedRecords, PartitionId, ProducerId, Records, Shape, Shapes, StreamId, prefetch_room};
+
+/// A batch's own flag, beside those of its numbering.
+const HAS_ROWS: u8 = 16;
 
 /// Comes back with a batch's ack, so that its client can tell what that is for. It means nothing to nodes, except that
 /// all copies of a batch that [follows a contest](super::Caution::follows_a_contest) share the second half, and no retry does.
@@ -26,8 +29,14 @@ pub struct Tag(pub u32, pub u32);
 /// ```text
 /// producer: 16 bytes | the other numbers: varints | flags: 1 byte | any lease or slot's header | records: length, bytes
 /// ```
+pub type Batch<'a> = BatchOf<'a, BatchNumbering>;
+
+/// A [`Batch`] as nodes pass it on.
+pub type EncodedBatch<'a> = BatchOf<'a, EncodedNumbering<'a>>;
+
+/// A [`Batch`] or an [`EncodedBatch`]. They differ only in their numbering.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Batch<'a> {
+pub struct BatchOf<'a, N> {
     /// The client's name for it.
     pub tag: Tag,
     /// Drawn afresh each time the producer starts.
@@ -44,7 +53,7 @@ pub struct Batch<'a> {
     /// in this partition.
     pub unsettled: u32,
     /// Whose rules its numbers go by.
-    pub numbering: BatchNumbering,
+    pub numbering: N,
     /// The encoded records, end to end.
     pub records: &'a [u8],
     /// The table that their [rows](crate::Value) go by. It is empty if they have none. It travels beside the batch, and only
@@ -52,77 +61,7 @@ pub struct Batch<'a> {
     pub shapes: &'a [Shape],
 }
 
-/// The rules by which a leader judges a batch's numbers, and what those need to know of it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum BatchNumbering {
-    /// A native producer numbers its records for each partition.
-    Native {
-        /// Every lower number is known to be decided, and these records have never been sent before.
-        fresh: bool,
-        /// Until when its new records may be appended.
-        lease: Lease,
-    },
-    /// The batch is for one slot of a topic, and goes by Kafka's rules.
-    Slot(SlotHeader),
-}
-
-impl BatchNumbering {
-    /// That of a native batch which may have been sent before, and has no deadline.
-    pub const NATIVE: Self = Self::Native { fresh: false, lease: Lease::Endless };
-    /// The same for one that has not.
-    pub const FRESH: Self = Self::Native { fresh: true, lease: Lease::Endless };
-}
-
-const FRESH: u8 = 1;
-const FOR_A_SLOT: u8 = 2;
-const WANTS_A_LEASE: u8 = 4;
-const HAS_A_LEASE: u8 = 8;
-/// A batch's own.
-const HAS_ROWS: u8 = 16;
-
-impl BatchNumbering {
-    /// Appends a byte of flags, and then any lease or header. The byte's high half has the caller's `own_flags`.
-    #[inline]
-    pub fn put(&self, own_flags: u8, out: &mut Vec<u8>) {
-        debug_assert_eq!(own_flags & 0xf, 0);
-        match *self {
-            Self::Native { fresh, lease } => {
-                let flags = own_flags | if fresh { FRESH } else { 0 };
-                match lease {
-                    Lease::Endless => out.push(flags),
-                    Lease::Wanted => out.push(flags | WANTS_A_LEASE),
-                    Lease::Until { term, micros } => {
-                        out.push(flags | HAS_A_LEASE);
-                        [term, micros].into_iter().for_each(|it| put_varint(it, out));
-                    }
-                }
-            }
-            Self::Slot(header) => codec::encode_into(&(own_flags | FOR_A_SLOT, header), out),
-        }
-    }
-
-    /// Decodes what [`put`](Self::put) has written, with its byte of flags, and steps past it.
-    #[inline(always)]
-    pub fn take(bytes: &mut &[u8]) -> Result<(Self, u8), Malformed> {
-        let flags = *bytes.split_off_first().ok_or(Malformed)?;
-        let lease = match flags & (FOR_A_SLOT | WANTS_A_LEASE | HAS_A_LEASE) {
-            0 => Lease::Endless,
-            WANTS_A_LEASE => Lease::Wanted,
-            HAS_A_LEASE => Lease::Until { term: take_varint(bytes)?, micros: take_varint(bytes)? },
-            FOR_A_SLOT => return Ok((Self::Slot(codec::take(bytes)?), flags)),
-            _ => return Err(Malformed),
-        };
-        Ok((Self::Native { fresh: flags & FRESH != 0, lease }, flags))
-    }
-}
-
-impl<T: Into<SlotHeader>> From<T> for BatchNumbering {
-    fn from(header: T) -> Self {
-        Self::Slot(header.into())
-    }
-}
-
-impl<'a> Batch<'a> {
+impl<'a, N: AnyNumbering> BatchOf<'a, N> {
     /// Appends the batch to `out`.
     #[inline]
     pub fn encode_into(&self, out: &mut Vec<u8>) {
@@ -131,7 +70,7 @@ impl<'a> Batch<'a> {
     }
 
     /// Appends all that comes before its records, for a caller that has so many bytes of them to append itself.
-    #[inline]
+    #[inline(always)]
     pub fn encode_head_into(&self, record_bytes: usize, out: &mut Vec<u8>) {
         let Self {
             tag,
@@ -157,6 +96,33 @@ impl<'a> Batch<'a> {
         put_varint(record_bytes as u64, out);
     }
 
+    /// The number that a partition should append next, if it has got the producer's up to `next_seq`.
+    #[inline]
+    pub fn expected_seq(&self, next_seq: u64) -> u64 {
+        next_seq.max(self.first_seq.saturating_sub(self.unsettled.into()))
+    }
+
+    /// Whether it only asks what became of earlier batches.
+    pub fn is_probe(&self) -> bool {
+        self.records.is_empty()
+    }
+
+    /// Its records, each with the size that it has with a plain value.
+    #[inline(always)]
+    pub fn packed_records(&self) -> PackedRecords<'a> {
+        PackedRecords::new(self.records, self.shapes)
+    }
+
+    /// The size of its records with plain values, which is what limits and quotas count.
+    pub fn plain_bytes(&self) -> usize {
+        match self.shapes {
+            [] => self.records.len(),
+            _ => self.records.len().max(self.packed_records().sound().map(|(_, bytes)| bytes).sum()),
+        }
+    }
+}
+
+impl<'a> EncodedBatch<'a> {
     /// Decodes the batch at the front of `bytes`, and steps past it.
     #[inline(always)]
     fn take(bytes: &mut &'a [u8], shapes: &'a [Shape]) -> Result<Self, Malformed> {
@@ -172,7 +138,7 @@ impl<'a> Batch<'a> {
             first_seq: take_scattered_varint(&mut rest)?,
             unsettled: narrow(take_varint(&mut rest)?)?,
             numbering: {
-                (numbering, flags) = BatchNumbering::take(&mut rest)?;
+                (numbering, flags) = EncodedNumbering::take(&mut rest)?;
                 numbering
             },
             shapes: match flags & HAS_ROWS {
@@ -187,16 +153,27 @@ impl<'a> Batch<'a> {
         Ok(batch)
     }
 
-    /// The number that a partition should append next, if it has got the producer's up to `next_seq`.
-    pub fn expected_seq(&self, next_seq: u64) -> u64 {
-        next_seq.max(self.first_seq.saturating_sub(self.unsettled.into()))
+    /// The same with its numbering decoded.
+    #[inline(always)]
+    pub fn decoded(&self) -> Batch<'a> {
+        let Self {
+            tag,
+            producer,
+            stream,
+            partition,
+            epoch,
+            first_seq,
+            unsettled,
+            numbering,
+            records,
+            shapes,
+        } = *self;
+        let numbering = numbering.decoded();
+        Batch { tag, producer, stream, partition, epoch, first_seq, unsettled, numbering, records, shapes }
     }
+}
 
-    /// Whether it only asks what became of earlier batches.
-    pub fn is_probe(&self) -> bool {
-        self.records.is_empty()
-    }
-
+impl Batch<'_> {
     /// The probe that asks what became of the batches before this one.
     pub fn probe(&self) -> Batch<'static> {
         let numbering = match self.numbering {
@@ -204,20 +181,6 @@ impl<'a> Batch<'a> {
             of_a_slot => of_a_slot,
         };
         Batch { records: &[], shapes: &[], numbering, ..*self }
-    }
-
-    /// Its records, each with the size that it has with a plain value.
-    #[inline(always)]
-    pub fn packed_records(&self) -> PackedRecords<'a> {
-        PackedRecords::new(self.records, self.shapes)
-    }
-
-    /// The size of its records with plain values, which is what limits and quotas count.
-    pub fn plain_bytes(&self) -> usize {
-        match self.shapes {
-            [] => self.records.len(),
-            _ => self.records.len().max(self.packed_records().sound().map(|(_, bytes)| bytes).sum()),
-        }
     }
 
     /// Its header, if it is for a slot.
@@ -248,14 +211,15 @@ impl Batches {
     /// Each batch with its encoding. It ends after the first error.
     pub fn iter(&self) -> impl Iterator<Item = Result<(Batch<'_>, &[u8]), Malformed>> {
         Self::walk(&self.encoded, &self.shapes)
+            .map(|it| it.map(|(batch, encoded)| (batch.decoded(), encoded)))
     }
 
-    /// The same for batches that lie anywhere.
+    /// The same for batches that lie anywhere, and are only to be passed on.
     #[inline]
     pub fn walk<'a>(
         encoded: &'a [u8],
         shapes: &'a [Shape],
-    ) -> impl Iterator<Item = Result<(Batch<'a>, &'a [u8]), Malformed>> {
+    ) -> impl Iterator<Item = Result<(EncodedBatch<'a>, &'a [u8]), Malformed>> {
         EncodedBatches(encoded, shapes)
     }
 }
@@ -264,13 +228,13 @@ impl Batches {
 struct EncodedBatches<'a>(&'a [u8], &'a [Shape]);
 
 impl<'a> Iterator for EncodedBatches<'a> {
-    type Item = Result<(Batch<'a>, &'a [u8]), Malformed>;
+    type Item = Result<(EncodedBatch<'a>, &'a [u8]), Malformed>;
 
     #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
         let start @ [_, ..] = std::mem::take(&mut self.0) else { return None };
         let mut rest = start;
-        let Ok(batch) = Batch::take(&mut rest, self.1) else { return Some(Err(Malformed)) };
+        let Ok(batch) = EncodedBatch::take(&mut rest, self.1) else { return Some(Err(Malformed)) };
         self.0 = rest;
         Some(Ok((batch, &start[..start.len() - rest.len()])))
     }
@@ -321,23 +285,31 @@ impl Rows {
 
     /// Moves the rows of a `copy` of this batch's records to this table. It fails if they are malformed, have no row after all, or with plain values
     /// would not have fitted a frame. The copy must then be dropped.
-    #[inline]
-    pub fn adopt(&mut self, batch: &Batch<'_>, copy: &mut [u8]) -> Result<(), Malformed> {
+    #[inline(always)]
+    pub fn adopt(
+        &mut self,
+        batch: &BatchOf<'_, impl AnyNumbering>,
+        copy: &mut [u8],
+    ) -> Result<(), Malformed> {
         if batch.shapes.is_empty() {
             return Ok(());
         }
         let (mut saved_bytes, mut last) = (0, None);
-        for record in Records(batch.records) {
-            let (record, _) = record?;
-            let value = record.with_shapes(batch.shapes)?.value;
-            let (Some((shape, _)), Some(old)) = (value.row(), value.place()) else { continue };
-            let (_, new) = match last.filter(|(it, _)| *it == old) {
-                Some(known) => known,
-                None => *last.insert((old, self.shapes.place(shape, Shapes::MAX).ok_or(Malformed)?)),
-            };
-            copy[record.value.as_ptr().addr() - batch.records.as_ptr().addr()] = new;
-            saved_bytes += value.saved_bytes(record.key_seq.is_some());
-        }
+        Records(batch.records).try_each(
+            Malformed,
+            #[inline(always)]
+            |record, _| {
+                let value = record.with_shapes(batch.shapes)?.value;
+                let (Some((shape, _)), Some(old)) = (value.row(), value.place()) else { return Ok(()) };
+                let (_, new) = match last.filter(|(it, _)| *it == old) {
+                    Some(known) => known,
+                    None => *last.insert((old, self.shapes.place(shape, Shapes::MAX).ok_or(Malformed)?)),
+                };
+                copy[record.value.as_ptr().addr() - batch.records.as_ptr().addr()] = new;
+                saved_bytes += value.saved_bytes(record.key_seq.is_some());
+                Ok(())
+            },
+        )?;
         if last.is_none() || batch.records.len() + saved_bytes > MAX_REQUEST_BYTES {
             return Err(Malformed);
         }
@@ -389,9 +361,16 @@ impl Writes {
     }
 
     /// Adds a batch, still encoded, to what will be [`encoded`](Self::encoded).
-    #[inline]
+    #[inline(always)]
     pub fn append(conn: ConnId, batch: &[u8], encoded: &mut BytesMut) {
-        codec::for_varint(conn.0, |byte| encoded.put_u8(byte));
+        let mut front = Varints::<{ Self::MOST_CONN_BYTES }>::new();
+        front.put(conn.0);
+        // Neither of the usual lengths is worth a call of `memcpy`.
+        match *front.bytes() {
+            [only] => encoded.extend_from_slice(&[only]),
+            [first, second] => encoded.extend_from_slice(&[first, second]),
+            _ => encoded.extend_from_slice(front.bytes()),
+        }
         encoded.extend_from_slice(batch);
         // An entry node fills hundreds of these by turns, which is more than the processor can follow.
         prefetch_room(encoded.as_ptr_range().end, batch.len());
@@ -400,6 +379,12 @@ impl Writes {
     /// Each batch, with its client's connection. The entry node has checked that they decode.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = (ConnId, Batch<'_>)> {
+        self.batches().map(|(conn, batch)| (conn, batch.decoded()))
+    }
+
+    /// The same, for a walk that is done for every batch.
+    #[inline]
+    pub fn batches(&self) -> impl Iterator<Item = (ConnId, EncodedBatch<'_>)> {
         BatchesOfWrites(&self.encoded, &self.rows.shapes)
     }
 
@@ -407,7 +392,7 @@ impl Writes {
     #[inline]
     pub fn warm_heads(&self) {
         const LARGE_BATCH_BYTES: usize = 1 << 10;
-        if self.iter().next().is_some_and(|(_, batch)| batch.records.len() < LARGE_BATCH_BYTES) {
+        if self.batches().next().is_some_and(|(_, batch)| batch.records.len() < LARGE_BATCH_BYTES) {
             crate::warm(&self.encoded);
         }
     }
@@ -416,7 +401,7 @@ impl Writes {
     pub fn by_conn(mut self) -> Vec<(ConnId, Self)> {
         let (mut rest, mut batches) = (&self.encoded[..], Vec::new());
         while let (start, Ok(conn)) = (rest, take_varint(&mut rest))
-            && let Ok(batch) = Batch::take(&mut rest, &self.rows.shapes)
+            && let Ok(batch) = EncodedBatch::take(&mut rest, &self.rows.shapes)
         {
             batches.push((ConnId(conn), batch, &start[..start.len() - rest.len()]));
         }
@@ -427,7 +412,7 @@ impl Writes {
             return vec![(only, self)];
         }
         batches.sort_by_key(|(conn, ..)| *conn);
-        let join = |of_one: &[(ConnId, Batch<'_>, &[u8])]| {
+        let join = |of_one: &[(ConnId, EncodedBatch<'_>, &[u8])]| {
             let mut encoded = Vec::with_capacity(of_one.iter().map(|(.., bytes)| bytes.len()).sum());
             let mut rows = Rows::default();
             for (_, batch, bytes) in of_one {
@@ -445,7 +430,7 @@ impl Writes {
 
     /// Whether it only asks what became of earlier batches.
     pub fn is_probe(&self) -> bool {
-        self.iter().next().is_some_and(|(_, batch)| batch.is_probe())
+        self.batches().next().is_some_and(|(_, batch)| batch.is_probe())
     }
 }
 
@@ -453,13 +438,13 @@ impl Writes {
 struct BatchesOfWrites<'a>(&'a [u8], &'a [Shape]);
 
 impl<'a> Iterator for BatchesOfWrites<'a> {
-    type Item = (ConnId, Batch<'a>);
+    type Item = (ConnId, EncodedBatch<'a>);
 
     #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
         if self.0.is_empty() {
             return None;
         }
-        Some((ConnId(take_varint(&mut self.0).ok()?), Batch::take(&mut self.0, self.1).ok()?))
+        Some((ConnId(take_varint(&mut self.0).ok()?), EncodedBatch::take(&mut self.0, self.1).ok()?))
     }
 }

@@ -7,7 +7,12 @@ use tidelog_protocol::{FastMap, ProducerId};
 /// Nothing weighs a spare table, so one that has held more than this is not kept.
 const MOST_SPARE_ROWS: usize = 2048;
 
-type Numbers = FastMap<[u8; 16], u64>;
+/// An id is kept in halves, since its alignment would make a row a third larger.
+type Numbers = FastMap<(u64, u64), u64>;
+
+fn halves(producer: ProducerId) -> (u64, u64) {
+    (producer.0 as u64, (producer.0 >> 64) as u64)
+}
 
 /// The next number of each producer that has entries in flight. Each draft has a table of its own, which goes unread once it is applied.
 #[derive(Default)]
@@ -28,7 +33,7 @@ impl Ahead {
 
     #[inline]
     pub fn get(&self, producer: ProducerId) -> Option<u64> {
-        self.drafts.iter().rev().find_map(|(_, numbers)| numbers.get(&producer.0.to_le_bytes()).copied())
+        self.drafts.iter().rev().find_map(|(_, numbers)| numbers.get(&halves(producer)).copied())
     }
 
     /// Notes a producer's next number in the latest `draft`.
@@ -39,7 +44,7 @@ impl Ahead {
             numbers.reserve(self.drafts.back().map_or(0, |(_, last)| last.len().min(MOST_SPARE_ROWS / 2)));
             self.drafts.push_back((draft, numbers));
         }
-        self.drafts.back_mut().expect("the draft has a table").1.insert(producer.0.to_le_bytes(), next_seq);
+        self.drafts.back_mut().expect("the draft has a table").1.insert(halves(producer), next_seq);
     }
 
     /// The committed table has all the drafts up to this one.

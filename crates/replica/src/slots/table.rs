@@ -160,7 +160,7 @@ impl SlotTable {
     }
 
     /// Starts loading the rows by which these batches will be judged.
-    pub fn warm<'a>(&self, slots: Slots, batches: impl Iterator<Item = &'a Batch<'a>>) {
+    pub fn warm<'a>(&self, slots: Slots, batches: impl Iterator<Item = Batch<'a>>) {
         self.rows.warm(batches.filter_map(|batch| {
             let (owner, (first, _)) = (batch.slot()?.owner, Records(batch.records).next()?.ok()?);
             Some((slots.of_hash(first.hash) as u16, Sequence::of(batch.producer, 0, 0).producer, owner))

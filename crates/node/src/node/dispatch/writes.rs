@@ -26,7 +26,8 @@ impl Node {
         net: &dyn tidelog_protocol::net::Network,
     ) -> Result<(), codec::Malformed> {
         if self.clients.census.is_counting() {
-            let batches = Batches::walk(batches, shapes).map_while(Result::ok).map(|(batch, _)| batch);
+            let batches =
+                Batches::walk(batches, shapes).map_while(Result::ok).map(|(batch, _)| batch.decoded());
             self.clients.census.on_batches(self.cx.now.instant, &net.name_of(conn), batches);
         }
         let (map, youth) = (self.map.map(), self.batcher.interval() * INTERVALS_OF_YOUTH);

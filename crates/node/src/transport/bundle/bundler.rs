@@ -50,7 +50,7 @@ impl Bundler {
         let Some((sender, writes)) = writes_in(message) else { return false };
         let bytes = writes.encoded.len();
         let is_bulk =
-            || bytes >= SHARED_FROM_BYTES.get() && writes.iter().nth(bytes / LARGE_BATCH_BYTES).is_none();
+            || bytes >= SHARED_FROM_BYTES.get() && writes.batches().nth(bytes / LARGE_BATCH_BYTES).is_none();
         let gains_little = match self.crosses_zones {
             true => is_bulk() && !self.sampling.should_try(bytes),
             false => bytes >= PIECE_FROM_BYTES.get(),

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use tidelog_protocol::codec::{self, Malformed, put_varint, take_scattered_varint, take_varint};
 use tidelog_protocol::compression::padded;
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::wire::{Batch, BatchNumbering, Rows, Tag, Writes};
+use tidelog_protocol::wire::{EncodedBatch, EncodedNumbering, Rows, Tag, Writes};
 use tidelog_protocol::{HashFunction, KeyHash, ProducerId, Record, Shape, Shapes, frame};
 
 use super::bundler::FULL_BYTES;
@@ -113,7 +113,7 @@ impl Columns<'_> {
     }
 
     /// The next batch's, with its own producer. There is none at the end of a partition's writes.
-    #[inline]
+    #[inline(always)]
     fn take_source(&mut self) -> Result<Option<Source>, Malformed> {
         let heads = &mut self.heads;
         let Some(at) = take_varint(heads)?.checked_sub(1) else { return Ok(None) };
@@ -135,7 +135,7 @@ impl Columns<'_> {
     }
 
     /// Appends the batch as [`Writes::encoded`] has it.
-    #[inline]
+    #[inline(always)]
     fn take_batch(
         &mut self,
         Source { conn, producer, stream, epoch }: Source,
@@ -145,7 +145,7 @@ impl Columns<'_> {
         let heads = &mut self.heads;
         let narrow = |number| u32::try_from(number).map_err(|_| Malformed);
         let (numbering, flags);
-        let batch = Batch {
+        let batch = EncodedBatch {
             producer,
             stream,
             partition,
@@ -153,7 +153,7 @@ impl Columns<'_> {
             tag: Tag(narrow(take_scattered_varint(heads)?)?, narrow(take_scattered_varint(heads)?)?),
             first_seq: take_scattered_varint(heads)?,
             numbering: {
-                (numbering, flags) = BatchNumbering::take(heads)?;
+                (numbering, flags) = EncodedNumbering::take(heads)?;
                 numbering
             },
             unsettled: if flags & HAS_UNSETTLED != 0 { narrow(take_varint(heads)?)? } else { 0 },
@@ -168,7 +168,7 @@ impl Columns<'_> {
         put_varint(conn.0, out);
         if flags & LACKS_HASHES == 0 {
             let records = self.bodies.split_off(..count).ok_or(Malformed)?;
-            Batch { records, ..batch }.encode_into(out);
+            EncodedBatch { records, ..batch }.encode_into(out);
             return Ok(());
         }
         let mut rest = self.bodies;

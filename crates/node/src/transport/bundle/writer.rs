@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidelog_protocol::codec::{self, put_varint};
 use tidelog_protocol::compression::{Sampling, padded};
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::wire::{Batch, Rows, Writes};
+use tidelog_protocol::wire::{AnyNumbering, EncodedBatch, Rows, Writes};
 use tidelog_protocol::{FastMap, HashFunction, KeyHash, ProducerId, Records, Shape, Shapes, StreamId};
 
 use super::bundler::FULL_BYTES;
@@ -53,7 +53,9 @@ impl Columns {
         codec::encode_into(&(is_new.then_some(sender), writes.partition), &mut self.heads);
         self.put_rows(&writes.rows);
         tidelog_protocol::warm(&writes.encoded);
-        writes.iter().for_each(|(conn, batch)| self.put_batch(conn, &batch));
+        for (conn, batch) in writes.batches() {
+            self.put_batch(conn, batch);
+        }
         self.heads.push(0);
     }
 
@@ -101,9 +103,9 @@ impl Columns {
         encoded.into()
     }
 
-    #[inline]
-    fn put_batch(&mut self, conn: ConnId, batch: &Batch<'_>) {
-        let &Batch {
+    #[inline(always)]
+    fn put_batch(&mut self, conn: ConnId, batch: EncodedBatch<'_>) {
+        let EncodedBatch {
             tag,
             producer,
             stream,
@@ -111,7 +113,7 @@ impl Columns {
             epoch,
             first_seq,
             unsettled,
-            ref numbering,
+            numbering,
             records,
             shapes,
         } = batch;
@@ -123,7 +125,9 @@ impl Columns {
             | flag(LACKS_HASHES, count.is_some())
             | flag(HAS_ONE_RECORD, count == Some(1));
         let heads = &mut self.heads;
-        [tag.0.into(), tag.1.into(), first_seq].into_iter().for_each(|number| put_varint(number, heads));
+        put_varint(tag.0.into(), heads);
+        put_varint(tag.1.into(), heads);
+        put_varint(first_seq, heads);
         numbering.put(flags, heads);
         if flags & HAS_UNSETTLED != 0 {
             put_varint(unsettled.into(), heads);
@@ -153,12 +157,18 @@ impl Columns {
 /// all appended as they are.
 #[inline]
 fn put_records(records: &[u8], bodies: &mut Vec<u8>) -> Option<usize> {
-    let start = bodies.len();
-    let count = Records(records).try_fold(0, |count, record| {
-        let (_, encoded) = record.ok().filter(|(it, _)| it.hash == HashFunction::Xxh3.hash(it.key))?;
-        bodies.extend_from_slice(&encoded[size_of::<KeyHash>()..]);
-        Some(count + 1)
-    });
+    let (start, mut count) = (bodies.len(), 0);
+    let walked = Records(records).try_each(
+        (),
+        #[inline(always)]
+        |it, encoded| {
+            count += 1;
+            (it.hash == HashFunction::Xxh3.hash(it.key))
+                .then(|| bodies.extend_from_slice(&encoded[size_of::<KeyHash>()..]))
+                .ok_or(())
+        },
+    );
+    let count = walked.ok().map(|()| count);
     if count.is_none() {
         bodies.truncate(start);
         bodies.extend_from_slice(records);
