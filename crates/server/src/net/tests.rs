@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tidelog_protocol::timing::BUSY_FOR;
 use tidelog_protocol::wire::{Greeting, NodeFrame, Role};
+use tidelog_protocol::work::{Queue, Sharing};
 use tidelog_protocol::{codec, frame};
 use tidelog_security::{Authority, node_name};
 
@@ -88,10 +89,12 @@ fn serve_on(listener: TcpListener, limits: Limits) -> (SocketAddr, Receiver<bool
             (Resolver::new(runtime.handle().clone(), &mailbox), WriterThreads::new(&mailbox));
         let mut sockets = Sockets::new(poll, listener, resolver, writer_threads, limits, None).unwrap();
         sockets.start_deputy(&clock).unwrap();
+        // It has no workers, so each send to a node is as late as it can be.
+        Queue::use_on_this_thread(Some(std::sync::Arc::<Queue>::default()));
         loop {
             let now = sockets.wait(&clock, Instant::NEVER, None).unwrap();
             sockets.receive(now, Default::default(), &mut echo);
-            sockets.flush().unwrap();
+            sockets.flush(Sharing::Eager).unwrap();
         }
     });
     (address, closures)
