@@ -204,6 +204,7 @@ impl Gate {
             now: now.instant,
             has_changed_batches: false,
             denial: None,
+            granted: Default::default(),
         };
         let (allowed, is_unchanged) = (bearer.screen(frame, &mut refusals), !bearer.has_changed_batches);
         self.denied.extend((bearer.denial.is_some() && bearer.has_changed_batches).then_some(conn));

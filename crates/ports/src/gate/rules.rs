@@ -3,6 +3,8 @@
 //! The node's map may be behind. Where it does not know the credential, the stream or the partition yet,
 //! the answer is "ask again", never yes or no.
 
+use std::cell::Cell;
+
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::wire::kafka_group::{Action, Rights};
 use tidelog_protocol::wire::kafka_transaction as transaction;
@@ -38,6 +40,8 @@ pub(super) struct Bearer<'a> {
     pub has_changed_batches: bool,
     /// What the frame has first been denied, and why.
     pub denial: Option<(&'static str, String)>,
+    /// The right that it was last found to have. Each of a frame's batches asks for the same one twice.
+    pub granted: Cell<Option<(Right, StreamId)>>,
 }
 
 impl<'a> Bearer<'a> {
@@ -89,20 +93,29 @@ impl<'a> Bearer<'a> {
     /// Takes out those that are not allowed, and gives their acks. A malformed one is for the node to refuse.
     /// Those for slots are marked as this credential's, since anybody can name any producer id.
     fn screen_batches(&mut self, batches: &mut Batches) -> Option<NodeFrame> {
-        let (mut allowed, mut acks) = (Vec::new(), Vec::new());
-        let origin = self.map.credential(self.id).map_or(self.id, Credential::origin);
-        for (batch, _) in batches.iter().flatten() {
+        let (mut refused, mut acks, mut has_slots) = (Vec::new(), Vec::new(), false);
+        for (place, (batch, _)) in batches.iter().flatten().enumerate() {
             match self.admit_batch(&batch) {
-                Ok(()) => allowed.push(Batch {
-                    numbering: batch.slot().map_or(batch.numbering, |it| it.owned_by(origin).into()),
-                    ..batch
-                }),
-                Err(status) => acks.push(Ack { tag: batch.tag, status }),
+                Ok(()) => has_slots |= batch.slot().is_some(),
+                Err(status) => {
+                    refused.push(place);
+                    acks.push(Ack { tag: batch.tag, status });
+                }
             }
         }
-        self.has_changed_batches = !acks.is_empty() || allowed.iter().any(|batch| batch.slot().is_some());
+        self.has_changed_batches = !acks.is_empty() || has_slots;
         if self.has_changed_batches {
-            *batches = allowed.into_iter().collect();
+            let origin = self.map.credential(self.id).map_or(self.id, Credential::origin);
+            let allowed = batches
+                .iter()
+                .flatten()
+                .enumerate()
+                .filter(|(place, _)| refused.binary_search(place).is_err());
+            let owned = allowed.map(|(_, (batch, _))| Batch {
+                numbering: batch.slot().map_or(batch.numbering, |it| it.owned_by(origin).into()),
+                ..batch
+            });
+            *batches = owned.collect();
         }
         (!acks.is_empty()).then(|| NodeFrame::Acks(Acks::from_iter(acks)))
     }
@@ -312,8 +325,13 @@ impl<'a> Bearer<'a> {
     }
 
     fn on_stream(&self, right: Right, id: StreamId) -> Result<(), Refusal> {
+        if self.granted.get() == Some((right, id)) {
+            return Ok(());
+        }
         match self.map.stream(id) {
-            Some(stream) => self.on_name(right, Some(&stream.name)),
+            Some(stream) => {
+                self.on_name(right, Some(&stream.name)).map(|()| self.granted.set(Some((right, id))))
+            }
             // Its name is forgotten, so nobody has a right on it.
             None if self.map.has_deleted(id) => {
                 self.credential().and(Err(Refusal::UnknownStream(format!("#{id}"))))
