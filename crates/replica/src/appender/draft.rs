@@ -1,6 +1,7 @@
 //! An entry in the making, and what the map and the node's memory allow in it.
 
 use tidelog_consensus::Surroundings;
+use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{Caller, LeaderTime, Lease, WriteAcks, Writers};
 use tidelog_protocol::{RangeMap, Timestamp};
 
@@ -51,6 +52,12 @@ impl Draft<'_> {
         self.acks[requests..].iter_mut().for_each(|(_, acks)| acks.credit = credit);
     }
 
+    /// Joins the acks of the parts into which a backlog has divided each entry node's requests. Every message of acks costs both
+    /// nodes a route and a search of what is owed, and there would be one for each batch just when they have no time.
+    pub fn join_acks(&mut self) {
+        self.acks = joined(std::mem::take(&mut self.acks));
+    }
+
     fn time(&self, around: &Surroundings<'_>) -> LeaderTime {
         LeaderTime { micros: around.now.instant.0, ..self.term_start }
     }
@@ -79,6 +86,20 @@ impl Draft<'_> {
             time: self.time(around),
         }
     }
+}
+
+/// Each entry node's acks keep their order and their credit.
+fn joined(mut parts: Vec<(Caller, WriteAcks)>) -> Vec<(Caller, WriteAcks)> {
+    parts.sort_by_key(|(caller, _)| caller.node);
+    parts.dedup_by(|(caller, acks), (earlier_caller, earlier)| {
+        let are_alike = (*caller, acks.credit) == (*earlier_caller, earlier.credit);
+        let may_join = are_alike && caller.conn == ConnId::SEVERAL && acks.are_saved() && earlier.are_saved();
+        if may_join {
+            acks.for_each(|conn, ack| earlier.push(conn, ack.tag, ack.status));
+        }
+        may_join
+    });
+    parts
 }
 
 impl Appender {
@@ -133,4 +154,35 @@ impl Appender {
             acks: Vec::new(),
         }
     }
+}
+
+#[test]
+fn a_backlogs_acks_go_together_to_each_entry_node_and_keep_their_credit_and_order() {
+    use std::time::Duration;
+
+    use tidelog_protocol::wire::{AckStatus, Credit, Tag};
+    use tidelog_protocol::{BootId, NodeId, PartitionId};
+
+    let credit = |ms| Credit::after(Duration::from_millis(ms), Duration::from_millis(200));
+    let saved =
+        |at| AckStatus::Committed { first_seq: 0, next_seq: 1, first_offset: at, skipped: Vec::new() };
+    let parts = (0..).zip([(1, 7, 900), (2, 7, 900), (1, 9, 900), (1, 8, 0), (1, 7, 0)]).map(
+        |(offset, (node, conn, ms))| {
+            let mut acks = WriteAcks::with_capacity(PartitionId(1), 1);
+            acks.push(ConnId(conn), Tag(0, 0), saved(offset));
+            acks.credit = credit(ms);
+            (Caller { node: NodeId(node), boot: BootId(1), conn: ConnId::SEVERAL, relay: None }, acks)
+        },
+    );
+    let each = |(caller, acks): (Caller, WriteAcks)| {
+        (caller.node.0, acks.credit, Vec::from_iter(acks.iter().map(|(conn, ack)| (conn.0, ack.status))))
+    };
+    assert_eq!(
+        Vec::from_iter(joined(parts.collect()).into_iter().map(each)),
+        [
+            (1, credit(900), vec![(7, saved(0)), (9, saved(2))]),
+            (1, credit(0), vec![(8, saved(3)), (7, saved(4))]),
+            (2, credit(900), vec![(7, saved(1))]),
+        ]
+    );
 }

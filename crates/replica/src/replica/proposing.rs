@@ -245,6 +245,9 @@ impl Replica {
                 credits.get(place).inspect(|credit| draft.grant(earlier, **credit));
                 effects.extend(refusals.map(|acks| Effect::Answer(request.caller, acks.into())));
             }
+            if have_queued {
+                draft.join_acks();
+            }
             draft
         });
         if credits.iter().any(|it| it.is_cut()) {
