@@ -60,6 +60,7 @@ pub use lines::{LostLines, append_lost_lines};
 pub use log::{Absent, Log};
 pub use object::{Export, Layout, OldForm, Selection};
 pub use options::Options;
+pub use passing_on::PassingOn;
 pub use segment::{DraftFile, DraftWriter, Part, Progress, Repair, TableKind};
 pub use store::disguise::disguise_copy;
 pub use store::rescues::{Rescue, Rescued};

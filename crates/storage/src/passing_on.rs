@@ -1,8 +1,9 @@
-//! Giving a reader of history the blocks' frames as they are stored, if it reads the whole partition.
+//! Giving a reader that is behind the blocks' own bytes, so that the node encodes no record.
 //!
-//! The node then unpacks and encodes nothing, and the records cross the network packed.
+//! A reader of the whole partition gets frames as they are stored. A narrow one gets slices of rows while those are in memory, as if it had
+//! kept up. Readers fall behind when their machines are full, and must not then cost the node more.
 
-use tidelog_block::{Block, RememberedShapes, Slicer};
+use tidelog_block::{Block, Codec, RememberedShapes, Slicer};
 use tidelog_protocol::wire::Parcel;
 use tidelog_protocol::{HashRange, Offset};
 
@@ -11,24 +12,43 @@ use tidelog_protocol::{HashRange, Offset};
 pub struct PassingOn {
     /// What it may use up. It is zero for a reader that takes only pages.
     most_credit: usize,
+    is_narrow: bool,
     credit: usize,
     parts: Vec<u8>,
     shapes: RememberedShapes,
 }
 
 impl PassingOn {
-    pub fn up_to(most_credit: usize) -> Self {
+    /// One for a reader of all its partition's hashes.
+    pub fn of_frames(most_credit: usize) -> Self {
         Self { most_credit, ..Self::default() }
     }
 
-    pub fn credit(&self) -> usize {
+    /// One for a reader of some of them.
+    pub fn of_slices(most_credit: usize) -> Self {
+        Self { most_credit, is_narrow: true, ..Self::default() }
+    }
+
+    pub(crate) fn credit(&self) -> usize {
         self.credit
     }
 
     /// Says whether it has taken the block.
-    pub fn offer(&mut self, block: &Block<&[u8]>) -> bool {
-        let share =
-            Slicer::new(block).filter(|_| self.most_credit > 0).and_then(|it| it.share(HashRange::ALL).ok());
+    pub(crate) fn offer(&mut self, block: &Block<&[u8]>) -> bool {
+        !self.is_narrow && self.take(block, HashRange::ALL)
+    }
+
+    /// The same for a narrow reader's `hashes`. Such readers share the work on compressed frames, and pages of plain values can be
+    /// compressed, so only rows begin a parcel.
+    pub(crate) fn offer_slice(&mut self, block: &Block<&[u8]>, hashes: HashRange) -> bool {
+        let suits = |codec| codec == Codec::Rows || codec == Codec::Plain && self.credit > 0;
+        self.is_narrow
+            && block.header().is_some_and(|header| header.frames_of(hashes).all(|it| suits(it.codec)))
+            && self.take(block, hashes)
+    }
+
+    fn take(&mut self, block: &Block<&[u8]>, hashes: HashRange) -> bool {
+        let share = Slicer::new(block).filter(|_| self.most_credit > 0).and_then(|it| it.share(hashes).ok());
         let Some(share) = share.filter(|it| self.credit + it.credit() <= self.most_credit) else {
             return false;
         };
@@ -37,7 +57,7 @@ impl PassingOn {
         true
     }
 
-    pub fn finish(self, from: Offset, next: Offset) -> Parcel {
+    pub(crate) fn finish(self, from: Offset, next: Offset) -> Parcel {
         Parcel { from, next, credit: self.credit as u32, bytes: self.parts.into(), ..Parcel::default() }
     }
 }

@@ -138,6 +138,17 @@ impl Reading {
         is_taken
     }
 
+    /// Adds a narrow reader's slices of a block, and says whether it could.
+    fn slice(&mut self, block: &Block<&[u8]>) -> bool {
+        let is_taken = self.page.plain_bytes() == 0 && self.parcel.offer_slice(block, self.query.range);
+        if is_taken {
+            marks::reached("storage: a narrow reader was given slices of rows");
+            self.walked_bytes += bytes_to_walk(block, self.query.range);
+            (self.next, self.is_full) = (block.end_offset(), self.bytes() >= self.query.max_bytes);
+        }
+        is_taken
+    }
+
     /// Adds blocks that are in memory, unless that would decompress more than `most_bytes`. Says whether it has.
     pub fn add_on_the_loop<'a>(
         &mut self,
@@ -146,7 +157,7 @@ impl Reading {
     ) -> Result<bool, Malformed> {
         for bytes in blocks {
             let block = Block::parse(&bytes[..])?;
-            let is_taken = self.wanted_of(&block).is_none() || self.pass_on(&block);
+            let is_taken = self.wanted_of(&block).is_none() || self.slice(&block) || self.pass_on(&block);
             if self.is_over() {
                 break;
             } else if is_taken {

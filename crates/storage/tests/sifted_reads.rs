@@ -69,7 +69,13 @@ fn expect_all_that_pass(
     let (before, mut from, mut found) = (store.counters().scanned_bytes, 0, Vec::<Offset>::new());
     let most_credit = if range == HashRange::ALL { page_bytes } else { 0 };
     while from < BLOCKS * RECORDS_A_BLOCK {
-        store.read_or_pass_on(0, ID, (range, from), (page_bytes, most_credit), Some(sieve));
+        store.read_or_pass_on(
+            0,
+            ID,
+            (range, from),
+            (page_bytes, tidelog_storage::PassingOn::of_frames(most_credit)),
+            Some(sieve),
+        );
         let page = events(store).into_iter().find_map(|event| match event {
             Event::Read { result, .. } => result.ok(),
             Event::PassedOn(_, parcel) => open_parcel(&parcel, range, &mut Default::default()).ok(),

@@ -7,7 +7,7 @@ use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::Succession;
 use tidelog_protocol::{Anchor, HashRange, Instant, NodeId, Offset, Partition, PartitionId, Stream};
 use tidelog_replica::{Headway, Phase, Replica, Source, Supply};
-use tidelog_storage::Store;
+use tidelog_storage::{PassingOn, Store};
 use tidelog_tiering::Ask;
 
 use super::replicas::Replicas;
@@ -142,14 +142,15 @@ impl Source for Records<'_> {
             self.doomed_reads.insert(*self.last_ticket);
         }
         let is_whole = matches!(self.map.standing(id), Standing::Open(it) | Standing::Sealed(it) if range.covers(it.range));
-        let most_credit = if is_whole { most_credit } else { 0 };
+        let parcel =
+            if is_whole { PassingOn::of_frames(most_credit) } else { PassingOn::of_slices(most_credit) };
         let (Context { store, tiering, .. }, ticket) = (&mut *self.cx, *self.last_ticket);
         match needs_object.then(|| released::object(id, self.map, tiering)).flatten() {
             Some(object) if let Some(sieve) = sieve => {
                 tiering.ask(ticket, object, Ask::Sifted(range, from, max_bytes, sieve))
             }
             Some(object) => tiering.ask(ticket, object, Ask::Records(range, from, max_bytes)),
-            None => store.read_or_pass_on(ticket, id, (range, from), (max_bytes, most_credit), sieve),
+            None => store.read_or_pass_on(ticket, id, (range, from), (max_bytes, parcel), sieve),
         }
         ticket
     }

@@ -242,6 +242,30 @@ fn a_member_is_replaced_and_never_hears_of_it() {
     }
 }
 
+/// Their buffers hold a few blocks, so they run out of credit and are served from the log's memory.
+#[test]
+fn narrow_readers_that_are_behind_are_sent_slices_of_rows() {
+    let scenario = Scenario::of(3, 1).with_rows().with_nodes(|it| it.storage = Default::default());
+    scenario.reaches("storage: a narrow reader was given slices of rows").play(|s| {
+        let (left, right) = HashRange::ALL.split_at(tidelog_protocol::KeyHash(u64::MAX / 3)).unwrap();
+        let mut writes = Vec::new();
+        let mut save = |s: &mut Stage, count| {
+            let sent = Vec::from_iter((0..count).map(|van| (Van(van), s.send(Van(van)))));
+            sent.iter().for_each(|(_, write)| _ = s.saved(*write));
+            writes.extend(sent);
+        };
+        [30, 1, 12, 8, 1, 60, 6].into_iter().for_each(|count| save(s, count));
+        let readers = [left, right].map(|range| {
+            (range, s.read(ReaderOptions { range, buffer_bytes: 16 << 10, ..ReaderOptions::default() }))
+        });
+        [100, 1, 10].into_iter().for_each(|count| save(s, count));
+        for (range, reader) in readers {
+            let own = writes.iter().filter(|(van, _)| range.contains(van.hash()));
+            own.for_each(|(_, write)| s.delivered(reader, *write));
+        }
+    });
+}
+
 /// Each first gets the blocks of a sealed file and of an open log, and then fresh ones.
 #[test]
 fn wide_and_narrow_readers_print_their_own_rows() {

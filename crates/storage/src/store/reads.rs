@@ -112,7 +112,7 @@ impl Store {
         self.begin_reading(ticket, partition, reading);
     }
 
-    /// The same, but packed blocks that fit `most_credit` come in an [`Event::PassedOn`], whole, whatever their hashes.
+    /// The same, but the blocks that `parcel` takes come in an [`Event::PassedOn`], which may have other hashes too.
     /// So does a page that has rows.
     /// Records that do not pass a `sieve` may be left out.
     pub fn read_or_pass_on(
@@ -120,13 +120,13 @@ impl Store {
         ticket: u64,
         partition: PartitionId,
         (range, from): (HashRange, Offset),
-        (max_bytes, most_credit): (usize, usize),
+        (max_bytes, parcel): (usize, PassingOn),
         sieve: Option<Sieve>,
     ) {
         let query = Query { range, from, max_bytes };
         let mut reading = Reading::new(partition, query, self.shelf.runs.clone());
         let is_of_few = sieve.is_some_and(|it| it.key.is_some() || it.header.is_some());
-        (reading.sieve, reading.parcel) = (sieve, PassingOn::up_to(if is_of_few { 0 } else { most_credit }));
+        (reading.sieve, reading.parcel) = (sieve, if is_of_few { PassingOn::default() } else { parcel });
         reading.keeps_rows = true;
         self.begin_reading(ticket, partition, reading);
     }
