@@ -68,6 +68,7 @@ pub(crate) fn start(
 
 fn start_threads(count: usize) -> Result<Handle> {
     let mut builder = Builder::new_multi_thread();
+    builder.on_thread_park(crate::workers::prepare);
     let runtime =
         builder.worker_threads(count.min(MAX_THREADS)).thread_name(THREAD_NAME).enable_all().build()?;
     // Dropping it would wait for any name look-up that a request has begun.

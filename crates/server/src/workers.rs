@@ -25,9 +25,14 @@ const WAITING_PERCENTS: [u32; 2] = [4, 8];
 
 static PREPARE: OnceLock<fn()> = OnceLock::new();
 
-/// Has the loop's thread and each worker call `prepare` as they start. They last as long as the node does.
+/// Has the loop's thread, each worker and the ports' threads call `prepare`, once or more. They last as long as the node does.
 pub fn prepare_busy_threads_with(prepare: fn()) {
     PREPARE.get_or_init(|| prepare);
+}
+
+/// Call this on a busy thread. A runtime does as it parks one, since its threads for blocking calls start too, and do not last.
+pub(crate) fn prepare() {
+    PREPARE.get().into_iter().for_each(|prepare| prepare());
 }
 
 pub(crate) struct Workers {
@@ -53,7 +58,6 @@ impl Workers {
     /// Call this on the loop's thread. It leaves one core to the loop.
     pub fn start() -> io::Result<Self> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let prepare = || PREPARE.get().into_iter().for_each(|prepare| prepare());
         prepare();
         for _ in 0..(cores - 1).min(MAX_WORKERS) {
             let queue = Queue::of_this_thread();

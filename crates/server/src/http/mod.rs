@@ -94,6 +94,7 @@ pub(crate) fn start(
 
     let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime.on_thread_park(crate::workers::prepare);
     let runtime = runtime.worker_threads(threads).thread_name(THREAD_NAME).enable_all().build()?;
     let socket = runtime.block_on(async { TcpListener::from_std(socket) })?;
     runtime.spawn(Listener { socket, places, identity, trail, node, routes, overflow_routes }.run());
