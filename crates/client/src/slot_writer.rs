@@ -109,6 +109,10 @@ impl SlotWriter {
         sequence: Option<Sequence>,
         timeout: Duration,
     ) -> Appending {
+        // Callers have many threads, where the writer and the leader each have one.
+        if sequence.is_some() {
+            batch.take_prints();
+        }
         let (sender, receiver) = oneshot::channel();
         self.driver.with_turn_if(|Dispatcher(it), now| {
             let target = (topic.id, it.partition_of(topic.id, batch.slot));

@@ -77,7 +77,8 @@ impl Cutters {
 fn with_prints(batch: &Batch<'_>) -> BatchNumbering {
     match batch.slot() {
         Some(SlotHeader { owner, task: SlotTask::Append(append) })
-            if Sequence::of(batch.producer, append.producer_epoch, batch.first_seq).is_issued() =>
+            if append.prints.is_none()
+                && Sequence::of(batch.producer, append.producer_epoch, batch.first_seq).is_issued() =>
         {
             let prints = Some(Prints::of(batch.packed_records(), append.caution));
             SlotHeader { owner, task: SlotTask::Append(SlotAppend { prints, ..append }) }.into()

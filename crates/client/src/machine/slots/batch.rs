@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_protocol::frame::MAX_REQUEST_BYTES;
-use tidelog_protocol::wire::{Caution, SlotCall};
-use tidelog_protocol::{Instant, KeyHash, PartitionId, Record, Records, Slots};
+use tidelog_protocol::wire::{Caution, Prints, SlotCall};
+use tidelog_protocol::{Instant, KeyHash, PackedRecords, PartitionId, Record, Records, Slots};
 
 /// With whatever else is in its frame, a batch must stay under a node's limit.
 const MAX_BATCH_BYTES: usize = MAX_REQUEST_BYTES - (512 << 10);
@@ -34,6 +34,8 @@ pub struct SlotBatch {
     pub keeper: Option<(u64, u64)>,
     /// The client that a batch without a sequence came from. Soon after that client has gone, the batch can no longer be stored.
     pub sender: Option<Arc<dyn BatchSender>>,
+    /// Without them, its writer or its leader works them out.
+    pub(super) prints: Option<Prints>,
     /// When it was given to its writer.
     pub(crate) queued_at: Instant,
     pub(crate) encoded: Vec<u8>,
@@ -148,6 +150,7 @@ impl SlotBatch {
             call: None,
             home: PartitionId(0),
             caution: Caution::default(),
+            prints: None,
             queued_at: Instant(0),
             encoded: Vec::new(),
         })
@@ -221,6 +224,11 @@ impl SlotBatch {
     /// That epoch, if it has been said.
     pub fn claimed_in(&self) -> Option<u64> {
         self.claimed_in
+    }
+
+    /// Works out what its slot will know its retries by. It must have all its records, and its caution.
+    pub(crate) fn take_prints(&mut self) {
+        self.prints = Some(Prints::of(PackedRecords::new(&self.encoded, &[]), self.caution));
     }
 
     /// What a claim of these keys sends. It counts as having no records.

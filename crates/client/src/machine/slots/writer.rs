@@ -558,7 +558,7 @@ impl<T> SlotWriter<T> {
                         has_unclaimed_keys: pending.has_unclaimed_keys,
                         claimed_in: pending.claimed_in,
                         lease: pending.lease,
-                        prints: None,
+                        prints: pending.prints,
                     }),
                 });
                 let batch = Batch { tag, producer, first_seq, unsettled, numbering, records, ..empty };

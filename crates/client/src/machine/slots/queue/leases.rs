@@ -62,6 +62,7 @@ impl<T> Pending<T> {
             joined: Vec::new(),
             sender: last.sender,
             count: std::mem::replace(&mut self.count, last.records_before) - last.records_before,
+            prints: None,
             records: self.records.split_off(last.bytes_before),
             deadline: last.deadline,
             keepers: keeper.into_iter().collect(),

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_protocol::timing::{ACK_TIMEOUT, RECENT};
-use tidelog_protocol::wire::{Caution, LeaderTime, REMEMBERED_BATCHES, Sequence, SlotCall};
+use tidelog_protocol::wire::{Caution, LeaderTime, Prints, REMEMBERED_BATCHES, Sequence, SlotCall};
 use tidelog_protocol::{FastMap, Instant, KeyHash, PartitionId, Random, StreamId, marks};
 
 use self::aborts::PassedAborts;
@@ -51,6 +51,8 @@ pub(super) struct Pending<T> {
     /// A claim has none.
     pub count: u32,
     pub records: Vec<u8>,
+    /// Only a batch that came with its sequence has any, and that is never joined or parted.
+    pub prints: Option<Prints>,
     pub has_unclaimed_keys: bool,
     pub claimed_in: Option<u64>,
     pub call: Option<SlotCall>,
@@ -233,6 +235,7 @@ impl<T> Queue<T> {
             sequence,
             count,
             records,
+            prints: batch.prints.filter(|_| given.is_some()),
             has_unclaimed_keys,
             claimed_in: batch.claimed_in,
             call: batch.call,
