@@ -124,8 +124,7 @@ async fn append(
         return Err(Error::new(ResponseError::InvalidRecord, why));
     }
     let producer = theirs.sequence.map(|it| it.producer);
-    ours.reserve(theirs.least_bytes());
-    let copied = theirs.for_each(|record| copy(record, topic, &mut ours));
+    let copied = theirs.for_each_into(&mut ours, |record, ours| copy(record, topic, ours));
     let on_refused = || producer.into_iter().for_each(|it| session.final_refusals.on_refused(it));
     copied.inspect_err(|_| on_refused())?;
     let has_strays = !ours.strays().is_empty();

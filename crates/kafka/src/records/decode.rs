@@ -1,8 +1,10 @@
 //! Reading the batch that a producer has sent.
 
+use std::borrow::Cow;
+
 use bytes::Buf;
 use kafka_protocol::ResponseError::{self, CorruptMessage, InvalidRecord};
-use tidelog_client::Sequence;
+use tidelog_client::{Sequence, SlotBatch};
 use tidelog_protocol::codec::take_varint;
 use tidelog_protocol::{HeaderBuf, KeyHash, Record, Timestamp};
 
@@ -96,11 +98,6 @@ impl<'a> Batch<'a> {
         Self { bounds, ..self }
     }
 
-    /// About what its records take in tidelog's form, unless they are compressed. It does not rest on the client's count.
-    pub fn least_bytes(&self) -> usize {
-        self.records.len() + self.records.len() / 8 + 32
-    }
-
     /// By its header alone.
     pub fn lacks_a_producer_id(bytes: &[u8]) -> bool {
         bytes.get(PRODUCER_AT).is_some_and(|it| it.cast_signed() < 0)
@@ -115,13 +112,35 @@ impl<'a> Batch<'a> {
     /// Its records have no hashes yet.
     pub fn for_each<E: From<ResponseError>>(
         &self,
+        take: impl FnMut(Record<'_>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.walk(&self.decompressed()?, take)
+    }
+
+    /// The same, for a caller that copies them to `ours`. That is first given room for them all, whatever the client's count.
+    pub fn for_each_into<E: From<ResponseError>>(
+        &self,
+        ours: &mut SlotBatch,
+        mut take: impl FnMut(Record<'_>, &mut SlotBatch) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let records = self.decompressed()?;
+        ours.reserve(records.len() + records.len() / 8 + 32);
+        self.walk(&records, |record| take(record, ours))
+    }
+
+    fn decompressed(&self) -> Result<Cow<'a, [u8]>, ResponseError> {
+        if self.sent_bytes > self.bounds.bytes {
+            return Err(ResponseError::MessageTooLarge);
+        }
+        decompress(self.codec, self.records)
+    }
+
+    fn walk<E: From<ResponseError>>(
+        &self,
+        records: &[u8],
         mut take: impl FnMut(Record<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
-        if self.sent_bytes > self.bounds.bytes {
-            return Err(ResponseError::MessageTooLarge.into());
-        }
-        let records = decompress(self.codec, self.records)?;
-        let (mut rest, mut headers) = (&*records, HeaderBuf::default());
+        let (mut rest, mut headers) = (records, HeaderBuf::default());
         for _ in 0..self.count {
             let record = field(&mut rest).flatten().and_then(|bytes| self.record(bytes, &mut headers));
             let (record, timestamp) = record.ok_or(InvalidRecord)?;
@@ -137,6 +156,7 @@ impl<'a> Batch<'a> {
         if rest.is_empty() { Ok(()) } else { Err(InvalidRecord.into()) }
     }
 
+    #[inline]
     fn record<'r>(&self, mut bytes: &'r [u8], headers: &'r mut HeaderBuf) -> Option<(Record<'r>, i64)> {
         let _attributes = bytes.split_off_first()?;
         let (timestamp, _offset_delta) =
@@ -158,6 +178,7 @@ impl<'a> Batch<'a> {
 }
 
 /// The inner `None` is Kafka's null.
+#[inline]
 pub(super) fn field<'a>(bytes: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
     match usize::try_from(varint(bytes)?) {
         Ok(length) => bytes.split_off(..length).map(Some),
@@ -165,6 +186,7 @@ pub(super) fn field<'a>(bytes: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
     }
 }
 
+#[inline]
 fn varint(bytes: &mut &[u8]) -> Option<i64> {
     take_varint(bytes).ok().map(|zigzag| (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
 }

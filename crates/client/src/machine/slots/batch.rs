@@ -163,6 +163,7 @@ impl SlotBatch {
 
     /// Adds a record's key, value, headers, time and null flags. It goes to this slot wherever its key belongs.
     /// Its `key_seq` and any predecessor are kept too, and one that has those must [belong here](Self::is_home_of).
+    #[inline]
     pub fn push(&mut self, record: Record<'_>) -> Result<(), TooLarge> {
         let Record { key, value, key_seq, numbering, null_key, null_value, created_at, headers, .. } = record;
         // On its way to a leader, a null value that is not empty would be taken for a row.
@@ -190,7 +191,7 @@ impl SlotBatch {
 
     /// Its records so far.
     pub fn records(&self) -> impl Iterator<Item = Record<'_>> {
-        Records(&self.encoded).flatten().map(|(record, _)| record)
+        Records(&self.encoded).sound().map(|(record, _)| record)
     }
 
     /// Its keys that belong in other slots by the topic's partitioner, by the hashes that they have there. A native

@@ -126,8 +126,9 @@ pub(crate) async fn append_and_keep(
     let (mut kept, refusal) = {
         let mut keeper = lock(&connection.plain.keeper);
         let mut kept = keeper.begin(slot_id);
-        theirs
-            .for_each(|it| if keeper.is_new(&mut kept, &it) { copy(it, topic, &mut ours) } else { Ok(()) })?;
+        theirs.for_each_into(&mut ours, |it, ours| {
+            if keeper.is_new(&mut kept, &it) { copy(it, topic, ours) } else { Ok(()) }
+        })?;
         keeper.on_seen(&kept);
         let refusal =
             if has_room { keeper.refusal_of(&kept) } else { Some(ResponseError::NotEnoughReplicas) };
