@@ -51,60 +51,123 @@ pub(crate) enum Gap {
 /// As many of a read's records as fit, and the slot offset that they take a consumer to. If all fit, that is the place that the
 /// read has `reached`. Their slot offsets must rise. They are one batch, unless their times or offsets are far apart.
 pub(crate) fn encode<'a>(
-    (records, reached): (impl Iterator<Item = SavedRecord<'a>>, Option<u64>),
+    (mut records, reached): (impl Iterator<Item = SavedRecord<'a>>, Option<u64>),
     capacity: usize,
-    Form { epoch, has_key_seq_header, gap }: Form,
+    form: Form,
     limit: Limit,
 ) -> (Vec<u8>, Option<u64>) {
-    let slot_offset =
-        |saved: &SavedRecord<'_>| saved.record.slot_offset.expect("a topic's records are stamped");
-    let (mut records, mut batches, mut next) = (records.peekable(), Vec::new(), None);
-    for _ in 0..MAX_BATCHES {
-        let Some(first) = records.peek() else { break };
-        let base_offset = slot_offset(first);
-        let (base_timestamp, start) = (timestamp(first), batches.len());
-        let (mut count, mut last_delta, mut max_timestamp) = (0, 0, base_timestamp);
-        batches.reserve((HEADER_BYTES + capacity).min(limit.bytes).saturating_sub(start));
-        batches.resize(start + HEADER_BYTES, 0);
-        while let Some(saved) = records.peek() {
-            let Ok(offset_delta) = i32::try_from(slot_offset(saved) - base_offset) else { break };
-            let deltas = (timestamp(saved) - base_timestamp, offset_delta.into());
-            let key_seq = saved.record.key_seq.filter(|_| {
-                has_key_seq_header && saved.record.headers.iter().all(|it| it.name != KEY_SEQ_HEADER)
-            });
-            let mut length = Length(0);
-            write((&saved.record, key_seq), deltas, &mut length);
-            let mut end = Length(batches.len() + length.0);
-            end.number(length.0 as i64);
-            let fits = end.0 <= limit.bytes || limit.is_first && next.is_none();
-            if !fits || deltas.0.unsigned_abs() > MAX_DISTANCE_MS {
-                break;
-            }
-            batches.number(length.0 as i64);
-            write((&saved.record, key_seq), deltas, &mut batches);
-            (count, max_timestamp) = (count + 1, max_timestamp.max(timestamp(saved)));
-            (last_delta, next) = (offset_delta, Some(slot_offset(saved) + 1));
-            records.next();
-        }
-        if count == 0 {
-            batches.truncate(start);
-            break;
-        }
-        finish(
-            &mut batches[start..],
-            (base_offset, last_delta, count),
-            (base_timestamp, max_timestamp),
-            epoch,
-        );
-    }
-    if let Some(end) = reached.filter(|_| reached > next && records.peek().is_none())
-        && let Some(batch) = gap.batch_before(end, epoch)
-        && (batches.len() + batch.len() <= limit.bytes || limit.is_first && next.is_none())
+    let mut encoder =
+        Encoder { form, limit, capacity, bytes: Vec::new(), batches: 0, open: None, next: None };
+    // Driven from inside, the walk and the writing are one loop, which moves no record about.
+    let have_all_fit = records.all(|saved| encoder.add(&saved));
+    encoder.close();
+    let Encoder { mut bytes, mut next, .. } = encoder;
+    if let Some(end) = reached.filter(|_| reached > next && have_all_fit)
+        && let Some(batch) = form.gap.batch_before(end, form.epoch)
+        && (bytes.len() + batch.len() <= limit.bytes || limit.is_first && next.is_none())
     {
-        batches.extend(batch);
+        bytes.extend(batch);
         next = reached;
     }
-    (batches, next)
+    (bytes, next)
+}
+
+struct Encoder {
+    form: Form,
+    limit: Limit,
+    capacity: usize,
+    bytes: Vec<u8>,
+    /// How many have been begun.
+    batches: usize,
+    open: Option<OpenBatch>,
+    /// The slot offset after its last record.
+    next: Option<u64>,
+}
+
+/// A batch whose header has yet to be filled in.
+struct OpenBatch {
+    start: usize,
+    base_offset: u64,
+    base_timestamp: i64,
+    max_timestamp: i64,
+    last_delta: i32,
+    count: i32,
+}
+
+impl OpenBatch {
+    fn reaches(&self, offset: u64, timestamp: i64) -> bool {
+        i32::try_from(offset - self.base_offset).is_ok()
+            && timestamp.abs_diff(self.base_timestamp) <= MAX_DISTANCE_MS
+    }
+}
+
+impl Encoder {
+    /// Says whether the record fits.
+    #[inline(always)]
+    fn add(&mut self, saved @ SavedRecord { record, .. }: &SavedRecord<'_>) -> bool {
+        let (offset, timestamp) =
+            (record.slot_offset.expect("a topic's records are stamped"), timestamp(saved));
+        if !self.open.as_ref().is_some_and(|it| it.reaches(offset, timestamp)) {
+            self.begin(offset, timestamp);
+        }
+        let Some(open) = &mut self.open else { return false };
+        let offset_delta = (offset - open.base_offset) as i32;
+        let deltas = (timestamp - open.base_timestamp, offset_delta.into());
+        let mut buffer = [0; _];
+        let key_seq = record.key_seq.filter(|_| {
+            self.form.has_key_seq_header && record.headers.iter().all(|it| it.name != KEY_SEQ_HEADER)
+        });
+        let key_seq = key_seq.map(|it| digits(it, &mut buffer));
+        let mut length = Length(0);
+        write((record, key_seq), deltas, &mut length);
+        let mut end = Length(self.bytes.len() + length.0);
+        end.number(length.0 as i64);
+        if end.0 > self.limit.bytes && !(self.limit.is_first && self.next.is_none()) {
+            return false;
+        }
+        self.bytes.number(length.0 as i64);
+        write((record, key_seq), deltas, &mut self.bytes);
+        (open.count, open.max_timestamp) = (open.count + 1, open.max_timestamp.max(timestamp));
+        (open.last_delta, self.next) = (offset_delta, Some(offset + 1));
+        true
+    }
+
+    /// Ends any open batch, and opens another if it may.
+    #[cold]
+    fn begin(&mut self, base_offset: u64, base_timestamp: i64) {
+        self.close();
+        if self.batches < MAX_BATCHES {
+            let (start, max_timestamp) = (self.bytes.len(), base_timestamp);
+            self.bytes.reserve((HEADER_BYTES + self.capacity).min(self.limit.bytes).saturating_sub(start));
+            self.bytes.resize(start + HEADER_BYTES, 0);
+            self.open = Some(OpenBatch {
+                start,
+                base_offset,
+                base_timestamp,
+                max_timestamp,
+                last_delta: 0,
+                count: 0,
+            });
+            self.batches += 1;
+        }
+    }
+
+    fn close(&mut self) {
+        let Some(OpenBatch { start, base_offset, base_timestamp, max_timestamp, last_delta, count }) =
+            self.open.take()
+        else {
+            return;
+        };
+        match count {
+            0 => self.bytes.truncate(start),
+            _ => finish(
+                &mut self.bytes[start..],
+                (base_offset, last_delta, count),
+                (base_timestamp, max_timestamp),
+                self.form.epoch,
+            ),
+        }
+    }
 }
 
 impl Gap {
@@ -176,8 +239,10 @@ fn timestamp(saved: &SavedRecord<'_>) -> i64 {
     saved.record.created_at.unwrap_or(saved.saved_at).0.try_into().unwrap_or(i64::MAX)
 }
 
+/// Any `key_seq` is in digits.
+#[inline(always)]
 fn write(
-    (record, key_seq): (&Record<'_>, Option<u64>),
+    (record, key_seq): (&Record<'_>, Option<&[u8]>),
     (timestamp_delta, offset_delta): (i64, i64),
     out: &mut impl Output,
 ) {
@@ -193,7 +258,7 @@ fn write(
     }
     if let Some(key_seq) = key_seq {
         out.field(Some(KEY_SEQ_HEADER));
-        out.field(Some(digits(key_seq, &mut [0; _])));
+        out.field(Some(key_seq));
     }
 }
 

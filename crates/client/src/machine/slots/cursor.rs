@@ -203,6 +203,7 @@ impl Cursor {
     }
 
     /// Takes the slot's next record, and says by how many bytes it has grown.
+    #[inline]
     pub fn push(&mut self, saved: &SavedRecord<'_>) -> usize {
         self.nothing_below = self.nothing_below.max(saved.offset + 1);
         let Some(slot_offset) = saved.record.slot_offset.filter(|it| *it >= self.offsets.end) else {

@@ -425,13 +425,14 @@ impl SlotReader {
         bytes += self.overtaking.deal(&mut self.cursors, room_bytes, &self.ends, &mut self.endpoints);
         while bytes < max_bytes {
             let Some(records) = self.walk.poll() else { return true };
-            for saved in records.iter() {
+            // Driven from inside, the walk moves no record about.
+            records.iter().for_each(|saved| {
                 if let Some(cursor) = self.cursors.get_mut(&self.slots.of_hash(saved.record.hash)) {
                     let added = cursor.push(&saved);
                     self.overtaking.on_dealt(added);
                     bytes += added;
                 }
-            }
+            });
         }
         false
     }

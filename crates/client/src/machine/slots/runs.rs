@@ -31,6 +31,7 @@ impl Runs {
     }
 
     /// Adds the next record, and says by how many bytes they have grown.
+    #[inline]
     pub fn push(&mut self, saved: &SavedRecord<'_>) -> usize {
         let is_full = self.open.as_ref().is_some_and(|(_, page, _)| page.bytes() >= RUN_BYTES);
         if is_full {
