@@ -4,7 +4,7 @@ use tidelog_protocol::Now;
 use tidelog_protocol::wire::{End, NodeFrame, Response};
 
 use super::{Lead, Replica};
-use crate::{Effect, Phase, Question, Task};
+use crate::{Effect, PartitionRequest, Phase, Question, Task};
 
 /// A leader whose followers are in reach but do not answer keeps its place, and confirms nothing.
 const MAX_CONFIRMING: usize = 16 << 10;
@@ -93,6 +93,20 @@ impl Replica {
     /// A frozen parent cannot know whether the merged child is already taking writes.
     fn may_tell_end(&self) -> bool {
         self.state.phase == Phase::Open
+    }
+
+    /// Gives the request back if it must queue. A question is owed only what had been committed when it was asked, so it passes
+    /// the writes that wait. Such questions have half of the room, or a flood of them would keep those writes out.
+    pub(super) fn confirm_at_once(&mut self, request: PartitionRequest) -> Option<PartitionRequest> {
+        let may_pass = request.only_reads() && self.may_tell_end();
+        let is_ready = |lead: &&mut Lead| {
+            may_pass
+                && self.group.leading_term() == Some(lead.term)
+                && lead.confirming.len() < MAX_CONFIRMING / 2
+        };
+        let Some(lead) = self.lead.as_mut().filter(is_ready) else { return Some(request) };
+        lead.confirming.push_back((self.group.confirm_leadership(), request));
+        None
     }
 
     pub(super) fn begin_confirming(&mut self) {

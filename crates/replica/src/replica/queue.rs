@@ -1,5 +1,7 @@
 //! The queue in which requests wait through an election, a reshard or a busy spell, and when they are turned away.
 //!
+//! A question that only reads joins it only if its leader cannot begin to confirm it at once.
+//!
 //! Requests are taken as they came while the partition keeps up. Once it is short of room they form a *backlog*, which is a
 //! fair queue of callers. A caller is one connection to one entry node, and its own batches keep their order. No other order is
 //! promised. While there is a backlog every request joins it, and `waiting` holds only those of the entry that is being made.
@@ -56,7 +58,8 @@ impl FairBacklog {
 
 impl Replica {
     /// Queues a request for the next [`advance`](Self::advance). Follow it with [`shed`](Self::shed).
-    pub fn submit(&mut self, now: Instant, mut request: PartitionRequest) {
+    pub fn submit(&mut self, now: Instant, request: PartitionRequest) {
+        let Some(mut request) = self.confirm_at_once(request) else { return };
         if !self.backlog.is_empty() {
             self.waiting_bytes += self.backlog.push(now, request);
             return;

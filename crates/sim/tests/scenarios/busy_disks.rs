@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidelog_node::Purpose;
+use tidelog_protocol::wire::Request;
 use tidelog_protocol::{Autoscale, PartitionId};
 use tidelog_sim::{Conduct, Producer, Sending, WriteId};
 
@@ -111,6 +112,28 @@ fn a_node_dies_while_disks_with_slow_syncs_are_flooded() {
         let flood = Flood::start(s, 4, 48);
         s.slow_all_disks(ms(300));
         a_node_dies_in_a_flood(s, flood, 50);
+    });
+}
+
+/// Each fetch of a Kafka consumer waits for such a question. Behind the writes that are gathering, it took two syncs.
+#[test]
+fn a_question_about_the_end_passes_the_writes_that_wait() {
+    const SYNC: Duration = ms(100);
+    at_full_size(3, 1).play(|s| {
+        let mut flood = Flood::start(s, 4, 2);
+        s.slow_all_disks(SYNC);
+        flood.go_on(s, secs(2));
+        let mut waits = Vec::from_iter((0..60).map(|_| {
+            let (call, asked_at) = (s.call(Request::End(P1)), s.now());
+            while s.reply(call).is_none() && s.now() - asked_at < secs(5) {
+                flood.go_on(s, STEP);
+            }
+            s.now() - asked_at
+        }));
+        waits.sort_unstable();
+        let median = waits[waits.len() / 2];
+        s.expect(Promise::Overload, median < 2 * SYNC - STEP, format_args!("half of them wait {median:?}"));
+        s.slow_all_disks(ms(1));
     });
 }
 
