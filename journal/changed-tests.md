@@ -1012,3 +1012,13 @@ These verdicts are model-labelled too, by a reader who did not make the changes.
 | `test_comparison.py` | It takes the nodes' ids from `DescribeCluster`, with fenced ones | As strict. Ids were always left out of the comparison |
 | `a_backup_that_is_taken_node_by_node_keeps_…` | Only the van that skips a number is expected to wait | As strict. The other must now be stored at once |
 | `a_cut_off_node_serves_deleted_values` | It judges its readers whether or not the tombstone has gone | Its set-up waited for the tombstone to go, which the fix now prevents, so it gave no verdict. No second reader has checked this row |
+
+## What a cut may have kept
+
+Three tests of restores had been loosened, since a cut may or may not have their last records. These verdicts are model-labelled, by a reader who had not loosened them.
+
+| test | it allowed | now |
+|---|---|---|
+| `a_replaced_cluster_sends_its_clients_to_the_restored_one_until_it_is_reopened`, `a_restore_keeps_checkpoints_and_groups_and_fences_the_old_cluster` | Any of the last records, even twice or with holes | Exactly those before the losses that the restore lists |
+| `test_history_outlives_an_outage_of_the_store_and_then_every_node` | The last record anywhere, any number of times | Once and in its place, or not at all |
+| the simulator's `check_key_seqs` | Any jump within 255 readings of a loss | Any jump across the loss itself. After it, only a silent sender's, once a reading beyond the gap is 30 s old |

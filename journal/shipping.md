@@ -49,7 +49,13 @@ At the peak, 256 logs gain a piece each second for ten minutes. That is 150,000 
 
 Blanking a deleted stream's pieces in place would pass every shared tail through one node, and a late write could bring them back. A tail for each stream would cost a thousand streams 2,400 PUTs a second.
 Instead the *other* logs in those tails are shipped again from their starts, two tails at a time, while cuts go on. The same step frees tails that a quiet log pins, once they are four times what is needed, so it adds at most a third to the traffic.
-Retention does not start that step, since a stream that expires all the time would have its neighbours shipped again all the time. It needs a bound on how often.
+Retention and compaction start that step too, but a stream that expires all the time must not have its neighbours shipped again all the time.
+
+| a tail must go once | |
+|---|---|
+| it is old, and has any piece that is no longer needed | No new state but a time. But every long-lived log would be shipped again four times an hour, though nothing had expired |
+| a timer of the leader's says so | Each election would begin the wait anew |
+| **it is 15 minutes old, and a partition that had a piece in it is gone or compacted** | Chosen. Each tail and folio lists those partitions. A log with the default roll age of ten minutes is never shipped again |
 
 ## A tail that is slower than a cut
 
@@ -78,3 +84,42 @@ A log may go on past the instant. It is cut before the first marker that the cut
 An earlier cut stands in for one with missing tails only if it keeps all that the later one would without its logs. Otherwise skipping would lose archived records, or bring back a revoked credential.
 
 The search found that a restored cluster swept an upload which was under way at the last cut, once the restore had kept that partition's start. Salvaged starts had the same hole, but were rare. Such an upload now stays.
+
+## A second reading
+
+| found | done |
+|---|---|
+| A replay held each log whole: 350 MB at the real peak, twice over while it was decoded | It fetches a window of 16 MiB at a time |
+| If the chosen earlier cut had no logs, no node published a list. So the claim took the newest, without any of its logs | Such a replay publishes an empty list |
+| With one damaged tail, the claim fell back to any earlier cut that an abandoned try had replayed, and dropped all that was later | It passes over a replayed cut only if that lacks tails |
+| A replay of a later catalogue than the store's newest could pass for a whole cut | It cannot. This has no test |
+| A restore's own claim was not a whole cut, so a quick second restore tore every topic | It is one: no log has a record yet, and its map remembers what is torn |
+| Heirs started only on the five first voters, whatever their zones | The claim puts all the named nodes in the roster, and spreads heirs by zone, machine and count |
+
+An object's making needs its log's ending and tables first, and pulls its entries from a blocking iterator.
+
+| option for the second pass | |
+|---|---|
+| fetch the log twice | Twice the GETs, and an upload that awaits its own source, in every bucket |
+| **set it down on the node's disk** | Chosen. That disk is empty, and nothing is synced |
+
+The bound on memory is by construction: six chunks for each of up to eight logs, within the cache's share. It has not been measured with logs of ten minutes.
+
+## Measuring
+
+`scripts/lose-region` runs nine nodes in three zones, with `--ship-every 1s`, SeaweedFS, and `day-readings` with `key_seq`. The machine was a quiet one of 32 cores, and the build 982e30ce without link-time optimisation.
+`cost` plays 20 s of the peak on 250 partitions, in three new clusters in turn. In the third the store is frozen after 10 s.
+
+| run | none: readings a CPU-second, and p99 in ms | live | frozen |
+|---|---|---|---|
+| 1 | 38,311, 41.5 | 36,411, 42.8 | 38,181, 39.4 |
+| 2 | 38,114, 40.2 | 38,329, 47.4 | 39,370, 38.7 |
+| 3 | 38,175, 41.7 | 36,066, 46.6 | 36,701, 45.1 |
+
+So shipping takes 0 to 6% of the nodes' CPU, and a dead store moves no p99. A live one adds 1 to 7 ms.
+
+`lose` kills every node at the peak. Its three runs there were ended after 190 s, and it printed only at its end, so **the loss and the time to serve again have not been measured at the full rate.**
+It now prints those before it reads the old folders. Either that step or the restore's many small GETs may have been slow.
+At a twentieth of the rate, on three cores of a busy machine, one run to SeaweedFS lost 0.6 s and served again after 30 s. One to a folder, killed after 14 s, lost 1.1 s and took 1.8 s. Each resend was stored once in both.
+
+Kafka Streams with `exactly_once_v2` was killed with its cluster after 6,000 readings, once. After the restore all 20,000 were sent again, and a new instance counted 200 for each of 100 vans.

@@ -1,4 +1,4 @@
-"""What scripts/lose-region runs. It prints a line of JSON, and fails if a reading is missing or doubled."""
+"""What scripts/lose-region runs. It prints lines of JSON, and fails if a reading is missing or doubled."""
 
 import argparse
 import json
@@ -152,23 +152,27 @@ def lose(folder: Path, store: Store, scale: float) -> Json:
         new.produce("vans", "".join(map(reading, range(len(saved_at) + 1))))
         assert sorted(new.numbers()) == list(range(len(saved_at) + 1)), "a resend is missing or doubled"
 
+        figures = {
+            "is_whole_cut": said["restored"]["is_whole_cut"],
+            "lost_s": round(killed_at - min(lost_at, default=killed_at), 2),
+            "oldest_cut_s": max(ages) / 1000,
+            "restored_s": round(restored_s, 1),
+            "serves_s": round(serves_s, 1),
+            "memory_mb": memory_mb,
+        }
+        # What follows reads all the old folders, and takes longer than the restore.
+        print(json.dumps(figures), flush=True)
+        began = time.time()
         salvage = [PROGRAM, "salvage", *old.dirs, "--after", store.url, "--stream", fleet]
         lines = subprocess.check_output(salvage, env=new.variables, text=True)
+        salvage_s = time.time() - began
         for _ in range(2):
             new.produce(fleet, lines)
         since = datetime.fromtimestamp(killed_at, UTC).isoformat(timespec="milliseconds")
         later = new.run("consume", fleet, "--from", since, "--until-end", "--json")
         resent = len(lines.splitlines())
         assert sum(it.get("key_seq") is not None for it in later) == resent, "a resend is missing or doubled"
-    return {
-        "is_whole_cut": said["restored"]["is_whole_cut"],
-        "lost_s": round(killed_at - min(lost_at, default=killed_at), 2),
-        "oldest_cut_s": max(ages) / 1000,
-        "restored_s": round(restored_s, 1),
-        "serves_s": round(serves_s, 1),
-        "memory_mb": memory_mb,
-        "fleets_lost_readings": resent,
-    }
+    return {"salvage_s": round(salvage_s, 1), "fleets_lost_readings": resent}
 
 
 def cost(folder: Path, store: Store, scale: float, how: str) -> Json:

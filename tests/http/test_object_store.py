@@ -92,9 +92,9 @@ def test_history_outlives_an_outage_of_the_store_and_then_every_node(s3, tmp_pat
 
     with cluster(tmp_path / "new", s3, "--restore", url) as nodes:
         nodes.produce("s", [("van-1", "after the restore")])
-        # A cut may have had the last.
-        kept = [it for it in read(nodes) if it != ("van-1", "never archived")]
-        assert kept == [*large, *small, ("van-1", "after the restore")]
+        # A cut may have had the last, and then it is in its place, once.
+        lasts = [[], [("van-1", "never archived")]]
+        assert read(nodes) in [[*large, *small, *last, ("van-1", "after the restore")] for last in lasts]
 
         kinesis = nodes.kinesis()
         second = kinesis.list_shards(StreamName="s")["Shards"][1]

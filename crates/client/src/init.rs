@@ -65,14 +65,7 @@ impl Admin {
                     "{url} has nothing to restore: these nodes claimed it when it was empty"
                 ))
             };
-            nodes
-                .replay_cut(StorePlan {
-                    url: url.into(),
-                    bootstrap: bootstrap.clone(),
-                    claim: false,
-                    restore,
-                })
-                .await?;
+            nodes.replay_cut(nodes.store_plan(url, &bootstrap, restore)).await?;
             Some(nodes.claim(url, &bootstrap, restore).await?.ok_or_else(is_empty)?)
         } else if bootstrap.restore_from.as_deref() == Some(url) {
             nodes.prepare(url, &bootstrap, restore, nodes.0.first().map(|node| (node, false))).await?
@@ -134,6 +127,13 @@ impl Nodes {
 
     fn plan(&self) -> Result<Bootstrap, Refusal> {
         bootstrap_for(&self.0.iter().map(|(_, identity)| identity.clone()).collect::<Vec<_>>())
+    }
+
+    /// One that only tries the store.
+    fn store_plan(&self, url: &str, bootstrap: &Bootstrap, restore: Option<RestoreOptions>) -> StorePlan {
+        let nodes =
+            self.0.iter().filter(|_| restore.is_some()).map(|(_, identity)| identity.into()).collect();
+        StorePlan { url: url.into(), bootstrap: bootstrap.clone(), claim: false, restore, nodes }
     }
 
     fn are_all_in_a_cluster(&self) -> bool {
@@ -210,7 +210,7 @@ impl Nodes {
     ) -> Result<Option<Restored>, Error> {
         let mut restored = None;
         for ((node, identity), claim) in nodes.into_iter().collect::<Vec<_>>() {
-            let plan = StorePlan { url: url.into(), bootstrap: bootstrap.clone(), claim, restore };
+            let plan = StorePlan { claim, ..self.store_plan(url, bootstrap, restore) };
             restored = match node.call(Request::PrepareStore(plan)).await {
                 Ok(Response::PrepareStore(restored)) => restored,
                 Ok(_) => return Err(Error::Protocol),

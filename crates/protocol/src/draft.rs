@@ -11,7 +11,7 @@ pub struct Draft(pub u16);
 
 impl Draft {
     /// Raise it with each change to a format of that version, on disk, in the store or on the wire. At the release it stays as it is.
-    pub const OF_THIS_BUILD: Self = Self(2);
+    pub const OF_THIS_BUILD: Self = Self(3);
 
     /// Whether this build can use what is of this draft.
     pub fn check(self) -> Result<(), OtherDraft> {

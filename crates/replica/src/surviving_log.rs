@@ -24,12 +24,15 @@ impl SurvivingLog {
         Self { state, position }
     }
 
-    /// Replays a log's entries from its first on.
-    pub fn of_entries(spec: &Spec, entries: &[Entry]) -> Self {
-        let mut state = State::new(spec);
-        entries.iter().filter_map(owners_entry).for_each(|entry| state.take_in(entry));
-        let last = entries.last().map(|entry| LogPosition { term: entry.term, index: entry.index });
-        Self { state, position: last.unwrap_or_default() }
+    /// One that has had no entry yet.
+    pub fn empty(spec: &Spec) -> Self {
+        Self { state: State::new(spec), position: LogPosition::default() }
+    }
+
+    /// Replays the log's next entry.
+    pub fn take_in(&mut self, entry: &Entry) {
+        owners_entry(entry).into_iter().for_each(|entry| self.state.take_in(entry));
+        self.position = LogPosition { term: entry.term, index: entry.index };
     }
 
     /// Reads what the last batches held, of producers that it has known only since before version 3.

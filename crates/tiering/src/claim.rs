@@ -9,7 +9,7 @@ use std::path::Path;
 
 use futures_util::future::join_all;
 use tidelog_control::{COORDINATOR_SHARDS, Folder, Map, Source};
-use tidelog_protocol::wire::{AfterGaps, Bootstrap, RestoreAs, RestoreOptions, Restored, StorePlan};
+use tidelog_protocol::wire::{AfterGaps, Bootstrap, NewNode, RestoreAs, RestoreOptions, Restored, StorePlan};
 use tidelog_protocol::{ClusterId, CredentialId, NodeId, Timestamp, marks};
 
 use crate::bucket::retried;
@@ -30,7 +30,7 @@ const STREAMS_NAMED: usize = 16;
 /// `racer` must differ from one call to the next. A cluster that is `running`, with that map, may begin again in an emptied store.
 pub(crate) async fn prepare(
     bucket: &dyn Bucket,
-    StorePlan { url, bootstrap, claim, restore: chosen }: &StorePlan,
+    StorePlan { url, bootstrap, claim, restore: chosen, nodes }: &StorePlan,
     racer: (NodeId, Timestamp),
     running: Option<&Map>,
     (options, find_undecided): (&Options, FindUndecided),
@@ -69,7 +69,7 @@ pub(crate) async fn prepare(
             }
             Some((number, old)) if let Some(chosen) = chosen => {
                 let (draft, ended_at, had_a_choice) =
-                    restore(bucket, old, bootstrap, racer.1, chosen, &mut lost).await?;
+                    restore(bucket, (number, old), (bootstrap, nodes), racer.1, chosen, &mut lost).await?;
                 (horizons, has_chosen) = (ended_at, had_a_choice);
                 (number, draft)
             }
@@ -126,8 +126,8 @@ async fn newest_of(bucket: &dyn Bucket, cluster: ClusterId) -> Result<Catalogue,
 
 async fn restore(
     bucket: &dyn Bucket,
-    old: Catalogue,
-    bootstrap: &Bootstrap,
+    (number, old): (u64, Catalogue),
+    cluster @ (bootstrap, _): (&Bootstrap, &[NewNode]),
     now: Timestamp,
     chosen @ RestoreOptions { purpose, after_gaps }: RestoreOptions,
     (lost, undecided): &mut (LostObjects, Undecided),
@@ -141,7 +141,7 @@ async fn restore(
     }
     // This one clock dates the seals, and a slow one would make them look old.
     let now = now.max(old.written_at);
-    let (old, is_whole) = cuts::replayed(bucket, old, &mut lists).await?;
+    let (old, is_whole) = cuts::replayed(bucket, (number, old), &mut lists).await?;
     let mut map = salvage::newest_map(old.map()?, &lists);
     if purpose == RestoreAs::Drill && is_the_real_store(&map, bootstrap) {
         return Err(Error::Failed(
@@ -172,7 +172,7 @@ async fn restore(
         (0, false) => Source::Store,
         _ => Source::Folders,
     };
-    let (map, mut losses) = map.restored(bootstrap, (commits, &folders, source), now, chosen);
+    let (map, mut losses) = map.restored(cluster, (commits, &folders, source), now, chosen);
     let in_lost_objects = lost.find(bucket, &map).await?;
     let is_whole_cut = map.is_restored_from_a_whole_cut() && in_lost_objects.is_empty();
     losses.extend(in_lost_objects);
@@ -187,7 +187,9 @@ async fn restore(
         losses,
         is_whole_cut,
     };
-    let claim = Catalogue::new(bootstrap.cluster, now, &map, shards);
+    let mut claim = Catalogue::new(bootstrap.cluster, now, &map, shards);
+    // It is a whole cut of the new cluster, whose logs have no records yet. Its map remembers what this restore has torn.
+    claim.manifest.is_flushed = true;
     Ok((Catalogue { restored: Some(restored), ..claim }, horizons(&map), has_a_choice))
 }
 
@@ -227,7 +229,7 @@ fn refuse_to_choose(
 ) -> Result<(), Error> {
     let restored = |after_gaps| {
         let chosen = RestoreOptions { purpose: RestoreAs::Real, after_gaps };
-        map.clone().restored(bootstrap, (Default::default(), folders, Source::Store), now, chosen).0
+        map.clone().restored((bootstrap, &[]), (Default::default(), folders, Source::Store), now, chosen).0
     };
     let at_stake = restored(AfterGaps::Keep).records_beyond(&restored(AfterGaps::Drop));
     let named =

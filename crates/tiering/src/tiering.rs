@@ -221,9 +221,12 @@ impl Tiering {
         wish @ (_, CutShare { nonce, .. }): (StorePlan, CutShare),
         draw: u64,
         replay_log: ReplayLog,
+        spools: tidelog_storage::Spools,
     ) -> Result<CutProgress, Refusal> {
         self.replay.take_if(|it| it.nonce != nonce);
-        let begin = |jobs: &mut _| Replay::begin(wish, (draw, self.options, replay_log), jobs);
+        let begin = |jobs: &mut _| {
+            Replay::begin(wish, replay::Means { draw, options: self.options, replay_log, spools }, jobs)
+        };
         let replay =
             self.replay.get_or_insert_with(|| self.jobs.lend(move |it| Outcome::Replayed(nonce, it), begin));
         replay.progress().map_err(|error| Refusal::Invalid(error.to_string()))

@@ -107,7 +107,7 @@ mod tests {
     fn a_copy_of_a_restored_cluster_does_not_follow_from_its_later_catalogue() {
         let old = stamped(stamped(founded(&bootstrap(1, Version::SAFEGUARDS), 1), 1000, 1), 1001, 2);
         let (claim, _) = old.restored(
-            &bootstrap(2, Version::SAFEGUARDS),
+            (&bootstrap(2, Version::SAFEGUARDS), &[]),
             Default::default(),
             Timestamp(0),
             tidelog_protocol::wire::RestoreAs::Real.into(),

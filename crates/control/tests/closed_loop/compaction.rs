@@ -368,7 +368,7 @@ fn a_restore_has_a_choice_if_an_archived_partition_follows_one_that_is_to_be_upl
     let bootstrap = cluster.map.bootstrap().unwrap().clone();
     let restored = |after_gaps| {
         let chosen = RestoreOptions { purpose: RestoreAs::Real, after_gaps };
-        cluster.map.clone().restored(&bootstrap, Default::default(), cluster.now.wall, chosen).0
+        cluster.map.clone().restored((&bootstrap, &[]), Default::default(), cluster.now.wall, chosen).0
     };
     assert_eq!(restored(AfterGaps::Keep).records_beyond(&restored(AfterGaps::Drop))[STREAM], end - first_end);
 }

@@ -59,8 +59,8 @@ impl Clients {
                 cx.reply(call, Err(Refusal::Invalid("this node is in a cluster already".into())))
             }
             Request::ReplayCut(plan, share) => {
-                let progress =
-                    cx.tiering.replay_cut((plan, share), rand::Rng::random(&mut cx.random), replay_log);
+                let draw = rand::Rng::random(&mut cx.random);
+                let progress = cx.tiering.replay_cut((plan, share), draw, replay_log, cx.store.spools());
                 cx.reply(call, progress.map(Response::ReplayCut))
             }
             _ if cx.peers.transport().bootstrap.is_none() => cx.reply(call, Err(Refusal::NoCluster)),

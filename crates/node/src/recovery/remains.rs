@@ -3,8 +3,8 @@
 use tidelog_control::{Map, Remains, Salvaged, Standing};
 use tidelog_protocol::{Partition, PartitionId};
 use tidelog_replica::{Spec, SurvivingLog};
-use tidelog_storage::{Entry, Export};
-use tidelog_tiering::Catalogue;
+use tidelog_storage::{Entries, Entry, Export};
+use tidelog_tiering::{Catalogue, LogReplay};
 
 use super::cut_bounds::CutBounds;
 
@@ -29,32 +29,50 @@ pub(crate) fn outline(id: PartitionId, map: &Map) -> Option<(Partition, Spec)> {
     ))
 }
 
-/// What a restore keeps of a shipped log, whose entries are all committed, and the object for that. This blocks.
-pub(crate) fn replay_log(
-    (cut, map): (&Catalogue, &Map),
-    (id, mut entries): (PartitionId, Vec<Entry>),
-    chunk_bytes: usize,
-) -> Option<(Salvaged, Option<Export>)> {
-    let ((partition, spec), bounds) = (outline(id, map)?, CutBounds::of(cut, map));
-    let is_beyond = |entry: &Entry| {
-        bounds.excludes(id, entry) || partition.ending.is_some_and(|it| entry.index > it.position.index)
-    };
-    entries.truncate(entries.iter().position(is_beyond).unwrap_or(entries.len()));
-    let log = SurvivingLog::of_entries(&spec, &entries);
-    let remains = remains_of(id, &log);
-    let salvaged = Salvaged {
-        remains,
-        committed: remains.ending,
-        stopped_for: log.stopped_for(),
-        parents_endings: log.parents_endings().to_vec(),
-        is_intact: false,
-        object: None,
-        accepted: None,
-    };
-    let export = remains.start.map(|start| {
-        let entries = Box::new(std::iter::once(Ok(entries)));
-        Export::of_entries(&Partition { start, ..partition }, remains.ending, entries, chunk_bytes)
-            .with_keys(log.into_tables())
-    });
-    Some((salvaged, export))
+/// A shipped log, whose entries are all committed, as far as it has been replayed.
+struct ShippedLog<'a> {
+    partition: Partition,
+    bounds: CutBounds<'a>,
+    log: SurvivingLog,
+}
+
+/// Begins to replay a log of this cut, whose map that is.
+pub(crate) fn replay_log<'a>(
+    cut: &Catalogue,
+    map: &'a Map,
+    id: PartitionId,
+) -> Option<Box<dyn LogReplay + 'a>> {
+    let (partition, spec) = outline(id, map)?;
+    Some(Box::new(ShippedLog { partition, bounds: CutBounds::of(cut, map), log: SurvivingLog::empty(&spec) }))
+}
+
+impl LogReplay for ShippedLog<'_> {
+    fn take_in(&mut self, entry: &Entry) -> bool {
+        let Self { partition: Partition { id, ending, .. }, bounds, log } = self;
+        let is_kept =
+            !bounds.excludes(*id, entry) && ending.is_none_or(|it| entry.index <= it.position.index);
+        if is_kept {
+            log.take_in(entry);
+        }
+        is_kept
+    }
+
+    fn finish(self: Box<Self>, kept: Entries, chunk_bytes: usize) -> (Salvaged, Option<Export>) {
+        let Self { partition, log, .. } = *self;
+        let remains = remains_of(partition.id, &log);
+        let salvaged = Salvaged {
+            remains,
+            committed: remains.ending,
+            stopped_for: log.stopped_for(),
+            parents_endings: log.parents_endings().to_vec(),
+            is_intact: false,
+            object: None,
+            accepted: None,
+        };
+        let export = remains.start.map(|start| {
+            Export::of_entries(&Partition { start, ..partition }, remains.ending, kept, chunk_bytes)
+                .with_keys(log.into_tables())
+        });
+        (salvaged, export)
+    }
 }

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Bootstrap, Nonce};
-use crate::{ClusterId, HashRange, Numbered, Offset, Timestamp};
+use super::{Bootstrap, Identity, Nonce};
+use crate::{ClusterId, HashRange, Member, Numbered, Offset, Timestamp};
 
 /// Asks a node whether a cluster could use an object store. Only nodes have the store's credentials.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +16,23 @@ pub struct StorePlan {
     pub claim: bool,
     /// What the operator has chosen, if the cluster is to be restored from that store.
     pub restore: Option<RestoreOptions>,
+    /// The nodes that a restore spreads its first partitions over. The cluster's first voters need not be named.
+    pub nodes: Vec<NewNode>,
+}
+
+/// An empty node that is to be in a restored cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewNode {
+    /// Its incarnation and address.
+    pub member: Member,
+    /// Its zone, which is empty if it was given none.
+    pub zone: String,
+}
+
+impl From<&Identity> for NewNode {
+    fn from(it: &Identity) -> Self {
+        Self { member: it.member.clone(), zone: it.zone.clone() }
+    }
 }
 
 /// One new node's part in making objects of a cut's logs, which a restore then finds.

@@ -1,7 +1,9 @@
 //! P7: a reading that carries its van's own number is delivered once, however often it is sent, and otherwise kept.
 
 use tidelog_client::Reason;
-use tidelog_protocol::{Instant, PartitionId, Predecessor, READINGS_AFTER_A_LOSS, StreamId};
+use tidelog_protocol::{
+    Instant, KEY_SEQ_WAIT_AFTER_A_LOSS, PartitionId, Predecessor, READINGS_AFTER_A_LOSS, StreamId,
+};
 
 use super::{Checked, Checker};
 use crate::{Answer, Reading, Write, require};
@@ -16,17 +18,26 @@ impl Checker {
             let numbered = Vec::from_iter(numbered);
             for (at, [(earlier, first, old), (later, second, new)]) in numbered.array_windows().enumerate() {
                 let stored_by = new.saved_in().map_or(Instant::NEVER, |_| new.answered_at);
-                // A key may go on past a partition that may have lost some of its records, until it has had many readings since.
-                let long_ago =
-                    at.checked_sub(READINGS_AFTER_A_LOSS.into()).map(|at| numbered[at].0.partition);
-                let may_jump = match new.reading.key_seq_after {
-                    Some(Predecessor::Number(predecessor)) => predecessor <= *first,
-                    Some(Predecessor::None) => true,
-                    None => stream.is_some_and(|it| self.has_a_wait(it)),
-                } || self
-                    .lineage
-                    .may_have_lost(van.hash(), long_ago.unwrap_or(PartitionId(0))..later.partition);
-                let follows = if is_whole && !may_jump { *second == first + 1 } else { second > first };
+                let may_have_lost_since = |id| self.lineage.may_have_lost(van.hash(), id..later.partition);
+                // Until a key has had many readings since a loss, a silent sender that has waited may go past those that it lacks.
+                let has_waited_out_a_loss = || {
+                    let long_ago =
+                        at.checked_sub(READINGS_AFTER_A_LOSS.into()).map(|at| numbered[at].0.partition);
+                    let is_early =
+                        |it: &&Write| it.reading.van == van && it.reading.key_seq > Some(first + 1);
+                    let mut early = self.history.writes().iter().filter(is_early);
+                    may_have_lost_since(long_ago.unwrap_or(PartitionId(0)))
+                        && early.any(|it| it.sent_at + KEY_SEQ_WAIT_AFTER_A_LOSS <= stored_by)
+                };
+                let may_jump = || {
+                    may_have_lost_since(earlier.partition)
+                        || match new.reading.key_seq_after {
+                            Some(Predecessor::Number(predecessor)) => predecessor <= *first,
+                            Some(Predecessor::None) => true,
+                            None => stream.is_some_and(|it| self.has_a_wait(it)) || has_waited_out_a_loss(),
+                        }
+                };
+                let follows = second > first && (*second == first + 1 || !is_whole || may_jump());
                 require!(
                     Resent,
                     follows || self.clocks.may_have_forgotten(old.sent_at, stored_by),

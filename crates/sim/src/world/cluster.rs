@@ -31,23 +31,23 @@ impl World {
         for _ in 0..nodes {
             self.add_node(bootstrap_nodes)?;
         }
-        let mut identities = Vec::new();
-        for node in 0..bootstrap_nodes {
+        let (mut identities, is_restore) = (Vec::new(), self.predecessor.is_some());
+        for node in 0..if is_restore { nodes } else { bootstrap_nodes } {
             self.connect_operator(Some(node));
             let Ok(Response::Identify(identity)) = self.ask(Request::Identify)? else {
                 broken!(Sanity, "n{node} does not say who it is");
             };
             identities.push(identity);
         }
-        let mut bootstrap = bootstrap_for(&identities).expect("none of them is in a cluster");
-        let is_restore = self.predecessor.is_some();
+        let mut bootstrap =
+            bootstrap_for(&identities[..bootstrap_nodes]).expect("none of them is in a cluster");
         bootstrap.restore_from = is_restore.then(|| URL.into());
         if is_restore && self.replays_the_cut {
             self.replay_cut(&bootstrap, nodes)?;
             self.connect_operator(Some(bootstrap_nodes - 1));
         }
         if self.setup.store.is_some() {
-            self.claim_store(&bootstrap)?;
+            self.claim_store(&bootstrap, &identities)?;
         }
         for node in 0..bootstrap_nodes {
             self.connect_operator(Some(node));

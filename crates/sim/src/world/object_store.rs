@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidelog_control::{Map, Standing};
 use tidelog_node::Node;
 use tidelog_protocol::wire::{
-    AfterGaps, Bootstrap, Refusal, Request, Response, RestoreAs, RestoreOptions, StorePlan,
+    AfterGaps, Bootstrap, Identity, Refusal, Request, Response, RestoreAs, RestoreOptions, StorePlan,
 };
 use tidelog_protocol::{Instant, PartitionId};
 use tidelog_tiering::{Catalogue, Done, Name};
@@ -119,7 +119,7 @@ impl World {
 
     /// Has the operator claim the store again, as after it has been emptied.
     pub fn claim_store_again(&mut self) -> Checked {
-        self.claim_store(&self.map().bootstrap().expect("there is a cluster").clone())
+        self.claim_store(&self.map().bootstrap().expect("there is a cluster").clone(), &[])
     }
 
     /// The names of the objects in one of the store's folders.
@@ -185,10 +185,12 @@ impl World {
     }
 
     /// Has the node that the operator is connected to claim the store.
-    pub(super) fn claim_store(&mut self, bootstrap: &Bootstrap) -> Checked {
+    pub(super) fn claim_store(&mut self, bootstrap: &Bootstrap, nodes: &[Identity]) -> Checked {
         for _ in 0..CLAIM_TRIES {
             let restore = Some(RestoreOptions { purpose: RestoreAs::Real, after_gaps: self.after_gaps });
-            let plan = StorePlan { url: URL.into(), bootstrap: bootstrap.clone(), claim: true, restore };
+            let nodes = nodes.iter().map(Into::into).collect();
+            let plan =
+                StorePlan { url: URL.into(), bootstrap: bootstrap.clone(), claim: true, restore, nodes };
             match self.ask(Request::PrepareStore(plan))? {
                 Ok(Response::PrepareStore(restored)) => {
                     return restored.map_or(Ok(()), |restored| self.on_restored(restored));

@@ -138,7 +138,13 @@ impl World {
     /// Has each of the first `nodes` replay its share of a cut, as `tidelog init --restore` does.
     pub(super) fn replay_cut(&mut self, bootstrap: &Bootstrap, nodes: usize) -> Checked {
         let restore = Some(RestoreOptions { purpose: RestoreAs::Real, after_gaps: self.after_gaps });
-        let plan = StorePlan { url: URL.into(), bootstrap: bootstrap.clone(), claim: false, restore };
+        let plan = StorePlan {
+            url: URL.into(),
+            bootstrap: bootstrap.clone(),
+            claim: false,
+            restore,
+            nodes: Vec::new(),
+        };
         'tries: for _ in 0..CLAIM_TRIES {
             let mut share =
                 CutShare { nonce: Nonce(self.random.random()), index: 0, of: nodes as u32, catalogue: None };
@@ -218,6 +224,7 @@ impl World {
             bootstrap,
             claim: true,
             restore: None,
+            nodes: Vec::new(),
         }))?;
         require!(Saved, answer.is_err(), "a second cluster has claimed the store");
         second.change(AdminChange::UseStore(URL.into()));

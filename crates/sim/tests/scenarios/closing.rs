@@ -156,7 +156,7 @@ fn claim(s: &mut Stage, cluster: ClusterId, url: Option<&str>, purpose: RestoreA
     let url = url.or(s.map().store_url()).unwrap().to_owned();
     let ours = s.map().bootstrap().unwrap().clone();
     let bootstrap = Bootstrap { cluster, restore_from: Some(url.clone()), ..ours };
-    let plan = StorePlan { url, bootstrap, claim: true, restore: Some(purpose.into()) };
+    let plan = StorePlan { url, bootstrap, claim: true, restore: Some(purpose.into()), nodes: Vec::new() };
     s.ask(Request::PrepareStore(plan)).unwrap().is_ok()
 }
 

@@ -1,8 +1,11 @@
 //! Restores from cuts. The review of each checks that it has every record, and every commit, from before the cut's instant.
 
+use std::collections::BTreeSet;
+
 use tidelog_protocol::wire::{self, AdminChange};
 use tidelog_protocol::{PartitionId, StreamSettings};
 use tidelog_sim::{Service, Transacting};
+use tidelog_storage::{Disk, FileName, MemoryDisk};
 
 use crate::heirs::{expect_outcome, numbered};
 use crate::script::*;
@@ -269,5 +272,127 @@ fn an_upload_that_no_cut_names_outlasts_a_restore_that_has_only_its_start() {
             s.objects_in("data/").contains(&upload),
             "the last copy of a record is deleted",
         );
+    });
+}
+
+#[test]
+fn a_restore_that_is_repeated_before_any_cut_tears_no_topic() {
+    shipping(3, 1).losing_records().play(|s| {
+        begin_transactions(s);
+        until_cut(s);
+        lose_the_region(s);
+        restore(s, true);
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.assume(s.newest_catalogue().unwrap().map().unwrap().index() == 0);
+        restore(s, true);
+        s.expect(Promise::Saved, s.map().torn_topics().next().is_none(), "a topic is torn");
+    });
+}
+
+#[test]
+fn a_topic_that_a_restore_has_torn_stays_torn_if_that_is_repeated() {
+    shipping(3, 1).losing_records().play(|s| {
+        begin_transactions(s);
+        until_cut(s);
+        lose_the_region(s);
+        s.restore_beside_with(3, World::do_without_tails);
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.restore_beside(3);
+        s.expect(Promise::Saved, s.map().torn_topics().next().is_some(), "no topic is torn");
+    });
+}
+
+#[test]
+fn a_restored_clusters_partitions_start_on_all_its_nodes_and_in_all_zones() {
+    shipping(3, 9).in_zones(3).losing_records().play(|s| {
+        s.save_everywhere();
+        until_cut(s);
+        lose_the_region(s);
+        s.restore_beside(9);
+        let map = s.map().clone();
+        let heirs = Vec::from_iter(map.open_partitions(map.stream_named(STREAM).unwrap().id));
+        let loads = Vec::from_iter(map.nodes().map(|node| {
+            heirs.iter().filter(|it| map.is_heir(it) && it.replicas.contains(&node.member.id)).count()
+        }));
+        s.expect(Promise::Recovery, loads.iter().all(|it| (2..=4).contains(it)), format_args!("{loads:?}"));
+        for heir in heirs {
+            let zones = BTreeSet::from_iter(heir.replicas.iter().map(|id| &map.node(*id).unwrap().zone));
+            s.expect(Promise::Recovery, zones.len() == 3, format_args!("p{} is in {zones:?}", heir.id));
+        }
+        s.review_restore(|_| true);
+    });
+}
+
+#[test]
+fn a_restore_skips_to_a_cut_that_has_no_logs() {
+    shipping(3, 1).losing_records().reaches("a restore skipped a cut whose tails were missing").play(|s| {
+        s.wait(secs(3));
+        s.save(Van(1));
+        s.until("it is shipped", |it| !named_tails(it).is_empty());
+        lose_the_region(s);
+        s.allow_damage();
+        named_tails(s).iter().for_each(|name| drop(s.replace_object(name, None)));
+        restore(s, true);
+    });
+}
+
+/// The first try gets as far as its replay, and the old cluster goes on.
+#[test]
+fn a_damaged_tail_does_not_send_a_restore_back_to_the_cut_of_an_abandoned_try() {
+    let scenario = shipping(3, 1).with_nodes(|it| it.control.ship_every = secs(1));
+    scenario.losing_records().play(|s| {
+        let save_and_ship = |s: &mut Stage| {
+            let shipped = named_tails(s).len();
+            s.save(Van(1));
+            s.until("it is shipped", |it| named_tails(it).len() > shipped);
+        };
+        save_and_ship(s);
+        let before = s.copy_store();
+        s.nodes().for_each(|node| s.pause(Host::Node(node)));
+        s.restore_beside(3);
+        s.return_to_the_original();
+        for name in s.copy_store().into_keys().chain(before.keys().cloned()) {
+            if !name.starts_with("salvage/") && !name.starts_with("data/") {
+                s.replace_object(&name, before.get(&name).map(|it| it.to_vec()));
+            }
+        }
+        s.nodes().for_each(|node| s.resume(Host::Node(node)));
+        (0..2).for_each(|_| save_and_ship(s));
+        lose_the_region(s);
+        let name = named_tails(s).pop().unwrap();
+        let bytes = s.replace_object(&name, None);
+        s.replace_object(&name, Some(vec![7; bytes.len()]));
+        s.restore_beside(3);
+        let from = s.restored().unwrap().losses[0].from;
+        s.expect(Promise::Saved, from == 2, format_args!("it has lost all from {from}"));
+    });
+}
+
+/// Its logs are of rows, and many times what the new nodes may hold. The objects that they make are in columns.
+#[test]
+fn a_restore_replays_large_logs_of_rows_a_window_at_a_time_and_leaves_no_spool() {
+    let scenario = shipping(3, 2)
+        .with_rows()
+        .with_nodes(|it| (it.tiering.chunk_bytes, it.control.ship_every) = (2000, secs(1)));
+    scenario.losing_records().play(|s| {
+        for _ in 0..60 {
+            (0..100).for_each(|van| _ = s.send(Van(van % 16)));
+            s.wait(ms(50));
+        }
+        s.save_everywhere();
+        until_cut(s);
+        lose_the_region(s);
+        let largest = named_tails(s).iter().map(|name| s.copy_store()[name].len()).max();
+        s.expect(
+            Promise::Scenario,
+            largest > Some(16 << 10),
+            format_args!("the largest tail has {largest:?}"),
+        );
+        restore(s, true);
+        let has_a_spool =
+            |disk: MemoryDisk| disk.list().unwrap().iter().any(|it| matches!(it, FileName::Compacting(_)));
+        let is_left = s.nodes().any(|node| has_a_spool(s.back_up(node)));
+        s.expect(Promise::Recovery, !is_left, "a spool is left");
+        s.review_restore(|_| true);
     });
 }

@@ -23,6 +23,7 @@ fn prepare(s: &mut Stage, bootstrap: Bootstrap) -> Option<Response> {
         bootstrap,
         claim: true,
         restore: Some(RestoreAs::Real.into()),
+        nodes: Vec::new(),
     }))
     .unwrap()
     .ok()
@@ -208,8 +209,12 @@ fn a_restore_puts_no_two_replicas_on_one_machine() {
         let voters =
             machines.map(|(address, id)| Member { id: NodeId(id), address: address.into() }).collect();
         let bootstrap = Bootstrap { voters, ..s.map().bootstrap().unwrap().clone() };
-        let (map, _) =
-            s.map().clone().restored(&bootstrap, Default::default(), Timestamp(0), RestoreAs::Real.into());
+        let (map, _) = s.map().clone().restored(
+            (&bootstrap, &[]),
+            Default::default(),
+            Timestamp(0),
+            RestoreAs::Real.into(),
+        );
         for heir in map.open_partitions(map.stream_named(STREAM).unwrap().id) {
             let machines = BTreeSet::from_iter(heir.replicas.iter().map(|it| it.0.div_ceil(2)));
             s.expect(

@@ -1,6 +1,6 @@
 //! Cuts that have the logs of unarchived partitions. The simulator checks the rules of every cut, so these only stage the races.
 
-use tidelog_control::COORDINATOR_SHARDS;
+use tidelog_control::{COORDINATOR_SHARDS, Standing};
 use tidelog_node::Gist;
 use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, Request, Response};
 use tidelog_protocol::{PartitionId, StreamSettings, wire};
@@ -342,6 +342,38 @@ fn a_deleted_streams_records_leave_the_tails_that_it_shared() {
                 "the others are gone too",
             );
         });
+}
+
+#[test]
+fn expired_records_leave_the_tails_that_they_shared_with_a_partition_that_stays_open() {
+    let scenario = shipping(1, 1)
+        .bootstrapped_by(1)
+        .with_stream(|it| (it.replicas, it.roll_age) = (1, Some(secs(86_400))));
+    scenario.on_busy_nodes().reaches("a log was repacked").play(|s| {
+        let mut settings = StreamSettings { replicas: 1, ..StreamSettings::default() };
+        settings.retention.age = Some(secs(5));
+        s.create_stream("brief", 1, settings).unwrap();
+        let brief = s.map().last_partition();
+        let producer = s.add_gateway(&["brief"], Default::default(), None)[0];
+        for van in 0..20 {
+            s.write(producer, Van(van), None);
+            (0..8).for_each(|_| _ = s.send(Van(van)));
+            s.wait(ms(100));
+        }
+        until_cut(s);
+        let blocks = s.shipped_blocks(brief);
+        let is_in_a_tail = |it: &World| blocks.iter().any(|block| tails_have(it, block));
+        s.change(AdminChange::Reshard("brief".into(), wire::Reshard::Roll(brief)));
+        s.until("it expires", |it| it.map().standing(brief) == Standing::Gone);
+        s.wait(secs(30));
+        s.expect(Promise::Scenario, is_in_a_tail(s), "a young log has been shipped again");
+        s.skew_clock(Host::Node(0), 15 * 60_000);
+        s.wait(secs(30));
+        s.expect(Promise::Recovery, !is_in_a_tail(s), "a tail still has its records");
+        let are_kept =
+            newest(s).is_whole() && newest(s).manifest.end(P1).is_some() && s.shipped_blocks(P1).len() >= 20;
+        s.expect(Promise::Saved, are_kept, "the others are gone too");
+    });
 }
 
 #[test]

@@ -14,7 +14,7 @@ use super::{Event, Pending, Store};
 use crate::error::{ReadError, if_intact};
 use crate::query::{Query, Reading};
 use crate::segment::{self, DraftFile, Footer, SegmentFile, TableKind};
-use crate::{Export, FileName, Lane, Unavailable, WriteError};
+use crate::{Export, FileName, Lane, Spools, Unavailable, WriteError};
 
 /// A read that was planned by the old footer may fail for this long after an install, and that is no damage.
 const TICKS_OF_OLD_READS: u32 = 2;
@@ -68,6 +68,11 @@ impl Store {
     pub fn begin_draft(&mut self) -> DraftFile {
         self.drafts.last_number += 1;
         DraftFile::new(self.shared.disk.clone(), self.drafts.last_number)
+    }
+
+    /// What makes spools on its disk.
+    pub fn spools(&self) -> Spools {
+        Spools(self.shared.disk.clone())
     }
 
     /// Deletes what was written of a draft. No job may be writing to it still.

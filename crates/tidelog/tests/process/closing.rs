@@ -49,7 +49,9 @@ fn a_replaced_cluster_sends_its_clients_to_the_restored_one_until_it_is_reopened
     let reader = old.tidelog(&format!("consume s --json {both}")).spawn();
     while reader.next_json()["value"] != "11" {}
 
-    new.up_with(&["--restore".into(), format!("file://{}", store.display())]).unwrap();
+    let saved_last = old.places_of(10..12);
+    let flags = ["--json".into(), "--restore".into(), format!("file://{}", store.display())];
+    let said: serde_json::Value = serde_json::from_str(&new.up_with(&flags).unwrap()).unwrap();
     until_closed(&old);
     input.write_all(numbered(20).as_bytes()).unwrap();
     assert_eq!(producer.next_json()["outcome"], "saved");
@@ -57,9 +59,9 @@ fn a_replaced_cluster_sends_its_clients_to_the_restored_one_until_it_is_reopened
     for number in 21..29 {
         old.tidelog(&format!("produce s {both}")).input(numbered(number)).succeeds();
     }
-    // A cut may have had the old cluster's last two.
-    let numbers = new.read_numbers(None).0.into_iter().filter(|it| !(10..12).contains(it));
-    assert_eq!(Vec::from_iter(numbers), Vec::from_iter((0..10).chain(20..29)));
+    // A cut may have had the old cluster's last two, and the restore has said whether it had.
+    let in_the_cut = crate::object_store::kept_by(&said["restored"], &saved_last);
+    assert_eq!(new.read_numbers(None).0, Vec::from_iter((0..10).chain(in_the_cut).chain(20..29)));
     let id = |cluster: &TestCluster, flags: &str| {
         cluster.tidelog(&format!("status --json {flags}")).json()["id"].clone()
     };

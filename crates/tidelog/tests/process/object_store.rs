@@ -1,10 +1,12 @@
 //! History in a store that is a folder. `tests/http/test_object_store.py` has a real S3 server.
 
 use std::fs;
+use std::ops::Range;
 use std::path::PathBuf;
 
 use serde_json::{Value, json};
 use tidelog_local::Signal;
+use tidelog_protocol::{HashFunction, KeyHash};
 
 use crate::support::{Load, Run, Running, TestCluster, eventually, tidelog};
 
@@ -33,7 +35,36 @@ fn restored(store: &std::path::Path) -> (TestCluster, Value) {
     (cluster, said["restored"].clone())
 }
 
+/// Those of these numbers, each with its hash and its offset, that come before the losses which a restore has listed.
+pub fn kept_by(said: &Value, places: &[(u32, KeyHash, u64)]) -> Vec<u32> {
+    let hash = |it: &Value| it.as_str().unwrap().parse::<KeyHash>().unwrap();
+    let is_lost = |(_, its, offset): &&(u32, KeyHash, u64)| {
+        said["lost"].as_array().unwrap().iter().any(|loss| {
+            (hash(&loss["first_hash"])..=hash(&loss["last_hash"])).contains(its)
+                && loss["from_offset"].as_u64().unwrap() <= *offset
+        })
+    };
+    places.iter().filter(|it| !is_lost(it)).map(|it| it.0).collect()
+}
+
 impl TestCluster {
+    /// The hash and the offset of each of these numbers, in order.
+    pub fn places_of(&self, numbers: Range<u32>) -> Vec<(u32, KeyHash, u64)> {
+        let place = |it: &Value| {
+            let number = it["value"].as_str()?.parse().ok().filter(|it| numbers.contains(it))?;
+            Some((
+                number,
+                HashFunction::default().hash(it["key"].as_str()?.as_bytes()),
+                it["offset"].as_u64()?,
+            ))
+        };
+        let mut places =
+            Vec::from_iter(self.tidelog("consume s --json --until-end").lines().iter().filter_map(place));
+        places.sort_unstable();
+        assert_eq!(places.len(), numbers.len());
+        places
+    }
+
     pub fn roll_all(&self) {
         for partition in self.open() {
             // The controller may be rolling it too, and a roll can be rolled back.
@@ -349,6 +380,7 @@ fn a_restore_keeps_checkpoints_and_groups_and_fences_the_old_cluster() {
         old.until_archived();
     }
     old.save_numbers(1000..1100);
+    let saved_last = old.places_of(1000..1100);
     let (_, late) = old.read_numbers(None);
     old.tidelog(&format!("init --restore file://{}", store.display()))
         .fails(1, "needs nodes with empty folders");
@@ -365,9 +397,9 @@ fn a_restore_keeps_checkpoints_and_groups_and_fences_the_old_cluster() {
 
     new.save_numbers(2000..2100);
     let all = new.read_numbers(None).0;
-    // A cut may have had some of the last.
-    let in_the_cut = all.iter().copied().filter(|it| (1000..1100).contains(it));
-    let from = |first| Vec::from_iter((first..1000).chain(in_the_cut.clone()).chain(2000..2100));
+    // A cut may have had some of the last. It has just those that the restore does not list as lost.
+    let in_the_cut = kept_by(&said, &saved_last);
+    let from = |first| Vec::from_iter((first..1000).chain(in_the_cut.iter().copied()).chain(2000..2100));
     assert_eq!(all, from(0));
     assert_eq!(new.read_numbers(Some(&early)).0, from(500));
     assert_eq!(new.read_numbers(Some(&late)).0, Vec::from_iter(2000..2100));

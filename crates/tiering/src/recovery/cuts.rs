@@ -14,21 +14,33 @@ use crate::bucket::retried;
 use crate::name::TAILS;
 use crate::{Bucket, Catalogue, Error, Name, catalogue};
 
+/// The names of the store's tails, in order.
+struct Tails(Vec<String>);
+
+impl Tails {
+    async fn list(bucket: &dyn Bucket) -> Result<Self, Error> {
+        retried(|| bucket.list_all(TAILS)).await.map(Self)
+    }
+
+    fn are_all_there(&self, cut: &Catalogue) -> bool {
+        cut.manifest.objects().all(|id| self.0.binary_search(&Name::Tail(id).to_string()).is_ok())
+    }
+}
+
 /// The cut whose logs are to be replayed, with its number.
 pub(super) async fn choose(bucket: &dyn Bucket, newest: (u64, Catalogue)) -> Result<(u64, Catalogue), Error> {
     if newest.1.manifest.objects().next().is_none() {
         return Ok(newest);
     }
-    let tails = retried(|| bucket.list_all(TAILS)).await?;
-    let has_its_tails = |it: &Catalogue| {
-        it.manifest.objects().all(|id| tails.binary_search(&Name::Tail(id).to_string()).is_ok())
-    };
-    if has_its_tails(&newest.1) {
+    let tails = Tails::list(bucket).await?;
+    if tails.are_all_there(&newest.1) {
         return Ok(newest);
     }
     for number in retried(|| catalogue::numbers(bucket)).await?.into_iter().rev().filter(|it| *it < newest.0)
     {
-        if let Some(earlier) = stand_in(bucket, number, &newest.1).await?.filter(has_its_tails) {
+        if let Some(earlier) = read_if_there(bucket, number).await?.filter(|it| tails.are_all_there(it))
+            && may_stand_in(&earlier, &newest.1)?
+        {
             marks::reached("a restore skipped a cut whose tails were missing");
             return Ok((number, earlier));
         }
@@ -39,21 +51,30 @@ pub(super) async fn choose(bucket: &dyn Bucket, newest: (u64, Catalogue)) -> Res
 /// The catalogue to restore, and whether it is a whole cut of which `lists` have every log. It takes out those of any later one.
 pub(crate) async fn replayed(
     bucket: &dyn Bucket,
-    newest: Catalogue,
+    (last, newest): (u64, Catalogue),
     lists: &mut Vec<List>,
 ) -> Result<(Catalogue, bool), Error> {
-    // A folder may have gone on past any cut.
-    if lists.iter().any(|list| list.cut.is_none()) {
+    // A folder may have gone on past any cut, and so has a replay of a catalogue that the store no longer has.
+    if lists.iter().any(|list| list.cut.as_ref().is_none_or(|it| it.catalogue > last)) {
         return Ok((newest, false));
     } else if is_covered(&newest, lists) {
         let is_whole = newest.is_whole();
         return Ok((newest, is_whole));
     }
     let numbers = BTreeSet::from_iter(lists.iter().flat_map(|list| &list.cut).map(|it| it.catalogue));
-    for number in numbers.into_iter().rev() {
-        if let Some(earlier) = stand_in(bucket, number, &newest).await?.filter(|it| is_covered(it, lists)) {
+    let mut tails = None;
+    for (place, number) in numbers.iter().copied().enumerate().rev() {
+        let Some(cut) = read_if_there(bucket, number).await? else { continue };
+        if is_covered(&cut, lists) && may_stand_in(&cut, &newest)? {
             lists.retain(|list| list.cut.as_ref().is_some_and(|it| it.catalogue <= number));
-            return Ok((earlier, true));
+            return Ok((cut, true));
+        }
+        if place > 0 && tails.is_none() {
+            tails = Some(Tails::list(bucket).await?);
+        }
+        // No restore skips this cut. So earlier replays are of tries that were abandoned, and may be far older.
+        if tails.as_ref().is_some_and(|it| it.are_all_there(&cut)) {
+            break;
         }
     }
     Ok((newest, false))
@@ -65,15 +86,16 @@ fn is_covered(catalogue: &Catalogue, lists: &[List]) -> bool {
     catalogue.manifest.ends().all(|(id, _)| its.iter().any(|it| it.complete.contains(&id)))
 }
 
-/// That catalogue, if it may be restored in place of the newest.
-async fn stand_in(bucket: &dyn Bucket, number: u64, newest: &Catalogue) -> Result<Option<Catalogue>, Error> {
-    let earlier = match retried(|| Catalogue::read(bucket, number)).await {
-        Err(error) if error.bad_object().is_some() => return Ok(None),
-        read => read?,
-    };
-    let is_fit =
-        earlier.cluster == newest.cluster && earlier.is_whole() && keeps_as_much(&earlier, &newest.map()?)?;
-    Ok(is_fit.then_some(earlier))
+async fn read_if_there(bucket: &dyn Bucket, number: u64) -> Result<Option<Catalogue>, Error> {
+    match retried(|| Catalogue::read(bucket, number)).await {
+        Err(error) if error.bad_object().is_some() => Ok(None),
+        read => read.map(Some),
+    }
+}
+
+/// Whether it may be restored in place of the newest.
+fn may_stand_in(earlier: &Catalogue, newest: &Catalogue) -> Result<bool, Error> {
+    Ok(earlier.cluster == newest.cluster && earlier.is_whole() && keeps_as_much(earlier, &newest.map()?)?)
 }
 
 /// Whether a cut has all the records, streams and credentials that a later map has, and names nothing that may have been swept since.

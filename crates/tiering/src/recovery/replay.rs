@@ -2,6 +2,9 @@
 //!
 //! It publishes them as a [salvage](super::salvage) would, in which every entry is known to be committed, and decides nothing.
 //! The claim then finds them. So a replay may fail, be repeated or be abandoned at any point.
+//!
+//! No log is ever whole in memory. An object's making needs the log's ending and its tables, so a first pass fetches and replays the
+//! entries and sets them down on the node's disk, and a second reads them from there.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,29 +12,50 @@ use std::sync::Arc;
 use tidelog_control::{Attempt, Folder, Map, Salvaged};
 use tidelog_protocol::wire::{CutProgress, CutShare, Nonce, StorePlan};
 use tidelog_protocol::{Digest, NodeId, PartitionId};
-use tidelog_storage::{Entry, Export};
+use tidelog_storage::{Entries, Entry, Export, Spools};
 
 use super::cuts;
 use super::salvage::{self, List, Replayed};
 use crate::bucket::retried;
 use crate::job::Jobs;
-use crate::shipping::{digest_with, read_log};
+use crate::shipping::{LogReader, digest_with};
 use crate::{Bucket, Catalogue, Error, Options, Piece, TailId, claim};
 
-/// Each takes a core. Their logs are in memory, so fewer run if those are large.
+/// Each takes a core.
 const MAX_RUNNING: usize = 8;
+/// A replay holds a window of its log, or a chunk's records, what they are packed into, and the parts of an upload.
+const CHUNKS_HELD: u64 = 6;
+/// Those of a small log come to so many times its stored size.
+const HELD_FOR_EACH_BYTE: u64 = 16;
 /// Each try of a log is under an attempt of its own, since the last one's upload may yet land.
 const TRIES: u64 = 6;
 
-/// Gives what a restore keeps of these entries of a cut's log, and the object for that with chunks of this size.
-pub type ReplayLog =
-    fn((&Catalogue, &Map), (PartitionId, Vec<Entry>), usize) -> Option<(Salvaged, Option<Export>)>;
+/// The state that one of a cut's logs builds. Each call blocks.
+pub trait LogReplay: Send {
+    /// Takes in the next entry, unless a restore must end the log before it.
+    fn take_in(&mut self, entry: &Entry) -> bool;
+
+    /// What a restore keeps of the log, and the object for that with chunks of this size. `kept` are the entries that it has taken in.
+    fn finish(self: Box<Self>, kept: Entries, chunk_bytes: usize) -> (Salvaged, Option<Export>);
+}
+
+/// Begins to replay a partition's log, given its cut and that one's map.
+pub type ReplayLog = for<'a> fn(&Catalogue, &'a Map, PartitionId) -> Option<Box<dyn LogReplay + 'a>>;
+
+/// What its node gives a replay.
+#[derive(Clone)]
+pub(crate) struct Means {
+    /// Any number drawn at random.
+    pub draw: u64,
+    pub options: Options,
+    pub replay_log: ReplayLog,
+    pub spools: Spools,
+}
 
 pub(crate) struct Replay {
     pub nonce: Nonce,
     url: String,
-    options: Options,
-    replay_log: ReplayLog,
+    means: Means,
     plan: Option<Arc<Plan>>,
     /// Each with how often it has been tried. The last is the next.
     waiting: Vec<(PartitionId, u64)>,
@@ -42,6 +66,8 @@ pub(crate) struct Replay {
 
 pub(crate) struct Plan {
     number: u64,
+    /// It is not the newest.
+    is_earlier: bool,
     cut: Catalogue,
     map: Map,
     attempt: Attempt,
@@ -54,6 +80,10 @@ pub(crate) struct Made {
     is_complete: bool,
 }
 
+impl Made {
+    const NOTHING: Self = Self { log: None, is_complete: false };
+}
+
 pub(crate) enum Step {
     /// Without a plan there is nothing to do, and the claim will say why if that is wrong.
     Planned(Result<Option<Box<Plan>>, Error>),
@@ -62,18 +92,13 @@ pub(crate) enum Step {
 }
 
 impl Replay {
-    /// `draw` is any number drawn at random.
-    pub fn begin(
-        (wish, share): (StorePlan, CutShare),
-        (draw, options, replay_log): (u64, Options, ReplayLog),
-        jobs: &mut Jobs<Step>,
-    ) -> Self {
-        let url = wish.url.clone();
+    pub fn begin((wish, share): (StorePlan, CutShare), means: Means, jobs: &mut Jobs<Step>) -> Self {
+        let (url, Means { draw, options, .. }) = (wish.url.clone(), means.clone());
         let work =
             async move |it: Arc<dyn Bucket>| Step::Planned(plan(&*it, (&wish, share), draw, &options).await);
         jobs.spawn_blocking(work).aim_at(&url);
         let (plan, waiting, running, done, result) = Default::default();
-        Self { nonce: share.nonce, url, options, replay_log, plan, waiting, running, done, result }
+        Self { nonce: share.nonce, url, means, plan, waiting, running, done, result }
     }
 
     pub fn progress(&self) -> Result<CutProgress, Error> {
@@ -104,16 +129,18 @@ impl Replay {
     }
 
     fn go_on(&mut self, plan: Arc<Plan>, jobs: &mut Jobs<Step>) {
-        let bytes_of = |id: &PartitionId| plan.cut.manifest.bytes_of(*id);
+        let Options { chunk_bytes, cache_bytes, .. } = self.means.options;
+        let bytes_of = |id: &PartitionId| {
+            (plan.cut.manifest.bytes_of(*id) * HELD_FOR_EACH_BYTE).min(chunk_bytes as u64 * CHUNKS_HELD)
+        };
         while let Some((id, tries)) = self.waiting.pop_if(|(id, _)| {
             let bytes = self.running.keys().chain([&*id]).map(bytes_of).sum::<u64>();
-            self.running.is_empty()
-                || self.running.len() < MAX_RUNNING && bytes <= self.options.cache_bytes as u64
+            self.running.is_empty() || self.running.len() < MAX_RUNNING && bytes <= cache_bytes as u64
         }) {
             self.running.insert(id, tries);
-            let (plan, how) = (plan.clone(), (self.replay_log, self.options.chunk_bytes));
+            let (plan, means) = (plan.clone(), self.means.clone());
             let work =
-                async move |it: Arc<dyn Bucket>| Step::Made(id, make(&*it, &plan, (id, tries), how).await);
+                async move |it: Arc<dyn Bucket>| Step::Made(id, make(&*it, &plan, (id, tries), &means).await);
             jobs.spawn_blocking(work).aim_at(&self.url);
         }
         if self.running.is_empty() {
@@ -134,6 +161,7 @@ async fn plan(
     if newest.1.cluster == wish.bootstrap.cluster || !claim::may_restore(wish, &newest.1.map()?, options) {
         return Ok(None);
     }
+    let newest_number = newest.0;
     let (number, cut) = match share.catalogue {
         None => cuts::choose(bucket, newest).await?,
         Some(number) if number == newest.0 => newest,
@@ -145,34 +173,54 @@ async fn plan(
     };
     let is_ours = |id: PartitionId| id.0 % u64::from(share.of.max(1)) == u64::from(share.index);
     let (map, pieces) = (cut.map()?, cut.manifest.pieces(bucket, is_ours).await?);
-    Ok(Some(Box::new(Plan { number, attempt: salvage::attempt(&map, draw), cut, map, pieces })))
+    let is_earlier = number < newest_number;
+    Ok(Some(Box::new(Plan { number, is_earlier, attempt: salvage::attempt(&map, draw), cut, map, pieces })))
 }
 
 async fn make(
     bucket: &dyn Bucket,
     plan: &Plan,
     (id, tries): (PartitionId, u64),
-    (replay_log, chunk_bytes): (ReplayLog, usize),
+    Means { draw, options, replay_log, spools }: &Means,
 ) -> Result<Made, Error> {
-    let (mut entries, end) = (read_log(bucket, &plan.pieces[&id]).await?, plan.cut.manifest.end(id));
-    let mut is_complete = end.is_some_and(|end| end.position.index == entries.len() as u64);
-    if is_complete && end.is_some_and(|end| end.digest != digest_with(Digest::default(), &entries)) {
-        tracing::warn!(%id, "a cut's pieces have other records than it says");
-        (entries, is_complete) = (Vec::new(), false);
+    let Some(mut replay) = replay_log(&plan.cut, &plan.map, id) else { return Ok(Made::NOTHING) };
+    let mut reader = LogReader::new(&plan.pieces[&id], options.chunk_bytes);
+    let (mut spool, mut digest, mut goes_on) =
+        (spools.begin(draw.wrapping_add(id.0)), Digest::default(), true);
+    while let Some(entries) = reader.next(bucket).await? {
+        digest = digest_with(digest, &entries);
+        if goes_on {
+            let kept = entries.iter().take_while(|entry| replay.take_in(entry)).count();
+            goes_on = kept == entries.len();
+            spool.push(&entries[..kept]).map_err(|error| {
+                Error::Failed(format!("this node's disk does not take the log of partition {id}: {error:?}"))
+            })?;
+        }
     }
-    let Some((mut log, export)) = replay_log((&plan.cut, &plan.map), (id, entries), chunk_bytes) else {
-        return Ok(Made { log: None, is_complete: false });
-    };
+    let end = plan.cut.manifest.end(id).filter(|end| end.position.index == reader.last_index());
+    if end.is_some_and(|end| end.digest != digest) {
+        tracing::warn!(%id, "a cut's pieces have other records than it says");
+        return Ok(Made::NOTHING);
+    }
+    let (mut log, export) = replay.finish(Box::new(spool), options.chunk_bytes);
+    let mut is_complete = end.is_some();
     if let Some(export) = export {
         let name = (id, Attempt(plan.attempt.0 + tries));
         log.object = salvage::upload(bucket, name, log.remains.ending, export).await?;
+        // It is the log that is bad only if no try can read it back from the disk.
+        if log.object.is_none() && tries + 1 < TRIES {
+            return Err(Error::Failed(format!(
+                "this node's disk has not given the log of partition {id} back"
+            )));
+        }
         is_complete &= log.object.is_some();
     }
     Ok(Made { log: Some(log), is_complete })
 }
 
 async fn publish(bucket: &dyn Bucket, plan: &Plan, done: BTreeMap<PartitionId, Made>) -> Result<(), Error> {
-    if done.is_empty() {
+    // Only a list tells the claim that an earlier cut has been chosen, though that one may have no logs.
+    if done.is_empty() && !plan.is_earlier {
         return Ok(());
     }
     let complete = done.iter().filter(|(_, made)| made.is_complete).map(|(id, _)| *id).collect();

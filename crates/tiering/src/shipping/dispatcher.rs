@@ -11,7 +11,7 @@ use tidelog_protocol::timing::{ACK_TIMEOUT, RETRY};
 use tidelog_protocol::{Ending, Instant, NodeId, Now, PartitionId, Timestamp, marks};
 
 use super::flush::Flush;
-use super::manifest::{Tail, is_finished};
+use super::manifest::{Leftovers, Tail, is_finished};
 use super::orders::{Order, Orders, Purpose, Stage, TAIL_BYTES};
 use super::{Manifest, MarkId, Run, Runs, Shipping, TailId, start};
 use crate::cut::Cut;
@@ -180,7 +180,7 @@ impl Dispatcher {
     /// Begins to flush the logs of a cut whose instant has just passed.
     pub fn begin(&mut self, now: Now, cut: Cut) {
         self.owes_a_cut |= std::mem::take(&mut self.has_news);
-        self.take_in_tails();
+        self.take_in_tails(now.wall);
         let lost = self.manifest.in_need_of(&std::mem::take(&mut self.missing));
         if !lost.is_empty() {
             marks::reached("a log was shipped again for a missing tail");
@@ -189,7 +189,7 @@ impl Dispatcher {
         self.orders.on_forgotten(|id| lost.contains(&id) || is_finished(id, &cut.map));
         self.orders.expire(now.instant);
         self.forked.retain(|id| !is_finished(*id, &cut.map));
-        self.repack(now.instant, &cut.map);
+        self.repack(now, &cut.map);
         self.last_draw = self.last_draw.wrapping_add(1);
         let flush = Flush::new(
             MarkId(self.last_draw),
@@ -218,7 +218,7 @@ impl Dispatcher {
         let now = now.instant;
         let mut flushing = self.flushing.take_if(|it| it.is_stirred || it.tick_at <= now)?;
         let is_a_tick = flushing.tick_at <= now;
-        self.take_in_tails();
+        self.take_in_tails(flushing.flush.at);
         flushing.flush.review(map, &self.manifest);
         if flushing.ask_at <= now {
             flushing.ask_at = now + (now - flushing.since).clamp(RETRY, ACK_TIMEOUT);
@@ -277,11 +277,11 @@ impl Dispatcher {
         self.place((now, map), (Purpose::Cut, runs));
     }
 
-    fn repack(&mut self, now: Instant, map: &Map) {
+    fn repack(&mut self, Now { instant: now, wall, .. }: Now, map: &Map) {
         let under_way = Vec::from_iter(self.orders.repacking(now));
         let (mut runs, mut bytes) = (Runs::new(), 0);
         // One that has an object is about to be archived.
-        for id in self.manifest.to_repack(map).filter(|id| map.object(*id).is_none()) {
+        for id in self.manifest.to_repack(map, wall).filter(|id| map.object(*id).is_none()) {
             if under_way.len() >= MOST_REPACKS || bytes >= TAIL_BYTES.get() as u64 {
                 break;
             }
@@ -301,10 +301,11 @@ impl Dispatcher {
         }
     }
 
-    fn take_in_tails(&mut self) {
+    fn take_in_tails(&mut self, at: Timestamp) {
         while let Some((id, Order { purpose, runs, streams, stage, .. })) = self.orders.take_found() {
             let Stage::Found(mut receipt) = stage else { continue };
-            receipt.pieces.retain(|piece| runs.contains_key(&piece.partition));
+            let forgotten = receipt.pieces.extract_if(.., |piece| !runs.contains_key(&piece.partition));
+            let leftovers = Leftovers { since: at, of: forgotten.map(|piece| piece.partition).collect() };
             match purpose {
                 Purpose::Cut => self.extend_logs(&runs, &receipt.pieces),
                 Purpose::Repack => {
@@ -313,7 +314,7 @@ impl Dispatcher {
                         .release(|id, end| runs.get(&id).is_some_and(|it| end <= it.to.position.index + 1));
                 }
             }
-            self.manifest.add(Tail { id, bytes: receipt.bytes, streams, pieces: receipt.pieces });
+            self.manifest.add(Tail { id, bytes: receipt.bytes, streams, pieces: receipt.pieces, leftovers });
             self.has_news = true;
         }
     }

@@ -4,6 +4,7 @@
 //! ones are in *folios*, which are objects among the tails.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,10 @@ const LISTED_PIECES: Threshold = Threshold::new("a full folio", 4, 4096);
 const LISTED_PIECES_A_LOG: Threshold = Threshold::new("a log's share of a folio", 1, 16);
 /// Logs that roll evenly keep tails of twice their own size. Beyond this many times, a few old logs are pinning the rest.
 const MOST_KEPT_FOR_EACH_BYTE: u64 = 4;
+
+/// Expired records may stay in a tail until it is this old. So no log is shipped again for them more often, and one with the default
+/// roll age never is.
+const YOUNG_TAIL: Duration = Duration::from_mins(15);
 
 /// Names a tail or a folio.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -63,6 +68,26 @@ pub(crate) struct Tail {
     pub(super) streams: BTreeSet<StreamId>,
     /// Those that are.
     pub(super) pieces: Vec<Piece>,
+    #[number(1)]
+    pub(super) leftovers: Leftovers,
+}
+
+/// The records in a tail, or in a folio's tails, that no cut needs any more.
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
+pub(super) struct Leftovers {
+    /// The instant of the cut that was under way when the first of those tails was taken in.
+    pub since: Timestamp,
+    /// The partitions that they are of.
+    pub of: BTreeSet<PartitionId>,
+}
+
+impl Leftovers {
+    /// Whether retention or compaction has erased some of them everywhere else, and it is time to do so here.
+    fn are_due(&self, map: &Map, now: Timestamp) -> bool {
+        let is_erased =
+            |id: &PartitionId| map.standing(*id) == Standing::Gone || map.generation(*id).is_some();
+        self.since <= now - YOUNG_TAIL && self.of.iter().any(is_erased)
+    }
 }
 
 /// An object that lists some tails. They are kept or deleted together.
@@ -74,6 +99,8 @@ struct Folio {
     streams: BTreeSet<StreamId>,
     /// The logs whose pieces there are still needed, each with one past its last index there.
     logs: BTreeMap<PartitionId, u64>,
+    #[number(1)]
+    leftovers: Leftovers,
 }
 
 impl Manifest {
@@ -154,10 +181,13 @@ impl Manifest {
 
     /// Lets go of the pieces for which `is_needless` holds, given a partition and one past their last index.
     pub(super) fn release(&mut self, is_needless: impl Fn(PartitionId, u64) -> bool) {
-        self.folios.iter_mut().for_each(|it| it.logs.retain(|id, end| !is_needless(*id, *end)));
+        for Folio { logs, leftovers, .. } in &mut self.folios {
+            leftovers.of.extend(logs.extract_if(.., |id, end| is_needless(*id, *end)).map(|(id, _)| id));
+        }
         self.folios.retain(|it| !it.logs.is_empty());
-        for tail in &mut self.tails {
-            tail.pieces.retain(|it| !is_needless(it.partition, it.indexes.end));
+        for Tail { pieces, leftovers, .. } in &mut self.tails {
+            let needless = pieces.extract_if(.., |it| is_needless(it.partition, it.indexes.end));
+            leftovers.of.extend(needless.map(|it| it.partition));
         }
         self.tails.retain(|it| !it.pieces.is_empty());
     }
@@ -183,22 +213,31 @@ impl Manifest {
     }
 
     /// The logs to ship again from their starts, so that the tails which they pin can go. Some come twice. Those are the tails
-    /// that have records of a deleted stream, and the oldest of all, while most of what is kept is needless.
-    pub(super) fn to_repack<'a>(&'a self, map: &'a Map) -> impl Iterator<Item = PartitionId> {
+    /// that have deleted or expired records, and the oldest of all, while most of what is kept is needless.
+    pub(super) fn to_repack<'a>(&'a self, map: &'a Map, now: Timestamp) -> impl Iterator<Item = PartitionId> {
         type Ids<'a> = Box<dyn Iterator<Item = PartitionId> + 'a>;
-        let folios =
-            self.folios.iter().map(|it| (it.bytes, &it.streams, Box::new(it.logs.keys().copied()) as Ids));
+        let folios = self
+            .folios
+            .iter()
+            .map(|it| (it.bytes, &it.streams, &it.leftovers, Box::new(it.logs.keys().copied()) as Ids));
         let tails = (self.tails.iter()).map(|it| {
-            (it.bytes, &it.streams, Box::new(it.pieces.iter().map(|piece| piece.partition)) as Ids)
+            (
+                it.bytes,
+                &it.streams,
+                &it.leftovers,
+                Box::new(it.pieces.iter().map(|piece| piece.partition)) as Ids,
+            )
         });
         let kept: u64 =
             self.folios.iter().map(|it| it.bytes).chain(self.tails.iter().map(|it| it.bytes)).sum();
         let needed: u64 = self.logs.values().map(|log| log.bytes).sum();
         let mut excess = kept.saturating_sub(needed * MOST_KEPT_FOR_EACH_BYTE);
-        let must_go = folios.chain(tails).filter(move |(bytes, streams, _)| {
+        let must_go = folios.chain(tails).filter(move |(bytes, streams, leftovers, _)| {
             let is_in_excess = excess > 0;
             excess = excess.saturating_sub(*bytes);
-            is_in_excess || streams.iter().any(|stream| map.has_deleted(*stream))
+            is_in_excess
+                || streams.iter().any(|stream| map.has_deleted(*stream))
+                || leftovers.are_due(map, now)
         });
         must_go.flat_map(|(.., logs)| logs)
     }
@@ -212,12 +251,14 @@ impl Manifest {
     pub(crate) async fn write_folio(&mut self, bucket: &dyn Bucket, id: TailId) -> Result<(), Error> {
         marks::reached("a manifest's tails went into a folio");
         bucket.put(&Name::Tail(id).to_string(), record::encode(Name::Tail(id), &self.tails)).await?;
-        let mut folio =
-            Folio { id, tails: Vec::new(), bytes: 0, streams: BTreeSet::new(), logs: BTreeMap::new() };
+        let since = self.tails.iter().map(|it| it.leftovers.since).min().unwrap_or_default();
+        let (tails, bytes, streams, logs, of) = Default::default();
+        let mut folio = Folio { id, tails, bytes, streams, logs, leftovers: Leftovers { since, of } };
         for tail in self.tails.drain(..) {
             folio.tails.push(tail.id);
             folio.bytes += tail.bytes;
             folio.streams.extend(tail.streams);
+            folio.leftovers.of.extend(tail.leftovers.of);
             for piece in tail.pieces {
                 let end = folio.logs.entry(piece.partition).or_default();
                 *end = piece.indexes.end.max(*end);

@@ -25,7 +25,7 @@ use tidelog_protocol::{Ending, PartitionId, StreamId};
 pub(crate) use dispatcher::{Base, Dispatcher, Flushed};
 pub use manifest::{Manifest, TailId};
 pub use piece::Piece;
-pub(crate) use piece::{digest_with, read_log};
+pub(crate) use piece::{LogReader, digest_with};
 pub(crate) use shipper::{Shipped, Shipper};
 #[cfg(test)]
 pub(crate) use {manifest::Tail, piece::sample as sample_of_a_piece};

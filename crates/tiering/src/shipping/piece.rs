@@ -4,7 +4,7 @@
 //! the size of the entries: 4 | a postcard list of entries, as the log has them | CRC-32C of that list: 4
 //! ```
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -19,6 +19,9 @@ use crate::sizes::AT_ONCE;
 use crate::{Bucket, Error, Name};
 
 const WORD_BYTES: usize = size_of::<u32>();
+/// A large piece is fetched in so many requests at once.
+const PARTS_A_WINDOW: u64 = 8;
+const LEAST_WINDOW_BYTES: usize = 4 << 10;
 
 /// Where some entries are in a tail.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,33 +40,105 @@ impl Piece {
         let text = name.to_string();
         let bytes = retried(|| bucket.get(&text, Some(self.span.clone()))).await?;
         let is_right = |entries: &Vec<Entry>| entries.iter().map(|it| it.index).eq(self.indexes.clone());
-        unframe(&bytes).filter(is_right).ok_or(name.damaged())
+        unframe_all(&bytes).filter(is_right).ok_or(name.damaged())
     }
 }
 
-/// A log from its first entry on, as far as these pieces lead without a gap. They must be in the order of their first indexes.
-pub(crate) async fn read_log(bucket: &dyn Bucket, pieces: &[(TailId, Piece)]) -> Result<Vec<Entry>, Error> {
-    // One slow request holds up only the few that follow it in its own lane.
-    let lane = async |lane: usize| {
-        let mut read = Vec::new();
-        for (place, (tail, piece)) in pieces.iter().enumerate().skip(lane).step_by(AT_ONCE) {
-            match piece.read(bucket, *tail).await {
-                Err(error) if error.bad_object().is_some() => {
-                    tracing::warn!(%error, "a cut lacks a piece of a log")
-                }
-                entries => read.push((place, entries?)),
+/// Reads a log from its first entry on, as far as its pieces lead without a gap. It holds a window of their bytes at a time.
+pub(crate) struct LogReader<'a> {
+    /// Those that have yet to be asked for, in the order of their first indexes. They may overlap.
+    pieces: &'a [(TailId, Piece)],
+    /// How much of the first of them has been.
+    asked_bytes: u64,
+    window_bytes: u64,
+    fetched: VecDeque<Part<'a>>,
+    /// The start of a frame whose rest is in the next part, unless the rest of that piece is of no use.
+    unframed: Option<Vec<u8>>,
+    next_index: u64,
+}
+
+/// Some bytes of a piece, unless its tail is missing.
+struct Part<'a> {
+    piece: &'a Piece,
+    span: Range<u64>,
+    bytes: Option<Bytes>,
+}
+
+impl<'a> LogReader<'a> {
+    pub fn new(pieces: &'a [(TailId, Piece)], window_bytes: usize) -> Self {
+        let (window_bytes, fetched) = (window_bytes.max(LEAST_WINDOW_BYTES) as u64, VecDeque::new());
+        Self { pieces, asked_bytes: 0, window_bytes, fetched, unframed: None, next_index: 1 }
+    }
+
+    /// The index of the last entry that it has given.
+    pub fn last_index(&self) -> u64 {
+        self.next_index - 1
+    }
+
+    /// The next few entries, if there are any.
+    pub async fn next(&mut self, bucket: &dyn Bucket) -> Result<Option<Vec<Entry>>, Error> {
+        loop {
+            if self.fetched.is_empty() {
+                self.fetch(bucket).await?;
+            }
+            let part = self.fetched.pop_front().filter(|it| it.piece.indexes.start <= self.next_index);
+            let Some(part) = part else { return Ok(None) };
+            let entries = self.take(part);
+            if !entries.is_empty() {
+                return Ok(Some(entries));
             }
         }
-        Ok(read)
-    };
-    let lanes = join_all((0..AT_ONCE).map(lane)).await.into_iter().collect::<Result<Vec<_>, Error>>()?;
-    let mut log = Vec::<Entry>::new();
-    for entry in BTreeMap::from_iter(lanes.into_iter().flatten()).into_values().flatten() {
-        if entry.index == log.len() as u64 + 1 {
-            log.push(entry);
-        }
     }
-    Ok(log)
+
+    async fn fetch(&mut self, bucket: &dyn Bucket) -> Result<(), Error> {
+        let (mut wanted, mut bytes) = (Vec::new(), 0);
+        while let [(tail, piece), rest @ ..] = self.pieces
+            && wanted.len() < AT_ONCE
+            && bytes < self.window_bytes
+        {
+            let start = piece.span.start + self.asked_bytes;
+            let end = piece.span.end.min(start + self.window_bytes / PARTS_A_WINDOW);
+            (self.pieces, self.asked_bytes) =
+                if end == piece.span.end { (rest, 0) } else { (self.pieces, end - piece.span.start) };
+            bytes += end - start;
+            wanted.push((Name::Tail(*tail).to_string(), piece, start..end));
+        }
+        let got =
+            join_all(wanted.iter().map(|(name, _, span)| retried(|| bucket.get(name, Some(span.clone())))));
+        for (bytes, (_, piece, span)) in got.await.into_iter().zip(&wanted) {
+            let bytes = match bytes {
+                Err(error) if error.bad_object().is_some() => None,
+                bytes => Some(bytes?),
+            };
+            self.fetched.push_back(Part { piece, span: span.clone(), bytes });
+        }
+        Ok(())
+    }
+
+    /// The entries that go on from the last, of the frames that end in this part.
+    fn take(&mut self, Part { piece, span, bytes }: Part<'_>) -> Vec<Entry> {
+        let before = if span.start == piece.span.start { Some(Vec::new()) } else { self.unframed.take() };
+        let Some(mut unframed) = before else { return Vec::new() };
+        let mut entries = Vec::new();
+        let left = bytes.filter(|it| it.len() as u64 == span.end - span.start).and_then(|bytes| {
+            unframed.extend_from_slice(&bytes);
+            Some(unframe(&unframed, &mut entries)?.len())
+                .filter(|left| *left == 0 || span.end < piece.span.end)
+        });
+        self.unframed = left.map(|left| {
+            unframed.drain(..unframed.len() - left);
+            unframed
+        });
+        if self.unframed.is_none() {
+            tracing::warn!(id = %piece.partition, indexes = ?piece.indexes, "a cut lacks a piece of a log");
+        }
+        entries.retain(|entry| {
+            let is_next = entry.index == self.next_index && piece.indexes.contains(&entry.index);
+            self.next_index += u64::from(is_next);
+            is_next
+        });
+        entries
+    }
 }
 
 pub(super) fn frame(entries: &[Entry]) -> Bytes {
@@ -75,17 +150,22 @@ pub(super) fn frame(entries: &[Entry]) -> Bytes {
     bytes.into()
 }
 
-fn unframe(mut bytes: &[u8]) -> Option<Vec<Entry>> {
-    let mut entries = Vec::new();
-    while !bytes.is_empty() {
-        let (size, rest) = bytes.split_first_chunk()?;
-        let (list, rest) = rest.split_at_checked(u32::from_le_bytes(*size) as usize)?;
-        let (checksum, rest) = rest.split_first_chunk()?;
+/// Adds the entries of the whole frames that `bytes` begin with, and gives the rest. It fails at one that is damaged.
+fn unframe<'a>(mut bytes: &'a [u8], entries: &mut Vec<Entry>) -> Option<&'a [u8]> {
+    while let Some((size, rest)) = bytes.split_first_chunk()
+        && let Some((list, rest)) = rest.split_at_checked(u32::from_le_bytes(*size) as usize)
+        && let Some((checksum, rest)) = rest.split_first_chunk()
+    {
         (codec::checksum(list).to_le_bytes() == *checksum).then_some(())?;
         entries.extend(codec::decode::<Vec<Entry>>(list).ok()?);
         bytes = rest;
     }
-    Some(entries)
+    Some(bytes)
+}
+
+fn unframe_all(bytes: &[u8]) -> Option<Vec<Entry>> {
+    let mut entries = Vec::new();
+    unframe(bytes, &mut entries)?.is_empty().then_some(entries)
 }
 
 /// A log's digest once it has these entries too.
@@ -97,12 +177,12 @@ pub(crate) fn digest_with(before: Digest, entries: &[Entry]) -> Digest {
 fn any_change_to_a_piece_is_noticed() {
     let entry = |index| Entry { index, term: 1, command: "command".into(), block: "block".into() };
     let bytes = [frame(&[entry(1), entry(2)]), frame(&[entry(3)])].concat();
-    assert_eq!(unframe(&bytes), Some(vec![entry(1), entry(2), entry(3)]));
-    assert_eq!(unframe(&bytes[..bytes.len() - 1]), None);
+    assert_eq!(unframe_all(&bytes), Some(vec![entry(1), entry(2), entry(3)]));
+    assert_eq!(unframe_all(&bytes[..bytes.len() - 1]), None);
     for at in 0..bytes.len() {
         let mut spoilt = bytes.clone();
         spoilt[at] ^= 1;
-        assert_eq!(unframe(&spoilt), None, "byte {at}");
+        assert_eq!(unframe_all(&spoilt), None, "byte {at}");
     }
 }
 

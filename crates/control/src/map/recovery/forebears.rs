@@ -83,7 +83,12 @@ mod tests {
         map.apply_bootstrap(&bootstrap(1, None));
         for (cluster, &purpose) in (2..).zip(restores) {
             map = map
-                .restored(&bootstrap(cluster, Some("url")), Default::default(), Timestamp(0), purpose.into())
+                .restored(
+                    (&bootstrap(cluster, Some("url")), &[]),
+                    Default::default(),
+                    Timestamp(0),
+                    purpose.into(),
+                )
                 .0;
         }
         map

@@ -13,8 +13,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidelog_protocol::wire::{AfterGaps, Bootstrap, Commits, Loss, RestoreAs, RestoreOptions};
-use tidelog_protocol::{Ending, Intent, Member, NodeId, Numbered, PartitionId, Timestamp, marks};
+use tidelog_protocol::wire::{AfterGaps, Bootstrap, Commits, Loss, NewNode, RestoreAs, RestoreOptions};
+use tidelog_protocol::{Ending, Intent, NodeId, Numbered, PartitionId, Timestamp, marks};
 
 use super::salvage::{Completeness, Folder, Salvage, Salvaged};
 use crate::Applied;
@@ -61,10 +61,10 @@ pub enum Source {
 pub type RestoredFrom = (PartitionId, crate::map::Attempt, Vec<PartitionId>);
 
 impl Map {
-    /// The first map of the cluster `bootstrap`, and where the old one's history breaks off.
+    /// The first map of the cluster `bootstrap`, which has these `nodes` too, and where the old one's history breaks off.
     pub fn restored(
         mut self,
-        bootstrap: &Bootstrap,
+        (bootstrap, nodes): (&Bootstrap, &[NewNode]),
         (commits, folders, source): (Commits, &[Folder], Source),
         at: Timestamp,
         RestoreOptions { purpose, after_gaps }: RestoreOptions,
@@ -101,12 +101,12 @@ impl Map {
             self.jump_for_a_restore(at);
         }
         let start = start.max(self.floor(at).unwrap_or(0));
-        let mut nodes = bootstrap.voters.iter().cycle();
+        let mut hosts = self.admit_new_nodes(bootstrap, nodes);
         for (id, ending) in endings {
             let stream = self.entry(id).and_then(|entry| self.stream(entry.partition.stream));
-            let count = stream.map_or(1, |it| it.settings.replicas.into()).min(bootstrap.voters.len());
-            let replicas = apart(nodes.clone().take(bootstrap.voters.len()).collect(), count);
-            nodes.next();
+            let count = stream.map_or(1, |it| it.settings.replicas.into()).min(hosts.len());
+            let replicas = self.apart(&hosts, count);
+            hosts.rotate_left(1.min(count));
             self.succeed(id, &ending, (start, &replicas), at, applied);
         }
         let is_lossless = |it: &&Entry| {
@@ -129,6 +129,35 @@ impl Map {
             *rolled_back = dropped;
         }
         (self, losses)
+    }
+
+    /// Puts them in the roster before they have joined, and gives all of the new cluster's nodes, the voters first.
+    fn admit_new_nodes(&mut self, bootstrap: &Bootstrap, nodes: &[NewNode]) -> Vec<NodeId> {
+        let mut hosts = Vec::from_iter(bootstrap.voters.iter().map(|it| it.id));
+        for NewNode { member, zone } in nodes {
+            self.roster.admit(member).zone.clone_from(zone);
+            hosts.extend((!hosts.contains(&member.id)).then_some(member.id));
+        }
+        hosts
+    }
+
+    /// The first of `hosts`, and the least used of those that share as few zones and machines as may be, `count` in all.
+    /// Two on one machine could be a majority that a single disk takes away.
+    fn apart(&self, hosts: &[NodeId], count: usize) -> Vec<NodeId> {
+        let mut left = Vec::from_iter(hosts.iter().filter_map(|id| self.node(*id)));
+        let mut chosen = Vec::from_iter(left.drain(..1.min(count).min(left.len())));
+        while chosen.len() < count {
+            let cost = |place: &usize| {
+                let it = left[*place];
+                let in_its_zone = chosen.iter().filter(|other| other.zone == it.zone).count();
+                let on_its_machine =
+                    chosen.iter().filter(|other| other.member.address.host() == it.member.address.host());
+                (in_its_zone, on_its_machine.count(), it.placed.len())
+            };
+            let Some(best) = (0..left.len()).min_by_key(cost) else { break };
+            chosen.push(left.remove(best));
+        }
+        chosen.iter().map(|it| it.member.id).collect()
     }
 
     /// A cut has no log of one that was uploaded, and the store may have lost that object.
@@ -304,19 +333,6 @@ impl Map {
             self.note_parent(parent, purpose);
         }
     }
-}
-
-/// The first `count` of `nodes` that share as few machines as may be. Two on one could be a majority that a single disk takes away.
-fn apart(mut nodes: Vec<&Member>, count: usize) -> Vec<NodeId> {
-    let mut chosen = Vec::<&Member>::new();
-    while chosen.len() < count {
-        let neighbours = |it: &usize| {
-            chosen.iter().filter(|other| other.address.host() == nodes[*it].address.host()).count()
-        };
-        let Some(furthest) = (0..nodes.len()).min_by_key(neighbours) else { break };
-        chosen.push(nodes.remove(furthest));
-    }
-    chosen.iter().map(|it| it.id).collect()
 }
 
 /// The most that the store has of a partition.
