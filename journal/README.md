@@ -168,7 +168,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Reading old entries without stopping the node](reading-back.md)
 - [Bulk writes: the disk was quicker than we thought](huge-pages-for-the-disk.md)
 - [One loop for a node, or partitions spread over cores](cores.md)
-- [Sharing a turn with worker threads](sharing-a-turn.md)
+- [Sharing a turn with worker threads](sharing-a-turn.md), and then [a lighter loop](a-lighter-loop.md)
 - [What the real peak costs](what-the-real-peak-costs.md)
 - [Compression: measured, and left out](compression.md)
 - Bugs:
