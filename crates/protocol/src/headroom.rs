@@ -5,8 +5,8 @@
 
 /// A limit shrinks in so many steps, and never below one of them. What is left keeps every kind of work going.
 const STEPS: usize = 16;
-/// The program, its stacks and the disk's buffers.
-const OUTSIDE_THE_HEAP_BYTES: usize = 48 << 20;
+/// The program's own pages, which are 36 to 48 MiB, its stacks, the disk's buffers, and what the allocator keeps for each thread.
+const OUTSIDE_THE_HEAP_BYTES: usize = 64 << 20;
 /// A node needs most of this beside its tables, with no callers at all.
 const LEAST_RESERVE_BYTES: usize = 32 << 20;
 
@@ -31,7 +31,7 @@ impl Headroom {
     /// Limits are whole until the heap has three eighths of its memory, and least at five eighths. The allocator needs
     /// what is beyond three quarters: under a flood it keeps a third more than is in use.
     pub fn of(heap_bytes: usize, memory_bytes: usize) -> Self {
-        let bytes = memory_bytes - OUTSIDE_THE_HEAP_BYTES.min(memory_bytes / 4);
+        let bytes = memory_bytes - OUTSIDE_THE_HEAP_BYTES.min(memory_bytes / 8 * 3);
         if heap_bytes > bytes / 4 * 3 {
             return Self::OVERDRAWN;
         }
@@ -68,17 +68,27 @@ mod tests {
     #[test]
     fn limits_shrink_as_the_heap_fills_but_never_to_nothing() {
         let at = |mib: usize| Headroom::of(mib << 20, 512 << 20);
-        assert_eq!([0, 174, 232, 290, 999].map(|mib| at(mib).of_limit(1600)), [1600, 1600, 800, 100, 100]);
-        assert_eq!([0, 232, 999].map(|mib| at(mib).charge_for(100)), [100, 200, 1600]);
-        assert_eq!([at(348), at(349)], [Headroom::LEAST, Headroom::OVERDRAWN]);
+        assert_eq!([0, 168, 224, 280, 999].map(|mib| at(mib).of_limit(1600)), [1600, 1600, 800, 100, 100]);
+        assert_eq!([0, 224, 999].map(|mib| at(mib).charge_for(100)), [100, 200, 1600]);
+        assert_eq!([at(336), at(337)], [Headroom::LEAST, Headroom::OVERDRAWN]);
+    }
+
+    /// The allocator keeps a third more than is in use, and the program takes 48 MiB of any node.
+    #[test]
+    fn callers_are_closed_before_they_take_a_small_node_past_its_memory() {
+        for memory in [128, 192, 256, 512] {
+            let is_closed = |mib: &usize| Headroom::of(mib << 20, memory << 20) == Headroom::OVERDRAWN;
+            let most = (0..memory).take_while(|mib| !is_closed(mib)).last().unwrap();
+            assert!(most / 3 * 4 + 48 <= memory, "the heap takes {most} MiB of {memory}");
+        }
     }
 
     #[test]
     fn what_a_node_must_keep_does_not_shut_callers_out() {
         let beside =
             |kept: usize, mib: usize| Headroom::for_callers((kept + mib) << 20, kept << 20, 512 << 20);
-        assert_eq!([200, 999].map(|kept| beside(kept, 60).of_limit(16)), [8, 8]);
-        assert_eq!([beside(999, 200), beside(0, 349)], [Headroom::OVERDRAWN; 2]);
+        assert_eq!([200, 999].map(|kept| beside(kept, 53).of_limit(16)), [8, 8]);
+        assert_eq!([beside(999, 200), beside(0, 337)], [Headroom::OVERDRAWN; 2]);
     }
 
     /// Keys may have half of a node, and the allocator keeps a third more than callers use.
