@@ -137,7 +137,7 @@ def test_a_client_that_keeps_asking_about_a_lost_node_is_not_led_to_one(site):
         wait_for(
             lambda: connection.count_brokers(topic) < 3 and time.monotonic() > until, lambda: "it is listed"
         )
-        wait_for(lambda: len(connection.leaders(topic, 12)) == 2, lambda: "one node leads all", 30)
+        wait_for(lambda: len(connection.leaders(topic, 12)) == 2, lambda: "one node leads all")
 
 
 def test_idempotent_librdkafka_leaves_a_frozen_node_long_before_its_requests_time_out(site):

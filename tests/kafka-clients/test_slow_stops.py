@@ -58,5 +58,5 @@ def test_a_new_connection_of_librdkafka_is_shown_a_node_that_is_up_but_not_to_be
 
     with nodes:
         nodes.tidelog("node", "drain", nodes.nodes[1]["listen"])
-        wait_for(lambda: count_brokers("sarama") == 3, lambda: "it is still used", 30)
+        wait_for(lambda: count_brokers("sarama") == 3, lambda: "it is still used")
         wait_for(lambda: count_brokers("librdkafka") == 4, lambda: "it is left out", 10)

@@ -53,7 +53,7 @@ def test_only_a_worker_is_not_shown_its_coordinator(site):
         lists = [[*shown(site, worker, asked), coordinator(site, worker)] for worker, asked in workers]
         return {tuple(sorted(it)) for it in [*lists, shown(site, "consumer-of-a-pattern")]}
 
-    wait_for(lambda: views() == {(0, 1, 2)}, views, 30)
+    wait_for(lambda: views() == {(0, 1, 2)}, views)
 
 
 @known_issue("its first requests are those of a consumer of a pattern, which must be shown every node")
@@ -84,7 +84,7 @@ def test_only_a_worker_is_sent_back_to_its_first_coordinator(site):
     def wanted():
         return [[0, 0, NOT_COORDINATOR * (it != coordinator(site, "connect-1"))] for it in range(3)]
 
-    wait_for(lambda: errors(site, "connect-1", worker) == wanted(), wanted, 30)
+    wait_for(lambda: errors(site, "connect-1", worker) == wanted(), wanted)
     for client_id, speaker in [("consumer-1", worker), ("connector-consumer-sink-0", consumer)]:
         assert errors(site, client_id, speaker) == [[0, 0, 0]] * 3
 
