@@ -342,6 +342,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [An hour of faults](soaks.md)
 - [Are the tests that changed as strict as they were?](changed-tests.md)
 - [Running the tests from two queues](one-queue-for-tests.md)
+- [Why each whole run failed a different test](races-in-tests.md)
 - [Every call of the native API, asked three questions](every-call-native.md)
 - [Auditing the libraries and the object store](auditing-the-libraries.md)
 - Bugs:

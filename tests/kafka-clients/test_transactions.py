@@ -1,7 +1,8 @@
 """Transactions, with real clients and frameworks, while nodes and workers are killed and topics reshard.
 
 A copier is run as `PROGRAM SERVERS SOURCE TARGET`. It copies each record with its group's offsets in a
-transaction, aborts every fourth, and prints `committed` or `aborted`. It exits at any error.
+transaction, aborts every fourth, and prints `committed` or `aborted`. It exits at any error, but for the one
+that docs/limits.md says franz-go needs a new client for.
 """
 
 import contextlib

@@ -3,15 +3,30 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
+	"net"
 	"os"
 	"strings"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 )
 
+// The library gives up on a coordinator if it happens to dial a stopped node twice in a row, and no
+// server has a part in that. docs/limits.md says to make a new client. Any other error ends the copier.
 func main() {
+	for {
+		var refused *net.OpError
+		err := copyRecords()
+		if !errors.As(err, &refused) || refused.Op != "dial" {
+			log.Fatal(err)
+		}
+		log.Print("making a new client: ", err)
+	}
+}
+
+func copyRecords() error {
 	ctx, source, target := context.Background(), os.Args[2], os.Args[3]
 	session, err := kgo.NewGroupTransactSession(
 		kgo.SeedBrokers(strings.Split(os.Args[1], ",")...),
@@ -24,16 +39,17 @@ func main() {
 		kgo.DefaultProduceTopic(target),
 	)
 	if err != nil {
-		log.Fatal(err)
+		return err
 	}
+	defer session.Close()
 	// This aborts what an earlier run left open. Until then the group's offsets may be unstable.
 	if _, _, err := session.Client().ProducerID(ctx); err != nil {
-		log.Fatal(err)
+		return err
 	}
 	for round := 1; ; round++ {
 		records := session.PollRecords(ctx, 500).Records()
 		if err := session.Begin(); err != nil {
-			log.Fatal(err)
+			return err
 		}
 		sent := kgo.AbortingFirstErrPromise(session.Client())
 		for _, record := range records {
@@ -41,7 +57,7 @@ func main() {
 		}
 		committed, err := session.End(ctx, sent.Err() == nil && round%4 != 0)
 		if err != nil {
-			log.Fatal(err)
+			return err
 		}
 		fmt.Println(map[bool]string{true: "committed", false: "aborted"}[committed])
 	}
