@@ -1,0 +1,37 @@
+# Why each whole run failed a different test
+
+## The problem
+
+Four whole runs in a row each failed two or three of 3,561 jobs, and never the same ones. Nearly all were tests of real processes.
+We ruled out retrying a failed test, skipping one, and raising a promised limit. So each failure needed a cause.
+
+## How we looked
+
+| way | what it found |
+|---|---|
+| Reading the new tests, and searching the old for each kind of race that turned up | Most of the table below |
+| Running the suites in random order, 8 to 20 jobs on six cores of a machine that was busy with compilers | The memory of a small node, and a Kinesis split that was rolled back |
+| Making one node slow as each cluster began, by stopping it for 150 ms of every 180 until the controller said so | Which tests need all three nodes to lead |
+
+## The kinds of race
+
+| kind | seen in | mend |
+|---|---|---|
+| **The controller rolls a partition just as the test does,** for retention or to leave a slow node. Or the reshard is rolled back | `test_retention_bytes.py` in CI, and a Kinesis split once here | One helper for all of Python's reshards waits for the outcome, and follows a roll to its child. `roll_all` does the same in Rust |
+| **A short timeout covers more than it means to.** A revocation had a second to fail in, which also had to cover dialling a frozen node, or replacing it as metadata leader | `test_answers.py` in CI. Two more by reading | Ask a node that is awake, and first wait for what the timeout is not about. Python's commands now wait 60 s, as Rust's did |
+| **A node counts as slow for a minute,** and the test waits for 30 s to see all three lead | `test_retries.py` in a whole run, and 11 more tests with a slow node | Those waits are three minutes. Tests that share a cluster begin once a quarantine is over |
+| **SIGSTOP returns before the process stops.** One thread must first get a core, and the others serve until then | By reading. One test already slept for it | Freezing waits until a thread has stopped |
+| **A threshold is near the measured value.** The program's own pages are 36 to 48 MiB, and a node of 128 MiB allowed 32 for them | Two tests of memory | [The product allows more](bugs/the-limits-added-up-to-more-than-the-memory.md) |
+| **The test assumes which node has done something.** Only a node that has written since a backup can be given up | By reading | It names each in turn |
+| **Another program's writes stall a sync,** and the nodes rightly treat that disk as sick | Nodes' logs, several times a minute beside compilers | The clusters of Python tests are in memory. Rust's stay on the disk, and the builds are synced before the tests begin |
+
+Two files were also run five times over. The runner cuts a long file into parts, but each test of `test_day.py` and of the Kinesis clients judges one shared run, which each part repeated.
+The saved time was the parts' sum, so it kept them at five. They were the heaviest jobs, and had five times the chance to fail.
+
+## Options that lost
+
+| | why |
+|---|---|
+| A hidden flag that keeps the controller from calling a node slow | It would end the third kind, but real clients would no longer meet the product as it ships |
+| Unmapping the program's cold pages when memory is short | It lowers what the tests measure, and frees nothing |
+| Fixed seeds for the property tests | A failure there is a bug, and none has been seen |
