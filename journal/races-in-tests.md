@@ -23,6 +23,7 @@ We ruled out retrying a failed test, skipping one, and raising a promised limit.
 | **SIGSTOP returns before the process stops.** One thread must first get a core, and the others serve until then | By reading. One test already slept for it | Freezing waits until a thread has stopped |
 | **A threshold is near the measured value.** The program's own pages are 36 to 48 MiB, and a node of 128 MiB allowed 32 for them | Two tests of memory | [The product allows more](bugs/the-limits-added-up-to-more-than-the-memory.md) |
 | **The test assumes which node has done something.** Only a node that has written since a backup can be given up | By reading | It names each in turn |
+| **A client gives up, and the test waits for it.** franz-go [ends at two refused dials](bugs/franz-go-gives-up-after-two-dials.md), which no server sees | The chain of three copiers, which seemed to stall once in a whole run. It did so once in 31 runs here, and now prints where each link stands | The copier makes a new client, as the manual says to. It has since done so, and every copy was exact |
 | **Another program's writes stall a sync,** and the nodes rightly treat that disk as sick | Nodes' logs, several times a minute beside compilers | The clusters of Python tests are in memory. Rust's stay on the disk, and the builds are synced before the tests begin |
 
 Two files were also run five times over. The runner cuts a long file into parts, but each test of `test_day.py` and of the Kinesis clients judges one shared run, which each part repeated.

@@ -27,7 +27,18 @@ That did nothing at first, since mimalloc ignores a thread that has never alloca
 | the thread that gives memory back runs on small nodes too | 221 to 242, in twelve | yes |
 | no huge pages; quicker purging | 219 to 255; 217 to 243 | no |
 
-Leaving out the flood's wide fetches gave 214, and its Kinesis writes 218, in one run each. What grows once the limits are at their least was not traced.
+Leaving out the flood's wide fetches gave 214, and its Kinesis writes 218, in one run each. 
+A sampled profile of the heap at its peak then showed no one culprit: Kafka readers' cursors 15 to 21 MiB, subscriptions up to 16, inboxes 9 to 12, blocks being packed 9, Kafka's requests 8, and a dozen of 2 to 6. Much of it was let in while the limits were whole.
+So a flood always takes the heap to where callers are closed, and that line must be low enough. It was not on small nodes. The program's own pages are 36 MiB when it is idle, in a release build too, and 48 under the flood, but a node allowed a quarter of its memory at most: 32 MiB of 128.
+It now allows 64 MiB, or three eighths.
+
+| peak, MiB | before | after, in six runs |
+|---|---|---|
+| the flood, of 256 | 221 to 242 | 184 to 208, in the four that reached their end |
+| large calls that wait for a leader, of 128 | 115 to 133 in eleven runs, three of them over | 103 to 108 |
+
+The other two floods had about a tenth of their cores, and stopped at a write that took over 15 s, as one of two had before the change. With their cores, ten of ten passed.
+A node of 512 MiB begins to shrink its limits at a heap of 168 MiB, and not 174.
 
 **Tests.** `a_node_that_is_flooded_through_every_port_at_once_stays_within_its_memory`, `leaders_stop_sooner_while_other_things_fill_the_memory_but_go_on`, `limits_shrink_as_the_heap_fills_but_never_to_nothing`.
 
