@@ -54,7 +54,20 @@ impl Balancer {
     /// Rolls that each move one replica from a busy node to an underloaded one.
     pub fn replicas(&self, survey: &Survey, placer: &mut Placer) -> Vec<(Plan, String)> {
         let lasting = self.light_since.iter().filter(|(_, since)| survey.now - **since >= survey.policy.rest);
-        let mut light: Vec<_> = lasting.filter_map(|(id, _)| placer.host(*id)).collect();
+        let quarantine = &survey.liveness.quarantine;
+        let is_worth_filling = |id: &NodeId| !quarantine.is_busy() || !quarantine.is_on_probation(*id);
+        let mut light: Vec<_> =
+            lasting.map(|(id, _)| *id).filter(is_worth_filling).filter_map(|id| placer.host(id)).collect();
+        // Many rolls at once cost a busy cluster much of its rate. That is worth it only for the time that a new node brings.
+        let is_new = |host: &&Host| {
+            let light_for = survey.now - self.light_since[&host.id];
+            survey.liveness.uptime(survey.now, host.id) < light_for + survey.policy.gone_after
+        };
+        let most = if !quarantine.is_busy() || light.iter().any(is_new) {
+            MOVES_PER_TICK
+        } else {
+            usize::from(survey.room() == survey.policy.max_intents)
+        };
         light.sort_by(|a, b| a.load.total_cmp(&b.load));
         let light: Vec<_> = light.iter().map(|host| host.id).take(4 * MOVES_PER_TICK).collect();
         if light.is_empty() {
@@ -66,7 +79,7 @@ impl Balancer {
         open.filter(|partition| survey.is_free(partition) && is_sound(partition))
             .filter(|partition| is_cheap_to_move(survey, partition))
             .filter_map(|partition| move_replica(survey, placer, partition, &light, self.mean))
-            .take(MOVES_PER_TICK.min(survey.room()))
+            .take(most.min(survey.room()))
             .collect()
     }
 }

@@ -1,4 +1,7 @@
 //! Which nodes are too slow to be given work, and whether it is really the whole cluster that is.
+//!
+//! Leads and clients move cheaply, and replicas only by rolls, which a busy cluster cannot afford. So there a slow node keeps its replicas.
+//! A cluster that needs every node ends a quarantine early, and the node is then on *probation* until it would have ended.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -31,6 +34,10 @@ pub(super) struct Quarantine {
     accused_since: BTreeMap<NodeId, Instant>,
     /// The slow nodes, and when each was last accused. It is `None` before the first tick.
     quarantined: Option<BTreeMap<NodeId, Instant>>,
+    /// The nodes that have been released early, and when each was last accused. One that relapses is not released early again.
+    on_probation: BTreeMap<NodeId, Instant>,
+    /// For how much longer the cluster counts as busy.
+    busy_for: Duration,
     /// Until then the cluster needs every node, and only a plain fault has another quarantined.
     full_until: Instant,
     /// For how much longer the cluster counts as overloaded.
@@ -67,7 +74,13 @@ impl Quarantine {
             self.overload.saturating_sub(since_last)
         };
         let patience = policy.slow_after.max(map.report_interval() * 2);
-        self.crammed_since = is_crammed(up, map.slow()).then(|| self.crammed_since.unwrap_or(now));
+        let are_as_busy = |percent| are_many_as_busy(percent, up, map.slow());
+        self.busy_for = if are_as_busy(FULL_PERCENT) {
+            policy.gone_after
+        } else {
+            self.busy_for.saturating_sub(since_last)
+        };
+        self.crammed_since = are_as_busy(CRAMMED_PERCENT).then(|| self.crammed_since.unwrap_or(now));
         let needs_all = self.crammed_since.is_some_and(|since| now - since >= patience);
         let mut suspects = found_slow(up);
         let far = BTreeSet::from_iter(suspects.extract_if(.., |id| is_in_far_zone(*id, up)));
@@ -89,21 +102,27 @@ impl Quarantine {
         // The last controller's verdicts stand. It may have been the slow node itself.
         let inherited = || map.slow().iter().map(|id| (*id, now)).collect();
         let quarantined = self.quarantined.get_or_insert_with(inherited);
-        quarantined.retain(|_, accused_at| now - *accused_at < policy.quarantine);
-        // One that is quarantined already is timed too seldom to be accused without a break.
-        for (_, accused_at) in quarantined.iter_mut().filter(|(id, _)| self.accused_since.contains_key(id)) {
-            *accused_at = now;
+        for nodes in [&mut *quarantined, &mut self.on_probation] {
+            nodes.retain(|_, accused_at| now - *accused_at < policy.quarantine);
+            // One that is quarantined already is timed too seldom to be accused without a break.
+            for (_, accused_at) in nodes.iter_mut().filter(|(id, _)| self.accused_since.contains_key(id)) {
+                *accused_at = now;
+            }
         }
         let (Outlook { patience, needs_all }, nodes) = (outlook, map.nodes().len());
         let has_recovered = |accused_at: &Instant| now - *accused_at >= patience;
         if is_short_handed(up, nodes, quarantined.len()) {
-            quarantined.retain(|_, accused_at| !has_recovered(accused_at));
+            self.on_probation.extend(quarantined.extract_if(.., |_, at| has_recovered(at)));
             self.full_until = self.full_until.max(now + policy.gone_after);
         }
         if needs_all {
-            let unfit = BTreeSet::from_iter(with_faulty_machines(up));
-            for (id, _) in quarantined.extract_if(.., |id, at| has_recovered(at) && !unfit.contains(id)) {
+            let unfit =
+                BTreeSet::from_iter(with_faulty_machines(up).chain(self.on_probation.keys().copied()));
+            for (id, accused_at) in
+                quarantined.extract_if(.., |id, at| has_recovered(at) && !unfit.contains(id))
+            {
                 tracing::warn!(%id, "the cluster is full, so a node that was slow gets work again");
+                self.on_probation.insert(id, accused_at);
                 self.full_until = now + policy.quarantine;
             }
         }
@@ -147,6 +166,15 @@ impl Quarantine {
         !self.overload.is_zero()
     }
 
+    /// Whether many loops have lately been too busy to be troubled with rolls that no write waits for.
+    pub fn is_busy(&self) -> bool {
+        !self.busy_for.is_zero()
+    }
+
+    pub fn is_on_probation(&self, id: NodeId) -> bool {
+        self.on_probation.contains_key(&id)
+    }
+
     /// The nodes that their peers have lately found much too slow.
     pub fn slow(&self) -> BTreeSet<NodeId> {
         self.quarantined.iter().flat_map(BTreeMap::keys).copied().collect()
@@ -188,10 +216,10 @@ fn accused(
     up.iter().filter(|it| suspects.contains(&it.member.id) && !is_needed(it)).map(|it| it.member.id).collect()
 }
 
-/// Whether over a third of the nodes that have work have no time to spare.
-fn is_crammed(up: &[&Report], quarantined: &BTreeSet<NodeId>) -> bool {
+/// Whether over a third of the nodes that have work are busy for this `percent` of the time.
+fn are_many_as_busy(percent: u8, up: &[&Report], quarantined: &BTreeSet<NodeId>) -> bool {
     let working = || up.iter().filter(|it| !quarantined.contains(&it.member.id));
-    3 * working().filter(|it| it.busy_percent >= CRAMMED_PERCENT).count() > working().count()
+    3 * working().filter(|it| it.busy_percent >= percent).count() > working().count()
 }
 
 /// Whether the others would have time to spare with all the work of so many `idle` nodes.

@@ -124,14 +124,17 @@ pub(super) fn misplaced_intents<'a>(
 /// Why a child would be better placed. A bad replica is no reason while there is no better node.
 fn misplaced(survey: &Survey, partition: &Partition, wanted: usize, supply: &Supply) -> Option<String> {
     let replicas = &partition.replicas;
-    let at_least =
-        |fitness| replicas.iter().filter(|node| survey.fitness_to_follow(**node) <= fitness).count();
+    // A slow follower holds up no commit while the fit ones are a majority.
+    let bears_slowness = survey.liveness.quarantine.is_busy()
+        && 2 * replicas.iter().filter(|node| survey.fitness(**node) == Fitness::Fit).count() > replicas.len();
+    let fitness_of = |node: NodeId| match survey.fitness_to_follow(node) {
+        Fitness::Slow if bears_slowness => Fitness::Fit,
+        fitness => fitness,
+    };
+    let at_least = |fitness| replicas.iter().filter(|node| fitness_of(**node) <= fitness).count();
     let (fit, usable) = (at_least(Fitness::Fit), at_least(Fitness::Slow));
     let complaint_below = |fitness| {
-        replicas
-            .iter()
-            .filter(|it| survey.fitness_to_follow(**it) > fitness)
-            .find_map(|it| complaint(survey, *it))
+        replicas.iter().filter(|it| fitness_of(**it) > fitness).find_map(|it| complaint(survey, *it))
     };
     let is_doubled = |n: usize| !survey.may_join(replicas[n], &replicas[..n], wanted);
     let has_just_filled = |node: &NodeId| survey.liveness.has_just_filled(survey.now, survey.map, *node);

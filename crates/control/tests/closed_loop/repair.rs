@@ -552,6 +552,79 @@ fn a_full_cluster_takes_back_a_node_that_is_quick_again_and_not_one_with_a_bad_d
     }
 }
 
+fn set_busy(cluster: &mut Cluster, percent: u8) {
+    cluster.nodes.iter_mut().for_each(|node| node.busy_percent = percent);
+}
+
+/// `journal/bugs/a-stolen-machine-halved-the-cluster.md`
+#[test]
+fn a_slow_node_in_a_busy_cluster_loses_its_leads_and_keeps_its_replicas_until_there_is_time() {
+    let mut cluster = busy(9, 0);
+    set_busy(&mut cluster, 75);
+    cluster.nodes[3].slow = true;
+    cluster.run(30);
+    assert_eq!((cluster.map.slow().len(), status_of(&mut cluster, 3).leads, cluster.tally.rolls), (1, 0, 0));
+    set_busy(&mut cluster, 40);
+    cluster.run_until(15, |cluster| open_on(cluster, 3) == 0);
+}
+
+#[test]
+fn a_busy_cluster_rolls_the_partitions_whose_commits_wait_for_a_slow_node() {
+    let mut cluster = busy(9, 0);
+    set_busy(&mut cluster, 75);
+    let mut shared = cluster.open()[0].replicas.clone();
+    shared.retain(|id| *id != cluster.nodes[0].member.id);
+    shared.truncate(2);
+    let with_both = |cluster: &Cluster| {
+        cluster.open().iter().filter(|it| shared.iter().all(|id| it.replicas.contains(id))).count()
+    };
+    let before = with_both(&cluster);
+    for node in &mut cluster.nodes {
+        (node.slow, node.up) = (node.member.id == shared[0], node.member.id != shared[1]);
+    }
+    cluster.run(8);
+    assert_eq!((with_both(&cluster), cluster.tally.rolls), (0, before));
+}
+
+#[test]
+fn a_node_that_is_slow_now_and_then_is_released_early_only_once_and_is_not_filled() {
+    let mut cluster = busy(9, 0);
+    cluster.nodes[3].slow = true;
+    cluster.run_until(5, |cluster| open_on(cluster, 3) == 0);
+    set_busy(&mut cluster, 90);
+    let (rolls, mut quarantined) = (cluster.tally.rolls, vec![1]);
+    for is_slow in [false, true].repeat(5) {
+        let node = &mut cluster.nodes[3];
+        (node.slow, node.sync_time) = (is_slow, Duration::from_millis(if is_slow { 300 } else { 1 }));
+        cluster.run(6);
+        quarantined.push(cluster.map.slow().len());
+    }
+    quarantined.dedup();
+    assert_eq!((quarantined, cluster.tally.rolls), (vec![1, 0, 1], rolls));
+}
+
+#[test]
+fn a_busy_cluster_fills_a_new_node_at_once_and_one_that_was_slow_a_roll_at_a_time() {
+    let rolls_at_first = |is_new| {
+        let mut cluster = busy(6, 0);
+        cluster.run(20);
+        if is_new {
+            cluster.add_node();
+        } else {
+            cluster.nodes[3].slow = true;
+            cluster.run_until(5, |cluster| open_on(cluster, 3) == 0);
+            cluster.nodes[3].slow = false;
+        }
+        set_busy(&mut cluster, 75);
+        cluster.tally = Tally::default();
+        cluster.run_until(90, |cluster| cluster.tally.rolls > 0);
+        let at_first = cluster.tally.rolls;
+        cluster.run_until(30, |cluster| open_on(cluster, if is_new { 6 } else { 3 }) >= 4);
+        at_first
+    };
+    assert!(rolls_at_first(true) > 1 && rolls_at_first(false) == 1);
+}
+
 #[test]
 fn full_loops_are_repaired_slowly_but_surely() {
     let mut cluster = busy(9, 0);
