@@ -51,7 +51,7 @@ Certificates still do not expire unless asked to. An expiry would bound no theft
 ## ring
 
 rustls has deprecated its ring provider, for having no post-quantum key exchange. We kept it because earlier
-measurements found that it builds fastest. We did not try aws-lc-rs.
+measurements found that it builds fastest. We later moved TLS to aws-lc-rs, [for its handshakes](a-fleet-returns.md#handshakes).
 
 ## What TLS costs
 

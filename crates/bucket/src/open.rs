@@ -119,8 +119,7 @@ fn folder(dir: &Path) -> Result<Arc<dyn ObjectStore>, String> {
 
 fn s3(bucket: &str, settings: AmazonS3Builder, retrying: Retrying) -> Result<AmazonS3, String> {
     // It fails only if this has been done before.
-    #[allow(deprecated, reason = "ring has no post-quantum key exchange; see journal/security.md")]
-    let _ = rustls::crypto::ring::default_provider().install_default();
+    let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
     settings
         .with_bucket_name(bucket)
         // Only an endpoint that is given as http:// is plain.

@@ -22,9 +22,11 @@ pub fn node_name() -> ServerName<'static> {
     ServerName::try_from(NODE_NAME).expect("it is a valid name")
 }
 
-#[allow(deprecated, reason = "ring has no post-quantum key exchange; see journal/security.md")]
 pub(crate) fn provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    // Its first use gathers entropy for tens of milliseconds, which no handshake should wait for. One would meet any error again.
+    _ = provider.secure_random.fill(&mut [0]);
+    Arc::new(provider)
 }
 
 pub(crate) fn dialler(
