@@ -6,8 +6,8 @@ Stress runs on six real nodes found four ordinary events that hold writes for se
 |---|---|---|---|
 | [A lost zone](#a-lost-zone) leaves the rest a little short | the longest ack is four times the backlog | 5 s, or twice the backlog | just twice the backlog in the simulator (5.31 s for 2.65), and three times once the repair begins |
 | [A slow zone](#a-slow-zone) | ack p99 of 480 to 565 ms, for good | twice the earlier p99 within 10 s | met |
-| [A fleet returns](#a-fleet-returns) from an outage | new records wait 25 to 33 s | 5 s | one cause is mended, and the rest is not built |
-| [A cut on slow disks](#a-cut-on-slow-disks) | 17 syncs | 6 | 15 |
+| [A fleet returns](#a-fleet-returns) from an outage | new records wait 25 to 33 s | 5 s | 4.2 s in the simulator, from 7.9 |
+| [A cut on slow disks](#a-cut-on-slow-disks) | 17 syncs | 6 | 11 |
 
 The machine had a load average of 50 to 100 on 32 cores throughout, so choices were made in the simulator. Each figure is one run on one seed unless it says otherwise.
 
@@ -94,19 +94,29 @@ Now, once over a third of the working nodes are 85% busy, a node is released if 
 
 ## A fleet returns
 
-Not finished. By reading, the dials that went on for 20 s are **strays being invited home.** A gateway whose entry node is silent tries another zone next, so after an outage most are outside their own. Each was invited back 3 to 9 s later, which takes two more dials and a probe for each queue, just as the backlog filled the nodes.
-A node now invites 128 a second, or 8 while it is overloaded. Its gain has not been measured.
+By reading, the dials that went on for 20 s are **strays being invited home.** A gateway whose entry node is silent tries another zone next, so after an outage most are outside their own. Each was invited back 3 to 9 s later, which takes two more dials and a probe for each queue, just as the backlog filled the nodes.
+A node now invites 128 a second, or 8 while it is overloaded. Its gain has not been measured. [The rest](a-fleet-returns.md) came later.
 
-What we would do next, and what we doubt:
-
-- **Keeping the old connection** helps only in outages of a few seconds. After 15 s, TCP's next try on it is 10 s away, and a new dial wins.
-- **Tickets** save only the signature. TLS 1.3 still makes a key exchange when it resumes, and that is the P-384 which takes the time. Handshakes on the worker threads would free the loop, but not the cores.
-- **A gateway holds up to four dials open,** and all are accepted when the network returns. Closing the older ones is the cheapest next step.
-- One probe for a connection, and admission at a rate, are not built.
+Keeping the old connection would help only in outages of a few seconds. After 15 s, TCP's next try on it is 10 s away, and a new dial wins.
 
 ## A cut on slow disks
 
 With syncs of 120 ms, a write takes 0.33 s, and the longest after a leader froze took 2.0 s. One queue probed, sent its records again and waited for their commit, and only then did those behind its breaker begin the same.
 The breaker now closes as soon as a leader answers, unless it was opened for want of room. That gives 1.8 s.
 
-Six syncs are 0.72 s. Finding the silence takes 0.35 s, and the write itself 0.33 s, so that leaves nothing for an election of two to four syncs and a leader's first commit. About ten seem to be the floor, if entry nodes kept their batches and sent them to the new leader. We did not trace the other five.
+We then traced every message of the partition with the longest wait.
+
+| step | ends after, s | syncs |
+|---|---|---|
+| the silence is found | 0.30 | 2.4 |
+| the candidate stores its term | 0.46 | 1.2 |
+| the voter stores its vote | 0.71 | 2.1 |
+| the leader's first entry is committed | 0.98 | 2.1 |
+| **records [give way](../crates/node/src/admission/pace.rs) to elections that are over** | 1.53 | 4.4 |
+| the write is committed | 1.76 | 1.9 |
+
+A round of over 100 ms with a few hundred kilobytes counted as a busy disk, and records then gave way for ten syncs. But such a round is one slow sync, which no lighter round would shorten.
+They now give way only if rounds are half as long again as empty ones, or the disk is behind. That gives **1.29 s, or 11 syncs,** and misses the target of six.
+
+Each step takes two syncs, since it waits for one that has begun. Three things could go further, and each changes the consensus: asking for votes before the term is stored, which saves one or two;
+taking writes behind the leader's first entry, which saves two; and a log of its own for votes. With the first two it would be seven.

@@ -113,6 +113,8 @@ pub(crate) struct Pace {
     behind_until: Instant,
     /// A round has lately been long and full, whether or not anything had to wait.
     busy_until: Instant,
+    /// Such a round has lately been clearly longer than an empty one, so a lighter one would be shorter.
+    queued_until: Instant,
     gives_way_until: Instant,
     lost_peers: BTreeSet<NodeId>,
     /// When those that were lost came back, if that was lately.
@@ -133,6 +135,7 @@ impl Pace {
             has_held_back: false,
             behind_until: Instant::default(),
             busy_until: Instant::default(),
+            queued_until: Instant::default(),
             gives_way_until: Instant::default(),
             lost_peers: BTreeSet::new(),
             returned_at: BTreeMap::new(),
@@ -163,6 +166,9 @@ impl Pace {
             }
             if own_time >= NOTICEABLE_ROUND && round.most_bytes > self.budget.least_allowance() {
                 self.busy_until = now + RECENT;
+                if own_time > self.empty_round * 3 / 2 {
+                    self.queued_until = now + RECENT;
+                }
             }
             let gave_way = round.began < self.gives_way_until;
             if self.time_syncs(own_time, stored_bytes, round.most_bytes) && !gave_way {
@@ -277,9 +283,9 @@ impl Pace {
         }
     }
 
-    /// A replica here has lost its leader, or the node a peer. On a busy disk, elections get rounds that are as short as can be.
+    /// A replica here has lost its leader, or the node a peer. On a disk that has a queue, elections get rounds that are as short as can be.
     pub fn expect_elections(&mut self, now: Instant) {
-        if self.is_busy(now) {
+        if now < self.queued_until || self.is_behind(now) {
             let syncs = self.empty_round.saturating_mul(SYNCS_AN_ELECTION);
             self.gives_way_until = now + syncs.clamp(*GIVING_WAY.start(), *GIVING_WAY.end());
         }
