@@ -10,7 +10,8 @@ use tidelog_flow::Line;
 use tidelog_node::{HANDSHAKES_PER_TURN, LONG_TURN, Node, Reassurance};
 use tidelog_ports::Gate;
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::{Instant, Now, Random};
+use tidelog_protocol::wire::ClientFrame;
+use tidelog_protocol::{Instant, Now, Random, frame};
 
 use super::hand_over;
 use super::meter::Meter;
@@ -32,6 +33,7 @@ pub(super) struct Costs {
     pub per_call: Duration,
     pub per_led_record: Duration,
     /// A client whose frame is larger than a slice then misses some turns, as it would if the frame were read in slices.
+    /// A compressed frame counts as it is once unpacked.
     pub counts_whole_frames: bool,
 }
 
@@ -96,7 +98,10 @@ impl Unread {
         let (mut slice, mut bytes) = (Vec::new(), self.overdrawn_bytes.remove(&conn).unwrap_or(0));
         let (arrivals, reassurance) = self.sockets.get_mut(&conn)?;
         while let Some(arrival) = arrivals.pop_front_if(|_| bytes < SLICE_BYTES) {
-            bytes += if let Arrival::Frame(_, frame) = &arrival { frame.len() } else { 0 };
+            if let Arrival::Frame(_, frame) = &arrival {
+                let body = frame.get(frame::HEADER_BYTES..).filter(|_| costs.counts_whole_frames);
+                bytes += frame.len() + body.map_or(0, ClientFrame::growth_bytes);
+            }
             slice.push(arrival);
         }
         if arrivals.is_empty() {

@@ -85,17 +85,18 @@ fn other_zone(s: &mut Stage) -> Vec<usize> {
     s.nodes().filter(|node| node % ZONES == zone).collect()
 }
 
-/// The longest wait is about twice the backlog. Without the remedies it is four times.
+/// Repairs run for the second half of it. Without the remedies the longest wait is four times the backlog.
 #[test]
 fn a_shortage_after_a_lost_zone_is_shared() {
-    cluster().play(|s| {
+    cluster().with_nodes(|config| config.control.recopy_after = secs(1)).play(|s| {
         let mut peak = Peak::begin(s);
         slow_the_loops(s, 68);
         peak.go_on(s, secs(2));
         let began = s.now();
         let lost = other_zone(s);
         lost.iter().for_each(|node| s.pause(Host::Node(*node)));
-        peak.go_on(s, secs(20));
+        peak.go_on(s, secs(26));
+        s.expect(Promise::Scenario, s.pool_stats().any(|it| it.redirects > 0), "no partition has rolled");
         let pools_at = |node| {
             (0..POOLS).filter(|pool| s.connected_to(Host::Gateway(*pool)).next() == Some(node)).count()
         };
@@ -136,7 +137,7 @@ fn work_leaves_a_zone_that_has_become_slow_and_replicas_stay() {
 
 /// A write takes nearly three syncs even without the cut, and finding the silence takes as long.
 #[test]
-fn a_cut_on_slow_disks_holds_writes_for_under_sixteen_syncs() {
+fn a_cut_on_slow_disks_holds_writes_for_under_twelve_syncs() {
     cluster().play(|s| {
         let (mut peak, sync) = (Peak::begin(s), ms(120));
         s.slow_all_disks(sync);
@@ -147,7 +148,7 @@ fn a_cut_on_slow_disks_holds_writes_for_under_sixteen_syncs() {
         let longest = peak.waits(s, began).pop();
         s.expect(
             Promise::Majority,
-            longest <= Some(16 * sync - ms(20)),
+            longest <= Some(12 * sync),
             format_args!("a write waits for {longest:?}"),
         );
     });

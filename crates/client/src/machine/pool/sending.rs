@@ -57,6 +57,9 @@ impl<T> Pool<T> {
         let (mut frames, mut records) = (SmallVec::<[Frame; 1]>::new(), scratch::take());
         let mut has_room = net.backlog(entry) < MAX_BACKLOG_BYTES;
         while has_room && let Some(slot) = self.queues.next_ready(&self.flow) {
+            if self.is_rerouted_by_pushed(slot) {
+                continue;
+            }
             let batch = self.next_batch(now, slot, &mut records);
             let conn = self.endpoints.detour(batch.partition).unwrap_or(entry);
             let at = frames.iter().position(|frame| frame.conn == conn).unwrap_or_else(|| {
@@ -82,6 +85,16 @@ impl<T> Pool<T> {
         frames.into_iter().for_each(|frame| scratch::give_back(frame.batches.into_buffer()));
         scratch::give_back(records);
         has_room
+    }
+
+    /// A backlog's queue has waited while routes came. If its producer did not take them in, the queue would have to ask its leader first.
+    fn is_rerouted_by_pushed(&mut self, slot: Slot) -> bool {
+        if self.pushed.is_empty() {
+            return false;
+        }
+        let (tag, producer) = (self.queues.tag(slot), &mut self.producers[self.queues[slot].owner]);
+        producer.learn_pushed(&mut self.pushed, &mut self.latest_routes, &mut self.queues);
+        self.queues.find(tag).is_none()
     }
 
     /// Within a zone bytes are free, and the entry node would only have to unpack them to sort them.
