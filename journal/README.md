@@ -245,6 +245,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Timeouts in one place, and zones that are far apart](timeouts.md)
 - [Failover in half a second, and none for a busy node](quick-failover.md)
 - [A lost zone filled one node's loop](bugs/a-lost-zone-filled-one-loop.md)
+- [One stolen machine halved a busy cluster](bugs/a-stolen-machine-halved-the-cluster.md)
 - [A late election on lossy links](bugs/a-late-election-on-lossy-links.md)
 - [Nodes that stutter](stuttering-nodes.md)
 - [The wire format: postcard, and by hand for what every record pays](wire-format.md)
@@ -268,6 +269,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Tables, and the memory limit](tables-and-the-memory-limit.md)
 - [Overload that fed itself](overload.md)
 - [No remedy starves the writes: a lost zone, a slow zone, a fleet's return and a cut](no-remedy-starves-the-writes.md)
+- [A fleet returns from an outage](a-fleet-returns.md)
 - [A busy node says so, and owes an answer for each batch](a-busy-node-says-so.md)
 - [Credit, and one fair queue](credit.md)
 - [Quotas](quotas.md)

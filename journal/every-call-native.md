@@ -13,6 +13,7 @@ Ids of streams and partitions are never used again, so a call that names one can
 | `LastKeySeq` | changes nothing | the same | the old stream's leader cannot be confirmed |
 | `Resolve` | changes nothing | it may be old. Only the metadata group says that there is no such stream. A node that has just started asks that first | readers and `current_stream` have an open partition or the metadata group confirm it: `a_reader_that_was_first_told_of_a_deleted_stream_reads_the_live_one` |
 | `ResolveAfresh` | changes nothing | the metadata group answers | it gives the new one |
+| `OpenAmong` | changes nothing | it names none if it is cut off, or has just started or resumed. Otherwise it may be old, as `Resolve` may | it names the stream's id |
 | `Lineage`, `EarlierLineage`, `PastPages` | changes nothing | it may lack the latest seals, which the partitions themselves then tell of: `a_time_is_found_in_partitions_that_the_entry_node_has_not_heard_of` | it names the stream's id |
 | `Partition`, `History`, `LeftOut` | changes nothing | they may be old, and say so in their documents. What a node lacks is asked of the metadata group | `Partition` and `History` give the stream's id |
 | `Status`, `ListStreams`, `Describe` | changes nothing | without the metadata group, one node's view. The command line warns. The libraries only say so in their documents | the same |

@@ -30,6 +30,11 @@ pub trait Network {
         self.dial(address)
     }
 
+    /// Whether nothing has come of a dial yet, not even from the other machine's kernel.
+    fn is_dialling(&self, _conn: ConnId) -> bool {
+        false
+    }
+
     /// The buffer to append frames to, or `None` if the connection is gone.
     fn outbox(&mut self, conn: ConnId) -> Option<&mut Vec<u8>>;
 

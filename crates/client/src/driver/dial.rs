@@ -2,6 +2,7 @@
 
 use std::panic::RefUnwindSafe;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{fmt, io};
 
@@ -18,8 +19,8 @@ use tokio_rustls::client::TlsStream;
 /// A handshake is dear, and one that is given up half way is wasted. If a process began thousands at once,
 /// none would finish in time and its working connections would starve too. So few run together.
 pub(super) static ORDINARY: Semaphore = Semaphore::const_new(16);
-/// The queue of [`dial_urgently`](tidelog_protocol::net::Network::dial_urgently).
-pub(super) static URGENT: Semaphore = Semaphore::const_new(16);
+/// The queue of [`dial_urgently`](tidelog_protocol::net::Network::dial_urgently). One core finishes so many in a [`TURN`].
+pub(super) static URGENT: Semaphore = Semaphore::const_new(128);
 /// A dial that has waited this long for its turn fails, and is tried again like any other. A handshake
 /// that has taken this long is waiting for its node, and lets the next begin.
 const TURN: Duration = HEARTBEAT;
@@ -53,16 +54,22 @@ impl fmt::Debug for OnConnect {
     }
 }
 
+/// Those who are told when TCP has connected.
+pub(super) struct Witnesses {
+    pub has_connected: Arc<AtomicBool>,
+    pub on_connect: Option<OnConnect>,
+}
+
 pub(super) async fn dial(
     address: Address,
     credentials: Option<Credentials>,
-    on_connect: Option<OnConnect>,
+    witnesses: Witnesses,
     queue: &Semaphore,
 ) -> io::Result<Pipe> {
-    let Some(credentials) = credentials else { return Ok(Pipe::Plain(connect(&address, on_connect).await?)) };
+    let Some(credentials) = credentials else { return Ok(Pipe::Plain(connect(&address, witnesses).await?)) };
     let turn = timeout(TURN, queue.acquire()).await?;
     // Boxed, or every plain dial would carry room for a handshake.
-    let mut handshake = Box::pin(shake_hands(&address, &credentials, on_connect));
+    let mut handshake = Box::pin(shake_hands(&address, &credentials, witnesses));
     if let Ok(outcome) = timeout(TURN, &mut handshake).await {
         return outcome;
     }
@@ -70,13 +77,9 @@ pub(super) async fn dial(
     handshake.await
 }
 
-async fn shake_hands(
-    address: &Address,
-    credentials: &Credentials,
-    on_connect: Option<OnConnect>,
-) -> io::Result<Pipe> {
+async fn shake_hands(address: &Address, credentials: &Credentials, witnesses: Witnesses) -> io::Result<Pipe> {
     let mut tls = TlsConnector::from(credentials.tls())
-        .connect(node_name(), connect(address, on_connect).await?)
+        .connect(node_name(), connect(address, witnesses).await?)
         .await?;
     let mut proof = Vec::new();
     if !credentials.are_a_nodes() {
@@ -87,7 +90,7 @@ async fn shake_hands(
 }
 
 #[allow(clippy::disallowed_methods, reason = "a simulation has given a pipe instead")]
-async fn connect(address: &Address, on_connect: Option<OnConnect>) -> io::Result<TcpStream> {
+async fn connect(address: &Address, witnesses: Witnesses) -> io::Result<TcpStream> {
     let found: Vec<_> = tokio::net::lookup_host(address.as_str()).await?.collect();
     if crate::spare_descriptors() == 0 {
         return Err(io::Error::other("the process is short of descriptors"));
@@ -96,7 +99,8 @@ async fn connect(address: &Address, on_connect: Option<OnConnect>) -> io::Result
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     avoid_bbr(&(&socket).into());
-    on_connect.inspect(|OnConnect(observe)| observe(&socket));
+    witnesses.has_connected.store(true, Ordering::Relaxed);
+    witnesses.on_connect.inspect(|OnConnect(observe)| observe(&socket));
     Ok(socket)
 }
 

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
@@ -17,7 +18,7 @@ use tidelog_security::Credentials;
 use tokio::io::ReadBuf;
 use tokio::sync::Semaphore;
 
-use super::dial::{Duplex, ORDINARY, OnConnect, Pipe, URGENT, dial};
+use super::dial::{Duplex, ORDINARY, OnConnect, Pipe, URGENT, Witnesses, dial};
 use super::piped::Piped;
 use super::{Shared, now};
 use crate::{Client, ambient, scratch};
@@ -79,7 +80,8 @@ struct Socket {
 type Dial = Pin<Box<dyn Future<Output = io::Result<Pipe>> + Send>>;
 
 enum Stream {
-    Dialling(Dial),
+    /// The flag is set once TCP has connected, which is before any handshake.
+    Dialling(Dial, Arc<AtomicBool>),
     Connected(Pipe),
     Piped(Box<Piped>),
     /// The machine has yet to be told.
@@ -148,12 +150,13 @@ impl Sockets {
         let stream = match pipe {
             Some(Ok(pipe)) => Stream::Piped(Piped::new(pipe, self.credentials.as_ref()).into()),
             Some(Err(Closed)) => Stream::Failed,
-            None => Stream::Dialling(Box::pin(dial(
-                address.clone(),
-                self.credentials.clone(),
-                self.on_connect.clone(),
-                queue,
-            ))),
+            None => {
+                let has_connected = Arc::<AtomicBool>::default();
+                let witnesses =
+                    Witnesses { has_connected: has_connected.clone(), on_connect: self.on_connect.clone() };
+                let dial = dial(address.clone(), self.credentials.clone(), witnesses, queue);
+                Stream::Dialling(Box::pin(dial), has_connected)
+            }
         };
         self.open.0.push((conn, Socket { stream, inbox: Inbox::default(), outbox: Vec::new(), written: 0 }));
         conn
@@ -260,7 +263,7 @@ impl Socket {
 
 impl Stream {
     fn connected(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<&mut dyn Duplex>> {
-        if let Self::Dialling(dialling) = self {
+        if let Self::Dialling(dialling, _) = self {
             let dialled = ready!(dialling.as_mut().poll(cx));
             *self = Self::Failed;
             *self = Self::Connected(dialled?);
@@ -281,6 +284,14 @@ impl Network for Sockets {
 
     fn dial_urgently(&mut self, address: &Address) -> ConnId {
         self.dial_from(&URGENT, address)
+    }
+
+    fn is_dialling(&self, conn: ConnId) -> bool {
+        self.open.get(conn).is_some_and(|socket| match &socket.stream {
+            Stream::Dialling(_, has_connected) => !has_connected.load(Ordering::Relaxed),
+            Stream::Failed => true,
+            Stream::Connected(_) | Stream::Piped(_) => false,
+        })
     }
 
     fn outbox(&mut self, conn: ConnId) -> Option<&mut Vec<u8>> {

@@ -100,6 +100,30 @@ fn a_rested_producer_puts_nothing_in_doubt_at_a_partition_that_has_expired() {
 }
 
 #[test]
+fn after_an_outage_only_the_queue_whose_partition_has_ended_asks_before_it_sends() {
+    let (mut world, producer) = start(8);
+    let open = world.model.open();
+    let in_partition = |at: usize| Write::new("", "x").hash(open[at].0.first());
+    world.submit(producer, in_partition(0));
+    world.run_ms(10);
+    world.paused.extend(NODES.map(Into::into));
+    let mut records = vec![world.submit(producer, in_partition(0))];
+    world.run_ms(11_000);
+    world.model.reshard(&[open[7].1], vec![open[7].0]);
+    world.model.expire(open[7].1);
+    records.extend((1..8).map(|at| world.submit(producer, in_partition(at))));
+    world.heard.clear();
+    world.paused.clear();
+    world.run_ms(3000);
+    assert!(records.into_iter().all(|record| is_saved(&world, record)), "{:?}", world.outcomes);
+    let are_probes = |at: usize| {
+        let batches = world.batches().filter(|(_, batch)| batch.partition == open[at].1);
+        Vec::from_iter(batches.map(|(_, batch)| batch.is_probe()))
+    };
+    assert!((1..7).all(|at| are_probes(at) == [false]) && are_probes(7) == [true]);
+}
+
+#[test]
 fn a_rested_producer_leaves_a_node_that_is_cut_off() {
     let (mut world, producer) = start(1);
     world.submit(producer, Write::new("van", "1"));

@@ -202,6 +202,10 @@ impl World {
                         }))
                     }
                     Request::Identify => Ok(self.identify(node)),
+                    Request::OpenAmong(_, mut partitions) => {
+                        partitions.retain(|id| self.model.open().iter().any(|(_, open)| open == id));
+                        Ok(Response::OpenAmong(partitions))
+                    }
                     Request::Resolve(name) => {
                         let mut answer = self.model.resolve(&name);
                         if let Ok(Response::Resolve(stream, _)) = &mut answer {

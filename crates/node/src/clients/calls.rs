@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidelog_control::{Attempt, Map, MapPage, Unloaded};
+use tidelog_control::{Attempt, Map, MapPage, Standing, Unloaded};
 use tidelog_protocol::PartitionId;
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::{
@@ -13,6 +13,7 @@ use tidelog_replica::{PartitionRequest, Question, Task};
 use tidelog_tiering::Error;
 
 use super::Clients;
+use super::bulletin::is_cut_off;
 use super::listings::Listing;
 use crate::bootstrap;
 use crate::context::{Context, Effect};
@@ -105,6 +106,12 @@ impl Clients {
                 self.members.on_probe(cx.now.instant, (by, call.caller.conn), &key, probe);
                 cx.reply(call, Ok(Response::Group(GroupResponse::Done)))
             }
+            Request::OpenAmong(stream, mut partitions) => {
+                let is_current = !is_catching_up(map, cx) && !has_just_resumed(cx) && !is_cut_off(cx);
+                let is_open = |id| matches!(map.standing(id), Standing::Open(it) if it.stream == stream);
+                partitions.retain(|id| is_current && is_open(*id));
+                cx.reply(call, Ok(Response::OpenAmong(partitions)))
+            }
             // A write to a partition that has since expired could only be answered "unknown".
             Request::Resolve(_) if is_catching_up(map, cx) => {
                 cx.ask_controller(ControllerRequest::Call(call, request))
@@ -188,8 +195,11 @@ fn may_have_missed_a_trim(request: &Request, map: &Map, cx: &Context) -> bool {
         Request::Lineage { from, after: LineagePage::ONLY_THE_EARLIEST } => map.stream(from.stream),
         _ => None,
     };
+    has_just_resumed(cx) && stream().is_some_and(|it| it.hash.slots().is_some())
+}
+
+fn has_just_resumed(cx: &Context) -> bool {
     cx.resumed_at.is_some_and(|at| cx.now.instant - at < REQUEST_TIMEOUT)
-        && stream().is_some_and(|it| it.hash.slots().is_some())
 }
 
 fn ask_leader(call: Call, partition: PartitionId, question: Question, cx: &mut Context) {

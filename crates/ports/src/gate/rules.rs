@@ -221,6 +221,7 @@ impl<'a> Bearer<'a> {
             Request::Lineage { from, .. } | Request::EarlierLineage(from, _) => {
                 self.on_stream(Right::Consume, from.stream)
             }
+            Request::OpenAmong(stream, _) => self.on_stream(Right::Produce, *stream),
             Request::PastPages(stream, ..)
             | Request::HasLatelyLostGroups(stream)
             | Request::HasBeenCompacted(stream) => self.on_stream(Right::Consume, *stream),

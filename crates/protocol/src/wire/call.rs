@@ -173,6 +173,8 @@ pub enum Request {
     HasBeenCompacted(crate::StreamId),
     /// Has a node that is about to be restored begin its share of a cut's logs, unless it has, and asks how far it has got.
     ReplayCut(StorePlan, super::CutShare),
+    /// Those of these partitions of the stream that are open, in the same order. A node that doubts its own map names none.
+    OpenAmong(crate::StreamId, Vec<PartitionId>),
 }
 
 /// What [`Request::FindReceipts`] looks for, and where.
@@ -289,6 +291,8 @@ pub enum Response {
     HasBeenCompacted(bool),
     /// How far it has got.
     ReplayCut(super::CutProgress),
+    /// See [`Request::OpenAmong`].
+    OpenAmong(Vec<PartitionId>),
 }
 
 impl Response {

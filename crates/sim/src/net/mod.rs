@@ -423,6 +423,10 @@ impl Network for Sockets<'_> {
         conn
     }
 
+    fn is_dialling(&self, conn: ConnId) -> bool {
+        self.pipe(conn).is_some_and(|pipe| self.net.pipes[pipe.0].is_dialling())
+    }
+
     fn outbox(&mut self, conn: ConnId) -> Option<&mut Vec<u8>> {
         let pipe = self.pipe(conn)?;
         self.net.port(self.host).written_to.push(pipe);

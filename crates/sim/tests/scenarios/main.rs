@@ -44,6 +44,7 @@ mod fewer_replicas;
 mod first_node;
 mod first_readings;
 mod five_replicas;
+mod fleet_returns;
 mod floods;
 mod forced_seals;
 mod foreign_files;

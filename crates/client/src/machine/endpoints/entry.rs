@@ -7,21 +7,27 @@
 //!
 //! A node that has not yet spoken is dead or busy, and a client cannot tell which. Hanging up on a busy one wastes
 //! its handshake, so dials are *hedged*: the last few stay open, and whichever node speaks first is the entry node.
+//!
+//! If several dials in a row have not even connected, the fault is likely in the client's own network, and a whole fleet may share it.
+//! Every hedged dial would connect when that returns, and the nodes would be too busy with those to answer any in time. So the first
+//! to connect after such an *outage* is the only one that is kept, and its node gets as long as one that has said that it is busy.
 
 use std::time::Duration;
 
 use rand::Rng;
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::timing::{BACKOFF, RECENT, REQUEST_TIMEOUT};
+use tidelog_protocol::timing::{BACKOFF, BUSY_FOR, RECENT, REQUEST_TIMEOUT};
 use tidelog_protocol::wire::{CallId, ClientFrame, ClientZone, Members, Request};
 use tidelog_protocol::{Instant, Random, marks};
 
 use super::directory::{Directory, Score};
-use super::links::{Links, Purpose};
+use super::links::{Link, Links, Purpose};
 use super::patience::Patience;
 use crate::machine::timing::{Backoff, FAILURE_MEMORY, PING_TIMEOUT, SLOW_AFTER};
 
 const MAX_HEDGED_DIALS: usize = 3;
+/// Each try is in another zone, so this many that reach no machine are an outage.
+const DIALS_OF_AN_OUTAGE: u8 = 3;
 /// This many failures in a row count as every node having failed, however many there are.
 const MAX_LAP: usize = 6;
 /// The question about the cluster's nodes, which the entry node answers again whenever they change.
@@ -35,6 +41,8 @@ pub(super) struct Entry {
     backoff: Backoff,
     /// How many of them were to nodes that had no room.
     turned_away: u8,
+    /// How many dials in a row have failed without connecting.
+    unconnected: u8,
     pub discovery: Discovery,
     pub is_hasty: bool,
     pub takes_old_routes: bool,
@@ -68,6 +76,7 @@ impl Entry {
             patience,
             backoff,
             turned_away: 0,
+            unconnected: 0,
             discovery,
             is_hasty,
             takes_old_routes: false,
@@ -116,6 +125,27 @@ impl Entry {
         self.move_in(link.conn, net);
     }
 
+    /// Notes the dials that have connected. The first after an outage takes the place of all others.
+    pub fn mind_dials(
+        &mut self,
+        now: Instant,
+        directory: &mut Directory,
+        links: &mut Links,
+        net: &mut dyn Network,
+    ) {
+        let is_new = |link: &&Link| !link.has_connected && !net.is_dialling(link.conn);
+        let Some(conn) = links.with_purpose(Purpose::Entry).find(is_new).map(|link| link.conn) else {
+            return;
+        };
+        let link = links.get_mut(conn).expect("it has just been found");
+        link.has_connected = true;
+        if std::mem::take(&mut self.unconnected) >= DIALS_OF_AN_OUTAGE {
+            marks::reached("client kept one dial after an outage");
+            link.excuse_until(now + *BUSY_FOR.end());
+            self.keep_only(conn, directory, links, net);
+        }
+    }
+
     /// The node at the end of `conn` is the first of those that were dialled to speak.
     pub fn on_first_words(
         &mut self,
@@ -125,14 +155,24 @@ impl Entry {
         links: &mut Links,
         net: &mut dyn Network,
     ) {
+        let link = links.get_mut(conn).expect("it has just spoken");
+        (link.ping_timeout, link.has_connected) = (link.ping_timeout.max(PING_TIMEOUT), true);
+        (self.patience.excused_at, self.unconnected) = (now, 0);
+        self.keep_only(conn, directory, links, net);
+    }
+
+    fn keep_only(
+        &mut self,
+        conn: ConnId,
+        directory: &mut Directory,
+        links: &mut Links,
+        net: &mut dyn Network,
+    ) {
         let dialled = links.with_purpose(Purpose::Entry).map(|link| link.conn);
         for other in dialled.filter(|other| *other != conn).collect::<Vec<_>>() {
             links.close(other, net);
         }
-        let link = links.get_mut(conn).expect("it has just spoken");
-        link.ping_timeout = link.ping_timeout.max(PING_TIMEOUT);
-        self.patience.excused_at = now;
-        if self.conn != Some(conn) {
+        if let Some(link) = links.get(conn).filter(|_| self.conn != Some(conn)) {
             marks::reached("client went back to a node that it had passed over");
             directory.return_to(&link.address);
             self.move_in(conn, net);
@@ -249,7 +289,8 @@ impl Entry {
         self.ask_for_members(net);
     }
 
-    pub fn on_failure(&mut self, now: Instant, random: &mut Random) {
+    pub fn on_failure(&mut self, now: Instant, link: &Link, random: &mut Random) {
+        self.unconnected = self.unconnected.saturating_add(u8::from(!link.has_connected));
         // The time that the attempt itself took counts towards the wait.
         (self.conn, self.redial_at) = (None, now.max(self.dialled_at + self.backoff.next(random)));
     }

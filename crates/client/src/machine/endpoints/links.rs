@@ -39,6 +39,8 @@ pub(super) struct Link {
     pub address: Address,
     pub purpose: Purpose,
     pub opened_at: Instant,
+    /// The dial is known to have reached its node's machine.
+    pub has_connected: bool,
     /// Its node has said which cluster it is of.
     pub is_identified: bool,
     /// As an entry node, and whether or not that is the client's.
@@ -109,6 +111,11 @@ impl Link {
             && at >= self.patient_until.max(self.busy_until + RECENT)
     }
 
+    /// Its silence counts only from then on.
+    pub fn excuse_until(&mut self, until: Instant) {
+        self.watch = Watch::QuietSince(until);
+    }
+
     /// Keeps it open in case its node speaks, and waits for that no longer.
     pub fn set_aside(&mut self) {
         self.watch = Watch::Idle;
@@ -155,6 +162,7 @@ impl Links {
             address: address.clone(),
             purpose,
             opened_at: now,
+            has_connected: false,
             is_identified: false,
             has_named_a_cluster: false,
             has_spoken: false,

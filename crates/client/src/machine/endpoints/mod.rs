@@ -159,6 +159,7 @@ impl Endpoints {
             self.complain(now, since, net);
         }
         self.follow_invitation(now, net);
+        self.entry.mind_dials(now, &mut self.directory, &mut self.links, net);
         let is_waiting = is_writing || !self.calls.is_empty();
         if is_waiting && self.entry.dial_due() <= now {
             self.home.recall();
@@ -219,7 +220,7 @@ impl Endpoints {
             if !link.is_identified {
                 self.home.on_missed(&link.address, link.has_named_a_cluster);
             }
-            self.entry.on_failure(now, &mut self.random);
+            self.entry.on_failure(now, link, &mut self.random);
         }
     }
 

@@ -21,6 +21,8 @@ struct Rig {
 struct Net {
     dialled: Vec<Address>,
     open: BTreeMap<ConnId, Vec<u8>>,
+    /// While there is an outage, only these have connected.
+    connected: Option<Vec<ConnId>>,
 }
 
 impl Network for Net {
@@ -29,6 +31,10 @@ impl Network for Net {
         let conn = ConnId(self.dialled.len() as u64);
         self.open.insert(conn, Vec::new());
         conn
+    }
+
+    fn is_dialling(&self, conn: ConnId) -> bool {
+        self.connected.as_ref().is_some_and(|connected| !connected.contains(&conn))
     }
 
     fn outbox(&mut self, conn: ConnId) -> Option<&mut Vec<u8>> {
@@ -96,6 +102,20 @@ fn the_first_of_several_dials_to_be_answered_is_the_entry_node() {
     assert_eq!((rig.net.open.len(), rig.endpoints.entry_conn()), (3, None));
     rig.hear(ConnId(1), &NodeFrame::Pong);
     assert_eq!((rig.net.open.len(), rig.endpoints.entry_conn()), (1, Some(ConnId(1))));
+}
+
+#[test]
+fn after_an_outage_the_first_dial_to_connect_is_the_only_one_for_a_while() {
+    let mut rig = Rig::new(&["a", "b", "c", "d", "e", "f"]);
+    rig.net.connected = Some(Vec::new());
+    rig.wait(10_000, true);
+    let (oldest, dials) = (*rig.net.open.keys().next().unwrap(), rig.net.dialled.len());
+    assert!(rig.net.open.len() > 2);
+    rig.net.connected = Some(vec![oldest]);
+    rig.wait(2500, true);
+    assert_eq!((Vec::from_iter(rig.net.open.keys()), rig.net.dialled.len()), (vec![&oldest], dials));
+    rig.wait(1100, true);
+    assert!(rig.net.dialled.len() > dials, "its node may be frozen");
 }
 
 #[test]

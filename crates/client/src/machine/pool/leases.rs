@@ -52,6 +52,10 @@ impl Leases {
         now - self.answered_at < RECENT
     }
 
+    pub fn has_rested_for(&self, now: Instant, time: Duration) -> bool {
+        now - self.answered_at >= time
+    }
+
     /// After an outage the next node may be a restored cluster's, of a build that cannot read a lease.
     pub fn on_connection_changed(&mut self, now: Instant) {
         if now - self.answered_at >= 2 * RECENT {

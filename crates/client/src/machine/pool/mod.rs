@@ -22,6 +22,7 @@ mod pushed;
 mod queue;
 mod queues;
 mod refreshes;
+mod route_check;
 mod routes;
 mod sending;
 mod sessions;
@@ -48,6 +49,7 @@ use producers::Producers;
 use pushed::Pushed;
 use queues::Queues;
 use refreshes::Refresh;
+use route_check::RouteCheck;
 use routes::{RouteMap, Target};
 use timetable::Timetable;
 
@@ -110,6 +112,7 @@ pub struct Pool<T = u64> {
     latest_routes: RouteMap,
     pushed: Pushed,
     refreshes: Vec<Refresh>,
+    route_check: RouteCheck,
     /// No record's deadline is before this.
     next_deadline: Instant,
     /// Finding what is overdue takes a look at everything, so it is not done before this.
@@ -143,6 +146,7 @@ impl<T> Pool<T> {
             latest_routes: RouteMap::default(),
             pushed: Pushed::default(),
             refreshes: Vec::new(),
+            route_check: RouteCheck::default(),
             next_deadline: Instant::NEVER,
             may_sweep_at: Instant(0),
             may_probe_at: Instant(0),
@@ -379,6 +383,7 @@ impl<T> Endpoint for Pool<T> {
         self.timetable.advance(now);
         self.pushed.expire(now);
         while let Some((call, answer)) = self.endpoints.next_answer() {
+            self.on_routes_checked(call, &answer);
             match self.producers.end_lookup(call) {
                 Some(waiting) => self.on_resolved(now, waiting, answer),
                 None => self.on_refreshed(call, answer),
@@ -415,9 +420,13 @@ impl<T> Endpoint for Pool<T> {
                 self.queues.probe_all();
                 self.probed_at = now;
                 self.hurry(now);
+                self.check_routes_if_rested(now);
+                if self.route_check.is_open() {
+                    wake = now;
+                }
             }
-            wake =
-                wake.min(self.endpoints.drains_until().unwrap_or_else(|| self.send_when_due(now, conn, net)));
+            let held_until = self.awaits_route_check(now).or(self.endpoints.drains_until());
+            wake = wake.min(held_until.unwrap_or_else(|| self.send_when_due(now, conn, net)));
         }
         if !self.incoming.is_empty() {
             wake = wake.min(self.next_send());

@@ -60,7 +60,8 @@ pub(super) struct Queue<T> {
     /// The leader has asked for what is in flight, since the last trouble.
     is_asked_for: bool,
     has_had_an_answer: bool,
-    has_asked_the_time: bool,
+    /// It has asked its leader for the time, or its entry node has said that the partition is open.
+    has_checked_its_route: bool,
     /// Its partition may have ended long ago, so it numbers nothing until a leader has answered.
     doubts_its_route: bool,
     /// When it asked either, until a leader answers.
@@ -156,7 +157,7 @@ impl<T> Queue<T> {
             asking_below: 0,
             is_asked_for: false,
             has_had_an_answer: false,
-            has_asked_the_time: false,
+            has_checked_its_route: false,
             doubts_its_route: false,
             asking_since: Instant::NEVER,
             owed_from: 0,
@@ -358,9 +359,13 @@ impl<T> Queue<T> {
 
     /// Its producer may have missed some routes. A partition that has expired since could not say that it has stored nothing.
     pub fn doubt_its_route(&mut self, now: Instant) {
-        if self.numbered == 0 && !self.has_asked_the_time && !self.doubts_its_route {
+        if self.numbered == 0 && !self.has_checked_its_route && !self.doubts_its_route {
             (self.doubts_its_route, self.progress_at, self.asking_since) = (true, now, now);
         }
+    }
+
+    pub fn trust_its_route(&mut self) {
+        self.has_checked_its_route = true;
     }
 
     pub fn doubts_its_route(&self) -> bool {
@@ -393,7 +398,7 @@ impl<T> Queue<T> {
 
     /// An empty batch, which asks for the leader's time. It pauses until that is answered, or is late.
     pub fn ask_the_time(&mut self, now: Instant) -> Numbering {
-        (self.state, self.due, self.has_asked_the_time) = (State::Paused, now + BACKOFF, true);
+        (self.state, self.due, self.has_checked_its_route) = (State::Paused, now + BACKOFF, true);
         if self.doubts_its_route {
             // It may ask several times, and a late bounce of a question must not be taken for the records'.
             (self.resent_below, self.due) = (self.next_seq + 1, now + ACK_TIMEOUT);

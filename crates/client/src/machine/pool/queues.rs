@@ -33,6 +33,8 @@ pub(super) struct Queues<T> {
     latest_serial: u64,
     /// How many overdue ones have passed the first in line since that had a turn.
     passes: u8,
+    /// So many at the front of the line have been found too large to pass a backlog. They only grow while they wait.
+    large_in_front: usize,
     /// Those that owe a probe, which does not wait for the window.
     probing: BTreeSet<Slot>,
     breakers: Breakers,
@@ -69,6 +71,7 @@ impl<T> Queues<T> {
             overdue,
             latest_serial: 0,
             passes: 0,
+            large_in_front: 0,
             probing,
             breakers,
             first_due,
@@ -182,8 +185,12 @@ impl<T> Queues<T> {
         self.free.iter().rev().take(count).for_each(|slot| prefetch(&self.entries[*slot as usize]));
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Queue<T>> {
+        self.entries.iter_mut().flat_map(|entry| &mut entry.queue)
+    }
+
     pub fn records_mut(&mut self) -> impl Iterator<Item = &mut Pending<T>> {
-        self.entries.iter_mut().flat_map(|entry| &mut entry.queue).flat_map(Queue::records_mut)
+        self.iter_mut().flat_map(Queue::records_mut)
     }
 
     /// Call this after changing a queue, so that it gets its turn to send and its timeout.
@@ -268,7 +275,7 @@ impl<T> Queues<T> {
             self.end_overdue(slot);
             self.passes = self.passes.saturating_add(1);
             if self.ready.pop_front_if(|first| *first == slot).is_some() {
-                self.passes = 0;
+                (self.passes, self.large_in_front) = (0, self.large_in_front.saturating_sub(1));
                 self.prefetch_line();
                 self.entries[slot as usize].is_ready = false;
             }
@@ -289,8 +296,12 @@ impl<T> Queues<T> {
         if fits(first, room_bytes.max(SMALL_BATCH_BYTES)) {
             return None;
         }
-        let is_small = |slot: &Slot| fits(*slot, room_bytes.min(SMALL_BATCH_BYTES));
-        let slot = self.ready.remove(self.ready.iter().take(MOST_PASSED).position(is_small)?)?;
+        let line = || self.ready.iter().enumerate().take(MOST_PASSED);
+        self.large_in_front +=
+            line().skip(self.large_in_front).take_while(|(_, it)| !fits(**it, SMALL_BATCH_BYTES)).count();
+        let is_small = |(_, slot): &(usize, &Slot)| fits(**slot, room_bytes.min(SMALL_BATCH_BYTES));
+        let (place, _) = line().skip(self.large_in_front).find(is_small)?;
+        let slot = self.ready.remove(place)?;
         self.end_overdue(slot);
         self.entries[slot as usize].is_ready = false;
         Some(slot)
