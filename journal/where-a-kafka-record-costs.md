@@ -72,9 +72,11 @@ These are the simulator's, for a question about one partition's end during a flo
 
 The last column is one condition in `Lane::of`. It showed no gain, and was dropped.
 
-**A whole sync is still left.** By the code, a follower holds every answer until its earlier writes are synced, and so too its answer to a round, which rests only on its term.
-Answering at once should be safe, but the library takes each such answer for room in its window, and sends an empty append for it. So it needs a way round the library, or a slow follower loses its brake.
-One trial of it changed no time at all, probably since its condition never held, and so shows nothing. This is the next thing to build, both for a light load's p99 and for consumers in a flood.
+**A whole sync is still left.** A follower holds every answer until its earlier writes are synced, and so too its answer to a round, which rests only on its term.
+As a trial, `Group::send_ready` sent a `HeartbeatAck` that names a round at once. In the first row's load, **all of 60 questions then took under 20 ms,** against a median of 120. A first trial did that only in a steady group, and changed nothing.
+
+It is not kept, and met no faults. The library takes each such answer for room in its window, and sends an empty append for it. So a slow follower would lose its brake, unless those answers go round the library.
+This is the next thing to build, both for a light load's p99 and for consumers in a flood.
 
 ## Reasoned, and not built
 
