@@ -1,7 +1,10 @@
 //! From a shape and a value to its row. Each field takes only text that it would print again, so a row that is made is exact.
 
+use std::num::NonZeroU64;
+use std::slice;
+
 use crate::Shape;
-use crate::digits::{self, TENS};
+use crate::digits::{self, TENS, each};
 use crate::field::{DATE_BYTES, DATE_PARTS, FIRST_YEAR, Field, STYLE_RADIX};
 use crate::row::{NUMBER_BYTES, write_number};
 use crate::shape::{Step, TEXT_BYTES};
@@ -11,7 +14,7 @@ const PADDING_BYTES: usize = 64;
 /// A loose decimal has two numbers.
 const MOST_FIELD_BYTES: usize = 2 * NUMBER_BYTES;
 
-type Window = [u8; PADDING_BYTES - TEXT_BYTES];
+type Window = [u8; PADDING_BYTES - TEXT_BYTES - 1];
 
 /// A copy of a value with zeros after it, and room for its row.
 #[derive(Debug, Default)]
@@ -58,7 +61,7 @@ impl Fitter {
 
     /// Where a field that begins at `at` would end.
     pub fn end_of(&mut self, field: Field, key: &[u8], at: usize) -> Option<usize> {
-        self.fit_steps(&[Step { text: [0; _], text_bytes: 0, field }], key, at).map(|(end, _)| end)
+        self.fit_steps(&[Step::new(&[], field)], key, at).map(|(end, _)| end)
     }
 
     /// Gives where the steps end in the value, and the length of their row.
@@ -72,15 +75,12 @@ impl Fitter {
         let put = |row: &mut [u8], to: usize, number| {
             to + write_number(number, row[to..].first_chunk_mut().expect("there is room"))
         };
-        for (place, step) in steps.iter().enumerate() {
-            let ahead: &[u8; PADDING_BYTES] = padded.get(at..)?.first_chunk()?;
-            let text_bytes = usize::from(step.text_bytes).min(TEXT_BYTES);
-            let differences = u128::from_le_bytes(*ahead.first_chunk()?) ^ u128::from_le_bytes(step.text);
-            if (differences.trailing_zeros() as usize) < 8 * text_bytes {
-                return None;
-            }
-            let window: &Window = ahead[text_bytes..].first_chunk()?;
-            at += text_bytes;
+        let mut steps = steps.iter();
+        loop {
+            (at, to) = fit_short_decimals(&mut steps, (padded, at), (row, to));
+            let Some(step) = steps.next() else { return Some((at, to)) };
+            let window = after_text(step, padded.get(at..)?)?;
+            at += step.text_bytes();
             let (bytes, number) = match step.field {
                 Field::Decimal { places } => decimal(window, places.into())?,
                 Field::None => continue,
@@ -91,7 +91,7 @@ impl Fitter {
                 Field::Text | Field::Counted => {
                     let rest = value.get(at..)?;
                     let (lead, text) = match step.field {
-                        Field::Text => (0, &rest[..text_before(rest, steps.get(place + 1))?]),
+                        Field::Text => (0, &rest[..text_before(rest, steps.as_slice().first())?]),
                         _ => counted(rest)?,
                     };
                     to = put(row, to, text.len() as u64);
@@ -127,8 +127,67 @@ impl Fitter {
             };
             (at, to) = (at + bytes, put(row, to, number));
         }
-        Some((at, to))
     }
+}
+
+/// What follows a step's text, if `ahead` begins with that.
+#[inline(always)]
+fn after_text<'a>(step: &Step, ahead: &'a [u8]) -> Option<&'a Window> {
+    let ahead: &[u8; PADDING_BYTES] = ahead.first_chunk()?;
+    let differences = u128::from_le_bytes(*ahead.first_chunk()?) ^ u128::from_le_bytes(step.text);
+    (differences & TEXT_MASKS[step.text_bytes()] == 0).then(|| ahead[step.text_bytes()..].first_chunk())?
+}
+
+const TEXT_MASKS: [u128; TEXT_BYTES + 1] = {
+    let (mut masks, mut bytes) = ([0; _], 0);
+    while bytes < TEXT_BYTES + 1 {
+        masks[bytes] = (1 << (8 * bytes)) - 1;
+        bytes += 1;
+    }
+    masks
+};
+
+/// Takes steps while they are decimals that [fit a word](short_decimal), and gives the new places in the value and the row.
+/// Most fields are such, and a loop of their own has all that it needs in registers.
+#[inline(always)]
+fn fit_short_decimals(
+    steps: &mut slice::Iter<'_, Step>,
+    (padded, at): (&[u8], usize),
+    (row, mut to): (&mut [u8], usize),
+) -> (usize, usize) {
+    let (Some(mut ahead), mut rest) = (padded.get(at..), steps.as_slice()) else { return (at, to) };
+    while let [step @ Step { field: Field::Decimal { places }, .. }, later @ ..] = rest
+        && let Some(window) = after_text(step, ahead)
+        && let Some((bytes, size)) = short_decimal(window, usize::from(*places))
+    {
+        to += write_number(size << 1, row[to..].first_chunk_mut().expect("there is room"));
+        (ahead, rest) = (&ahead[step.text_bytes() + bytes..], later);
+    }
+    *steps = rest.iter();
+    (padded.len() - ahead.len(), to)
+}
+
+/// The length and the size of a decimal with so many places, if it has no sign, under eight digits before its point and up to
+/// eight in all.
+#[inline(always)]
+fn short_decimal(window: &Window, places: usize) -> Option<(usize, u64)> {
+    let values = word(window, 0) ^ each(b'0');
+    let others = NonZeroU64::new(digits::others(values))?;
+    let whole = others.trailing_zeros() as usize / 8;
+    // The first byte is a zero, and the second is a digit too.
+    let has_needless_zero = values & 0xff | others.get() & 0x8000 == 0;
+    if whole == 0 || has_needless_zero {
+        return None;
+    } else if places == 0 {
+        return Some((whole, digits::joined(values << (64 - 8 * whole))));
+    }
+    let count = whole + places;
+    if count > 8 || window[whole] != b'.' {
+        return None;
+    }
+    let (later, of_whole) = (word(window, 1) ^ each(b'0'), TEXT_MASKS[whole] as u64);
+    let values = (later ^ (later ^ values) & of_whole) << (64 - 8 * count);
+    (digits::others(values) == 0).then(|| (count + 1, digits::joined(values)))
 }
 
 #[inline(always)]
@@ -217,7 +276,7 @@ fn run(text: &[u8], mut at: usize, size: &mut u64) -> Option<usize> {
 
 /// How much of `rest` comes before the next step's text. An escaped quote does not end it.
 fn text_before(rest: &[u8], next: Option<&Step>) -> Option<usize> {
-    match next.map(|it| &it.text[..it.text_bytes.into()]) {
+    match next.map(|it| &it.text[..it.text_bytes()]) {
         None => Some(rest.len()),
         Some([]) => Some(word_bytes(rest)),
         Some([b'"', ..]) => quoted_bytes(rest),

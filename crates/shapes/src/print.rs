@@ -1,77 +1,38 @@
 //! From a shape and a row back to the value. Stored data depends on every byte that this prints.
 
+use std::slice;
+
 use crate::digits::{self, TENS, each};
 use crate::field::{DATE_BYTES, DATE_PARTS, FIRST_YEAR, Field, STYLE_RADIX};
-use crate::shape::TEXT_BYTES;
+use crate::row::ShortRow;
+use crate::shape::{Step, TEXT_BYTES};
 use crate::{Cells, Row, Shape};
 
 /// Text and digits are written in whole words, so a field may write this far, however short it is.
 const ROOM_BYTES: usize = 64;
 
 type Room = [u8; ROOM_BYTES];
+/// For a step's text, a sign and its field.
+type StepRoom = [u8; TEXT_BYTES + 1 + ROOM_BYTES];
 
 impl Shape {
     /// Appends the value that has this key and this row.
     pub fn print(&self, key: &[u8], row: &[u8], out: &mut Vec<u8>) {
-        self.print_cells(key, Row::new(row), out);
+        match ShortRow::new(row, &mut [0; _]) {
+            Some(row) => self.print_cells(key, row, out),
+            None => self.print_cells(key, Row::new(row), out),
+        }
     }
 
     /// The same, for cells from anywhere.
     #[inline]
     pub fn print_cells<'a>(&self, key: &[u8], mut cells: impl Cells<'a>, out: &mut Vec<u8>) {
         let mut to = out.len();
-        out.resize(to + self.most_bytes(key.len(), 0) + TEXT_BYTES + ROOM_BYTES, 0);
-        let mut text = &mut out[..];
-        for step in self.steps() {
-            let room: &mut [u8; TEXT_BYTES + ROOM_BYTES] =
-                text[to..].first_chunk_mut().expect("the shape's bound leaves room");
-            let text_bytes = usize::from(step.text_bytes).min(TEXT_BYTES);
-            room[..TEXT_BYTES].copy_from_slice(&step.text);
-            let room: &mut Room = room[text_bytes..].first_chunk_mut().expect("it is so long");
-            to += text_bytes;
-            to += match step.field {
-                Field::Decimal { places } => decimal(cells.number(), places.into(), room),
-                Field::None => 0,
-                Field::Key => {
-                    text[to..to + key.len()].copy_from_slice(key);
-                    key.len()
-                }
-                Field::Text | Field::Counted => {
-                    let bytes = cells.bytes();
-                    to += if step.field == Field::Counted { varint(bytes.len() as u64, room) } else { 0 };
-                    out.resize(out.len() + bytes.len(), 0);
-                    text = &mut out[..];
-                    text[to..to + bytes.len()].copy_from_slice(bytes);
-                    bytes.len()
-                }
-                Field::Trimmed { least, places } => {
-                    let (number, places) = trim(cells.number(), least, places);
-                    decimal(number, places, room)
-                }
-                Field::Varint => varint(cells.number(), room),
-                Field::Fixed { bytes } => {
-                    write(room, 0, cells.fixed(bytes));
-                    bytes.into()
-                }
-                Field::Loose => {
-                    let (zeros, places) = style(cells.number());
-                    let number = cells.number();
-                    any_decimal(number, digits_of(number, places) + zeros, places, room)
-                }
-                Field::Padded { width } => {
-                    let number = cells.number();
-                    any_decimal(number, digits_of(number, 0).max(width.into()), 0, room)
-                }
-                Field::Boolean => {
-                    let word = boolean(cells.number());
-                    room[..word.len()].copy_from_slice(word);
-                    word.len()
-                }
-                Field::Date { separator } => date(cells.number(), separator, room),
-                Field::Hex { digits, is_upper } => {
-                    hex(cells.fixed(digits.div_ceil(2)), digits, is_upper, room)
-                }
-            };
+        out.resize(to + self.most_bytes(key.len(), 0) + size_of::<StepRoom>(), 0);
+        let mut steps = self.steps().iter();
+        // Most fields are decimals. A loop of their own has all that it needs in registers.
+        while let Some(step) = print_decimals(&mut steps, &mut cells, out, &mut to) {
+            to += print_field(step.field, key, &mut cells, out, to);
         }
         out.truncate(to);
     }
@@ -122,6 +83,87 @@ impl Shape {
     }
 }
 
+/// Prints steps at `to` while their fields are decimals. Of the first other step it prints only the text, and gives it.
+#[inline(always)]
+fn print_decimals<'a, 's>(
+    steps: &mut slice::Iter<'s, Step>,
+    cells: &mut impl Cells<'a>,
+    out: &mut [u8],
+    to: &mut usize,
+) -> Option<&'s Step> {
+    let mut rest = &mut out[*to..];
+    let all_bytes = *to + rest.len();
+    let other = loop {
+        let Some(step) = steps.next() else { break None };
+        let room: &mut StepRoom = rest.first_chunk_mut().expect("the shape's bound leaves room");
+        room[..TEXT_BYTES + 1].copy_from_slice(&step.text);
+        let text_bytes = step.text_bytes();
+        let Field::Decimal { places } = step.field else {
+            rest = &mut rest[text_bytes..];
+            break Some(step);
+        };
+        let signed = cells.number();
+        // The step's text is followed by a minus sign, which the digits of a positive number overwrite.
+        let at = text_bytes + (signed & 1) as usize;
+        let bytes = unsigned(signed >> 1, places.into(), &mut room[at..]);
+        rest = &mut rest[at + (bytes & 63)..];
+    };
+    *to = all_bytes - rest.len();
+    other
+}
+
+/// Prints any field at `to`, and gives its length.
+#[inline(always)]
+fn print_field<'a>(
+    field: Field,
+    key: &[u8],
+    cells: &mut impl Cells<'a>,
+    out: &mut Vec<u8>,
+    to: usize,
+) -> usize {
+    let room: &mut Room = out[to..].first_chunk_mut().expect("the shape's bound leaves room");
+    match field {
+        Field::Decimal { places } => decimal(cells.number(), places.into(), room),
+        Field::None => 0,
+        Field::Key => {
+            out[to..to + key.len()].copy_from_slice(key);
+            key.len()
+        }
+        Field::Text | Field::Counted => {
+            let bytes = cells.bytes();
+            let lead = if field == Field::Counted { varint(bytes.len() as u64, room) } else { 0 };
+            out.resize(out.len() + bytes.len(), 0);
+            out[to + lead..][..bytes.len()].copy_from_slice(bytes);
+            lead + bytes.len()
+        }
+        Field::Trimmed { least, places } => {
+            let (number, places) = trim(cells.number(), least, places);
+            decimal(number, places, room)
+        }
+        Field::Varint => varint(cells.number(), room),
+        Field::Fixed { bytes } => {
+            write(room, 0, cells.fixed(bytes));
+            bytes.into()
+        }
+        Field::Loose => {
+            let (zeros, places) = style(cells.number());
+            let number = cells.number();
+            any_decimal(number, digits_of(number, places) + zeros, places, room)
+        }
+        Field::Padded { width } => {
+            let number = cells.number();
+            any_decimal(number, digits_of(number, 0).max(width.into()), 0, room)
+        }
+        Field::Boolean => {
+            let word = boolean(cells.number());
+            room[..word.len()].copy_from_slice(word);
+            word.len()
+        }
+        Field::Date { separator } => date(cells.number(), separator, room),
+        Field::Hex { digits, is_upper } => hex(cells.fixed(digits.div_ceil(2)), digits, is_upper, room),
+    }
+}
+
 /// A loose decimal's needless zeros, and its places.
 fn style(style: u64) -> (usize, usize) {
     (usize::from(style as u8) / STYLE_RADIX, style as usize % STYLE_RADIX)
@@ -147,51 +189,66 @@ fn trim(signed: u64, least: u8, mut places: u8) -> (u64, usize) {
 }
 
 #[inline(always)]
-fn write(room: &mut Room, at: usize, word: u64) {
+fn write(room: &mut [u8], at: usize, word: u64) {
     // The mask spares a check of the bounds.
     room[at & 31..][..8].copy_from_slice(&word.to_le_bytes());
 }
 
-#[inline(always)]
+#[inline(never)]
 fn decimal(signed: u64, places: usize, room: &mut Room) -> usize {
-    let (size, mut at) = (signed >> 1, (signed & 1) as usize);
-    if size < TENS[4] && places < 4 {
-        return short_decimal(digits::FOURS[size as usize], at, places, room);
-    } else if size >= TENS[16] || places >= 8 {
-        return any_decimal(signed, digits_of(signed, places), places, room);
-    }
+    let sign = (signed & 1) as usize;
     room[0] = b'-';
-    let (low, zeros) = if size < TENS[8] {
-        let low = digits::spread(size);
-        (low, (low | 1 << (56 - 8 * places)).trailing_zeros() as usize / 8)
-    } else {
-        let high = digits::spread(size / TENS[8]);
-        let zeros = high.trailing_zeros() as usize / 8;
-        write(room, at, (high | each(b'0')) >> (8 * zeros));
-        at += 8 - zeros;
-        (digits::spread(size % TENS[8]), 0)
-    };
-    let low = low | each(b'0');
-    write(room, at, low >> (8 * zeros));
-    at += 8 - zeros;
-    // The point takes the place of the digit before it, in a word that is written one byte later.
-    write(room, at - places, (low >> (56 - 8 * places)) & !0xff | u64::from(b'.'));
-    at + usize::from(places > 0)
+    sign + unsigned(signed >> 1, places, &mut room[sign..])
 }
 
-/// Most of a reading's numbers have four digits or fewer. With their sign and point they fit one word.
+/// Writes a decimal without its sign, and gives its length.
 #[inline(always)]
-fn short_decimal(four: u32, sign: usize, places: usize, room: &mut Room) -> usize {
-    let zeros = (four | 1 << (24 - 8 * places)).trailing_zeros() as usize / 8;
-    let (text, at) = (u64::from(four | each(b'0') as u32), sign + 4 - zeros);
-    room[0] = b'-';
-    write(room, sign, text >> (8 * zeros));
-    write(room, at - places, (text >> (24 - 8 * places)) & !0xff | u64::from(b'.'));
-    at + usize::from(places > 0)
+fn unsigned(size: u64, places: usize, room: &mut [u8]) -> usize {
+    // The usual numbers of places have their own copies, in which the shifts are constants.
+    match places {
+        0 => with_places(size, 0, room),
+        1 => with_places(size, 1, room),
+        2 => with_places(size, 2, room),
+        3..8 => with_places(size, places, room),
+        _ => any_decimal(size << 1, digits_of(size << 1, places), places, room),
+    }
+}
+
+/// The same with under eight places.
+#[inline(always)]
+fn with_places(size: u64, places: usize, room: &mut [u8]) -> usize {
+    // Each gives the count of its digits, and the text from the one before the point on.
+    let (count, last) = if places <= 2 && size < TENS[4] {
+        without_zeros(digits::spread_four(size as u32).into(), (4, places), room)
+    } else if size < TENS[8] {
+        without_zeros(digits::spread(size), (8, places), room)
+    } else if size < TENS[16] {
+        let (count, _) = without_zeros(digits::spread(size / TENS[8]), (8, 0), room);
+        let text = digits::spread(size % TENS[8]) | each(b'0');
+        write(room, count, text);
+        (count + 8, text >> (56 - 8 * places))
+    } else {
+        return any_decimal(size << 1, digits_of(size << 1, places), places, room);
+    };
+    if places == 0 {
+        return count;
+    }
+    // The point takes the place of the digit before it, in a word that is written one byte later.
+    write(room, count - places, last & !0xff | u64::from(b'.'));
+    count + 1
+}
+
+/// Writes a word that has so many digits as `values`, but for its needless zeros.
+#[inline(always)]
+fn without_zeros(values: u64, (digits, places): (usize, usize), room: &mut [u8]) -> (usize, u64) {
+    let (text, before_point) = (values | each(b'0') >> (64 - 8 * digits), 8 * (digits - 1 - places));
+    let zero_bits = (values | 1 << before_point).trailing_zeros() as usize & 56;
+    write(room, 0, text >> zero_bits);
+    (digits - zero_bits / 8, text >> before_point)
 }
 
 #[inline(never)]
-fn any_decimal(signed: u64, digits: usize, places: usize, room: &mut Room) -> usize {
+fn any_decimal(signed: u64, digits: usize, places: usize, room: &mut [u8]) -> usize {
     let (size, sign, mut all) = (signed >> 1, (signed & 1) as usize, [b'0'; 48]);
     let parts = [size / TENS[16], size / TENS[8] % TENS[8], size % TENS[8]];
     for (word, part) in all[24..].as_chunks_mut().0.iter_mut().zip(parts) {

@@ -85,6 +85,73 @@ impl<'a> Cells<'a> for Row<'a> {
     }
 }
 
+/// A copy of a short row with zeros after it. No read of that needs a branch for where the row ends, which cannot be foreseen.
+pub(crate) struct ShortRow<'a> {
+    padded: &'a Padded,
+    bytes: u8,
+    /// It may be past the end.
+    at: u8,
+}
+
+pub(crate) type Padded = [u8; 128 + 8];
+
+impl<'a> ShortRow<'a> {
+    /// Only zeros are read from here on, and no read begins more than a word further.
+    const MOST_BYTES: u8 = 111;
+
+    /// There is none if the row is too long. `zeros` must be all zeros.
+    #[inline(always)]
+    pub fn new(row: &[u8], zeros: &'a mut Padded) -> Option<Self> {
+        zeros[..Self::MOST_BYTES.into()].get_mut(..row.len())?.copy_from_slice(row);
+        Some(Self { padded: zeros, bytes: row.len() as u8, at: 0 })
+    }
+
+    #[inline(always)]
+    fn word(&self) -> u64 {
+        // The mask spares a check of the bounds.
+        u64::from_le_bytes(*self.padded[usize::from(self.at & 127)..].first_chunk().expect("it is so long"))
+    }
+}
+
+impl<'a> Cells<'a> for ShortRow<'a> {
+    #[inline(always)]
+    fn number(&mut self) -> u64 {
+        let word = self.word();
+        if word as u8 == 0 {
+            std::hint::cold_path();
+            self.at += 1;
+            return self.fixed(8);
+        }
+        let more = (word as u8).trailing_zeros() as u8;
+        self.at += more + 1;
+        word >> 1 >> more & NUMBER_MASKS[usize::from(more)]
+    }
+
+    #[inline(always)]
+    fn fixed(&mut self, bytes: u8) -> u64 {
+        let word = self.word();
+        self.at = Self::MOST_BYTES.min(self.at + bytes);
+        word & u64::MAX >> (64 - 8 * u32::from(bytes))
+    }
+
+    #[inline(always)]
+    fn bytes(&mut self) -> &'a [u8] {
+        let count = self.number().min(self.bytes.saturating_sub(self.at).into()) as u8;
+        self.at += count;
+        &self.padded[usize::from(self.at - count)..usize::from(self.at)]
+    }
+}
+
+/// The bits that a number has, by how many bytes follow its first.
+const NUMBER_MASKS: [u64; 8] = {
+    let (mut masks, mut more) = ([0; 8], 0);
+    while more < masks.len() {
+        masks[more] = (1 << (7 * more + 7)) - 1;
+        more += 1;
+    }
+    masks
+};
+
 /// The most that a number takes.
 pub(crate) const NUMBER_BYTES: usize = 9;
 

@@ -10,8 +10,8 @@ use crate::field::Field;
 pub const MAX_SHAPE_BYTES: usize = 2048;
 /// A key takes no room in a row, so this bounds how much larger a record is than its row.
 pub(crate) const MAX_KEYS: usize = 4;
-/// A step's text is copied or compared as one piece of this size.
-pub(crate) const TEXT_BYTES: usize = 16;
+/// A step's longest text. With a sign after it, it is copied or compared as one piece.
+pub(crate) const TEXT_BYTES: usize = 15;
 
 /// Bytes that are no shape, or no table of shapes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,8 +35,9 @@ struct Parsed {
 /// Longer text is parsed into several of these.
 #[derive(Clone, Copy)]
 pub(crate) struct Step {
-    pub text: [u8; TEXT_BYTES],
-    pub text_bytes: u8,
+    /// It is filled up with minus signs.
+    pub text: [u8; TEXT_BYTES + 1],
+    text_bytes: u8,
     pub field: Field,
 }
 
@@ -107,10 +108,16 @@ impl Shape {
 }
 
 impl Step {
-    fn new(bytes: &[u8], field: Field) -> Self {
-        let mut text = [0; _];
+    pub fn new(bytes: &[u8], field: Field) -> Self {
+        let mut text = [b'-'; _];
         text[..bytes.len()].copy_from_slice(bytes);
         Self { text, text_bytes: bytes.len() as u8, field }
+    }
+
+    #[inline(always)]
+    pub fn text_bytes(&self) -> usize {
+        // The mask spares checks of bounds.
+        usize::from(self.text_bytes) & TEXT_BYTES
     }
 }
 

@@ -123,7 +123,7 @@ fn any_row_of_any_shape_prints_as_documented() {
     let random = &mut SmallRng::seed_from_u64(0);
     let codes = Vec::from_iter((0..=u8::MAX).filter(|code| Shape::parse(&[0, *code]).is_ok()));
     for _ in 0..2000 {
-        let steps = Vec::from_iter((0..random.random_range(1..12)).map(|_| {
+        let steps = Vec::from_iter((0..random.random_range(1..30)).map(|_| {
             let text = Vec::from_iter((0..random.random_range(0..35)).map(|_| random.random::<u8>()));
             let among = [11, 20, codes.len()][random.random_range(0..3)];
             (text, codes[random.random_range(0..among)])
