@@ -148,6 +148,20 @@ fn protobuf_is_cut_at_its_fields() {
     assert_eq!(cuts, [None, Some(8)]);
 }
 
+#[test]
+fn json_is_cut_behind_a_binary_header() {
+    let random = &mut SmallRng::seed_from_u64(0);
+    for (header_bytes, most_row_bytes) in [(5, 34), (24, 54)] {
+        let mut cutter = Cutter::without_trials();
+        let rows = (0..200).filter_map(|_| {
+            let (key, value) = reading(random, "");
+            let header = Vec::from_iter((0..header_bytes).map(|at| if at < 4 { 0 } else { random.random() }));
+            cut(&mut cutter, key.as_bytes(), &[&header, value.as_bytes()].concat())
+        });
+        assert!(rows.filter(|(_, bytes)| *bytes <= most_row_bytes).count() > 190);
+    }
+}
+
 fn numbered_shape(number: usize) -> Shape {
     Shape::parse(&[&[4], format!("{number:04}").as_bytes(), &[0]].concat()).unwrap()
 }

@@ -14,6 +14,9 @@ const UUID_GROUPS: [usize; 5] = [8, 4, 4, 4, 12];
 /// A schema registry's prefix: a zero, the schema's id, and a zero for its first message.
 const REGISTRY_PREFIX_BYTES: usize = 6;
 
+/// JSON is looked for behind a binary header of up to this size.
+const MOST_HEADER_BYTES: usize = 64;
+
 /// What has been found in a value.
 #[derive(Debug, Default)]
 pub(super) struct Scan {
@@ -34,13 +37,34 @@ pub(super) struct Slot {
 impl Scan {
     /// It fails if the value can have no shape.
     pub fn read(&mut self, key: &[u8], value: &[u8]) -> Option<()> {
+        self.clear();
+        let is_binary = value.iter().take(32).any(|it| *it < b' ' && !it.is_ascii_whitespace());
+        if !is_binary {
+            self.read_text(key, value, 0)?;
+        } else if self.read_protobuf(key, value).is_none() {
+            self.clear();
+            let end = self.read_header(value)?;
+            self.read_text(key, value, end)?;
+        }
+        self.end_slot(value, value.len()..value.len())
+    }
+
+    fn clear(&mut self) {
         self.skeleton.clear();
         self.slots.clear();
         self.fields.clear();
         self.keys = 0;
-        let is_binary = value.iter().take(32).any(|it| *it < b' ' && !it.is_ascii_whitespace());
-        if is_binary { self.read_protobuf(key, value) } else { self.read_text(key, value) }?;
-        self.end_slot(value, value.len()..value.len())
+    }
+
+    /// Takes the bytes before a JSON object as numbers of four bytes, and gives their end. Any odd ones in front are text, as a
+    /// schema registry's zero is.
+    fn read_header(&mut self, value: &[u8]) -> Option<usize> {
+        let end = value.windows(2).take(MOST_HEADER_BYTES + 1).position(|it| it == b"{\"")?;
+        for at in (end % 4..end).step_by(4) {
+            self.push(at, 4, Field::Fixed { bytes: 4 });
+            self.end_slot(value, at..at + 4)?;
+        }
+        Some(end)
     }
 
     /// Gives the slot all the fields that have been found since the last.
@@ -80,8 +104,7 @@ impl Scan {
         Some(())
     }
 
-    fn read_text(&mut self, key: &[u8], value: &[u8]) -> Option<()> {
-        let mut at = 0;
+    fn read_text(&mut self, key: &[u8], value: &[u8], mut at: usize) -> Option<()> {
         while at < value.len() {
             if value[at] == b'"' {
                 let (start, Some(bytes)) = (at + 1, fit::quoted_bytes(&value[at + 1..])) else { break };
