@@ -51,7 +51,7 @@ pub use kin::*;
 pub use lease::{LeaderTime, Lease};
 pub use numbering::{AnyNumbering, BatchNumbering, EncodedNumbering};
 pub use origin::{Origin, Port};
-pub use packed::{BatchesFrame, Cutters, PackedBatches};
+pub use packed::{BatchRecords, BatchesFrame, Cut, Cutters, PackedBatches};
 pub use parts::Undecoded;
 pub use produce::*;
 pub use read::*;

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::codec::{self, Malformed, put_varint};
 use crate::compression::{Sampling, padded};
-use crate::{FastMap, MAX_PACKED_VALUE_BYTES, Records, Shape, Shapes, StreamId, Value, frame};
+use crate::{FastMap, MAX_PACKED_VALUE_BYTES, Record, Records, Shape, Shapes, Value, frame};
 
 /// The variants of [`ClientFrame`].
 const PRODUCE: u8 = 0;
@@ -41,24 +41,53 @@ fn unpack(packed: &[u8]) -> Result<Vec<u8>, Malformed> {
 
 /// What one sender has learnt of its streams' values. All of it is a cache, so a retry may be packed otherwise than its first try.
 #[derive(Debug, Default)]
-pub struct Cutters(FastMap<StreamId, Cutter>);
+pub struct Cutters {
+    /// By any number that tells a sender's streams apart.
+    by_stream: FastMap<u64, Cutter>,
+    row: Vec<u8>,
+}
+
+/// What goes with a record that is encoded with a row, and is in no frame yet.
+#[derive(Debug)]
+pub struct Cut {
+    shape: Shape,
+    saved_bytes: usize,
+}
 
 impl Cutters {
+    /// Appends a record of `stream` to `out`, with a row if its value has one. [`BatchRecords`] takes it from there.
+    #[inline]
+    pub fn encode(&mut self, stream: u64, record: &Record<'_>, out: &mut Vec<u8>) -> Option<Cut> {
+        let Some((shape, value)) = self.cut(stream, record) else {
+            record.encode_into(out);
+            return None;
+        };
+        record.with_value(value).encode_into(out);
+        Some(Cut { shape: shape.clone(), saved_bytes: value.saved_bytes(record.key_seq.is_some()) })
+    }
+
+    /// The record's value as a row, if that is shorter.
+    #[inline(always)]
+    fn cut(&mut self, stream: u64, record: &Record<'_>) -> Option<(&Shape, Value<'_>)> {
+        if !(1..=MAX_PACKED_VALUE_BYTES).contains(&record.value.len()) {
+            return None;
+        } else if self.by_stream.len() >= MOST_STREAMS && !self.by_stream.contains_key(&stream) {
+            self.by_stream.clear();
+        }
+        self.row.clear();
+        let shape = self.by_stream.entry(stream).or_default().cut(record.key, record.value, &mut self.row)?;
+        let value = Value::cut_from(record, shape, &self.row)?;
+        (value.saved_bytes(record.key_seq.is_some()) > 0).then_some((shape, value))
+    }
+
     /// Appends the batch's records to `out`, with rows of `shapes` for those values that have one. If none has, it appends nothing.
     #[inline]
-    fn pack(&mut self, batch: &Batch<'_>, shapes: &mut Shapes, row: &mut Vec<u8>, out: &mut Vec<u8>) {
-        if self.0.len() >= MOST_STREAMS && !self.0.contains_key(&batch.stream) {
-            self.0.clear();
-        }
-        let (cutter, mut copied, mut end) = (self.0.entry(batch.stream).or_default(), 0, 0);
+    fn pack(&mut self, batch: &Batch<'_>, shapes: &mut Shapes, out: &mut Vec<u8>) {
+        let (mut copied, mut end) = (0, 0);
         for (record, encoded) in Records(batch.records).sound() {
             let start = end;
             end += encoded.len();
-            row.clear();
-            if (1..=MAX_PACKED_VALUE_BYTES).contains(&record.value.len())
-                && let Some(shape) = cutter.cut(record.key, record.value, row)
-                && let Some(value) = Value::cut_from(&record, shape, row)
-                && value.saved_bytes(record.key_seq.is_some()) > 0
+            if let Some((shape, value)) = self.cut(batch.stream.0, &record)
                 && let Some(place) = shapes.place(shape, Batches::MAX_SHAPES)
             {
                 out.extend_from_slice(&batch.records[copied..start]);
@@ -114,11 +143,11 @@ impl BatchesFrame {
     /// Adds a batch of plain records, and packs them. It gives the size that all would have had with plain values.
     #[inline]
     pub fn add(&mut self, batch: &Batch<'_>, cutters: &mut Cutters) -> usize {
-        thread_local!(static SCRATCH: RefCell<[Vec<u8>; 2]> = const { RefCell::new([Vec::new(), Vec::new()]) });
+        thread_local!(static SCRATCH: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
         debug_assert!(batch.shapes.is_empty(), "a batch is packed once");
         let start = self.bytes.len();
-        SCRATCH.with_borrow_mut(|[row, records]| {
-            cutters.pack(batch, &mut self.shapes, row, records);
+        SCRATCH.with_borrow_mut(|records| {
+            cutters.pack(batch, &mut self.shapes, records);
             if records.is_empty() {
                 return batch.encode_into(&mut self.bytes);
             }
@@ -131,6 +160,13 @@ impl BatchesFrame {
         });
         self.plain_bytes += self.bytes.len() - start;
         self.plain_bytes
+    }
+
+    /// Begins a native batch of records that have been [encoded](Cutters::encode) already. They are gathered in `scratch`.
+    #[inline]
+    pub fn begin_batch<'a>(&'a mut self, scratch: &'a mut Vec<u8>) -> BatchRecords<'a> {
+        scratch.clear();
+        BatchRecords { frame: self, encoded: scratch, saved_bytes: 0 }
     }
 
     /// Whether it has no batch.
@@ -186,6 +222,60 @@ impl BatchesFrame {
         self.bytes[start + frame::HEADER_BYTES..Self::FRONT_BYTES].copy_from_slice(&label);
         frame::seal(&mut self.bytes[start..]);
         start
+    }
+}
+
+/// The records of the batch that is about to join a frame.
+#[derive(Debug)]
+pub struct BatchRecords<'a> {
+    frame: &'a mut BatchesFrame,
+    encoded: &'a mut Vec<u8>,
+    saved_bytes: usize,
+}
+
+impl BatchRecords<'_> {
+    /// Adds one, as [`Cutters::encode`] has made it. A row is printed if the frame's table has no room for its shape.
+    ///
+    /// # Panics
+    /// If it is not so made.
+    #[inline]
+    pub fn push(&mut self, encoded: &[u8], cut: Option<&Cut>) {
+        let Some(Cut { shape, saved_bytes }) = cut else { return self.encoded.extend_from_slice(encoded) };
+        let place = self.frame.shapes.place(shape, Batches::MAX_SHAPES);
+        self.saved_bytes += place.map_or(0, |_| *saved_bytes);
+        if place == Some(0) {
+            return self.encoded.extend_from_slice(encoded);
+        }
+        let record = Record::take(&mut { encoded }).and_then(|(it, _)| it.with_shape_at(|_| Some(shape)));
+        let record = record.expect("its sender has encoded it");
+        match place {
+            Some(place) => record.with_value(record.value.at(place)).encode_into(self.encoded),
+            None => record.with_plain(|it| it.encode_into(self.encoded)),
+        }
+    }
+
+    /// Adds a [filler](Record::FILLER).
+    pub fn push_filler(&mut self) {
+        Record::FILLER.encode_into(self.encoded);
+    }
+
+    /// Their size with plain values.
+    #[inline]
+    pub fn plain_bytes(&self) -> usize {
+        self.encoded.len() + self.saved_bytes
+    }
+
+    /// Adds them to the frame as the records of `batch`. It gives what [`BatchesFrame::add`] does.
+    #[inline]
+    pub fn finish(self, batch: &Batch<'_>) -> usize {
+        let Self { frame, encoded, saved_bytes } = self;
+        let (start, shapes) = (frame.bytes.len(), if saved_bytes > 0 { &frame.shapes[..] } else { &[] });
+        if saved_bytes > 0 {
+            crate::marks::reached("a batch's values were packed");
+        }
+        Batch { records: encoded, shapes, ..*batch }.encode_into(&mut frame.bytes);
+        frame.plain_bytes += frame.bytes.len() - start + saved_bytes;
+        frame.plain_bytes
     }
 }
 

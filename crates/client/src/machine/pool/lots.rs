@@ -65,15 +65,15 @@ pub(super) struct Lots {
 impl Lots {
     /// Has `encode` append a record of at most so many bytes to the open lot.
     #[inline]
-    pub fn add(&mut self, most_bytes: usize, encode: impl FnOnce(&mut Vec<u8>)) -> Encoded {
+    pub fn add<T>(&mut self, most_bytes: usize, encode: impl FnOnce(&mut Vec<u8>) -> T) -> (Encoded, T) {
         let start = self.open.len();
         if start + most_bytes < FULL_BYTES {
             self.open.reserve(most_bytes)
         } else {
             self.open.reserve_exact(most_bytes)
         }
-        encode(&mut self.open);
-        Encoded::Open(start as u32..self.open.len() as u32)
+        let made = encode(&mut self.open);
+        (Encoded::Open(start as u32..self.open.len() as u32), made)
     }
 
     pub fn is_full(&self) -> bool {

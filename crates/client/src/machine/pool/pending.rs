@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use tidelog_protocol::wire::{BatchRecords, Cut, Cutters};
 use tidelog_protocol::{HashFunction, Instant, KeyHash, Numbering, Record};
 
 use super::ProducerHandle;
@@ -24,6 +25,8 @@ pub(super) struct Pending<T> {
     /// `None` once it has been answered, after which it lives on only as a filler.
     token: Option<T>,
     pub encoded: Encoded,
+    /// Its value is a row.
+    cut: Option<Cut>,
     pub owner: ProducerHandle,
     /// The order of submission.
     pub serial: u64,
@@ -50,6 +53,12 @@ impl<T> Pending<T> {
         self.encoded.bytes()
     }
 
+    /// Adds it to a batch.
+    pub fn load_into(&self, batch: &mut BatchRecords<'_>) {
+        batch.push(self.encoded(), self.cut.as_ref());
+    }
+
+    /// Its value may be a row.
     pub fn record(&self) -> Record<'_> {
         Record::take(&mut self.encoded()).expect("we encoded it, within the limits").0
     }
@@ -92,7 +101,7 @@ impl<T> Pending<T> {
     pub fn become_filler(&mut self) {
         let mut encoded = Vec::new();
         Record::FILLER.encode_into(&mut encoded);
-        self.encoded = Encoded::Own(encoded.into());
+        (self.encoded, self.cut) = (Encoded::Own(encoded.into()), None);
     }
 }
 
@@ -104,6 +113,8 @@ pub(super) struct Buffer<T> {
     next_serial: u64,
     outcomes: VecDeque<(T, Outcome)>,
     pub lots: Lots,
+    /// Values are cut as they are submitted: then they are in the cache, and no send is waiting for them.
+    cutters: Cutters,
     pub unsaved: Unsaved,
 }
 
@@ -115,6 +126,7 @@ impl<T> Buffer<T> {
             next_serial: 0,
             outcomes: VecDeque::new(),
             lots: Lots::default(),
+            cutters: Cutters::default(),
             unsaved: Unsaved::beside(limit_bytes),
         }
     }
@@ -165,13 +177,15 @@ impl<T> Buffer<T> {
             null_value: write.null_value && value.is_empty(),
             ..Record::new(hash, key, value)
         };
-        let encoded = self.lots.add(ENCODING_BYTES + bytes, |lot| record.encode_into(lot));
+        let encode = |lot: &mut _| self.cutters.encode(owner.stream(), &record, lot);
+        let (encoded, cut) = self.lots.add(ENCODING_BYTES + bytes, encode);
         let weight = OVERHEAD_BYTES + bytes;
         self.pending_bytes += weight;
         self.next_serial += 1;
         Pending {
             token: Some(token),
             encoded,
+            cut,
             owner,
             serial: self.next_serial,
             hash,

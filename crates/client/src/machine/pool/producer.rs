@@ -18,7 +18,7 @@ use crate::{Reason, Write};
 /// It is read for every record, and seldom from the cache. So what only trouble needs is kept out of line.
 #[derive(Debug)]
 pub(super) struct Producer<T> {
-    handle: ProducerHandle,
+    pub handle: ProducerHandle,
     pub lookup: StreamLookup,
     sessions: Sessions,
     waiting: Option<Box<Waiting<T>>>,

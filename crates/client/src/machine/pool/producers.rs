@@ -2,8 +2,8 @@
 
 use std::ops::{Index, IndexMut};
 
-use tidelog_protocol::prefetch;
 use tidelog_protocol::wire::{CallId, Request};
+use tidelog_protocol::{HashFunction, prefetch};
 
 use super::producer::{Producer, StreamLookup};
 use super::sessions::Ids;
@@ -11,22 +11,31 @@ use crate::machine::Endpoints;
 
 /// Names one producer of one pool, until it is closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ProducerHandle(u32);
+pub struct ProducerHandle {
+    slot: u32,
+    /// A hash of its stream's name. With that here, taking a record needs no look at its producer.
+    stream: u32,
+}
 
 impl ProducerHandle {
     /// Sets its keys apart from other producers' in the table of unsaved readings.
     pub(super) fn scope(self) -> u64 {
-        self.0.into()
+        self.slot.into()
+    }
+
+    /// Producers that have the same share what is known of their values.
+    pub(super) fn stream(self) -> u64 {
+        self.stream.into()
     }
 
     #[cfg(test)]
-    pub(super) const FIRST: Self = Self(0);
+    pub(super) const FIRST: Self = Self { slot: 0, stream: 0 };
 }
 
 #[derive(Debug)]
 pub(super) struct Producers<T> {
     slots: Vec<Option<Producer<T>>>,
-    free: Vec<ProducerHandle>,
+    free: Vec<u32>,
     to_reroute: Vec<ProducerHandle>,
     lookups: Vec<Lookup>,
     pub ids: Ids,
@@ -47,12 +56,13 @@ impl<T> Producers<T> {
     }
 
     pub fn open(&mut self, name: &str, endpoints: &mut Endpoints) -> ProducerHandle {
-        let handle = self.free.pop().unwrap_or_else(|| {
+        let slot = self.free.pop().unwrap_or_else(|| {
             self.slots.push(None);
-            ProducerHandle(self.slots.len() as u32 - 1)
+            self.slots.len() as u32 - 1
         });
+        let handle = ProducerHandle { slot, stream: HashFunction::Xxh3.hash(name.as_bytes()).0 as u32 };
         let id = self.ids.next(endpoints.random());
-        self.slots[handle.0 as usize] = Some(Producer::new(handle, name.into(), id));
+        self.slots[handle.slot as usize] = Some(Producer::new(handle, name.into(), id));
         self.look_up(handle, endpoints);
         handle
     }
@@ -89,7 +99,7 @@ impl<T> Producers<T> {
     }
 
     pub fn prefetch(&self, handle: ProducerHandle) {
-        prefetch(&self.slots[handle.0 as usize]);
+        prefetch(&self.slots[handle.slot as usize]);
     }
 
     pub fn mark_for_reroute(&mut self, handle: ProducerHandle) {
@@ -103,8 +113,7 @@ impl<T> Producers<T> {
     }
 
     pub fn with_records(&self) -> Vec<ProducerHandle> {
-        let has_records = |at: &u32| self.slots[*at as usize].as_ref().is_some_and(Producer::has_records);
-        (0..self.slots.len() as u32).filter(has_records).map(ProducerHandle).collect()
+        self.slots.iter().flatten().filter(|it| it.has_records()).map(|it| it.handle).collect()
     }
 
     /// Frees a closed producer's slot, once nothing names it any more.
@@ -115,8 +124,8 @@ impl<T> Producers<T> {
                 && !it.needs_reroute
                 && !matches!(it.lookup, StreamLookup::Resolving)
         };
-        if self.slots[handle.0 as usize].take_if(is_finished).is_some() {
-            self.free.push(handle);
+        if self.slots[handle.slot as usize].take_if(is_finished).is_some() {
+            self.free.push(handle.slot);
         }
     }
 }
@@ -125,12 +134,12 @@ impl<T> Index<ProducerHandle> for Producers<T> {
     type Output = Producer<T>;
 
     fn index(&self, handle: ProducerHandle) -> &Producer<T> {
-        self.slots[handle.0 as usize].as_ref().expect("the producer has been closed")
+        self.slots[handle.slot as usize].as_ref().expect("the producer has been closed")
     }
 }
 
 impl<T> IndexMut<ProducerHandle> for Producers<T> {
     fn index_mut(&mut self, handle: ProducerHandle) -> &mut Producer<T> {
-        self.slots[handle.0 as usize].as_mut().expect("the producer has been closed")
+        self.slots[handle.slot as usize].as_mut().expect("the producer has been closed")
     }
 }

@@ -16,8 +16,8 @@
 use std::time::Duration;
 
 use tidelog_protocol::timing::{ACK_TIMEOUT, BACKOFF, CONNECT_TIMEOUT};
-use tidelog_protocol::wire::{Decided, Skip};
-use tidelog_protocol::{Instant, KeyHash, Offset, PartitionId, ProducerId, Random, Record, marks};
+use tidelog_protocol::wire::{BatchRecords, Decided, Skip};
+use tidelog_protocol::{Instant, KeyHash, Offset, PartitionId, ProducerId, Random, marks};
 
 use super::ProducerHandle;
 use super::breakers::Circuit;
@@ -329,7 +329,7 @@ impl<T> Queue<T> {
     pub fn next_batch(
         &mut self,
         now: Instant,
-        records: (&mut Vec<u8>, usize),
+        records: (&mut BatchRecords<'_>, usize),
         random: &mut Random,
     ) -> Numbering {
         let (first_seq, unsettled) = (self.next_seq + self.cursor as u64, self.cursor as u32);
@@ -421,16 +421,16 @@ impl<T> Queue<T> {
         Circuit { partition: self.partition, is_for_newcomers: self.is_shut_out }
     }
 
-    fn load(&mut self, (batch, max_bytes): (&mut Vec<u8>, usize)) {
+    fn load(&mut self, (batch, max_bytes): (&mut BatchRecords<'_>, usize)) {
         let is_resend = self.cursor < self.numbered;
         while self.cursor < self.sendable()
             && let Some(record) = self.records.get_mut(self.cursor)
-            && batch.len() < max_bytes
+            && batch.plain_bytes() < max_bytes
         {
             let seq = self.next_seq + self.cursor as u64;
             match self.withdrawn.as_ref().and_then(|it| it.reason_for(seq, record)) {
-                Some(_) => Record::FILLER.encode_into(batch),
-                None => batch.extend_from_slice(record.encoded()),
+                Some(_) => batch.push_filler(),
+                None => record.load_into(batch),
             }
             record.on_sent();
             self.in_flight_bytes += record.weight;

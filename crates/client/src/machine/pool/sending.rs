@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 use tidelog_protocol::Instant;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{POLL, RETRY};
-use tidelog_protocol::wire::{Batch, BatchNumbering, BatchesFrame, ClientFrame, Lease};
+use tidelog_protocol::wire::{Batch, BatchNumbering, BatchRecords, BatchesFrame, ClientFrame, Lease};
 
 use super::Pool;
 use super::pushed::KEPT_FOR;
@@ -60,14 +60,15 @@ impl<T> Pool<T> {
             if self.is_rerouted_by_pushed(slot) {
                 continue;
             }
-            let batch = self.next_batch(now, slot, &mut records);
-            let conn = self.endpoints.detour(batch.partition).unwrap_or(entry);
+            let conn = self.endpoints.detour(self.queues[slot].partition).unwrap_or(entry);
             let at = frames.iter().position(|frame| frame.conn == conn).unwrap_or_else(|| {
                 frames.push(Frame { conn, batches: BatchesFrame::over(scratch::take()) });
                 frames.len() - 1
             });
             let frame = &mut frames[at];
-            if frame.batches.add(&batch, &mut self.cutters) >= self.flow.frame_bytes() {
+            let mut records = frame.batches.begin_batch(&mut records);
+            let batch = self.next_batch(now, slot, &mut records);
+            if records.finish(&batch) >= self.flow.frame_bytes() {
                 self.send_frame(frame, net);
                 has_room = net.backlog(conn) < MAX_BACKLOG_BYTES;
             }
@@ -110,11 +111,11 @@ impl<T> Pool<T> {
         }
     }
 
-    fn next_batch<'a>(&mut self, now: Instant, slot: Slot, records: &'a mut Vec<u8>) -> Batch<'a> {
+    /// Loads the queue's next `records`, and gives the rest of their batch.
+    fn next_batch(&mut self, now: Instant, slot: Slot, records: &mut BatchRecords<'_>) -> Batch<'static> {
         let (tag, queue) = (self.queues.tag(slot), &mut self.queues[slot]);
         let target = self.producers[queue.owner].target().expect("only a producer with a stream has queues");
         let (producer, stream, partition, epoch) = (queue.id, target.stream, queue.partition, target.epoch);
-        records.clear();
         let may_lack_routes =
             now - self.producers[queue.owner].heard_at >= KEPT_FOR || self.pushed.has_left_behind(target);
         if may_lack_routes && !self.leases.is_known(now, partition) {
@@ -147,7 +148,7 @@ impl<T> Pool<T> {
             first_seq,
             unsettled,
             numbering: BatchNumbering::Native { fresh, lease },
-            records,
+            records: &[],
             shapes: &[],
         }
     }

@@ -1,7 +1,7 @@
 use super::*;
 use crate::net::ConnId;
 use crate::wire::{Rows, Tag, Writes};
-use crate::{HashFunction, PackedRecords, PartitionId, ProducerId, Record};
+use crate::{HashFunction, PackedRecords, PartitionId, ProducerId, StreamId};
 
 fn batch(records: &[u8]) -> Batch<'_> {
     Batch {
@@ -55,6 +55,26 @@ fn batches_in(body: &[u8]) -> Result<Batches, Malformed> {
         Ok(Batches { encoded: encoded.to_vec().into(), shapes: shapes.into() })
     };
     ClientFrame::with_batches_in(body, own)
+}
+
+#[test]
+fn records_that_were_cut_early_keep_their_values_in_any_frame() {
+    let fields = Vec::from_iter((0..Batches::MAX_SHAPES + 3).map(|it| "x".repeat(it + 1)));
+    let plain = Vec::from_iter(fields.iter().flat_map(|field| readings(field, 4)));
+    let (mut cutters, mut scratch, mut frame) =
+        (Cutters::default(), Vec::new(), BatchesFrame::with_capacity(0));
+    let mut records = frame.begin_batch(&mut scratch);
+    for (number, (record, _)) in (0..).zip(Records(&plain).sound()) {
+        let mut encoded = Vec::new();
+        let cut = cutters.encode(number / 4, &record, &mut encoded);
+        assert_eq!(cut.is_some(), number % 4 > 0, "one value shows no template");
+        records.push(&encoded, cut.as_ref());
+    }
+    assert_eq!(records.plain_bytes(), plain.len());
+    records.finish(&batch(&[]));
+    let batches = batches_in(frame::take(&mut &frame.finish()[..], usize::MAX).unwrap().unwrap()).unwrap();
+    let (sent, _) = batches.iter().next().unwrap().unwrap();
+    assert_eq!((sent.shapes.len(), sent.packed_records().printed()), (Batches::MAX_SHAPES, plain.into()));
 }
 
 #[test]
