@@ -4,18 +4,17 @@
 //! no order with the next producer's. So a batch whose records all have deadlines has a lease, which ends soon after the last.
 //! No two machines' clocks may be compared, so that is by the leader's, which the leader tells when it refuses a batch.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidelog_protocol::timing::RECENT;
 use tidelog_protocol::wire::{LeaderTime, Lease};
-use tidelog_protocol::{Instant, PartitionId};
+use tidelog_protocol::{FastMap, Instant, PartitionId};
 
 use crate::machine::leader_clock::LeaderClock;
 
 /// By how much a lease outlasts its deadline at most. A reading of the leader's clock may be so much behind.
 const GRACE: Duration = RECENT;
-/// The oldest are forgotten, which costs a round trip if they are still open.
+/// Beyond so many the older half is forgotten, which costs a round trip if they are still open.
 const MOST_PARTITIONS: usize = 16 << 10;
 /// A batch that is refused for its lease crosses its link twice, and is charged to a quota twice. A pool risks so much at a time.
 const MOST_RISKED_BYTES: usize = 8 << 10;
@@ -24,7 +23,7 @@ const MOST_RISKED_BYTES: usize = 8 << 10;
 pub(super) struct Leases {
     /// What it may still risk, and when that is renewed.
     allowance: (usize, Instant),
-    leaders: BTreeMap<PartitionId, Leader>,
+    leaders: FastMap<PartitionId, Leader>,
     /// A leader has told its time, so the cluster heeds leases.
     are_heeded: bool,
     answered_at: Instant,
@@ -64,6 +63,7 @@ impl Leases {
     }
 
     /// For a batch whose records have all been given up by `deadline`.
+    #[inline]
     pub fn lease(&self, partition: PartitionId, deadline: Instant) -> Lease {
         if deadline == Instant::NEVER {
             return Lease::Endless;
@@ -73,6 +73,7 @@ impl Leases {
     }
 
     /// The partition has taken a batch, so its leader is likely to take the next.
+    #[inline]
     pub fn on_committed(&mut self, now: Instant, partition: PartitionId) {
         self.leaders.get_mut(&partition).into_iter().for_each(|it| it.known_until = now + RECENT);
     }
@@ -110,7 +111,9 @@ impl Leases {
 
     fn leader(&mut self, partition: PartitionId) -> &mut Leader {
         if self.leaders.len() > MOST_PARTITIONS {
-            self.leaders.pop_first();
+            let mut known = Vec::from_iter(self.leaders.keys().copied());
+            let median = *known.select_nth_unstable(MOST_PARTITIONS / 2).1;
+            self.leaders.retain(|it, _| *it >= median);
         }
         self.leaders.entry(partition).or_default()
     }

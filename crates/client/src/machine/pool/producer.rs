@@ -80,7 +80,7 @@ impl<T> Producer<T> {
     }
 
     pub fn has_records(&self) -> bool {
-        !self.held().is_empty() || self.sessions.slots().next().is_some()
+        !self.held().is_empty() || !self.sessions.is_empty()
     }
 
     /// Whether it has only fillers, for batches each of whose deadlines `has_lapsed`.
@@ -120,7 +120,6 @@ impl<T> Producer<T> {
     /// Brings into the cache what it needs to place a record with this hash.
     pub fn prepare(&self, hash: KeyHash) {
         self.target().inspect(|target| target.prefetch_route(hash));
-        self.sessions.prefetch();
     }
 
     /// Gives `record` to the queue for its hash and says which that is, or holds it.

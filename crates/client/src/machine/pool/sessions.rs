@@ -5,9 +5,12 @@
 //! settled. A gateway writes to dozens of partitions, and has records for one or two at a time.
 
 use smallvec::SmallVec;
-use tidelog_protocol::{PartitionId, ProducerId, Random, prefetch};
+use tidelog_protocol::{FastMap, PartitionId, ProducerId, Random};
 
 use super::queue::Slot;
+
+/// So many of a producer's sessions are listed in the producer itself.
+const NEAR_SESSIONS: usize = 6;
 
 /// Gives a pool's producers ids of one [family](ProducerId::family), and none twice.
 #[derive(Debug, Default)]
@@ -33,67 +36,96 @@ pub(super) struct Sessions {
     id: ProducerId,
     /// Where the next session's numbers start.
     next_seq: u64,
-    /// In order of partition.
-    open: SmallVec<[(PartitionId, Slot); 6]>,
+    /// Both are in no order, since nearly every record opens a session and closes it.
+    near: SmallVec<[(PartitionId, Slot); NEAR_SESSIONS]>,
+    /// The others, of a busy producer or a backlog.
+    far: Option<Box<FastMap<PartitionId, Slot>>>,
 }
 
 impl Sessions {
     pub fn new(id: ProducerId) -> Self {
-        Self { id, next_seq: 0, open: SmallVec::new() }
+        Self { id, next_seq: 0, near: SmallVec::new(), far: None }
     }
 
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.near.is_empty() && self.far.as_ref().is_none_or(|it| it.is_empty())
+    }
+
+    /// In order of partition.
     pub fn slots(&self) -> impl Iterator<Item = Slot> {
-        self.open.iter().map(|(_, slot)| *slot)
+        let mut all = self.near.clone();
+        all.extend(self.far.iter().flat_map(|it| it.iter()).map(|(partition, slot)| (*partition, *slot)));
+        all.sort_unstable();
+        all.into_iter().map(|(_, slot)| slot)
     }
 
-    /// A backlog's list is out of line.
-    pub fn prefetch(&self) {
-        if self.open.spilled() {
-            prefetch(&self.open[..]);
-        }
-    }
-
+    #[inline]
     pub fn get(&self, partition: PartitionId) -> Option<Slot> {
-        self.find(partition).ok().map(|at| self.open[at].1)
+        let near = self.near.iter().find(|(it, _)| *it == partition).map(|(_, slot)| slot);
+        near.or_else(|| self.far.as_ref()?.get(&partition)).copied()
     }
 
     /// The queue for `partition`. If there is none, `open` makes it, with this id and first number.
+    #[inline]
     pub fn get_or_open(
         &mut self,
         partition: PartitionId,
         open: impl FnOnce(ProducerId, u64) -> Slot,
     ) -> Slot {
-        let at = self.find(partition).unwrap_or_else(|at| {
-            self.open.insert(at, (partition, open(self.id, self.next_seq)));
-            at
-        });
-        self.open[at].1
+        self.get(partition).unwrap_or_else(|| {
+            let slot = open(self.id, self.next_seq);
+            if self.near.len() < NEAR_SESSIONS {
+                self.near.push((partition, slot));
+            } else {
+                self.far.get_or_insert_default().insert(partition, slot);
+            }
+            slot
+        })
     }
 
     /// The session is over, and has used no number from `end_seq` on.
+    #[inline]
     pub fn close(&mut self, partition: PartitionId, end_seq: u64) {
         self.next_seq = self.next_seq.max(end_seq);
-        if let Ok(at) = self.find(partition) {
-            self.open.remove(at);
+        if let Some(at) = self.near.iter().position(|(it, _)| *it == partition) {
+            self.near.swap_remove(at);
+        } else if let Some(far) = &mut self.far {
+            far.remove(&partition);
         }
-        if self.open.spilled() && self.open.len() <= 1 {
-            // After a backlog, the list goes back beside the rest of the producer.
-            self.open.shrink_to_fit();
+        // A producer that has had many is likely to again, until it has next to none.
+        if self.near.len() <= 1 {
+            self.far.take_if(|it| it.is_empty());
         }
-    }
-
-    fn find(&self, partition: PartitionId) -> Result<usize, usize> {
-        self.open.binary_search_by_key(&partition, |(partition, _)| *partition)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
+    use std::collections::{BTreeMap, BTreeSet};
 
-    use rand::SeedableRng;
+    use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn sessions_are_found_and_listed_in_order_however_many_there_are() {
+        let (mut sessions, mut model) = (Sessions::new(ProducerId(1)), BTreeMap::new());
+        let mut random = Random::seed_from_u64(1);
+        for slot in 0..5000 {
+            let partition = PartitionId(random.random_range(0..20));
+            if random.random_bool(if slot / 200 % 2 == 0 { 0.7 } else { 0.01 }) {
+                assert_eq!(
+                    sessions.get_or_open(partition, |_, _| slot),
+                    *model.entry(partition).or_insert(slot)
+                );
+            } else {
+                sessions.close(partition, 0);
+                model.remove(&partition);
+            }
+            assert!(sessions.slots().eq(model.values().copied()) && sessions.is_empty() == model.is_empty());
+        }
+    }
 
     #[test]
     fn a_pool_that_has_used_up_a_family_draws_another() {
