@@ -126,6 +126,7 @@ impl<'a> Write<'a> {
         Self { deadline: Some(deadline), ..self }
     }
 
+    #[inline]
     pub(crate) fn check(&self) -> Result<(), Reason> {
         if self.key.len() > max_key_bytes(self.key_seq) {
             Err(Reason::KeyTooLong)

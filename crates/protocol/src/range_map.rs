@@ -39,6 +39,7 @@ impl<T: Clone + PartialEq> RangeMap<T> {
     }
 
     /// The value at `hash`.
+    #[inline]
     pub fn get(&self, hash: KeyHash) -> &T {
         &self.runs[self.run_of(hash)].1
     }

@@ -17,6 +17,7 @@ impl Instant {
 impl Add<Duration> for Instant {
     type Output = Self;
 
+    #[inline]
     fn add(self, duration: Duration) -> Self {
         Self(self.0.saturating_add(duration.as_micros().try_into().unwrap_or(u64::MAX)))
     }
@@ -26,6 +27,7 @@ impl Sub for Instant {
     type Output = Duration;
 
     /// Zero if `earlier` is in fact later.
+    #[inline]
     fn sub(self, earlier: Self) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
     }
@@ -45,6 +47,7 @@ impl From<SystemTime> for Timestamp {
 impl Add<Duration> for Timestamp {
     type Output = Self;
 
+    #[inline]
     fn add(self, duration: Duration) -> Self {
         Self(self.0.saturating_add(duration.as_millis().try_into().unwrap_or(u64::MAX)))
     }
@@ -54,6 +57,7 @@ impl Sub<Duration> for Timestamp {
     type Output = Self;
 
     /// It stops at the epoch.
+    #[inline]
     fn sub(self, duration: Duration) -> Self {
         Self(self.0.saturating_sub(duration.as_millis().try_into().unwrap_or(u64::MAX)))
     }
@@ -63,6 +67,7 @@ impl Sub for Timestamp {
     type Output = Duration;
 
     /// Zero if `earlier` is in fact later.
+    #[inline]
     fn sub(self, earlier: Self) -> Duration {
         Duration::from_millis(self.0.saturating_sub(earlier.0))
     }
@@ -80,6 +85,7 @@ pub struct TimeOfDay {
 impl Add<Duration> for TimeOfDay {
     type Output = Self;
 
+    #[inline]
     fn add(self, duration: Duration) -> Self {
         Self { earliest: self.earliest + duration, latest: self.latest + duration }
     }

@@ -41,6 +41,7 @@ impl Backoff {
     }
 
     /// How many failures there have been in a row.
+    #[inline]
     pub fn failures(self) -> u8 {
         self.failures
     }
@@ -51,6 +52,7 @@ impl Backoff {
     }
 
     /// Counts a success.
+    #[inline]
     pub fn reset(&mut self) {
         self.failures = 0;
     }

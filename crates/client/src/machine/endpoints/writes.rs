@@ -24,6 +24,7 @@ impl Endpoints {
     }
 
     /// The connection for this partition's writes, if that is not the entry node's.
+    #[inline]
     pub fn detour(&self, partition: PartitionId) -> Option<ConnId> {
         self.detours.of(partition).filter(|conn| self.has_spoken(*conn) && self.is_at_home(*conn))
     }

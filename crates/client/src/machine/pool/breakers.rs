@@ -21,6 +21,7 @@ pub(super) struct Circuit {
 }
 
 impl Circuit {
+    #[inline]
     pub fn of_all(partition: PartitionId) -> Self {
         Self { partition, is_for_newcomers: false }
     }
@@ -45,6 +46,7 @@ impl Breakers {
     }
 
     /// Whether the queue must wait. If so, [`close`](Self::close) will give it back.
+    #[inline]
     pub fn stops(&mut self, circuit: Circuit, slot: Slot) -> bool {
         let breaker = self.0.get_mut(&circuit).filter(|breaker| breaker.trial != slot);
         breaker.map(|breaker| breaker.waiting.insert(slot)).is_some()
@@ -60,6 +62,7 @@ impl Breakers {
     }
 
     /// The queue that goes on trying, if the breaker is open.
+    #[inline]
     pub fn trial(&self, circuit: Circuit) -> Option<Slot> {
         self.0.get(&circuit).map(|breaker| breaker.trial)
     }

@@ -76,6 +76,7 @@ impl Lots {
         (Encoded::Open(start as u32..self.open.len() as u32), made)
     }
 
+    #[inline]
     pub fn is_full(&self) -> bool {
         self.open.len() >= FULL_BYTES
     }

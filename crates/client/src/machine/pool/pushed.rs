@@ -23,11 +23,13 @@ pub(super) struct Pushed {
 }
 
 impl Pushed {
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.kept.is_empty()
     }
 
     /// Whether `target` lacks routes that its stream is known to have.
+    #[inline]
     pub fn has_left_behind(&self, target: &Target) -> bool {
         self.epochs.get(&target.stream).is_some_and(|epoch| target.epoch < *epoch)
     }

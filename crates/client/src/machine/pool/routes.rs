@@ -33,10 +33,12 @@ impl Target {
         target
     }
 
+    #[inline]
     pub fn route(&self, hash: KeyHash) -> PartitionId {
         *self.map.get(hash)
     }
 
+    #[inline]
     pub fn prefetch_route(&self, hash: KeyHash) {
         self.map.prefetch(hash);
     }
