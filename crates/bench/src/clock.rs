@@ -100,7 +100,8 @@ impl Timetable {
     #[inline]
     pub fn phase_at(&self, moment: Micros) -> Option<usize> {
         let starts = &self.edges[..self.edges.len() - 1];
-        starts.partition_point(|start| *start <= moment).checked_sub(1).filter(|_| moment <= self.end())
+        // This is asked several times for each record, and nearly always has the same answer, which a branch can foresee.
+        starts.iter().rposition(|start| *start <= moment).filter(|_| moment <= self.end())
     }
 }
 

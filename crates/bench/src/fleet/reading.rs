@@ -30,6 +30,7 @@ const CHECK_LABEL: &[u8] = b",\"check\":";
 /// Added to a check in JSON, so that it always has ten digits.
 const LEAST_CHECK: u64 = 1_000_000_000;
 const CHECK_FIELD_BYTES: usize = CHECK_LABEL.len() + 10 + "}".len();
+const TENS: [u64; 9] = [1, 10, 100, 1000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000];
 const HEADER_NAME: &[u8] = b"c";
 
 pub type KeyName = SmallVec<[u8; 16]>;
@@ -167,9 +168,14 @@ impl Stamp {
 
     #[inline]
     fn read_json(&self, key: &[u8], value: &[u8]) -> Option<Reading> {
-        let (mut body, mut end) = value.split_at(value.len().checked_sub(CHECK_FIELD_BYTES)?);
-        let check = take_field(CHECK_LABEL, &mut end)?;
-        if end != b"}" || check != LEAST_CHECK + u64::from(self.check(key, body)) {
+        let (mut body, end) = value.split_last_chunk::<CHECK_FIELD_BYTES>()?;
+        let (label, digits) = end.split_at(CHECK_LABEL.len());
+        let [first, last] = [0, 2]
+            .map(|at| leading_digits(u64::from_le_bytes(*digits[at..].first_chunk().expect("it has ten"))));
+        // The two words overlap by six digits.
+        let check = first.1 / TENS[6] * TENS[8] + last.1;
+        let is_field = label == CHECK_LABEL && (first.0, last.0) == (8, 8) && end.ends_with(b"}");
+        if !is_field || check != LEAST_CHECK + u64::from(self.check(key, body)) {
             return None;
         }
         Some(Reading {
@@ -185,7 +191,7 @@ impl Stamp {
         telemetry::write_json(self.seed, reading.series.into(), reading.seq.into(), now_ms, out);
     }
 
-    #[inline]
+    #[inline(always)]
     fn check(&self, key: &[u8], body: &[u8]) -> u32 {
         (XxHash3_64::oneshot(key) ^ XxHash3_64::oneshot(body) ^ self.salt) as u32
     }
@@ -197,14 +203,29 @@ fn put_field(label: &[u8], number: u64, out: &mut Vec<u8>) {
     out.put_slice(itoa::Buffer::new().format(number).as_bytes());
 }
 
+/// The field must not be among the text's last eight bytes.
 #[inline(always)]
 fn take_field(label: &[u8], text: &mut &[u8]) -> Option<u64> {
     *text = text.strip_prefix(label)?;
-    let mut number = 0u64;
-    while let [digit @ b'0'..=b'9', rest @ ..] = *text {
-        (number, *text) = (number.wrapping_mul(10).wrapping_add((digit - b'0').into()), rest);
+    let (mut number, mut count) = (0u64, 8);
+    while count == 8 {
+        let value;
+        (count, value) = leading_digits(u64::from_le_bytes(*text.first_chunk()?));
+        (number, *text) = (number.wrapping_mul(TENS[count]).wrapping_add(value), &text[count..]);
     }
     Some(number)
+}
+
+/// How many digits eight bytes of text begin with, and their value. No branch depends on the count.
+#[inline(always)]
+fn leading_digits(text: u64) -> (usize, u64) {
+    const EACH: u64 = u64::from_le_bytes([1; 8]);
+    let values = text ^ (EACH * u64::from(b'0'));
+    let count = ((values.wrapping_add(EACH * 0x76) | values) & (EACH * 0x80)).trailing_zeros() / 8;
+    let digits = values.unbounded_shl(64 - 8 * count);
+    let pairs = digits.wrapping_mul(10 << 8 | 1) >> 8 & 0x00ff_00ff_00ff_00ff;
+    let fours = pairs.wrapping_mul(100 << 16 | 1) >> 16 & 0x0000_ffff_0000_ffff;
+    (count as usize, fours.wrapping_mul(10_000 << 32 | 1) >> 32)
 }
 
 fn read_header(mut header: &[u8]) -> Option<Reading> {

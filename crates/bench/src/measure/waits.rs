@@ -34,9 +34,21 @@ impl Waits {
         self.record_many(wait, 1);
     }
 
+    /// Records it in two histograms.
+    #[inline]
+    pub fn record_in_both(&mut self, other: &mut Self, wait: Micros) {
+        let bucket = bucket_of(wait);
+        self.add(bucket, wait, 1);
+        other.add(bucket, wait, 1);
+    }
+
     #[inline]
     fn record_many(&mut self, wait: Micros, count: u64) {
-        let bucket = bucket_of(wait);
+        self.add(bucket_of(wait), wait, count);
+    }
+
+    #[inline]
+    fn add(&mut self, bucket: usize, wait: Micros, count: u64) {
         if bucket >= self.counts.len() {
             self.grow_past(bucket);
         }

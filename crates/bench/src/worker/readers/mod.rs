@@ -141,9 +141,10 @@ impl Readers {
         if !slot.spec.history && slot.slow.is_none() {
             genuine.retain(|it| {
                 let Some(phase) = timetable.phase_at(it.reading.intended) else { return false };
-                let wait = now.saturating_sub(it.reading.intended);
-                counts.delivery.record(wait);
-                tick.phases[phase].delivery.record(wait);
+                counts.delivery.record_in_both(
+                    &mut tick.phases[phase].delivery,
+                    now.saturating_sub(it.reading.intended),
+                );
                 true
             });
             self.near_seal.borrow_mut().deliver(now, genuine.iter().map(|it| (it.hash, it.reading.intended)));
