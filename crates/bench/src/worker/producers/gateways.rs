@@ -67,6 +67,11 @@ impl Gateways {
         Ok((Self::Producers(producers, RefCell::default()), (0..count as u32).map(Seat::Numbered).collect()))
     }
 
+    /// Whether it is known to take no record now.
+    pub fn is_full(&self) -> bool {
+        matches!(self, Self::Pool(pool) if now_or_never(pool.submit([])).is_none())
+    }
+
     /// Submits records in order until the buffer is full, and says how many it took.
     pub fn submit<'a>(&self, records: impl Iterator<Item = (Seat, Token, Write<'a>)>) -> usize {
         let mut taken = 0;

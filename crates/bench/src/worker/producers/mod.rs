@@ -57,6 +57,8 @@ struct State {
     in_flight: u64,
     /// Lateness up to here is the cluster's doing and not the generator's.
     pushed_back_at: Micros,
+    /// Some client was full at the last try.
+    is_pushed_back: bool,
     /// Taken back from producers that were reset.
     orphans: Vec<Ticket>,
     refused: Vec<Ticket>,
@@ -190,6 +192,7 @@ impl State {
             history_to_write,
             in_flight,
             pushed_back_at,
+            is_pushed_back: false,
             orphans,
             refused,
             partitions,

@@ -99,7 +99,8 @@ impl Producers {
             left.extend(rest.iter().map(|due| due.ticket));
         });
 
-        if !left.is_empty() {
+        state.is_pushed_back = !left.is_empty();
+        if state.is_pushed_back {
             left.into_iter().rev().for_each(|ticket| state.vans.due.push_front(ticket));
             state.pushed_back_at = now;
             return Some(now + MILLISECOND);
@@ -137,6 +138,10 @@ impl Producers {
 
     /// Gives one client its records, and says how many it took.
     fn submit(&self, state: &mut State, client: u32, due: &[Due], lot: &mut Lot) -> usize {
+        // What a full client leaves is due again at once, and would be made again each time.
+        if state.is_pushed_back && self.clients[client as usize].is_full() {
+            return 0;
+        }
         let mut taken = 0;
         while taken < due.len() {
             lot.records.clear();
