@@ -74,11 +74,12 @@ impl Packer {
         if !draft.has_rows || draft.has_false_nulls {
             return self.block_as(draft, RowForm::Plain, sampling);
         }
-        match sampling.rows.next_form() {
+        let records = draft.total.count;
+        match sampling.rows.next_form(records) {
             Some(RowForm::Rows) => self.block_as(draft, RowForm::Rows, sampling),
             // These were chosen because they shrink, whatever has been seen of others.
             Some(form) => self.block_as(draft, form, &mut Sampling::default()),
-            None => sampling.rows.compare(|form| {
+            None => sampling.rows.compare(records, |form| {
                 let block = self.block_as(draft.clone(), form, &mut Sampling::default());
                 let bytes = block.bytes().len();
                 (block, bytes)

@@ -203,5 +203,7 @@ fn a_partition_keeps_rows_only_while_its_blocks_are_no_larger_with_them() {
             .filter(|_| has_rows(&Packer::default().block(draft_of(sent, &records, None), &mut sampling)))
             .count()
     };
-    assert_eq!([&varied, &repeated, &repeated, &varied].map(|it| blocks_with_rows(it)), [128, 63, 0, 65]);
+    assert_eq!([&varied, &repeated, &repeated, &varied].map(|it| blocks_with_rows(it)), [128, 31, 0, 128]);
+    // Blocks of the size that went plain come back to rows too.
+    assert_eq!([(); 4].map(|()| blocks_with_rows(&varied[..12]))[3], 128);
 }

@@ -29,33 +29,67 @@ pub enum RowForm {
 
 /// The form that suits a partition's blocks. Each producer has judged only its own values, and a block may have few records of
 /// each shape, or few keys, or rows and plain values mixed.
+///
+/// A table weighs more in a small block, so blocks of each [size](Self::FIRST_GAPS) are judged apart.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct RowSampling {
+pub struct RowSampling([Judged; RowSampling::FIRST_GAPS.len()]);
+
+/// What has been seen of a partition's blocks of about one size.
+#[derive(Clone, Copy, Debug, Default)]
+struct Judged {
+    /// Since the last comparison.
     blocks: u8,
+    comparisons: u8,
     form: RowForm,
+    /// By how much rows, and compressed rows, have taken more than is tolerated. Each comparison counts for more than the one before.
+    excess_bytes: [i32; 2],
 }
 
 impl RowSampling {
-    const COMPARED_ONE_IN: u8 = 64;
+    /// For blocks of under 4, 16 and 64 records and for larger ones, the first to be compared. The gaps then double.
+    const FIRST_GAPS: [u32; 4] = [64, 32, 8, 2];
+    const LONGEST_GAP: u32 = 64;
     /// Rows spare a reader of a few keys the rest of a frame, so they may take one part in so many more.
     const TOLERATED_PARTS: usize = 50;
 
     /// That of the next block which has rows, or `None` if it is time to compare them. Ask once for each.
-    pub fn next_form(&mut self) -> Option<RowForm> {
-        self.blocks = (self.blocks + 1) % Self::COMPARED_ONE_IN;
-        (self.blocks > 0).then_some(self.form)
+    pub fn next_form(&mut self, records: usize) -> Option<RowForm> {
+        let (judged, first_gap) =
+            (&mut self.0[Self::size_of(records)], Self::FIRST_GAPS[Self::size_of(records)]);
+        let gap = (u32::from(judged.comparisons) + first_gap.ilog2()).min(Self::LONGEST_GAP.ilog2());
+        judged.blocks = (judged.blocks + 1) % (1 << gap);
+        (judged.blocks > 0).then_some(judged.form)
     }
 
-    /// Gives the first form of a block that is nearly as small as the plain one, and keeps to that form.
-    pub fn compare<Block>(&mut self, mut pack: impl FnMut(RowForm) -> (Block, usize)) -> Block {
+    /// Gives a block in the first form that has lately been nearly as small as the plain one, and keeps to that form.
+    pub fn compare<Block>(
+        &mut self,
+        records: usize,
+        mut pack: impl FnMut(RowForm) -> (Block, usize),
+    ) -> Block {
+        let judged = &mut self.0[Self::size_of(records)];
         let (plain, plain_bytes) = pack(RowForm::Plain);
-        let chosen = [RowForm::Rows, RowForm::CompressedRows].into_iter().find_map(|form| {
-            let (block, bytes) = pack(form);
-            (bytes <= plain_bytes + plain_bytes / Self::TOLERATED_PARTS).then_some((form, block))
-        });
+        let tolerated_bytes = plain_bytes + plain_bytes / Self::TOLERATED_PARTS;
+        let (mut chosen, mut bytes) = (None, 0);
+        for (form, excess) in
+            [RowForm::Rows, RowForm::CompressedRows].into_iter().zip(&mut judged.excess_bytes)
+        {
+            // Once rows have won, their size stands for that of compressed rows, which is no larger.
+            let mut block = None;
+            if chosen.is_none() {
+                let packed = pack(form);
+                (block, bytes) = (Some(packed.0), packed.1);
+            }
+            *excess += bytes as i32 - tolerated_bytes as i32 - *excess / 4;
+            chosen = chosen.or(Some(form).zip(block).filter(|_| *excess <= 0));
+        }
         let (form, block) = chosen.unwrap_or((RowForm::Plain, plain));
-        self.form = form;
+        (judged.form, judged.comparisons) = (form, judged.comparisons.saturating_add(1));
         block
+    }
+
+    fn size_of(records: usize) -> usize {
+        (records.max(1).ilog2() as usize / 2).min(Self::FIRST_GAPS.len() - 1)
     }
 }
 
@@ -98,6 +132,30 @@ mod tests {
         let mut sampling = Sampling::default();
         assert!((100..110).contains(&tries(&mut sampling, 6400, 990)));
         assert!(tries(&mut sampling, 1000, 300) >= 1000 - MOST_SKIPPED);
+    }
+
+    /// The form of a block of so many records, in which rows take `row_bytes` and plain values 1,000.
+    fn form_of(sampling: &mut RowSampling, records: usize, row_bytes: usize) -> RowForm {
+        let pack = |form| (form, if form == RowForm::Plain { 1000 } else { row_bytes });
+        sampling.next_form(records).unwrap_or_else(|| sampling.compare(records, pack))
+    }
+
+    #[test]
+    fn scraps_between_full_blocks_do_not_choose_their_form() {
+        let mut sampling = RowSampling::default();
+        let forms = Vec::from_iter(
+            (0..1000).map(|_| [(130, 900), (1, 1100)].map(|it| form_of(&mut sampling, it.0, it.1))),
+        );
+        assert!(forms[64..].iter().all(|it| *it == [RowForm::Rows, RowForm::Plain]));
+    }
+
+    #[test]
+    fn large_blocks_are_judged_early_and_one_odd_block_changes_nothing() {
+        let mut sampling = RowSampling::default();
+        let mut last_of =
+            |blocks, row_bytes| (0..blocks).map(|_| form_of(&mut sampling, 1000, row_bytes)).last();
+        assert_eq!([last_of(2, 1100), last_of(1000, 900)], [RowForm::Plain, RowForm::Rows].map(Some));
+        assert_eq!([last_of(64, 1100), last_of(1000, 1100)], [RowForm::Rows, RowForm::Plain].map(Some));
     }
 
     #[test]
