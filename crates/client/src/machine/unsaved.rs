@@ -37,6 +37,15 @@ impl KeyId {
     pub fn new(scope: u64, key: &[u8]) -> Self {
         Self { scope, hash: HashFunction::Xxh3.hash(key).0 }
     }
+
+    /// All that it has beside its scope.
+    pub fn hash(self) -> u64 {
+        self.hash
+    }
+
+    pub fn of_hash(scope: u64, hash: u64) -> Self {
+        Self { scope, hash }
+    }
 }
 
 #[derive(Debug)]

@@ -12,7 +12,10 @@ use crate::link::Cohort;
 use crate::workload::Fleet;
 
 /// One record, from when it is due until it is answered. It is enough to make the record again.
+///
+/// It is packed, so that a token has 32 bytes.
 #[derive(Clone, Copy, Debug)]
+#[repr(Rust, packed(4))]
 pub struct Ticket {
     key: u32,
     seq: u32,

@@ -34,6 +34,7 @@ impl Encoded {
     }
 
     /// Gives it memory of its own.
+    #[inline]
     pub fn move_out(&mut self) {
         if let Self::Shared(..) = self {
             *self = Self::Own(self.bytes().into());

@@ -19,7 +19,7 @@ const ENCODING_BYTES: usize = 40;
 /// Lots may hold this much beyond what their records count for, or else a quarter of the limit.
 const LEAST_SLACK_BYTES: usize = 64 << 10;
 
-/// A record that the producer is responsible for.
+/// A record that the producer is responsible for. It is moved several times, which above 128 bytes takes a call each.
 #[derive(Debug)]
 pub(super) struct Pending<T> {
     /// `None` once it has been answered, after which it lives on only as a filler.
@@ -37,8 +37,9 @@ pub(super) struct Pending<T> {
     pub weight: usize,
     pub has_key_seq: bool,
     pub flags_stray: bool,
-    /// Its key, if it has a `key_seq` and names no predecessor.
-    silent_key: Option<KeyId>,
+    /// It has a `key_seq` and names no predecessor, and then this is its [`KeyId::hash`].
+    is_silent: bool,
+    silent_hash: u64,
     /// It has a `key_seq`, and an earlier attempt got a status that we never heard.
     may_be_stored: bool,
     /// That attempt was in a partition which has expired, or has been lost.
@@ -194,7 +195,8 @@ impl<T> Buffer<T> {
             weight,
             has_key_seq: key_seq.is_some(),
             flags_stray,
-            silent_key,
+            is_silent: silent_key.is_some(),
+            silent_hash: silent_key.map_or(0, KeyId::hash),
             may_be_stored: false,
             was_forgotten: false,
             was_in_a_deleted_stream: false,
@@ -225,7 +227,8 @@ impl<T> Buffer<T> {
     /// Only a record's first outcome counts.
     pub fn answer(&mut self, record: &mut Pending<T>, outcome: Outcome) {
         let Some(token) = record.token.take() else { return };
-        if let Some(key) = record.silent_key {
+        if record.is_silent {
+            let key = KeyId::of_hash(record.owner.scope(), record.silent_hash);
             self.unsaved.on_answered(key);
             if !outcome.is_saved() || self.unsaved.has_failures() {
                 self.note(key, record.record().key_seq.expect("it is numbered"), &outcome);
