@@ -3,6 +3,7 @@
 //! A record that reaches the node early only waits there, and each packet costs both ends more than dozens of records do.
 //! But one that is late waits for a whole interval more, and the pool's timer may be late by any amount. So the records
 //! that have waited longest go with a wide margin, younger ones with a narrower one, and the last few as they come.
+//! A pool that has records all the time would send those in every millisecond, so it has a third margin instead.
 
 use std::time::Duration;
 
@@ -10,11 +11,23 @@ use tidelog_protocol::{Instant, wire};
 
 /// The margins are the interval over these.
 const MARGIN_DIVISORS: [u32; 2] = [3, 6];
+const BUSY_MARGIN_DIVISORS: [u32; 2] = [3, 8];
 const LEAST_PACING: Duration = Duration::from_millis(1);
-/// A pool that has this much in flight also sends earlier, so that the node can sort those records ahead of time.
-const HEAVY_BYTES: usize = 8 << 10;
+const BUSY_BYTES: usize = 8 << 10;
+const HEAVY_BYTES: usize = 256 << 10;
 /// After so many intervals with one batch each, a pool has nothing to gain by waiting.
 const LONE_INTERVALS: u8 = 8;
+
+/// By how much a pool has in flight.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Load {
+    #[default]
+    Light,
+    /// It sends three times in an interval.
+    Busy,
+    /// Its packets are full anyway. It also sends earlier, so that the node can sort those records ahead of time.
+    Heavy,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Timetable {
@@ -26,7 +39,7 @@ pub(super) struct Timetable {
     intervals_known: u8,
     /// Counts down while intervals bring one ack each.
     busy_for: u8,
-    is_heavy: bool,
+    load: Load,
     sent_at: Instant,
     is_hurried: bool,
 }
@@ -34,7 +47,11 @@ pub(super) struct Timetable {
 impl Timetable {
     pub fn on_acks(&mut self, are_several: bool, flowing_bytes: usize) {
         self.busy_for = if are_several { LONE_INTERVALS } else { self.busy_for.saturating_sub(1) };
-        self.is_heavy = flowing_bytes >= HEAVY_BYTES;
+        self.load = match flowing_bytes {
+            ..BUSY_BYTES => Load::Light,
+            BUSY_BYTES..HEAVY_BYTES => Load::Busy,
+            _ => Load::Heavy,
+        };
     }
 
     /// News is only ever late, so the earliest estimate is the best. It creeps on, in case the clocks drift apart.
@@ -70,13 +87,20 @@ impl Timetable {
         if self.intervals_known == 0 || self.busy_for == 0 || self.is_hurried {
             return paced_at;
         }
-        let margins = MARGIN_DIVISORS.iter().map(|divisor| self.interval / *divisor + self.round_trip);
-        let mut times =
-            margins.map(|margin| Instant(self.read_at.0.saturating_sub(margin.as_micros() as u64)));
+        let before_read =
+            |margin: Duration| Instant(self.read_at.0.saturating_sub(margin.as_micros() as u64));
+        let margin = |divisor: u32| self.interval / divisor + self.round_trip;
+        // Margins that reach back into the last interval would leave it only one send.
+        if self.load == Load::Busy && self.round_trip <= self.interval / 2 {
+            let margins =
+                BUSY_MARGIN_DIVISORS.map(margin).into_iter().chain([LEAST_PACING + self.round_trip / 2]);
+            return margins.map(before_read).filter(|at| self.sent_at < *at).min().unwrap_or(self.read_at);
+        }
+        let mut times = MARGIN_DIVISORS.map(margin).map(before_read).into_iter();
         let send_at = times
             .find(|at| self.sent_at < *at)
             .unwrap_or_else(|| paced_at.min(self.sent_at + LEAST_PACING.max(self.round_trip / 2)));
-        if self.is_heavy { send_at.min(paced_at) } else { send_at }
+        if self.load == Load::Light { send_at } else { send_at.min(paced_at) }
     }
 }
 
@@ -106,6 +130,7 @@ mod tests {
     #[test]
     fn a_pool_sends_shortly_before_each_read_that_it_knows_of_and_a_heavy_one_in_between_too() {
         assert_eq!(sends(1000), [9, 16, 20, 21, 22, 23, 40, 44, 45, 46, 47, 52, 57]);
+        assert_eq!(sends(BUSY_BYTES), [9, 16, 21, 23, 40, 45, 47, 52, 57]);
         assert_eq!(sends(HEAVY_BYTES), [9, 14, 16, 20, 21, 22, 23, 28, 33, 38, 40, 44, 45, 46, 47, 52, 57]);
     }
 }
