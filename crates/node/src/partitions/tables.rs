@@ -6,6 +6,8 @@
 //!
 //! A node may have thousands of replicas, so a turn only moves running totals. All are weighed once a second, and when a limit is crossed.
 
+use std::collections::BTreeMap;
+
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::timing::RECENT;
 use tidelog_protocol::{FastMap, Instant, NodeId, StreamId};
@@ -155,15 +157,16 @@ impl Tables {
         (self.weighed_key_bytes, self.shared_out_receipt_bytes) = (self.key_bytes, self.receipt_bytes);
         self.review(budget);
 
-        let (refuses_new_keys, is_crowded) = self.are_over;
+        let (_, is_crowded) = self.are_over;
         let open = || replicas.active().filter(|it| is_open(it, map));
         if is_crowded {
             open().for_each(|it| _ = self.producer_bytes_of.entry(it.spec().stream).or_default());
             self.reserve_of_each = Some(budget.reserve_for_producers() / self.producer_bytes_of.len());
         }
+        let crowding = crowding_streams(open(), self.key_bytes, budget.for_keys());
         let shortage = Shortage {
-            refuses_new_keys,
-            crowding_streams: crowding_streams(open(), self.key_bytes, budget.for_keys()),
+            refuses_new_keys: is_full_for_all(self.key_bytes, crowding.values().sum(), budget.for_keys()),
+            crowding_streams: crowding.into_keys().collect(),
             too_many_producers: open().map(Replica::producers).max().filter(|_| is_crowded),
         };
         if shortage != Shortage::default() {
@@ -175,19 +178,28 @@ impl Tables {
     }
 }
 
-/// Once the `open` partitions' `key_bytes` leave only a tenth of the room, the streams that have more than a tenth themselves.
+/// Once the `open` partitions' `key_bytes` leave only a tenth of the room, the streams that have more than a tenth themselves,
+/// and how much.
 fn crowding_streams<'a>(
     open: impl Iterator<Item = &'a Replica>,
     key_bytes: usize,
     room_bytes: usize,
-) -> Vec<StreamId> {
-    let (tenth_bytes, mut streams) = (room_bytes / 10, std::collections::BTreeMap::<_, usize>::new());
+) -> BTreeMap<StreamId, usize> {
+    let (tenth_bytes, mut streams) = (room_bytes / 10, BTreeMap::<_, usize>::new());
     if key_bytes + tenth_bytes >= room_bytes {
         open.for_each(|replica| {
             *streams.entry(replica.spec().stream).or_default() += replica.key_table_bytes()
         });
     }
-    streams.into_iter().filter(|(_, bytes)| *bytes > tenth_bytes).map(|(stream, _)| stream).collect()
+    streams.retain(|_, bytes| *bytes > tenth_bytes);
+    streams
+}
+
+/// Whether small streams are refused too. Keys that were in flight may have taken the large ones past the room, and then the
+/// small ones still get their tenth, within a fifth more in all.
+fn is_full_for_all(key_bytes: usize, large_streams_bytes: usize, room_bytes: usize) -> bool {
+    let is_tenth_used = key_bytes.saturating_sub(large_streams_bytes) >= room_bytes / 10;
+    key_bytes >= room_bytes + if is_tenth_used { 0 } else { room_bytes / 5 }
 }
 
 /// The most that any of these tables may hold, if they and one more are to fit in `bytes`. Small ones leave what they do not use.
@@ -203,6 +215,15 @@ fn room_for_each(mut tables: Vec<usize>, mut bytes: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn small_streams_get_their_tenth_and_no_more() {
+        let are_full = [(99, 0), (100, 0), (110, 105), (115, 105), (120, 119)];
+        assert_eq!(
+            are_full.map(|(all, large)| is_full_for_all(all, large, 100)),
+            [false, true, false, true, true]
+        );
+    }
 
     #[test]
     fn quiet_tables_leave_their_room_to_a_busy_one() {

@@ -85,6 +85,30 @@ fn a_stream_that_fills_a_nodes_room_for_keys_leaves_a_tenth_to_others_and_is_rep
     });
 }
 
+/// A restart with less memory does what a burst of keys that are in the log already does.
+#[test]
+fn a_stream_that_has_overshot_a_nodes_room_for_keys_still_leaves_a_tenth_to_others() {
+    Scenario::of(3, 1).play(|s| {
+        let ([_, follower, _], mut vans) = (s.members(P1), 0..);
+        while s.node(follower).expect("it is running").metrics().key_table_bytes < 67_000 {
+            let writes = Vec::from_iter(vans.by_ref().take(50).map(|van| s.send(numbered(van, 0))));
+            writes.into_iter().for_each(|write| _ = s.saved(write));
+            s.wait(ms(100));
+        }
+        limit_a_followers_memory(s);
+        s.wait(secs(2));
+        let metrics = s.node(follower).expect("it is running").metrics();
+        s.assume(metrics.key_table_bytes > metrics.key_table_limit_bytes);
+        let write = s.send(numbered(100_000, 0));
+        let is_refused = s.answer_to(write) == Answer::Refused(Reason::NoRoomForKey);
+        s.expect(Promise::Overload, is_refused, "the large stream grows on");
+        let made = s.create_topic("small", (1, 1), Default::default());
+        s.expect(Promise::Scenario, made.is_ok(), "the other stream is not made");
+        s.add_idempotent_producer(crate::topics::LOSSY);
+        s.save_in_every_slot();
+    });
+}
+
 /// It holds about a thousand keys.
 fn with_small_key_tables(partitions: u32) -> Scenario {
     Scenario::of(3, partitions).with_nodes(|node| node.tuning.max_key_table_bytes = 32 << 10)
