@@ -351,7 +351,7 @@ fn a_follower_that_defers_its_readings_has_the_leaders_table() {
             }
             match step % 500 {
                 300 => table.sweep(Timestamp(step * 1000), Timestamp(step.saturating_sub(400) * 1000)),
-                400 => table.note_gap(|key| key.ends_with(b"7")),
+                400 => table.note_gap(|key| key.ends_with(b"6")),
                 _ => {}
             }
         }

@@ -95,6 +95,23 @@ fn a_parent_that_has_sent_nothing_keeps_no_list_of_changes_and_loses_none() {
     });
 }
 
+/// It all goes with `Open`. A wide number replaces its one bucket, so every row is among the changes.
+#[test]
+fn a_small_table_whose_changes_are_forgotten_is_handed_on_whole() {
+    let scenario = Scenario::of(3, 1).with_nodes(|node| (node.tuning, node.storage) = Default::default());
+    scenario.on_seeds(2).reaches("a key table's changes were forgotten before its first piece").play(|s| {
+        save_keys(s, 1200, 0);
+        let answers = s.hold(signals!(Prepared));
+        let split = s.split(P1);
+        s.wait(ms(100));
+        s.save(numbered(1200, 1 << 40));
+        s.wait(ms(100));
+        s.lift(answers);
+        s.succeeds(&split);
+        (0..1200).step_by(97).for_each(|van| crate::heirs::expect_outcome(s, numbered(van, 0), "repeat"));
+    });
+}
+
 /// The tables, the pieces and the pace are a 200th of a fleet's, and a byte costs the nodes 200 times as much.
 /// Without the pace, one write in ten waits for 19 to 31 ms.
 #[test]
