@@ -84,17 +84,22 @@ impl Bucket {
         self.groups.get(self.home(key.secret)).into_iter().for_each(|group| prefetch(&group.0[0]));
     }
 
-    #[inline]
-    pub fn warm_row(&self, key: Key<'_>) {
-        self.first_place(key.secret, |_| true).into_iter().for_each(|place| self.rows.warm(place));
+    /// Gives the place of the row that is most likely the key's.
+    #[inline(always)]
+    pub fn warm_row(&self, key: Key<'_>) -> Option<u32> {
+        self.first_place(key.secret, |_| true).inspect(|place| self.rows.warm(*place))
     }
 
     /// The place of its row.
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, key: Key<'_>) -> Option<u32> {
-        self.first_place(key.secret, |place| {
-            self.rows.key_at(place as usize).is_some_and(|it| is_same(it.0, key.bytes))
-        })
+        self.first_place(key.secret, |place| self.has_at(place, key))
+    }
+
+    /// Whether the row at `place` is this key's.
+    #[inline(always)]
+    pub fn has_at(&self, place: u32, key: Key<'_>) -> bool {
+        self.rows.key_at(place as usize).is_some_and(|it| is_same(it.0, key.bytes))
     }
 
     /// As [`Rows::put`].

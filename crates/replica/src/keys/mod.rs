@@ -132,20 +132,26 @@ impl KeyTable {
         if !self.is_empty() {
             let records = batches.flat_map(Records::sound).filter(|(record, _)| record.key_seq.is_some());
             let keys = records.map(|(record, _)| self.key_with_hash(record.key, record.hash));
-            in_batches(keys, |keys| self.warm_batch(keys.iter().copied()));
+            in_batches(keys, |keys| _ = self.warm_batch(keys.iter().copied()));
         }
     }
 
     /// Nearly every lookup misses the cache twice. Begun together, the misses overlap.
+    ///
+    /// It gives the position of each key's bucket, and the place of the row there that is most likely its own.
     #[inline]
-    fn warm_batch<'a>(&self, keys: impl Iterator<Item = Key<'a>> + Clone) {
-        let mut buckets = [&self.buckets[0]; LOOKUPS_AT_ONCE];
-        for (key, bucket) in keys.clone().zip(&mut buckets) {
-            *bucket = &self.buckets[self.position(key.hash)];
-            prefetch(*bucket);
+    fn warm_batch<'a>(
+        &self,
+        keys: impl Iterator<Item = Key<'a>> + Clone,
+    ) -> [(usize, Option<u32>); LOOKUPS_AT_ONCE] {
+        let mut likely = [(0, None); LOOKUPS_AT_ONCE];
+        for (key, (position, _)) in keys.clone().zip(&mut likely) {
+            *position = self.position(key.hash);
+            prefetch(&self.buckets[*position]);
         }
-        keys.clone().zip(&buckets).for_each(|(key, bucket)| bucket.warm_index(key));
-        keys.zip(&buckets).for_each(|(key, bucket)| bucket.warm_row(key));
+        keys.clone().zip(&likely).for_each(|(key, (position, _))| self.buckets[*position].warm_index(key));
+        keys.zip(&mut likely).for_each(|(key, (position, at))| *at = self.buckets[*position].warm_row(key));
+        likely
     }
 
     /// Takes in a committed block's delivered readings, which its leader has judged. Only their frames are read, and no row is printed.
@@ -181,20 +187,30 @@ impl KeyTable {
     }
 
     fn save_batch(&mut self, readings: &[(Key<'_>, Delivery)], layout: Layout) {
-        self.warm_batch(readings.iter().map(|(key, _)| *key));
-        readings.iter().for_each(|(key, reading)| self.save(*key, *reading, layout));
+        let (likely, serial) = (self.warm_batch(readings.iter().map(|(key, _)| *key)), self.last_serial);
+        for (&(key, reading), (position, at)) in readings.iter().zip(likely) {
+            // Rows move only when a bucket is replaced.
+            let at = at.filter(|_| self.last_serial == serial);
+            if !at.is_some_and(|at| self.advance((position, at), key, reading)) {
+                self.save(key, reading, layout);
+            }
+        }
     }
 
-    #[inline]
-    fn save(&mut self, key: Key<'_>, reading: Delivery, layout: Layout) {
-        let position = self.position(key.hash);
+    /// Saves a reading, if that row is its key's and only needs its next number. Says whether it has.
+    #[inline(always)]
+    fn advance(&mut self, (position, at): (usize, u32), key: Key<'_>, reading: Delivery) -> bool {
         let bucket = &mut self.buckets[position];
-        if let Some((at, digest)) = bucket.find(key).zip(reading.digest)
-            && bucket.rows.advance(at, (reading.key_seq, digest), self.clock)
-        {
-            let place = Place { hash: key.hash, serial: bucket.serial, at };
-            return self.changes.iter_mut().for_each(|changes| changes.push(place));
+        let has_advanced = bucket.has_at(at, key)
+            && reading.digest.is_some_and(|it| bucket.rows.advance(at, (reading.key_seq, it), self.clock));
+        if let Some(changes) = self.changes.as_mut().filter(|_| has_advanced) {
+            changes.push(Place { hash: key.hash, serial: bucket.serial, at });
         }
+        has_advanced
+    }
+
+    #[inline(never)]
+    fn save(&mut self, key: Key<'_>, reading: Delivery, layout: Layout) {
         // The block's date is from its leader's clock, which may be wrong. So the row waits for the cluster's.
         let (saved_in_second, is_undated) = (self.clock, true);
         self.update(key, layout, |old| {

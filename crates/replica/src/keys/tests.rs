@@ -399,6 +399,17 @@ fn a_row_that_has_moved_keeps_its_place_in_the_sealed_file() {
     assert_eq!(table.into_encoded(), rows);
 }
 
+/// Some bits of the index's hash are all that led to it, and with millions of keys they are often another's too.
+#[test]
+fn a_likely_row_that_is_another_keys_is_not_advanced() {
+    let mut table = KeyTable::default();
+    save(&mut table, 0, "van-7", 1);
+    let next = Delivery::of(&READING, 2, Terms::default());
+    assert!(!table.advance((0, 0), table.key(b"van-8"), next));
+    assert!(table.advance((0, 0), table.key(b"van-7"), next));
+    assert_eq!(table.get(b"van-7"), saved(1..=2));
+}
+
 #[test]
 fn a_row_is_advanced_in_place_only_by_its_next_number() {
     for last in [5, 1 << 40] {
