@@ -98,6 +98,8 @@ The other entries follow by subject. The bugs in bold are among the worst.
   - [Smaller key tables](smaller-key-tables.md)
   - [Splits that carry key tables](splits-with-key-tables.md)
   - [Key tables in buckets, sent at a pace](key-tables-in-buckets.md)
+  - [What a `key_seq` costs a node](what-a-number-costs.md)
+  - [The steep morning on a new machine](a-morning-in-new-memory.md)
 - [Fixed limits that a month of load, or a large `--memory`, would pass](fixed-limits.md)
 - [Fifty thousand producers in one process](producer-pool.md)
 - [One congestion window](one-congestion-window.md)
@@ -547,6 +549,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Kinesis ignored the fields that say "do not"](bugs/kinesis-ignored-its-safety-flags.md)
   - [Kinesis stored twice what it could have recognised](bugs/kinesis-doubled-what-it-could-have-stopped.md)
   - [Large key tables held writes up](bugs/large-key-tables-held-writes-up.md)
+  - [A second stream of keys in one term](bugs/a-second-stream-in-one-term.md)
   - [Losing a zone made each entry node dial most of the cluster](bugs/a-lost-zone-had-everyone-dialled.md)
   - [Nodes were called down because their reports stopped at a cut](bugs/reports-stopped-at-a-cut.md)
   - [Nothing told one cluster from another](bugs/clients-strayed-into-another-cluster.md)
