@@ -36,8 +36,6 @@ pub struct Config {
     pub batch_budget: Duration,
     /// No interval is shortened below this to fit the budget.
     pub least_batch_interval: Duration,
-    /// Each interval has two passes, for alternate stripes of the hash space. It is off while that is being timed.
-    pub has_two_shifts: bool,
     /// So many busy connections call for the whole interval. Half as many get half, and under a quarter get none.
     pub connections_for_batching: usize,
     /// How many more peers are as costly as a second hop for every request. It sets the number of cells.
@@ -76,7 +74,6 @@ impl Config {
             batch_interval: Duration::from_millis(16),
             batch_budget: Duration::from_millis(36),
             least_batch_interval: Duration::MAX,
-            has_two_shifts: false,
             connections_for_batching: 160,
             hop_cost: 12,
             cipher: None,

@@ -125,19 +125,16 @@ impl Intake {
         self.has_urgent || !self.closed.is_empty() || self.bytes >= FULL_BYTES.get()
     }
 
-    /// What `is_in_shift` if that `is_due`, and otherwise what should not wait. Each partition's are in order.
-    pub fn take(&mut self, is_due: bool, is_in_shift: impl Fn(PartitionId) -> bool) -> Vec<Writes> {
-        let is_full = self.bytes >= FULL_BYTES.get();
-        let takes_all = is_due || is_full;
+    /// All of it if it `is_due`, and otherwise what should not wait. Each partition's are in order.
+    pub fn take(&mut self, is_due: bool) -> Vec<Writes> {
+        let takes_all = is_due || self.bytes >= FULL_BYTES.get();
         if takes_all && !self.buffers.is_empty() {
             self.usual_bytes = MOST_USUAL_BYTES.min(self.bytes / self.buffers.len() * 3 / 2);
         }
         let mut taken = std::mem::take(&mut self.closed);
         if std::mem::take(&mut self.has_urgent) || takes_all {
             taken.reserve(if takes_all { self.buffers.len() } else { 0 });
-            for (partition, buffer) in
-                self.buffers.extract_if(.., |id, it| is_full || !it.may_wait || is_due && is_in_shift(*id))
-            {
+            for (partition, buffer) in self.buffers.extract_if(.., |_, it| takes_all || !it.may_wait) {
                 self.bytes -= buffer.held_bytes();
                 taken.extend(buffer.into_writes(partition));
             }

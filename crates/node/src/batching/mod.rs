@@ -13,7 +13,6 @@ mod owed;
 mod pass;
 mod saving;
 mod schedule;
-mod shifts;
 mod slab;
 mod stretch;
 #[cfg(test)]
@@ -39,7 +38,6 @@ use self::owed::Owed;
 use self::pass::Step;
 use self::saving::Uncommitted;
 use self::schedule::{Schedule, Setting};
-use self::shifts::Shifts;
 use crate::Config;
 use crate::message::{Burst, BurstEnd};
 
@@ -112,7 +110,6 @@ pub(crate) type GroupCall = (Call, Box<GroupRequest>, Option<tidelog_protocol::C
 
 pub(crate) struct Batcher {
     schedule: Schedule,
-    shifts: Shifts,
     now: Instant,
     hops: u32,
     demand: Demand,
@@ -150,7 +147,6 @@ impl Batcher {
         let (demand, writes, group_calls, proposals, links, acked_peers, answers, jobs) = Default::default();
         Self {
             schedule: Schedule::new(config, now),
-            shifts: Shifts::default(),
             now: now.instant,
             hops: 1,
             demand,
@@ -186,12 +182,6 @@ impl Batcher {
     /// The cluster has so many `nodes`, and a request crosses up to so many `hops`.
     pub fn set_cluster(&mut self, nodes: usize, hops: u32) {
         (self.demand.nodes, self.hops) = (nodes, hops);
-    }
-
-    pub fn follow_map(&mut self, map: &tidelog_control::Map) {
-        if self.schedule.shifts > 1 {
-            self.shifts = Shifts::of(map);
-        }
     }
 
     pub fn on_client_frame(&mut self, conn: ConnId) {
@@ -253,7 +243,7 @@ impl Batcher {
         epoch_of: impl Fn(StreamId) -> Option<u64>,
     ) -> Result<u64, Malformed> {
         self.writes_due_at = self.writes_due_at.min(self.schedule.write_due());
-        let is_early = self.writes_due_at > self.now || self.schedule.shift().is_some();
+        let is_early = self.writes_due_at > self.now;
         let waits = |partition| {
             let waits = is_early && may_wait(partition);
             if waits {
@@ -283,12 +273,9 @@ impl Batcher {
     }
 
     pub fn take_writes(&mut self) -> Vec<Writes> {
-        let (is_due, shift) = (self.now >= self.writes_due_at, self.schedule.shift());
-        let writes = self.writes.take(is_due, |id| shift.is_none_or(|it| it == self.shifts.shift_of(id)));
+        let writes = self.writes.take(self.now >= self.writes_due_at);
         if self.writes.is_empty() {
             self.writes_due_at = Instant::NEVER;
-        } else if is_due {
-            self.writes_due_at = self.schedule.ends_at();
         }
         self.owe(&writes);
         writes
@@ -350,14 +337,7 @@ impl Batcher {
     }
 
     pub fn take_proposals(&mut self) -> Vec<PartitionRequest> {
-        let mut proposals = self.proposals.take_if_due(self.now);
-        // What has come early for the other shift would need a second entry, with all that follows from one.
-        if let Some(shift) = self.schedule.gathering_shift() {
-            for early in proposals.extract_if(.., |it| self.shifts.shift_of(it.partition()) == shift) {
-                self.proposals.items.push(early);
-                self.proposals.due_at = self.schedule.due_with(Step::Proposing);
-            }
-        }
+        let proposals = self.proposals.take_if_due(self.now);
         if !proposals.is_empty() {
             self.usual_proposals = proposals.len();
             self.uncommitted.add(proposals.iter().map(PartitionRequest::partition));

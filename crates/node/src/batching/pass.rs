@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use tidelog_protocol::Instant;
 
-use super::shifts::Shift;
 use crate::message::Burst;
 
 /// What a pass is waiting for, in the order of an interval.
@@ -44,8 +43,6 @@ impl Step {
 pub(super) struct Pass {
     /// Its interval, on the shared clock. The first of a new length is cut short.
     pub span_us: Range<u64>,
-    /// It serves only that one's partitions.
-    pub shift: Option<Shift>,
     pub step: Step,
     pub step_began_at: Instant,
     /// The steps before this have told peers of their ends.
@@ -56,14 +53,7 @@ pub(super) struct Pass {
 
 impl Pass {
     pub fn new(span_us: Range<u64>, step: Step, now: Instant) -> Self {
-        Self {
-            span_us,
-            shift: None,
-            step,
-            step_began_at: now,
-            untold_step: step,
-            limits: [Instant::NEVER; 3],
-        }
+        Self { span_us, step, step_began_at: now, untold_step: step, limits: [Instant::NEVER; 3] }
     }
 
     /// Whether it has nothing left to do, and any burst that comes for it now is too late.

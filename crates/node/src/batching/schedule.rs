@@ -28,7 +28,6 @@ use super::bursts::{Receivers, Senders};
 use super::clock::SharedClock;
 use super::pass::{Pass, Step};
 use super::saving::PassTimer;
-use super::shifts::Shift;
 use super::stretch::Stretch;
 use crate::Config;
 use crate::message::{Burst, BurstEnd};
@@ -67,9 +66,6 @@ pub(super) struct Schedule {
     /// Most of the cluster's loops are full.
     is_overloaded: bool,
     now: Instant,
-    /// So many passes share an interval.
-    pub shifts: u32,
-    /// From one pass to the next.
     interval: Duration,
     beat: Duration,
     hop: Duration,
@@ -99,7 +95,6 @@ impl Schedule {
                 .down_to(config.least_batch_interval),
             is_overloaded: false,
             now: now.instant,
-            shifts: if config.has_two_shifts { 2 } else { 1 },
             interval: Duration::ZERO,
             beat: Duration::ZERO,
             hop: Duration::ZERO,
@@ -135,8 +130,7 @@ impl Schedule {
 
     fn begin_interval(&mut self, setting: Setting) {
         let (reading_us, was_batching) = (self.clock.reading_at(self.now), !self.interval.is_zero());
-        let (before, (whole, beat)) = (self.interval, self.lengths_for(setting));
-        (self.interval, self.beat) = (whole / self.shifts, beat);
+        (self.interval, self.beat) = self.lengths_for(setting);
         let Some(into_interval_us) = reading_us.checked_rem(self.interval.as_micros() as u64) else {
             self.passes.clear();
             self.passes.push_back(Pass::new(reading_us..reading_us, Step::Over, self.now));
@@ -151,10 +145,7 @@ impl Schedule {
         let began_us = if follows_on { ended_us } else { aligned_us };
         let pass = self.timer.begin_interval(self.clock.instant_of(began_us));
         let is_busy = self.has_promised();
-        let is_odd = (aligned_us / self.interval.as_micros() as u64) % 2 == 1;
-        if self.shifts > 1 && is_odd {
-            // The loop's time is weighed for whole intervals.
-        } else if is_busy {
+        if is_busy {
             // Behind relays acks wait for rides, so passes cannot be timed. Nor does each node hear every wish.
             self.stretch.on_pass(pass, setting.hops == 1 && setting.connections >= self.full_connections);
         } else {
@@ -165,12 +156,7 @@ impl Schedule {
         }
         while self.passes.pop_front_if(|it| it.is_past(self.now)).is_some() {}
         let span_us = began_us..aligned_us.wrapping_add(self.interval.as_micros() as u64);
-        let shift = (self.shifts > 1 && follows_on && before == self.interval).then_some(if is_odd {
-            Shift::Odd
-        } else {
-            Shift::Even
-        });
-        self.passes.push_back(Pass { shift, ..Pass::new(span_us, Step::Reading, self.now) });
+        self.passes.push_back(Pass::new(span_us, Step::Reading, self.now));
         self.takes_writes = setting.polls_clients || self.now < self.began_at() + self.beat;
         (self.is_in_step, self.passes_overlap) = (is_busy, is_busy && pass > self.interval);
         self.senders.iter_mut().for_each(Senders::begin_interval);
@@ -186,10 +172,10 @@ impl Schedule {
             [1, 2, 4].into_iter().find(|divisor| connections * *divisor as usize >= self.full_connections);
         let Some(divisor) = divisor else { return (Duration::ZERO, Duration::ZERO) };
         let [interval, needed] = self.stretch.agreed(self.now, self.usual / divisor);
-        let may_wait = needed <= self.interval() && self.may_put_off(interval);
+        let may_wait = needed <= self.interval && self.may_put_off(interval);
         self.is_overloaded = self.stretch.is_overload(needed);
         // A full loop's steps take longer, so its peers must wait longer for them.
-        (if may_wait { self.interval() } else { interval }, needed.max(interval.min(self.usual)) / BEATS)
+        (if may_wait { self.interval } else { interval }, needed.max(interval.min(self.usual)) / BEATS)
     }
 
     /// Whether a change to the `wanted` interval should wait for an interval that ends near a multiple of that. One that is cut
@@ -197,7 +183,7 @@ impl Schedule {
     fn may_put_off(&self, wanted: Duration) -> bool {
         let cut = self.current().span_us.end.checked_rem(wanted.as_micros() as u64).unwrap_or(0);
         let cut = Duration::from_micros(cut);
-        self.is_in_step && wanted.abs_diff(self.interval()) <= self.usual / 4 && cut > self.usual / 8
+        self.is_in_step && wanted.abs_diff(self.interval) <= self.usual / 4 && cut > self.usual / 8
     }
 
     /// Ends a step that has nothing more to wait for, and says which that was. All that clients had sent by
@@ -248,7 +234,7 @@ impl Schedule {
 
     /// Whether some pass has sent its writes, and waits for the other leaders' entries or soon will.
     pub fn expects_entries(&self) -> bool {
-        self.shifts == 1 && self.passes.iter().any(|it| (Step::Relaying..Step::Over).contains(&it.step))
+        self.passes.iter().any(|it| (Step::Relaying..Step::Over).contains(&it.step))
     }
 
     pub fn on_burst_end(&mut self, from: NodeId, end: BurstEnd) {
@@ -334,17 +320,7 @@ impl Schedule {
 impl Schedule {
     /// How often traffic goes, or zero if it goes at once.
     pub fn interval(&self) -> Duration {
-        self.interval * self.shifts
-    }
-
-    /// Whose writes go in the current pass, unless all do.
-    pub fn shift(&self) -> Option<Shift> {
-        self.current().shift
-    }
-
-    /// Whose requests are still being gathered.
-    pub fn gathering_shift(&self) -> Option<Shift> {
-        self.passes.iter().find(|it| it.step <= Step::Proposing)?.shift
+        self.interval
     }
 
     pub fn beat(&self) -> Duration {

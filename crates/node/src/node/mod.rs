@@ -340,7 +340,6 @@ impl Node {
         cx.peers.follow(map);
         cx.router.follow(map);
         self.batcher.set_cluster(map.nodes().len(), cx.router.hops());
-        self.batcher.follow_map(map);
         cx.suspicion.on_reconciled(map, &mut cx.store);
         self.batcher.hurry_writes(|partition| map.settled_since(partition).is_none());
         self.batcher.read_clients_soon();

@@ -78,8 +78,6 @@ pub struct Args {
     #[arg(long, env = "TIDELOG_TARGET_WAIT", value_name = "TIME", value_parser = units::target_wait)]
     #[arg(conflicts_with = "batch_interval")]
     target_wait: Option<Duration>,
-    #[arg(long, hide = true)]
-    two_shifts: bool,
     /// How long the object store keeps an object that compaction has replaced, since a backup of the nodes may name it. Give
     /// every node the same [default: 7d]
     #[arg(long, env = "TIDELOG_BACKUP_WINDOW", value_name = "TIME", value_parser = units::age_or_zero)]
@@ -271,7 +269,6 @@ impl Args {
             (config.batch_interval, config.batch_budget) = (interval, Duration::ZERO);
         }
         self.target_wait.inspect(|wait| config.aim_for_wait(*wait));
-        config.has_two_shifts = self.two_shifts;
         config.control.ship_every = self.ship_every.unwrap_or(config.control.ship_every);
         config.records_per_s = self.node_rate.unwrap_or(config.records_per_s);
         if self.write_twice {
