@@ -260,6 +260,8 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Where the day's time goes](where-the-days-time-goes.md)
 - [The real peak with packed blocks: the loops are full](the-real-peak-with-packed-blocks.md)
 - [Rows all the way to the reader](rows-to-readers.md)
+- [What readers cost a node](the-read-paths-cost.md)
+- [Overlapping intervals, a wait to aim for, and two shifts](overlapping-intervals.md)
 - [Did packed blocks make small writes dearer?](small-writes-after-packing.md)
 - [Late bursts fed themselves](late-bursts.md)
 - [The beat: wait once](the-beat.md)
