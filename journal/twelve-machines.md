@@ -126,3 +126,11 @@ These runs are of `f153ae9a`, without link-time optimisation, with `values = "js
   The controller also ordered 170 merges in the backlog, since it went by what was saved.
 
 A zone was cut off at 3 million a second, with two nodes each and no store. That cluster was already 8 s behind after such a quarantine, so the run says nothing of the wait. **The other eight machines saved 3,006,000 a second,** while all 256 partitions rolled.
+
+## The fifth questions
+
+Batches are lighter, followers save keys late, intervals overlap, and a slow node in a busy cluster keeps its replicas. Only separate machines have the costly system calls and the starved hosts that those are meant for.
+
+12. Do twelve machines now carry the real day with a store, and does one node on each suffice?
+13. Do they lose a zone at 3 million a second with no ack over 5 s?
+14. How much does a region that is lost at the real peak lose, and how soon does it serve again? One machine cannot make that peak beside a store.
