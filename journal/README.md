@@ -135,6 +135,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [A dead member's keys move in half a second](lifelines.md)
 - [Nine million deliveries a second](nine-million-deliveries.md)
 - [Cheaper clients](cheaper-clients.md)
+- [What the generator costs](what-the-generator-costs.md)
 - [Readers in their own zone](readers-in-their-zone.md)
 - [A reader is live by its lag](live-by-lag.md)
 - [Parcels: sending readers the block's own bytes](parcels.md)

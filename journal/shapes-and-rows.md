@@ -68,7 +68,7 @@ In the middle column rows were compressed whenever that saved an eighth of them.
 **My wrong guess** was that a producer could judge. It sees its own few vans again and again, so zstd looks far better to it than to a partition: fifty producers of the real sample sent rows for only a third of their values.
 And a block of rows and plain values mixed pays for both. The leader has three forms to choose from, since plain values cost it the most processor time: rows as they are, rows compressed, and plain. Readings in blocks of up to 130 kept the first in every block.
 
-**The aim of at most 3% more is missed in three cases.**
+**The aim of at most 3% more was missed in three cases,** until [blocks of each size were judged apart](what-the-generator-costs.md#one-scrap-sent-63-blocks-through-zstd).
 
 - A leader's first 63 blocks are not judged. In runs of only 130 blocks of 1,000 records, that cost up to 4%, and 13% for HDFS's log from fifty producers.
 - One block stands for 64. Blocks of one or three records with optional fields took 5% more, films 10% and quakes 6%.
