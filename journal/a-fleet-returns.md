@@ -38,6 +38,23 @@ Closing every older dial would never get through a network that takes over a sec
 | Ask for all routes | 5 kB for each gateway |
 | Ask for the routes since an epoch | After a restore, the same epoch can stand for other partitions |
 
+## On real processes
+
+These are single runs of three nodes on two cores, at a load average of 100. The new program was a debug build and the old a release, so their times say little. The full fleet has not been run.
+
+| gateways | | dials in the first seconds | most connections | longest wait of a new reading, s |
+|---|---|---|---|---|
+| 6,000 | before | 22,000 | 20,771 | 15.1 |
+| 6,000 | after | 12,000 | 14,099 | 12.4 |
+| 1,500 | before | 3,300 | | 13.5 |
+| 1,500 | after | 1,600 to 2,100 | | 14.0, 5.3, 14.2 |
+
+**The waits of 14 s were another bug,** since the nodes were idle by then. `ss` showed gateways that had kept their dead connection through the whole outage, and waited for TCP's next try.
+A pool that lingers does not ping while it has no bytes in flight, and a rested producer's question has none. So each repeat of the question began the watch anew. A pool now lingers unwatched only while no queue waits for anything.
+The runs have not been repeated with that.
+
+The nodes still took about three batches for each record of the backlog. We think that those are probes for acks that a starved machine made late, and have not shown it.
+
 ## Handshakes
 
 These are microseconds of processor time for one TLS 1.3 handshake in memory, over 300 of each, with our P-384 certificates. The machine was busy.

@@ -4,7 +4,7 @@ Stress runs on six real nodes found four ordinary events that hold writes for se
 
 | event | before | target | now |
 |---|---|---|---|
-| [A lost zone](#a-lost-zone) leaves the rest a little short | the longest ack is four times the backlog | 5 s, or twice the backlog | just twice the backlog in the simulator (5.31 s for 2.65), and three times once the repair begins |
+| [A lost zone](#a-lost-zone) leaves the rest a little short | the longest ack is four times the backlog | 5 s, or twice the backlog | 1.7 to 2.5 times the backlog in the simulator, with repairs running |
 | [A slow zone](#a-slow-zone) | ack p99 of 480 to 565 ms, for good | twice the earlier p99 within 10 s | met |
 | [A fleet returns](#a-fleet-returns) from an outage | new records wait 25 to 33 s | 5 s | 4.2 s in the simulator, from 7.9 |
 | [A cut on slow disks](#a-cut-on-slow-disks) | 17 syncs | 6 | 11 |
@@ -35,7 +35,7 @@ Each alone, before the model was mended, took the longest ack from 18.3 s to: 15
 **[Repair](../crates/control/src/controller/repair_pace.rs) goes by the loops.** Its old pace came from `--node-rate`, which says nothing of what is spare. Rounds now thin out between 60 and 85% busy, and at the floor carry a 45th of the measured load every 4 s.
 Our first floor kept the old size of a round, and gained nothing: one round was the whole stream.
 
-**Even one roll on full loops adds about 3 s to its range's waits,** since a reshard takes about ten hops of 300 ms. So the floor begins only after 30 s without spare time. That serves a shortage which passes, and only puts off the cost of one which lasts: the scenario ends before then.
+**Even one roll on full loops added about 3 s to its range's waits,** for a reason that we [found later](#with-repairs-running). So the floor begins only after 30 s without spare time. That serves a shortage which passes, and only puts off the cost of one which lasts.
 The price is that partitions have two replicas for up to three and a half minutes more.
 
 **A repair also raises the load for good.** Four nodes then hold the replicas of six. At a cost that left them just enough time, the backlog was 40 ms before the repair, and grew by 0.1 s each second after it.
@@ -51,6 +51,27 @@ An invited pool waits until the other node has answered, sends nothing until its
 
 Only a node with 4 to 64 writers sheds any. Without that bound, a flood by many small gateways had 68 of them dial, to no gain. A node that is far fuller than the rest is still quarantined first.
 Nor does one shed just after a turn of over 400 ms. Large records filled every loop alike, and the rule for counts then moved a writer for nothing.
+
+### With repairs running
+
+We had thought that a roll on full loops takes ten hops of 300 ms, and that its messages should go ahead of the backlog. A trace showed otherwise: from its seal to its child's opening, a roll took 0.2 to 0.4 s. So no such lane was built.
+
+What a roll did cost was questions. A queue that had waited in line while routes were pushed found its producer behind the stream's epoch, and asked its leader before it sent. It now [takes those routes in](../crates/client/src/machine/pool/sending.rs) first.
+The scenario now runs for 26 s, with repairs in the last 14. These are its longest acks in seconds, behind a backlog of about 3.5.
+
+| | seed 0 | seed 1 |
+|---|---|---|
+| before | 8.6 | |
+| **routes are taken in before a send** | 7.2 | 10.7 |
+| that, and a cut spares 4 KiB, and 4 more for each second of lateness | 6.3 | 8.8 |
+| the same with 8 more, and no rise of the target | 6.3 | 7.9 |
+| without the routes: a target of 500 ms | 9.3 | |
+| without the routes: only the entry node cuts credit | 7.7 | |
+
+We kept only the first. The others gain where windows are as small as the simulator's, and would slow real pools further when commits take over 200 ms.
+
+On every node some pools were 0.3 s late and others 4 s. The simulator counted a compressed frame by its size on the wire, where a real node counts it unpacked, so it favoured the lost zone's pools.
+With that mended, three seeds give 2.1, 2.5 and 1.7 times the backlog. **That misses the target of twice,** and the scenario's limit stays at 2.5.
 
 ### On real processes
 

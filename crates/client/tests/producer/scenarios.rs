@@ -136,6 +136,18 @@ fn a_rested_producer_leaves_a_node_that_is_cut_off() {
 }
 
 #[test]
+fn a_rested_producer_that_lingers_leaves_a_silent_node() {
+    let (mut world, producer) = start_with(1, PoolOptions { linger: 5 * SOON, ..PoolOptions::default() });
+    world.submit(producer, Write::new("van", "1"));
+    world.run_ms(11_000);
+    let entry = world.batches().last().unwrap().0.clone();
+    world.paused.insert(entry);
+    let next = world.submit(producer, Write::new("van", "2"));
+    world.run_ms(3000);
+    assert!(is_saved(&world, next), "{:?}", world.outcomes);
+}
+
+#[test]
 fn only_a_rested_producer_asks_before_it_sends() {
     for (rest_ms, batches) in [(9_000, 3), (11_000, 6)] {
         let (mut world, producer) = start(1);

@@ -399,7 +399,7 @@ impl<T> Endpoint for Pool<T> {
         }
         self.wants_turn = false;
         // While records only linger, the entry node owes nothing, and pinging it would cost more than lingering saves.
-        let only_lingers = now < self.send_at && self.queues.flowing_bytes() == 0;
+        let only_lingers = now < self.send_at && !self.queues.any_waiting();
         let is_waiting = !self.queues.is_empty() && !only_lingers;
         let drain_time = self.flow.ack_timeout(now).min(REQUEST_TIMEOUT);
         self.endpoints.set_drain_time(if self.queues.flowing_bytes() > 0 {

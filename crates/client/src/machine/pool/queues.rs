@@ -42,6 +42,8 @@ pub(super) struct Queues<T> {
     first_due: Instant,
     /// What counts against the window.
     flowing_bytes: usize,
+    /// How many wait for an answer, or for the end of a pause. Those that are in trouble or ask have no bytes that count.
+    waiting: usize,
 }
 
 #[derive(Debug)]
@@ -56,6 +58,7 @@ struct Entry<T> {
     overdue_as: Option<u64>,
     /// It is waiting behind a breaker.
     is_stopped: bool,
+    is_waiting: bool,
     /// Its share of the total.
     flowing_bytes: usize,
 }
@@ -76,6 +79,7 @@ impl<T> Queues<T> {
             breakers,
             first_due,
             flowing_bytes,
+            waiting: 0,
         }
     }
 
@@ -97,6 +101,7 @@ impl<T> Queues<T> {
                 place: 0,
                 overdue_as: None,
                 is_stopped: false,
+                is_waiting: false,
                 flowing_bytes: 0,
             });
             (self.entries.len() - 1) as Slot
@@ -123,6 +128,7 @@ impl<T> Queues<T> {
         self.end_overdue(slot);
         let entry = &mut self.entries[slot as usize];
         self.flowing_bytes -= std::mem::take(&mut entry.flowing_bytes);
+        self.waiting -= usize::from(std::mem::take(&mut entry.is_waiting));
         (entry.generation, entry.is_stopped) = (entry.generation.wrapping_add(1), false);
         for is_for_newcomers in [false, true] {
             let circuit = Circuit { partition, is_for_newcomers };
@@ -214,6 +220,9 @@ impl<T> Queues<T> {
             }
         }
         self.first_due = self.first_due.min(queue.due());
+        let is_waiting = queue.due() != Instant::NEVER;
+        self.waiting += usize::from(is_waiting);
+        self.waiting -= usize::from(std::mem::replace(&mut entry.is_waiting, is_waiting));
         let flowing_bytes = if entry.is_stopped { 0 } else { queue.flowing_bytes() };
         self.flowing_bytes += flowing_bytes;
         self.flowing_bytes -= std::mem::replace(&mut entry.flowing_bytes, flowing_bytes);
@@ -241,6 +250,11 @@ impl<T> Queues<T> {
     /// What is in flight in the queues that are not in trouble.
     pub fn flowing_bytes(&self) -> usize {
         self.flowing_bytes
+    }
+
+    /// Whether the pool expects anything of the cluster.
+    pub fn any_waiting(&self) -> bool {
+        self.waiting > 0 || self.flowing_bytes > 0
     }
 
     /// How many have sent something that is still to be answered, if there are few. Those that wait for the window have not.
