@@ -158,6 +158,16 @@ fn a_nodes_firehose_is_echoed_whole_too() {
     echo_a_firehose_from(Role::Node);
 }
 
+/// Nothing else wakes this loop, so it must not sleep on a send that it has left to workers.
+#[test]
+fn a_lone_node_gets_each_echo_before_it_sends_again() {
+    let (mut node, _) = greet(serve(ROOMY).0, Role::Node);
+    for round in 0..200u8 {
+        node.write_all(&framed(&[round; 9])).unwrap();
+        assert_eq!(read_frame(&mut node), [round; 9]);
+    }
+}
+
 fn echo_a_firehose_from(role: Role) {
     let (address, _) = serve(ROOMY);
     let (mut firehose, mut trickle) = (greet(address, role).0, greet(address, Role::Client).0);
