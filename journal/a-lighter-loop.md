@@ -64,7 +64,27 @@ A send that a worker has not begun is run by the loop before it sleeps or flushe
 
 ## Timings
 
-None of this has been timed on a quiet machine.
+c9730ca4 and d7de475c took turns on a quiet 32-core AMD EPYC, without link-time optimisation, and with files in memory. Values were `json`, with no `key_seq` and no splits, for 2 s of warm-up and 6 s of peak. No record was wrong.
+*Half* has half of the real peak's keys, producers, pools, partitions and readers, at 1.4 million records a second. So each of six nodes carries 233,000.
+
+| | before | after | after, and never eager |
+|---|---|---|---|
+| **half, on six nodes:** the loops' cores | 2.96 / 2.91 / 2.84 | 2.83 / 2.53 / 2.56 | 2.61 / 2.60 / 2.57 |
+| thousand records a CPU-second | 244 / 257 / 256 | 260 / 283 / 275 | 279 / 277 / 282 |
+| delivery p99, ms | 40 / 40 / 40 | 40 / 40 / 39 | 40 / 40 / 39 |
+| **half, on twelve:** the loops' cores | | | 4.26 / 3.48 / 3.48 |
+| thousand records a CPU-second | | | 196 / 228 / 226 |
+| delivery p99, ms | | | 35 / 38 / 39 |
+| **the whole, on twelve:** million saved a second | 2.08 / 3.00 / 3.00 | 2.99 / 2.99 / 3.00 | |
+| thousand records a CPU-second | 154 / 236 / 232 | 228 / 235 / 241 | |
+| delivery p99, ms | 3,260 / 253 / 133 | 170 / 162 / 121 | |
+
+- **Lighter batches take a tenth off the loops of six nodes,** and little that shows off twelve, whose requests are half as large. Half was the aim, and is missed.
+- The whole fell behind once before, and not after. Three runs cannot show that joined acks are the cause, and they were not timed by themselves.
+- **Half as many nodes carry the same load for a fifth less,** with loops 43% busy. So one node on each machine is the better plan wherever its loop can carry the rate.
+- **Eager sharing is not measured, since its condition was not met.** The loops waited for a core for 21 to 24% as long as they ran, though half of the machine was idle. We had taken that wait to show a full machine, and allowed 4%.
+  The kernel probably puts a woken thread on its waker's core. On separate machines the wait may be shorter, and `tidelog_loop_helped_seconds_total` will tell. Next, time it with the condition taken out.
+  If it pays, go by the idle time of the node's cores instead. If not, remove it.
 
 ## Not built
 
