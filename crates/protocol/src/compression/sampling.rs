@@ -30,7 +30,7 @@ pub enum RowForm {
 /// The form that suits a partition's blocks. Each producer has judged only its own values, and a block may have few records of
 /// each shape, or few keys, or rows and plain values mixed.
 ///
-/// A table weighs more in a small block, so blocks of each [size](Self::FIRST_GAPS) are judged apart.
+/// A table weighs more in a small block, so blocks of each size are judged apart.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RowSampling([Judged; RowSampling::FIRST_GAPS.len()]);
 
