@@ -1022,3 +1022,22 @@ Three tests of restores had been loosened, since a cut may or may not have their
 | `a_replaced_cluster_sends_its_clients_to_the_restored_one_until_it_is_reopened`, `a_restore_keeps_checkpoints_and_groups_and_fences_the_old_cluster` | Any of the last records, even twice or with holes | Exactly those before the losses that the restore lists |
 | `test_history_outlives_an_outage_of_the_store_and_then_every_node` | The last record anywhere, any number of times | Once and in its place, or not at all |
 | the simulator's `check_key_seqs` | Any jump within 255 readings of a loss | Any jump across the loss itself. After it, only a silent sender's, once a reading beyond the gap is 30 s old |
+
+## To end races on a busy machine
+
+[The causes](races-in-tests.md) are traced elsewhere. These verdicts are model-labelled, by whoever made the changes, and no second reader has checked them. No promised limit was changed.
+
+| test | change | verdict |
+|---|---|---|
+| Every Python test that splits, merges or rolls, and Rust's `roll_all` | A reshard that meets another, or is rolled back, is asked for again. One whose parent the controller has rolled goes on with the child | They no longer notice a rollback on a healthy cluster, which `faults::many_reshards_at_once` still does. Any other refusal fails them |
+| `test_retention_bytes.py` | Each thousand records go as one batch | As strict |
+| `test_a_revocation_denies_no_batch_that_is_stored` | It asks a node that is awake, and asks again until the revocation is listed. Each try must fail | As strict |
+| `test_a_bad_change_changes_nothing_and_a_withdrawal_names_…` | It asks a node that is awake | As strict |
+| `test_a_leave_that_timed_out_can_be_waited_for_again` | Another member joins and leaves first | As strict |
+| `test_a_chain_of_three_clients_copies_each_record_once` | franz-go's copier makes a new client after a refused dial, where it exited | It allows that one listed limit. Each record must still be copied once |
+| Ten waits for which brokers are listed or lead, in `test_retries.py`, `test_departures.py`, `test_workers.py`, `test_stand_ins.py`, `test_slow_stops.py` and `test_answers.py` | 180 s, and not 30 | Looser in time, which none of them was about. A quarantine lasts 60 s |
+| Python tests' commands | Time out after 60 s, and not 15, as Rust's do | Looser in time. No promise rests on it |
+| `go_back_twice`, and the drills' backups | They give up any node, and not only the first | As strict |
+| Tests that freeze a node | They wait until it has stopped. One has lost its sleep | Stricter |
+| Python tests under the runner | Their clusters are in memory | They no longer meet a real disk, unless they are run by their own scripts. Rust's still do |
+| The unit tests of `Headroom` | The new thresholds | Follow the change |
