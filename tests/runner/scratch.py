@@ -1,4 +1,4 @@
-"""A job's temporary folder, which is kept if the job fails."""
+"""A job's temporary folder, which is kept if the job fails. As a program, it prints where those go."""
 
 import os
 import re
@@ -14,19 +14,19 @@ MEMORY = Path("/dev/shm")
 ROOM_BYTES = 16 << 30
 
 
-def _has_room_in_memory() -> bool:
-    if not MEMORY.is_dir():
-        return False
-    room = os.statvfs(MEMORY)
-    return room.f_bavail * room.f_frsize >= ROOM_BYTES and not room.f_flag & os.ST_NOEXEC
+def quiet_folder() -> Path:
+    """A disk that others share can stall any sync, and nodes then rightly send their clients away."""
+    if MEMORY.is_dir():
+        room = os.statvfs(MEMORY)
+        if room.f_bavail * room.f_frsize >= ROOM_BYTES and not room.f_flag & os.ST_NOEXEC:
+            return MEMORY
+    return Path(tempfile.gettempdir())
 
 
 class Scratch:
     def __init__(self, needs_a_disk: bool) -> None:
-        """A disk that others share can stall any sync, and nodes then rightly send their clients away."""
-        parent = None if needs_a_disk or not _has_room_in_memory() else MEMORY
         # The name is short, since the paths of Unix sockets begin with it.
-        self.folder = Path(tempfile.mkdtemp(prefix="job-", dir=parent))
+        self.folder = Path(tempfile.mkdtemp(prefix="job-", dir=None if needs_a_disk else quiet_folder()))
 
     def delete(self) -> None:
         shutil.rmtree(self.folder, ignore_errors=True)
@@ -42,3 +42,7 @@ class Scratch:
             for warning in NODES_WARNING.findall(log.read_text(errors="replace"))
         )
         return f"\n{''.join(warnings[-WARNINGS_SHOWN:])}Its logs and other files are kept in {self.folder}\n"
+
+
+if __name__ == "__main__":
+    print(quiet_folder())
