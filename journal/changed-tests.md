@@ -159,7 +159,7 @@ Two other mutants survived their tests, with that fix and [the sixth of five rep
 ## The simulator's Java and librdkafka
 
 They name their own libraries again, so their rules run under its faults. Java raises its epoch when its oldest batch leaves a gap, as the real one does, and librdkafka's records have times. A third habit is franz-go's.
-With times, a forced seal doubts a producer's first batches, as [documented](../docs/kafka-internals.md#after-a-loss), even if it turns out to have lost nothing. One seed in a hundred took that for a failure without cause,
+With times, a forced seal doubts a producer's first batches, as [documented](../docs/internals/kafka-internals.md#after-a-loss), even if it turns out to have lost nothing. One seed in a hundred took that for a failure without cause,
 or demanded the batch of the log. The check now allows it, for records with times in a slot whose map has a loss.
 
 "A batch that is stored has failed at its producer" is asserted again, by `a_stored_batch_that_timed_out_does_not_fail_while_its_producer_keeps_its_epoch`: the same faults, for both libraries, with gateways of both kinds.
@@ -377,7 +377,7 @@ A member no longer makes a group at the end in the week after a loss. So `go_bac
 A second reader rejected its check after a loss, which took `MayBeStored` for any batch with times. It now demands all that docs/kafka.md says: the producer is older than the loss, so are the batch's times unless a clock has been wrong,
 it has had nothing stored in the slot since, and fewer than five have failed. Any other must be in the log. Seed 218 and the first thousand pass.
 
-Across epochs the old assertion, that no stored batch fails, cannot hold: [to acknowledge it was a guess](../docs/kafka-internals.md#idempotent-producers). Every run now demands the nearest that can.
+Across epochs the old assertion, that no stored batch fails, cannot hold: [to acknowledge it was a guess](../docs/internals/kafka-internals.md#idempotent-producers). Every run now demands the nearest that can.
 A batch may fail there only if a try of that very batch had no answer, where any that was open would do, and it must then be in the log once.
 
 Four scenarios about forgotten producers and jumps now play franz-go as well as Java. Java begins an epoch at a gap, so five mutants had survived them.

@@ -38,7 +38,7 @@ The cost is now for each entry, and not for each record.
 ## What it costs
 
 - A narrow reader of a node's own files unpacks whole frames, where it read buckets of 1.6 KB.
-- Where every copy has lost the same byte, a frame of up to 32 KiB is lost, and not a bucket. [The format's page](../docs/storage-format.md#when-every-copy-has-lost-the-same-bytes) has each case.
+- Where every copy has lost the same byte, a frame of up to 32 KiB is lost, and not a bucket. [The format's page](../docs/internals/storage-format.md#when-every-copy-has-lost-the-same-bytes) has each case.
 - A search of a file's bytes no longer finds a record. The test of erasure was run with its unpacking switched off, and then saw no records in files that had them. It and the audit now unpack every zstd frame that they meet.
 - Eight earlier reproductions could no longer set themselves up, and one of erasure passed without seeing anything. Five wrote values that compress to almost nothing, and four searched raw bytes.
   All nine pass with less compressible values, sizes scaled to match, and an unpacking search.

@@ -34,7 +34,7 @@ from its rival, and the rival cannot take one back without being demoted in turn
 - A group that is planned after a boot has registered starts with no inquiry. So a foreign boot in the *map* demotes too, and a peer that shows a
   foreign watermark casts doubt on every group that its own map already has.
 
-The first two, and the rule itself, each have a [scenario](../docs/counterexamples.md#two-copies-of-one-folder) that commits two histories without them.
+The first two, and the rule itself, each have a [scenario](../docs/internals/counterexamples.md#two-copies-of-one-folder) that commits two histories without them.
 The other three come from reasoning about the argument above, and no scenario reaches them.
 
 ## Ending it: dial the other copy

@@ -8,7 +8,7 @@ Light callers needed an exception at each queue, and there were three fair queue
 
 ## The design
 
-[The architecture](../ARCHITECTURE.md#flow-control) has the rules. These are the reasons.
+[The architecture](../docs/internals/flow-control.md#flow-control) has the rules. These are the reasons.
 
 - **Credit is a ratio.** An ack renews `3T / (2T + q)` of the bytes that it settles, where `q` is the time queued and `T` the target. The pool adds 2 KiB in each round trip, as FAST TCP does, so pools that see one queue come to equal windows.
   It takes the place of the byte that said "overloaded".

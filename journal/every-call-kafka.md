@@ -11,7 +11,7 @@ Kafka's calls have no id. So one that something else holds up, without its hang-
 
 | call | a copy comes late | its node is cut off, or has just started | its topic is made again |
 |---|---|---|---|
-| Produce | Refused. Held, it is known by its numbers, or stored again if it has none | Batches without an id are given up | [Its own rules](../docs/kafka-internals.md#idempotent-producers) |
+| Produce | Refused. Held, it is known by its numbers, or stored again if it has none | Batches without an id are given up | [Its own rules](../docs/internals/kafka-internals.md#idempotent-producers) |
 | InitProducerId | An id goes unused | A spare id, or a wait | The same |
 | Fetch | It only reads | Only committed records. An end is confirmed or -1, and so is "beyond the end" | Fenced by its epoch, or out of range once: [`test_made_again.py`](../tests/kafka-clients/test_made_again.py). [Some clients can still skip](bugs/a-consumer-read-on-in-a-topic-made-again.md#leader-epochs) |
 | ListOffsets | It only reads | An end is confirmed. The earliest may be one that has just expired, and the fetch says so | One stream from start to end, whose epoch is in the answer |

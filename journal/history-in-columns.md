@@ -1,7 +1,7 @@
 # History in columns
 
 **The problem.** Objects had whole records under zstd, [sorted by key](packed-history.md), and readings took 0.26 of their size. Thirty days of that were a sixth of the bill. zstd finds a van's repeated text, but not that its latitude has moved by 40.
-The aim was 0.13 with five readings of a van in a chunk, for about the same processor time, and with one van no dearer to read. [The format](../docs/object-format.md) cuts values into [rows](shapes-and-rows.md), which also has the data's sources.
+The aim was 0.13 with five readings of a van in a chunk, for about the same processor time, and with one van no dearer to read. [The format](../docs/internals/object-format.md) cuts values into [rows](shapes-and-rows.md), which also has the data's sources.
 
 Sizes are exact, for each byte of keys and values, and every record was read back and compared. Times are a thread's processor time, the least of two runs on a machine whose every core was busy. They varied by half, so they show only that nothing has moved far.
 

@@ -47,7 +47,7 @@ KafkaJS's `OffsetCommit` and its administrator's calls [take no proof](bugs/the-
 | KafkaJS's `EndTxn` and `AddOffsetsToTxn` | carried out while its socket is open. Its producer never goes on after an unanswered end | the same |
 | those of an older Sarama with a `client.id` of its own | dropped | refused, **unless no addition has come on its connection** |
 | `OffsetCommit` (`test_late_commits.py`) | dropped | refused, if another connection has committed since its own last did. **Not if it is its connection's first, or librdkafka's without a member.** That of a librdkafka member is refused only if it lowers an offset, **and not if it comes after an earlier one's refusal** |
-| `Produce` | [its own rules](../docs/kafka-internals.md) | the same |
+| `Produce` | [its own rules](../docs/internals/kafka-internals.md) | the same |
 | `JoinGroup`, `SyncGroup`, heartbeats, `LeaveGroup` | they name a member, and at worst cost a rebalance. [The simulator](gateways-in-the-simulator.md) later showed the exception: a static member's first join | the same |
 
 A held request behind another that is released earlier takes that one's answer for its date. Transactions go only by their own answers, so that touches only topics.

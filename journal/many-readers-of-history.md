@@ -62,5 +62,5 @@ every reader of it. A partition whose readers were there before the seal now sta
 
 In the first full run on an idle machine, p99 was 50 to 80 ms in most seconds while the narrow readers were at work. We suspected the benchmark's
 proxies, which only a workload with a network fault has. Each was one thread, and carried history and Raft alike. With three threads each,
-[the workload passed](../docs/scale.md#deep-history). That points at a real gap: **history yields the loop, and not the network.** A node
+[the workload passed](../docs/internals/scale.md#deep-history). That points at a real gap: **history yields the loop, and not the network.** A node
 whose link is full of history would delay its writes. A cure would have to steer history by the waits of live commits.

@@ -18,7 +18,7 @@ of them may arrive late, twice or out of order.
 
 ## What it gave
 
-- The longest checkpoint was 87 characters, with lineage 509 deep and 97 deep alike: see [scale](../docs/scale.md#deep-history).
+- The longest checkpoint was 87 characters, with lineage 509 deep and 97 deep alike: see [scale](../docs/internals/scale.md#deep-history).
 - A [consumer group](consumer-groups.md) can deal out hash ranges, so a reshard moves no key between members.
 - A key and an offset name a record for good. That is all that [the billing example](../docs/billing.md) stores to count each record once.
 

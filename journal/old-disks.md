@@ -2,7 +2,7 @@
 
 **The default has since been turned round:** [a start is in doubt unless there is proof for it](bugs/an-old-disk-voted.md).
 
-Written afterwards, from the code and its history. [Counterexamples](../docs/counterexamples.md#disks-that-go-back-in-time) has the traces.
+Written afterwards, from the code and its history. [Counterexamples](../docs/internals/counterexamples.md#disks-that-go-back-in-time) has the traces.
 
 ## The problem
 

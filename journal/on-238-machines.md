@@ -82,8 +82,8 @@ We kept the logs of the last three, and each quarantined three nodes and let non
 There were 238 virtual machines with two cores and 8 GB, about 2 ms apart. Their traffic went through a tunnel on those same cores, which is slower than a real network.
 Processors differ by up to a factor of two, and neighbours took up to half of some. Each figure is one run. No run lost, doubled or reordered a record.
 
-Waits are from sending to delivery, as p50 / p99. *The floor* is [a program that only passes the same packets](../docs/benchmarking.md#the-floor), on the same machines for 6 to 10 s.
-Measure your own with [these commands](../docs/benchmarking.md#on-several-machines).
+Waits are from sending to delivery, as p50 / p99. *The floor* is [a program that only passes the same packets](../docs/internals/benchmarking.md#the-floor), on the same machines for 6 to 10 s.
+Measure your own with [these commands](../docs/internals/benchmarking.md#on-several-machines).
 
 ### The real day
 

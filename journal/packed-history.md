@@ -22,7 +22,7 @@ Times here are CPU time at a load average of 50 to 180, from single runs unless 
 Sorting puts a van's readings side by side. A partition with more vans has fewer such neighbours, and is nearer the blocks' own ratio: a real cluster with a million vans in each, rolling at 8 MB, archived 0.341.
 
 **A chunk is not one large block,** which was the first plan. A topic's block is sorted by slot and offset, so one key would cost its whole slot. It also lists every batch
-in its header, which for one-record batches is most of a megabyte that every narrow reader would fetch. So [the format](../docs/object-format.md) sorts topics by hash too.
+in its header, which for one-record batches is most of a megabyte that every narrow reader would fetch. So [the format](../docs/internals/object-format.md) sorts topics by hash too.
 
 **Frames are sized by what they pack to:** five times the square root of the run. A fixed 32 KiB would make one key of a small object, or of random values, cost more than it did.
 

@@ -17,7 +17,7 @@ The starting design gives the reasons for the last. The rest of this table is hi
 | the same, but the newcomer starts at the end of the log | soon | all of that, and replicas that each hold a different part of one partition |
 | **seal the partition, and open one child with the same range on other nodes** | at once, and no record is copied first | nothing that a split does not need already |
 
-The last is a *roll*. It is [a reshard](../docs/resharding.md) with one parent and one child, so it has [the same commit point](the-seal.md) and the same tests. A partition is in one reshard
+The last is a *roll*. It is [a reshard](../docs/internals/resharding.md) with one parent and one child, so it has [the same commit point](the-seal.md) and the same tests. A partition is in one reshard
 at a time, and that is the only rule needed to keep a repair and a merge apart.
 
 What the parent holds is then a file that never changes. Restoring its third copy is [plain copying](mending-files.md), which no write waits for. So the two halves of a repair have

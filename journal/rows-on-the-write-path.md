@@ -5,7 +5,7 @@
 A node compressed each relayed record for a bundle, unpacked it, compressed it for a block, and unpacked it for followers' key tables and for narrow readers, who then got plain bytes.
 With plain JSON readings, a saved byte took 4.1 to 4.4 bytes on links and 0.84 across zones. On real machines the links filled first.
 
-[The codec](../docs/value-format.md) cuts a value into a shape and a row. This entry is about who does that, and what a node must know of a row. Only the choice of compression was measured both ways. The other options were reasoned from the code.
+[The codec](../docs/internals/value-format.md) cuts a value into a shape and a row. This entry is about who does that, and what a node must know of a row. Only the choice of compression was measured both ways. The other options were reasoned from the code.
 
 ## Who packs
 

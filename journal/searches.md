@@ -1,6 +1,6 @@
 # Long searches of the simulator
 
-[The simulator](../docs/simulator.md) says what a seed does and checks.
+[The simulator](../docs/internals/simulator.md) says what a seed does and checks.
 
 ## What they found
 

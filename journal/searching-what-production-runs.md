@@ -1,7 +1,7 @@
 # Searching what production runs
 
 Independent tests of release 0.3 found several ways to lose records that the random search could not reach. It had too little data to make a node busy, it never ran at a cluster version that awaits its switch, and it kept transactions and compaction apart from backups and moves.
-[The simulator's page](../docs/simulator.md) says what it has now.
+[The simulator's page](../docs/internals/simulator.md) says what it has now.
 
 ## Lower thresholds, and not more data
 

@@ -2,7 +2,7 @@
 
 **The problem.** zstd and the stencil codec pack a frame, so each hop unpacked and packed again, and a reader of a few keys got plain bytes. A codec for one value alone can be packed once and sliced.
 A study of libraries had found none that came near cutting a value into its text and its numbers: 0.175 bytes a byte, against 0.24 to 0.47 for OnPair, FSST, and zstd or lz4 with a dictionary, whose tables also go stale.
-Its prototype gained nothing on values with a name in each, took 1,600 ns when a producer alternated among shapes, and made logs larger. [The format](../docs/value-format.md) is what came of mending those.
+Its prototype gained nothing on values with a name in each, took 1,600 ns when a producer alternated among shapes, and made logs larger. [The format](../docs/internals/value-format.md) is what came of mending those.
 
 **The data.** *Cars* are real readings from enviroCar and its contributors (Open Database License), printed in several ways, and the *real sample* is 10,000 of them from 500 vans. *Synthetic* readings are the benchmark's kind.
 Logs are from Loghub (Zhu and others, ISSRE 2023). Quakes, films and flights are from vega-datasets. None is in this repository. Sizes are exact, and every value was printed and compared.

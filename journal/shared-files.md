@@ -41,7 +41,7 @@ and also fell behind.
 Replicas repair and copy each other's files byte for byte, and readers, the scrub and the object store all rest on chunks. A log that
 held records anywhere would have changed all of those. But a chunk is a function of its entries. So a node still encodes each chunk, to learn its size
 and checksum, and then writes only a *stub* that says where the entries are. Whoever wants the chunk rebuilds it, and the checksum proves the
-result. No other node can tell. [The format](../docs/storage-format.md#shared-files) has the rules.
+result. No other node can tell. [The format](../docs/internals/storage-format.md#shared-files) has the rules.
 
 - We first meant to keep recycled files that turned out to be needed. That takes a rename, a protocol for a crash in the middle of it,
   and a name for each lap of a file. A shared file is now of its kind from birth, and retiring it only drops it from the manifest.

@@ -16,7 +16,7 @@ The starting design gives only the last of these. The case against the others is
 |---|---|---|
 | async tasks, tested as real processes | the usual way in Rust, and a procedure reads from top to bottom | a failure cannot be replayed, and a test of a timeout takes as long as the timeout |
 | async tasks on a simulated runtime, such as `turmoil` | the same code style, and seeds replay | every library must keep to that runtime's clock and sockets, and we would still need a disk that tears writes. [Not tried](simulator.md#choices) |
-| a model of the protocol, beside the code | small enough to search thoroughly. The seal and deduplication [began that way](../docs/counterexamples.md) | it says nothing of the code |
+| a model of the protocol, beside the code | small enough to search thoroughly. The seal and deduplication [began that way](../docs/internals/counterexamples.md) | it says nothing of the code |
 | **state machines, which are handed frames, finished disk jobs, the time and a seeded generator** | sockets and the simulator run the same code | every wait is a state to write by hand, and each machine needs a shell |
 
 The examples that we followed were etcd's Raft, which hands its caller a list of things to do, Quinn, whose protocol is a crate apart from its runtime, and TigerBeetle's simulator.

@@ -7,7 +7,7 @@ reader's page is built record by record. Traffic between zones is four fifths of
 things that a record has no room for: all eight of its flags are used.
 
 [Compression was left out](compression.md) once, because it would have run on every replica's loop. If the leader's bytes are the only form, it runs once.
-This entry fixes [that form](../docs/block-format.md), before the data path is built on it.
+This entry fixes [that form](../docs/internals/block-format.md), before the data path is built on it.
 
 ## What it costs
 

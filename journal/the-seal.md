@@ -1,6 +1,6 @@
 # The seal: one commit point, and no acknowledgements afterwards
 
-[How it works](../docs/resharding.md) is in the docs. This is why.
+[How it works](../docs/internals/resharding.md) is in the docs. This is why.
 
 ## The problem
 
@@ -15,7 +15,7 @@ moment. The parents and the children must never both take writes, and the pause 
 | in the left parent's log | 2 for a split, 3 for a merge | a reshard under way finishes, and writes flow |
 
 The second came from the starting design, whose earlier drafts had been broken on small models
-([the traces](../docs/counterexamples.md)). We kept it, and did not build the first.
+([the traces](../docs/internals/counterexamples.md)). We kept it, and did not build the first.
 
 ## Who drives
 

@@ -18,7 +18,7 @@ A reading has about 20 fields. zstd loses its match at each, searches byte by by
 | a template that is learnt for each frame | Reasoned. Probably the quickest, but it needs the records' bounds, and a second codec for each record that does not fit |
 | **LZ77 whose match resumes after a field** | Built. It learns nothing, knows no field's name, and is an ordinary LZ77 on other data |
 
-[The format](../docs/block-format.md#the-stencil-codec) has no entropy coder. A step compares 16 bytes at once, and no branch depends on a field's length.
+[The format](../docs/internals/block-format.md#the-stencil-codec) has no entropy coder. A step compares 16 bytes at once, and no branch depends on a field's length.
 
 ## Measured
 

@@ -26,4 +26,4 @@ Every shared buffer on a record's path, and every pair of begin and finish, was 
 | group shards' orders | A list for each shard. A proposal is made and carried out in one turn of that shard. Only answers wait for the next, and they name their calls | Sound |
 | unpacking in readers, and clients' spare buffers | Cleared when they are taken or given back | Sound |
 
-This is from reading. What runs these paths under faults is the random search, whose seeds [lower a busy node's thresholds](../docs/simulator.md) and run tasks as late as they can.
+This is from reading. What runs these paths under faults is the random search, whose seeds [lower a busy node's thresholds](../docs/internals/simulator.md) and run tasks as late as they can.

@@ -1,6 +1,6 @@
 """A sealed partition's file as it would be with no stubs, rebuilt from one node's folder alone.
 
-The outline is that of docs/storage-format.md. The order of fields, which it leaves open, was learnt from files.
+The outline is that of docs/internals/storage-format.md. The order of fields, which it leaves open, was learnt from files.
 A mistake here cannot pass for a good replica: a rebuilt chunk must have the checksum that the footer gives it.
 """
 

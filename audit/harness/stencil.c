@@ -1,4 +1,4 @@
-/* Unpacks a frame of the stencil codec, as docs/block-format.md specifies it. */
+/* Unpacks a frame of the stencil codec, as docs/internals/block-format.md specifies it. */
 
 #include <stddef.h>
 

@@ -17,4 +17,4 @@ The test is `known_issue_a_leader_whose_link_falls_to_a_trickle_of_small_records
 
 **1,000 nodes and a lost zone** is the one that has none. It was seen only in release 0.2, its likely cause is fixed, and [no test has shown it since](five-waits-that-had-no-test.md).
 `a_thousand_busy_nodes_get_over_a_lost_zone` was run again with these changes, and passed.
-The run on many machines has still not been repeated, and [the page on scale](../../docs/scale.md) keeps its 22 s.
+The run on many machines has still not been repeated, and [the page on scale](../../docs/internals/scale.md) keeps its 22 s.

@@ -12,7 +12,7 @@
 A cursor asked for a transaction's verdict only if the undecided record was at that very offset. And only librdkafka was sent a marker for a gap: KafkaJS ignores the empty batch that the others got.
 
 **Fix.** A fetch gives records and the place that it has reached. The [cursor](../../crates/client/src/machine/slots/cursor.rs) remembers what it has passed, and searches, waits and parks from there, whether or not its consumer follows.
-One function encodes the records and then the gap, in [a form chosen by how the client fetches](../../docs/kafka-internals.md#offsets-without-records).
+One function encodes the records and then the gap, in [a form chosen by how the client fetches](../../docs/internals/kafka-internals.md#offsets-without-records).
 
 | option | why not |
 |---|---|

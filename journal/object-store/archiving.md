@@ -7,7 +7,7 @@ nothing outlives the loss of the metadata majority. Sealed partitions never chan
 
 Moving data is easy. The danger is deleting it, and other systems' bug reports say how: a name used twice (redpanda#9651), a deletion before
 the manifest that drops it (redpanda#10099), orphans that nothing lists (pulsar#9962), and an upload that hangs for ever (Aiven's plugin for
-Kafka, #820). [The docs](../../docs/object-store.md#how-a-partition-gets-there) have the protocol that answers those.
+Kafka, #820). [The docs](../../docs/internals/archiving.md#how-a-partition-gets-there) have the protocol that answers those.
 
 ## Futures as the state machines
 

@@ -57,7 +57,7 @@ def test_every_metric_that_is_named_exists(nodes, secured, tmp_path):
         eventually(lambda: "tidelog_cut_age_seconds" in scrape(archiving))
         served |= {"tidelog_oldest_unarchived_record_seconds", "tidelog_cut_age_seconds"}
     crates = {f"tidelog_{crate.name}" for crate in (TOP / "crates").iterdir()}
-    for page in [*(TOP / "deploy").iterdir(), *(TOP / "docs").glob("*.md")]:
+    for page in [*(TOP / "deploy").iterdir(), *(TOP / "docs").rglob("*.md")]:
         assert set(re.findall(r"\btidelog_\w+", page.read_text())) - crates <= served, page
 
 

@@ -7,7 +7,7 @@
 //! A leader adds records to a [`Draft`], and a [`Packer`] makes the block's bytes once. Whoever only stores or forwards
 //! them parses the [`Header`]. A reader picks frames from its index, and an [`Unpacker`] gives their records.
 //! A [`Block`] does both for bytes that are all at hand, and also reads the *flat* blocks of older releases.
-//! All of it is pure, so it can run on any thread, and in the simulator. docs/block-format.md has the bytes.
+//! All of it is pure, so it can run on any thread, and in the simulator. docs/internals/block-format.md has the bytes.
 
 mod batch;
 mod block;

@@ -12,7 +12,7 @@
 //! assert_eq!((row.len(), &value[..]), (1, &br#"{"van":"van-8","kmh":-0.0}"#[..]));
 //! ```
 //!
-//! Only parsing and printing are the format, which docs/value-format.md has. How values are cut may change at any time.
+//! Only parsing and printing are the format, which docs/internals/value-format.md has. How values are cut may change at any time.
 
 mod cutter;
 mod digits;

@@ -1,4 +1,4 @@
-//! A second decoder, written plainly from docs/value-format.md. The real one must print the same for every shape and row.
+//! A second decoder, written plainly from docs/internals/value-format.md. The real one must print the same for every shape and row.
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

@@ -3,7 +3,7 @@
 //! Every change goes first to one write-ahead log (`wal`), so that one sync covers all of a node's Raft
 //! groups. A partition's committed entries make up the chunks of its segment file (`segment`). A busy node leaves them in
 //! the write-ahead log's files, and writes only a stub for each chunk. Sealing adds a footer and renames the file.
-//! `docs/storage-format.md` has the bytes.
+//! `docs/internals/storage-format.md` has the bytes.
 //!
 //! The [`Store`] lives on the node's loop and hands out anything slow as a [`Job`]. It knows nothing of
 //! Raft's roles, the network or the time.

@@ -2,7 +2,7 @@
 //!
 //! Records take the same hops in the same batch intervals, are synced on two machines of three, and are pushed to the
 //! same readers and acknowledged. Nothing is deduplicated, indexed, checked or resharded, and no failure is survived.
-//! So whatever wait this has is the machines' and the design's, and the rest is our code's. `docs/benchmarking.md` has
+//! So whatever wait this has is the machines' and the design's, and the rest is our code's. `docs/internals/benchmarking.md` has
 //! the commands.
 
 #![allow(clippy::disallowed_methods, reason = "this is a shell and nothing else")]

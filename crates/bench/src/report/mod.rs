@@ -1,4 +1,4 @@
-//! The report of a run. `docs/benchmarking.md` defines each figure.
+//! The report of a run. `docs/internals/benchmarking.md` defines each figure.
 
 mod assemble;
 mod expect;

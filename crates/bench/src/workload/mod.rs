@@ -1,4 +1,4 @@
-//! Workload files: what to run, and what to expect of it. `docs/benchmarking.md` describes each field.
+//! Workload files: what to run, and what to expect of it. `docs/internals/benchmarking.md` describes each field.
 
 mod event;
 mod parse;

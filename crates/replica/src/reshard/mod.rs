@@ -4,7 +4,7 @@
 //! *participant* (a merge's right parent) and the children only answer, and never give up on their own.
 //!
 //! All that matters is in the logs. What is here is a leader's notes, and its successor starts without
-//! them, so every signal may be lost or repeated. `docs/resharding.md` tells the whole story.
+//! them, so every signal may be lost or repeated. `docs/internals/resharding.md` tells the whole story.
 
 mod child;
 mod coordinator;

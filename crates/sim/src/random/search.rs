@@ -23,7 +23,7 @@ pub struct Search {
     /// Send numbered readings through the real Kafka gateway, with retention, compaction, moves and backups.
     #[arg(long, conflicts_with_all = ["going_back", "exactly_once", "gateways"])]
     pub mileage: bool,
-    /// Leave out busy nodes, rolling upgrades and the other parts that docs/simulator.md lists for this flag.
+    /// Leave out busy nodes, rolling upgrades and the other parts that docs/internals/simulator.md lists for this flag.
     #[arg(long)]
     pub plain: bool,
 }

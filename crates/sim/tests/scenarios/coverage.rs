@@ -27,7 +27,7 @@ fn sources(path: PathBuf) -> Vec<String> {
 
 #[test]
 fn every_documented_scenario_exists() {
-    let page = fs::read_to_string(root().join("docs/counterexamples.md")).unwrap();
+    let page = fs::read_to_string(root().join("docs/internals/counterexamples.md")).unwrap();
     let scenarios = sources(root().join("crates/sim/tests/scenarios")).concat();
     let names = page.split('`').skip(1).step_by(2).filter(|code| code.matches('_').count() > 2);
     let missing: Vec<_> = names.filter(|name| !scenarios.contains(&format!("fn {name}("))).collect();

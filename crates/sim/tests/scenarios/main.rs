@@ -1,7 +1,7 @@
 //! Scripted runs of the simulator: each one stages a race or a fault that is known to be dangerous.
 //!
 //! A scenario is a few lines against a [`script::Stage`]. Every promise is checked all the while, and at
-//! the end everything is healed and read back. `docs/counterexamples.md` says what each is about.
+//! the end everything is healed and read back. `docs/internals/counterexamples.md` says what each is about.
 //!
 //! To watch one: `TRACE=info cargo test -p tidelog-sim --test scenarios NAME -- --nocapture`.
 //! To play each on more seeds, set `TAKES=100`.

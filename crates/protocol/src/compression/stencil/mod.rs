@@ -8,7 +8,7 @@
 //! ```
 //!
 //! A step begins with a byte. Its high four bits say how many bytes to copy from the reference, and its low four what follows
-//! those. docs/block-format.md specifies the bytes.
+//! those. docs/internals/block-format.md specifies the bytes.
 
 mod decode;
 mod runs;

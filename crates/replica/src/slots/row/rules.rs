@@ -1,4 +1,4 @@
-//! Whether a batch is new, a repeat, or refused. docs/kafka-internals.md has these rules as tables.
+//! Whether a batch is new, a repeat, or refused. docs/internals/kafka-internals.md has these rules as tables.
 //!
 //! A batch is called stored only on proof. Where a retry and a new batch would be the same bytes, it gets the error that is
 //! true of both. Each exception rests on a [`Habit`] of the producer.

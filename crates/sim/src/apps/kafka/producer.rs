@@ -225,7 +225,7 @@ impl Producer<'_> {
         if retries == Retries::Renumbered {
             lane.next_sequence = batch.sequence;
         }
-        // As docs/kafka-internals.md has it, a batch can be in doubt if it has changed since an earlier try, or if it begins
+        // As docs/internals/kafka-internals.md has it, a batch can be in doubt if it has changed since an earlier try, or if it begins
         // an epoch of a library that cuts its batches anew, and so may hold an earlier one's records.
         let begins_an_epoch = batch.sequence == 0 && lane.epoch > 0;
         let is_recut = begins_an_epoch && (self.library.is_in_lockstep || retries == Retries::Restamped);

@@ -263,7 +263,7 @@ impl SlotProducer {
         if queue.doubted.0 != loss.start {
             queue.doubted = (loss.start, 0);
         }
-        // As docs/kafka-internals.md has it.
+        // As docs/internals/kafka-internals.md has it.
         let may_have_been_lost = checker.may_have_forced_the_topic()
             && open.sequence.is_some_and(|it| it.producer <= loss.last_producer)
             && open

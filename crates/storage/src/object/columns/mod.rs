@@ -4,7 +4,7 @@
 //! count of records | count of keys | section: keys | section: shapes, texts, headers and plain values | columns
 //! ```
 //!
-//! docs/object-format.md has the order of the columns.
+//! docs/internals/object-format.md has the order of the columns.
 
 mod bits;
 mod numbers;
