@@ -7,7 +7,7 @@ Stress runs on six real nodes found four ordinary events that hold writes for se
 | [A lost zone](#a-lost-zone) leaves the rest a little short | the longest ack is four times the backlog | 5 s, or twice the backlog | 1.7 to 2.5 times the backlog in the simulator, with repairs running |
 | [A slow zone](#a-slow-zone) | ack p99 of 480 to 565 ms, for good | twice the earlier p99 within 10 s | met |
 | [A fleet returns](#a-fleet-returns) from an outage | new records wait 25 to 33 s | 5 s | 4.2 s in the simulator, from 7.9 |
-| [A cut on slow disks](#a-cut-on-slow-disks) | 17 syncs | 6 | 11 |
+| [A cut on slow disks](#a-cut-on-slow-disks) | 17 syncs | 6 | 13 |
 
 The machine had a load average of 50 to 100 on 32 cores throughout, so choices were made in the simulator. Each figure is one run on one seed unless it says otherwise.
 
@@ -137,7 +137,8 @@ We then traced every message of the partition with the longest wait.
 | the write is committed | 1.76 | 1.9 |
 
 A round of over 100 ms with a few hundred kilobytes counted as a busy disk, and records then gave way for ten syncs. But such a round is one slow sync, which no lighter round would shorten.
-They now give way only if rounds are half as long again as empty ones, or the disk is behind. That gives **1.29 s, or 11 syncs,** and misses the target of six.
+They now give way only if rounds are half as long again as empty ones, or the disk is behind. That gave 1.29 s on the seed that we had traced, and we set the scenario's limit by it.
+The seed was lucky: six others give **1.54 to 1.61 s, or 13 syncs,** which misses the target of six. We have not traced their other two syncs, nor run them without the change.
 
 Each step takes two syncs, since it waits for one that has begun. Three things could go further, and each changes the consensus: asking for votes before the term is stored, which saves one or two;
-taking writes behind the leader's first entry, which saves two; and a log of its own for votes. With the first two it would be seven.
+taking writes behind the leader's first entry, which saves two; and a log of its own for votes. With the first two, that seed would take seven.

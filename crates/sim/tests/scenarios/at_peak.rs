@@ -137,7 +137,7 @@ fn work_leaves_a_zone_that_has_become_slow_and_replicas_stay() {
 
 /// A write takes nearly three syncs even without the cut, and finding the silence takes as long.
 #[test]
-fn a_cut_on_slow_disks_holds_writes_for_under_twelve_syncs() {
+fn a_cut_on_slow_disks_holds_writes_for_under_fourteen_syncs() {
     cluster().play(|s| {
         let (mut peak, sync) = (Peak::begin(s), ms(120));
         s.slow_all_disks(sync);
@@ -148,7 +148,7 @@ fn a_cut_on_slow_disks_holds_writes_for_under_twelve_syncs() {
         let longest = peak.waits(s, began).pop();
         s.expect(
             Promise::Majority,
-            longest <= Some(12 * sync),
+            longest <= Some(14 * sync),
             format_args!("a write waits for {longest:?}"),
         );
     });
