@@ -42,6 +42,21 @@ The profile also had a plain mistake. Serde wrote each entry's command byte by b
 
 **So a split's total cost still grows with its keys.** A slower pace has parents wait longer, so one that has sent nothing now keeps no list of changed rows. That took 16 bytes a reading.
 
+## Measured
+
+At 8910323e, on another new machine, with four clusters side by side. That commit also has others' work on the loop and the client, so these are not this change's gains alone. Each figure is one run, and no record was wrong.
+
+| | reshard wait p99, ms | longest ack from the ramp on, s | loops at the peak |
+|---|---|---|---|
+| first round: no `key_seq` | 110 | 0.2 | 84 to 91% |
+| 4 million keys | 428, 741, 791 | 0.7, 1.3, 2.4 | 84 to 93% |
+| second round: 4 million keys | 185, 209 | 0.3, 0.4 | 82 to 90% |
+| the same at 400,000 records a second | 237 | 0.5 | 87 to 89% |
+| 40 million keys | 118 | 0.3 | 78 to 82% |
+
+**No run collapsed, and the aim of 100 ms is still missed,** as it is in a first round without `key_seq`. Two first runs also missed the second for an ack. New memory still took 18% of a node there, and the byte-by-byte copy has left the profile.
+The price is time: a first round reached 200 partitions about 18 s after the ramp began, and a second about 7 s.
+
 ## Merges in a backlog
 
 On twelve machines, 170 merges began in the last seconds of a backlog. Nothing merged while writers were held back, but the fall in what was saved counted all that time. So one quiet tick released them all.

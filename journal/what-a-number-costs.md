@@ -65,6 +65,19 @@ The next steps would be to parse a block once for the table and its readers, and
 
 A silent sender's client also pays about 600 ns for its table of unanswered keys. One that names predecessors does not. That is untouched.
 
+## The whole peak
+
+At 8910323e, which also has others' work on the loop and the client, on a quiet 32-core machine with files in memory. The runs took turns, and no record was wrong.
+
+| `real-peak.toml` with JSON | with `key_seq` | without |
+|---|---|---|
+| million saved a second | 3.00 / 2.97 | 3.00 / 2.99 |
+| thousand records a server CPU-second | 184 / 182 | 219 / 212 |
+| across zones | 0.81 / 0.81 | 0.76 / 0.76 |
+| delivery p99, ms | 553 / 1,090 | 210 / 236 |
+
+Numbers now cost 18% more, or 0.8 µs. The 35% above was with real disks, on a machine that fell behind.
+
 ## Small buckets' spare room
 
 Seeds 9006 and 93100006 refused a key at about 880 keys, where the simulator expects 1,000 to fit in 58 kB. It makes buckets as small as 256 bytes. Each kept room for 8 more rows and 16 more slots, and their list doubled.
