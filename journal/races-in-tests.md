@@ -55,6 +55,14 @@ All were on six cores, at load averages of 100 to 290 on 32. The runner gives 12
 
 The chain of copiers also ran 14 times with nine kills each, and half of its patience. Five ran out of that in the last wait, with every copier alive and every record copied soon after.
 
+## One race was the product's
+
+In the next whole run, the search of hostile requests took a node of 512 MiB to 2,900, in one turn of 3 s. It had passed before with the same seed.
+The node's folder was now kept. It had written a snapshot at the end of that turn, with one group of 30,000 runs of hashes, and its followers had written the same at no cost. So the work was the coordinator's answers.
+
+A flood of `Describe` had met a flood of `Create`. Answers are made once a whole entry is applied, and a description was charged for the runs that earlier steps of its entry made, but not for later ones.
+A step that would swell the descriptions before it now waits for the next entry. `descriptions_do_not_all_get_the_runs_of_a_group_that_is_made_just_behind_them` had answers of 4 million runs without that.
+
 ## What is left
 
 - **`test_day.py` fails on a starved machine,** since nothing merges while two nodes of three take 50 ms for a turn. Their metrics said so in a later run, which passed. That is as designed.

@@ -94,14 +94,18 @@ impl Queue {
 impl Line {
     /// Moves steps to `entry` until they cost `limit`, and says what they do cost.
     fn take(&mut self, limit: usize, shard: &CoordinatorShard, entry: &mut Vec<Waiting>) -> usize {
-        let (mut cost, mut named, mut latest) = (0, 0, BTreeMap::new());
-        while let Some((call, step)) = self.steps.pop_front_if(|_| cost < limit) {
+        let (mut cost, mut named, mut describes, mut latest) = (0, 0, 0, BTreeMap::new());
+        // Answers are made once the whole entry is applied. So a description has the runs that any step of it makes,
+        // even a later one, and a step that would swell those before it too much waits for the next entry.
+        let swelling = |step: &Step, describes: usize| describes * (weight(step) - STEP_WEIGHT);
+        while let Some((call, step)) =
+            self.steps.pop_front_if(|(_, it)| cost + swelling(it, describes) < limit)
+        {
             self.weight -= weight(&step);
-            cost += weight(&step) + shard.overhead_of(&step);
+            cost += weight(&step) + shard.overhead_of(&step) + swelling(&step, describes);
             named += weight(&step) - STEP_WEIGHT;
             match &step {
-                // Its answer has the runs that this very entry makes, too.
-                Step::Request(GroupRequest::Describe(_)) => cost += named,
+                Step::Request(GroupRequest::Describe(_)) => (cost, describes) = (cost + named, describes + 1),
                 Step::Request(GroupRequest::Change(key, GroupChange::Heartbeat(heartbeat))) => {
                     let first = (entry.len(), heartbeat.seq);
                     let (place, seq) = latest.entry((heartbeat.member, key.clone())).or_insert(first);

@@ -253,6 +253,32 @@ fn one_streams_groups_cannot_grow_without_end_nor_stop_anothers() {
 }
 
 #[test]
+fn descriptions_do_not_all_get_the_runs_of_a_group_that_is_made_just_behind_them() {
+    let (mut shard, mut start, mut orders) = (Shard::with_group(), RangeMap::default(), Vec::new());
+    cuts(0, 1000).into_iter().for_each(|(range, offset)| start.set(range, offset));
+    let runs = start.run_count();
+    let describes = vec![GroupRequest::Describe(key("late")); 2000];
+    for request in
+        describes.into_iter().chain([GroupRequest::Change(key("late"), GroupChange::Create(start))])
+    {
+        shard.coordinator.on_request(shard.now, CALL, request, &mut orders);
+    }
+    for step in 1..=2 {
+        let now = shard.now + Duration::from_secs(step);
+        shard.coordinator.turn(now, &shard.shard, |_| Some(ALL_OPEN), &mut orders);
+        if let Some(Order::Propose(command)) = orders.pop_if(|it| matches!(it, Order::Propose(_))) {
+            let effect = shard.shard.apply(shard.index + step, &command);
+            shard.coordinator.on_applied(now, &shard.shard, &command, effect, &mut orders);
+        }
+    }
+    let described =
+        orders.iter().filter(|it| matches!(it, Order::Reply(_, Ok(GroupResponse::Description(_)))));
+    let answered_runs = described.count() * runs;
+    assert!(runs >= 1000 && answered_runs < 100_000, "the answers have {answered_runs} runs");
+    assert_eq!((orders.len(), orders.last()), (2001, Some(&Order::Reply(CALL, Ok(GroupResponse::Done)))));
+}
+
+#[test]
 fn a_flood_of_short_requests_has_few_long_answers_and_delays_no_other_stream() {
     let mut shard = Shard::with_group();
     let heartbeat = Heartbeat { progress: cuts(0, 1000), ..committing(1, &shard.join(1), 50) };
