@@ -83,8 +83,9 @@ c9730ca4 and d7de475c took turns on a quiet 32-core AMD EPYC, without link-time 
 - The whole fell behind once before, and not after. Three runs cannot show that joined acks are the cause, and they were not timed by themselves.
 - **Half as many nodes carry the same load for a fifth less,** with loops 43% busy. So one node on each machine is the better plan wherever its loop can carry the rate.
 - **Eager sharing is not measured, since its condition was not met.** The loops waited for a core for 21 to 24% as long as they ran, though half of the machine was idle. We had taken that wait to show a full machine, and allowed 4%.
-  The kernel probably puts a woken thread on its waker's core. On separate machines the wait may be shorter, and `tidelog_loop_helped_seconds_total` will tell. Next, time it with the condition taken out.
-  If it pays, go by the idle time of the node's cores instead. If not, remove it.
+  The kernel probably puts a woken thread on its waker's core.
+- **It is d1118420, and has been removed.** On [twelve machines](twelve-machines.md#the-fifth-questions) with one node each it was on for most of a run, and they gave out at 1.1 million a second. Other such machines had given out at 1.05 and 1.5 million without it.
+  Their hosts were too busy to show a small gain, and our alternating runs there did not finish. So it is unproven rather than beaten. It was a second way of sending that tests on a busy machine never took, and could drop a closed peer's last message.
 
 ## Not built
 

@@ -3,12 +3,10 @@
 //! A [`Task`] owns all that it needs, and whoever makes one joins it at a point of its own choosing, in the same turn or the next. So a state
 //! machine cannot tell which thread ran it, or when, and behaves alike with any number of workers. The simulator and the clients have none.
 //!
-//! Waking a thread costs about as much as packing 10 KiB. So a small task runs at once, and a worker is woken only for a queue,
-//! unless the shell finds that the loop is short of time and other cores are not: see [`Sharing`].
+//! Waking a thread costs about as much as packing 10 KiB. So a small task runs at once, and a worker is woken only for a queue.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, TryLockError};
 
 use crate::thresholds::Threshold;
@@ -18,21 +16,6 @@ const LEAST_SHARED_BYTES: Threshold = Threshold::new("a shared task", 16, 16 << 
 const FIRST_WORKERS_BYTES: Threshold = Threshold::new("the first worker's tasks", 32, 96 << 10);
 /// One more is woken for each so many, which take about a millisecond. Each that wakes finds its buffers out of the cache.
 const LATER_WORKERS_BYTES: usize = 768 << 10;
-
-/// [Eagerly](Sharing::Eager), one more is woken for each so many.
-const EAGER_WORKERS_BYTES: usize = 64 << 10;
-/// And one that has run out of tasks looks so often for another before it sleeps, which takes about 0.1 ms.
-const EAGER_LOOKS: u32 = 4000;
-
-/// What the workers are used to save.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Sharing {
-    /// Processor time: they are woken only for much work.
-    #[default]
-    Thrifty,
-    /// The loop's time: they are woken for any task, and stay awake between tasks that come close together.
-    Eager,
-}
 
 thread_local!(static QUEUE: RefCell<Option<Arc<Queue>>> = const { RefCell::new(None) });
 
@@ -75,14 +58,6 @@ impl<T: Send + 'static> Task<T> {
         Self(Place::Queued(stage, queue))
     }
 
-    /// Whether [`join`](Self::join) would only take the result. No state machine may ask this.
-    pub fn is_done(&self) -> bool {
-        match &self.0 {
-            Place::Here(_) => true,
-            Place::Queued(stage, _) => stage.try_lock().is_ok_and(|stage| stage.result.is_some()),
-        }
-    }
-
     /// Gives the result. It waits only if a worker is running this task, and there is no other to run meanwhile.
     pub fn join(self) -> T {
         let (stage, queue) = match self.0 {
@@ -123,15 +98,12 @@ impl<T: Send> Runnable for Mutex<Stage<T>> {
 pub struct Queue {
     state: Mutex<State>,
     has_calls: Condvar,
-    /// A task has been added since a worker last found none.
-    has_news: AtomicBool,
 }
 
 #[derive(Default)]
 struct State {
     tasks: VecDeque<(usize, Arc<dyn Runnable>)>,
     bytes: usize,
-    sharing: Sharing,
     workers: usize,
     /// The workers that are running, or have been called to.
     busy: usize,
@@ -144,14 +116,6 @@ impl State {
         let (bytes, task) = self.tasks.pop_front()?;
         self.bytes -= bytes;
         Some(task)
-    }
-
-    fn wanted_workers(&self) -> usize {
-        let wanted = match self.sharing {
-            Sharing::Thrifty => workers_for(self.tasks.len(), self.bytes),
-            Sharing::Eager => self.tasks.len().min(1 + self.bytes / EAGER_WORKERS_BYTES),
-        };
-        wanted.min(self.workers)
     }
 }
 
@@ -167,11 +131,6 @@ impl Queue {
         QUEUE.set(queue);
     }
 
-    /// Says how its workers are to be used from now on.
-    pub fn set_sharing(&self, sharing: Sharing) {
-        lock(&self.state).sharing = sharing;
-    }
-
     /// Makes the calling thread a worker.
     pub fn serve(&self) -> ! {
         let mut state = lock(&self.state);
@@ -179,41 +138,23 @@ impl Queue {
         loop {
             state = self.has_calls.wait_while(state, |state| state.calls == 0).expect(PANICKED);
             state.calls -= 1;
-            state = self.run_all(state);
-            // One is enough to begin the next task at once. More are woken if a queue forms.
-            while state.sharing == Sharing::Eager && state.busy == 1 {
-                self.has_news.store(false, Relaxed);
+            while let Some(task) = state.pop() {
                 drop(state);
-                let has_news =
-                    (0..EAGER_LOOKS).any(|_| (std::hint::spin_loop(), self.has_news.load(Relaxed)).1);
-                state = self.run_all(lock(&self.state));
-                if !has_news {
-                    break;
-                }
+                task.run();
+                drop(task);
+                state = lock(&self.state);
             }
             state.busy -= 1;
         }
-    }
-
-    fn run_all<'a>(&'a self, mut state: MutexGuard<'a, State>) -> MutexGuard<'a, State> {
-        while let Some(task) = state.pop() {
-            drop(state);
-            task.run();
-            drop(task);
-            state = lock(&self.state);
-        }
-        state
     }
 
     fn push(&self, bytes: usize, task: Arc<dyn Runnable>) {
         let mut state = lock(&self.state);
         state.tasks.push_back((bytes, task));
         state.bytes += bytes;
-        let is_call = state.busy < state.wanted_workers();
-        (state.busy, state.calls) = (state.busy + usize::from(is_call), state.calls + usize::from(is_call));
-        drop(state);
-        self.has_news.store(true, Relaxed);
-        if is_call {
+        if state.busy < workers_for(state.tasks.len(), state.bytes).min(state.workers) {
+            (state.busy, state.calls) = (state.busy + 1, state.calls + 1);
+            drop(state);
             self.has_calls.notify_one();
         }
     }
@@ -262,21 +203,6 @@ mod tests {
         let later = Task::spawn(1 << 20, move || end.send(thread::current().id()));
         has_begun.recv().unwrap();
         assert_eq!((slow.join(), later.join()), (Some(Ok(thread::current().id())), Ok(())));
-    }
-
-    #[test]
-    fn an_eager_worker_runs_a_lone_task_that_nobody_joins() {
-        start_workers(2);
-        Queue::of_this_thread().set_sharing(Sharing::Eager);
-        for round in 0..300 {
-            let (end, has_ended) = mpsc::channel();
-            let task = Task::spawn(1 << 20, move || end.send(thread::current().id()));
-            let ran_on =
-                has_ended.recv_timeout(std::time::Duration::from_secs(60)).expect("no worker was woken");
-            assert_ne!((ran_on, task.join()), (thread::current().id(), Ok(())));
-            // The next comes to a worker that is still looking, or about to sleep, or asleep.
-            (0..round * EAGER_LOOKS / 100).for_each(|_| std::hint::spin_loop());
-        }
     }
 
     #[test]

@@ -9,7 +9,6 @@ use anyhow::Result;
 use tidelog_node::{Lobby, Node, ReadBudget};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::{BACKOFF, IDLE_TIMEOUT, RECENT};
-use tidelog_protocol::work::Sharing;
 use tidelog_protocol::{CredentialId, Instant, Now};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
@@ -48,7 +47,7 @@ pub(crate) fn wait_in(
         }
         sockets.receive(now, ReadBudget::default(), &mut lobby);
         due = lobby.turn(now, sockets.network());
-        sockets.flush(Sharing::Thrifty)?;
+        sockets.flush()?;
     }
     tracing::info!(
         "most voters run this build: migrating the folder, which older builds will refuse from now on"

@@ -8,7 +8,6 @@ use tidelog_node::{Node, Suspended, Wait};
 use tidelog_ports::{Gate, Stop, Writes, kafka};
 use tidelog_protocol::net::Endpoint;
 use tidelog_protocol::timing::{HEARTBEAT, POLL};
-use tidelog_protocol::work::Sharing;
 use tidelog_protocol::{Instant, Now};
 use tidelog_storage::Job;
 
@@ -18,7 +17,6 @@ use crate::lanes::Lanes;
 use crate::net::Sockets;
 use crate::object_store::ObjectStore;
 use crate::stalls::Stalls;
-use crate::workers::Workers;
 
 const WAITING: &str = "cannot wait for sockets";
 const SENDING: &str = "cannot start a thread to send with";
@@ -52,7 +50,6 @@ pub(crate) struct NodeLoop {
     /// The time spent on anything but waiting. The loop is the limit once this nears all the time there is.
     pub busy: Duration,
     pub stalls: Stalls,
-    pub workers: Workers,
 }
 
 impl NodeLoop {
@@ -72,7 +69,6 @@ impl NodeLoop {
             let took = self.clock.instant() - now.instant;
             self.busy += took;
             self.stalls.on_step(took);
-            self.workers.review(now.instant + took, self.busy);
             wait = self.gate.node.on_turn_ended(took);
             if *self.closed_by.borrow() != self.node().closed_by() {
                 self.closed_by.send_replace(self.node().closed_by());
@@ -132,9 +128,7 @@ impl NodeLoop {
         // The disk goes first, so that it works while the sockets are written.
         self.gate.node.take_jobs(jobs)?;
         jobs.drain(..).for_each(|job| self.lanes.submit(job));
-        // No send may be left behind when the loop ends.
-        let sharing = if self.is_stopping() { Sharing::Thrifty } else { self.workers.sharing() };
-        self.sockets.flush(sharing).context(SENDING)?;
+        self.sockets.flush().context(SENDING)?;
 
         let mut store_jobs = Vec::new();
         self.gate.node.take_store_jobs(&mut store_jobs);

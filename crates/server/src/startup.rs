@@ -128,8 +128,8 @@ pub fn run(
         stop: None,
         busy: Duration::ZERO,
         stalls: Default::default(),
-        workers: crate::workers::Workers::start().context("cannot start the worker threads")?,
     };
+    crate::workers::start().context("cannot start the worker threads")?;
     node_loop.run()?;
     if kafka.is_some() || http.is_some() {
         std::thread::sleep(LINGER);

@@ -53,7 +53,6 @@ struct Figures {
     objects: Arc<tidelog_bucket::Counters>,
     connections: usize,
     busy: Duration,
-    eager: Duration,
     identity_file: Option<IdentityFile>,
     loop_stalled: Duration,
     wal_stalled: Duration,
@@ -77,7 +76,6 @@ pub(super) async fn serve(
         objects: node_loop.object_store.counters.clone(),
         connections: node_loop.sockets.connections(),
         busy: node_loop.busy,
-        eager: node_loop.workers.eager_time,
         identity_file,
         loop_stalled: node_loop.stalls.total(),
         wal_stalled: node_loop.lanes.wal_stalls.total(),
@@ -112,11 +110,6 @@ impl Figures {
         for (name, help, time) in [
             ("loop_busy_seconds", "Time that the node's one loop spent working", self.busy),
             ("loop_stalled_seconds", "The part of that in turns of 50 ms or more", self.loop_stalled),
-            (
-                "loop_helped_seconds",
-                "Time in which idle cores took all that they could from a busy loop",
-                self.eager,
-            ),
             ("wal_stalled_seconds", "Time in writes to the log that took 50 ms or more", self.wal_stalled),
         ] {
             registry.register(name, help, ConstCounter::new(time.as_secs_f64()));

@@ -38,7 +38,6 @@ use rustix::event::{PollFd, PollFlags};
 use tidelog_ports::{Gate, Visitor};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::POLL;
-use tidelog_protocol::work::Task;
 use tidelog_protocol::{CredentialId, Instant, Now};
 
 use crate::clock::Clock;
@@ -50,7 +49,6 @@ use door::{DOOR, Door};
 use receiving::READ_BYTES;
 use table::Table;
 use transport::ReadBuffers;
-use writer_threads::Return;
 
 pub(crate) use door::Limits;
 pub(crate) use listener::listen;
@@ -155,8 +153,6 @@ pub(crate) struct Sockets {
     events: Events,
     crowd: Crowd,
     writer_threads: WriterThreads,
-    /// Those of the last flush, if it has left them to workers.
-    sends_to_nodes: Vec<Task<Return>>,
     door: Door,
     table: Table,
     buffers: ReadBuffers,
@@ -189,7 +185,6 @@ impl Sockets {
             poll,
             crowd,
             writer_threads,
-            sends_to_nodes: Vec::new(),
             events: Events::with_capacity(EVENTS_PER_TURN),
             buffers: ReadBuffers { wire: vec![0; READ_BYTES], ..Default::default() },
             relieved: false,
@@ -219,10 +214,6 @@ impl Sockets {
     ///
     /// If there is a time to read `clients_at`, their sockets are looked at only once that has come.
     pub fn wait(&mut self, clock: &Clock, due: Instant, clients_at: Option<Instant>) -> io::Result<Now> {
-        self.take_back_sends_to_nodes();
-        if !self.sends_to_nodes.is_empty() && self.would_sleep(clock, due)? {
-            self.finish_sends_to_nodes();
-        }
         let is_busy = self.table.has_work() || self.relieved;
         let due = match is_busy {
             _ if drill::is_deaf() => due.min(clock.instant() + POLL),
@@ -247,11 +238,6 @@ impl Sockets {
             self.clients_polled_at = now.instant;
         }
         Ok(now)
-    }
-
-    fn would_sleep(&self, clock: &Clock, due: Instant) -> io::Result<bool> {
-        let has_work = self.table.has_work() || self.relieved || due <= clock.instant();
-        Ok(!has_work && have_events_within(self.poll.registry(), None, Some(Duration::ZERO))? == [false; 2])
     }
 
     /// All that clients had sent by then has been handed over, unless some still wait to be read.

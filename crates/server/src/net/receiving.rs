@@ -45,7 +45,6 @@ impl Sockets {
         self.hear_clients(now, budget, service);
         self.hear_greetings(now, service);
         self.shake_hands(now, service);
-        self.take_back_sends_to_nodes();
         self.door.show_out(now.instant, &mut self.table);
         while let Some(conn) = self.table.failed.pop_first() {
             service.on_closed(now, conn, &mut self.table);

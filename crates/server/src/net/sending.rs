@@ -3,7 +3,7 @@
 use std::io;
 
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::work::{Sharing, Task, is_worth_sharing};
+use tidelog_protocol::work::{Task, is_worth_sharing};
 
 use super::Sockets;
 use super::connection::Party;
@@ -16,12 +16,8 @@ const SEND_SPEED: usize = 2;
 
 impl Sockets {
     /// Writes at most once to each connection. Nodes come first, and never wait for a writer thread.
-    ///
-    /// With eager `sharing`, workers send to peers while the loop takes its next turn. The loop finishes whatever they have not
-    /// before it sleeps or flushes again, so no send waits for longer than a turn.
-    pub fn flush(&mut self, sharing: Sharing) -> io::Result<()> {
+    pub fn flush(&mut self) -> io::Result<()> {
         self.relieved = false;
-        self.finish_sends_to_nodes();
         self.take_back_write_jobs();
         let (mut to_write, mut clients_work, mut is_awaited) =
             (std::mem::take(&mut self.table.to_write), 0, false);
@@ -29,17 +25,13 @@ impl Sockets {
         to_write.retain(|conn| {
             let Some(connection) = self.table.open.get_mut(conn) else { return false };
             connection.in_write_queue = false;
-            // One that is still shaking hands may be closed right after its last word.
-            let may_be_left = sharing == Sharing::Eager && connection.has_deputy;
             if connection.lent_bytes > 0 {
                 is_awaited = true;
             } else if connection.party == Party::Node
-                && (may_be_left || is_worth_sharing(connection.outbox.len()))
+                && is_worth_sharing(connection.outbox.len())
                 && let Some(write_job) = connection.lend(*conn)
             {
-                let bytes = if may_be_left { write_job.work() } else { write_job.work() / SEND_SPEED };
-                let tasks = if may_be_left { &mut self.sends_to_nodes } else { &mut to_nodes };
-                tasks.push(Task::spawn(bytes, || write_job.run()));
+                to_nodes.push(Task::spawn(write_job.work() / SEND_SPEED, || write_job.run()));
             } else if connection.party != Party::Client {
                 self.write(*conn);
             } else {
@@ -66,17 +58,6 @@ impl Sockets {
             self.writer_threads.await_returns();
         }
         Ok(())
-    }
-
-    pub(super) fn finish_sends_to_nodes(&mut self) {
-        std::mem::take(&mut self.sends_to_nodes).into_iter().for_each(|task| self.take_back(task.join()));
-    }
-
-    /// Takes back those that workers have finished, so that the node does not count them as a backlog.
-    pub(super) fn take_back_sends_to_nodes(&mut self) {
-        let mut sends = std::mem::take(&mut self.sends_to_nodes);
-        sends.extract_if(.., |task| task.is_done()).for_each(|task| self.take_back(task.join()));
-        self.sends_to_nodes = sends;
     }
 
     fn write(&mut self, conn: ConnId) {

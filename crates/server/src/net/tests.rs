@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use tidelog_protocol::timing::BUSY_FOR;
 use tidelog_protocol::wire::{Greeting, NodeFrame, Role};
-use tidelog_protocol::work::{Queue, Sharing};
 use tidelog_protocol::{codec, frame};
 use tidelog_security::{Authority, node_name};
 
@@ -89,12 +88,10 @@ fn serve_on(listener: TcpListener, limits: Limits) -> (SocketAddr, Receiver<bool
             (Resolver::new(runtime.handle().clone(), &mailbox), WriterThreads::new(&mailbox));
         let mut sockets = Sockets::new(poll, listener, resolver, writer_threads, limits, None).unwrap();
         sockets.start_deputy(&clock).unwrap();
-        // It has no workers, so each send to a node is as late as it can be.
-        Queue::use_on_this_thread(Some(std::sync::Arc::<Queue>::default()));
         loop {
             let now = sockets.wait(&clock, Instant::NEVER, None).unwrap();
             sockets.receive(now, Default::default(), &mut echo);
-            sockets.flush(Sharing::Eager).unwrap();
+            sockets.flush().unwrap();
         }
     });
     (address, closures)
@@ -156,16 +153,6 @@ fn a_firehose_is_echoed_whole_and_a_trickle_is_served_beside_it() {
 #[test]
 fn a_nodes_firehose_is_echoed_whole_too() {
     echo_a_firehose_from(Role::Node);
-}
-
-/// Nothing else wakes this loop, so it must not sleep on a send that it has left to workers.
-#[test]
-fn a_lone_node_gets_each_echo_before_it_sends_again() {
-    let (mut node, _) = greet(serve(ROOMY).0, Role::Node);
-    for round in 0..200u8 {
-        node.write_all(&framed(&[round; 9])).unwrap();
-        assert_eq!(read_frame(&mut node), [round; 9]);
-    }
 }
 
 fn echo_a_firehose_from(role: Role) {
