@@ -134,3 +134,26 @@ Batches are lighter, followers save keys late, intervals overlap, and a slow nod
 12. Do twelve machines now carry the real day with a store, and does one node on each suffice?
 13. Do they lose a zone at 3 million a second with no ack over 5 s?
 14. How much does a region that is lost at the real peak lose, and how soon does it serve again? One machine cannot make that peak beside a store.
+
+These runs are of `3cd38a8d`, made as the last were, on another set of machines. None had a wrong record, and each is one run. **The hosts were busier still:** they withheld 1 to 54% of a server, and over a third of three of them.
+
+| | saved at the peak | the peak's p50 / p99 | reshard wait p99 | the longest ack | rolls that the controller ordered |
+|---|---|---|---|---|---|
+| the whole day, two nodes a machine, with a store | 2,800,000 | 1.1 / 7.1 s | 4.4 s | 13 s | 50 |
+| seven tenths of its morning, one node a machine, no store | 1,140,000 of 2,100,000 | 9.0 / 16 s | 10 s | 22 s | 4 |
+
+- **The storm of rolls is gone, and the day still misses.** It was behind from the end of the ramp until early in the evening. Night had a p99 of 389 ms, so no target for a wait could be met on these hosts.
+- **The rolls were not the whole cause.** With one node a machine there were only four, and the cluster still fell to half its offered rate, with loops 50 to 67% busy and links at 60 MB/s. Just before, it had sent half as much again.
+  We suspect that pools go at the pace of their slowest partition, since one window covers them all. Then one starved leader slows everybody. That is not traced, and one machine can test it, by capping one node's processor time.
+
+A zone was cut off at 3 million a second, with two nodes a machine and no store. **Acks took up to 48 s, so the target of 5 is missed.** The cluster was already behind, with acks of 20 s, and a machine that got half of its cores was among the eight that stayed. They saved 2.0 to 2.5 million a second.
+
+Every node was then killed at the real day's peak, with `--ship-every 1s`, and 24 empty ones restored from the store, which had 5.2 GB of tails. We replaced the worst machine first. This run has no report, so its rate and its records were not checked.
+
+| | | target, at a tenth of this rate |
+|---|---|---|
+| the age of the cut, which was whole | 4 to 5 s | 2 s |
+| from the kill until 10,000 new keys were saved | 46 s | 60 s |
+| until the command had read every object back | 103 s | |
+
+**We did not get what we needed from either cluster.** Hosts that withhold half of a machine answer a different question from the one that we asked. Next time, measure that under load in the first minute, and replace those machines or give the cluster back.

@@ -109,3 +109,4 @@ These are three alternating runs of three nodes at 50,000 readings a second, in 
 
 - A queue has 416 bytes, of which about 130 are only for trouble. Waiting for its lines is a third of the time that acks take.
 - With `key_seq`, the table of unanswered readings cost 0.4 to 0.6 µs a record in a backlog.
+- At the whole real peak it [still takes](what-a-number-costs.md) 14.3 cores, and 15.5 with `key_seq`, where the aim was 9. Those now carry 3 million a second, and had carried 1.9 to 2.2.
