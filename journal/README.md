@@ -730,6 +730,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
 
 - [A catalogue is a cut of the map and the coordinators](catalogues-are-cuts.md)
 - [Shipping the logs with each cut](shipping.md)
+  - [A restore claimed the store without one node's share](bugs/a-restore-went-on-without-a-share.md)
 - [Telling a late batch of an aborted transaction from the next one's](batches-of-aborted-transactions.md)
 - [Who says that a consumer has missed nothing](deleted-ends.md)
 - [Requests that come after their clients have given them up](late-requests.md)

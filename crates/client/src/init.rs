@@ -122,7 +122,7 @@ impl Nodes {
             let identity = node.identify().await?;
             nodes.push((node, identity));
         }
-        Ok(Self(nodes))
+        Ok(Self(once_each(nodes)))
     }
 
     fn plan(&self) -> Result<Bootstrap, Refusal> {
@@ -229,6 +229,13 @@ impl Nodes {
     }
 }
 
+/// A node that is named twice, or by two names, counts once. It would take only one of two shares of a cut.
+fn once_each<T>(mut nodes: Vec<(T, Identity)>) -> Vec<(T, Identity)> {
+    let mut seen = std::collections::BTreeSet::new();
+    nodes.retain(|(_, it)| seen.insert((it.member.id, it.member.address.clone())));
+    nodes
+}
+
 /// Says which node has refused, if that is about the store.
 fn bad_store(error: Error, node: &Identity, url: &str) -> Error {
     match error {
@@ -236,5 +243,24 @@ fn bad_store(error: Error, node: &Identity, url: &str) -> Error {
             Error::BadStore { node: node.member.address.clone(), url: url.into(), why }
         }
         error => error,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_protocol::{Member, NodeId, Versions};
+
+    use super::*;
+
+    #[test]
+    fn a_node_that_is_named_twice_counts_once() {
+        let answer = |(name, id): (&'static str, u64)| {
+            let member = Member { id: NodeId(id), address: format!("n{id}:1").as_str().into() };
+            let versions = Versions::OF_THIS_BUILD;
+            (name, Identity { member, zone: String::new(), bootstrap: None, versions, closed_by: None })
+        };
+        let named = [("b", 2), ("a", 1), ("a", 1), ("c", 3), ("alias of b", 2)].map(answer);
+        let names = Vec::from_iter(once_each(named.into()).into_iter().map(|(name, _)| name));
+        assert_eq!(names, ["b", "a", "c"]);
     }
 }

@@ -10,11 +10,12 @@ use std::path::Path;
 use futures_util::future::join_all;
 use tidelog_control::{COORDINATOR_SHARDS, Folder, Map, Source};
 use tidelog_protocol::wire::{AfterGaps, Bootstrap, NewNode, RestoreAs, RestoreOptions, Restored, StorePlan};
-use tidelog_protocol::{ClusterId, CredentialId, NodeId, Timestamp, marks};
+use tidelog_protocol::{ClusterId, CredentialId, NodeId, Partition, PartitionId, Timestamp, marks};
 
 use crate::bucket::retried;
 use crate::catalogue::{self, Shards};
 use crate::name::DATA;
+use crate::recovery::replay::{self, ReplayLog};
 use crate::recovery::{FindUndecided, Horizon, LostObjects, Undecided, choice, cuts, outcomes};
 use crate::wary::Wary;
 use crate::{Bucket, Catalogue, Error, Name, Options, Stored, fence, salvage};
@@ -33,7 +34,7 @@ pub(crate) async fn prepare(
     StorePlan { url, bootstrap, claim, restore: chosen, nodes }: &StorePlan,
     racer: (NodeId, Timestamp),
     running: Option<&Map>,
-    (options, find_undecided): (&Options, FindUndecided),
+    (options, find_undecided, replay_log): (&Options, FindUndecided, ReplayLog),
 ) -> Result<Option<Restored>, Error> {
     let (bare, wary) = (bucket, Wary::of(bucket));
     let bucket: &dyn Bucket = &wary;
@@ -68,8 +69,16 @@ pub(crate) async fn prepare(
                 return choice::check(bucket, ours.cluster, after_gaps).await.map(|()| ours.restored);
             }
             Some((number, old)) if let Some(chosen) = chosen => {
-                let (draft, ended_at, had_a_choice) =
-                    restore(bucket, (number, old), (bootstrap, nodes), racer.1, chosen, &mut lost).await?;
+                let (draft, ended_at, had_a_choice) = restore(
+                    bucket,
+                    (number, old),
+                    (bootstrap, nodes),
+                    racer.1,
+                    chosen,
+                    (options, replay_log),
+                    &mut lost,
+                )
+                .await?;
                 (horizons, has_chosen) = (ended_at, had_a_choice);
                 (number, draft)
             }
@@ -130,6 +139,7 @@ async fn restore(
     cluster @ (bootstrap, _): (&Bootstrap, &[NewNode]),
     now: Timestamp,
     chosen @ RestoreOptions { purpose, after_gaps }: RestoreOptions,
+    means: (&Options, ReplayLog),
     (lost, undecided): &mut (LostObjects, Undecided),
 ) -> Result<(Catalogue, Vec<Horizon>, bool), Error> {
     let (mut lists, catalogued) = (salvage::lists(bucket, old.cluster).await?, old.map()?);
@@ -147,6 +157,9 @@ async fn restore(
         return Err(Error::Failed(
             "it is the real cluster's own store, which a drill must not take: copy it to another URL, and restore that".into(),
         ));
+    }
+    if !is_whole {
+        replay::check_shares(bucket, (number, &old), &lists, means).await?;
     }
     let folders = salvage::folders_for(&map, &lists);
     let commits = outcomes::inherited_commits(&old, &mut map, &lists);
@@ -174,23 +187,36 @@ async fn restore(
     };
     let (map, mut losses) = map.restored(cluster, (commits, &folders, source), now, chosen);
     let in_lost_objects = lost.find(bucket, &map).await?;
-    let is_whole_cut = map.is_restored_from_a_whole_cut() && in_lost_objects.is_empty();
+    let repeated = repeated_restore(&old)?;
+    let is_whole_cut = map.is_restored_from_a_whole_cut()
+        && in_lost_objects.is_empty()
+        && repeated.is_none_or(|it| it.is_whole_cut);
+    let catalogued_at = repeated.map_or(old.written_at, |it| it.catalogued_at);
     losses.extend(in_lost_objects);
     losses.extend(undecided.find(bucket, &map).await);
     // What earlier restores lost is lost still.
     let earlier = old.restored.into_iter().flat_map(|restored| restored.losses);
     losses.extend(earlier.filter(|loss| map.stream_named(&loss.stream).is_some()));
-    let restored = Restored {
-        cluster: old.cluster,
-        catalogued_at: old.written_at,
-        salvaged_nodes,
-        losses,
-        is_whole_cut,
-    };
+    let restored = Restored { cluster: old.cluster, catalogued_at, salvaged_nodes, losses, is_whole_cut };
     let mut claim = Catalogue::new(bootstrap.cluster, now, &map, shards);
     // It is a whole cut of the new cluster, whose logs have no records yet. Its map remembers what this restore has torn.
     claim.manifest.is_flushed = true;
     Ok((Catalogue { restored: Some(restored), ..claim }, horizons(&map), has_a_choice))
+}
+
+/// The restore that made the cluster of `cut`, if that had saved no record by then. Its records are then of that restore's cut.
+fn repeated_restore(cut: &Catalogue) -> Result<Option<&Restored>, Error> {
+    let Some(restored) = cut.restored.as_ref().filter(|_| cut.is_whole()) else { return Ok(None) };
+    let map = cut.map()?;
+    // All that a restore has made or kept is planned at one index, and what is gone has none. A later child is planned later.
+    let is_original = |it: &Partition| {
+        let is_as_old = |parent: &PartitionId| [0, map.planned_at(it.id)].contains(&map.planned_at(*parent));
+        map.was_born_open(it) && it.parents.iter().all(is_as_old)
+    };
+    let is_empty = |it: &Partition| cut.manifest.end(it.id).is_none_or(|end| end.offset == it.start);
+    let mut open = map.streams().flat_map(|stream| map.open_partitions(stream.id));
+    let is_as_restored = cut.is_a_bare_claim() || open.all(|it| is_original(it) && is_empty(it));
+    Ok(is_as_restored.then_some(restored))
 }
 
 /// A drill's claim would take it from a cluster that may be running. As paths, URLs are equal whatever slashes they repeat.

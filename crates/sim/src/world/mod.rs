@@ -68,6 +68,7 @@ pub struct World {
     after_gaps: tidelog_protocol::wire::AfterGaps,
     /// Whether it is to have the shipped logs.
     replays_the_cut: bool,
+    lost_share: Option<usize>,
     /// Some machine has been given a disk from a backup.
     has_old_disk: bool,
     /// The incarnations that the operator has given up.
@@ -107,6 +108,7 @@ impl World {
             predecessor: None,
             after_gaps: tidelog_protocol::wire::AfterGaps::Refuse,
             replays_the_cut: true,
+            lost_share: None,
             has_old_disk: false,
             given_up: Vec::new(),
             turns,

@@ -188,7 +188,7 @@ impl World {
     pub(super) fn claim_store(&mut self, bootstrap: &Bootstrap, nodes: &[Identity]) -> Checked {
         for _ in 0..CLAIM_TRIES {
             let restore = Some(RestoreOptions { purpose: RestoreAs::Real, after_gaps: self.after_gaps });
-            let nodes = nodes.iter().map(Into::into).collect();
+            let (count, nodes) = (nodes.len(), nodes.iter().map(Into::into).collect());
             let plan =
                 StorePlan { url: URL.into(), bootstrap: bootstrap.clone(), claim: true, restore, nodes };
             match self.ask(Request::PrepareStore(plan))? {
@@ -197,6 +197,10 @@ impl World {
                 }
                 Err(Refusal::Invalid(why)) if why.contains("--drop-after-gaps") => {
                     self.after_gaps = AfterGaps::Drop
+                }
+                Err(Refusal::Invalid(why)) if why.contains("has not been replayed") => {
+                    self.replay_cut(bootstrap, count)?;
+                    self.connect_operator(Some(0));
                 }
                 _ => {}
             }

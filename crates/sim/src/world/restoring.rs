@@ -135,6 +135,11 @@ impl World {
         self.replays_the_cut = false;
     }
 
+    /// At the first try of this cluster's restore, nothing of one node's share gets to the store.
+    pub fn lose_share_of(&mut self, node: usize) {
+        self.lost_share = Some(node);
+    }
+
     /// Has each of the first `nodes` replay its share of a cut, as `tidelog init --restore` does.
     pub(super) fn replay_cut(&mut self, bootstrap: &Bootstrap, nodes: usize) -> Checked {
         let restore = Some(RestoreOptions { purpose: RestoreAs::Real, after_gaps: self.after_gaps });
@@ -145,10 +150,11 @@ impl World {
             restore,
             nodes: Vec::new(),
         };
+        let lost = self.lost_share.take();
         'tries: for _ in 0..CLAIM_TRIES {
             let mut share =
                 CutShare { nonce: Nonce(self.random.random()), index: 0, of: nodes as u32, catalogue: None };
-            let mut busy = VecDeque::from_iter(0..nodes);
+            let mut busy = VecDeque::from_iter((0..nodes).filter(|node| Some(*node) != lost));
             while let Some(node) = busy.pop_front() {
                 self.connect_operator(Some(node));
                 let request = Request::ReplayCut(plan.clone(), CutShare { index: node as u32, ..share });

@@ -396,3 +396,47 @@ fn a_restore_replays_large_logs_of_rows_a_window_at_a_time_and_leaves_no_spool()
         s.review_restore(|_| true);
     });
 }
+
+/// As when that node sees a copy of the store, or may not restore. With one partition, the other nodes have nothing to replay.
+#[test]
+fn a_restore_claims_nothing_until_every_share_is_in_the_store() {
+    for (partitions, node) in [(1, 1), (6, 1), (6, 2)] {
+        let scenario =
+            shipping(3, partitions).losing_records().variant(format!("n{node} of {partitions} logs"));
+        scenario.reaches("a restore was refused for a share that was not replayed").play(|s| {
+            (0..3).for_each(|_| s.save_everywhere());
+            until_cut(s);
+            lose_the_region(s);
+            s.restore_beside_with(3, |new| new.lose_share_of(node));
+            let is_whole = s.restored().unwrap().is_whole_cut;
+            s.expect(Promise::Saved, is_whole, "it has gone on without a share");
+            s.review_restore(|_| true);
+        });
+    }
+}
+
+#[test]
+fn a_restore_gives_the_time_of_the_first_ones_cut_until_a_record_has_been_saved() {
+    for (runs_for, saves) in [(0, false), (12, false), (12, true)] {
+        shipping(3, 1).losing_records().variant(format!("after {runs_for} s, with a record: {saves}")).play(
+            |s| {
+                s.save(Van(1));
+                until_cut(s);
+                lose_the_region(s);
+                restore(s, true);
+                let first = s.restored().unwrap().catalogued_at;
+                s.wait(secs(runs_for));
+                if saves {
+                    s.write_through(0);
+                    s.save(Van(2));
+                    until_cut(s);
+                }
+                lose_the_region(s);
+                restore(s, true);
+                let second = s.restored().unwrap().catalogued_at;
+                let is_right = if saves { second > first } else { second == first };
+                s.expect(Promise::Saved, is_right, format_args!("it says {second:?} after {first:?}"));
+            },
+        );
+    }
+}

@@ -215,7 +215,8 @@ fn print_for_people(
     output::line(match (catalogued_at.0, salvaged_nodes) {
         (0, _) => format!("It is restored from {salvaged} of cluster {cluster}."),
         _ if *is_whole_cut => format!(
-            "It is restored from cluster {cluster}'s cut of {at}. It has every record that was saved by then, and no transaction is torn."
+            "It is restored from cluster {cluster}'s cut of {at}. It has every record that was saved by then, unless an earlier \
+             restore lost it, and no transaction is torn."
         ),
         (_, 0) => format!(
             "It is restored from cluster {cluster}'s catalogue of {at}. That is no whole cut, so earlier records may be lost too."

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use tidelog_control::{Map, Standing};
-use tidelog_protocol::marks;
+use tidelog_protocol::{PartitionId, marks};
 
 use super::lost_objects::unpaged;
 use super::salvage::List;
@@ -78,6 +78,32 @@ pub(crate) async fn replayed(
         }
     }
     Ok((newest, false))
+}
+
+/// The cut that the replays in `lists` were to make objects of, and those of its logs that they say nothing of.
+pub(super) async fn left_out(
+    bucket: &dyn Bucket,
+    (last, newest): (u64, &Catalogue),
+    lists: &[List],
+) -> Result<Option<(Catalogue, BTreeSet<PartitionId>)>, Error> {
+    let numbers = lists.iter().flat_map(|list| &list.cut).map(|it| it.catalogue);
+    let Some(latest) = numbers.filter(|it| *it <= last).max() else { return Ok(None) };
+    let replayed = if latest == last { Some(newest.clone()) } else { read_if_there(bucket, latest).await? };
+    let Some(replayed) = replayed.filter(|it| !unlisted(it, lists).is_empty()) else { return Ok(None) };
+    // Those may be of a try that was abandoned, for a cut that no repeat would choose.
+    let (number, chosen) = choose(bucket, (last, newest.clone())).await?;
+    let has_gone_on = number > latest && chosen.manifest.ends().next().is_some();
+    let cut = if has_gone_on { replayed } else { chosen };
+    let logs = unlisted(&cut, lists);
+    Ok(Some((cut, logs)))
+}
+
+fn unlisted(cut: &Catalogue, lists: &[List]) -> BTreeSet<PartitionId> {
+    let heading = cut.heading();
+    let its =
+        Vec::from_iter(lists.iter().filter(|it| it.cut.as_ref().is_some_and(|it| it.heading == heading)));
+    let ids = cut.manifest.ends().map(|(id, _)| id);
+    ids.filter(|id| !its.iter().any(|it| it.folder.logs.contains_key(id))).collect()
 }
 
 fn is_covered(catalogue: &Catalogue, lists: &[List]) -> bool {

@@ -1,7 +1,7 @@
 //! A new node's share of a restore from a [cut](crate::cut): making objects of the shipped logs.
 //!
 //! It publishes them as a [salvage](super::salvage) would, in which every entry is known to be committed, and decides nothing.
-//! The claim then finds them. So a replay may fail, be repeated or be abandoned at any point.
+//! The claim then finds them. So a replay may fail, be repeated or be abandoned at any point. No claim is made while a share is missing.
 //!
 //! No log is ever whole in memory. An object's making needs the log's ending and its tables, so a first pass fetches and replays the
 //! entries and sets them down on the node's disk, and a second reads them from there.
@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use tidelog_control::{Attempt, Folder, Map, Salvaged};
 use tidelog_protocol::wire::{CutProgress, CutShare, Nonce, StorePlan};
-use tidelog_protocol::{Digest, NodeId, PartitionId};
+use tidelog_protocol::{Digest, NodeId, PartitionId, marks};
 use tidelog_storage::{Entries, Entry, Export, Spools};
 
 use super::cuts;
@@ -66,8 +66,8 @@ pub(crate) struct Replay {
 
 pub(crate) struct Plan {
     number: u64,
-    /// It is not the newest.
-    is_earlier: bool,
+    /// Its list tells the claim which cut has been chosen, so there must be one though the share has no logs.
+    must_publish: bool,
     cut: Catalogue,
     map: Map,
     attempt: Attempt,
@@ -173,8 +173,9 @@ async fn plan(
     };
     let is_ours = |id: PartitionId| id.0 % u64::from(share.of.max(1)) == u64::from(share.index);
     let (map, pieces) = (cut.map()?, cut.manifest.pieces(bucket, is_ours).await?);
-    let is_earlier = number < newest_number;
-    Ok(Some(Box::new(Plan { number, is_earlier, attempt: salvage::attempt(&map, draw), cut, map, pieces })))
+    let must_publish =
+        number < newest_number || share.catalogue.is_none() && cut.manifest.ends().next().is_some();
+    Ok(Some(Box::new(Plan { number, must_publish, attempt: salvage::attempt(&map, draw), cut, map, pieces })))
 }
 
 async fn make(
@@ -198,7 +199,7 @@ async fn make(
         }
     }
     let end = plan.cut.manifest.end(id).filter(|end| end.position.index == reader.last_index());
-    if end.is_some_and(|end| end.digest != digest) {
+    if has_other_records(&plan.cut, id, (reader.last_index(), digest)) {
         tracing::warn!(%id, "a cut's pieces have other records than it says");
         return Ok(Made::NOTHING);
     }
@@ -219,8 +220,7 @@ async fn make(
 }
 
 async fn publish(bucket: &dyn Bucket, plan: &Plan, done: BTreeMap<PartitionId, Made>) -> Result<(), Error> {
-    // Only a list tells the claim that an earlier cut has been chosen, though that one may have no logs.
-    if done.is_empty() && !plan.is_earlier {
+    if done.is_empty() && !plan.must_publish {
         return Ok(());
     }
     let complete = done.iter().filter(|(_, made)| made.is_complete).map(|(id, _)| *id).collect();
@@ -240,4 +240,37 @@ async fn publish(bucket: &dyn Bucket, plan: &Plan, done: BTreeMap<PartitionId, M
         cut: Some(Replayed { catalogue: plan.number, heading: plan.cut.heading(), complete }),
     };
     retried(|| salvage::publish(bucket, (plan.cut.cluster, plan.attempt), &list)).await
+}
+
+/// Fails if `lists` lack a log of the chosen cut that a replay would have listed. One that ends at a bad tail is listed too.
+pub(crate) async fn check_shares(
+    bucket: &dyn Bucket,
+    newest: (u64, &Catalogue),
+    lists: &[List],
+    (options, replay_log): (&Options, ReplayLog),
+) -> Result<(), Error> {
+    let Some((cut, left_out)) = cuts::left_out(bucket, newest, lists).await? else { return Ok(()) };
+    let map = cut.map()?;
+    for (id, pieces) in cut.manifest.pieces(bucket, |id| left_out.contains(&id)).await? {
+        if replay_log(&cut, &map, id).is_none() {
+            continue;
+        }
+        let (mut reader, mut digest) = (LogReader::new(&pieces, options.chunk_bytes), Digest::default());
+        while let Some(entries) = reader.next(bucket).await? {
+            digest = digest_with(digest, &entries);
+        }
+        if !has_other_records(&cut, id, (reader.last_index(), digest)) {
+            marks::reached("a restore was refused for a share that was not replayed");
+            return Err(Error::Failed(format!(
+                "a node's share of the cut has not been replayed into it, with the log of partition {id}. Nothing is lost. See that \
+                 every node has the same store, and --allow-restore if admin.toml has been revoked, and restore again"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Whether a log that has been read up to an index, with that digest, is not the one that the cut says.
+fn has_other_records(cut: &Catalogue, id: PartitionId, (index, digest): (u64, Digest)) -> bool {
+    cut.manifest.end(id).is_some_and(|end| end.position.index == index && end.digest != digest)
 }
