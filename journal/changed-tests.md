@@ -1044,3 +1044,4 @@ Three tests of restores had been loosened, since a cut may or may not have their
 | `sit_out_a_quarantine`, between tests that share a cluster | Waits up to 90 s, and then goes on | It could hide a node that stays unlisted after an earlier test |
 | The short audit | Its clusters are in memory | It no longer meets a real disk |
 | `a_cut_on_slow_disks_holds_writes_for_under_fourteen_syncs` | Its limit went from 16 syncs to 12, failed on other seeds, and went to 14 | Stricter than before, and far from the aim of six |
+| `the_most_offsets_that_groups_may_have_fit_the_memory_even_in_a_restore` | Its restore times out after 60 s, as other commands do, and not 15 | Looser in time. It is about memory |

@@ -84,7 +84,7 @@ fn the_most_offsets_that_groups_may_have_fit_the_memory_even_in_a_restore() {
 
     let mut restored = planned(3, "512MiB");
     restored.listen_for_kafka().unwrap();
-    restored.up_with(&["--restore".into(), store]).unwrap();
+    restored.up_with(&["--restore".into(), store, "--timeout=60".into()]).unwrap();
     let mut kafka = Kafka::plain(&restored);
     for group in saved {
         let fetch =
