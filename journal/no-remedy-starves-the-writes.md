@@ -140,5 +140,9 @@ A round of over 100 ms with a few hundred kilobytes counted as a busy disk, and 
 They now give way only if rounds are half as long again as empty ones, or the disk is behind. That gave 1.29 s on the seed that we had traced, and we set the scenario's limit by it.
 The seed was lucky: six others give **1.54 to 1.61 s, or 13 syncs,** which misses the target of six. We have not traced their other two syncs, nor run them without the change.
 
+That rule broke the promise of 5 s in `a_node_dies_while_sixty_gateways_flood_slow_syncs_and_narrow_links`, on four seeds of ten, where the old one broke it on none.
+There a round also takes one sync, but is large, and we suppose that it is the links that have the queue. Its rounds mostly hold 3 to 5 MiB, and those here under 1.2.
+So records also give way after a round that is larger than the first allowance, of 3 MiB. Those four seeds then pass, and so does this scenario.
+
 Each step takes two syncs, since it waits for one that has begun. Three things could go further, and each changes the consensus: asking for votes before the term is stored, which saves one or two;
 taking writes behind the leader's first entry, which saves two; and a log of its own for votes. With the first two, that seed would take seven.

@@ -113,7 +113,8 @@ pub(crate) struct Pace {
     behind_until: Instant,
     /// A round has lately been long and full, whether or not anything had to wait.
     busy_until: Instant,
-    /// Such a round has lately been clearly longer than an empty one, so a lighter one would be shorter.
+    /// Such a round has lately been clearly longer than an empty one, so a lighter one would be shorter. Or it has been so
+    /// large that it may fill the links, which an election needs too.
     queued_until: Instant,
     gives_way_until: Instant,
     lost_peers: BTreeSet<NodeId>,
@@ -166,7 +167,7 @@ impl Pace {
             }
             if own_time >= NOTICEABLE_ROUND && round.most_bytes > self.budget.least_allowance() {
                 self.busy_until = now + RECENT;
-                if own_time > self.empty_round * 3 / 2 {
+                if own_time > self.empty_round * 3 / 2 || round.most_bytes > self.budget.first_allowance() {
                     self.queued_until = now + RECENT;
                 }
             }
