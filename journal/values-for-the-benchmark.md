@@ -60,3 +60,24 @@ The short day missed its bound on the number of partitions in all six runs, prob
 
 **The links are halved, and nodes save 1.35 times as much for their time. One machine still falls behind.** The rate rose by only a tenth, so the nodes now take about 14 of the 32 cores.
 The generator probably has the rest, since it now cuts each value once and prints it three times. That is inferred: no profile was taken. So profile the generator first, and then lighten the batches.
+
+## The lighter loop against the base
+
+7f0ee24d and c89fce0a took turns in the same way, with real disks and without link-time optimisation. No record was wrong. The host disturbed the base's third run, and the new build's second and third.
+
+| | base | new | target |
+|---|---|---|---|
+| **real peak:** million saved a second | 2.39 / 2.25 / 2.18 | 2.83 / 2.95 / 2.19 | 3 |
+| thousand records a server CPU-second | 140 / 136 / 126 | 198 / 208 / 179 | 300 |
+| bytes on links; across zones | 4.33; 0.85 | 2.06; 0.77 | 2.2; 0.78 |
+| delivery p99, s | 3.7 / 4.7 / 4.5 | 1.6 / 1.2 / 5.8 | 0.05 |
+| **with `key_seq`:** million saved a second | 2.03 / 1.48 / 1.62 | 2.51 / 2.01 / 2.08 | 3 |
+| thousand records a server CPU-second | 117 / 103 / 98 | 168 / 150 / 152 | 300 |
+| bytes on links; across zones | 4.29; 0.90 | 2.17; 0.86 | 2.2; 0.78 |
+| delivery p99, s | 6.2 / 10.6 / 11.4 | 3.8 / 5.2 / 5.3 | 0.05 |
+| **random values, a short day:** thousand records a CPU-second | 34.0 / 34.6 / 31.2 | **31.0 / 30.9 / 31.3** | no worse |
+| the peak's delivery p99, ms | 36 / 37 / 36 | 36 / 37 / 37 | no worse |
+
+**A CPU-second carries half as much again as the base's, where the aim is twice.** With files in memory [the same peak](a-lighter-loop.md#timings) saved 3 million a second, so those runs flatter it.
+
+**The short day has become 9% dearer,** and that is not traced. It was level at 196ec1c2. Its values are random and its load is light, so look first at overlapping intervals, and at how leaders now judge rows.
