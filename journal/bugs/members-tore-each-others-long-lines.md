@@ -26,3 +26,18 @@ A reading of release 0.3.0 found that a member which was already running still j
 
 **Left.** A kill can still cut a line that its output cannot hold. A socket does not say whether a write will fit, and a pipe grows beyond 1 MB only for root:
 `known_issue_a_member_that_is_killed_leaves_half_of_a_line_that_its_socket_cannot_hold`.
+
+## Blank lines in a shared file
+
+Members that appended to one file left a few blank lines in 300,000 on busy cores. A file grows a page at a time during a write, and a member that saw half a line for 50 ms ended it.
+So it was a guess by timing. A writer that shared its core with 24 spinners gave one blank line in 87,000, and none in 91,000 with the fix. Eight members that met one real half line also all ended it.
+
+| option | |
+|---|---|
+| Wait longer | It is the same guess |
+| Lock the file for each write | A paused member would hold up all the others, and other programs take no lock |
+| Write the newline at the half's offset, so that two are one | It could overwrite another program's first byte |
+| **Wait for the inode's lock,** by setting the file's times | The kernel holds it through any program's write, and no paused process can. A half that is still the end afterwards is real |
+
+Only the ending of a real half takes a lock. We nearly waited for that without a limit, which would have hung under `flock FILE tidelog consume >> FILE`.
+The first test, of eight writers on one busy core, did not show the old fault: the one that looks must run while the one that writes does not. `a_write_that_is_under_way_is_not_taken_for_half_a_line` fails without the wait, and `only_one_member_ends_a_half_line` on the old code.

@@ -6,10 +6,12 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, FileTypeExt};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{FlockOperation, Mode, OFlags, fchmod, fcntl_lock, flock, fstat};
+use rustix::fs::{
+    FlockOperation, Mode, OFlags, Timestamps, UTIME_NOW, fchmod, fcntl_lock, flock, fstat, futimens,
+};
 use rustix::io::{Errno, ioctl_fionread, retry_on_intr};
 use rustix::ioctl::{Getter, Opcode, ioctl};
 use rustix::param::page_size;
@@ -20,6 +22,8 @@ pub const ATOMIC_BYTES: usize = 4096;
 const ROOM_CHECK: Duration = Duration::from_millis(50);
 /// Nothing wakes a writer that needs more than a page of room, so it looks again: soon at first, and then less often.
 const FIRST_ROOM_CHECK: Duration = Duration::from_micros(100);
+/// Whoever holds a file's lock for longer is paused, or is another program, such as the one that runs us.
+const FILE_LOCK_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Kind {
@@ -56,19 +60,26 @@ impl Outlet {
     /// A full disk or a kill may have left half a line at the end of a file. One that cannot be read is left as it is.
     fn end_any_half_line(&self) -> io::Result<()> {
         let Some(file) = &self.readable else { return Ok(()) };
-        let (mut seen, mut pause) = (0, FIRST_ROOM_CHECK);
         loop {
             let (end, mut last) = (file.metadata()?.len(), *b"\n");
             _ = file.read_exact_at(&mut last, end.saturating_sub(1));
             if last == *b"\n" {
                 return Ok(());
             }
-            // Another member may be in the middle of a write.
-            pause = if std::mem::replace(&mut seen, end) == end { pause * 2 } else { FIRST_ROOM_CHECK };
-            if pause >= ROOM_CHECK {
-                return self.write_all(b"\n");
+            wait_for_any_write(file);
+            if file.metadata()?.len() == end {
+                // Other members have seen the same half, and only one may end it.
+                let since = Instant::now();
+                while flock(file, FlockOperation::NonBlockingLockExclusive) == Err(Errno::AGAIN)
+                    && since.elapsed() < FILE_LOCK_WAIT
+                {
+                    std::thread::sleep(FIRST_ROOM_CHECK);
+                }
+                let is_first = file.metadata().is_ok_and(|it| it.len() == end);
+                let outcome = if is_first { self.write_all(b"\n") } else { Ok(()) };
+                _ = flock(file, FlockOperation::Unlock);
+                return outcome;
             }
-            std::thread::sleep(pause);
         }
     }
 
@@ -249,6 +260,13 @@ impl Outlet {
     }
 }
 
+/// A file grows a page at a time during a write. Linux holds its inode's lock meanwhile, and takes that to set its times.
+fn wait_for_any_write(file: &File) {
+    let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+    // Even a refusal comes only once the lock is free.
+    _ = futimens(file, &Timestamps { last_access: now, last_modification: now });
+}
+
 fn path_of(end: &File) -> String {
     format!("/proc/self/fd/{}", end.as_raw_fd())
 }
@@ -278,6 +296,46 @@ pub fn unread_bytes(ours: &[u8], in_pipe: &[u8]) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Eight members append `line` so many times each to a file that has `start`. It gives the lengths of the file's lines.
+    fn appended_by_members(start: &[u8], line: &[u8], times: usize) -> Vec<usize> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, start).unwrap();
+        let together = std::sync::Barrier::new(8);
+        std::thread::scope(|members| {
+            for _ in 0..8 {
+                members.spawn(|| {
+                    let outlet = Outlet::new(File::options().append(true).open(&file).unwrap()).unwrap();
+                    together.wait();
+                    (0..times).for_each(|_| assert!(outlet.write_whole(line, || false).unwrap()));
+                });
+            }
+        });
+        std::fs::read_to_string(&file).unwrap().lines().map(str::len).collect()
+    }
+
+    #[test]
+    fn a_write_that_is_under_way_is_not_taken_for_half_a_line() {
+        let line = [vec![b'x'; 100_000], vec![b'\n']].concat();
+        assert_eq!(appended_by_members(b"", &line, 20), [100_000; 160]);
+    }
+
+    #[test]
+    fn only_one_member_ends_a_half_line() {
+        for _ in 0..50 {
+            assert_eq!(appended_by_members(b"ha", b"whole\n", 1), [2, 5, 5, 5, 5, 5, 5, 5, 5]);
+        }
+    }
+
+    #[test]
+    fn a_half_line_is_ended_in_a_file_that_another_program_keeps_locked() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "ha").unwrap();
+        flock(&file, FlockOperation::LockExclusive).unwrap();
+        let outlet = Outlet::new(File::options().append(true).open(&file).unwrap()).unwrap();
+        assert!(outlet.write_whole(b"whole\n", || false).unwrap());
+        assert_eq!(std::fs::read_to_string(&file).unwrap(), "ha\nwhole\n");
+    }
 
     #[test]
     fn our_lines_are_found_among_another_writers() {
