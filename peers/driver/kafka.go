@@ -1,8 +1,13 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"log"
+	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -19,7 +24,7 @@ const (
 
 var ctx = context.Background()
 
-// kafkaBackend has a topic of its own, idempotent producers, and one consumer group.
+// kafkaBackend has a topic of its own, idempotent producers, and consumer groups.
 type kafkaBackend struct {
 	admin     *kadm.Client
 	topic     string
@@ -30,13 +35,19 @@ type kafkaBackend struct {
 func newKafka() *kafkaBackend {
 	k := &kafkaBackend{
 		admin:     kadm.NewClient(dialKafka()),
-		topic:     fmt.Sprint(topicPrefix, time.Now().UnixMilli()),
+		topic:     cmp.Or(*topic, fmt.Sprint(topicPrefix, time.Now().UnixMilli())),
 		producers: make([]*kgo.Client, *clients),
 		promises:  make([]func(*kgo.Record, error), *clients),
 	}
-	k.createTopic()
-	for member := range groupMembers {
-		k.addConsumer(member)
+	if *topic == "" {
+		k.createTopic()
+	}
+	k.awaitLeaders()
+	for group := range *groups {
+		read := newLedger()
+		for member := range groupMembers {
+			k.addConsumer(group, member, read)
+		}
 	}
 	var all sync.WaitGroup
 	slots := make(chan struct{}, 64)
@@ -51,7 +62,6 @@ func newKafka() *kafkaBackend {
 	return k
 }
 
-// createTopic returns once every leader answers.
 func (k *kafkaBackend) createTopic() {
 	// A run that timed out has left its topic.
 	for _, old := range must(k.admin.ListTopics(ctx)).Names() {
@@ -64,6 +74,9 @@ func (k *kafkaBackend) createTopic() {
 		settings["tidelog.key.seq.header"] = kadm.StringPtr("true")
 	}
 	must(k.admin.CreateTopic(ctx, int32(*parts), 3, settings, k.topic))
+}
+
+func (k *kafkaBackend) awaitLeaders() {
 	for {
 		time.Sleep(200 * time.Millisecond)
 		ends, err := k.admin.ListEndOffsets(ctx, k.topic)
@@ -73,13 +86,13 @@ func (k *kafkaBackend) createTopic() {
 	}
 }
 
-func (k *kafkaBackend) addConsumer(member int) {
+func (k *kafkaBackend) addConsumer(group, member int, read ledger) {
 	least, wait := int32(1), 500*time.Millisecond
 	if *fetchWait > 0 {
 		least, wait = 1<<20, *fetchWait
 	}
 	consumer := dialKafka(
-		kgo.ConsumerGroup(k.topic),
+		kgo.ConsumerGroup(fmt.Sprint(k.topic, "-", group)),
 		kgo.ConsumeTopics(k.topic),
 		kgo.Balancers(kgo.RoundRobinBalancer()),
 		kgo.HeartbeatInterval(500*time.Millisecond),
@@ -88,13 +101,45 @@ func (k *kafkaBackend) addConsumer(member int) {
 	)
 	go func() {
 		for {
-			consumer.PollFetches(ctx).EachRecord(func(record *kgo.Record) {
-				// A wrong record spoils every figure of the run.
-				check(checkRecord(record.Key, record.Value))
-				delivered(member, record.Value)
-			})
+			for _, record := range checked(consumer.PollFetches(ctx), read) {
+				delivered(group*groupMembers+member, record.Value)
+			}
 		}
 	}()
+}
+
+// checked ends the run at a wrong record, which spoils every figure of it.
+func checked(fetches kgo.Fetches, read ledger) []*kgo.Record {
+	fetches.EachError(func(_ string, _ int32, err error) { show(err) })
+	records := fetches.Records()
+	for _, record := range records {
+		check(read.check(record.Key, record.Value))
+		if *numbered && !slices.ContainsFunc(record.Headers, func(header kgo.RecordHeader) bool {
+			return header.Key == "key_seq" && bytes.Equal(header.Value, digitsOf(keySeqOf(record.Value)))
+		}) {
+			log.Fatalf("%q has the headers %q", record.Value, record.Headers)
+		}
+	}
+	return records
+}
+
+// replay reads the topic from its start, and ends the run unless that has every record that was sent.
+func (k *kafkaBackend) replay() {
+	consumer, read, began := dialKafka(kgo.ConsumeTopics(k.topic)), newLedger(), time.Now()
+	defer consumer.Close()
+	sent, count := 0, 0
+	for _, last := range keySeqs {
+		sent += int(last)
+	}
+	for count < sent {
+		limited, cancel := context.WithTimeout(ctx, drainFor)
+		count += len(checked(consumer.PollFetches(limited), read))
+		if limited.Err() != nil {
+			log.Fatalf("the replay has %d records of %d", count, sent)
+		}
+		cancel()
+	}
+	fmt.Printf("replay records=%d %4.1fs\n", count, time.Since(began).Seconds())
 }
 
 func (k *kafkaBackend) addProducer(client int) {
@@ -116,6 +161,12 @@ func (k *kafkaBackend) addProducer(client int) {
 	// Asking now keeps that wait out of the first step.
 	k.producers[client].ProducerID(ctx)
 	k.promises[client] = func(record *kgo.Record, err error) {
+		if *numbered && err == nil {
+			keySeqsSaved[numberOf(record.Value)].Store(keySeqOf(record.Value))
+			if rand.Float64() < *resends {
+				k.resend(record)
+			}
+		}
 		acked(client, stepOf(record.Value), intendedNsOf(record.Value), err)
 	}
 }
@@ -127,14 +178,42 @@ func dialKafka(options ...kgo.Opt) *kgo.Client {
 }
 
 func (k *kafkaBackend) send(client int, key, value []byte) {
-	record := &kgo.Record{Key: key, Value: value}
-	if *numbered {
-		record.Headers = []kgo.RecordHeader{{Key: "key_seq", Value: strconv.AppendUint(nil, uint64(keySeqOf(value)), 10)}}
-	}
-	k.producers[client].Produce(ctx, record, k.promises[client])
+	k.producers[client].Produce(ctx, recordOf(key, value), k.promises[client])
 }
 
+// resend acts as a van that has missed its ack, and has found another gateway.
+func (k *kafkaBackend) resend(saved *kgo.Record) {
+	s := steps[stepOf(saved.Value)].Load()
+	s.resent.Add(1)
+	// A promise must not wait for room in a client's window.
+	go k.producers[rand.IntN(len(k.producers))].Produce(ctx, recordOf(saved.Key, saved.Value), func(_ *kgo.Record, err error) {
+		if err == nil {
+			s.resentAcks.Add(1)
+		} else {
+			acked(0, stepOf(saved.Value), 0, err)
+		}
+	})
+}
+
+// A numbered reading names its predecessor, unless that has been acknowledged.
+func recordOf(key, value []byte) *kgo.Record {
+	record := &kgo.Record{Key: key, Value: value}
+	if *numbered {
+		keySeq, after := keySeqOf(value), []byte("none")
+		if keySeqsSaved[numberOf(value)].Load() < keySeq-1 {
+			after = digitsOf(keySeq - 1)
+		}
+		record.Headers = []kgo.RecordHeader{{Key: "key_seq", Value: digitsOf(keySeq)}, {Key: "key_seq_after", Value: after}}
+	}
+	return record
+}
+
+func digitsOf(keySeq uint32) []byte { return strconv.AppendUint(nil, uint64(keySeq), 10) }
+
 func (k *kafkaBackend) close() {
+	if *topic != "" {
+		return
+	}
 	limited, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	k.admin.DeleteTopics(limited, k.topic)

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"math"
 	"runtime/debug"
 	"strconv"
 	"strings"
@@ -22,8 +23,12 @@ var (
 	fetchWait = flag.Duration("fetchwait", 0, "if set, a Kafka consumer's fetch gathers records for this long, which is 10ms or more")
 	readings  = flag.Bool("readings", false, "values are a van's JSON and not noise, and Kafka's producers compress them with zstd")
 	numbered  = flag.Bool("numbered", false, "as -readings, but a value is nothing but JSON, and has a key_seq header. Only tidelog takes its topic")
+	topic     = flag.String("topic", "", "an empty topic to use and to keep, in place of a new one")
+	groups    = flag.Int("groups", 1, "Kafka's consumer groups, each of which reads every record")
+	zipf      = flag.Float64("zipf", 0, "how unevenly a client's keys send, from 0 to below 1")
+	resends   = flag.Float64("resends", 0, "with -numbered, the share of saved readings that another client sends again")
 	window    = flag.Int("window", 50000, "the most unacknowledged records of one client")
-	plan      = flag.String("steps", "", "a comma-separated list of RATE, max or search:RATE. Each takes 3 s, or as in max@5s")
+	plan      = flag.String("steps", "", "a comma-separated list of RATE, FROM-TO, max, wait:RATE or search:RATE. Each takes 3 s, or as in max@5s. replay reads it all again")
 	limitMs   = flag.Float64("p99", 50, "a search keeps the deliveries' p99 under so many ms")
 	maxGB     = flag.Float64("maxgb", 3.5, "a max step ends after this much payload")
 	nodePids  = numbersFlag("pids", "the nodes' process ids")
@@ -47,13 +52,16 @@ func main() {
 		fillWithReadings(noise)
 	}
 	keySeqs = make([]uint32, *clients*keysPerClient)
-	keySeqsRead = make([]atomic.Uint32, len(keySeqs))
+	keySeqsSaved = make([]atomic.Uint32, len(keySeqs))
 
 	disk := probeDisk()
 	b := connect()
 	fmt.Printf("at %s, setup %.1fs, %s\n", epoch.Format(time.TimeOnly), time.Since(epoch).Seconds(), disk)
-	play(b)
+	whole := play(b)
 	b.close()
+	if !whole {
+		log.Fatal("not every record was saved and read")
+	}
 }
 
 func connect() backend {
@@ -63,18 +71,36 @@ func connect() backend {
 	return newKafka()
 }
 
-func play(b backend) {
+// play says whether every record of the steps with a given rate was saved and read.
+func play(b backend) (whole bool) {
+	whole = true
 	for item := range strings.SplitSeq(*plan, ",") {
 		load, length := parseStep(item)
-		if load == "max" {
+		if load == "replay" {
+			b.(*kafkaBackend).replay()
+		} else if load == "max" {
 			_, mbPerSecond := runStep(b, "max", closedLoop, length)
 			fmt.Printf("result %.0f MB/s\n", mbPerSecond)
 		} else if first, isSearch := strings.CutPrefix(load, "search:"); isSearch {
 			search(b, must(strconv.ParseFloat(first, 64)), length)
 		} else {
-			runStep(b, "fixed", must(strconv.ParseFloat(load, 64)), length)
+			rate, isResult := strings.CutPrefix(load, "wait:")
+			p99Ms, _ := runStep(b, "fixed", parseRates(rate), length)
+			if isResult {
+				fmt.Printf("result %.0f us\n", 1000*p99Ms)
+			}
+			whole = whole && !math.IsInf(p99Ms, 1)
 		}
 	}
+	return whole
+}
+
+func parseRates(load string) rates {
+	from, to, isRamp := strings.Cut(load, "-")
+	if !isRamp {
+		to = from
+	}
+	return rates{must(strconv.ParseFloat(from, 64)), must(strconv.ParseFloat(to, 64))}
 }
 
 func parseStep(item string) (load string, length time.Duration) {

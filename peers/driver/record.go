@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -17,10 +18,10 @@ const (
 )
 
 var (
-	// Of each key's last record that was sent, and that was read.
-	keySeqs     []uint32
-	keySeqsRead []atomic.Uint32
-	noise       = make([]byte, 16<<20)
+	// Of each key's last record that was sent, and of its last numbered one that was saved.
+	keySeqs      []uint32
+	keySeqsSaved []atomic.Uint32
+	noise        = make([]byte, 16<<20)
 )
 
 // fillWithReadings puts a reading in each value's worth of values, behind the 17 bytes that newRecord overwrites.
@@ -30,27 +31,38 @@ func fillWithReadings(values []byte) {
 	upTo := func(most float64) float64 { return most * rand.Float64() }
 	for value := range slices.Chunk(values, valueBytes) {
 		copy(value, fmt.Sprintf(format, "", epoch.UnixMilli()+rand.Int64N(2000), 36+upTo(24), upTo(39)-9, upTo(1600), upTo(360),
-			upTo(128), upTo(24), 640+rand.IntN(2860), upTo(91), rand.IntN(88), upTo(46), rand.IntN(180), rand.IntN(60)))
+			upTo(128), upTo(24), 640+rand.IntN(2860), upTo(91), rand.IntN(88), upTo(46), rand.IntN(180), rand.IntN(60), ""))
 	}
 }
 
 // newRecord makes the next record of one of the client's keys. A value's head has the intended time of sending,
 // the key's number, the record's number within its key, and its step.
 func newRecord(client, stepID int, intendedNs int64) (key, value []byte) {
-	number := client*keysPerClient + rand.IntN(keysPerClient)
+	number := client*keysPerClient + drawKey()
 	keySeqs[number]++
-	head, body := blankHead(), bodyOf(uint32(number), keySeqs[number])
-	record := make([]byte, keyBytes, keyBytes+len(head)+len(body))
-	key, value = record, append(append(record, head...), body...)[keyBytes:]
-	spellKey(key, uint32(number))
+	return spellRecord(make([]byte, 0, longestRecord()), uint32(number), keySeqs[number], stepID, intendedNs)
+}
+
+func drawKey() int {
+	if *zipf == 0 {
+		return rand.IntN(keysPerClient)
+	}
+	return int(keysPerClient * math.Pow(rand.Float64(), 1/(1-*zipf)))
+}
+
+func longestRecord() int { return recordBytes - headBytes + len(blankHead()) }
+
+// spellRecord writes a key and its value into room.
+func spellRecord(room []byte, number, keySeq uint32, stepID int, intendedNs int64) (key, value []byte) {
+	key = room[:keyBytes]
+	value = append(append(key, blankHead()...), bodyOf(number, keySeq, stepID, intendedNs)...)[keyBytes:]
+	putDigits(key[copy(key, "van"):], uint64(number))
 	intendedNsField.put(value, uint64(intendedNs))
 	numberField.put(value, uint64(number))
-	keySeqField.put(value, uint64(keySeqs[number]))
+	keySeqField.put(value, uint64(keySeq))
 	stepField.put(value, uint64(stepID))
 	return key, value
 }
-
-func spellKey(key []byte, number uint32) { putDigits(key[copy(key, "van"):], uint64(number)) }
 
 func blankHead() string {
 	if *numbered {
@@ -59,9 +71,9 @@ func blankHead() string {
 	return textHead[:headBytes]
 }
 
-// bodyOf gives what follows a value's head. It is the same for the same record, so that its reader can check it.
-func bodyOf(number, keySeq uint32) []byte {
-	start := int(rand.NewPCG(uint64(number), uint64(keySeq)).Uint64() % uint64(len(noise)-valueBytes))
+// bodyOf gives what follows a value's head. It follows from all of the head, so that its reader can check both.
+func bodyOf(number, keySeq uint32, stepID int, intendedNs int64) []byte {
+	start := int(rand.NewPCG(uint64(number)<<32|uint64(keySeq), uint64(intendedNs)<<8|uint64(stepID)).Uint64() % uint64(len(noise)-valueBytes))
 	if *readings {
 		start -= start % valueBytes
 	}
@@ -72,18 +84,23 @@ func bodyOf(number, keySeq uint32) []byte {
 	return body
 }
 
-// checkRecord says what is wrong with a record that has been read, unless it is whole and its key's next.
-func checkRecord(key, value []byte) error {
-	if len(value) < len(textHead) || int(numberOf(value)) >= len(keySeqsRead) || steps[stepOf(value)].Load() == nil {
+// A ledger has the number of each key's last record that one group has read.
+type ledger []atomic.Uint32
+
+func newLedger() ledger { return make(ledger, len(keySeqs)) }
+
+// check says what is wrong with a record that has been read, unless it is whole and its key's next.
+func (l ledger) check(key, value []byte) error {
+	if len(value) < len(textHead) || int(numberOf(value)) >= len(l) || steps[stepOf(value)].Load() == nil {
 		return fmt.Errorf("nobody sent %q to %q", value, key)
 	}
-	var sentKey [keyBytes]byte
+	var room [recordBytes + len(textHead)]byte
 	number, keySeq := numberOf(value), keySeqOf(value)
-	spellKey(sentKey[:], number)
-	if !bytes.Equal(key, sentKey[:]) || !bytes.Equal(value[len(blankHead()):], bodyOf(number, keySeq)) {
+	sentKey, sentValue := spellRecord(room[:0], number, keySeq, stepOf(value), intendedNsOf(value))
+	if !bytes.Equal(key, sentKey) || !bytes.Equal(value, sentValue) {
 		return fmt.Errorf("nobody sent %q to %q", value, key)
 	}
-	if last := keySeqsRead[number].Swap(keySeq); keySeq != last+1 {
+	if last := l[number].Swap(keySeq); keySeq != last+1 {
 		return fmt.Errorf("%s has record %d after %d", key, keySeq, last)
 	}
 	return nil

@@ -18,7 +18,7 @@ const (
 func search(b backend, rate float64, length time.Duration) {
 	held, missed := 0.0, math.Inf(1)
 	for missed/held > precision && rate >= lowestRate {
-		if p99Ms, _ := runStep(b, "search", rate, length); p99Ms < *limitMs {
+		if p99Ms, _ := runStep(b, "search", rates{rate, rate}, length); p99Ms < *limitMs {
 			held = rate
 		} else {
 			missed = rate

@@ -9,17 +9,20 @@ import (
 	"time"
 )
 
-const (
-	// In place of a rate: send as fast as the clients' windows allow.
-	closedLoop = 0
-	// The longest wait, after a step, for its acknowledgements and deliveries.
-	drainFor = 30 * time.Second
-)
+// The longest wait, after a step, for its acknowledgements and deliveries.
+const drainFor = 30 * time.Second
+
+// rates are a step's records a second, at its start and at its end.
+type rates struct{ from, to float64 }
+
+// In place of rates: send as fast as the clients' windows allow.
+var closedLoop rates
 
 // A step counts what becomes of the records that were sent in it, however late that is.
 type step struct {
 	acks, deliveries      *histogram
 	sent, failed          atomic.Int64
+	resent, resentAcks    atomic.Int64
 	batches, batchRecords atomic.Int64
 }
 
@@ -36,6 +39,10 @@ func acked(client, stepID int, intendedNs int64, err error) {
 		return
 	}
 	s.failed.Add(1)
+	show(err)
+}
+
+func show(err error) {
 	if errorsShown.Add(1) <= 2 {
 		fmt.Println("error:", err)
 	}
@@ -45,9 +52,9 @@ func delivered(reader int, value []byte) {
 	steps[stepOf(value)].Load().deliveries.add(reader, nowNs()-intendedNsOf(value))
 }
 
-// runStep offers rate records a second. It returns the deliveries' p99, which is infinite if any is missing, and the
+// runStep offers records at the given rates. It returns the deliveries' p99, which is infinite if any is missing, and the
 // rate of acknowledged keys and values.
-func runStep(b backend, name string, rate float64, length time.Duration) (p99Ms, mbPerSecond float64) {
+func runStep(b backend, name string, rate rates, length time.Duration) (p99Ms, mbPerSecond float64) {
 	s, id := &step{acks: newHistogram(), deliveries: newHistogram()}, nextStepID
 	nextStepID++
 	steps[id].Store(s)
@@ -61,13 +68,16 @@ func runStep(b backend, name string, rate float64, length time.Duration) (p99Ms,
 	mbPerSecond = acks / seconds * recordBytes / 1e6
 
 	fmt.Printf("%-6s offer=%-7.0f %4.1fs acked/s=%-7.0f MB/s=%-5.1f read/s=%-7.0f",
-		name, rate, seconds, acks/seconds, mbPerSecond, reads/seconds)
+		name, (rate.from+rate.to)/2, seconds, acks/seconds, mbPerSecond, reads/seconds/float64(*groups))
 	fmt.Printf(" ack50=%.1f ack99=%.1f ackmax=%.0f e2e50=%.1f e2e99=%.1f rec/batch=%.2f",
 		s.acks.ms(50), s.acks.ms(99), s.acks.ms(100), s.deliveries.ms(50), s.deliveries.ms(99),
 		float64(s.batchRecords.Load())/float64(max(1, s.batches.Load())))
 	fmt.Printf(" brokerCPUs=%.1f rec/cpus=%.0f rssMB=%d driverCores=%.1f otherCores=%.1f onBrokerCores=%.1f",
 		used.nodes, acks/used.nodes, used.largestNodeMiB,
 		used.driver/seconds, (used.machine-used.nodes-used.driver)/seconds, (used.nodeCores-used.nodes)/seconds)
+	if resent := s.resent.Load(); resent > 0 {
+		fmt.Printf(" resent=%d", resent)
+	}
 	failed, unread := s.failed.Load(), max(0, s.unread())
 	if failed > 0 || unacked > 0 || unread > 0 {
 		fmt.Printf(" FAILED=%d UNACKED=%d UNREAD=%d\n", failed, unacked, unread)
@@ -78,7 +88,7 @@ func runStep(b backend, name string, rate float64, length time.Duration) (p99Ms,
 }
 
 // offer sends with Poisson arrivals. Waits count from the intended times, so a stall counts against all that it delays.
-func (s *step) offer(b backend, id int, rate float64, startNs, endNs int64) {
+func (s *step) offer(b backend, id int, rate rates, startNs, endNs int64) {
 	senders := min(8, *clients)
 	var all sync.WaitGroup
 	for sender := range senders {
@@ -86,7 +96,8 @@ func (s *step) offer(b backend, id int, rate float64, startNs, endNs int64) {
 			sent, atNs := int64(0), float64(startNs)
 			for ; ; sent++ {
 				if rate != closedLoop {
-					atNs += rand.ExpFloat64() * 1e9 * float64(senders) / rate
+					done := (atNs - float64(startNs)) / float64(endNs-startNs)
+					atNs += rand.ExpFloat64() * 1e9 * float64(senders) / (rate.from + done*(rate.to-rate.from))
 				} else if atNs = float64(nowNs()); float64(sent*int64(senders)*recordBytes) > *maxGB*1e9 {
 					break
 				}
@@ -114,5 +125,9 @@ func (s *step) drain() {
 	}
 }
 
-func (s *step) unacked() int64 { return s.sent.Load() - s.acks.count() - s.failed.Load() }
-func (s *step) unread() int64  { return s.acks.count() - s.deliveries.count() }
+func (s *step) unacked() int64 {
+	answered := s.acks.count() + s.failed.Load() + s.resentAcks.Load()
+	return s.sent.Load() + s.resent.Load() - answered
+}
+
+func (s *step) unread() int64 { return s.acks.count()*int64(*groups) - s.deliveries.count() }
