@@ -143,7 +143,8 @@ def _footer(content, partition):
     footer = _Cursor(whole)
     footer.varints(2), footer.take(16)  # id, stream and range
     footer.varints(footer.varint()), footer.varint()  # parents and start
-    _, digest, _ = footer.varints(3), footer.fixed(8), footer.varints(2)  # the ending
+    _, digest, (size, _) = footer.varints(3), footer.fixed(8), footer.varints(2)  # the ending
+    footer.varints(size >> 63)  # how many of its last offsets have kept readings, if any do
     chunks = []
     for _ in range(footer.varint()):
         region, (head, _, end_offset) = (*footer.varints(2), footer.fixed(8)), footer.varints(3)
