@@ -46,7 +46,8 @@ We infer that the page tables themselves are cold, in the guest and in the host.
 
 **So 0.78 across zones is out of reach with numbers.** A number and its digest are at least 5 bytes, and cross zones about 2.7 times, which is 0.05 of a reading.
 
-A follower's list counts as its table's memory, so a node has room for about 4% fewer keys. Otherwise it could hold new keys that nothing had weighed.
+A follower's list counts as its table's memory, or it could hold new keys that nothing had weighed. At first that left a node room for 4% fewer keys than the manual says.
+Now a node whose keys have 70% of their room frees the lists, and pays the 1 to 2% of its time again. Counting them against the queues would have kept the gain, but a full node needs that slack for a reshard.
 A table that is read while it has a list stops the node, since a stale number would be a wrong answer. Only leaders and snapshots read one.
 
 ## What each change gains

@@ -71,6 +71,8 @@ pub(crate) struct Tables {
     /// Whether the keys and the producers were over their shares at the last review.
     are_over: (bool, bool),
     weighed_key_bytes: usize,
+    /// Followers list no readings, so that keys can have all of their share.
+    is_nearly_full: bool,
     /// One has grown or shrunk since then.
     pub have_changed: bool,
     /// Of this node and its peers, and when each was last heard of. Each is told again every second, so it needs no
@@ -144,11 +146,13 @@ impl Tables {
 
     /// Adds the tables up afresh, and tells the nodes that share a partition with this one if they are too large.
     pub(super) fn weigh(&mut self, replicas: &mut Replicas, budget: Budget, map: &Map, cx: &mut Context) {
-        *self = Self { shortages: std::mem::take(&mut self.shortages), ..Self::default() };
+        let is_nearly_full = is_nearly_full(self.is_nearly_full, self.key_bytes, budget.for_keys());
+        *self = Self { shortages: std::mem::take(&mut self.shortages), is_nearly_full, ..Self::default() };
         self.shortages.retain(|_, (heard_at, _)| cx.now.instant - *heard_at < RECENT);
         for hosted in replicas.hosted.values_mut() {
             hosted.weight = Weight::default();
             if !hosted.is_finalizing {
+                hosted.replica.set_room_to_defer(!is_nearly_full);
                 self.reweigh(hosted, map);
             }
         }
@@ -176,6 +180,11 @@ impl Tables {
             nodes.into_iter().for_each(|node| cx.peers.post(node, PeerMessage::Shortage(shortage.clone())));
         }
     }
+}
+
+/// It begins before any warning. The lists that it frees are too small to end it.
+fn is_nearly_full(was_so: bool, key_bytes: usize, room_bytes: usize) -> bool {
+    key_bytes >= room_bytes / 10 * if was_so { 6 } else { 7 }
 }
 
 /// Once the `open` partitions' `key_bytes` leave only a tenth of the room, the streams that have more than a tenth themselves,

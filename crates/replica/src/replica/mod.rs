@@ -75,6 +75,8 @@ pub struct Replica {
     is_settled: bool,
     /// As of its last [`Outlook`].
     room_for_receipts: usize,
+    /// Its node has memory for a follower's list of unsaved readings.
+    has_room_to_defer: bool,
 }
 
 impl Replica {
@@ -103,6 +105,7 @@ impl Replica {
             published: None,
             is_settled: false,
             room_for_receipts: usize::MAX,
+            has_room_to_defer: true,
         }
     }
 
@@ -223,9 +226,19 @@ impl Replica {
         }
     }
 
+    /// Without room, it saves the readings that it has listed, and frees the list for keys.
+    pub fn set_room_to_defer(&mut self, has_room: bool) {
+        self.has_room_to_defer = has_room;
+        self.state.keys.set_deferring(self.may_defer());
+    }
+
+    fn may_defer(&self) -> bool {
+        self.lead.is_none() && self.has_room_to_defer
+    }
+
     /// Moves the log on, applies what it commits, and answers whoever was waiting for that.
     fn commit(&mut self, around: &mut Surroundings<'_>, effects: &mut Vec<Effect>) {
-        self.state.keys.set_deferring(self.lead.is_none());
+        self.state.keys.set_deferring(self.may_defer());
         let appender = self.lead.as_mut().map(|lead| &mut lead.appender);
         let mut applying = Applying::new((self.spec.id, &mut self.state), appender, effects);
         self.group.carry_on(around, |committed| applying.take_in(committed));

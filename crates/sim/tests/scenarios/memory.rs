@@ -85,6 +85,28 @@ fn a_stream_that_fills_a_nodes_room_for_keys_leaves_a_tenth_to_others_and_is_rep
     });
 }
 
+#[test]
+fn a_followers_list_of_readings_takes_no_room_from_keys() {
+    Scenario::of(3, 1).reaches("a follower saved its deferred readings").play(|s| {
+        let [leader, follower, _] = s.members(P1);
+        s.kill(follower);
+        s.reconfigure(follower, |node| node.memory_bytes = 8 * LITTLE_MEMORY_BYTES);
+        s.start(follower);
+        s.until_healthy();
+        for first in (0..20_000).step_by(200) {
+            let writes: Vec<_> = (first..first + 200).map(|van| s.send(numbered(van, 0))).collect();
+            if s.answer_to(writes[199]) == Answer::Refused(Reason::NoRoomForKey) {
+                break;
+            }
+        }
+        s.wait(secs(2));
+        let [leaders, followers] = [leader, follower].map(|it| s.node(it).expect("it is running").metrics());
+        s.assume(followers.refuses_new_keys);
+        let is_as_small = followers.key_table_bytes <= leaders.key_table_bytes;
+        s.expect(Promise::Overload, is_as_small, "a follower refuses keys while a list has their room");
+    });
+}
+
 /// A restart with less memory does what a burst of keys that are in the log already does.
 #[test]
 fn a_stream_that_has_overshot_a_nodes_room_for_keys_still_leaves_a_tenth_to_others() {
