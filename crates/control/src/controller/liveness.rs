@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidelog_protocol::{FastMap, Instant, LogId, NodeId};
 
 use super::clock::Clock;
-use super::quarantine::Quarantine;
+use super::quarantine::{CRAMMED_PERCENT, Quarantine};
 use crate::map::Entry;
 use crate::{Change, Edit, Map, Policy, Registration, Report};
 
@@ -69,6 +69,8 @@ pub(super) struct Heard {
     pub long_write_at: Option<Instant>,
     pub overloaded_at: Option<Instant>,
     up_since: Instant,
+    /// After a silence it has a backlog, and gets until then to work that off: as long again, within limits.
+    backlog_until: Instant,
     /// The first and the last report of its latest spell with a full disk.
     full: Option<(Instant, Instant)>,
 }
@@ -111,6 +113,12 @@ impl Liveness {
         let still_lagging = report.lagging.iter().filter(is_not_new).copied().collect();
         let up_since =
             same_boot.filter(|last| now - last.at < self.policy.gone_after).map_or(now, |it| it.up_since);
+        let backlog_until = match same_boot {
+            Some(last) if now - last.at >= self.policy.down_after => {
+                now + self.policy.gone_after.min(now - last.at)
+            }
+            last => last.map_or(now, |it| it.backlog_until),
+        };
         let slow_since = (report.sync_time >= SLOW_WRITE)
             .then(|| same_boot.and_then(|last| last.slow_since).unwrap_or(now));
         let timed_at =
@@ -133,6 +141,7 @@ impl Liveness {
                 long_write_at,
                 overloaded_at,
                 up_since,
+                backlog_until,
                 full,
             },
         );
@@ -170,6 +179,7 @@ impl Liveness {
     fn is_catching_up(&self, now: Instant, map: &Map, heard: &Heard) -> bool {
         let was_missed = heard.up_since - self.listening_since > self.patience(map);
         was_missed && (now - heard.up_since < self.policy.gone_after || !heard.report.recovering.is_empty())
+            || now < heard.backlog_until && heard.report.busy_percent >= CRAMMED_PERCENT
     }
 
     /// Three clocks outvote a wrong one. Fewer must do once no more are coming, but a metadata group of several

@@ -22,7 +22,7 @@ const FAULT_FACTOR: u32 = 8;
 /// Loops that are busier than this might not take the work of a third of the nodes, which is the most that is moved.
 const FULL_PERCENT: u8 = 60;
 /// A loop that is this busy has no time to spare.
-const CRAMMED_PERCENT: u8 = 85;
+pub(super) const CRAMMED_PERCENT: u8 = 85;
 /// So many nodes that were quick again once they had no work show that it was the work that made them slow.
 const FEWEST_FALSE_ALARMS: usize = 3;
 /// A large cluster has one for this many nodes by chance.

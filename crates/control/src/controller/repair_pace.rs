@@ -4,12 +4,14 @@
 //! needs one when a zone is lost, which is also when the nodes are fullest. So repairs go in *rounds*, which come as often as the
 //! loops have time to spare. A roll on full loops holds its range for seconds, so a shortage gets as long to pass as
 //! sealed files wait for their node. After that rounds come even so, since a partition is short of a replica until it has rolled.
+//!
+//! None of that holds for a node that has come back with an empty disk. It idles until it has replicas, so its repair makes time.
 
 use tidelog_protocol::{Instant, Partition};
 
 use super::liveness::Fitness;
 use super::survey::Survey;
-use crate::Report;
+use crate::{NodeInfo, Report};
 
 /// The partitions of one round carry this share of what the nodes are meant for. Full ones have shown what they can do.
 const ROUND_SHARE: f64 = 1.0 / 45.0;
@@ -33,7 +35,12 @@ impl RepairPace {
         let up =
             survey.map.nodes().filter_map(|it| survey.liveness.latest(survey.now, survey.map, it.member.id));
         let up = Vec::from_iter(up.map(|heard| &heard.report));
-        let spare = if survey.liveness.quarantine.is_overloaded() { 0.0 } else { spare_share(&up) };
+        let mut gone = survey.map.nodes().filter(|it| is_lost_with_replicas(survey, it));
+        let spare = match gone.next() {
+            Some(first) if first.superseded && gone.all(|it| it.superseded) => 1.0,
+            _ if survey.liveness.quarantine.is_overloaded() => 0.0,
+            _ => spare_share(&up),
+        };
         self.full_since = (spare < FEWEST_ROUNDS_A_TICK).then(|| self.full_since.unwrap_or(survey.now));
         let may_pass = self.full_since.is_some_and(|since| survey.now - since < survey.policy.recopy_after);
         self.waited += if may_pass { 0.0 } else { spare.max(FEWEST_ROUNDS_A_TICK) };
@@ -55,6 +62,11 @@ impl RepairPace {
         let allowance_per_s = self.allowance_per_s.as_mut().filter(|it| **it >= 0.0);
         allowance_per_s.map(|it| *it -= records_per_s).is_some()
     }
+}
+
+fn is_lost_with_replicas(survey: &Survey, node: &NodeInfo) -> bool {
+    let id = node.member.id;
+    survey.fitness(id) == Fitness::Gone && survey.map.all_open().any(|it| it.partition.replicas.contains(&id))
 }
 
 /// From 0 to 1, by the busiest quarter of the loops. One hot node does not hold up a large cluster's repair.

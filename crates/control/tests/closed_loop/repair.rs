@@ -636,3 +636,22 @@ fn full_loops_are_repaired_slowly_but_surely() {
     cluster.nodes.iter_mut().for_each(|node| node.busy_percent = 50);
     cluster.run_until(4, |cluster| [2, 5, 8].iter().all(|n| open_on(cluster, *n) == 0));
 }
+
+/// `journal/bugs/a-returning-node-was-kept-idle.md`
+#[test]
+fn a_wiped_node_is_refilled_though_the_other_loops_are_full() {
+    let mut cluster = busy(6, 1);
+    cluster.nodes.iter_mut().for_each(|node| (node.busy_percent, node.overloaded) = (95, true));
+    cluster.wipe(1);
+    cluster.run_until(30, Cluster::is_healthy);
+}
+
+#[test]
+fn a_node_that_is_back_from_a_short_outage_has_time_to_catch_up() {
+    let mut cluster = busy(6, 0);
+    cluster.nodes[3].up = false;
+    cluster.run(4);
+    (cluster.nodes[3].up, cluster.nodes[3].slow, cluster.nodes[3].busy_percent) = (true, true, 100);
+    let seconds = cluster.run_until(10, |cluster| !cluster.map.slow().is_empty());
+    assert!(seconds >= 4.0, "it is quarantined after {seconds} s");
+}

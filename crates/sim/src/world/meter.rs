@@ -19,6 +19,11 @@ impl Meter {
 }
 
 impl World {
+    /// For how long a starved node's loop has worked.
+    pub fn busy_time(&self, node: usize) -> std::time::Duration {
+        self.servers[node].busy_time
+    }
+
     /// From now on, `gauge` runs all that a real node would do in its loop. Disk jobs are left out.
     pub fn meter_nodes(&mut self, gauge: Gauge) {
         self.servers.iter_mut().for_each(|server| server.meter = Meter(Some(gauge)));

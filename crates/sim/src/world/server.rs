@@ -39,6 +39,8 @@ pub(super) struct Server {
     /// How much it writes, if that is limited. Jobs then share it, first come first served.
     pub disk_bytes_per_ms: Option<u64>,
     pub costs: Costs,
+    /// What its turns have taken in all.
+    pub busy_time: Duration,
     pub meter: Meter,
     /// The disk fails until the machine is rebooted, so the node may stop, or may not start.
     pub is_disk_failing: bool,
@@ -92,6 +94,7 @@ impl Server {
             has_had_ports: false,
             disk_bytes_per_ms: None,
             costs: Costs::default(),
+            busy_time: Duration::ZERO,
             meter: Meter::default(),
             is_disk_failing,
             is_disk_full,
@@ -271,6 +274,7 @@ impl World {
             &mut self.random,
         );
         process.wait = process.gate.node.on_turn_ended(took);
+        server.busy_time += took;
         process.turn_began_at = moment.real;
         process.turn_ends_at = moment.real + took;
         let drained_at = process.draining.front().map_or(Instant::NEVER, |(at, _)| *at);
