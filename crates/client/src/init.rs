@@ -5,8 +5,8 @@
 use rand::Rng;
 use tidelog_protocol::ClusterId;
 use tidelog_protocol::wire::{
-    AdminChange, Bootstrap, CutShare, Identity, Nonce, ObjectCheck, Refusal, Request, Response,
-    RestoreOptions, Restored, StorePlan,
+    AdminChange, Bootstrap, CutShare, Identity, Nonce, ObjectCheck, Refusal, ReplayedShare, Request,
+    Response, RestoreOptions, Restored, StorePlan,
 };
 
 use crate::client::fresh_random;
@@ -31,7 +31,7 @@ impl Admin {
         let has_another =
             nodes.are_all_in_a_cluster() && self.status().await?.store.is_some_and(|it| it.url != url);
         if !has_another {
-            nodes.claim(url, &bootstrap, None).await?;
+            nodes.claim(nodes.store_plan(url, &bootstrap, None)).await?;
         }
         let bootstrap = nodes.bootstrap(bootstrap).await?;
         self.change(AdminChange::UseStore(url.into())).await?;
@@ -65,10 +65,12 @@ impl Admin {
                     "{url} has nothing to restore: these nodes claimed it when it was empty"
                 ))
             };
-            nodes.replay_cut(nodes.store_plan(url, &bootstrap, restore)).await?;
-            Some(nodes.claim(url, &bootstrap, restore).await?.ok_or_else(is_empty)?)
+            let plan = nodes.store_plan(url, &bootstrap, restore);
+            let shares = nodes.replay_cut(&plan).await?;
+            Some(nodes.claim(StorePlan { shares, ..plan }).await?.ok_or_else(is_empty)?)
         } else if bootstrap.restore_from.as_deref() == Some(url) {
-            nodes.prepare(url, &bootstrap, restore, nodes.0.first().map(|node| (node, false))).await?
+            let plan = nodes.store_plan(url, &bootstrap, restore);
+            nodes.prepare(&plan, nodes.0.first().map(|node| (node, false))).await?
         } else {
             let cluster = bootstrap.cluster;
             let why =
@@ -133,7 +135,14 @@ impl Nodes {
     fn store_plan(&self, url: &str, bootstrap: &Bootstrap, restore: Option<RestoreOptions>) -> StorePlan {
         let nodes =
             self.0.iter().filter(|_| restore.is_some()).map(|(_, identity)| identity.into()).collect();
-        StorePlan { url: url.into(), bootstrap: bootstrap.clone(), claim: false, restore, nodes }
+        StorePlan {
+            url: url.into(),
+            bootstrap: bootstrap.clone(),
+            claim: false,
+            restore,
+            nodes,
+            shares: Vec::new(),
+        }
     }
 
     fn are_all_in_a_cluster(&self) -> bool {
@@ -141,14 +150,14 @@ impl Nodes {
     }
 
     /// Has all the nodes at once make objects of the logs of one cut, which the first of them chooses.
-    async fn replay_cut(&self, plan: StorePlan) -> Result<(), Error> {
+    async fn replay_cut(&self, plan: &StorePlan) -> Result<Vec<ReplayedShare>, Error> {
         let mut share = CutShare {
             nonce: Nonce(fresh_random().random()),
             index: 0,
             of: self.0.len() as u32,
             catalogue: None,
         };
-        let mut busy = Vec::from_iter((0..).zip(&self.0));
+        let (mut busy, mut shares) = (Vec::from_iter((0..).zip(&self.0)), Vec::new());
         while !busy.is_empty() {
             let asked = if share.catalogue.is_some() { busy.len() } else { 1 };
             for place in (0..asked).rev() {
@@ -160,40 +169,35 @@ impl Nodes {
                     return Err(Error::Protocol);
                 };
                 share.catalogue = share.catalogue.or(progress.catalogue);
+                shares.extend(progress.replayed);
                 match share.catalogue {
-                    None if progress.is_over => return Ok(()),
+                    None if progress.is_over => return Ok(shares),
                     _ if progress.is_over => drop(busy.remove(place)),
                     _ => {}
                 }
             }
             tokio::time::sleep(tidelog_protocol::timing::POLL).await;
         }
-        Ok(())
+        Ok(shares)
     }
 
     /// Has every node try the store, and only then the first claim it. Every other must then see that claim.
-    async fn claim(
-        &self,
-        url: &str,
-        bootstrap: &Bootstrap,
-        restore: Option<RestoreOptions>,
-    ) -> Result<Option<Restored>, Error> {
+    async fn claim(&self, plan: StorePlan) -> Result<Option<Restored>, Error> {
         let checks = self.0.iter().map(|node| (node, false));
-        let restored = self
-            .prepare(url, bootstrap, restore, checks.chain(self.0.first().map(|node| (node, true))))
-            .await?;
+        let restored = self.prepare(&plan, checks.chain(self.0.first().map(|node| (node, true)))).await?;
         // No other cluster may have the store now, so a node that would let one has not seen the claim.
+        let cluster = ClusterId(!plan.bootstrap.cluster.0);
         let stranger =
-            Bootstrap { cluster: ClusterId(!bootstrap.cluster.0), restore_from: None, ..bootstrap.clone() };
+            StorePlan { bootstrap: Bootstrap { cluster, restore_from: None, ..plan.bootstrap }, ..plan };
         for node @ (_, identity) in self.0.iter().skip(1) {
-            match self.prepare(url, &stranger, restore, [(node, false)]).await {
+            match self.prepare(&stranger, [(node, false)]).await {
                 Err(Error::BadStore { .. }) => {}
                 Err(error) => return Err(error),
                 Ok(_) => {
                     let why =
                         "it does not see what another node wrote there: every node must see the same store";
                     let node = identity.member.address.clone();
-                    return Err(Error::BadStore { node, url: url.into(), why: why.into() });
+                    return Err(Error::BadStore { node, url: stranger.url, why: why.into() });
                 }
             }
         }
@@ -203,18 +207,15 @@ impl Nodes {
     /// Asks each of these nodes in turn, to claim the store or only to try it, and gives the last answer.
     async fn prepare(
         &self,
-        url: &str,
-        bootstrap: &Bootstrap,
-        restore: Option<RestoreOptions>,
+        plan: &StorePlan,
         nodes: impl IntoIterator<Item = (&(Admin, Identity), bool)>,
     ) -> Result<Option<Restored>, Error> {
         let mut restored = None;
         for ((node, identity), claim) in nodes.into_iter().collect::<Vec<_>>() {
-            let plan = StorePlan { claim, ..self.store_plan(url, bootstrap, restore) };
-            restored = match node.call(Request::PrepareStore(plan)).await {
+            restored = match node.call(Request::PrepareStore(StorePlan { claim, ..plan.clone() })).await {
                 Ok(Response::PrepareStore(restored)) => restored,
                 Ok(_) => return Err(Error::Protocol),
-                Err(error) => return Err(bad_store(error, identity, url)),
+                Err(error) => return Err(bad_store(error, identity, &plan.url)),
             };
         }
         Ok(restored)

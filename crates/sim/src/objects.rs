@@ -74,6 +74,8 @@ pub(crate) struct State {
     pub held: Option<(&'static str, Duration)>,
     /// Every read of the object of this name fails.
     pub unreadable: Option<String>,
+    /// Every read of a tail gives nonsense.
+    pub spoils_tails: bool,
     /// No request is answered before its deadline.
     pub hangs: bool,
     /// How many listings it has been asked for.
@@ -103,6 +105,7 @@ impl ObjectStore {
             service,
             held,
             unreadable,
+            spoils_tails: false,
             hangs,
             listings,
             version,
@@ -201,7 +204,7 @@ impl State {
         (answered_at, true)
     }
 
-    fn put(&mut self, name: String, bytes: Bytes) {
+    pub fn put(&mut self, name: String, bytes: Bytes) {
         tracing::debug!("the store takes {name}");
         *self.writes.entry(name.clone()).or_default() += 1;
         self.objects.insert(name, bytes);
@@ -215,6 +218,7 @@ impl Bucket for ObjectStore {
         let owned = name.to_owned();
         self.request(name, move |state| match state.unreadable.as_ref() == Some(&owned) {
             true => Err(Error::Failed("the store cannot read it".into())),
+            false if state.spoils_tails && owned.starts_with("tails/") => Ok("nonsense".into()),
             false => get(&state.objects, &owned, span),
         })
         .await

@@ -9,13 +9,12 @@ use std::path::Path;
 
 use futures_util::future::join_all;
 use tidelog_control::{COORDINATOR_SHARDS, Folder, Map, Source};
-use tidelog_protocol::wire::{AfterGaps, Bootstrap, NewNode, RestoreAs, RestoreOptions, Restored, StorePlan};
+use tidelog_protocol::wire::{AfterGaps, Bootstrap, RestoreAs, RestoreOptions, Restored, StorePlan};
 use tidelog_protocol::{ClusterId, CredentialId, NodeId, Partition, PartitionId, Timestamp, marks};
 
 use crate::bucket::retried;
 use crate::catalogue::{self, Shards};
 use crate::name::DATA;
-use crate::recovery::replay::{self, ReplayLog};
 use crate::recovery::{FindUndecided, Horizon, LostObjects, Undecided, choice, cuts, outcomes};
 use crate::wary::Wary;
 use crate::{Bucket, Catalogue, Error, Name, Options, Stored, fence, salvage};
@@ -31,10 +30,10 @@ const STREAMS_NAMED: usize = 16;
 /// `racer` must differ from one call to the next. A cluster that is `running`, with that map, may begin again in an emptied store.
 pub(crate) async fn prepare(
     bucket: &dyn Bucket,
-    StorePlan { url, bootstrap, claim, restore: chosen, nodes }: &StorePlan,
+    plan @ StorePlan { url, bootstrap, claim, restore: chosen, .. }: &StorePlan,
     racer: (NodeId, Timestamp),
     running: Option<&Map>,
-    (options, find_undecided, replay_log): (&Options, FindUndecided, ReplayLog),
+    (options, find_undecided): (&Options, FindUndecided),
 ) -> Result<Option<Restored>, Error> {
     let (bare, wary) = (bucket, Wary::of(bucket));
     let bucket: &dyn Bucket = &wary;
@@ -69,16 +68,8 @@ pub(crate) async fn prepare(
                 return choice::check(bucket, ours.cluster, after_gaps).await.map(|()| ours.restored);
             }
             Some((number, old)) if let Some(chosen) = chosen => {
-                let (draft, ended_at, had_a_choice) = restore(
-                    bucket,
-                    (number, old),
-                    (bootstrap, nodes),
-                    racer.1,
-                    chosen,
-                    (options, replay_log),
-                    &mut lost,
-                )
-                .await?;
+                let (draft, ended_at, had_a_choice) =
+                    restore(bucket, (number, old), plan, racer.1, chosen, options, &mut lost).await?;
                 (horizons, has_chosen) = (ended_at, had_a_choice);
                 (number, draft)
             }
@@ -95,11 +86,6 @@ pub(crate) async fn prepare(
         };
         if !claim {
             return race(bare, &format!("probe-{}-{}", racer.0, racer.1.0)).await.map(|()| None);
-        }
-        // An empty node honours `admin.toml`, and only here can it learn that it should not.
-        if !options.allows_restore && draft.map()?.is_revoked(CredentialId::FIRST) {
-            let why = "its cluster has revoked admin.toml: to restore that cluster, start this node with --allow-restore";
-            return Err(Error::Failed(why.into()));
         }
         if has_chosen && !std::mem::replace(&mut has_noted_choice, true) {
             retried(|| choice::note(bucket, bootstrap.cluster, after_gaps)).await?;
@@ -136,14 +122,16 @@ async fn newest_of(bucket: &dyn Bucket, cluster: ClusterId) -> Result<Catalogue,
 async fn restore(
     bucket: &dyn Bucket,
     (number, old): (u64, Catalogue),
-    cluster @ (bootstrap, _): (&Bootstrap, &[NewNode]),
+    StorePlan { bootstrap, claim, nodes, shares, .. }: &StorePlan,
     now: Timestamp,
     chosen @ RestoreOptions { purpose, after_gaps }: RestoreOptions,
-    means: (&Options, ReplayLog),
+    options: &Options,
     (lost, undecided): &mut (LostObjects, Undecided),
 ) -> Result<(Catalogue, Vec<Horizon>, bool), Error> {
-    let (mut lists, catalogued) = (salvage::lists(bucket, old.cluster).await?, old.map()?);
-    lists.retain(|list| !salvage::is_of_a_copy(&list.map, &catalogued));
+    let (mut lists, catalogued) = (salvage::named_lists(bucket, old.cluster).await?, old.map()?);
+    lists.retain(|(_, list)| !salvage::is_of_a_copy(&list.map, &catalogued));
+    let replayed_cut = cuts::of_shares(&old, shares, &lists);
+    let mut lists = Vec::from_iter(lists.into_iter().map(|(_, list)| list));
     if catalogued.bootstrap().is_none() && lists.is_empty() {
         return Err(Error::Failed(
             "its cluster never wrote a map there, so there is nothing to restore".into(),
@@ -151,16 +139,20 @@ async fn restore(
     }
     // This one clock dates the seals, and a slow one would make them look old.
     let now = now.max(old.written_at);
-    let (old, is_whole) = cuts::replayed(bucket, (number, old), &mut lists).await?;
+    let its_number = replayed_cut.clone().unwrap_or_default();
+    let (old, is_whole) = cuts::replayed(bucket, (number, old), its_number, &mut lists).await?;
     let mut map = salvage::newest_map(old.map()?, &lists);
     if purpose == RestoreAs::Drill && is_the_real_store(&map, bootstrap) {
         return Err(Error::Failed(
             "it is the real cluster's own store, which a drill must not take: copy it to another URL, and restore that".into(),
         ));
     }
-    if !is_whole {
-        replay::check_shares(bucket, (number, &old), &lists, means).await?;
+    // An empty node honours `admin.toml`, and only here can it learn that it should not.
+    if !options.allows_restore && map.is_revoked(CredentialId::FIRST) && (*claim || replayed_cut.is_err()) {
+        let why = "its cluster has revoked admin.toml: to restore that cluster, start this node with --allow-restore";
+        return Err(Error::Failed(why.into()));
     }
+    replayed_cut?;
     let folders = salvage::folders_for(&map, &lists);
     let commits = outcomes::inherited_commits(&old, &mut map, &lists);
     let replayed = BTreeSet::from_iter(lists.iter().filter(|it| it.cut.is_some()).map(|it| it.folder.node));
@@ -185,7 +177,7 @@ async fn restore(
         (0, false) => Source::Store,
         _ => Source::Folders,
     };
-    let (map, mut losses) = map.restored(cluster, (commits, &folders, source), now, chosen);
+    let (map, mut losses) = map.restored((bootstrap, nodes), (commits, &folders, source), now, chosen);
     let in_lost_objects = lost.find(bucket, &map).await?;
     let repeated = repeated_restore(&old)?;
     let is_whole_cut = map.is_restored_from_a_whole_cut()

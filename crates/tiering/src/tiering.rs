@@ -196,7 +196,7 @@ impl Tiering {
         (me, map): (NodeId, &Map),
         call: Call,
         plan: StorePlan,
-        (find_undecided, replay_log): (crate::FindUndecided, ReplayLog),
+        find_undecided: crate::FindUndecided,
     ) {
         if !std::mem::replace(&mut self.is_preparing, true) {
             let (url, running) = (plan.url.clone(), (*self.jobs.url == *plan.url).then(|| map.clone()));
@@ -207,7 +207,7 @@ impl Tiering {
                     &plan,
                     (me, now.wall),
                     running.as_ref(),
-                    (&options, find_undecided, replay_log),
+                    (&options, find_undecided),
                 );
                 Outcome::Prepared(call, preparing.await)
             });

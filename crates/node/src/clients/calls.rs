@@ -54,7 +54,7 @@ impl Clients {
                 cx.reply(call, reply);
             }
             Request::PrepareStore(plan) => {
-                cx.tiering.prepare(cx.now, (cx.me, map), call, plan, (first_undecided, replay_log))
+                cx.tiering.prepare(cx.now, (cx.me, map), call, plan, first_undecided)
             }
             Request::ReplayCut(..) if cx.peers.transport().bootstrap.is_some() => {
                 cx.reply(call, Err(Refusal::Invalid("this node is in a cluster already".into())))

@@ -18,6 +18,8 @@ pub struct StorePlan {
     pub restore: Option<RestoreOptions>,
     /// The nodes that a restore spreads its first partitions over. The cluster's first voters need not be named.
     pub nodes: Vec<NewNode>,
+    /// What the nodes have said of this try's shares. A restore from a cut that has logs is refused without all of them.
+    pub shares: Vec<ReplayedShare>,
 }
 
 /// An empty node that is to be in a restored cluster.
@@ -55,6 +57,17 @@ pub struct CutProgress {
     pub catalogue: Option<u64>,
     /// All is in the store, or there was nothing to do.
     pub is_over: bool,
+    /// In the first case, what shows that.
+    pub replayed: Option<ReplayedShare>,
+}
+
+/// A node's receipt for a [`CutShare`], by which the node that claims the store can find it there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplayedShare {
+    /// How many nodes shared the work.
+    pub of: u32,
+    /// The number in the name of its list.
+    pub list: u64,
 }
 
 /// What an operator says of a restore. Neither choice can be taken back.

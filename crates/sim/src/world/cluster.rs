@@ -42,12 +42,13 @@ impl World {
         let mut bootstrap =
             bootstrap_for(&identities[..bootstrap_nodes]).expect("none of them is in a cluster");
         bootstrap.restore_from = is_restore.then(|| URL.into());
-        if is_restore && self.replays_the_cut {
-            self.replay_cut(&bootstrap, nodes)?;
+        let mut shares = Vec::new();
+        if is_restore {
+            shares = self.replay_cut(&bootstrap, nodes)?;
             self.connect_operator(Some(bootstrap_nodes - 1));
         }
         if self.setup.store.is_some() {
-            self.claim_store(&bootstrap, &identities)?;
+            self.claim_store(&bootstrap, &identities, shares)?;
         }
         for node in 0..bootstrap_nodes {
             self.connect_operator(Some(node));

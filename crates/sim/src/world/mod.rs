@@ -16,6 +16,7 @@ mod meter;
 mod object_store;
 mod ports;
 mod receiving;
+mod replaying;
 mod restoring;
 mod saved;
 mod server;
@@ -67,8 +68,7 @@ pub struct World {
     /// Whether the restore from that one may leave gaps.
     after_gaps: tidelog_protocol::wire::AfterGaps,
     /// Whether it is to have the shipped logs.
-    replays_the_cut: bool,
-    lost_share: Option<usize>,
+    mishaps: replaying::Mishaps,
     /// Some machine has been given a disk from a backup.
     has_old_disk: bool,
     /// The incarnations that the operator has given up.
@@ -107,8 +107,7 @@ impl World {
             objects,
             predecessor: None,
             after_gaps: tidelog_protocol::wire::AfterGaps::Refuse,
-            replays_the_cut: true,
-            lost_share: None,
+            mishaps: Default::default(),
             has_old_disk: false,
             given_up: Vec::new(),
             turns,

@@ -7,7 +7,8 @@ use std::time::Duration;
 use tidelog_control::{Map, Standing};
 use tidelog_node::Node;
 use tidelog_protocol::wire::{
-    AfterGaps, Bootstrap, Identity, Refusal, Request, Response, RestoreAs, RestoreOptions, StorePlan,
+    AfterGaps, Bootstrap, Identity, Refusal, ReplayedShare, Request, Response, RestoreAs, RestoreOptions,
+    StorePlan,
 };
 use tidelog_protocol::{Instant, PartitionId};
 use tidelog_tiering::{Catalogue, Done, Name};
@@ -119,7 +120,7 @@ impl World {
 
     /// Has the operator claim the store again, as after it has been emptied.
     pub fn claim_store_again(&mut self) -> Checked {
-        self.claim_store(&self.map().bootstrap().expect("there is a cluster").clone(), &[])
+        self.claim_store(&self.map().bootstrap().expect("there is a cluster").clone(), &[], Vec::new())
     }
 
     /// The names of the objects in one of the store's folders.
@@ -185,12 +186,23 @@ impl World {
     }
 
     /// Has the node that the operator is connected to claim the store.
-    pub(super) fn claim_store(&mut self, bootstrap: &Bootstrap, nodes: &[Identity]) -> Checked {
+    pub(super) fn claim_store(
+        &mut self,
+        bootstrap: &Bootstrap,
+        nodes: &[Identity],
+        mut shares: Vec<ReplayedShare>,
+    ) -> Checked {
         for _ in 0..CLAIM_TRIES {
             let restore = Some(RestoreOptions { purpose: RestoreAs::Real, after_gaps: self.after_gaps });
             let (count, nodes) = (nodes.len(), nodes.iter().map(Into::into).collect());
-            let plan =
-                StorePlan { url: URL.into(), bootstrap: bootstrap.clone(), claim: true, restore, nodes };
+            let plan = StorePlan {
+                url: URL.into(),
+                bootstrap: bootstrap.clone(),
+                claim: true,
+                restore,
+                nodes,
+                shares: shares.clone(),
+            };
             match self.ask(Request::PrepareStore(plan))? {
                 Ok(Response::PrepareStore(restored)) => {
                     return restored.map_or(Ok(()), |restored| self.on_restored(restored));
@@ -199,7 +211,7 @@ impl World {
                     self.after_gaps = AfterGaps::Drop
                 }
                 Err(Refusal::Invalid(why)) if why.contains("has not been replayed") => {
-                    self.replay_cut(bootstrap, count)?;
+                    shares = self.replay_cut(bootstrap, count)?;
                     self.connect_operator(Some(0));
                 }
                 _ => {}

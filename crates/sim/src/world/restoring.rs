@@ -3,7 +3,7 @@
 //! The new cluster is a world of its own, with the old one running on inside it. Its history has the old one's
 //! writes, with no answers. So the usual checks hold for whatever it delivers, and those here say what it must.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -12,16 +12,13 @@ use tidelog_client::machine::PoolOptions;
 use tidelog_control::{Map, Standing};
 use tidelog_node::{Salvage, SalvageError, SalvageReport};
 use tidelog_protocol::net::Network;
-use tidelog_protocol::wire::{
-    AdminChange, AfterGaps, Bootstrap, CutShare, Nonce, Request, Response, RestoreAs, RestoreOptions,
-    Restored, StorePlan,
-};
+use tidelog_protocol::wire::{AdminChange, AfterGaps, Request, Restored, StorePlan};
 use tidelog_protocol::{Checkpoint, HashRange, Instant, PartitionId, Stream, marks};
 use tidelog_storage::MemoryDisk;
 use tidelog_tiering::{Bucket, Catalogue, Name, salvage};
 
 use super::cluster::RECOVERY_TIME;
-use super::object_store::{CLAIM_TRIES, URL};
+use super::object_store::URL;
 use super::server::Server;
 use super::{Restoration, Setup, World};
 use crate::check::{Fate, Lineage, Owed};
@@ -130,49 +127,6 @@ impl World {
         Ok(heir)
     }
 
-    /// This cluster's restore gets nothing of the shipped logs, as if the store had lost their tails.
-    pub fn do_without_tails(&mut self) {
-        self.replays_the_cut = false;
-    }
-
-    /// At the first try of this cluster's restore, nothing of one node's share gets to the store.
-    pub fn lose_share_of(&mut self, node: usize) {
-        self.lost_share = Some(node);
-    }
-
-    /// Has each of the first `nodes` replay its share of a cut, as `tidelog init --restore` does.
-    pub(super) fn replay_cut(&mut self, bootstrap: &Bootstrap, nodes: usize) -> Checked {
-        let restore = Some(RestoreOptions { purpose: RestoreAs::Real, after_gaps: self.after_gaps });
-        let plan = StorePlan {
-            url: URL.into(),
-            bootstrap: bootstrap.clone(),
-            claim: false,
-            restore,
-            nodes: Vec::new(),
-        };
-        let lost = self.lost_share.take();
-        'tries: for _ in 0..CLAIM_TRIES {
-            let mut share =
-                CutShare { nonce: Nonce(self.random.random()), index: 0, of: nodes as u32, catalogue: None };
-            let mut busy = VecDeque::from_iter((0..nodes).filter(|node| Some(*node) != lost));
-            while let Some(node) = busy.pop_front() {
-                self.connect_operator(Some(node));
-                let request = Request::ReplayCut(plan.clone(), CutShare { index: node as u32, ..share });
-                let Ok(Response::ReplayCut(progress)) = self.ask(request)? else { continue 'tries };
-                share.catalogue = share.catalogue.or(progress.catalogue);
-                match (share.catalogue, progress.is_over) {
-                    (None, true) => return Ok(()),
-                    (None, false) => busy.push_front(node),
-                    (Some(_), false) => busy.push_back(node),
-                    (Some(_), true) => continue,
-                }
-                self.run_for(Duration::from_millis(10))?;
-            }
-            return Ok(());
-        }
-        broken!(Recovery, "the cut is never replayed")
-    }
-
     /// The operator who restores this cluster says `--accept-gaps`.
     pub fn accept_gaps(&mut self) {
         self.after_gaps = AfterGaps::Keep;
@@ -231,6 +185,7 @@ impl World {
             claim: true,
             restore: None,
             nodes: Vec::new(),
+            shares: Vec::new(),
         }))?;
         require!(Saved, answer.is_err(), "a second cluster has claimed the store");
         second.change(AdminChange::UseStore(URL.into()));

@@ -1,7 +1,7 @@
 //! A restore closes the cluster that it has replaced, and nothing else does.
 
 use tidelog_protocol::ClusterId;
-use tidelog_protocol::wire::{AdminChange, Bootstrap, Request, RestoreAs, StorePlan};
+use tidelog_protocol::wire::{AdminChange, Bootstrap, Request, RestoreAs};
 use tidelog_sim::{Answer, Service};
 
 use crate::histories::back_up;
@@ -146,24 +146,21 @@ fn a_later_restore_closes_a_reopened_cluster_again() {
         reopen(s, 0);
         expect_closed(s, &[]);
         s.replace_object("none", None);
-        claim(s, ClusterId(7), None, RestoreAs::Real);
+        claim(s, 0, ClusterId(7), None, RestoreAs::Real);
         expect_closed(s, &[0, 1, 2]);
     });
 }
 
 /// Has a cluster that never starts claim the store for a restore. The store has every URL.
-fn claim(s: &mut Stage, cluster: ClusterId, url: Option<&str>, purpose: RestoreAs) -> bool {
+fn claim(s: &mut Stage, node: usize, cluster: ClusterId, url: Option<&str>, purpose: RestoreAs) -> bool {
     let url = url.or(s.map().store_url()).unwrap().to_owned();
     let ours = s.map().bootstrap().unwrap().clone();
-    let bootstrap = Bootstrap { cluster, restore_from: Some(url.clone()), ..ours };
-    let plan = StorePlan { url, bootstrap, claim: true, restore: Some(purpose.into()), nodes: Vec::new() };
-    s.ask(Request::PrepareStore(plan)).unwrap().is_ok()
+    s.claim_through(node, Bootstrap { cluster, restore_from: Some(url), ..ours }, purpose).unwrap().is_ok()
 }
 
 /// `cluster` is restored from the store that `node` sees, and the operator has the old one go on all the same.
 pub fn replace_and_reopen(s: &mut Stage, node: usize, cluster: ClusterId) {
-    s.connect_operator(Some(node));
-    let has_claimed = claim(s, cluster, None, RestoreAs::Real);
+    let has_claimed = claim(s, node, cluster, None, RestoreAs::Real);
     s.expect(Promise::Scenario, has_claimed, "the restore is refused");
     s.until("it has closed", |world| closed(world).contains(&node));
     reopen(s, node);
@@ -176,9 +173,9 @@ fn a_drill_is_refused_the_clusters_own_url_and_closes_nobody_under_another_name(
         s.save(Van(1));
         s.wait(secs(6));
         s.replace_object("none", None);
-        let has_claimed = claim(s, ClusterId(7), None, RestoreAs::Drill);
+        let has_claimed = claim(s, 0, ClusterId(7), None, RestoreAs::Drill);
         s.expect(Promise::Saved, !has_claimed, "a drill has taken the real cluster's store");
-        let has_claimed = claim(s, ClusterId(7), Some("sim://alias"), RestoreAs::Drill);
+        let has_claimed = claim(s, 0, ClusterId(7), Some("sim://alias"), RestoreAs::Drill);
         s.expect(Promise::Scenario, has_claimed, "the drill is refused");
         s.until("it knows", |world| world.map().replaced_by().is_some());
         s.wait(secs(5));

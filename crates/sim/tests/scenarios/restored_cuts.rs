@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use tidelog_protocol::wire::{self, AdminChange};
-use tidelog_protocol::{PartitionId, StreamSettings};
+use tidelog_protocol::wire::{self, AdminChange, Bootstrap, Request, RestoreAs, StorePlan};
+use tidelog_protocol::{ClusterId, PartitionId, StreamSettings};
 use tidelog_sim::{Service, Transacting};
 use tidelog_storage::{Disk, FileName, MemoryDisk};
 
@@ -413,6 +413,86 @@ fn a_restore_claims_nothing_until_every_share_is_in_the_store() {
             s.review_restore(|_| true);
         });
     }
+}
+
+#[test]
+fn a_share_is_missed_though_an_abandoned_try_has_listed_its_logs() {
+    shipping(3, 6).losing_records().play(|s| {
+        (0..3).for_each(|_| s.save_everywhere());
+        until_cut(s);
+        lose_the_region(s);
+        s.restore_beside_with(3, |new| {
+            new.abandon_a_try_without_tails();
+            new.lose_share_of(1);
+        });
+        s.expect(Promise::Saved, s.restored().unwrap().is_whole_cut, "it has gone on without a share");
+        s.review_restore(|_| true);
+    });
+}
+
+#[track_caller]
+fn expect_some_of_each_log(s: &mut Stage) {
+    let losses = s.restored().unwrap().losses.clone();
+    s.expect(Promise::Saved, losses.iter().all(|it| it.from > 0), format_args!("it has lost {losses:?}"));
+    s.review_restore(|_| false);
+}
+
+#[test]
+fn a_share_is_missed_though_the_old_cluster_has_swept_the_cuts_catalogue() {
+    shipping(3, 1).losing_records().with_nodes(|it| it.control.ship_every = secs(1)).play(|s| {
+        s.save(Van(1));
+        until_cut(s);
+        s.restore_beside_with(3, |new| {
+            new.lose_share_of(1);
+            new.once_a_cut_is_chosen(|new| {
+                let chosen = new.objects_in("catalogue/").pop().unwrap();
+                let producer = new.old().add_gateway(&[STREAM], Default::default(), None)[0];
+                while new.objects_in("catalogue/").contains(&chosen) {
+                    new.old().write(producer, Van(1), None);
+                    new.run_for(secs(1))?;
+                }
+                Ok(())
+            });
+        });
+        expect_some_of_each_log(s);
+    });
+}
+
+/// The log shares its tails with a stream that is deleted, so it is shipped again.
+#[test]
+fn a_replay_whose_tails_the_old_cluster_has_swept_is_made_again() {
+    let scenario = shipping(1, 1).bootstrapped_by(1).with_stream(|it| it.replicas = 1).losing_records();
+    scenario.reaches("a replay was overtaken by a sweep").play(|s| {
+        s.create_stream("brief", 1, StreamSettings { replicas: 1, ..StreamSettings::default() }).unwrap();
+        let producer = s.add_gateway(&["brief"], Default::default(), None)[0];
+        s.wait(secs(1));
+        s.write(producer, Van(2), None);
+        s.save(Van(1));
+        until_cut(s);
+        s.restore_beside_with(3, |new| {
+            new.once_a_cut_is_chosen(|new| {
+                let tails = new.objects_in("tails/");
+                new.old().change(AdminChange::DeleteStream("brief".into()));
+                new.run_until(secs(30), |it| !it.objects_in("tails/").contains(&tails[0])).map(drop)
+            });
+        });
+        expect_some_of_each_log(s);
+    });
+}
+
+#[test]
+fn a_claim_that_no_replay_has_come_before_is_refused() {
+    shipping(3, 1).play(|s| {
+        s.save(Van(1));
+        until_cut(s);
+        let (url, ours) = (s.map().store_url().unwrap().to_owned(), s.map().bootstrap().unwrap().clone());
+        let bootstrap = Bootstrap { cluster: ClusterId(7), restore_from: Some(url.clone()), ..ours };
+        let (restore, nodes, shares) = (Some(RestoreAs::Real.into()), Vec::new(), Vec::new());
+        let plan = StorePlan { url, bootstrap, claim: true, restore, nodes, shares };
+        let answer = s.ask(Request::PrepareStore(plan)).unwrap();
+        let is_refused = answer.is_err() && s.newest_catalogue().unwrap().cluster == ours.cluster;
+        s.expect(Promise::Saved, is_refused, format_args!("it is told {answer:?}"));
+    });
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidelog_control::Standing;
-use tidelog_protocol::wire::{AdminChange, Bootstrap, ObjectCheck, Request, Response, RestoreAs, StorePlan};
+use tidelog_protocol::wire::{AdminChange, Bootstrap, ObjectCheck, Request, Response, RestoreAs};
 use tidelog_protocol::{ClusterId, Member, NodeId, Timestamp};
 use tidelog_sim::Service;
 
@@ -17,16 +17,7 @@ fn lose_the_cluster(s: &mut Stage) {
 }
 
 fn prepare(s: &mut Stage, bootstrap: Bootstrap) -> Option<Response> {
-    let url = s.map().store_url().unwrap().into();
-    s.ask(Request::PrepareStore(StorePlan {
-        url,
-        bootstrap,
-        claim: true,
-        restore: Some(RestoreAs::Real.into()),
-        nodes: Vec::new(),
-    }))
-    .unwrap()
-    .ok()
+    s.claim_through(0, bootstrap, RestoreAs::Real).unwrap().ok()
 }
 
 /// The same nodes have the same cluster id, whether or not they are restored.

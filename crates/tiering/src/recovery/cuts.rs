@@ -6,13 +6,14 @@
 use std::collections::BTreeSet;
 
 use tidelog_control::{Map, Standing};
+use tidelog_protocol::wire::ReplayedShare;
 use tidelog_protocol::{PartitionId, marks};
 
 use super::lost_objects::unpaged;
 use super::salvage::List;
 use crate::bucket::retried;
 use crate::name::TAILS;
-use crate::{Bucket, Catalogue, Error, Name, catalogue};
+use crate::{Bucket, Catalogue, Error, Name, TailId, catalogue};
 
 /// The names of the store's tails, in order.
 struct Tails(Vec<String>);
@@ -22,8 +23,12 @@ impl Tails {
         retried(|| bucket.list_all(TAILS)).await.map(Self)
     }
 
+    fn has(&self, id: TailId) -> bool {
+        self.0.binary_search(&Name::Tail(id).to_string()).is_ok()
+    }
+
     fn are_all_there(&self, cut: &Catalogue) -> bool {
-        cut.manifest.objects().all(|id| self.0.binary_search(&Name::Tail(id).to_string()).is_ok())
+        cut.manifest.objects().all(|id| self.has(id))
     }
 }
 
@@ -48,10 +53,58 @@ pub(super) async fn choose(bucket: &dyn Bucket, newest: (u64, Catalogue)) -> Res
     Ok(newest)
 }
 
+/// Fails if these logs of `cut` have come out short because a running old cluster has moved their records to other tails.
+pub(super) async fn check_not_swept(
+    bucket: &dyn Bucket,
+    cut: &Catalogue,
+    short: &BTreeSet<PartitionId>,
+) -> Result<(), Error> {
+    if short.is_empty() {
+        return Ok(());
+    }
+    let tails = Tails::list(bucket).await?;
+    let (_, newest) = retried(|| Catalogue::newest(bucket)).await?.ok_or_else(catalogue::none_found)?;
+    let named = BTreeSet::from_iter(newest.manifest.objects());
+    let swept = cut.manifest.objects().filter(|id| !tails.has(*id) && !named.contains(id)).collect();
+    let moved = &cut.manifest.in_need_of(&swept) - &cut.manifest.finished(&newest.map()?);
+    if moved.is_disjoint(short) {
+        return Ok(());
+    }
+    marks::reached("a replay was overtaken by a sweep");
+    Err(Error::Failed(
+        "its cluster is still running, and has deleted part of the cut that was being replayed. Nothing is lost. Switch that \
+         cluster's nodes off, and restore again"
+            .into(),
+    ))
+}
+
+/// The number of the cut that this try has replayed. It fails unless `lists` have every share of that, or there is nothing to replay.
+pub(crate) fn of_shares(
+    newest: &Catalogue,
+    shares: &[ReplayedShare],
+    lists: &[(Name, List)],
+) -> Result<Option<u64>, Error> {
+    let is_a_share =
+        |name: &Name| matches!(name, Name::Salvage(.., its) if shares.iter().any(|it| it.list == its.0));
+    let found = Vec::from_iter(lists.iter().filter(|(name, _)| is_a_share(name)).flat_map(|(_, it)| &it.cut));
+    let is_needless = shares.is_empty() && newest.manifest.ends().next().is_none();
+    if is_needless || !found.is_empty() && shares.iter().all(|it| it.of as usize == found.len()) {
+        // A node takes a later cut if the chosen one's catalogue has been swept.
+        return Ok(found.iter().map(|it| it.catalogue).min());
+    }
+    marks::reached("a restore was refused for a share that was not replayed");
+    Err(Error::Failed(
+        "a node's share of the cut has not been replayed into it. Nothing is lost. See that every node has the same store, and \
+         --allow-restore if admin.toml has been revoked, and restore again"
+            .into(),
+    ))
+}
+
 /// The catalogue to restore, and whether it is a whole cut of which `lists` have every log. It takes out those of any later one.
 pub(crate) async fn replayed(
     bucket: &dyn Bucket,
     (last, newest): (u64, Catalogue),
+    chosen: Option<u64>,
     lists: &mut Vec<List>,
 ) -> Result<(Catalogue, bool), Error> {
     // A folder may have gone on past any cut, and so has a replay of a catalogue that the store no longer has.
@@ -61,49 +114,15 @@ pub(crate) async fn replayed(
         let is_whole = newest.is_whole();
         return Ok((newest, is_whole));
     }
-    let numbers = BTreeSet::from_iter(lists.iter().flat_map(|list| &list.cut).map(|it| it.catalogue));
-    let mut tails = None;
-    for (place, number) in numbers.iter().copied().enumerate().rev() {
-        let Some(cut) = read_if_there(bucket, number).await? else { continue };
-        if is_covered(&cut, lists) && may_stand_in(&cut, &newest)? {
-            lists.retain(|list| list.cut.as_ref().is_some_and(|it| it.catalogue <= number));
-            return Ok((cut, true));
-        }
-        if place > 0 && tails.is_none() {
-            tails = Some(Tails::list(bucket).await?);
-        }
-        // No restore skips this cut. So earlier replays are of tries that were abandoned, and may be far older.
-        if tails.as_ref().is_some_and(|it| it.are_all_there(&cut)) {
-            break;
-        }
+    if let Some(number) = chosen.filter(|it| *it < last)
+        && let Some(cut) = read_if_there(bucket, number).await?
+        && is_covered(&cut, lists)
+        && may_stand_in(&cut, &newest)?
+    {
+        lists.retain(|list| list.cut.as_ref().is_some_and(|it| it.catalogue <= number));
+        return Ok((cut, true));
     }
     Ok((newest, false))
-}
-
-/// The cut that the replays in `lists` were to make objects of, and those of its logs that they say nothing of.
-pub(super) async fn left_out(
-    bucket: &dyn Bucket,
-    (last, newest): (u64, &Catalogue),
-    lists: &[List],
-) -> Result<Option<(Catalogue, BTreeSet<PartitionId>)>, Error> {
-    let numbers = lists.iter().flat_map(|list| &list.cut).map(|it| it.catalogue);
-    let Some(latest) = numbers.filter(|it| *it <= last).max() else { return Ok(None) };
-    let replayed = if latest == last { Some(newest.clone()) } else { read_if_there(bucket, latest).await? };
-    let Some(replayed) = replayed.filter(|it| !unlisted(it, lists).is_empty()) else { return Ok(None) };
-    // Those may be of a try that was abandoned, for a cut that no repeat would choose.
-    let (number, chosen) = choose(bucket, (last, newest.clone())).await?;
-    let has_gone_on = number > latest && chosen.manifest.ends().next().is_some();
-    let cut = if has_gone_on { replayed } else { chosen };
-    let logs = unlisted(&cut, lists);
-    Ok(Some((cut, logs)))
-}
-
-fn unlisted(cut: &Catalogue, lists: &[List]) -> BTreeSet<PartitionId> {
-    let heading = cut.heading();
-    let its =
-        Vec::from_iter(lists.iter().filter(|it| it.cut.as_ref().is_some_and(|it| it.heading == heading)));
-    let ids = cut.manifest.ends().map(|(id, _)| id);
-    ids.filter(|id| !its.iter().any(|it| it.folder.logs.contains_key(id))).collect()
 }
 
 fn is_covered(catalogue: &Catalogue, lists: &[List]) -> bool {

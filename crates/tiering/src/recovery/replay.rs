@@ -1,17 +1,18 @@
 //! A new node's share of a restore from a [cut](crate::cut): making objects of the shipped logs.
 //!
 //! It publishes them as a [salvage](super::salvage) would, in which every entry is known to be committed, and decides nothing.
-//! The claim then finds them. So a replay may fail, be repeated or be abandoned at any point. No claim is made while a share is missing.
+//! The claim then finds them. So a replay may fail, be repeated or be abandoned at any point. Each gives a receipt for its list, and
+//! the claim must find the lists of all of one try's receipts.
 //!
 //! No log is ever whole in memory. An object's making needs the log's ending and its tables, so a first pass fetches and replays the
 //! entries and sets them down on the node's disk, and a second reads them from there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidelog_control::{Attempt, Folder, Map, Salvaged};
-use tidelog_protocol::wire::{CutProgress, CutShare, Nonce, StorePlan};
-use tidelog_protocol::{Digest, NodeId, PartitionId, marks};
+use tidelog_protocol::wire::{CutProgress, CutShare, Nonce, ReplayedShare, StorePlan};
+use tidelog_protocol::{Digest, NodeId, PartitionId};
 use tidelog_storage::{Entries, Entry, Export, Spools};
 
 use super::cuts;
@@ -66,8 +67,7 @@ pub(crate) struct Replay {
 
 pub(crate) struct Plan {
     number: u64,
-    /// Its list tells the claim which cut has been chosen, so there must be one though the share has no logs.
-    must_publish: bool,
+    share: CutShare,
     cut: Catalogue,
     map: Map,
     attempt: Attempt,
@@ -103,7 +103,9 @@ impl Replay {
 
     pub fn progress(&self) -> Result<CutProgress, Error> {
         let catalogue = self.plan.as_ref().map(|plan| plan.number);
-        self.result.clone().transpose().map(|result| CutProgress { catalogue, is_over: result.is_some() })
+        let is_over = self.result.clone().transpose()?.is_some();
+        let receipt = |plan: &Arc<Plan>| ReplayedShare { of: plan.share.of, list: plan.attempt.0 };
+        Ok(CutProgress { catalogue, is_over, replayed: self.plan.as_ref().filter(|_| is_over).map(receipt) })
     }
 
     pub fn finish(&mut self, step: Step, jobs: &mut Jobs<Step>) {
@@ -161,8 +163,8 @@ async fn plan(
     if newest.1.cluster == wish.bootstrap.cluster || !claim::may_restore(wish, &newest.1.map()?, options) {
         return Ok(None);
     }
-    let newest_number = newest.0;
     let (number, cut) = match share.catalogue {
+        None if newest.1.manifest.ends().next().is_none() => return Ok(None),
         None => cuts::choose(bucket, newest).await?,
         Some(number) if number == newest.0 => newest,
         Some(number) => match retried(|| Catalogue::read(bucket, number)).await {
@@ -171,11 +173,12 @@ async fn plan(
             read => (number, read?),
         },
     };
-    let is_ours = |id: PartitionId| id.0 % u64::from(share.of.max(1)) == u64::from(share.index);
-    let (map, pieces) = (cut.map()?, cut.manifest.pieces(bucket, is_ours).await?);
-    let must_publish =
-        number < newest_number || share.catalogue.is_none() && cut.manifest.ends().next().is_some();
-    Ok(Some(Box::new(Plan { number, must_publish, attempt: salvage::attempt(&map, draw), cut, map, pieces })))
+    let (map, pieces) = (cut.map()?, cut.manifest.pieces(bucket, |id| is_in(share, id)).await?);
+    Ok(Some(Box::new(Plan { number, share, attempt: salvage::attempt(&map, draw), cut, map, pieces })))
+}
+
+fn is_in(share: CutShare, id: PartitionId) -> bool {
+    id.0 % u64::from(share.of.max(1)) == u64::from(share.index)
 }
 
 async fn make(
@@ -199,7 +202,7 @@ async fn make(
         }
     }
     let end = plan.cut.manifest.end(id).filter(|end| end.position.index == reader.last_index());
-    if has_other_records(&plan.cut, id, (reader.last_index(), digest)) {
+    if end.is_some_and(|end| end.digest != digest) {
         tracing::warn!(%id, "a cut's pieces have other records than it says");
         return Ok(Made::NOTHING);
     }
@@ -220,10 +223,9 @@ async fn make(
 }
 
 async fn publish(bucket: &dyn Bucket, plan: &Plan, done: BTreeMap<PartitionId, Made>) -> Result<(), Error> {
-    if done.is_empty() && !plan.must_publish {
-        return Ok(());
-    }
-    let complete = done.iter().filter(|(_, made)| made.is_complete).map(|(id, _)| *id).collect();
+    let complete: BTreeSet<_> = done.iter().filter(|(_, made)| made.is_complete).map(|(id, _)| *id).collect();
+    let ours = plan.cut.manifest.ends().map(|(id, _)| id).filter(|id| is_in(plan.share, *id));
+    cuts::check_not_swept(bucket, &plan.cut, &ours.filter(|id| !complete.contains(id)).collect()).await?;
     let logs = done.into_iter().filter_map(|(id, made)| Some((id, made.log?))).collect();
     let list = List {
         map: plan.map.clone(),
@@ -240,37 +242,4 @@ async fn publish(bucket: &dyn Bucket, plan: &Plan, done: BTreeMap<PartitionId, M
         cut: Some(Replayed { catalogue: plan.number, heading: plan.cut.heading(), complete }),
     };
     retried(|| salvage::publish(bucket, (plan.cut.cluster, plan.attempt), &list)).await
-}
-
-/// Fails if `lists` lack a log of the chosen cut that a replay would have listed. One that ends at a bad tail is listed too.
-pub(crate) async fn check_shares(
-    bucket: &dyn Bucket,
-    newest: (u64, &Catalogue),
-    lists: &[List],
-    (options, replay_log): (&Options, ReplayLog),
-) -> Result<(), Error> {
-    let Some((cut, left_out)) = cuts::left_out(bucket, newest, lists).await? else { return Ok(()) };
-    let map = cut.map()?;
-    for (id, pieces) in cut.manifest.pieces(bucket, |id| left_out.contains(&id)).await? {
-        if replay_log(&cut, &map, id).is_none() {
-            continue;
-        }
-        let (mut reader, mut digest) = (LogReader::new(&pieces, options.chunk_bytes), Digest::default());
-        while let Some(entries) = reader.next(bucket).await? {
-            digest = digest_with(digest, &entries);
-        }
-        if !has_other_records(&cut, id, (reader.last_index(), digest)) {
-            marks::reached("a restore was refused for a share that was not replayed");
-            return Err(Error::Failed(format!(
-                "a node's share of the cut has not been replayed into it, with the log of partition {id}. Nothing is lost. See that \
-                 every node has the same store, and --allow-restore if admin.toml has been revoked, and restore again"
-            )));
-        }
-    }
-    Ok(())
-}
-
-/// Whether a log that has been read up to an index, with that digest, is not the one that the cut says.
-fn has_other_records(cut: &Catalogue, id: PartitionId, (index, digest): (u64, Digest)) -> bool {
-    cut.manifest.end(id).is_some_and(|end| end.position.index == index && end.digest != digest)
 }

@@ -233,12 +233,18 @@ pub(crate) fn folders_for(map: &Map, lists: &[List]) -> Vec<Folder> {
 
 /// All that has been salvaged of a cluster.
 pub async fn lists(bucket: &dyn Bucket, cluster: ClusterId) -> Result<Vec<List>, Error> {
+    Ok(named_lists(bucket, cluster).await?.into_iter().map(|(_, list)| list).collect())
+}
+
+pub(crate) async fn named_lists(bucket: &dyn Bucket, cluster: ClusterId) -> Result<Vec<(Name, List)>, Error> {
     let (names, mut lists) = (retried(|| bucket.list_all(SALVAGE)).await?, Vec::new());
     let names = names.iter().filter_map(|name| Name::parse_finished(name));
     let ours = Vec::from_iter(names.filter(|name| matches!(name, Name::Salvage(of, ..) if *of == cluster)));
     for batch in ours.chunks(crate::sizes::AT_ONCE) {
-        for list in join_all(batch.iter().map(|name| retried(|| read(bucket, *name)))).await {
-            lists.push(list?);
+        for (name, list) in
+            batch.iter().zip(join_all(batch.iter().map(|name| retried(|| read(bucket, *name)))).await)
+        {
+            lists.push((*name, list?));
         }
     }
     Ok(lists)

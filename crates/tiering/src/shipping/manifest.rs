@@ -200,12 +200,12 @@ impl Manifest {
     }
 
     /// The logs that a restore with this map has no use for.
-    pub(super) fn finished(&self, map: &Map) -> BTreeSet<PartitionId> {
+    pub(crate) fn finished(&self, map: &Map) -> BTreeSet<PartitionId> {
         self.logs.keys().copied().filter(|id| is_finished(*id, map)).collect()
     }
 
     /// The logs that need any of these objects.
-    pub(super) fn in_need_of(&self, objects: &BTreeSet<TailId>) -> BTreeSet<PartitionId> {
+    pub(crate) fn in_need_of(&self, objects: &BTreeSet<TailId>) -> BTreeSet<PartitionId> {
         let folios =
             self.folios.iter().filter(|it| it.tails.iter().chain([&it.id]).any(|id| objects.contains(id)));
         let pieces = self.tails.iter().filter(|it| objects.contains(&it.id)).flat_map(|it| &it.pieces);

@@ -36,6 +36,7 @@ fn a_node_whose_seed_is_silent_founds_no_cluster_and_touches_no_store() {
         claim: true,
         restore: Some(tidelog_protocol::wire::RestoreAs::Real.into()),
         nodes: Vec::new(),
+        shares: Vec::new(),
     };
     for request in [Request::PrepareStore(claim), Request::Bootstrap(bootstrap)] {
         let answer = ask(new, &revoked, request);
