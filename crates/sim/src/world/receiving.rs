@@ -35,9 +35,24 @@ pub(super) struct Costs {
     /// A client whose frame is larger than a slice then misses some turns, as it would if the frame were read in slices.
     /// A compressed frame counts as it is once unpacked.
     pub counts_whole_frames: bool,
+    /// Its host takes the processor away for the first of these, and then leaves it for the second.
+    pub withheld: Option<(Duration, Duration)>,
 }
 
 impl Costs {
+    /// When so much `work` is done, if it may begin `now`.
+    pub fn end_of(self, mut now: Instant, mut work: Duration) -> Instant {
+        let Some((away, back)) = self.withheld else { return now + work };
+        loop {
+            let into = Duration::from_micros(now.0 % (away + back).as_micros() as u64);
+            let (begins_at, left) = (now + away.saturating_sub(into), away + back - into.max(away));
+            if work < left {
+                return begins_at + work;
+            }
+            (now, work) = (begins_at + left, work - left);
+        }
+    }
+
     pub fn of_writes(self, sockets: &mut Sockets<'_>) -> Duration {
         if self.per_call.is_zero() {
             Duration::ZERO

@@ -246,6 +246,11 @@ impl World {
             self.wake_at(host, look_at);
             return Ok(Instant::NEVER);
         }
+        let back_at = server.costs.end_of(moment.real, Duration::ZERO);
+        if back_at > moment.real {
+            self.wake_at(host, back_at);
+            return Ok(Instant::NEVER);
+        }
         if server.stalled_until <= moment.real
             && let Err(fatal) = process.end_jobs(moment, &server.disk, server.disk_bytes_per_ms, server.meter)
         {
@@ -267,6 +272,9 @@ impl World {
         took += costs.of_writes(&mut sockets);
         took += costs.per_led_record * (process.gate.node.counters().records_saved - led_before) as u32;
         drop(sockets);
+        if costs.withheld.is_some() {
+            took = costs.end_of(moment.real, took) - moment.real;
+        }
         process.begin_jobs(
             moment.real,
             self.setup.disk_speed.slower_by(server.disk_handicap),

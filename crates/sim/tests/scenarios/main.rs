@@ -112,6 +112,7 @@ mod slot_starts;
 mod slow_seeks;
 mod slowness;
 mod starts;
+mod starved_machine;
 mod starving;
 mod store_disputes;
 mod store_faults;

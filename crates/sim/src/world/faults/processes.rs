@@ -205,6 +205,12 @@ impl World {
         self.servers[node].costs.per_call = per_call;
     }
 
+    /// From now on a node's host takes the processor `away` for a while, gives it `back` for a while, and so on.
+    pub fn withhold_processor(&mut self, node: usize, away: Duration, back: Duration) {
+        tracing::info!("n{node} has no processor for {away:?} in every {:?}", away + back);
+        self.servers[node].costs.withheld = Some((away, back));
+    }
+
     /// Has a starved node's clients share its loop by bytes, as a real node's do. Otherwise each gets at least a frame in its turn.
     pub fn share_loop_by_bytes(&mut self, node: usize) {
         self.servers[node].costs.counts_whole_frames = true;
