@@ -298,6 +298,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [What a request through the Kafka port costs](the-kafka-ports-cost.md)
 - [Pipes, and connections that have gone cold](pipes-and-cold-connections.md)
 - [Where a record through the Kafka port costs](where-a-kafka-record-costs.md)
+- [The fleet's day through Kafka's clients](the-day-through-kafkas-clients.md)
 - [The merges that seemed to hold their range for nine seconds](late-gateways.md)
 - [On 221 machines, beside the floor](on-many-machines.md)
 - [A full cluster must not be made fuller](full-clusters.md)
