@@ -157,3 +157,13 @@ Every node was then killed at the real day's peak, with `--ship-every 1s`, and 2
 | until the command had read every object back | 103 s | |
 
 **We did not get what we needed from either cluster.** Hosts that withhold half of a machine answer a different question from the one that we asked. Next time, measure that under load in the first minute, and replace those machines or give the cluster back.
+
+## The sixth questions
+
+One machine can cap a node's processor time, but it cannot make 3 million records a second beside 24 nodes and a store, and its system calls are cheaper.
+
+15. On hosts that withhold little, do twelve machines carry the real day with a store? What does it send across zones, for the bill?
+16. Do they lose a zone at 3 million a second with no ack over 5 s, and do they get over one starved machine?
+17. What gives out on nine?
+
+The cluster is as before. This time a spinner on every core measures what each host withholds before any run, and the worst machines are replaced.
