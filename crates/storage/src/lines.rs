@@ -5,7 +5,7 @@ use std::ops::Range;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use tidelog_block::Block;
-use tidelog_protocol::{Header, Offset, Outcome, PartitionId, SavedRecord};
+use tidelog_protocol::{Header, Offset, Outcome, PartitionId, SavedRecord, TransactionPart};
 
 /// Adds a line for each of the block's records, and says how many.
 pub fn append_lines(partition: PartitionId, block: &[u8], out: &mut Vec<u8>) -> u64 {
@@ -30,8 +30,20 @@ pub struct LostLines {
     pub lines: u64,
     /// How many are of one.
     pub in_transactions: u64,
+    /// How many markers say that one committed. Its records may be at earlier offsets.
+    pub commits: u64,
     /// The offset after the block's last record.
     pub end: Offset,
+}
+
+impl LostLines {
+    fn count(&mut self, part: Option<TransactionPart>) {
+        match part.map(|it| it.outcome()) {
+            None => self.lines += 1,
+            Some(None) => self.in_transactions += 1,
+            Some(Some(outcome)) => self.commits += u64::from(outcome == Outcome::Committed),
+        }
+    }
 }
 
 /// Adds a line to replay for each of the block's records at these offsets. Transactions' records and markers get one only if asked.
@@ -45,13 +57,11 @@ pub fn append_lost_lines(
     let Ok(block) = Block::parse(block) else { return found };
     for saved in block.records().unwrap_or_default().iter() {
         found.end = saved.offset + 1;
-        match saved.record.transaction {
-            _ if !offsets.contains(&saved.offset) => {}
-            Some(it) => found.in_transactions += u64::from(it.outcome().is_none()),
-            None => found.lines += 1,
-        }
-        if offsets.contains(&saved.offset) && (with_transactions || saved.record.transaction.is_none()) {
-            out.extend_from_slice(line_to_replay(partition, saved).as_bytes());
+        if offsets.contains(&saved.offset) {
+            found.count(saved.record.transaction);
+            if with_transactions || saved.record.transaction.is_none() {
+                out.extend_from_slice(line_to_replay(partition, saved).as_bytes());
+            }
         }
     }
     found
@@ -100,6 +110,8 @@ fn line(
     } else if usage != Use::Copy && record.key_seq.is_none() && is_placed {
         fields.push(format!(r#""hash":"{:016x}""#, record.hash.0));
     }
+    // One that is only sent again is judged again.
+    fields.extend((usage == Use::Replay && record.numbering.is_kept).then(|| r#""kept":true"#.into()));
     if usage != Use::Copy {
         fields.extend(record.null_value.then(|| r#""null_value":true"#.into()));
         // A marker may lie in a later block, so `produce` is left to tell which records count.
@@ -152,4 +164,13 @@ fn quoted(text: &str) -> String {
 fn any_bytes_make_a_field() {
     assert_eq!(field("key", "a \"b\" \\ é\n".as_bytes()), r#""key":"a \"b\" \\ é\u000a""#);
     assert_eq!(field("value", &[0xff]), r#""value_base64":"/w==""#);
+}
+
+#[test]
+fn a_lost_commit_is_counted_though_its_records_are_not_lost() {
+    let mut lost = LostLines::default();
+    for outcome in [Outcome::Committed, Outcome::Aborted] {
+        lost.count(Some(TransactionPart::new(tidelog_protocol::TransactionId(1), Some(outcome))));
+    }
+    assert_eq!((lost.lines, lost.in_transactions, lost.commits), (0, 0, 1));
 }

@@ -89,6 +89,9 @@ pub fn parse(line: &[u8]) -> Line {
         key_seq_jumps: bool,
         // A line that was set aside has this, if the record was not placed by its key.
         hash: Option<String>,
+        // And this, if no reader got it.
+        #[serde(default)]
+        kept: bool,
         // And these, if it is of a Kafka transaction, or marks the end of one.
         transaction: Option<u64>,
         outcome: Option<String>,
@@ -132,7 +135,11 @@ pub fn parse(line: &[u8]) -> Line {
     let key_seq_after = fields.key_seq_after.map(|it| predecessor(&it, fields.key_seq)).transpose();
     let key_seq_after = key_seq_after.map_err(|why| why.to_string())?;
     let is_set_aside = fields.key_seq_may_repeat && !fields.keys_expire && fields.key_seq.is_some();
+    if fields.kept && !is_set_aside {
+        return Err("only a numbered line that was set aside can be `kept`: leave that out".into());
+    }
     let mut record = Record {
+        was_kept: fields.kept,
         put_back: None,
         key,
         value,

@@ -47,6 +47,8 @@ pub struct Record {
     key_seq_after: Option<Predecessor>,
     /// If it has a `key_seq` and was set aside, when it had been saved.
     set_aside: Option<Timestamp>,
+    /// It was a [kept reading](tidelog_protocol::Numbering::KEPT) then, so a replay must not deliver it.
+    was_kept: bool,
     put_back: Option<Box<PutBack>>,
     may_be_first: Option<bool>,
     may_jump: bool,

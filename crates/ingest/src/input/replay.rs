@@ -13,6 +13,8 @@ use crate::comparison::{Comparison, Finding, Reading};
 const QUESTIONS_AT_ONCE: usize = 64;
 const CANNOT_TELL: &str = "retention or compaction may have deleted this record from the log. If it was never delivered, take \
                            its `key_seq` and `key_seq_may_repeat` out, and send it again";
+const WAS_KEPT: &str = "this reading was only kept, since its key had gone past its number, and the log does not show it. \
+                        To deliver it, take its `kept` out, and send it again";
 
 /// How a reading is sent once its key has gone past its number.
 #[derive(Debug, PartialEq, Eq)]
@@ -71,7 +73,8 @@ impl Replay {
     /// which the next comparison finds it.
     pub async fn compare(&mut self, client: &Client, stream: &str, run: &mut Run) -> Result<Compared, Error> {
         let replayed = run.iter().flat_map(|(_, line)| line).filter(|it| it.is_replayed());
-        let keys = BTreeSet::from_iter(replayed.map(|it| it.key.clone()));
+        let keys = BTreeSet::from_iter(replayed.clone().map(|it| it.key.clone()));
+        let keys_to_send = BTreeSet::from_iter(replayed.filter(|it| !it.was_kept).map(|it| it.key.clone()));
         // A key that goes on after this is asked makes a stray of its line. Asked after the read, it could make a double.
         let admin = client.admin();
         let last_of = async |key: Vec<u8>| admin.last_key_seq(stream, &key).await.map(|last| (key, last));
@@ -93,6 +96,12 @@ impl Replay {
                 Finding::Delivered(partition, offset) => {
                     Answer::Saved { partition, offset: Some(offset), stray: false }
                 }
+                // It may be a copy of another line.
+                _ if record.was_kept && keys_to_send.contains(&record.key) => {
+                    repeats.push((*number, Ok(std::mem::take(record))));
+                    return false;
+                }
+                _ if record.was_kept => Answer::refused(WAS_KEPT.into()),
                 Finding::CannotTell if !is_ahead => Answer::refused(CANNOT_TELL.into()),
                 _ if is_ahead && highest_sent.get(&record.key).copied() < Some(key_seq) => {
                     highest_sent.insert(record.key.clone(), key_seq);

@@ -39,6 +39,8 @@ pub struct LostCounts {
     pub records: u64,
     /// Only the operator knows whether a job has written these again.
     pub in_transactions: u64,
+    /// Markers of commits. The restored cluster may hide records of those transactions that it does have.
+    pub commits: u64,
     /// The partitions that these folders lack, or have only a part of.
     pub incomplete: Vec<PartitionId>,
 }
@@ -114,6 +116,7 @@ impl LostRecords {
                     let lost = append_lost_lines(id, &entry.block, (&offsets, with_transactions), &mut lines);
                     counts.records += lost.lines;
                     counts.in_transactions += lost.in_transactions;
+                    counts.commits += lost.commits;
                     reached = lost.end.max(reached);
                 }
                 write(&std::mem::take(&mut lines))?;

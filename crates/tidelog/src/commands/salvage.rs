@@ -64,12 +64,13 @@ fn print_lost(lost: &LostRecords, stream: &str, transactions: Option<Transaction
     );
     let mut out = std::io::stdout().lock();
     if transactions.is_none() {
-        let LostCounts { in_transactions, .. } = lost.read((stream, false), |_| anyhow::Ok(()))?;
+        let LostCounts { in_transactions, commits, .. } = lost.read((stream, false), |_| anyhow::Ok(()))?;
         ensure!(
-            in_transactions == 0,
-            "`{stream}` has lost {} of transactions. Give `--transactions skip` if a job has written them again, which only a \
+            in_transactions + commits == 0,
+            "`{stream}` has lost {} and {} of transactions. Give `--transactions skip` if a job has written them again, which only a \
              restore from a whole cut makes sure of, or else `--transactions print`",
-            output::count(in_transactions, "record")
+            output::count(in_transactions, "record"),
+            output::count(commits, "commit")
         );
     }
     let wanted = (stream, transactions == Some(Transactions::Print));
@@ -87,17 +88,19 @@ fn count_lost(lost: &LostRecords, json: bool) -> Result<()> {
     let count = |stream| lost.read((stream, false), |_| anyhow::Ok(())).map(|counts| (stream, counts));
     let streams = lost.streams().map(count).collect::<Result<Vec<_>>>()?;
     if json {
-        return streams.into_iter().try_for_each(|(stream, LostCounts { records, in_transactions, incomplete })| {
+        return streams.into_iter().try_for_each(|(stream, it)| {
             output::line(json!({
-                "stream": stream, "records": records, "in_transactions": in_transactions, "incomplete": incomplete,
+                "stream": stream, "records": it.records, "in_transactions": it.in_transactions,
+                "commits": it.commits, "incomplete": it.incomplete,
             }))
         });
     }
     let row = |(stream, it): (_, LostCounts)| {
-        format!("{stream}\t{}\t{}\t{}", it.records, it.in_transactions, output::list(it.incomplete))
+        let LostCounts { records, in_transactions, commits, incomplete } = it;
+        format!("{stream}\t{records}\t{in_transactions}\t{commits}\t{}", output::list(incomplete))
     };
     output::table(
-        "STREAM\tRECORDS\tIN TRANSACTIONS\tPARTITIONS THAT OTHER FOLDERS HAVE",
+        "STREAM\tRECORDS\tIN TRANSACTIONS\tCOMMITS\tPARTITIONS THAT OTHER FOLDERS HAVE",
         streams.into_iter().map(row),
     )
 }

@@ -67,6 +67,17 @@ fn two_regions() -> (TestCluster, PathBuf, TestCluster) {
     (old, store, new)
 }
 
+/// The nodes lose the store, do `unshipped`, and are killed.
+fn lose_region(old: &mut TestCluster, store: &Path, unshipped: impl FnOnce(&TestCluster)) {
+    let away = store.with_file_name("away");
+    std::fs::rename(store, &away).unwrap();
+    std::fs::write(store, "").unwrap();
+    unshipped(old);
+    old.kill_all().unwrap();
+    std::fs::remove_file(store).unwrap();
+    std::fs::rename(&away, store).unwrap();
+}
+
 fn lost_in_s(table: &str) -> Vec<&str> {
     table.lines().find(|it| it.starts_with("s ")).unwrap().split_whitespace().skip(1).collect()
 }
@@ -94,16 +105,11 @@ fn a_drill_has_the_open_partitions_records() {
 #[test]
 fn a_lost_region_returns_with_what_the_cut_lacked() {
     let (mut old, store, new) = two_regions();
-    // The nodes lose the store first.
-    let away = store.with_file_name("away");
-    std::fs::rename(&store, &away).unwrap();
-    std::fs::write(&store, "").unwrap();
-    old.save_numbers(10..15);
-    old.roll_all();
-    old.save_numbers(15..20);
-    old.kill_all().unwrap();
-    std::fs::remove_file(&store).unwrap();
-    std::fs::rename(&away, &store).unwrap();
+    lose_region(&mut old, &store, |old| {
+        old.save_numbers(10..15);
+        old.roll_all();
+        old.save_numbers(15..20);
+    });
     let after = format!("salvage {} --after file://{}", old.nodes()[0].dir.display(), store.display());
     crate::support::tidelog(&after).fails(1, "was not restored from");
 
@@ -114,12 +120,37 @@ fn a_lost_region_returns_with_what_the_cut_lacked() {
     assert_eq!(new.read_numbers(None).0, Vec::from_iter(0..10));
 
     let mut steps = Steps::of("The region returns", &store, &old, &new);
-    assert_eq!(lost_in_s(&steps.next()), ["10", "0", "-"]);
+    assert_eq!(lost_in_s(&steps.next()), ["10", "0", "0", "-"]);
     steps.next();
     steps.next();
     steps.end();
     assert_eq!(new.read_numbers(None).0, Vec::from_iter(0..20));
     crate::support::tidelog(&format!("{after} --stream t")).fails(1, "no stream `t`");
+}
+
+#[test]
+fn a_rescue_delivers_no_reading_that_was_only_kept() {
+    let (mut old, store, new) = two_regions();
+    lose_region(&mut old, &store, |old| {
+        for (key_seq, value) in [(1, "a"), (2, "b"), (3, "c"), (2, "b"), (1, "stale")] {
+            let line = serde_json::json!({"key": "unit-1", "key_seq": key_seq, "value": value});
+            old.tidelog("produce s --json").input(format!("{line}\n")).succeeds();
+        }
+    });
+    Steps::of("The region is lost", &store, &old, &new).next();
+    let steps = Steps::of("The region returns", &store, &old, &new);
+    let lost = steps.run("tidelog salvage $DIRS --after $STORE --stream s");
+    let delivered = || {
+        let lines = new.tidelog("consume s --key unit-1 --json --until-end").lines();
+        Vec::from_iter(lines.iter().filter_map(|it| Some(it["value"].as_str()?.to_owned())))
+    };
+
+    let lines = Vec::from_iter(lost.split_inclusive('\n'));
+    new.tidelog("produce s").input(lines[..4].concat()).succeeds();
+    new.tidelog("produce s").input(lost.clone()).fails(1, "line 5 is refused: this reading was only kept");
+    assert_eq!(delivered(), ["a", "b", "c"]);
+    new.tidelog("produce s").input(lost.replace(r#","kept":true"#, "")).succeeds();
+    assert_eq!(delivered(), ["a", "b", "c", "stale"]);
 }
 
 #[test]
@@ -130,7 +161,7 @@ fn a_planned_move_loses_nothing() {
     assert_eq!(status["object_store"]["cut_age_ms"], 0);
     (0..3).for_each(|node| old.stop(node).unwrap());
     assert!(steps.next().contains("cut of"));
-    assert_eq!(lost_in_s(&steps.next()), ["0", "0", "-"]);
+    assert_eq!(lost_in_s(&steps.next()), ["0", "0", "0", "-"]);
     steps.end();
     assert_eq!(new.read_numbers(None).0, Vec::from_iter(0..10));
 }

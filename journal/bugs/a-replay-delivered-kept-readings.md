@@ -1,0 +1,26 @@
+# A replay delivered readings that had only been kept, and a count missed a commit
+
+**Found by** an independent test of `salvage --after`, on real processes.
+
+## Kept readings
+
+A van's stale reading was kept after the cut, and no reader got it. `salvage --after` printed it like any other line, and the replay stored it. In a compacted topic it became its key's latest value.
+Set-aside files and `dump` had the same fault, since one function writes all their lines, and it did not know that a block can hold what is no part of the log.
+
+Such a line now has `"kept": true`.
+
+| what `produce` could do with it | |
+|---|---|
+| Nothing is printed | The folders are then emptied, and a stray's ack has said that its bytes are safe |
+| Pass over it, as it does an aborted record | The same, one step later |
+| Refuse it | Every resend of a van is kept as a copy, so every real rescue would fail on thousands of lines that lack nothing |
+| Send it as a plain numbered reading, to be judged again | It is delivered if its key has expired, or the line that passed it is in another file |
+| **Compare it with the log, and refuse it only if that lacks it** | A copy is answered as saved. A stray is named, and the operator chooses, as with `stream strays` |
+
+It waits for its key's other lines, since it may be a copy of one. Test: `a_rescue_delivers_no_reading_that_was_only_kept`.
+
+## The commit
+
+A transaction's records were in the cut, and its commit was not. The restored cluster rightly hides them. But the count said 0 and 0, so an operator would have emptied the only folders that prove the commit.
+Commits now have a column, and need `--transactions` as records do. The count can be too high: the cut may have had the decision, and lacked only the marker.
+For the same reason the earlier records are not printed. The folders cannot tell whether the restored cluster shows them, and a replay would double those that it does. Test: `a_lost_commit_is_counted_though_its_records_are_not_lost`.
