@@ -1045,3 +1045,9 @@ Three tests of restores had been loosened, since a cut may or may not have their
 | The short audit | Its clusters are in memory | It no longer meets a real disk |
 | `a_cut_on_slow_disks_holds_writes_for_under_fourteen_syncs` | Its limit went from 16 syncs to 12, failed on other seeds, and went to 14 | Stricter than before, and far from the aim of six |
 | `the_most_offsets_that_groups_may_have_fit_the_memory_even_in_a_restore` | Its restore times out after 60 s, as other commands do, and not 15 | Looser in time. It is about memory |
+
+## The audit and kept readings
+
+`a_partition_has_a_record_at_every_offset` failed in every scenario since resends are kept, because those take offsets and no reader gets them. The whole audit had not been run since.
+The harness now lists them with `stream strays --all`, which is new. The delivered and the kept must fill each partition exactly, and each kept one must repeat an earlier delivered record of its key. So a hidden record still shows.
+A bound on the holes by the count of resends was the other option, and would have let one pass. No second reader has checked the change.

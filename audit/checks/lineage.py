@@ -122,10 +122,15 @@ def _span(partitions):
 
 @check("P1")
 def a_partition_has_a_record_at_every_offset(h):
-    """So no record is out of reach, even one whose producer got no answer."""
+    """So no record is out of reach, even one whose producer got no answer. A kept resend takes an offset too."""
     offsets = {}
     for each in h.log:
         offsets.setdefault(each.partition, []).append(each.offset)
+    for kept in (reading for event in h.of("kept") for reading in event["readings"]):
+        original = h.stored.get(kept["value"])
+        if not (original and original.key == kept["key"] and original.offset < kept["offset"]):
+            yield f"{kept} is kept from readers, and is no resend of a record that they get"
+        offsets.setdefault(kept["partition"], []).append(kept["offset"])
     for each in h.partitions.values():
         found, start, end = (sorted(offsets.get(each["id"], [])), each["start_offset"], each["end_offset"])
         if found != list(range(start, start + len(found))) or end not in (None, start + len(found)):

@@ -234,6 +234,18 @@ class Checks(unittest.TestCase):
                 FLAWS[name](events)
                 self.assertTrue(list(function(history(events))))
 
+    def test_only_a_kept_resend_may_fill_an_offset_that_readers_skip(self) -> None:
+        def breaches(*kept: dict) -> list[str]:
+            events = honest()
+            events["log"]["lines"][4]["offset"] = 5
+            events["kept"] = {"t": 9, "kind": "kept", "readings": list(kept)}
+            return list(CHECKS["a_partition_has_a_record_at_every_offset"][1](history(events)))
+
+        resend = {"key": NUMBERED, "value": "n1", "partition": 2, "offset": 4}
+        self.assertEqual(breaches(resend), [])
+        for flaw in ([], [resend, resend], [resend | {"value": "n2"}], [resend | {"value": "never delivered"}]):
+            self.assertTrue(breaches(*flaw), flaw)
+
     def test_a_clean_exit_needs_a_checkpoint(self):
         events = honest()
         events["second run reads"]["lines"].pop()

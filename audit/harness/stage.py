@@ -1,5 +1,6 @@
 """One scenario's world: a bootstrapped cluster under load and resharding, and the questions asked at the end."""
 
+import json
 import random
 import time
 from dataclasses import dataclass
@@ -73,6 +74,7 @@ class Stage:
         if not scenario.must_break:
             self.traffic.end_writing()
             self.traffic.end_reading()
+            self._note_kept_readings()
             self._expect_no_exit_or_panic()
             (scenario.epilogue or Stage._take_stock)(self)
 
@@ -98,6 +100,11 @@ class Stage:
         for node in self.cluster.nodes:
             panics = [line for line in node.log.read_text().splitlines() if "panicked" in line]
             self.expect("I2", not panics, "no node panics", panics)
+
+    def _note_kept_readings(self) -> None:
+        """They have offsets, though no reader gets them."""
+        reply = self.cli.call("stream", "strays", STREAM, "--all", is_large=True)
+        self.record.add("kept", readings=[json.loads(line) for line in reply.out.splitlines()])
 
     def _take_stock(self):
         self.cluster.await_healthy()

@@ -68,6 +68,8 @@ fn a_replaced_units_readings_are_kept_counted_and_named_and_go_on_under_a_new_ru
         assert!(
             strays.iter().map(|it| it["value"].as_str().unwrap()).eq((1..=500).map(|n| format!("new {n}")))
         );
+        let kept = cluster.tidelog("stream strays vans --all").lines();
+        assert_eq!(kept.len(), 500 + 999 + 500, "only the last reading's resend is dropped");
         assert_eq!(cluster.tidelog("stream strays vans --key van-8").succeeds(), "");
 
         let mut first = reading(NEW_RUN + 1, "a");

@@ -23,6 +23,9 @@ pub struct Args {
     /// Look only at those kept since a time such as 2027-01-31T09:00:00Z, or a time ago such as 15m
     #[arg(long, value_name = "TIME", value_parser = place::moment)]
     from: Option<Timestamp>,
+    /// Print every kept reading, even the resends of those that were delivered
+    #[arg(long)]
+    all: bool,
 }
 
 /// Kept readings that have yet to be compared, each once.
@@ -34,7 +37,7 @@ struct Kept {
     comparison: Comparison,
 }
 
-pub async fn run(Args { stream, key, from }: Args, client: &Client) -> Result<()> {
+pub async fn run(Args { stream, key, from, all }: Args, client: &Client) -> Result<()> {
     let hash = client.admin().stream(&stream).await?.hash;
     let range = key.as_ref().map_or(HashRange::ALL, |key| HashRange::only(hash.hash(key.as_bytes())));
     let options = ReaderOptions {
@@ -54,6 +57,10 @@ pub async fn run(Args { stream, key, from }: Args, client: &Client) -> Result<()
                 continue;
             };
             let line = serde_json::to_string(&RecordLine::to_replay(records.partition(), saved))?;
+            if all {
+                output::line(&line)?;
+                continue;
+            }
             let (reading, place) =
                 (Reading::new(saved.record.key, key_seq, saved.record.value), kept.lines.len());
             kept.comparison.look_for(reading.clone(), saved.saved_at);
