@@ -1,6 +1,6 @@
 //! P6: whatever has been done to their nodes and disks, replicas never disagree about what is committed.
 
-use tidelog_protocol::{Digest, FastMap, LogId, LogPosition, NodeId, Offset};
+use tidelog_protocol::{Digest, FastMap, LogId, LogPosition, NodeId, Offset, PartitionId};
 
 use super::Checked;
 use crate::{ReplicaState, require};
@@ -63,6 +63,17 @@ impl Agreement {
     /// A replica had this `content` after this entry, before the run began.
     pub fn note_earlier(&mut self, log: LogId, position: LogPosition, content: (Offset, Digest)) {
         self.applied.insert((log, position.index), (position.term, content));
+    }
+
+    /// What each partition held after each of its entries, in order.
+    pub fn of_partitions(&self) -> Vec<(PartitionId, LogPosition, Offset, Digest)> {
+        let all = self.applied.iter().filter_map(|(&(log, index), &(term, (end, digest)))| match log {
+            LogId::Partition(id) => Some((id, LogPosition { term, index }, end, digest)),
+            _ => None,
+        });
+        let mut all = Vec::from_iter(all);
+        all.sort_by_key(|(id, position, ..)| (*id, position.index));
+        all
     }
 
     pub fn electorates(&self, log: LogId) -> &[Vec<NodeId>] {

@@ -32,6 +32,12 @@ impl Checker {
         self.seals.earlier.extend(parents.iter().map(|it| it.0));
     }
 
+    /// The seals that have been applied, and the children that they have opened.
+    pub(crate) fn all_seals(&self) -> (Vec<(PartitionId, IntentId, Ending)>, Vec<PartitionId>) {
+        let parents = self.seals.parents.iter().map(|(id, (intent, ending))| (*id, *intent, *ending));
+        (parents.collect(), self.seals.children.iter().copied().collect())
+    }
+
     /// Disks have gone back in time, perhaps to before some partitions were sealed.
     pub fn forget_seals(&mut self) {
         self.seals.parents.clear();

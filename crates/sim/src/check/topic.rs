@@ -36,7 +36,7 @@ pub(crate) struct Topic {
     /// How many have failed because they may have been in a partition that was given up.
     pub doubted_at_gaps: usize,
     pub readings: readings::Readings,
-    batches: Vec<Batch>,
+    pub batches: Vec<Batch>,
     /// By slot and slot offset.
     records: BTreeMap<(u32, u64), Stored>,
     /// What searches have found, to be checked once the records around them are known.
@@ -48,14 +48,14 @@ pub(crate) struct Topic {
 }
 
 #[derive(Clone)]
-struct Batch {
+pub(crate) struct Batch {
     sender: Host,
-    slot: u32,
-    count: u32,
-    made_at: Instant,
+    pub slot: u32,
+    pub count: u32,
+    pub made_at: Instant,
     /// Where it was first known to be.
-    base: Option<u64>,
-    acked_at: Option<Instant>,
+    pub base: Option<u64>,
+    pub acked_at: Option<Instant>,
     /// Its sender has taken a later batch's ack to mean that this one is saved too.
     is_implied: bool,
     /// It belongs after its sender's earlier ones.

@@ -59,15 +59,65 @@ struct SavedBatch {
 impl SavedCluster {
     /// One of the runs in the sample of this name, which take turns by `seed`.
     pub fn named(name: &str, seed: u64) -> Self {
-        let path = format!("{}/../../tests/golden/simulated/{name}.zst", env!("CARGO_MANIFEST_DIR"));
+        let path = path_of(name);
         let file = std::fs::read(&path).unwrap_or_else(|error| panic!("{path}: {error}"));
         let mut runs: Vec<Self> =
             codec::decode(&zstd::decode_all(&file[..]).expect("it is intact")).expect("it is a sample");
         runs.swap_remove((seed % runs.len() as u64) as usize)
     }
+
+    /// Makes these runs the sample of this name.
+    pub fn write(name: &str, runs: &[Self]) {
+        let packed = zstd::encode_all(&codec::encode(runs)[..], 15).expect("it is in memory");
+        std::fs::write(path_of(name), packed).expect("the sample can be written");
+    }
+}
+
+fn path_of(name: &str) -> String {
+    format!("{}/../../tests/golden/simulated/{name}.zst", env!("CARGO_MANIFEST_DIR"))
 }
 
 impl World {
+    /// Kills every node, and gives what a later build starts from.
+    pub fn save_cluster(&mut self, cast: Vec<u64>) -> SavedCluster {
+        self.nodes().for_each(|node| self.kill(node));
+        let checker = &self.checker;
+        let write = |it: &crate::Write| SavedWrite {
+            van: it.reading.van.0,
+            key_seq: it.reading.key_seq,
+            padding_bytes: it.reading.padding_bytes,
+            producer: it.producer,
+            sent_at: it.sent_at.0,
+            saved: match it.answer {
+                Some(Answer::Saved(partition, offset)) => Some((it.answered_at.0, partition, offset)),
+                _ => None,
+            },
+        };
+        let batches = checker.topic.batches.iter().map(|it| SavedBatch {
+            slot: it.slot,
+            count: it.count,
+            made_at: it.made_at.0,
+            base: it.base,
+            is_acked: it.acked_at.is_some(),
+        });
+        let (seals, opened_children) = checker.all_seals();
+        let store = self.objects.state();
+        SavedCluster {
+            cast,
+            stopped_at: self.now.0,
+            bootstrap_nodes: self.servers[0].config.seeds.len(),
+            disks: self.servers.iter().map(|it| DiskImage::from(&*it.disk)).collect(),
+            objects: store.objects.iter().map(|(name, it)| (name.clone(), it.to_vec())).collect(),
+            map: codec::stored::encode(self.map()),
+            was_forced: checker.lineage.is_force_allowed,
+            writes: checker.history.writes().iter().map(write).collect(),
+            topic: checker.topic.stream.as_ref().map(|it| (it.name.clone(), batches.collect())),
+            seals,
+            opened_children,
+            applied: checker.agreement.of_partitions(),
+        }
+    }
+
     /// A world whose nodes have those disks, and are not running. The checks demand all that was called saved.
     pub fn from_saved(setup: Setup, saved: SavedCluster, seed: u64) -> Checked<Self> {
         let mut world = Self::new(setup, seed);

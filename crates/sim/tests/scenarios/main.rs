@@ -102,6 +102,7 @@ mod restored_cuts;
 mod restores;
 mod reused_offsets;
 mod salvage;
+mod samples;
 mod script;
 mod sealing;
 mod settings;

@@ -175,7 +175,7 @@ fn replicas_that_began_from_different_snapshots_agree() {
 }
 
 #[track_caller]
-fn expect_the_long_lived_vans(s: &mut Stage) {
+pub fn expect_the_long_lived_vans(s: &mut Stage) {
     s.write_through(0);
     for van in 0..VANS {
         expect_outcome(s, numbered(van, 5), "repeat");

@@ -20,7 +20,7 @@ const BULKY: Transacting = Transacting { id: "bulky", pause: ms(40), value_bytes
 const SMALL_BUFFER_BYTES: usize = 4 << 10;
 
 impl Stage {
-    fn transactions_topic(&mut self, shape: (u32, u32)) -> Vec<PartitionId> {
+    pub fn transactions_topic(&mut self, shape: (u32, u32)) -> Vec<PartitionId> {
         let settings = StreamSettings { local_retention: secs(0), ..StreamSettings::default() };
         self.create_transactions_topic(shape, settings).expect("the topic is made")
     }
@@ -36,7 +36,7 @@ impl Stage {
     }
 
     /// Asks for as long as the coordinator says to wait.
-    fn transact(&mut self, id: &str, action: Action) -> Result<Answer, Error> {
+    pub fn transact(&mut self, id: &str, action: Action) -> Result<Answer, Error> {
         let request = wire::Request::Group(GroupRequest::Transaction(Request::new(id, action).into()));
         loop {
             match self.ask(request.clone()).unwrap() {
@@ -47,7 +47,7 @@ impl Stage {
         }
     }
 
-    fn start_producer(&mut self, id: &str, nonce: u64, spare_id: u64) -> Producer {
+    pub fn start_producer(&mut self, id: &str, nonce: u64, spare_id: u64) -> Producer {
         let init = Init { nonce: Nonce(nonce), spare_id, former: None, timeout: secs(600) };
         match self.transact(id, Action::Init(stamp(nonce), init)) {
             Ok(Answer::Producer(producer)) => producer,
@@ -80,7 +80,7 @@ impl Stage {
     }
 }
 
-fn stamp(seq: u64) -> Stamp {
+pub fn stamp(seq: u64) -> Stamp {
     Stamp { seq, ..Stamp::default() }
 }
 
@@ -408,7 +408,7 @@ fn a_producer_that_a_move_has_fenced_may_still_commit() {
 
 #[test]
 fn a_transaction_that_an_older_build_left_open_may_commit_after_a_move_in_the_same_stop() {
-    for old in [4, 5] {
+    for old in [4, 5, 6] {
         let scenario = crate::migration::sample(&format!("open-transaction-{old}"));
         scenario.variant(old.to_string()).losing_records().play(|s| {
             move_and_commit(s, Producer { id: s.cast[0] as u64, epoch: s.cast[1] as u16 });

@@ -27,6 +27,24 @@ struct FileImage {
     bytes: Vec<u8>,
 }
 
+impl From<&MemoryDisk> for DiskImage {
+    fn from(disk: &MemoryDisk) -> Self {
+        let folder = disk.folder();
+        let files = folder.names.iter().map(|(name, &inode)| {
+            let file = folder.files.get(&inode);
+            let (is_stamped, bytes) = file.map(|it| (it.is_stamped, it.bytes.clone())).unwrap_or_default();
+            FileImage { name: name.to_string(), inode, is_stamped, bytes }
+        });
+        Self {
+            files: files.collect(),
+            next_inode: folder.next_inode,
+            copies: folder.copies,
+            remembered: folder.remembered,
+            remembered_ends: folder.remembered_ends.clone(),
+        }
+    }
+}
+
 impl From<DiskImage> for MemoryDisk {
     fn from(image: DiskImage) -> Self {
         let mut folder = Folder::default();
