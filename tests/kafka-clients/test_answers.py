@@ -1,5 +1,6 @@
 """Answers that no client would question, and that must therefore be true."""
 
+import contextlib
 import itertools
 import json
 import subprocess
@@ -11,7 +12,7 @@ from programs import Site, wait_for
 from test_failover import paused
 
 INVALID_TIMESTAMP, DUPLICATE_SEQUENCE_NUMBER, NOT_ENOUGH_REPLICAS = 32, 46, 19
-UNKNOWN_SERVER_ERROR, TOPIC_AUTHORIZATION_FAILED = -1, 29
+UNKNOWN_SERVER_ERROR, REQUEST_TIMED_OUT, TOPIC_AUTHORIZATION_FAILED = -1, 7, 29
 VANS = [f"van-{n}" for n in range(20)]
 
 
@@ -144,6 +145,28 @@ def test_a_revocation_denies_no_batch_that_is_stored(secured_site: Site) -> None
         error, _ = connection.produced()
     nodes.tidelog("produce", topic, input="van last\n")
     assert error != TOPIC_AUTHORIZATION_FAILED or "on its way" not in values(secured_site, topic)
+
+
+def test_a_batch_in_doubt_at_a_withdrawal_is_not_refused_to_move_its_client(secured_site: Site) -> None:
+    """librdkafka's refusals are put off while it leaves a lost node, under a code that says "not stored"."""
+    nodes, topic = secured_site.nodes, secured_site.create("withdrawn", 1, "--replicas", 1)
+    holder, writer = nodes.leader_of(topic), nodes.issue(topic, "--produce", topic, "--consume", topic)
+    connection = Connection(nodes, (holder + 1) % 3, writer).name_library("librdkafka", "2.8.0")
+    producer, awake = connection.producer_id(), ["--cluster", nodes.nodes[(holder + 1) % 3]["listen"]]
+    # Only a request of this version has the node note which others are up.
+    connection.begin_produce(topic, batch("first", producer, 0), version=8)
+    connection.receive()
+    assert values(secured_site, topic) == ["first"]
+    with paused(nodes.nodes[holder]):
+        connection.begin_produce(topic, batch("on its way", producer, 1))
+        # The frozen node never confirms it. If it led the metadata group, a try may do nothing.
+        for _ in range(3):
+            with contextlib.suppress(subprocess.CalledProcessError):
+                nodes.tidelog(
+                    "credential", "withdraw", writer[0], "--produce", topic, "--timeout", "1s", *awake
+                )
+        error, _ = connection.produced()
+    assert error in (UNKNOWN_SERVER_ERROR, REQUEST_TIMED_OUT)
 
 
 def write_by_crc32(site, topic, vans=VANS):

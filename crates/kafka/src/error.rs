@@ -53,7 +53,7 @@ impl From<AppendError> for Error {
                 ResponseError::NotEnoughReplicas
             }
             // Of the errors that no client retries, only this one does not say that nothing was stored.
-            AppendError::MayBeStored => ResponseError::UnknownServerError,
+            AppendError::MayBeStored | AppendError::Abandoned => ResponseError::UnknownServerError,
             AppendError::NoRoom | AppendError::NoRoomForKey(_) => ResponseError::KafkaStorageError,
             AppendError::Behind => ResponseError::OutOfOrderSequenceNumber,
             // Clients take it for success.

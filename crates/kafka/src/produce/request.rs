@@ -151,7 +151,10 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         }
         let slots = response.responses.iter_mut().flat_map(|topic| &mut topic.partition_responses);
         let refused: Vec<_> = slots.filter(|it| is_refusal_for_good(it.error_code)).collect();
-        if !refused.is_empty() && Box::pin(should_put_off_refusal(&cx, arrived_at)).await {
+        if !refused.is_empty()
+            && !verdicts.numbered.has_abandoned
+            && Box::pin(should_put_off_refusal(&cx, arrived_at)).await
+        {
             refused
                 .into_iter()
                 .for_each(|it| *it = describe(it.index, Err(ResponseError::NotLeaderOrFollower.into())));

@@ -120,6 +120,9 @@ pub enum AppendError {
         "these records may have been stored before, by a try that had no answer or before a forced seal or a restore, and are not stored again"
     )]
     MayBeStored,
+    /// It had been sent when its writer lost the topic, as by a revocation. So this very try may have stored it.
+    #[error("these records were on their way when the topic refused their writer, and may be stored")]
+    Abandoned,
     /// It may or may not be stored. With a sequence, it is safe to send again.
     #[error("no answer came in time")]
     TimedOut,

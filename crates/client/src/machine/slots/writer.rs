@@ -468,7 +468,7 @@ impl<T> SlotWriter<T> {
         let is_revoked =
             matches!(why, AppendError::Denied(it) if Refusal::Denied(it.clone()) == Refusal::revoked());
         let may_be_stored = is_revoked || matches!(why, AppendError::Invalid(_));
-        let why = (why, if may_be_stored { &AppendError::MayBeStored } else { why });
+        let why = (why, if may_be_stored { &AppendError::Abandoned } else { why });
         let ids = self.topics.remove(&stream).into_iter().flat_map(|topic| topic.queues.into_values());
         ids.filter_map(|id| self.queues.remove(&id)).for_each(|queue| queue.abandon(why, &mut self.outcomes));
     }
@@ -678,6 +678,6 @@ mod tests {
         writer.abandon(id, &invalid);
         let mut answers = Vec::from(writer.outcomes.answers);
         answers.sort_by_key(|(slot, _)| *slot);
-        assert_eq!(answers, [(0, Err(AppendError::MayBeStored)), (1, Err(invalid))]);
+        assert_eq!(answers, [(0, Err(AppendError::Abandoned)), (1, Err(invalid))]);
     }
 }

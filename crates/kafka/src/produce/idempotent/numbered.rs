@@ -177,6 +177,8 @@ pub(crate) struct Outcomes {
     contested: usize,
     /// Those that may be stored under an earlier epoch.
     maybe_stored: Vec<(Slot, Sequence)>,
+    /// Whether any was [abandoned](AppendError::Abandoned). No code may then say that this try stored nothing.
+    pub has_abandoned: bool,
 }
 
 impl Outcomes {
@@ -187,7 +189,10 @@ impl Outcomes {
         topic: &Topic,
         cx @ Context { session, connection, .. }: &Context,
     ) -> Result<std::result::Result<u64, AppendError>> {
-        let outcome = (&mut batch.appending).await;
+        let mut outcome = (&mut batch.appending).await;
+        if outcome == Err(AppendError::Abandoned) {
+            (self.has_abandoned, outcome) = (true, Err(AppendError::MayBeStored));
+        }
         let Numbered { slot, sequence, library, since, print, caution, .. } = *batch;
         let (slot_id, producer) = ((topic.stream.id, slot), sequence.producer);
         if let Some(sums) = batch.sums.take() {

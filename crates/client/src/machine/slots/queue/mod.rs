@@ -532,7 +532,7 @@ impl<T> Queue<T> {
     pub fn abandon(self, (why, if_sent): (&AppendError, &AppendError), outcomes: &mut Outcomes<T>) {
         for batch in self.pending.into_iter().flatten().chain(self.unnumbered) {
             let error = match why {
-                AppendError::Denied(_) if batch.was_sent_earlier => &AppendError::MayBeStored,
+                AppendError::Denied(_) if batch.was_sent_earlier => &AppendError::Abandoned,
                 _ if batch.was_sent => if_sent,
                 _ => why,
             };
