@@ -190,6 +190,27 @@ fn short_decimal(window: &Window, places: usize) -> Option<(usize, u64)> {
     (digits::others(values) == 0).then(|| (count + 1, digits::joined(values)))
 }
 
+/// The length and the signed number of a trimmed decimal that has under eight digits on each side of its point.
+/// No branch depends on its sign or its places, which cannot be foreseen.
+#[inline(always)]
+fn short_trimmed(window: &Window, least: usize, places: usize) -> Option<(usize, u64)> {
+    let sign = usize::from(window[0] == b'-');
+    let text = word(window, sign);
+    let whole = digits::leading(text);
+    let has_needless_zero = (text as u8 == b'0') & (whole > 1);
+    if !(1..8).contains(&whole) || !(1..8).contains(&places) || has_needless_zero {
+        return None;
+    }
+    let fraction = word(window, sign + whole + 1);
+    let found = digits::leading(fraction) * usize::from(window[sign + whole] == b'.');
+    let bytes = sign + whole + found + usize::from(found > 0);
+    if !(least..=places).contains(&found) || (found > least) & (window[bytes - 1] == b'0') {
+        return None;
+    }
+    let fraction = digits::value(fraction & TEXT_MASKS[found] as u64, places);
+    Some((bytes, (digits::value(text, whole) * TENS[places] + fraction) << 1 | sign as u64))
+}
+
 #[inline(always)]
 fn word(window: &Window, at: usize) -> u64 {
     // The mask spares a check of the bounds.
@@ -233,8 +254,14 @@ fn decimal(window: &Window, places: usize) -> Option<(usize, u64)> {
     }
 }
 
-#[inline]
+/// Inlined, it would take registers from the loop over other decimals.
+#[inline(never)]
 fn trimmed(window: &Window, least: usize, places: usize) -> Option<(usize, u64)> {
+    short_trimmed(window, least, places).or_else(|| any_trimmed(window, least, places))
+}
+
+#[cold]
+fn any_trimmed(window: &Window, least: usize, places: usize) -> Option<(usize, u64)> {
     let found =
         Decimal::at(window, true).filter(|it| it.zeros == 0 && (least..=places).contains(&it.places))?;
     let size = (found.signed & !1).checked_mul(TENS[places - found.places])?;
@@ -343,4 +370,21 @@ pub(crate) fn varint(text: &[u8]) -> Option<(usize, u64)> {
 pub(crate) fn counted(text: &[u8]) -> Option<(usize, &[u8])> {
     let (lead, count) = varint(text)?;
     Some((lead, text[lead..].get(..count.try_into().ok()?)?))
+}
+
+#[test]
+fn a_short_trimmed_decimal_is_cut_as_any_other() {
+    const SIGNS: &[u8] = b"-.019,";
+    let (mut window, mut taken): (Window, _) = ([0; _], 0);
+    for number in 0..SIGNS.len().pow(6) {
+        for (at, byte) in window[..6].iter_mut().enumerate() {
+            *byte = SIGNS[number / SIGNS.len().pow(at as u32) % SIGNS.len()];
+        }
+        for (least, places) in [(0, 1), (1, 1), (0, 3), (1, 3), (1, 7)] {
+            let short = short_trimmed(&window, least, places);
+            assert_eq!(short, any_trimmed(&window, least, places), "{}", window.escape_ascii());
+            taken += usize::from(short.is_some());
+        }
+    }
+    assert!(taken > 10_000);
 }

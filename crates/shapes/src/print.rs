@@ -98,14 +98,25 @@ fn print_decimals<'a, 's>(
         let room: &mut StepRoom = rest.first_chunk_mut().expect("the shape's bound leaves room");
         room[..TEXT_BYTES + 1].copy_from_slice(&step.text);
         let text_bytes = step.text_bytes();
-        let Field::Decimal { places } = step.field else {
-            rest = &mut rest[text_bytes..];
-            break Some(step);
-        };
-        let signed = cells.number();
         // The step's text is followed by a minus sign, which the digits of a positive number overwrite.
-        let at = text_bytes + (signed & 1) as usize;
-        let bytes = unsigned(signed >> 1, places.into(), &mut room[at..]);
+        let mut next = || {
+            let signed = cells.number();
+            (text_bytes + (signed & 1) as usize, signed >> 1)
+        };
+        let (at, bytes) = match step.field {
+            Field::Decimal { places } => {
+                let (at, size) = next();
+                (at, unsigned(size, places.into(), &mut room[at..]))
+            }
+            Field::Trimmed { least, places: places @ 1..8 } => {
+                let (at, size) = next();
+                (at, with_places(size, (least.into(), places.into()), &mut room[at..]))
+            }
+            _ => {
+                rest = &mut rest[text_bytes..];
+                break Some(step);
+            }
+        };
         rest = &mut rest[at + (bytes & 63)..];
     };
     *to = all_bytes - rest.len();
@@ -206,17 +217,17 @@ fn decimal(signed: u64, places: usize, room: &mut Room) -> usize {
 fn unsigned(size: u64, places: usize, room: &mut [u8]) -> usize {
     // The usual numbers of places have their own copies, in which the shifts are constants.
     match places {
-        0 => with_places(size, 0, room),
-        1 => with_places(size, 1, room),
-        2 => with_places(size, 2, room),
-        3..8 => with_places(size, places, room),
+        0 => with_places(size, (0, 0), room),
+        1 => with_places(size, (1, 1), room),
+        2 => with_places(size, (2, 2), room),
+        3..8 => with_places(size, (places, places), room),
         _ => any_decimal(size << 1, digits_of(size << 1, places), places, room),
     }
 }
 
-/// The same with under eight places.
+/// The same with under eight places, whose trailing zeros are left out down to the `least`.
 #[inline(always)]
-fn with_places(size: u64, places: usize, room: &mut [u8]) -> usize {
+fn with_places(size: u64, (least, places): (usize, usize), room: &mut [u8]) -> usize {
     // Each gives the count of its digits, and the text from the one before the point on.
     let (count, last) = if places <= 2 && size < TENS[4] {
         without_zeros(digits::spread_four(size as u32).into(), (4, places), room)
@@ -228,14 +239,20 @@ fn with_places(size: u64, places: usize, room: &mut [u8]) -> usize {
         write(room, count, text);
         (count + 8, text >> (56 - 8 * places))
     } else {
-        return any_decimal(size << 1, digits_of(size << 1, places), places, room);
+        let (signed, places) = trim(size << 1, least as u8, places as u8);
+        return any_decimal(signed, digits_of(signed, places), places, room);
     };
     if places == 0 {
         return count;
     }
     // The point takes the place of the digit before it, in a word that is written one byte later.
     write(room, count - places, last & !0xff | u64::from(b'.'));
-    count + 1
+    if least == places {
+        return count + 1;
+    }
+    // The text has nothing after its last digit, so the highest that is not a zero is the last to keep.
+    let kept = (last & each(0x0f) | 1 << (8 * least)).ilog2() as usize / 8;
+    count - places + kept + usize::from(kept > 0)
 }
 
 /// Writes a word that has so many digits as `values`, but for its needless zeros.

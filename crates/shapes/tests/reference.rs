@@ -108,7 +108,7 @@ fn compare(steps: &[(Vec<u8>, u8)], rows: impl Iterator<Item = Vec<u8>>) {
 #[test]
 fn every_small_decimal_and_each_near_a_power_of_ten_prints_as_documented() {
     let powers = (4..19).flat_map(|power| (0..6).map(move |near| 2 * 10u64.pow(power) + near - 3));
-    for code in 0x20..=0x32 {
+    for code in (0x20..=0x32).chain(0x41..=0x49).chain(0x61..=0x69) {
         let rows = (0..21_000).chain(powers.clone()).map(|number| {
             let mut row = Vec::new();
             put_number(number, &mut row);
