@@ -33,7 +33,7 @@ pub struct Decoded<R> {
 
 impl<R: BufRead> Decoded<R> {
     pub fn new(input: R) -> Self {
-        Self { input, decoder: Some(UTF_8.new_decoder()), text: vec![0; READ_BYTES + 1], unread: 0..0 }
+        Self { input, decoder: Some(UTF_8.new_decoder()), text: Vec::new(), unread: 0..0 }
     }
 }
 
@@ -43,11 +43,11 @@ impl<R: BufRead> BufRead for Decoded<R> {
             && let Some(decoder) = &mut self.decoder
         {
             let bytes = self.input.fill_buf()?;
-            let (result, read, written) = decoder.decode_to_utf8_without_replacement(
-                bytes,
-                &mut self.text[..READ_BYTES],
-                bytes.is_empty(),
-            );
+            let most = decoder.max_utf8_buffer_length_without_replacement(bytes.len());
+            let room = most.map_or(READ_BYTES, |most| most.min(READ_BYTES));
+            self.text.resize(self.text.len().max(room + 1), 0);
+            let (result, read, written) =
+                decoder.decode_to_utf8_without_replacement(bytes, &mut self.text[..room], bytes.is_empty());
             self.text[written] = 0;
             self.unread = 0..written + usize::from(matches!(result, DecoderResult::Malformed(..)));
             self.decoder.take_if(|_| bytes.is_empty());
