@@ -6,7 +6,7 @@ use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use ciborium::tag::Accepted;
-use serde::de::{DeserializeOwned, Error as _};
+use serde::de::{DeserializeOwned, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidelog_protocol::Timestamp;
 
@@ -84,9 +84,21 @@ impl Serialize for Blob {
 
 impl<'de> Deserialize<'de> for Blob {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        /// It decodes the text where that lies in the request.
+        struct Base64;
+        impl Visitor<'_> for Base64 {
+            type Value = Vec<u8>;
+
+            fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.write_str("a string")
+            }
+
+            fn visit_str<E: serde::de::Error>(self, text: &str) -> Result<Vec<u8>, E> {
+                STANDARD.decode(text).map_err(|_| E::custom("Data is not base64"))
+            }
+        }
         if deserializer.is_human_readable() {
-            let bytes = STANDARD.decode(String::deserialize(deserializer)?);
-            bytes.map(Self).map_err(|_| D::Error::custom("Data is not base64"))
+            deserializer.deserialize_str(Base64).map(Self)
         } else {
             serde_bytes::deserialize(deserializer).map(Self)
         }

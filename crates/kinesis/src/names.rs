@@ -11,7 +11,7 @@ macro_rules! serde_as_text {
     ($($name:ty),*) => {$(
         impl Serialize for $name {
             fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                serializer.serialize_str(&self.to_string())
+                serializer.collect_str(self)
             }
         }
 
@@ -24,6 +24,16 @@ macro_rules! serde_as_text {
 }
 
 serde_as_text!(ShardId, HashKey, SequenceNumber);
+
+/// Writes at least `width` digits, up to 20. `format!` would make a call for each zero, and every record's answer has about fifty.
+fn write_padded(mut number: u64, width: usize, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+    let (mut digits, mut start) = ([b'0'; 20], 20);
+    while number > 0 {
+        start -= 1;
+        (digits[start], number) = (b'0' + (number % 10) as u8, number / 10);
+    }
+    f.write_str(str::from_utf8(&digits[start.min(20 - width)..]).expect("digits are text"))
+}
 
 /// There are no accounts here, so every stream is in this one.
 const ACCOUNT: &str = "000000000000";
@@ -67,7 +77,8 @@ pub(crate) struct ShardId(pub u64);
 
 impl fmt::Display for ShardId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "shardId-{:012}", self.0)
+        f.write_str("shardId-")?;
+        write_padded(self.0, 12, f)
     }
 }
 
@@ -138,8 +149,11 @@ impl SequenceNumber {
 
 impl fmt::Display for SequenceNumber {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "1{:020}{}{:020}", self.offset, u8::from(self.is_record), self.partition.0)?;
-        self.mark.map_or(Ok(()), |mark| write!(f, "{mark:08}"))
+        f.write_str("1")?;
+        write_padded(self.offset, 20, f)?;
+        f.write_str(if self.is_record { "1" } else { "0" })?;
+        write_padded(self.partition.0, 20, f)?;
+        self.mark.map_or(Ok(()), |mark| write_padded(mark, 8, f))
     }
 }
 
@@ -192,6 +206,15 @@ impl fmt::Display for Waiting {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn numbers_have_their_widths_or_more() {
+        for n in [0, 7, 10, 10u64.pow(8), 10u64.pow(12), u64::MAX] {
+            let number = SequenceNumber { mark: Some(n), ..SequenceNumber::of(PartitionId(n / 3), n) };
+            let spelt = [format!("shardId-{n:012}"), format!("1{n:020}1{:020}{n:08}", n / 3)];
+            assert_eq!(serde_json::json!([ShardId(n), number]), serde_json::json!(spelt));
+        }
+    }
 
     #[test]
     fn keys_that_are_not_text_stay_apart() {
