@@ -215,21 +215,26 @@ impl Tiering {
         }
     }
 
-    /// Begins this node's share of a restore from a cut, unless it has, and says how far it has got. `draw` is any random number.
+    /// Begins this node's share of a restore from a cut, unless it has or another try has the node, and says how far it has got.
+    /// `draw` is any random number.
     pub fn replay_cut(
         &mut self,
+        now: Instant,
         wish @ (_, CutShare { nonce, .. }): (StorePlan, CutShare),
         draw: u64,
         replay_log: ReplayLog,
         spools: tidelog_storage::Spools,
     ) -> Result<CutProgress, Refusal> {
-        self.replay.take_if(|it| it.nonce != nonce);
+        self.replay.take_if(|it| it.nonce != nonce && it.gives_way(now));
+        if self.replay.as_ref().is_some_and(|it| it.nonce != nonce) {
+            return Ok(CutProgress::default());
+        }
         let begin = |jobs: &mut _| {
             Replay::begin(wish, replay::Means { draw, options: self.options, replay_log, spools }, jobs)
         };
         let replay =
             self.replay.get_or_insert_with(|| self.jobs.lend(move |it| Outcome::Replayed(nonce, it), begin));
-        replay.progress().map_err(|error| Refusal::Invalid(error.to_string()))
+        replay.progress(now).map_err(|error| Refusal::Invalid(error.to_string()))
     }
 
     /// Begins to read every object back, unless it has, and says how far it has got. It `retries` those that were not whole.

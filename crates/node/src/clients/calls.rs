@@ -61,7 +61,8 @@ impl Clients {
             }
             Request::ReplayCut(plan, share) => {
                 let draw = rand::Rng::random(&mut cx.random);
-                let progress = cx.tiering.replay_cut((plan, share), draw, replay_log, cx.store.spools());
+                let progress =
+                    cx.tiering.replay_cut(cx.now.instant, (plan, share), draw, replay_log, cx.store.spools());
                 cx.reply(call, progress.map(Response::ReplayCut))
             }
             _ if cx.peers.transport().bootstrap.is_none() => cx.reply(call, Err(Refusal::NoCluster)),

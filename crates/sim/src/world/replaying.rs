@@ -13,12 +13,22 @@ use tidelog_protocol::wire::{
 use super::object_store::{CLAIM_TRIES, URL};
 use super::{Setup, World};
 use crate::objects::Service;
-use crate::{Checked, broken};
+use crate::{Checked, broken, require};
+
+const LONGEST_REPLAY: Duration = Duration::from_secs(600);
+
+/// One run of `tidelog init --restore`.
+struct Try {
+    share: CutShare,
+    busy: VecDeque<usize>,
+    shares: Vec<ReplayedShare>,
+}
 
 #[derive(Default)]
 pub(super) struct Mishaps {
     lacks_tails: bool,
     abandons_a_try: bool,
+    has_a_rival: bool,
     lost_share: Option<usize>,
     meanwhile: Option<fn(&mut World) -> Checked>,
 }
@@ -37,6 +47,11 @@ impl World {
     /// At the first try of this cluster's restore that goes on to a claim, nothing of one node's share gets to the store.
     pub fn lose_share_of(&mut self, node: usize) {
         self.mishaps.lost_share = Some(node);
+    }
+
+    /// Another operator restores onto the same nodes at the same time, as far as the claim.
+    pub fn restore_twice_at_once(&mut self) {
+        self.mishaps.has_a_rival = true;
     }
 
     /// This happens once, when the first node has chosen a cut and no other has begun.
@@ -92,27 +107,46 @@ impl World {
         nodes: impl IntoIterator<Item = usize>,
         of: usize,
     ) -> Checked<Option<Vec<ReplayedShare>>> {
-        let mut share =
-            CutShare { nonce: Nonce(self.random.random()), index: 0, of: of as u32, catalogue: None };
-        let (mut busy, mut shares) = (VecDeque::from_iter(nodes), Vec::new());
-        while let Some(node) = busy.pop_front() {
-            self.connect_operator(Some(node));
-            let request = Request::ReplayCut(plan.clone(), CutShare { index: node as u32, ..share });
-            let Ok(Response::ReplayCut(progress)) = self.ask(request)? else { return Ok(None) };
-            share.catalogue = share.catalogue.or(progress.catalogue);
-            shares.extend(progress.replayed);
-            if let Some(meanwhile) = self.mishaps.meanwhile.take_if(|_| share.catalogue.is_some()) {
-                meanwhile(self)?;
+        let busy = VecDeque::from_iter(nodes);
+        let begin = |_| {
+            let share =
+                CutShare { nonce: Nonce(self.random.random()), index: 0, of: of as u32, catalogue: None };
+            Try { share, busy: busy.clone(), shares: Vec::new() }
+        };
+        let mut tries = Vec::from_iter((0..=usize::from(self.mishaps.has_a_rival)).map(begin));
+        let deadline = self.now + LONGEST_REPLAY;
+        while tries.iter().any(|it| !it.busy.is_empty()) {
+            require!(Recovery, self.now < deadline, "a replay never ends");
+            for attempt in &mut tries {
+                if !self.ask_about(plan, attempt)? {
+                    return Ok(None);
+                }
             }
-            match (share.catalogue, progress.is_over) {
-                (None, true) => break,
-                (None, false) => busy.push_front(node),
-                (Some(_), false) => busy.push_back(node),
-                (Some(_), true) => continue,
-            }
+        }
+        Ok(tries.pop().map(|it| it.shares))
+    }
+
+    /// Asks the next node that is busy, and says whether the try can go on.
+    fn ask_about(&mut self, plan: &StorePlan, Try { share, busy, shares }: &mut Try) -> Checked<bool> {
+        let Some(node) = busy.pop_front() else { return Ok(true) };
+        self.connect_operator(Some(node));
+        let request = Request::ReplayCut(plan.clone(), CutShare { index: node as u32, ..*share });
+        let Ok(Response::ReplayCut(progress)) = self.ask(request)? else { return Ok(false) };
+        share.catalogue = share.catalogue.or(progress.catalogue);
+        shares.extend(progress.replayed);
+        if let Some(meanwhile) = self.mishaps.meanwhile.take_if(|_| share.catalogue.is_some()) {
+            meanwhile(self)?;
+        }
+        match (share.catalogue, progress.is_over) {
+            (None, true) => busy.clear(),
+            (None, false) => busy.push_front(node),
+            (Some(_), false) => busy.push_back(node),
+            (Some(_), true) => {}
+        }
+        if !progress.is_over {
             self.run_for(Duration::from_millis(10))?;
         }
-        Ok(Some(shares))
+        Ok(true)
     }
 }
 

@@ -430,6 +430,21 @@ fn a_share_is_missed_though_an_abandoned_try_has_listed_its_logs() {
     });
 }
 
+#[test]
+fn two_restores_at_once_take_turns_on_each_node() {
+    shipping(3, 6).losing_records().play(|s| {
+        s.save_everywhere();
+        until_cut(s);
+        lose_the_region(s);
+        s.set_store(Service { delay: ms(70), ..Service::GOOD });
+        s.restore_beside_with(3, World::restore_twice_at_once);
+        let made = s.objects_in("data/").len();
+        s.expect(Promise::Recovery, made <= 2 * 6, format_args!("two tries have made {made} objects"));
+        s.expect(Promise::Saved, s.restored().unwrap().is_whole_cut, "its cut is not whole");
+        s.review_restore(|_| true);
+    });
+}
+
 #[track_caller]
 fn expect_some_of_each_log(s: &mut Stage) {
     let losses = s.restored().unwrap().losses.clone();

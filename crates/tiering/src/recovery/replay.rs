@@ -9,10 +9,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidelog_control::{Attempt, Folder, Map, Salvaged};
+use tidelog_protocol::timing::RECENT;
 use tidelog_protocol::wire::{CutProgress, CutShare, Nonce, ReplayedShare, StorePlan};
-use tidelog_protocol::{Digest, NodeId, PartitionId};
+use tidelog_protocol::{Digest, Instant, NodeId, PartitionId};
 use tidelog_storage::{Entries, Entry, Export, Spools};
 
 use super::cuts;
@@ -30,6 +32,8 @@ const CHUNKS_HELD: u64 = 6;
 const HELD_FOR_EACH_BYTE: u64 = 16;
 /// Each try of a log is under an attempt of its own, since the last one's upload may yet land.
 const TRIES: u64 = 6;
+/// A client asks about its try a hundred times a second, but for a second now and then, while the node asks its seeds.
+const ABANDONED_AFTER: Duration = RECENT;
 
 /// The state that one of a cut's logs builds. Each call blocks.
 pub trait LogReplay: Send {
@@ -63,6 +67,10 @@ pub(crate) struct Replay {
     running: BTreeMap<PartitionId, u64>,
     done: BTreeMap<PartitionId, Made>,
     result: Option<Result<(), Error>>,
+    /// How many of its jobs are under way. None can be called off.
+    jobs: usize,
+    /// Its client may be expected to ask again until then.
+    wanted_until: Instant,
 }
 
 pub(crate) struct Plan {
@@ -98,10 +106,32 @@ impl Replay {
             async move |it: Arc<dyn Bucket>| Step::Planned(plan(&*it, (&wish, share), draw, &options).await);
         jobs.spawn_blocking(work).aim_at(&url);
         let (plan, waiting, running, done, result) = Default::default();
-        Self { nonce: share.nonce, url, means, plan, waiting, running, done, result }
+        Self {
+            nonce: share.nonce,
+            url,
+            means,
+            plan,
+            waiting,
+            running,
+            done,
+            result,
+            jobs: 1,
+            wanted_until: Instant::NEVER,
+        }
     }
 
-    pub fn progress(&self) -> Result<CutProgress, Error> {
+    /// Another try is waiting for the node, whose memory is enough for one. This says whether that may begin.
+    pub fn gives_way(&mut self, now: Instant) -> bool {
+        if now < self.wanted_until {
+            return false;
+        }
+        self.result
+            .get_or_insert_with(|| Err(Error::Failed("another restore has begun on this node".into())));
+        self.jobs == 0
+    }
+
+    pub fn progress(&mut self, now: Instant) -> Result<CutProgress, Error> {
+        self.wanted_until = if self.result.is_some() { now } else { now + ABANDONED_AFTER };
         let catalogue = self.plan.as_ref().map(|plan| plan.number);
         let is_over = self.result.clone().transpose()?.is_some();
         let receipt = |plan: &Arc<Plan>| ReplayedShare { of: plan.share.of, list: plan.attempt.0 };
@@ -109,6 +139,7 @@ impl Replay {
     }
 
     pub fn finish(&mut self, step: Step, jobs: &mut Jobs<Step>) {
+        self.jobs -= 1;
         match step {
             _ if self.result.is_some() => return,
             Step::Planned(Ok(Some(plan))) => {
@@ -140,12 +171,14 @@ impl Replay {
             self.running.is_empty() || self.running.len() < MAX_RUNNING && bytes <= cache_bytes as u64
         }) {
             self.running.insert(id, tries);
+            self.jobs += 1;
             let (plan, means) = (plan.clone(), self.means.clone());
             let work =
                 async move |it: Arc<dyn Bucket>| Step::Made(id, make(&*it, &plan, (id, tries), &means).await);
             jobs.spawn_blocking(work).aim_at(&self.url);
         }
         if self.running.is_empty() {
+            self.jobs += 1;
             let done = std::mem::take(&mut self.done);
             let work = async move |it: Arc<dyn Bucket>| Step::Published(publish(&*it, &plan, done).await);
             jobs.spawn_blocking(work).aim_at(&self.url);
