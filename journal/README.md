@@ -807,6 +807,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A replay published aborted records, markers and placeholders](bugs/a-replay-published-aborted-records.md)
   - [A rescue brought back an aborted transaction's records](bugs/a-rescue-brought-back-an-aborted-transaction.md)
   - [A rescue remembered that it had found nothing](bugs/a-rescue-remembered-that-it-had-found-nothing.md)
+  - [Two restores at once never ended, and a restore waited for each node in turn](bugs/two-restores-took-turns-without-end.md)
   - [A replay delivered readings that had only been kept, and a count missed a commit](bugs/a-replay-delivered-kept-readings.md)
   - [A partition that had to roll rested first](bugs/a-rest-held-up-a-migrations-roll.md)
   - [A restore did not list a damaged object unless it was recent](bugs/a-restore-did-not-list-an-old-damaged-object.md)

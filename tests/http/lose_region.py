@@ -4,6 +4,7 @@ import argparse
 import json
 import os
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -49,6 +50,21 @@ def store_of(kind: str, folder: Path) -> Iterator[Store]:
         yield Store(f"s3://{BUCKET}/fleet", s3.variables if kind == "s3" else proxy.variables, s3)
 
 
+def lines_of(text: str) -> list[str]:
+    """A key may have one of the other characters at which `splitlines` splits."""
+    return text.split("\n")[:-1]
+
+
+@contextmanager
+def step(name: str) -> Iterator[None]:
+    """A run that is ended early has then said where it was."""
+    print(f"{name}...", end=" ", file=sys.stderr, flush=True)
+    began, before = time.time(), sum(os.times()[2:4])
+    yield
+    cpu_s = sum(os.times()[2:4]) - before
+    print(f"{time.time() - began:.1f} s, and {cpu_s:.1f} s of its commands' CPU", file=sys.stderr)
+
+
 class Region:
     """Nine empty nodes in three zones."""
 
@@ -80,7 +96,7 @@ class Region:
         command = [PROGRAM, *map(str, args)]
         ran = subprocess.run(command, env=self.variables, input=lines, text=True, capture_output=True)
         assert ran.returncode == 0, ran.stderr[-1000:]
-        return [json.loads(line) for line in ran.stdout.splitlines()]
+        return [json.loads(line) for line in lines_of(ran.stdout)]
 
     def kill(self) -> None:
         for process in self.processes:
@@ -142,10 +158,14 @@ def lose(folder: Path, store: Store, scale: float) -> Json:
         fleet = next(it["name"] for it in streams if it["name"] != "vans")
         killed_at = time.time()
     with Region(folder / "new", store) as new:
-        said = new.run("init", "--restore", store.url, "--restore-as", "real", "--timeout", 600, "--json")[0]
+        with step("restoring"):
+            said = new.run(
+                "init", "--restore", store.url, "--restore-as", "real", "--timeout", 600, "--json"
+            )[0]
         restored_s = time.time() - killed_at
         everywhere = "".join(json.dumps({"key": f"new-{n}", "value": "v"}) + "\n" for n in range(10_000))
-        assert new.produce(fleet, everywhere) == {"saved": 10_000}
+        with step("writing to every range"):
+            assert new.produce(fleet, everywhere) == {"saved": 10_000}
         kept = set(new.numbers())
         serves_s, memory_mb = time.time() - killed_at, new.most_memory_mb()
         lost_at = [at for number, at in enumerate(saved_at) if number not in kept]
@@ -164,13 +184,16 @@ def lose(folder: Path, store: Store, scale: float) -> Json:
         print(json.dumps(figures), flush=True)
         began = time.time()
         salvage = [PROGRAM, "salvage", *old.dirs, "--after", store.url, "--stream", fleet]
-        lines = subprocess.check_output(salvage, env=new.variables, text=True)
+        with step("reading the old folders"):
+            lines = subprocess.check_output(salvage, env=new.variables, text=True)
         salvage_s = time.time() - began
         for _ in range(2):
-            new.produce(fleet, lines)
+            with step(f"storing {len(lines_of(lines))} readings"):
+                new.produce(fleet, lines)
         since = datetime.fromtimestamp(killed_at, UTC).isoformat(timespec="milliseconds")
-        later = new.run("consume", fleet, "--from", since, "--until-end", "--json")
-        resent = len(lines.splitlines())
+        with step("reading them"):
+            later = new.run("consume", fleet, "--from", since, "--until-end", "--json")
+        resent = len(lines_of(lines))
         assert sum(it.get("key_seq") is not None for it in later) == resent, "a resend is missing or doubled"
     return {"salvage_s": round(salvage_s, 1), "fleets_lost_readings": resent}
 

@@ -5,16 +5,21 @@
 use rand::Rng;
 use tidelog_protocol::ClusterId;
 use tidelog_protocol::wire::{
-    AdminChange, Bootstrap, CutShare, Identity, Nonce, ObjectCheck, Refusal, ReplayedShare, Request,
-    Response, RestoreOptions, Restored, StorePlan,
+    AdminChange, Bootstrap, CutProgress, CutShare, Identity, Nonce, ObjectCheck, Refusal, ReplayedShare,
+    Request, Response, RestoreOptions, Restored, StorePlan,
 };
+use tokio::task::JoinSet;
 
 use crate::client::fresh_random;
 use crate::machine::bootstrap_for;
 use crate::{Admin, Error};
 
 /// The nodes that the client names, each with an administrator of its own.
-struct Nodes(Vec<(Admin, Identity)>);
+///
+/// An empty node keeps a call waiting for about a second while it asks its seeds, and asks them again every few seconds. So whatever
+/// all the nodes must do, they are asked at once.
+struct Nodes(Vec<Node>);
+type Node = (Admin, Identity);
 
 impl Admin {
     /// Makes a cluster of the nodes that the client names, all of which must be running.
@@ -69,8 +74,7 @@ impl Admin {
             let shares = nodes.replay_cut(&plan).await?;
             Some(nodes.claim(StorePlan { shares, ..plan }).await?.ok_or_else(is_empty)?)
         } else if bootstrap.restore_from.as_deref() == Some(url) {
-            let plan = nodes.store_plan(url, &bootstrap, restore);
-            nodes.prepare(&plan, nodes.0.first().map(|node| (node, false))).await?
+            prepare(nodes.first()?, nodes.store_plan(url, &bootstrap, restore)).await?
         } else {
             let cluster = bootstrap.cluster;
             let why =
@@ -149,48 +153,41 @@ impl Nodes {
         self.0.iter().all(|(_, identity)| identity.bootstrap.is_some())
     }
 
+    fn first(&self) -> Result<Node, Error> {
+        self.0.first().cloned().ok_or(Error::Protocol)
+    }
+
     /// Has all the nodes at once make objects of the logs of one cut, which the first of them chooses.
     async fn replay_cut(&self, plan: &StorePlan) -> Result<Vec<ReplayedShare>, Error> {
-        let mut share = CutShare {
-            nonce: Nonce(fresh_random().random()),
-            index: 0,
-            of: self.0.len() as u32,
-            catalogue: None,
-        };
-        let (mut busy, mut shares) = (Vec::from_iter((0..).zip(&self.0)), Vec::new());
-        while !busy.is_empty() {
-            let asked = if share.catalogue.is_some() { busy.len() } else { 1 };
-            for place in (0..asked).rev() {
-                let (index, (node, identity)) = busy[place];
-                let answer = node.call(Request::ReplayCut(plan.clone(), CutShare { index, ..share })).await;
-                let Response::ReplayCut(progress) =
-                    answer.map_err(|it| bad_store(it, identity, &plan.url))?
-                else {
-                    return Err(Error::Protocol);
-                };
-                share.catalogue = share.catalogue.or(progress.catalogue);
-                shares.extend(progress.replayed);
-                match share.catalogue {
-                    None if progress.is_over => return Ok(shares),
-                    _ if progress.is_over => drop(busy.remove(place)),
-                    _ => {}
-                }
-            }
-            tokio::time::sleep(tidelog_protocol::timing::POLL).await;
+        let (nonce, of) = (Nonce(fresh_random().random()), self.0.len() as u32);
+        let first = CutShare { nonce, index: 0, of, catalogue: None };
+        let CutProgress { catalogue, .. } =
+            replay(self.first()?, (plan.clone(), first), |it| it.catalogue.is_some()).await?;
+        let (mut replays, mut shares) = (JoinSet::new(), Vec::new());
+        for (index, node) in (0..).zip(&self.0).filter(|_| catalogue.is_some()) {
+            replays.spawn(replay(
+                node.clone(),
+                (plan.clone(), CutShare { index, catalogue, ..first }),
+                |_| false,
+            ));
+        }
+        while let Some(progress) = replays.join_next().await {
+            shares.extend(progress.expect("no call panics")?.replayed);
         }
         Ok(shares)
     }
 
     /// Has every node try the store, and only then the first claim it. Every other must then see that claim.
     async fn claim(&self, plan: StorePlan) -> Result<Option<Restored>, Error> {
-        let checks = self.0.iter().map(|node| (node, false));
-        let restored = self.prepare(&plan, checks.chain(self.0.first().map(|node| (node, true)))).await?;
+        try_on_all(&self.0, &plan).await.into_iter().try_for_each(|it| it.map(drop))?;
+        let restored = prepare(self.first()?, StorePlan { claim: true, ..plan.clone() }).await?;
         // No other cluster may have the store now, so a node that would let one has not seen the claim.
         let cluster = ClusterId(!plan.bootstrap.cluster.0);
         let stranger =
             StorePlan { bootstrap: Bootstrap { cluster, restore_from: None, ..plan.bootstrap }, ..plan };
-        for node @ (_, identity) in self.0.iter().skip(1) {
-            match self.prepare(&stranger, [(node, false)]).await {
+        let others = &self.0[1..];
+        for ((_, identity), answer) in others.iter().zip(try_on_all(others, &stranger).await) {
+            match answer {
                 Err(Error::BadStore { .. }) => {}
                 Err(error) => return Err(error),
                 Ok(_) => {
@@ -204,23 +201,6 @@ impl Nodes {
         Ok(restored)
     }
 
-    /// Asks each of these nodes in turn, to claim the store or only to try it, and gives the last answer.
-    async fn prepare(
-        &self,
-        plan: &StorePlan,
-        nodes: impl IntoIterator<Item = (&(Admin, Identity), bool)>,
-    ) -> Result<Option<Restored>, Error> {
-        let mut restored = None;
-        for ((node, identity), claim) in nodes.into_iter().collect::<Vec<_>>() {
-            restored = match node.call(Request::PrepareStore(StorePlan { claim, ..plan.clone() })).await {
-                Ok(Response::PrepareStore(restored)) => restored,
-                Ok(_) => return Err(Error::Protocol),
-                Err(error) => return Err(bad_store(error, identity, &plan.url)),
-            };
-        }
-        Ok(restored)
-    }
-
     async fn bootstrap(&self, bootstrap: Bootstrap) -> Result<Bootstrap, Error> {
         // A node that is not among the voters, such as a wiped bootstrap node, takes this as a call to join.
         for (node, _) in self.0.iter().filter(|(_, identity)| identity.bootstrap.is_none()) {
@@ -228,6 +208,44 @@ impl Nodes {
         }
         Ok(bootstrap)
     }
+}
+
+/// Asks about a node's share until that is over, or `is_far_enough`.
+async fn replay(
+    (node, identity): Node,
+    (plan, share): (StorePlan, CutShare),
+    is_far_enough: fn(&CutProgress) -> bool,
+) -> Result<CutProgress, Error> {
+    loop {
+        match node.call(Request::ReplayCut(plan.clone(), share)).await {
+            Ok(Response::ReplayCut(it)) if it.is_over || is_far_enough(&it) => return Ok(it),
+            Ok(Response::ReplayCut(_)) => tokio::time::sleep(tidelog_protocol::timing::POLL).await,
+            Ok(_) => return Err(Error::Protocol),
+            Err(error) => return Err(bad_store(error, &identity, &plan.url)),
+        }
+    }
+}
+
+/// Asks a node to claim the store, or only to try it.
+async fn prepare((node, identity): Node, plan: StorePlan) -> Result<Option<Restored>, Error> {
+    let url = plan.url.clone();
+    match node.call(Request::PrepareStore(plan)).await {
+        Ok(Response::PrepareStore(restored)) => Ok(restored),
+        Ok(_) => Err(Error::Protocol),
+        Err(error) => Err(bad_store(error, &identity, &url)),
+    }
+}
+
+/// The answers are in the nodes' order.
+async fn try_on_all(nodes: &[Node], plan: &StorePlan) -> Vec<Result<Option<Restored>, Error>> {
+    let mut tries = JoinSet::new();
+    for (place, node) in nodes.iter().enumerate() {
+        let answer = prepare(node.clone(), plan.clone());
+        tries.spawn(async move { (place, answer.await) });
+    }
+    let mut answers = tries.join_all().await;
+    answers.sort_by_key(|(place, _)| *place);
+    answers.into_iter().map(|(_, answer)| answer).collect()
 }
 
 /// A node that is named twice, or by two names, counts once. It would take only one of two shares of a cut.
