@@ -1051,3 +1051,15 @@ Three tests of restores had been loosened, since a cut may or may not have their
 `a_partition_has_a_record_at_every_offset` failed in every scenario since resends are kept, because those take offsets and no reader gets them. The whole audit had not been run since.
 The harness now lists them with `stream strays --all`, which is new. The delivered and the kept must fill each partition exactly, and each kept one must repeat an earlier delivered record of its key. So a hidden record still shows.
 A bound on the holes by the count of resends was the other option, and would have let one pass. No second reader has checked the change.
+
+## Restores' receipts
+
+| test | change |
+|---|---|
+| The simulator's restores "without tails" | As strict. They skipped the replay, which the claim now refuses. They replay from a store whose tails all read as damaged |
+| Raw claims in `restores.rs` and `closing.rs` | As strict. A spare machine replays the cut first |
+| The mutant "a restore does not go back to an abandoned try's cut" | Deleted with its rule. Its test stays |
+| `comes_clean` | As strict. It leaves out changes whose batch has failed, as a producer's first may after a restore, and so also demands that those are not stored. No earlier caller has any |
+| `compacted_disasters/backups.rs`, as a second reader found it | Its rework was as strict but for one case. The first rescue of a lost commit had run whether or not the child was absorbed, and had come to skip the seeds in which it was. It now plays both. The former known issue demanded a whole rescue with no table left. It demands that still if the child was not absorbed, and otherwise a refusal that keeps the file, which is the fix |
+
+A draft of a compacted topic's restore from a cut had failed at the jump of offsets. That was the model: it numbered changes by their slot offsets. With the model that outlasts losses it passes.

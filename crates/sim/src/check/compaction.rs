@@ -157,6 +157,15 @@ impl Changelog {
         values
     }
 
+    /// How many of them there are, if no batch that has failed is stored.
+    pub fn count_live(&self) -> usize {
+        let count = |slot: &Slot| {
+            let stored = slot.changes.iter().filter(|it| !it.has_failed).map(|it| (it.key, it.is_tombstone));
+            BTreeMap::from_iter(stored).into_values().filter(|is_tombstone| !is_tombstone).count()
+        };
+        self.0.borrow().slots.iter().map(count).sum()
+    }
+
     /// How many records the last finished scan met, if it began `since` then.
     pub fn scanned_since(&self, since: Instant) -> Option<usize> {
         self.0.borrow().last_scan.filter(|(began_at, _)| *began_at >= since).map(|(_, records)| records)

@@ -143,7 +143,7 @@ impl Topic {
     fn comes_clean(&self, s: &mut Stage) {
         self.log.set_paused(true);
         s.until("the last changes are saved", |_| self.log.is_saved());
-        let (since, live) = (s.now(), self.log.live_values().len());
+        let (since, live) = (s.now(), self.log.count_live());
         s.expect(Promise::Scenario, 2 * live < self.log.sent(), "too few records were superseded");
         let wanted = if s.map().store_url().is_some() { (0, live as u64) } else { (3 * live as u64, 0) };
         loop {
@@ -472,6 +472,35 @@ fn a_restore_has_every_latest_record_whenever_its_catalogue_was_written() {
             },
         );
     }
+}
+
+/// Slot offsets jump at a restore, so the changes cannot be numbered by those.
+#[test]
+fn a_restore_from_a_cut_has_the_latest_records_of_open_partitions_and_compaction_goes_on() {
+    let scenario = cluster(3).with_store().with_nodes(|it| it.control.ship_every = ms(100));
+    scenario.losing_records().reaches(COMMITTED).play(|s| {
+        let topic = Topic::start_with(s, (EAGER, Retention::default()), Changelog::outlasting_losses);
+        topic.run(s, secs(4));
+        topic.configure(s, |it| it.added.compaction.segment_age = secs(600));
+        topic.run(s, secs(3));
+        topic.log.set_paused(true);
+        s.until("the last changes are saved", |_| topic.log.is_saved());
+        crate::shipping::until_cut(s);
+        let manifest = s.newest_catalogue().unwrap().manifest;
+        let are_shipped = topic.open(s).into_iter().all(|id| manifest.end(id).is_some());
+        s.expect(Promise::Scenario, are_shipped, "an open partition has no log in the cut");
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.restore_beside(3);
+        s.expect(Promise::Saved, s.restored().unwrap().is_whole_cut, "its cut is not whole");
+
+        let topic = Topic::go_on(s, topic.log.fork());
+        topic.configure(s, |it| it.added.compaction = EAGER);
+        topic.comes_clean(s);
+        topic.log.set_paused(false);
+        topic.is_compacted_on(s);
+        topic.run(s, secs(3));
+        topic.comes_clean(s);
+    });
 }
 
 #[test]

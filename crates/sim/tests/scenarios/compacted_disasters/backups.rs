@@ -306,10 +306,13 @@ const GIVEN_BACK: &str = "a rescued record got its transaction back";
 
 #[test]
 fn a_rescue_gives_readers_no_transaction_that_committed_only_in_the_lost_history() {
-    cluster(3).losing_records().reaches(GIVEN_BACK).play(|s| {
-        let lost = LostCommit::stage(s, false);
-        lost.rescue_and_read(s, lost.whole);
-    });
+    for is_absorbed in [false, true] {
+        let scenario = cluster(3).variant(format!("its child was absorbed: {is_absorbed}"));
+        scenario.losing_records().reaches(GIVEN_BACK).play(|s| {
+            let lost = LostCommit::stage(s, is_absorbed);
+            lost.rescue_and_read(s, lost.whole);
+        });
+    }
 }
 
 #[test]
