@@ -12,6 +12,7 @@ from by_hand import Connection, pack, text
 from nodes import Nodes
 from programs import read, wait_for
 from test_after_an_abort import Job, values
+from test_failover import paused
 from test_restored_offsets import has_offset, stage_offset
 from test_restores import archive, cluster, spoil_tails
 from test_transactions import begin
@@ -118,6 +119,35 @@ def test_a_salvage_of_copies_keeps_the_last_commits_and_their_offsets(tmp_path: 
 def test_a_salvage_of_one_intact_folder_keeps_the_last_commit(tmp_path: Path) -> None:
     """The two backups have had it in its own term, so no later leader can have aborted it."""
     assert not salvage_untold_commits(tmp_path, with_offsets=False, has_backups=True)
+
+
+def test_the_old_folders_give_back_a_commit_that_its_slot_had_not_heard_of(tmp_path: Path) -> None:
+    store = f"file://{tmp_path}/copy"
+    with cluster(tmp_path / "old", "--object-store", f"file://{tmp_path}/store") as site:
+        nodes, topic = site.nodes, site.create("pay", 1, "--replicas", 1)
+        archive(site, topic)
+        with paused(*nodes.nodes):
+            shutil.copytree(tmp_path / "store", tmp_path / "copy")
+        holder = nodes.leader_of(topic)
+        settings = {"client.id": client_id_that_avoids(nodes, holder)}
+        jobs = {it: begin(site, topic, it, **settings, **{"transactional.id": it}) for it in "abcd"}
+        freeze(nodes.nodes[holder]["pid"])
+        for name in "abc":
+            jobs[name].commit_transaction(60)
+        for node in range(3):
+            nodes.kill(node)
+        del jobs
+        for dying in nodes.dying:
+            select.select([dying], [], [], 60)
+        folders = [shutil.copytree(it["dir"], tmp_path / str(n)) for n, it in enumerate(nodes.nodes)]
+    with cluster(tmp_path / "new", "--restore", store) as site:
+        salvage = ["salvage", *folders, "--after", store]
+        assert [it["commits"] for it in site.nodes.json(*salvage) if it["stream"] == topic] == [3]
+        lines = site.nodes.tidelog(*salvage, "--stream", topic, "--transactions", "print")
+        # The last was still open.
+        with pytest.raises(subprocess.CalledProcessError):
+            site.nodes.tidelog("produce", topic, input=lines)
+        assert values(site, topic) == ["a", "b", "c"]
 
 
 def test_after_a_salvage_of_one_folder_a_jobs_group_waits_until_it_is_reset(tmp_path: Path) -> None:

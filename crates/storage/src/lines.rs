@@ -1,11 +1,15 @@
 //! Records as the lines of JSON that `tidelog produce` reads.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use tidelog_block::Block;
-use tidelog_protocol::{Header, Offset, Outcome, PartitionId, SavedRecord, TransactionPart};
+use tidelog_protocol::{
+    Header, KeyHash, Offset, Outcome, PartitionId, Record, SavedRecord, Timestamp, TransactionId,
+    TransactionPart,
+};
 
 /// Adds a line for each of the block's records, and says how many.
 pub fn append_lines(partition: PartitionId, block: &[u8], out: &mut Vec<u8>) -> u64 {
@@ -47,16 +51,22 @@ impl LostLines {
 }
 
 /// Adds a line to replay for each of the block's records at these offsets. Transactions' records and markers get one only if asked.
+/// It keeps `unmarked` as the transactions that have a record and no marker in the log so far, at any offset.
 pub fn append_lost_lines(
     partition: PartitionId,
     block: &[u8],
     (offsets, with_transactions): (&Range<Offset>, bool),
+    unmarked: &mut BTreeSet<TransactionId>,
     out: &mut Vec<u8>,
 ) -> LostLines {
     let mut found = LostLines::default();
     let Ok(block) = Block::parse(block) else { return found };
     for saved in block.records().unwrap_or_default().iter() {
         found.end = saved.offset + 1;
+        match saved.record.transaction.filter(|_| saved.offset < offsets.end) {
+            Some(marker) if marker.outcome().is_some() => _ = unmarked.remove(&marker.id()),
+            part => unmarked.extend(part.map(|it| it.id())),
+        }
         if offsets.contains(&saved.offset) {
             found.count(saved.record.transaction);
             if with_transactions || saved.record.transaction.is_none() {
@@ -65,6 +75,13 @@ pub fn append_lost_lines(
         }
     }
     found
+}
+
+/// The line of a commit's marker that a log lacks, as if it had that at `offset`.
+pub fn line_of_a_commit(partition: PartitionId, offset: Offset, id: TransactionId) -> String {
+    let transaction = Some(TransactionPart::new(id, Some(Outcome::Committed)));
+    let record = Record { transaction, ..Record::new(KeyHash(0), &[], &[]) };
+    line_to_replay(partition, &SavedRecord { offset, saved_at: Timestamp(0), record })
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

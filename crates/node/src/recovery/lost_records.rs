@@ -2,14 +2,14 @@
 //!
 //! A restore keeps a committed start of each partition, and its map says how much. So the rest is known by offset alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use tidelog_control::{JUMP, Map, Standing};
-use tidelog_protocol::{LogId, LogPosition, Offset, PartitionId, Random};
-use tidelog_storage::{Disk, Store, append_lost_lines};
-use tidelog_tiering::{Bucket, Catalogue, read_page};
+use tidelog_protocol::{LogId, LogPosition, Offset, PartitionId, Random, TransactionRun};
+use tidelog_storage::{Disk, Store, append_lost_lines, line_of_a_commit};
+use tidelog_tiering::{Bucket, Catalogue, read_page, salvage};
 
 use super::remains::outline;
 use super::salvage::{Salvage, SalvageError};
@@ -20,6 +20,8 @@ pub struct LostRecords {
     stores: Vec<Store>,
     /// For each stream by its name, in id order, so that each key's records are in theirs.
     streams: BTreeMap<String, Vec<Rest>>,
+    /// A commit is confirmed before its markers are written, so the logs of partitions may not show all of these.
+    committed: Vec<TransactionRun>,
 }
 
 /// What the restore has left out of one partition.
@@ -55,20 +57,22 @@ impl LostRecords {
         let Some((_, newest)) = Catalogue::newest(bucket).await? else {
             return Err(SalvageError::Unfit("the store has no catalogue: name the restored cluster's"));
         };
-        let (restored, mut stores, mut maps) = (newest.map()?, Vec::new(), Vec::new());
+        let (restored, mut stores, mut lists) = (newest.map()?, Vec::new(), Vec::new());
         for disk in disks {
-            let (store, map) = Salvage::open(disk, config, random)?.into_parts();
-            let cluster = map.bootstrap().map(|it| it.cluster);
+            let (store, list) = Salvage::open(disk, config, random)?.into_parts();
+            let cluster = list.map.bootstrap().map(|it| it.cluster);
             if !restored.forebears().iter().any(|it| Some(it.cluster) == cluster) {
                 return Err(SalvageError::Unfit(
                     "the store's cluster was not restored from this folder's: before a restore, leave --after out",
                 ));
             }
             stores.push(store);
-            maps.push(map);
+            lists.push(list);
         }
         let mut streams = BTreeMap::<_, Vec<_>>::new();
-        let Some(old) = maps.iter().max_by_key(|it| it.index()) else { return Ok(Self { stores, streams }) };
+        let Some(old) = lists.iter().map(|it| &it.map).max_by_key(|it| it.index()) else {
+            return Ok(Self { stores, streams, committed: Vec::new() });
+        };
         for id in unpaged(old) {
             let (Some((partition, _)), Some(from)) =
                 (outline(id, old), kept_end(bucket, &restored, id).await?)
@@ -86,7 +90,7 @@ impl LostRecords {
                 streams.entry(stream.name.clone()).or_default().push(Rest { id, from, end, holder });
             }
         }
-        Ok(Self { stores, streams })
+        Ok(Self { stores, streams, committed: salvage::committed_in(old, &lists) })
     }
 
     /// Those that may have lost any.
@@ -105,7 +109,7 @@ impl LostRecords {
             let log =
                 holder.map(|(it, last)| self.stores[it].entries_between(id, LogPosition::default(), last));
             let log = log.and_then(Result::ok);
-            let (mut is_complete, mut reached) = (log.is_some(), 0);
+            let (mut is_complete, mut reached, mut unmarked) = (log.is_some(), 0, BTreeSet::new());
             for entries in log.into_iter().flatten() {
                 let Ok(entries) = entries else {
                     is_complete = false;
@@ -113,13 +117,27 @@ impl LostRecords {
                 };
                 let offsets: Range<Offset> = from..end.unwrap_or(Offset::MAX);
                 for entry in entries {
-                    let lost = append_lost_lines(id, &entry.block, (&offsets, with_transactions), &mut lines);
+                    let lost = append_lost_lines(
+                        id,
+                        &entry.block,
+                        (&offsets, with_transactions),
+                        &mut unmarked,
+                        &mut lines,
+                    );
                     counts.records += lost.lines;
                     counts.in_transactions += lost.in_transactions;
                     counts.commits += lost.commits;
                     reached = lost.end.max(reached);
                 }
                 write(&std::mem::take(&mut lines))?;
+            }
+            for transaction in
+                unmarked.into_iter().filter(|it| self.committed.iter().any(|run| run.contains(*it)))
+            {
+                counts.commits += 1;
+                if with_transactions {
+                    write(line_of_a_commit(id, reached, transaction).as_bytes())?;
+                }
             }
             let is_sealed = holder.is_some_and(|(it, _)| self.stores[it].has_sealed(id));
             if !is_complete || !is_sealed && Some(reached) < end {

@@ -109,8 +109,13 @@ impl Salvage {
         })
     }
 
-    pub(super) fn into_parts(self) -> (Store, Map) {
-        (self.store, self.map)
+    /// The list has none of its partitions.
+    pub(super) fn into_parts(self) -> (Store, salvage::List) {
+        let folder = self.first_folder();
+        (
+            self.store,
+            salvage::List { map: self.map, folder, proposed: self.proposed, untold: self.untold, cut: None },
+        )
     }
 
     /// Settles which store it is for. Only a store that the operator has `named` may be an empty one.
@@ -145,8 +150,7 @@ impl Salvage {
     /// Uploads whatever the store lacks, and then the list of it. This blocks between its requests.
     pub async fn upload(mut self, bucket: &dyn Bucket) -> Result<SalvageReport, SalvageError> {
         self.check_store(bucket).await?;
-        let is_intact = !self.is_old && !self.store.was_damaged() && !suspicion::is_suspect(&self.store);
-        let mut folder = Folder { is_intact, ..self.empty_folder() };
+        let mut folder = self.first_folder();
         // Without a majority, a restore keeps only what is known to be committed. That is listed as a second, older folder.
         let (mut without_tails, second_attempt) = (self.empty_folder(), Attempt(self.attempt.0 + 1));
         // A third has the logs as they were before an election, which is all that the other folders may have had.
@@ -291,6 +295,12 @@ impl Salvage {
             }
             Some(_) => return Ok(()),
         }))
+    }
+
+    /// The one of its lists that can count towards a majority.
+    fn first_folder(&self) -> Folder {
+        let is_intact = !self.is_old && !self.store.was_damaged() && !suspicion::is_suspect(&self.store);
+        Folder { is_intact, ..self.empty_folder() }
     }
 
     fn empty_folder(&self) -> Folder {

@@ -60,7 +60,7 @@ fn print_lost(lost: &LostRecords, stream: &str, transactions: Option<Transaction
     let names = output::list(lost.streams());
     ensure!(
         lost.streams().any(|it| it == stream),
-        "the folders know no stream `{stream}`: they have {names}"
+        "the folders have no stream `{stream}` that the restored cluster has not deleted: they have {names}"
     );
     let mut out = std::io::stdout().lock();
     if transactions.is_none() {
@@ -78,7 +78,8 @@ fn print_lost(lost: &LostRecords, stream: &str, transactions: Option<Transaction
     out.flush()?;
     ensure!(
         incomplete.is_empty(),
-        "all that these folders have is printed, but they lack some records of these partitions, so add other folders: {}",
+        "all that these folders have is printed, but they lack some records of these partitions, so add other folders, or \
+         `tidelog dump` their objects if the old store has any: {}",
         output::list(incomplete)
     );
     Ok(())

@@ -55,6 +55,15 @@ pub(crate) fn inherited_commits(catalogue: &Catalogue, map: &mut Map, lists: &[L
     commits
 }
 
+/// The transactions that some folders' logs of the coordinators show to have committed.
+pub fn committed_in(map: &Map, lists: &[List]) -> Vec<TransactionRun> {
+    let copies = copies(map, lists);
+    (0..)
+        .zip(map.coordinator_shards())
+        .flat_map(|(shard, voters)| Logs::of(shard, voters, &copies).committed())
+        .collect()
+}
+
 /// One salvage of a member's folder, in the history that is restored.
 struct Salvaged<'a> {
     list: &'a List,

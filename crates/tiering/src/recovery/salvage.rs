@@ -14,6 +14,7 @@ use tidelog_protocol::{
 };
 use tidelog_storage::{Accepted, Export};
 
+pub use super::outcomes::committed_in;
 use crate::bucket::retried;
 pub use crate::catalogue::progress_of_a_log;
 use crate::catalogue::{self, Shards};
