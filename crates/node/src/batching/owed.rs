@@ -13,7 +13,7 @@ use std::time::Duration;
 use indexmap::IndexMap;
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::timing::{DOWN_AFTER, POLL, RECENT, REQUEST_TIMEOUT, SUSPECT_AFTER};
-use tidelog_protocol::wire::{AckStatus, Tag, WriteAcks, Writes};
+use tidelog_protocol::wire::{AckStatus, Credit, Tag, WriteAcks, Writes};
 use tidelog_protocol::{FastMap, Instant, KeyedHasher, PartitionId, marks};
 
 use crate::message::LostWrites;
@@ -27,7 +27,7 @@ pub(super) struct Owed {
     count: usize,
     round_trip: Duration,
     acked_at: Instant,
-    /// Acks have lately told of long queues.
+    /// Acks have lately told of long queues, or of a node that is short of time. Probes would only add to its work.
     queues_until: Instant,
     /// When each partition's last did.
     queued: FastMap<PartitionId, Instant>,
@@ -80,7 +80,7 @@ impl Owed {
 
     /// These are on their way to the clients.
     pub fn on_acks(&mut self, now: Instant, acks: &WriteAcks) {
-        if acks.credit.is_cut() {
+        if acks.credit.is_cut() || acks.credit == Credit::UNTIMED {
             self.queues_until = now + REQUEST_TIMEOUT;
             self.queued.insert(acks.partition, now);
         }
@@ -234,7 +234,7 @@ impl Account {
 
 #[cfg(test)]
 mod tests {
-    use tidelog_protocol::wire::{Batch, Credit};
+    use tidelog_protocol::wire::Batch;
 
     use super::*;
     use crate::testing::{at, batch};
@@ -318,6 +318,14 @@ mod tests {
         (cut.partition, cut.credit) = (flooded.partition, Credit::after(RECENT, POLL));
         owed.on_acks(at(5), &cut);
         assert_eq!([250, 1000].map(|ms| told_at(&mut owed, ms)), [vec![1], vec![]]);
+    }
+
+    #[test]
+    fn a_leader_that_is_short_of_time_is_waited_for() {
+        let (mut owed, mut first) = (owing(&[(1, 0), (1, 1)]), saved(1, 1));
+        first.credit = Credit::UNTIMED;
+        owed.on_acks(at(5), &first);
+        assert_eq!([900, 1700].map(|ms| told_at(&mut owed, ms)), [vec![], vec![1]]);
     }
 
     #[test]

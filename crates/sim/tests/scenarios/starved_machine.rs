@@ -112,3 +112,21 @@ fn expect_no_long_wait_after(starve: impl Fn(&mut Stage, usize)) {
 fn known_issue_one_machine_of_twelve_is_withheld_for_half_of_the_time() {
     expect_no_long_wait_after(|s, node| s.withhold_processor(node, ms(37), ms(36)));
 }
+
+/// Until its leads move, only the records that pass through it may wait. Probes would only add to its work.
+#[test]
+fn a_leader_that_is_far_too_slow_is_not_probed_and_holds_up_no_other() {
+    let cluster = at_full_size(NODES, 24).in_zones(ZONES).with_batch_interval(ms(20)).with_padding();
+    let cluster = cluster.with_nodes(|config| config.control.slow_after = secs(3600));
+    cluster.reaches("a pool kept a slow partition apart").play(|s| {
+        let mut day = Day::begin(s);
+        let starved = (s.leader(METADATA) + 1) % NODES;
+        set_costs(s, starved, 280);
+        day.go_on(s, secs(4));
+        let probes: u64 = s.pool_stats().map(|it| it.timeouts).sum();
+        let quick = day.writes.iter().filter(|it| s.wait_of(it.1).is_some_and(|wait| wait < ms(200))).count();
+        let percent = 100 * quick / day.offered;
+        let complaint = format_args!("there are {probes} probes, and {percent}% of the writes are quick");
+        s.expect(Promise::Overload, probes < 600 && percent >= 85, complaint);
+    });
+}
