@@ -191,11 +191,7 @@ impl Held {
     #[inline(always)]
     fn add_ack(&mut self, ack: &Ack, credit: Credit) {
         self.ack_count += 1;
-        // A frame has one grant, and a slow leader's must not pass for the others'.
-        let may_join = |acks: &Acks| {
-            acks.encoded.len() < FULL_FRAME_BYTES.get() && acks.credit.is_ample() == credit.is_ample()
-        };
-        if !self.acks.last().is_some_and(may_join) {
+        if self.acks.last().is_none_or(|acks| acks.encoded.len() >= FULL_FRAME_BYTES.get()) {
             self.acks.push(Acks { encoded: Vec::with_capacity(USUAL_FRAME_BYTES), credit });
         }
         let acks = self.acks.last_mut().expect("it has one with room");

@@ -118,7 +118,7 @@ fn known_issue_one_machine_of_twelve_is_withheld_for_half_of_the_time() {
 fn a_leader_that_is_far_too_slow_is_not_probed_and_holds_up_no_other() {
     let cluster = at_full_size(NODES, 24).in_zones(ZONES).with_batch_interval(ms(20)).with_padding();
     let cluster = cluster.with_nodes(|config| config.control.slow_after = secs(3600));
-    cluster.reaches("a pool kept a slow partition apart").play(|s| {
+    cluster.play(|s| {
         let mut day = Day::begin(s);
         let starved = (s.leader(METADATA) + 1) % NODES;
         set_costs(s, starved, 280);

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{Ack, AckStatus, Acks, Credit, Refusal, Routes};
-use tidelog_protocol::{Instant, PartitionId, marks, prefetch};
+use tidelog_protocol::{Instant, marks, prefetch};
 
 use super::breakers::Circuit;
 use super::producer::StreamLookup;
@@ -15,9 +15,6 @@ impl<T> Pool<T> {
     pub(super) fn on_acks(&mut self, now: Instant, conn: ConnId, acks: Acks, net: &mut dyn Network) {
         let credit = acks.credit;
         self.leases.on_acks(now);
-        if self.queues.review_lanes(now) {
-            self.flow.on_slow_lane_left();
-        }
         self.buffer.unsaved.set_time(now);
         self.timetable.on_acks(acks.iter().nth(1).is_some(), self.queues.flowing_bytes());
         if acks.iter().any(|ack| matches!(ack.status, AckStatus::Committed { .. })) {
@@ -79,8 +76,7 @@ impl<T> Pool<T> {
             }
             self.endpoints.on_leader_answered(now, conn);
         }
-        let lane = self.queues.lane(slot);
-        let in_flight = self.queues.flowing_bytes_in(lane);
+        let in_flight = self.queues.flowing_bytes();
         let queue = &mut self.queues[slot];
         if matches!(status, AckStatus::Committed { .. }) {
             self.leases.on_committed(now, partition);
@@ -111,12 +107,11 @@ impl<T> Pool<T> {
                 let (waited, bytes) = (queue.waited(now), queue.flowing_bytes());
                 let placement = Placement { first_seq, first_offset, skipped: &skipped };
                 queue.decide(now, next_seq, &placement, &mut self.buffer);
-                let (acked, is_empty) = (bytes.saturating_sub(queue.flowing_bytes()), queue.is_empty());
-                self.queues.slow.on_grant(now, partition, credit.is_ample());
-                if waited.is_some_and(|it| self.flow.on_ack(lane, (now, it), credit, (acked, in_flight))) {
-                    self.keep_apart(now, partition);
+                if let Some(waited) = waited {
+                    let acked = bytes.saturating_sub(queue.flowing_bytes());
+                    self.flow.on_ack(now, waited, credit, acked, in_flight);
                 }
-                if is_empty {
+                if queue.is_empty() {
                     self.producers[owner].rest(slot, &mut self.queues);
                 }
                 if superseded {
@@ -167,7 +162,7 @@ impl<T> Pool<T> {
                 self.stats.busy += 1;
                 // A partition that refuses for ever must not keep the window shut for the others.
                 if queue.flowing_bytes() > 0 && !queue.has_failed_often() {
-                    self.flow.on_refused(lane, queue.flowing_bytes(), in_flight);
+                    self.flow.on_refused(queue.flowing_bytes(), in_flight);
                 }
                 queue.on_refused(now, true, self.endpoints.random());
                 self.queues.open_breaker(slot);
@@ -223,14 +218,6 @@ impl<T> Pool<T> {
         }
         self.queues.schedule(slot);
         self.producers.remove_if_finished(owner);
-    }
-
-    /// The partition has cut the pool's credit.
-    fn keep_apart(&mut self, now: Instant, partition: PartitionId) {
-        if self.queues.slow.is_empty() {
-            self.flow.open_slow_lane();
-        }
-        self.queues.slow.on_cut(now, partition);
     }
 
     /// The queue's partition will never store what is left in the queue.

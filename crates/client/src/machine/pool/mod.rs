@@ -11,7 +11,6 @@ mod acks;
 mod breakers;
 mod flow;
 mod incoming;
-mod lanes;
 mod lateness;
 mod leases;
 mod line;
@@ -28,7 +27,6 @@ mod routes;
 mod sending;
 mod sessions;
 mod timetable;
-mod window;
 mod withdrawn;
 
 use std::time::Duration;
@@ -43,7 +41,6 @@ use super::timing::OWED_TIMEOUT;
 use super::{Answer, Endpoints};
 use crate::{Outcome, Reason, Write};
 use flow::Flow;
-use lanes::Lane;
 use leases::Leases;
 use pending::{Buffer, Pending};
 use producer::StreamLookup;
@@ -404,15 +401,13 @@ impl<T> Endpoint for Pool<T> {
         // While records only linger, the entry node owes nothing, and pinging it would cost more than lingering saves.
         let only_lingers = now < self.send_at && !self.queues.any_waiting();
         let is_waiting = !self.queues.is_empty() && !only_lingers;
-        let [usual, slow] = Lane::BOTH.map(|lane| self.flow.ack_timeout(lane, now));
-        let drain_time = usual.max(slow).min(REQUEST_TIMEOUT);
+        let drain_time = self.flow.ack_timeout(now).min(REQUEST_TIMEOUT);
         self.endpoints.set_drain_time(if self.queues.flowing_bytes() > 0 {
             drain_time
         } else {
             Duration::ZERO
         });
-        let oldest = Lane::BOTH.into_iter().filter_map(|lane| self.queues.oldest_waiting(lane)).min();
-        self.flow.lateness.observe(now, oldest, self.buffer.last_serial());
+        self.flow.lateness.observe(now, self.queues.oldest_waiting(), self.buffer.last_serial());
         let mut wake = self.endpoints.tend(now, is_waiting, net).min(self.flow.end_pause(now));
         if let Some(conn) = self.endpoints.entry_conn() {
             if self.entry.replace(conn).is_some_and(|last| last != conn) && is_waiting {

@@ -11,7 +11,6 @@ use tidelog_protocol::{Instant, PartitionId, prefetch};
 use super::ProducerHandle;
 use super::breakers::{Breakers, Circuit};
 use super::flow::Flow;
-use super::lanes::{ByLane, Lane, SlowPartitions};
 use super::pending::Pending;
 use super::queue::{Queue, Slot};
 
@@ -26,20 +25,6 @@ const MOST_PASSES: u8 = 3;
 pub(super) struct Queues<T> {
     entries: Vec<Entry<T>>,
     free: Vec<Slot>,
-    lines: ByLane<Line>,
-    pub slow: SlowPartitions,
-    /// Those that owe a probe, which does not wait for the window.
-    probing: BTreeSet<Slot>,
-    breakers: Breakers,
-    /// None is due before this. Most live for one round trip, so a sweep now and then costs less than a heap.
-    first_due: Instant,
-    /// How many wait for an answer, or for the end of a pause. Those that are in trouble or ask have no bytes that count.
-    waiting: usize,
-}
-
-/// The queues that wait for one lane's window. Some may have gone since, or changed their lane.
-#[derive(Debug, Default)]
-struct Line {
     ready: VecDeque<Slot>,
     /// Those whose records are older than their place in that line, by the serial of the oldest: they have been rerouted, stopped by a
     /// breaker, asked for again or cut short. Each of those would otherwise cost them another whole round of a backlog.
@@ -50,8 +35,15 @@ struct Line {
     passes: u8,
     /// So many at the front of the line have been found too large to pass a backlog. They only grow while they wait.
     large_in_front: usize,
+    /// Those that owe a probe, which does not wait for the window.
+    probing: BTreeSet<Slot>,
+    breakers: Breakers,
+    /// None is due before this. Most live for one round trip, so a sweep now and then costs less than a heap.
+    first_due: Instant,
     /// What counts against the window.
     flowing_bytes: usize,
+    /// How many wait for an answer, or for the end of a pause. Those that are in trouble or ask have no bytes that count.
+    waiting: usize,
 }
 
 #[derive(Debug)]
@@ -59,9 +51,7 @@ struct Entry<T> {
     queue: Option<Queue<T>>,
     /// How many queues have had this slot, so that an ack for one is never taken for the next.
     generation: u32,
-    /// Its partition's, when it was last scheduled.
-    lane: Lane,
-    is_ready: ByLane<bool>,
+    is_ready: bool,
     /// The latest serial in the line when it joined that.
     place: u64,
     /// Its serial among the overdue.
@@ -75,8 +65,22 @@ struct Entry<T> {
 
 impl<T> Queues<T> {
     pub fn new() -> Self {
-        let (entries, free, lines, slow, probing, breakers) = Default::default();
-        Self { entries, free, lines, slow, probing, breakers, first_due: Instant::NEVER, waiting: 0 }
+        let (entries, free, ready, overdue, probing, breakers, flowing_bytes) = Default::default();
+        let first_due = Instant::NEVER;
+        Self {
+            entries,
+            free,
+            ready,
+            overdue,
+            latest_serial: 0,
+            passes: 0,
+            large_in_front: 0,
+            probing,
+            breakers,
+            first_due,
+            flowing_bytes,
+            waiting: 0,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -93,8 +97,7 @@ impl<T> Queues<T> {
             self.entries.push(Entry {
                 queue: None,
                 generation: 0,
-                lane: Lane::Usual,
-                is_ready: ByLane::default(),
+                is_ready: false,
                 place: 0,
                 overdue_as: None,
                 is_stopped: false,
@@ -124,7 +127,7 @@ impl<T> Queues<T> {
         self.free.push(slot);
         self.end_overdue(slot);
         let entry = &mut self.entries[slot as usize];
-        self.lines[entry.lane].flowing_bytes -= std::mem::take(&mut entry.flowing_bytes);
+        self.flowing_bytes -= std::mem::take(&mut entry.flowing_bytes);
         self.waiting -= usize::from(std::mem::take(&mut entry.is_waiting));
         (entry.generation, entry.is_stopped) = (entry.generation.wrapping_add(1), false);
         for is_for_newcomers in [false, true] {
@@ -200,24 +203,18 @@ impl<T> Queues<T> {
     pub fn schedule(&mut self, slot: Slot) {
         let entry = &mut self.entries[slot as usize];
         let Some(queue) = &entry.queue else { return };
-        let (mut overdue_as, lane) = (None, self.slow.lane_of(queue.partition));
-        let left = &mut self.lines[entry.lane];
-        left.flowing_bytes -= entry.flowing_bytes;
-        if std::mem::replace(&mut entry.lane, lane) != lane {
-            entry.overdue_as.take().map(|serial| left.overdue.remove(&(serial, slot)));
-        }
-        let line = &mut self.lines[lane];
+        let mut overdue_as = None;
         if !entry.is_stopped && queue.wants_to_send() {
             if self.breakers.stops(queue.circuit(), slot) {
                 entry.is_stopped = true;
             } else if queue.owes_probe() {
                 self.probing.insert(slot);
             } else {
-                let serial = queue.next_serial().unwrap_or(line.latest_serial);
-                if !std::mem::replace(&mut entry.is_ready[lane], true) {
-                    line.ready.push_back(slot);
-                    line.latest_serial = line.latest_serial.max(serial);
-                    entry.place = line.latest_serial;
+                let serial = queue.next_serial().unwrap_or(self.latest_serial);
+                if !std::mem::replace(&mut entry.is_ready, true) {
+                    self.ready.push_back(slot);
+                    self.latest_serial = self.latest_serial.max(serial);
+                    entry.place = self.latest_serial;
                 }
                 overdue_as = Some(serial).filter(|it| *it < entry.place);
             }
@@ -226,56 +223,38 @@ impl<T> Queues<T> {
         let is_waiting = queue.due() != Instant::NEVER;
         self.waiting += usize::from(is_waiting);
         self.waiting -= usize::from(std::mem::replace(&mut entry.is_waiting, is_waiting));
-        entry.flowing_bytes = if entry.is_stopped { 0 } else { queue.flowing_bytes() };
-        line.flowing_bytes += entry.flowing_bytes;
+        let flowing_bytes = if entry.is_stopped { 0 } else { queue.flowing_bytes() };
+        self.flowing_bytes += flowing_bytes;
+        self.flowing_bytes -= std::mem::replace(&mut entry.flowing_bytes, flowing_bytes);
         if let Some(serial) = overdue_as {
             self.give_place_of(serial, slot);
         }
     }
 
-    /// Has the backlogs of partitions that have become quick again leave the slow lane. Says whether there were any such.
-    pub fn review_lanes(&mut self, now: Instant) -> bool {
-        let have_any_left = self.slow.review(now);
-        for at in 0..if have_any_left { self.lines[Lane::Slow].ready.len() } else { 0 } {
-            self.schedule(self.lines[Lane::Slow].ready[at]);
-        }
-        have_any_left
-    }
-
-    /// The lane whose window the queue counts against.
-    pub fn lane(&self, slot: Slot) -> Lane {
-        self.entries[slot as usize].lane
-    }
-
     /// The queue has to send the record with this serial. It passes queues that have only later ones.
     pub fn give_place_of(&mut self, serial: u64, slot: Slot) {
-        let Entry { lane, is_ready, overdue_as, .. } = self.entries[slot as usize];
-        if is_ready[lane] && overdue_as.is_none_or(|known| serial < known) {
+        let entry = &self.entries[slot as usize];
+        if entry.is_ready && entry.overdue_as.is_none_or(|known| serial < known) {
             self.end_overdue(slot);
             self.entries[slot as usize].overdue_as = Some(serial);
-            self.lines[lane].overdue.insert((serial, slot));
+            self.overdue.insert((serial, slot));
         }
     }
 
     fn end_overdue(&mut self, slot: Slot) {
-        let entry = &mut self.entries[slot as usize];
-        if let Some(serial) = entry.overdue_as.take() {
-            self.lines[entry.lane].overdue.remove(&(serial, slot));
+        if let Some(serial) = self.entries[slot as usize].overdue_as.take() {
+            self.overdue.remove(&(serial, slot));
         }
     }
 
     /// What is in flight in the queues that are not in trouble.
     pub fn flowing_bytes(&self) -> usize {
-        self.flowing_bytes_in(Lane::Usual) + self.flowing_bytes_in(Lane::Slow)
-    }
-
-    pub fn flowing_bytes_in(&self, lane: Lane) -> usize {
-        self.lines[lane].flowing_bytes
+        self.flowing_bytes
     }
 
     /// Whether the pool expects anything of the cluster.
     pub fn any_waiting(&self) -> bool {
-        self.waiting > 0 || self.flowing_bytes() > 0
+        self.waiting > 0 || self.flowing_bytes > 0
     }
 
     /// How many have sent something that is still to be answered, if there are few. Those that wait for the window have not.
@@ -286,59 +265,44 @@ impl<T> Queues<T> {
     }
 
     pub fn any_ready(&self) -> bool {
-        self.any_ready_in(Lane::Usual) || self.any_ready_in(Lane::Slow) || !self.probing.is_empty()
+        !self.ready.is_empty() || !self.probing.is_empty()
     }
 
-    pub fn any_ready_in(&self, lane: Lane) -> bool {
-        !self.lines[lane].ready.is_empty()
-    }
-
-    /// The next queue with something to send. They take turns, while there is room in their windows.
+    /// The next queue with something to send. They take turns, while there is room in the window.
     pub fn next_ready(&mut self, flow: &Flow) -> Option<Slot> {
         while let Some(slot) = self.probing.pop_first() {
             if self.may_send(slot) && self[slot].owes_probe() {
                 return Some(slot);
             }
         }
-        self.next_ready_in(Lane::Usual, flow).or_else(|| self.next_ready_in(Lane::Slow, flow))
-    }
-
-    fn next_ready_in(&mut self, lane: Lane, flow: &Flow) -> Option<Slot> {
         loop {
-            let first = self.first_in_line(lane)?;
-            if self.lines[lane].flowing_bytes >= flow.window_bytes(lane) {
+            let slot = self.first_in_line()?;
+            if self.flowing_bytes >= flow.window_bytes() {
                 return None;
             }
-            let slot = self.take_small_before(first, lane, flow).unwrap_or_else(|| self.take(first, lane));
-            let entry = &self.entries[slot as usize];
-            if entry.queue.as_ref().is_some_and(|it| self.slow.lane_of(it.partition) != lane) {
-                self.schedule(slot);
+            if let Some(small) = self.take_small_before(slot, flow) {
+                if self.may_send(small) {
+                    return Some(small);
+                }
                 continue;
             }
             self.end_overdue(slot);
+            self.passes = self.passes.saturating_add(1);
+            if self.ready.pop_front_if(|first| *first == slot).is_some() {
+                (self.passes, self.large_in_front) = (0, self.large_in_front.saturating_sub(1));
+                self.prefetch_line();
+                self.entries[slot as usize].is_ready = false;
+            }
             if self.may_send(slot) {
                 return Some(slot);
             }
         }
     }
 
-    /// One that is overdue keeps its place in the line as well.
-    fn take(&mut self, slot: Slot, lane: Lane) -> Slot {
-        let line = &mut self.lines[lane];
-        line.passes = line.passes.saturating_add(1);
-        if line.ready.pop_front_if(|first| *first == slot).is_some() {
-            (line.passes, line.large_in_front) = (0, line.large_in_front.saturating_sub(1));
-            self.prefetch_line(lane);
-            self.entries[slot as usize].is_ready[lane] = false;
-        }
-        slot
-    }
-
     /// In a narrow window a backlog sends one large batch in each round trip, and a light producer would wait for one of every
     /// partition. So queues that have little go ahead of such a batch, as long as they leave it room to follow.
-    fn take_small_before(&mut self, first: Slot, lane: Lane, flow: &Flow) -> Option<Slot> {
-        let Line { ready, large_in_front, flowing_bytes, .. } = &mut self.lines[lane];
-        let room_bytes = flow.room_for_small(lane, *flowing_bytes)?;
+    fn take_small_before(&mut self, first: Slot, flow: &Flow) -> Option<Slot> {
+        let room_bytes = flow.room_for_small(self.flowing_bytes)?;
         let fits = |slot: Slot, bytes| {
             self.entries[slot as usize].queue.as_ref().is_none_or(|it| it.has_at_most(bytes))
         };
@@ -346,28 +310,27 @@ impl<T> Queues<T> {
         if fits(first, room_bytes.max(SMALL_BATCH_BYTES)) {
             return None;
         }
-        let line = || ready.iter().enumerate().take(MOST_PASSED);
-        *large_in_front +=
-            line().skip(*large_in_front).take_while(|(_, it)| !fits(**it, SMALL_BATCH_BYTES)).count();
+        let line = || self.ready.iter().enumerate().take(MOST_PASSED);
+        self.large_in_front +=
+            line().skip(self.large_in_front).take_while(|(_, it)| !fits(**it, SMALL_BATCH_BYTES)).count();
         let is_small = |(_, slot): &(usize, &Slot)| fits(**slot, room_bytes.min(SMALL_BATCH_BYTES));
-        let (place, _) = line().skip(*large_in_front).find(is_small)?;
-        let slot = ready.remove(place)?;
-        self.entries[slot as usize].is_ready[lane] = false;
+        let (place, _) = line().skip(self.large_in_front).find(is_small)?;
+        let slot = self.ready.remove(place)?;
+        self.end_overdue(slot);
+        self.entries[slot as usize].is_ready = false;
         Some(slot)
     }
 
-    /// The serial of about the oldest record that waits in the lane.
-    pub fn oldest_waiting(&self, lane: Lane) -> Option<u64> {
-        let line = &self.lines[lane];
-        let first = self.entries[*line.ready.front()? as usize].queue.as_ref().and_then(Queue::next_serial);
-        first.into_iter().chain(line.overdue.first().map(|(serial, _)| *serial)).min()
+    /// The serial of about the oldest record that waits in the line.
+    pub fn oldest_waiting(&self) -> Option<u64> {
+        let first = self.entries[*self.ready.front()? as usize].queue.as_ref().and_then(Queue::next_serial);
+        first.into_iter().chain(self.overdue.first().map(|(serial, _)| *serial)).min()
     }
 
     /// Every overdue queue is in the line too, so it can only gain by that.
-    fn first_in_line(&self, lane: Lane) -> Option<Slot> {
-        let line = &self.lines[lane];
-        let first = *line.ready.front()?;
-        let Some(&(serial, overdue)) = line.overdue.first().filter(|_| line.passes < MOST_PASSES) else {
+    fn first_in_line(&self) -> Option<Slot> {
+        let first = *self.ready.front()?;
+        let Some(&(serial, overdue)) = self.overdue.first().filter(|_| self.passes < MOST_PASSES) else {
             return Some(first);
         };
         let its_serial = self.entries[first as usize].queue.as_ref().and_then(Queue::next_serial);
@@ -376,9 +339,8 @@ impl<T> Queues<T> {
 
     /// A backlog waits in line for so long that it leaves the cache. It must not cost more for that, or it would grow.
     /// A queue shows where its first record's bytes are, so they are fetched in stages.
-    fn prefetch_line(&self, lane: Lane) {
-        let ready = &self.lines[lane].ready;
-        let entry = |stage| ready.get(stage * PLACES_A_STAGE).map(|slot| &self.entries[*slot as usize]);
+    fn prefetch_line(&self) {
+        let entry = |stage| self.ready.get(stage * PLACES_A_STAGE).map(|slot| &self.entries[*slot as usize]);
         let record = |stage| entry(stage)?.queue.as_ref()?.records().next();
         entry(2).into_iter().for_each(prefetch);
         record(1).into_iter().for_each(|record| prefetch(record.encoded()));
@@ -475,16 +437,6 @@ mod tests {
         let mut queues = line_of(&[(10, 10), (10, 4), (10, 3), (10, 2), (10, 1)]);
         let order = Vec::from_iter(std::iter::from_fn(|| queues.next_ready(&Flow::new(0))).take(5));
         assert_eq!(order, [4, 3, 2, 0, 1]);
-    }
-
-    #[test]
-    fn a_slow_partition_whose_window_is_shut_holds_up_no_other_and_returns_with_its_backlog() {
-        let (mut queues, flow) = (line_of(&[(10, 1), (10, 2)]), Flow::new(0));
-        queues.slow.on_cut(Instant(0), PartitionId(1));
-        queues.lines[Lane::Slow].flowing_bytes = flow.window_bytes(Lane::Slow);
-        assert_eq!([(); 2].map(|()| queues.next_ready(&flow)), [Some(1), None]);
-        queues.review_lanes(Instant(0) + tidelog_protocol::timing::IDLE_TIMEOUT);
-        assert_eq!(queues.next_ready(&flow), Some(0));
     }
 
     #[test]

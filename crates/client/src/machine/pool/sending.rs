@@ -7,7 +7,6 @@ use tidelog_protocol::timing::{POLL, RETRY};
 use tidelog_protocol::wire::{Batch, BatchNumbering, BatchRecords, BatchesFrame, ClientFrame, Lease};
 
 use super::Pool;
-use super::lanes::Lane;
 use super::pushed::KEPT_FOR;
 use super::queue::{Numbering, Slot};
 use crate::scratch;
@@ -30,13 +29,11 @@ impl<T> Pool<T> {
         if now < self.next_send() {
             return self.next_send();
         }
-        let had_usual = self.queues.any_ready_in(Lane::Usual);
         if !self.send_ready(now, entry, net) {
             return now + POLL;
         }
-        // Any that are left wait for the window, which opens only with an ack or a timeout. A slow partition's backlog must not have
-        // the others' records sent one by one.
-        if !self.queues.any_ready() || had_usual && !self.queues.any_ready_in(Lane::Usual) {
+        // Any that are left wait for the window, which opens only with an ack or a timeout.
+        if !self.queues.any_ready() {
             (self.send_at, self.paced_at) = (now + self.linger, now + self.flow.pacing());
             self.timetable.on_sent(now);
         }
@@ -116,7 +113,7 @@ impl<T> Pool<T> {
 
     /// Loads the queue's next `records`, and gives the rest of their batch.
     fn next_batch(&mut self, now: Instant, slot: Slot, records: &mut BatchRecords<'_>) -> Batch<'static> {
-        let (tag, lane, queue) = (self.queues.tag(slot), self.queues.lane(slot), &mut self.queues[slot]);
+        let (tag, queue) = (self.queues.tag(slot), &mut self.queues[slot]);
         let target = self.producers[queue.owner].target().expect("only a producer with a stream has queues");
         let (producer, stream, partition, epoch) = (queue.id, target.stream, queue.partition, target.epoch);
         let may_lack_routes =
@@ -131,7 +128,7 @@ impl<T> Pool<T> {
         let asks = queue.doubts_its_route()
             || is_too_risky && queue.may_ask_the_time(self.leases.are_acks_coming(now));
         let is_in_vain = is_risky && !self.leases.has_heard_from(partition);
-        let batch_bytes = if is_in_vain && is_too_risky { 1 } else { self.flow.batch_bytes(lane) };
+        let batch_bytes = if is_in_vain && is_too_risky { 1 } else { self.flow.batch_bytes() };
         let Numbering { first_seq, unsettled, fresh, deadline } = if asks {
             queue.ask_the_time(now)
         } else {
@@ -159,9 +156,8 @@ impl<T> Pool<T> {
     /// Has every queue whose ack is overdue, or whose pause is over, send a probe.
     pub(super) fn time_out_queues(&mut self, now: Instant, net: &mut dyn Network) {
         for slot in self.queues.take_due(now) {
-            let usual = self.flow.ack_timeout(self.queues.slow.lane_of(self.queues[slot].partition), now);
             let queue = &mut self.queues[slot];
-            if queue.wait_on(now, self.endpoints.busy_until(), usual) {
+            if queue.wait_on(now, self.endpoints.busy_until(), self.flow.ack_timeout(now)) {
                 self.queues.schedule(slot);
                 continue;
             }
