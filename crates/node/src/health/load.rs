@@ -17,6 +17,12 @@ pub const HANDSHAKES_PER_TURN: usize = 8;
 /// No number of writers makes a turn this long, since the read budget shrinks first. One piece of work does, such as a large record.
 const STALL: Duration = LONG_TURN.saturating_mul(8);
 const MOST_HALVINGS: u32 = 5;
+/// A loop that works for less of the time has no standing queue, however long some of its turns are.
+const FULL_SHARE: f32 = 0.85;
+/// That share is an average over about so long.
+const AVERAGED_OVER: Duration = LONG_TURN.saturating_mul(3);
+/// One turn that is this long is a queue by itself.
+const FILLING_TURN: Duration = LONG_TURN.saturating_mul(4);
 /// Most of this many ticks must be late for an overload, so a pause counts for nothing, however long it is.
 const LATEST_TICKS: usize = 9;
 /// So many are about a tenth of the ticks that a busy node remembers.
@@ -44,6 +50,9 @@ pub(crate) struct Load {
     /// Until then its busy time may be a [stall's](STALL).
     stall_counts_until: Instant,
     busy: Duration,
+    /// How much of its time has lately gone on turns.
+    busy_share: f32,
+    full_until: Instant,
     /// For the ticks of the last few seconds, newest first: when each came, and how long it was kept waiting.
     ticks: VecDeque<(Instant, Duration)>,
     is_starved: bool,
@@ -52,6 +61,15 @@ pub(crate) struct Load {
 impl Load {
     /// The turn that began at `began` took this long. Returns whether the node is short of time.
     pub fn on_turn(&mut self, began: Instant, took: Duration) -> bool {
+        let span = began + took - self.turn_ended_at;
+        if !span.is_zero() {
+            // The past decays about exponentially.
+            let kept = (1.0 + span.div_duration_f32(AVERAGED_OVER) / 8.0).powi(-8);
+            self.busy_share = self.busy_share * kept + (1.0 - kept) * took.div_duration_f32(span);
+        }
+        if self.busy_share >= FULL_SHARE || took >= FILLING_TURN {
+            self.full_until = began + took + BACKOFF;
+        }
         (self.turn_ended_at, self.busy) = (began + took, self.busy + took);
         if took >= STALL {
             self.stall_counts_until = self.turn_ended_at + RECENT;
@@ -96,6 +114,12 @@ impl Load {
         now < self.stall_counts_until
     }
 
+    /// Whether its writers should send less. A host that takes the processor away now and then makes turns long and commits slow,
+    /// and while the loop has time between those, they need more in flight.
+    pub fn is_full(&self, now: Instant) -> bool {
+        now < self.overloaded_until.min(self.full_until) || self.is_starved
+    }
+
     pub fn is_overloaded(&self, now: Instant) -> bool {
         now < self.overloaded_until || self.is_starved
     }
@@ -115,6 +139,16 @@ mod tests {
         };
         assert_eq!([10, 60, 60, 30, 10, 10].map(&mut budget_after), [64, 32, 16, 16, 32, 64]);
         assert!(load.is_overloaded(at(400)) && !load.is_overloaded(at(600)));
+    }
+
+    #[test]
+    fn long_turns_fill_a_loop_only_if_it_has_no_time_between_them() {
+        let is_full_with = |gap_ms: u64| {
+            let mut load = Load::default();
+            (0..20).for_each(|turn| _ = load.on_turn(at(turn * (60 + gap_ms)), ms(60)));
+            load.is_full(at(20 * (60 + gap_ms)))
+        };
+        assert_eq!([2, 30].map(is_full_with), [true, false]);
     }
 
     #[test]

@@ -130,3 +130,19 @@ fn a_leader_that_is_far_too_slow_is_not_probed_and_holds_up_no_other() {
         s.expect(Promise::Overload, probes < 600 && percent >= 85, complaint);
     });
 }
+
+/// Turns are long and commits take 350 ms, but every loop has a third of its time to spare.
+#[test]
+fn pools_keep_up_with_slow_commits_on_hosts_that_withhold_a_third_of_the_time() {
+    at_full_size(NODES, 24).in_zones(ZONES).with_batch_interval(ms(20)).with_padding().play(|s| {
+        let mut day = Day::begin(s);
+        for node in s.nodes() {
+            set_costs(s, node, 65);
+            s.withhold_processor(node, ms(50 + 3 * node as u64), ms(100 + 7 * node as u64));
+        }
+        s.slow_all_disks(ms(100));
+        day.go_on(s, secs(5));
+        let longest = day.longest_wait(s);
+        s.expect(Promise::Overload, longest <= Some(ms(1500)), format_args!("a write waits for {longest:?}"));
+    });
+}

@@ -197,7 +197,7 @@ impl Node {
         if let Answer::Acks(acks) = &mut answer {
             is_saved = acks.are_saved();
             cx.counters.credit_cuts += u64::from(acks.credit.is_cut() && caller.node == cx.me);
-            if is_saved && cx.is_overloaded {
+            if is_saved && self.load.is_full(cx.now.instant) {
                 acks.credit = acks.credit.min(Credit::UNTIMED);
             }
         }
