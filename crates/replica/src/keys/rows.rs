@@ -18,6 +18,8 @@ use super::{Row, Span};
 const NARROW_BYTES: usize = 15;
 /// Enough for a row's numbers and a usual key.
 const USUAL_ROW_BYTES: usize = 34;
+/// Half of a full bucket. Rows that are gathered in the small steps of a table's growth would each be copied sixteen times.
+const BULK_GROWTH_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Rows {
@@ -213,7 +215,12 @@ impl Rows {
 impl<'a> FromIterator<Row<'a>> for Rows {
     fn from_iter<I: IntoIterator<Item = Row<'a>>>(rows: I) -> Self {
         let mut this = Self::default();
-        rows.into_iter().for_each(|row| this.push(row));
+        for row in rows {
+            if this.bytes.capacity() < this.end() + HEADER_BYTES + row.key.len() {
+                this.bytes.reserve_exact(BULK_GROWTH_BYTES.max(this.end() / 16));
+            }
+            this.push(row);
+        }
         this.bytes.shrink_to_fit();
         this
     }
