@@ -19,6 +19,8 @@ pub(super) struct PassTimer {
     sent: u64,
     /// The slowest pass that has ended in this interval.
     slowest: Option<Duration>,
+    /// What was said of the interval before.
+    last: Duration,
 }
 
 impl PassTimer {
@@ -26,13 +28,14 @@ impl PassTimer {
         self.sent += batches as u64;
     }
 
-    /// Says how long passes now take.
+    /// Says how long passes now take. One that overruns its interval counts when it ends, and must not count now too.
     pub fn begin_interval(&mut self, began_at: Instant) -> Duration {
-        let oldest = self.unsaved.front().map_or(Duration::ZERO, |(at, _)| began_at - *at);
+        let stuck = self.unsaved.front().filter(|_| self.unsaved.len() > 1).map(|(at, _)| began_at - *at);
         self.unsaved.back_mut().into_iter().for_each(|(_, sent)| _ = sent.get_or_insert(self.sent));
         self.unsaved.drain(..self.unsaved.len().saturating_sub(MOST_FOLLOWED));
         self.unsaved.push_back((began_at, None));
-        self.slowest.take().unwrap_or(oldest)
+        self.last = self.slowest.take().or(stuck).unwrap_or(self.last);
+        self.last
     }
 
     /// So many batches are still `owed` an ack, and this node's own entries hold up the intervals that began `from` then on.
@@ -78,4 +81,17 @@ impl Uncommitted {
         self.0.retain(|list| !list.is_empty());
         self.0.len() < before
     }
+}
+
+#[test]
+fn a_pass_that_overruns_counts_once_and_one_that_is_stuck_until_it_ends() {
+    let (mut timer, at) = (PassTimer::default(), crate::testing::at);
+    timer.begin_interval(at(0));
+    let all_saved_after_ms = [Some(5), None, Some(5), Some(5), None, None, None, Some(5), Some(5)];
+    let said = (0..).step_by(20).zip(all_saved_after_ms).map(|(began_ms, after_ms)| {
+        timer.on_sent(1);
+        after_ms.inspect(|ms| _ = timer.follow(at(began_ms + ms), 0, Instant::NEVER));
+        timer.begin_interval(at(began_ms + 20)).as_millis()
+    });
+    assert_eq!(Vec::from_iter(said), [5, 5, 25, 5, 5, 40, 60, 65, 5]);
 }
