@@ -1,9 +1,10 @@
 //! The threads that wait for the disk, so that the node's loop never does.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::mpsc::Receiver;
+use std::sync::{Arc, Condvar, Mutex};
 
-use crossbeam_channel::Sender;
 use tidelog_storage::{Done, Job, Lane};
 
 use crate::clock::Clock;
@@ -18,10 +19,10 @@ const READ_THREADS: usize = 3;
 
 /// The store bounds the jobs that it has out, so these queues need no bound of their own.
 pub(crate) struct Lanes {
-    wal: Sender<Job>,
-    chunks: Sender<Job>,
-    write: Sender<Job>,
-    read: Sender<Job>,
+    wal: Sender,
+    chunks: Sender,
+    write: Sender,
+    read: Sender,
     done: Receiver<Done>,
     pub wal_stalls: Stalls,
 }
@@ -53,7 +54,7 @@ impl Lanes {
             Lane::Write => &self.write,
             Lane::Read => &self.read,
         };
-        lane.send(job).expect("a lane runs for as long as it can be sent to");
+        lane.send(job);
     }
 
     pub fn finished(&self) -> impl Iterator<Item = Done> {
@@ -67,16 +68,61 @@ fn start_lane(
     niceness: i32,
     mailbox: &Mailbox<Done>,
     run: impl Fn(Job) -> Done + Clone + Send + 'static,
-) -> io::Result<Sender<Job>> {
-    let (sender, jobs) = crossbeam_channel::unbounded::<Job>();
+) -> io::Result<Sender> {
+    let sender = Sender(Arc::default());
     for _ in 0..threads {
-        let (jobs, mailbox, run) = (jobs.clone(), mailbox.clone(), run.clone());
+        let (jobs, mailbox, run) = (sender.0.clone(), mailbox.clone(), run.clone());
         std::thread::Builder::new().name(name.into()).spawn(move || {
             process::lower_thread_priority(niceness);
-            for job in jobs {
+            while let Some(job) = jobs.take() {
                 mailbox.post(run(job));
             }
         })?;
     }
     Ok(sender)
+}
+
+/// One lane's jobs. An idle thread sleeps at once. A channel's would first yield several times, and one that has yielded its core
+/// is not asleep, so the next job cannot wake it ahead of others.
+#[derive(Default)]
+struct Queue {
+    state: Mutex<State>,
+    has_news: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    jobs: VecDeque<Job>,
+    is_closed: bool,
+}
+
+const NO_PANIC: &str = "nothing panics under this lock";
+
+impl Queue {
+    /// Waits for a job, unless there will be no more.
+    fn take(&self) -> Option<Job> {
+        let state = self.state.lock().expect(NO_PANIC);
+        self.has_news
+            .wait_while(state, |it| it.jobs.is_empty() && !it.is_closed)
+            .expect(NO_PANIC)
+            .jobs
+            .pop_front()
+    }
+}
+
+/// The lane's threads end once this is dropped, and they have run all its jobs.
+struct Sender(Arc<Queue>);
+
+impl Sender {
+    fn send(&self, job: Job) {
+        self.0.state.lock().expect(NO_PANIC).jobs.push_back(job);
+        self.0.has_news.notify_one();
+    }
+}
+
+impl Drop for Sender {
+    fn drop(&mut self) {
+        self.0.state.lock().expect(NO_PANIC).is_closed = true;
+        self.0.has_news.notify_all();
+    }
 }
